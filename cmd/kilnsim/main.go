@@ -1,0 +1,17 @@
+// Command kilnsim runs the stand-in application, scores answers and measures the product.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/cli"
+)
+
+func main() { os.Exit(cli.Execute(newRootCommand())) }
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "kilnsim", Short: "Stand-in application, scorer and benchmarks"}
+	return root
+}

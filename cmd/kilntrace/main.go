@@ -1,0 +1,17 @@
+// Command kilntrace explains failures of a distributed application from passive captures.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/cli"
+)
+
+func main() { os.Exit(cli.Execute(newRootCommand())) }
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "kilntrace", Short: "Explain failures from passive captures"}
+	return root
+}

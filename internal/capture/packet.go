@@ -1,0 +1,38 @@
+// Package capture reads packets from capture files and network interfaces.
+package capture
+
+import (
+	"context"
+
+	"kilntrace/internal/timeline"
+)
+
+// LinkType is a pcap link-layer header type.
+type LinkType uint16
+
+// Packet is one captured frame.
+type Packet struct {
+	Time     int64  // Unix nanoseconds on the capturing host's clock
+	Data     []byte // captured bytes, from the link-layer header
+	Length   uint32 // length on the wire; above len(Data) if the snapshot length cut the frame
+	LinkType LinkType
+}
+
+// Drop is a count of packets that the tap reported as dropped within a range.
+type Drop struct {
+	timeline.Range
+	Count uint64
+}
+
+// Window is what one host's tap captured in a time range. Callers must not modify it.
+type Window struct {
+	Packets []Packet           // sorted by Time; equal times keep capture order
+	Drops   []Drop             // those that overlap the range, unclipped
+	Missing []timeline.Missing // sorted, disjoint and clipped to the range
+}
+
+// Source serves captured packets, from files or from a cluster. It is safe for concurrent use.
+type Source interface {
+	// ReadWindow returns the packets of host in span. Absent coverage is Window.Missing, not an error.
+	ReadWindow(ctx context.Context, host string, span timeline.Range) (Window, error)
+}

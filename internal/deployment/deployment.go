@@ -1,0 +1,39 @@
+// Package deployment describes the hosts and components of a site (deployment.yaml).
+package deployment
+
+import "net/netip"
+
+// HostIndex is an index into Deployment.Hosts.
+type HostIndex int32
+
+// ComponentIndex is an index into Deployment.Components.
+type ComponentIndex int32
+
+// UnknownComponent marks a sender or receiver that the wire does not identify.
+const UnknownComponent ComponentIndex = -1
+
+// Deployment is the content of deployment.yaml.
+type Deployment struct {
+	Hosts      []Host      `json:"hosts"`
+	Components []Component `json:"components"`
+}
+
+// Host is one machine.
+type Host struct {
+	Name      string       `json:"name"`
+	Addresses []netip.Addr `json:"addresses"`
+	Captured  *bool        `json:"captured,omitempty"`
+}
+
+// IsCaptured reports whether the host has a tap.
+func (h *Host) IsCaptured() bool { return h.Captured == nil || *h.Captured }
+
+// Component is one instance of a class.
+type Component struct {
+	ID    uint64   `json:"id"`
+	Name  string   `json:"name"`
+	Class string   `json:"class"`
+	Host  string   `json:"host"`
+	Peers []string `json:"peers,omitzero"` // nil: any instance; empty: none
+	Ports []uint16 `json:"ports,omitempty"`
+}

@@ -1,0 +1,120 @@
+package model
+
+// Rule is the handler of one trigger in one class. Its name is "Class/Trigger".
+type Rule struct {
+	Class         string    `json:"class"`
+	Trigger       string    `json:"trigger"`          // a message type, or "timer:NAME"
+	Mined         bool      `json:"mined,omitempty"`  // the control flow comes from the profile
+	Count         int       `json:"count"`            // profiled activations
+	Period        Histogram `json:"period,omitempty"` // timers: interval between firings of one component
+	TriggerFields []Binding `json:"trigger_fields,omitempty"`
+	Steps         []Step    `json:"steps"`
+}
+
+// Operation is the kind of a Step. The meanings are those of structure.yaml.
+type Operation string
+
+// The operations.
+const (
+	Call     Operation = "call"
+	Send     Operation = "send"
+	Reply    Operation = "reply"
+	Return   Operation = "return"
+	Choice   Operation = "choice"
+	Parallel Operation = "parallel"
+	Loop     Operation = "loop"
+)
+
+// TimeoutOutcome stands in place of a reply type when a call timed out.
+const TimeoutOutcome = "timeout"
+
+// Step is a node of a handler's control flow.
+type Step struct {
+	Operation Operation `json:"operation"`
+	Count     int       `json:"count"` // profiled executions; 0 if never exercised
+
+	// Call, Send and Reply.
+	Name      string `json:"name,omitempty"` // "Class/Trigger/N", counting message steps from 1 in pre-order
+	Message   string `json:"message,omitempty"`
+	To        string `json:"to,omitempty"` // class
+	FanoutAll bool   `json:"fanout_all,omitempty"`
+	// Delay runs from the end of the previous step (receipt of the trigger or of a reply, a send, a
+	// timeout, or the last branch of a join) to the send; with FanoutAll, to the first send.
+	Delay Histogram `json:"delay,omitempty"`
+	// Spread, with FanoutAll, runs from the first send to each other send.
+	Spread Histogram `json:"spread,omitempty"`
+	Fields []Binding `json:"fields,omitempty"`
+	// Destination treats the receiving instance as a field: Variable if steps of one activation address
+	// the same instance, Key if a field value determines the instance.
+	Destination *Binding `json:"destination,omitempty"`
+
+	// Call.
+	Timeout  int64     `json:"timeout,omitempty"`  // nanoseconds; 0 is none
+	Outcomes []Outcome `json:"outcomes,omitempty"` // every reply type that the callee can send, and the timeout
+	Cases    []Case    `json:"cases,omitempty"`
+
+	// Choice, Parallel and Loop. A loop's body is Branches[0].
+	Branches      [][]Step   `json:"branches,omitempty"`
+	MaxIterations int        `json:"max_iterations,omitempty"`
+	Decisions     []Decision `json:"decisions,omitempty"`
+}
+
+// Outcome is one way in which a call ends.
+type Outcome struct {
+	Reply  string    `json:"reply"` // a reply type or TimeoutOutcome
+	Count  int       `json:"count"`
+	Fields []Binding `json:"fields,omitempty"`
+}
+
+// Case holds the steps that run after a call, if it is the first case that matches an outcome.
+type Case struct {
+	When  string `json:"when"` // a reply type or TimeoutOutcome
+	Steps []Step `json:"steps"`
+}
+
+// Decision counts the branches that a choice or loop took in one context.
+type Decision struct {
+	// Failed: the activation had taken in a failure (its trigger, a reply or a timeout).
+	Failed bool `json:"failed,omitempty"`
+	// Previous is the outcome of the activation's latest call, or the type of its latest send or reply if
+	// that came later; empty at the start. After a FanoutAll call it is the earliest failure outcome, or
+	// else the outcome that arrived last. After a parallel step it is the earliest failure outcome within
+	// the step, or else empty.
+	Previous string `json:"previous,omitempty"`
+	// Iteration is the number of iterations completed, for a loop.
+	Iteration int `json:"iteration,omitempty"`
+	// Counts is by branch for a choice, and {exit, repeat} for a loop.
+	Counts []int `json:"counts"`
+}
+
+// Variable names a value that several fields share. 0 is none. 1 to MaxVariables are local to one
+// activation. -1 to -MaxVariables hold one value throughout a trace and mean the same in every rule, so
+// they also relate fields across messages that do not carry the value.
+type Variable int8
+
+// MaxVariables limits the variables of each scope.
+const MaxVariables = 6
+
+// Binding describes the data flow of one field at one point of a rule.
+//
+// A received field assigns Variable. A sent field equals Variable if that is assigned (in Matches of
+// Trials profiled cases), and otherwise assigns it.
+type Binding struct {
+	Field    string   `json:"field"`
+	Variable Variable `json:"variable,omitempty"`
+	Matches  int      `json:"matches,omitempty"`
+	Trials   int      `json:"trials,omitempty"`
+	// Fresh: a sent field takes a new value each time (in a loop or fanout) and overwrites Variable.
+	Fresh bool `json:"fresh,omitempty"`
+
+	// The rest describes a sent value that is not a copy.
+
+	// Key, if not 0, is a variable that determines the value, given the sender and the receiver.
+	Key Variable `json:"key,omitempty"`
+	// Lookup is the profiled function from Key to the value, where it is the same for all instances.
+	Lookup map[uint64]uint64 `json:"lookup,omitempty"`
+	// PerInstance: the sender and receiver determine the value, so Values does not carry over to production.
+	PerInstance bool `json:"per_instance,omitempty"`
+	// Values counts the profiled values by wire.Value.Number, if there are at most 32 distinct ones.
+	Values map[uint64]int `json:"values,omitempty"`
+}

@@ -1,0 +1,58 @@
+// Package timeline defines time ranges, the tile grid and missing coverage.
+// Times are Unix nanoseconds on the raw clock of one host.
+package timeline
+
+import "time"
+
+// Range is the half-open interval [Start, End).
+type Range struct{ Start, End int64 }
+
+// Contains reports whether t lies in r.
+func (r Range) Contains(t int64) bool { return r.Start <= t && t < r.End }
+
+// IsEmpty reports whether r contains no instant.
+func (r Range) IsEmpty() bool { return r.End <= r.Start }
+
+// Intersect returns the common part of r and other, which may be empty.
+func (r Range) Intersect(other Range) Range {
+	return Range{max(r.Start, other.Start), min(r.End, other.End)}
+}
+
+// Overlaps reports whether r and other share an instant.
+func (r Range) Overlaps(other Range) bool { return !r.Intersect(other).IsEmpty() }
+
+// TileLength is the length of a tile in nanoseconds.
+const TileLength = int64(250 * time.Millisecond)
+
+// Tile is an index into the fixed grid on which all derived data is computed.
+type Tile int64
+
+// TileAt returns the tile that contains t.
+func TileAt(t int64) Tile {
+	if t < 0 {
+		t -= TileLength - 1
+	}
+	return Tile(t / TileLength)
+}
+
+// Range returns the interval that t covers.
+func (t Tile) Range() Range { return Range{int64(t) * TileLength, int64(t+1) * TileLength} }
+
+// Reason says why a range has no coverage.
+type Reason string
+
+const (
+	// NotCaptured is final: no capture of the range exists.
+	NotCaptured Reason = "not_captured"
+	// NotFlushed means that the host's agent may still deliver the range.
+	NotFlushed Reason = "not_flushed"
+	// Unavailable means that the range may be stored, but no reachable collector served it.
+	Unavailable Reason = "unavailable"
+)
+
+// Missing is a range of one host without coverage.
+type Missing struct {
+	Host string
+	Range
+	Reason Reason
+}

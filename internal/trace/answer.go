@@ -1,0 +1,152 @@
+// Package trace defines queries and answers in their external JSON form.
+package trace
+
+import "time"
+
+// Time is Unix nanoseconds. Its text form is RFC 3339 in UTC with nine fractional digits.
+type Time int64
+
+func (t Time) String() string {
+	return time.Unix(0, int64(t)).UTC().Format("2006-01-02T15:04:05.000000000Z")
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Time) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Time) UnmarshalText(text []byte) error {
+	parsed, err := time.Parse(time.RFC3339Nano, string(text))
+	*t = Time(parsed.UnixNano())
+	return err
+}
+
+// Status says whether an answer had all the captures that it depends on.
+type Status string
+
+// The statuses.
+const (
+	Complete Status = "complete"
+	Partial  Status = "partial"
+	Refused  Status = "refused"
+)
+
+// The labels of a step.
+const (
+	Observed = "observed"
+	Inferred = "inferred"
+)
+
+// Answer is the result of one query.
+type Answer struct {
+	ModelVersion string    `json:"model_version"`
+	Status       Status    `json:"status"`
+	Reason       string    `json:"reason,omitempty"`
+	Missing      []Missing `json:"missing"`
+	Traces       []Trace   `json:"traces"`
+}
+
+// Missing is a capture range that an answer depends on and did not have.
+type Missing struct {
+	Host   string `json:"host"`
+	Start  Time   `json:"start"`
+	End    Time   `json:"end"`
+	Reason string `json:"reason"`
+}
+
+// Trace is the tree of steps under one root.
+type Trace struct {
+	ID           string         `json:"id"`
+	Confidence   float64        `json:"confidence"`
+	Cause        *Cause         `json:"cause,omitempty"`
+	Steps        []Step         `json:"steps"`
+	Gaps         []Gap          `json:"gaps"`
+	PossibleLoss []PossibleLoss `json:"possible_loss,omitempty"`
+	Clocks       []Clock        `json:"clocks"`
+}
+
+// Cause is the originating failure of a trace.
+type Cause struct {
+	Step       string   `json:"step"`
+	Path       []string `json:"path"` // step ids from the root to Step
+	Confidence float64  `json:"confidence"`
+}
+
+// Step is a message or a timer.
+type Step struct {
+	ID           string            `json:"id"`
+	Parent       *string           `json:"parent"`
+	After        []string          `json:"after"`
+	Label        string            `json:"label"`
+	Rule         string            `json:"rule"`
+	Kind         string            `json:"kind"`
+	Type         string            `json:"type"`
+	From         string            `json:"from"`
+	To           string            `json:"to"`
+	FromHost     string            `json:"from_host"`
+	ToHost       string            `json:"to_host"`
+	Fields       map[string]any    `json:"fields,omitempty"`      // json.Number or string
+	ValueNames   map[string]string `json:"value_names,omitempty"` // by field, for named values
+	SendTime     Time              `json:"send_time"`
+	ReceiveTime  Time              `json:"receive_time,omitzero"`
+	Confidence   float64           `json:"confidence"`
+	Failure      bool              `json:"failure,omitempty"`
+	Outcome      string            `json:"outcome,omitempty"` // of a failed call: "timeout" or "unanswered"
+	Cause        string            `json:"cause,omitempty"`   // of a failure: the id of its originating failure
+	Delivery     string            `json:"delivery,omitempty"`
+	Wire         *Wire             `json:"wire,omitempty"`
+	Evidence     []Evidence        `json:"evidence,omitempty"`
+	Alternatives []Alternative     `json:"alternatives,omitempty"`
+}
+
+// Wire identifies an observed message.
+type Wire struct {
+	Transport   string `json:"transport"`
+	Source      string `json:"source"`
+	Destination string `json:"destination"`
+	Sequence    uint64 `json:"sequence"`
+	Ordinal     uint32 `json:"ordinal,omitempty"`
+}
+
+// Evidence is one tap's record of a message.
+type Evidence struct {
+	Host        string `json:"host"`
+	Direction   string `json:"direction"` // "send" or "receive"
+	CaptureTime Time   `json:"capture_time"`
+	Filter      string `json:"filter,omitempty"` // Wireshark display filter that selects the packet
+}
+
+// Alternative is a close rival to a step's explanation.
+type Alternative struct {
+	Rule       string  `json:"rule"`
+	Type       string  `json:"type,omitempty"` // Type, From and Wire describe the rival's trigger
+	From       string  `json:"from,omitempty"`
+	Wire       *Wire   `json:"wire,omitempty"`
+	Confidence float64 `json:"confidence"`
+}
+
+// Gap is a message that one tap (Step is set) or every tap (Step is nil) missed.
+type Gap struct {
+	ID     string  `json:"id"`
+	Parent *string `json:"parent"`
+	Step   *string `json:"step"`
+	Reason string  `json:"reason"`
+	From   string  `json:"from"`
+	To     string  `json:"to"`
+	Host   string  `json:"host"`
+	Start  Time    `json:"start"`
+	End    Time    `json:"end"`
+}
+
+// PossibleLoss is a range near the trace in which a tap may have missed messages.
+type PossibleLoss struct {
+	Host  string `json:"host"`
+	Start Time   `json:"start"`
+	End   Time   `json:"end"`
+}
+
+// Clock is the correction added to one host's raw times.
+type Clock struct {
+	Host          string `json:"host"`
+	OffsetNS      int64  `json:"offset_ns"`
+	UncertaintyNS int64  `json:"uncertainty_ns"`
+}
