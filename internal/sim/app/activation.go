@@ -1,0 +1,149 @@
+package app
+
+// activation is one run of a handler. Steps run in continuation-passing style: each calls next when it
+// has ended, and Return ends the handler by not calling it.
+type activation struct {
+	node       *Node
+	instance   *instance
+	generation int
+	trigger    *Message // nil in a client handler
+	values     Values
+	affinity   uint32 // selects the peer of SamePeer steps
+	// failed is set by each failure taken in, and cleared by a successful retry. firstFailure stays.
+	failed       bool
+	firstFailure *Message
+	lockHolder   *Message
+}
+
+type heldLock struct {
+	key    uint64
+	expiry int64
+	holder *Message
+}
+
+func (n *Node) newActivation(component int, trigger *Message) *activation {
+	return &activation{
+		node: n, instance: n.findInstance(component), generation: n.generation,
+		trigger: trigger, affinity: n.random.Uint32(),
+	}
+}
+
+// takeIn copies the fields of a received message into the activation's variables.
+func (a *activation) takeIn(message *Message) {
+	for i := range message.Type.Fields {
+		if variable := message.Type.Fields[i].Variable; variable != ReasonVariable {
+			a.values[variable] = message.Values[variable]
+		}
+	}
+	if message.Type.Failure {
+		a.recordFailure(message, message.Values[ReasonVariable])
+	}
+}
+
+func (a *activation) recordFailure(message *Message, reason uint64) {
+	a.failed = true
+	if a.firstFailure == nil {
+		a.firstFailure, a.values[ReasonVariable] = message, reason
+	}
+}
+
+func (a *activation) runSteps(steps []Step, next func()) {
+	switch len(steps) {
+	case 0:
+		next()
+	case 1:
+		a.runStep(&steps[0], next)
+	default:
+		a.runStep(&steps[0], func() { a.runSteps(steps[1:], next) })
+	}
+}
+
+func (a *activation) runStep(step *Step, next func()) {
+	switch step.Operation {
+	case Call, Send, Reply:
+		a.scheduleSend(step, next)
+	case Choice:
+		a.runSteps(step.Branches[a.chooseBranch(step)], next)
+	case Parallel:
+		a.runParallel(step, next)
+	case Loop:
+		a.runIteration(step, 1, next)
+	case Return:
+	}
+}
+
+func (a *activation) runParallel(step *Step, next func()) {
+	remaining := len(step.Branches)
+	joinBranch := func() {
+		if remaining--; remaining == 0 {
+			next()
+		}
+	}
+	for _, branch := range step.Branches {
+		a.runSteps(branch, joinBranch)
+	}
+}
+
+func (a *activation) runIteration(step *Step, iteration int, next func()) {
+	isRetry, failedBefore := step.Condition == OnFailure, a.failed
+	if isRetry {
+		a.failed = false
+	}
+	a.runSteps(step.Branches[0], func() {
+		if iteration == step.MaxIterations || !a.evaluateCondition(step) {
+			a.failed = a.failed || failedBefore
+			next()
+			return
+		}
+		if isRetry {
+			a.failed = failedBefore
+		}
+		a.runIteration(step, iteration+1, next)
+	})
+}
+
+func (a *activation) chooseBranch(step *Step) int {
+	if step.Condition != Random {
+		if a.evaluateCondition(step) {
+			return 1
+		}
+		return 0
+	}
+	remainder := a.node.random.Float64()
+	for branch, weight := range step.Weights {
+		if remainder -= weight; remainder < 0 {
+			return branch
+		}
+	}
+	return 0
+}
+
+func (a *activation) evaluateCondition(step *Step) bool {
+	switch step.Condition {
+	case OnFault:
+		return a.sampleFault(step.Probability)
+	case OnFailure:
+		return a.failed
+	case OnConflict:
+		return !a.acquireLock(step.Lock)
+	default:
+		return a.node.random.Float64() < step.Probability
+	}
+}
+
+func (a *activation) sampleFault(probability float64) bool {
+	if system := a.node.system; system.FaultFactor != 0 && a.values[KeyVariable] == system.FaultKey {
+		probability *= system.FaultFactor
+	}
+	return probability > 0 && a.node.random.Float64() < probability
+}
+
+func (a *activation) acquireLock(lock *Lock) bool {
+	key, now := a.values[KeyVariable], a.node.runtime.Now()
+	if held, found := a.instance.locks[key%lock.Count]; found && held.key != key && now < held.expiry {
+		a.lockHolder = held.holder
+		return false
+	}
+	a.instance.locks[key%lock.Count] = heldLock{key, now + int64(lock.Hold), a.trigger}
+	return true
+}

@@ -1,0 +1,166 @@
+package app
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// The functions of this file print names without quoting; an application's names are identifiers.
+
+// formatList returns a YAML flow sequence.
+func formatList[T any](values []T, format func(T) string) string {
+	items := make([]string, len(values))
+	for i, value := range values {
+		items[i] = format(value)
+	}
+	return "[" + strings.Join(items, ", ") + "]"
+}
+
+// FormatProtocol returns the text of protocol.yaml.
+func (s *System) FormatProtocol() []byte {
+	text := []byte("protocols:\n")
+	for _, protocol := range s.Protocols {
+		var messages []byte
+		for _, messageType := range s.Types {
+			if messageType.Protocol == protocol {
+				messages = fmt.Appendf(messages, "      - %s\n", formatType(messageType))
+			}
+		}
+		if len(messages) > 0 {
+			text = fmt.Appendf(protocol.appendFraming(text), "    messages:\n%s", messages)
+		}
+	}
+	return text
+}
+
+func (p *Protocol) appendFraming(text []byte) []byte {
+	byteOrder := "big"
+	if p.LittleEndian {
+		byteOrder = "little"
+	}
+	text = fmt.Appendf(text, "  - name: %s\n    codec: binary\n    transport: %s\n    ports: [\"%d-%d\"]\n",
+		p.Name, p.Transport, p.BasePort, p.BasePort+PortCount-1)
+	text = fmt.Appendf(text, "    byte_order: %s\n    magic: {offset: 0, hex: \"%x\"}\n    header_size: %d\n    header:\n",
+		byteOrder, p.Magic, p.headerSize())
+	for _, field := range []struct {
+		name         string
+		offset, size int
+	}{
+		{"length", lengthOffset, wordSize}, {"type", typeOffset, wordSize},
+		{"source", sourceOffset, wordSize}, {"destination", destinationOffset, wordSize},
+		{"call_id", callIDOffset, p.CallIDSize}, {"sequence", p.sequenceOffset(), p.SequenceSize},
+	} {
+		if field.size > 0 {
+			text = fmt.Appendf(text, "      %s: {offset: %d, size: %d}\n", field.name, field.offset, field.size)
+		}
+	}
+	return text
+}
+
+func formatType(messageType *MessageType) string {
+	text := fmt.Sprintf("{id: %d, name: %s, kind: %s", messageType.id, messageType.Name, messageType.Kind)
+	if messageType.Failure {
+		text += ", failure: true"
+	}
+	var fields []string
+	offset := messageType.Protocol.headerSize()
+	for _, field := range messageType.Fields {
+		if field.Name != "" {
+			fields = append(fields, formatField(field, offset))
+		}
+		offset += field.Size
+	}
+	if len(fields) > 0 {
+		text += ", fields: [" + strings.Join(fields, ", ") + "]"
+	}
+	return text + "}"
+}
+
+func formatField(field Field, offset int) string {
+	text := fmt.Sprintf("{name: %s, offset: %d, size: %d", field.Name, offset, field.Size)
+	var names []string
+	for _, value := range slices.Sorted(maps.Keys(field.Values)) {
+		names = append(names, fmt.Sprintf("%d: %s", value, field.Values[value]))
+	}
+	if len(names) > 0 {
+		text += ", values: {" + strings.Join(names, ", ") + "}"
+	}
+	return text + "}"
+}
+
+// FormatDeployment returns the text of deployment.yaml.
+func (s *System) FormatDeployment() []byte {
+	text := []byte("hosts:\n")
+	for _, host := range s.Hosts {
+		text = fmt.Appendf(text, "  - {name: %s, addresses: [%q]", host.Name, host.Address)
+		if !host.Captured {
+			text = append(text, ", captured: false"...)
+		}
+		text = append(text, "}\n"...)
+	}
+	text = append(text, "components:\n"...)
+	for i, component := range s.Components {
+		peers := formatList(component.Peers, func(peer int) string { return s.Components[peer].Name })
+		text = fmt.Appendf(text, "  - {id: %d, name: %s, class: %s, host: %s, peers: %s}\n",
+			i+1, component.Name, component.Class, s.HostOf(i).Name, peers)
+	}
+	return text
+}
+
+// FormatStructure returns the text of structure.yaml: the control flow of handlers, clients excepted.
+func FormatStructure(handlers []*Handler) []byte {
+	text := []byte("handlers:\n")
+	for _, handler := range handlers {
+		if handler.IsClient() {
+			continue
+		}
+		text = fmt.Appendf(text, "  - class: %s\n    trigger: %q\n    steps:", handler.Class, handler.Trigger)
+		if len(handler.Steps) == 0 {
+			text = append(text, " []"...)
+		}
+		for _, step := range handler.Steps {
+			text = fmt.Appendf(text, "\n      - %s", formatStep(step))
+		}
+		text = append(text, '\n')
+	}
+	return text
+}
+
+func formatSteps(steps []Step) string { return formatList(steps, formatStep) }
+
+func formatStep(step Step) string {
+	switch step.Operation {
+	case Call:
+		return "{call: " + formatInteraction(step) + "}"
+	case Send:
+		return "{send: " + formatInteraction(step) + "}"
+	case Reply:
+		return "{reply: " + step.Message + "}"
+	case Choice:
+		return "{choice: " + formatList(step.Branches, formatSteps) + "}"
+	case Parallel:
+		return "{parallel: " + formatList(step.Branches, formatSteps) + "}"
+	case Loop:
+		return fmt.Sprintf("{loop: {max: %d, steps: %s}}", step.MaxIterations, formatSteps(step.Branches[0]))
+	default:
+		return "{return: true}"
+	}
+}
+
+func formatInteraction(step Step) string {
+	text := fmt.Sprintf("{to: %s, message: %s", step.To, step.Message)
+	if step.Routing == AllPeers {
+		text += ", fanout: all"
+	}
+	if step.Timeout > 0 {
+		text += fmt.Sprintf(", timeout_ms: %d", step.Timeout.Milliseconds())
+	}
+	if len(step.Cases) > 0 {
+		text += ", cases: " + formatList(step.Cases, func(c Case) string {
+			return fmt.Sprintf("{when: %s, steps: %s}", c.When, formatSteps(c.Steps))
+		})
+	}
+	return text + "}"
+}

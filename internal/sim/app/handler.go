@@ -1,0 +1,155 @@
+package app
+
+import (
+	"strings"
+	"time"
+)
+
+// The prefixes of triggers that are not message types.
+const (
+	TimerPrefix   = "timer:"
+	RequestPrefix = "request:" // a client handler; structure.yaml omits it
+)
+
+// Handler is the code that a class runs on a trigger.
+type Handler struct {
+	Class   string
+	Trigger string
+	Period  time.Duration // of a timer
+	Assign  []Assignment  // evaluated at the start of an activation
+	Steps   []Step
+
+	timerType *MessageType
+}
+
+// IsClient reports whether a Request starts h.
+func (h *Handler) IsClient() bool { return strings.HasPrefix(h.Trigger, RequestPrefix) }
+
+// Operation is the kind of a Step. The meanings are those of structure.yaml.
+type Operation uint8
+
+// The operations.
+const (
+	Call Operation = iota + 1
+	Send
+	Reply
+	Return
+	Choice
+	Parallel
+	Loop
+)
+
+// Routing selects the receivers of a call or event among the peers of one class.
+type Routing uint8
+
+// The routings.
+const (
+	AnyPeer   Routing = iota // one, at random
+	AllPeers                 // fanout: all
+	PeerByKey                // one, determined by the variable Step.RoutingKey
+	SamePeer                 // one, the same throughout the activation
+)
+
+// Condition decides a choice or a loop.
+type Condition uint8
+
+// The conditions. All but Random select branch 1 of a choice if they hold, and otherwise branch 0.
+const (
+	// Random: a choice follows Weights; a loop repeats with Probability.
+	Random Condition = iota
+	// OnFault holds with Probability, which System.FaultFactor can raise.
+	OnFault
+	// OnFailure holds if the activation has taken in a failure that no retry has cleared. A loop with
+	// this condition is a retry: it repeats while its body fails.
+	OnFailure
+	// OnConflict tries to take Step.Lock, and holds if that is refused.
+	OnConflict
+)
+
+// TimeoutOutcome is the Case.When of a timeout.
+const TimeoutOutcome = "timeout"
+
+// Step is a node of a handler's control flow.
+type Step struct {
+	Operation Operation
+
+	// Call, Send and Reply. The message leaves after Service, any stall, queueing and Gap.
+	Message          string        `json:",omitempty"`
+	Gap              time.Duration `json:",omitempty"` // median processing time; it occupies a worker
+	Service          time.Duration `json:",omitempty"` // median time of a device or disk
+	Stall            time.Duration `json:",omitempty"` // length of a rare additional delay
+	StallProbability float64       `json:",omitempty"`
+	Assign           []Assignment  `json:",omitempty"` // evaluated before the receiver is chosen
+	Unmodeled        bool          `json:",omitempty"` // added after the model's inputs were made
+
+	// Call and Send.
+	To         string        `json:",omitempty"` // class
+	Routing    Routing       `json:",omitempty"`
+	RoutingKey Variable      `json:",omitempty"`
+	Timeout    time.Duration `json:",omitempty"` // whole milliseconds; 0 is none
+	Cases      []Case        `json:",omitempty"`
+
+	// Choice, Parallel and Loop. A loop's body is Branches[0].
+	Branches      [][]Step  `json:",omitempty"`
+	Condition     Condition `json:",omitempty"`
+	Weights       []float64 `json:",omitempty"` // by branch; they sum to 1
+	Probability   float64   `json:",omitempty"`
+	Lock          *Lock     `json:",omitempty"`
+	MaxIterations int       `json:",omitempty"`
+
+	messageType *MessageType
+}
+
+// Case holds the steps that run after a call, if it is the first case that matches an outcome.
+type Case struct {
+	When  string // a reply type or TimeoutOutcome
+	Steps []Step
+}
+
+// Lock is a table of time-released locks in one component. An activation needs lock number KeyVariable
+// modulo Count. Activations with equal keys share a lock, and those with different keys conflict.
+type Lock struct {
+	Count uint64
+	Hold  time.Duration
+}
+
+// Generator is the origin of an assigned value.
+type Generator uint8
+
+// The generators. Each yields a number that is added to Assignment.Base.
+const (
+	Constant Generator = iota // 0
+	Uniform                   // random, below Range
+	Zipf                      // random, below Range, with exponent 1.1
+	Lookup                    // a fixed function of the variable Key, below Range
+	Instance                  // the id of the running component
+)
+
+// Assignment sets a variable of an activation.
+type Assignment struct {
+	Variable    Variable
+	Generator   Generator
+	Key         Variable
+	Base, Range uint64
+}
+
+// WalkSteps calls visit on every step, in pre-order.
+func WalkSteps(steps []Step, visit func(*Step)) {
+	for i := range steps {
+		step := &steps[i]
+		visit(step)
+		for _, callCase := range step.Cases {
+			WalkSteps(callCase.Steps, visit)
+		}
+		for _, branch := range step.Branches {
+			WalkSteps(branch, visit)
+		}
+	}
+}
+
+// WalkSteps calls visit on every step of every handler.
+func (s *System) WalkSteps(visit func(*Handler, *Step)) {
+	for _, handler := range s.Handlers {
+		WalkSteps(handler.Steps, func(step *Step) { visit(handler, step) })
+	}
+}

@@ -1,0 +1,102 @@
+// Package truth defines truth.jsonl, the ground truth of a workload. The product never reads it.
+package truth
+
+// File is the content of truth.jsonl.
+type File struct {
+	Header  Header
+	Queries []Query
+	Traces  []Trace
+	Flows   []Flow
+}
+
+// Header identifies the workload.
+type Header struct {
+	Workload       string            `json:"workload"`
+	Seed           uint64            `json:"seed"`
+	ComponentHosts map[string]string `json:"component_hosts"`
+}
+
+// Query lists the messages that line Index (from 0) of the query file File selects.
+type Query struct {
+	File     string    `json:"file"`
+	Index    int       `json:"index"`
+	Selected []StepRef `json:"selected"`
+	Optional []StepRef `json:"optional,omitempty"` // these may count as selected or not
+}
+
+// StepRef names a step by trace id and step index.
+type StepRef struct {
+	Trace int `json:"trace"`
+	Step  int `json:"step"`
+}
+
+// Trace is the tree under one root, which is step 0.
+type Trace struct {
+	ID        int      `json:"id"`
+	Ambiguity []string `json:"ambiguity,omitempty"`
+	Steps     []Step   `json:"steps"`
+}
+
+// The values of Step.Label.
+const (
+	Observed = "observed" // at least one tap holds the whole message
+	Inferred = "inferred" // a hidden message or a timer
+	Lost     = "lost"     // it crossed the wire, and every tap missed it
+)
+
+// The values of Evidence.Direction.
+const (
+	DirectionSend    = "send"
+	DirectionReceive = "receive"
+)
+
+// Step is one message or timer. Times are Unix nanoseconds on a clock without skew.
+type Step struct {
+	Parent      *int              `json:"parent"`
+	Label       string            `json:"label"`
+	Kind        string            `json:"kind"`
+	Type        string            `json:"type"`
+	From        string            `json:"from"`
+	To          string            `json:"to"`
+	Fields      map[string]uint64 `json:"fields,omitempty"`
+	SendTime    int64             `json:"send_ns"`
+	ReceiveTime *int64            `json:"receive_ns"` // nil if never received
+	Wire        *Wire             `json:"wire,omitempty"`
+	Evidence    []Evidence        `json:"evidence,omitempty"`
+	MissedBy    []string          `json:"missed_by,omitempty"` // captured hosts whose tap holds none of its bytes
+	Cause       *int              `json:"cause,omitempty"`     // on a failure message: the originating failure
+	TimedOut    bool              `json:"timed_out,omitempty"` // on a call
+	Unmodeled   bool              `json:"unmodeled,omitempty"` // sent by a step that structure and profile lack
+	// LockedBy, on a refusal by a lock, is the request of another trace that took the lock.
+	LockedBy *LockHolder `json:"locked_by,omitempty"`
+}
+
+// LockHolder describes the request that took a lock.
+type LockHolder struct {
+	Type     string            `json:"type"`
+	Fields   map[string]uint64 `json:"fields,omitempty"`
+	SendTime int64             `json:"send_ns"`
+}
+
+// Wire identifies a message between hosts. It is comparable.
+type Wire struct {
+	Transport   string `json:"transport"`
+	Source      string `json:"source"`
+	Destination string `json:"destination"`
+	Sequence    uint64 `json:"sequence"`
+}
+
+// Evidence names a tap that holds a whole message.
+type Evidence struct {
+	Host        string `json:"host"`
+	Direction   string `json:"direction"`
+	CaptureTime int64  `json:"capture_ns"` // raw time of its first packet
+}
+
+// Flow lists the Wire.Sequence of every observed message of one directed flow.
+type Flow struct {
+	Transport   string   `json:"transport"`
+	Source      string   `json:"source"`
+	Destination string   `json:"destination"`
+	Sequences   []uint64 `json:"sequences"`
+}
