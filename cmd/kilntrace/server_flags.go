@@ -1,0 +1,38 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/credentials"
+	"kilntrace/internal/input"
+)
+
+// serverFlags are the flags of every command that talks to a collector.
+type serverFlags struct {
+	address         string
+	credentialsPath string
+}
+
+func (f *serverFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&f.address, "server", "", "`ADDRESS` (HOST:PORT) of any collector")
+	addCredentialsFlag(command, &f.credentialsPath)
+}
+
+func (f *serverFlags) newClient() (*api.Client, error) {
+	if f.address == "" {
+		return nil, input.Errorf("--server is required")
+	}
+	identity, err := credentials.Load(f.credentialsPath)
+	if err != nil {
+		return nil, err
+	}
+	return api.NewClient(f.address, identity)
+}
+
+func addCredentialsFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "credentials", os.Getenv("KILNTRACE_CREDENTIALS"),
+		"`FILE` from 'kilntrace init'; required outside loopback (environment: KILNTRACE_CREDENTIALS)")
+}
