@@ -4,19 +4,15 @@ package capture
 import (
 	"context"
 
+	"kilntrace/internal/packet"
 	"kilntrace/internal/timeline"
 )
 
 // LinkType is a pcap link-layer header type.
-type LinkType uint16
+type LinkType = packet.LinkType
 
 // Packet is one captured frame.
-type Packet struct {
-	Time     int64  // Unix nanoseconds on the capturing host's clock
-	Data     []byte // captured bytes, from the link-layer header
-	Length   uint32 // length on the wire; above len(Data) if the snapshot length cut the frame
-	LinkType LinkType
-}
+type Packet = packet.Frame
 
 // Drop is a count of packets that the tap reported as dropped within a range.
 type Drop struct {

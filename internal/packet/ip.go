@@ -1,0 +1,156 @@
+package packet
+
+import (
+	"encoding/binary"
+	"net/netip"
+)
+
+const (
+	protocolHopByHop           Protocol = 0
+	protocolICMP               Protocol = 1
+	protocolIPv4               Protocol = 4
+	protocolIPv6               Protocol = 41
+	protocolRouting            Protocol = 43
+	protocolFragment           Protocol = 44
+	protocolGRE                Protocol = 47
+	protocolAuthentication     Protocol = 51
+	protocolICMPv6             Protocol = 58
+	protocolDestinationOptions Protocol = 60
+)
+
+// The sizes of headers without options.
+const (
+	IPv4HeaderSize = 20
+	IPv6HeaderSize = 40
+	TCPHeaderSize  = 20
+	UDPHeaderSize  = 8
+
+	icmpHeaderSize         = 8
+	minExtensionHeaderSize = 8
+)
+
+func (p *Parser) parseIP(rest layer, result *Packet) SkipReason {
+	if p.ipHeaderCount++; p.ipHeaderCount > maxIPHeaderCount {
+		return Malformed
+	}
+	if len(rest.data) == 0 {
+		return rest.explainShortHeader(IPv4HeaderSize)
+	}
+	switch rest.data[0] >> 4 {
+	case 4:
+		return p.parseIPv4(rest, result)
+	case 6:
+		return p.parseIPv6(rest, result)
+	}
+	return NotIP
+}
+
+func (p *Parser) parseIPv4(rest layer, result *Packet) SkipReason {
+	header := rest.data
+	headerSize := int(header[0]&0x0f) * 4
+	if headerSize < IPv4HeaderSize {
+		return Malformed
+	}
+	if len(header) < headerSize {
+		return rest.explainShortHeader(headerSize)
+	}
+	// Segmentation offload leaves the total length 0.
+	if totalLength := int(binary.BigEndian.Uint16(header[2:])); totalLength != 0 {
+		if totalLength < headerSize {
+			return Malformed
+		}
+		rest = rest.limitLength(totalLength)
+	}
+	rest = rest.skipHeader(headerSize)
+	protocol, addresses := Protocol(header[9]), header[12:20]
+	if fragmentField := binary.BigEndian.Uint16(header[6:]); fragmentField&0x3fff != 0 {
+		return p.parseFragment(fragmentHeader{
+			protocol: protocol,
+			id:       uint32(binary.BigEndian.Uint16(header[4:])),
+			offset:   int(fragmentField&0x1fff) * 8,
+			isLast:   fragmentField&0x2000 == 0,
+		}, addresses, rest, result)
+	}
+	return p.parseIPPayload(protocol, addresses, rest, result)
+}
+
+func (p *Parser) parseIPv6(rest layer, result *Packet) SkipReason {
+	header := rest.data
+	if len(header) < IPv6HeaderSize {
+		return rest.explainShortHeader(IPv6HeaderSize)
+	}
+	rest = rest.skipHeader(IPv6HeaderSize)
+	// Jumbograms and segmentation offload leave the payload length 0.
+	if payloadLength := int(binary.BigEndian.Uint16(header[4:])); payloadLength != 0 {
+		rest = rest.limitLength(payloadLength)
+	}
+	return p.parseIPPayload(Protocol(header[6]), header[8:40], rest, result)
+}
+
+// parseIPPayload parses what follows an IP header. addresses is the source address followed by the
+// destination address.
+func (p *Parser) parseIPPayload(protocol Protocol, addresses []byte, rest layer, result *Packet) SkipReason {
+	for {
+		switch protocol {
+		case TCP:
+			return parseTCP(addresses, rest, result)
+		case UDP:
+			return p.parseUDP(addresses, rest, result)
+		case protocolICMP, protocolICMPv6:
+			return p.parseICMP(protocol, rest, result)
+		case protocolIPv4, protocolIPv6:
+			return p.parseIP(rest, result)
+		case protocolGRE:
+			return p.parseGRE(rest, result)
+		case protocolFragment:
+			return p.parseIPv6Fragment(addresses, rest, result)
+		case protocolHopByHop, protocolRouting, protocolDestinationOptions, protocolAuthentication:
+			headerSize := getExtensionHeaderSize(protocol, rest.data)
+			if len(rest.data) < headerSize {
+				return rest.explainShortHeader(headerSize)
+			}
+			protocol, rest = Protocol(rest.data[0]), rest.skipHeader(headerSize)
+		default:
+			return OtherProtocol
+		}
+	}
+}
+
+func getExtensionHeaderSize(protocol Protocol, header []byte) int {
+	switch {
+	case len(header) < minExtensionHeaderSize:
+		return minExtensionHeaderSize
+	case protocol == protocolAuthentication:
+		return minExtensionHeaderSize + int(header[1])*4
+	}
+	return minExtensionHeaderSize + int(header[1])*8
+}
+
+func (p *Parser) parseIPv6Fragment(addresses []byte, rest layer, result *Packet) SkipReason {
+	if len(rest.data) < minExtensionHeaderSize {
+		return rest.explainShortHeader(minExtensionHeaderSize)
+	}
+	if p.ipHeaderCount++; p.ipHeaderCount > maxIPHeaderCount {
+		return Malformed
+	}
+	fragmentField := binary.BigEndian.Uint16(rest.data[2:])
+	return p.parseFragment(fragmentHeader{
+		protocol: Protocol(rest.data[0]),
+		id:       binary.BigEndian.Uint32(rest.data[4:]),
+		offset:   int(fragmentField &^ 7),
+		isLast:   fragmentField&1 == 0,
+	}, addresses, rest.skipHeader(minExtensionHeaderSize), result)
+}
+
+// setFlow fills in result.Flow from the addresses of an IP header and the ports of a transport header.
+func setFlow(protocol Protocol, addresses, ports []byte, result *Packet) {
+	var source, destination netip.Addr
+	if len(addresses) == 8 {
+		source, destination = netip.AddrFrom4([4]byte(addresses)), netip.AddrFrom4([4]byte(addresses[4:]))
+	} else {
+		source, destination = netip.AddrFrom16([16]byte(addresses)), netip.AddrFrom16([16]byte(addresses[16:]))
+	}
+	result.Source = netip.AddrPortFrom(source, binary.BigEndian.Uint16(ports))
+	result.Destination = netip.AddrPortFrom(destination, binary.BigEndian.Uint16(ports[2:]))
+	result.Protocol = protocol
+}

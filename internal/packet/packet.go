@@ -1,0 +1,140 @@
+// Package packet parses captured frames down to their innermost TCP or UDP header.
+//
+// It reads Ethernet with VLAN tags, Linux cooked, loopback and raw IP frames; IPv4 and IPv6 with
+// fragments; and GRE, ERSPAN, VXLAN and IP-in-IP encapsulation. It does not verify checksums, because
+// checksum offload leaves those of outgoing packets unfinished.
+package packet
+
+import "net/netip"
+
+// Frame is one captured link-layer frame.
+type Frame struct {
+	Time     int64  // Unix nanoseconds on the capturing host's clock
+	Data     []byte // captured bytes, from the link-layer header
+	Length   uint32 // length on the wire; above len(Data) if the snapshot length cut the frame
+	LinkType LinkType
+}
+
+// Protocol is an IP protocol number.
+type Protocol uint8
+
+// The transport protocols.
+const (
+	TCP Protocol = 6
+	UDP Protocol = 17
+)
+
+// Flow is one direction of a 5-tuple.
+type Flow struct {
+	Source, Destination netip.AddrPort
+	Protocol            Protocol
+}
+
+// Reverse returns the opposite direction of f.
+func (f Flow) Reverse() Flow { return Flow{f.Destination, f.Source, f.Protocol} }
+
+// Flags is a set of TCP flags.
+type Flags uint8
+
+// The TCP flags.
+const (
+	FIN Flags = 1 << iota
+	SYN
+	RST
+	PSH
+	ACK
+)
+
+// Packet is a TCP segment or a UDP datagram.
+type Packet struct {
+	Flow
+	Sequence        uint32 // TCP only
+	Acknowledgement uint32 // TCP only
+	Flags           Flags  // TCP only
+	// Unreachable marks an ICMP destination unreachable error. The other fields then describe the
+	// packet that the error quotes, which was not delivered.
+	Unreachable bool
+	// Payload aliases Frame.Data, or a buffer of its own if the packet was fragmented.
+	Payload []byte
+	// CutLength is the number of payload bytes after Payload that were on the wire but not captured.
+	CutLength int
+}
+
+// SkipReason says why a frame yields no Packet.
+type SkipReason uint8
+
+// The reasons for skipping a frame.
+const (
+	UnsupportedLink SkipReason = iota
+	NotIP
+	OtherProtocol
+	Fragment
+	CutHeader
+	Malformed
+
+	// SkipReasonCount is the number of reasons.
+	SkipReasonCount
+
+	// notSkipped is the result of a layer that filled in the Packet.
+	notSkipped = SkipReasonCount
+)
+
+var skipDescriptions = [SkipReasonCount]string{
+	UnsupportedLink: "unsupported link type",
+	NotIP:           "not IP",
+	OtherProtocol:   "neither TCP nor UDP",
+	Fragment:        "IP fragment that does not complete a datagram",
+	CutHeader:       "header cut by the snapshot length",
+	Malformed:       "malformed header",
+}
+
+func (r SkipReason) String() string { return skipDescriptions[r] }
+
+// maxIPHeaderCount limits the nesting of tunnels.
+const maxIPHeaderCount = 8
+
+// Parser parses the frames of one tap in capture order. It allocates only for IP fragments.
+// The zero value is ready for use. It is not safe for concurrent use.
+type Parser struct {
+	// Skipped counts the frames that yielded no Packet, by SkipReason.
+	Skipped [SkipReasonCount]uint64
+
+	datagrams     []*datagram // incomplete, oldest first
+	ipHeaderCount int         // in the current frame
+	frameTime     int64       // of the current frame
+}
+
+// Parse fills in result from frame, and reports whether frame holds or completes a TCP or UDP packet.
+// After false, result is undefined.
+func (p *Parser) Parse(frame *Frame, result *Packet) bool {
+	p.ipHeaderCount, p.frameTime, result.Unreachable = 0, frame.Time, false
+	reason := p.parseLink(frame.LinkType, layer{frame.Data, max(int(frame.Length), len(frame.Data))}, result)
+	if reason == notSkipped {
+		return true
+	}
+	p.Skipped[reason]++
+	return false
+}
+
+// Reset discards incomplete datagrams and the counts.
+func (p *Parser) Reset() { *p = Parser{} }
+
+// layer is the rest of a frame from some header on. len(data) <= length.
+type layer struct {
+	data   []byte // captured bytes
+	length int    // bytes on the wire
+}
+
+// skipHeader removes the first size bytes, which must have been captured.
+func (l layer) skipHeader(size int) layer { return layer{l.data[size:], l.length - size} }
+
+// limitLength removes what follows the first length bytes, such as Ethernet padding.
+func (l layer) limitLength(length int) layer { return layer{l.data[:min(length, len(l.data))], length} }
+
+// explainShortHeader returns the reason why l holds fewer than size captured bytes.
+func (l layer) explainShortHeader(size int) SkipReason {
+	if size <= l.length {
+		return CutHeader
+	}
+	return Malformed
+}

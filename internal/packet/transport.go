@@ -1,0 +1,71 @@
+package packet
+
+import "encoding/binary"
+
+const (
+	icmpUnreachable         = 3
+	icmpFragmentationNeeded = 4 // a code of icmpUnreachable; the sender retransmits smaller packets
+	icmpv6Unreachable       = 1
+
+	// minQuotedSize is how much of a transport header an ICMP error must quote.
+	minQuotedSize = 8
+)
+
+func parseTCP(addresses []byte, rest layer, result *Packet) SkipReason {
+	header := rest.data
+	headerSize := TCPHeaderSize
+	if len(header) >= TCPHeaderSize {
+		headerSize = int(header[12]>>4) * 4
+		result.Acknowledgement, result.Flags = binary.BigEndian.Uint32(header[8:]), Flags(header[13])
+	} else if result.Unreachable && len(header) >= minQuotedSize {
+		result.Acknowledgement, result.Flags = 0, 0
+	} else {
+		return rest.explainShortHeader(TCPHeaderSize)
+	}
+	if headerSize < TCPHeaderSize || headerSize > rest.length {
+		return Malformed
+	}
+	setFlow(TCP, addresses, header, result)
+	result.Sequence = binary.BigEndian.Uint32(header[4:])
+	result.Payload = header[min(headerSize, len(header)):]
+	result.CutLength = rest.length - headerSize - len(result.Payload)
+	return notSkipped
+}
+
+func (p *Parser) parseUDP(addresses []byte, rest layer, result *Packet) SkipReason {
+	header := rest.data
+	if len(header) < UDPHeaderSize {
+		return rest.explainShortHeader(UDPHeaderSize)
+	}
+	// Jumbograms and segmentation offload leave the length 0.
+	if length := int(binary.BigEndian.Uint16(header[4:])); length != 0 {
+		if length < UDPHeaderSize {
+			return Malformed
+		}
+		rest = rest.limitLength(length)
+	}
+	rest = rest.skipHeader(UDPHeaderSize)
+	if linkType, found := findVXLANPayload(binary.BigEndian.Uint16(header[2:]), rest.data); found {
+		return p.parseLink(linkType, rest.skipHeader(vxlanHeaderSize), result)
+	}
+	setFlow(UDP, addresses, header, result)
+	result.Sequence, result.Acknowledgement, result.Flags = 0, 0, 0
+	result.Payload, result.CutLength = rest.data, rest.length-len(rest.data)
+	return notSkipped
+}
+
+func (p *Parser) parseICMP(protocol Protocol, rest layer, result *Packet) SkipReason {
+	if len(rest.data) < icmpHeaderSize || result.Unreachable {
+		return OtherProtocol
+	}
+	messageType, code := rest.data[0], rest.data[1]
+	if protocol == protocolICMPv6 {
+		result.Unreachable = messageType == icmpv6Unreachable
+	} else {
+		result.Unreachable = messageType == icmpUnreachable && code != icmpFragmentationNeeded
+	}
+	if !result.Unreachable || p.parseIP(rest.skipHeader(icmpHeaderSize), result) != notSkipped {
+		return OtherProtocol
+	}
+	return notSkipped
+}
