@@ -12,13 +12,7 @@ type activation struct {
 	// failed is set by each failure taken in, and cleared by a successful retry. firstFailure stays.
 	failed       bool
 	firstFailure *Message
-	lockHolder   *Message
-}
-
-type heldLock struct {
-	key    uint64
-	expiry int64
-	holder *Message
+	lockHolder   *LockHolder
 }
 
 func (n *Node) newActivation(component int, trigger *Message) *activation {
@@ -140,10 +134,13 @@ func (a *activation) sampleFault(probability float64) bool {
 
 func (a *activation) acquireLock(lock *Lock) bool {
 	key, now := a.values[KeyVariable], a.node.runtime.Now()
-	if held, found := a.instance.locks[key%lock.Count]; found && held.key != key && now < held.expiry {
-		a.lockHolder = held.holder
+	number := key/(2*lock.Count)*lock.Count + key%lock.Count
+	holder := a.instance.locks[number]
+	if holder != nil && holder.Request.Values[KeyVariable] != key && now < holder.Time+int64(lock.Hold) {
+		a.lockHolder = holder
 		return false
 	}
-	a.instance.locks[key%lock.Count] = heldLock{key, now + int64(lock.Hold), a.trigger}
+	request := Message{Type: a.trigger.Type, From: a.trigger.From, To: a.trigger.To, Values: a.trigger.Values}
+	a.instance.locks[number] = &LockHolder{request, now}
 	return true
 }

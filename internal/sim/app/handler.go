@@ -106,8 +106,8 @@ type Case struct {
 	Steps []Step
 }
 
-// Lock is a table of time-released locks in one component. An activation needs lock number KeyVariable
-// modulo Count. Activations with equal keys share a lock, and those with different keys conflict.
+// Lock is a table of time-released locks in one component. Within each block of 2*Count values of
+// KeyVariable, keys k and k+Count conflict. Activations with equal keys share their lock.
 type Lock struct {
 	Count uint64
 	Hold  time.Duration

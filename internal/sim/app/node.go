@@ -22,6 +22,9 @@ const timerJitter = 0.01
 
 // Node runs the components of one host. It is not safe for concurrent use.
 type Node struct {
+	// ObserveGap, if not nil, receives the queueing and processing time of each step, in nanoseconds.
+	ObserveGap func(queueing, processing int64)
+
 	system    *System
 	host      int
 	runtime   Runtime
@@ -41,7 +44,7 @@ type instance struct {
 	workers    []int64          // the time at which each worker becomes free
 	lastCallID map[int]uint64   // by callee
 	openCalls  map[callKey]openCall
-	locks      map[uint64]heldLock
+	locks      map[uint64]*LockHolder
 }
 
 // NewNode returns the node of system.Hosts[host]. The system must be compiled.
@@ -61,7 +64,7 @@ func NewNode(system *System, host int, runtime Runtime, seed uint64) *Node {
 		}
 		node.instances = append(node.instances, &instance{
 			index: index, peers: peers, workers: make([]int64, component.WorkerCount),
-			lastCallID: map[int]uint64{}, openCalls: map[callKey]openCall{}, locks: map[uint64]heldLock{},
+			lastCallID: map[int]uint64{}, openCalls: map[callKey]openCall{}, locks: map[uint64]*LockHolder{},
 		})
 	}
 	return node

@@ -47,12 +47,17 @@ func (a *activation) reserveWorker(step *Step) int64 {
 	if node.random.Float64() < tailProbability {
 		gap = int64(float64(gap) * min(tailScale/math.Sqrt(node.random.Float64()), maxTail))
 	}
-	if len(workers) == 0 {
-		return node.runtime.Now() + gap
+	now := node.runtime.Now()
+	start := now
+	if len(workers) > 0 {
+		worker := slices.Index(workers, slices.Min(workers))
+		start = max(now, workers[worker])
+		workers[worker] = start + gap
 	}
-	worker := slices.Index(workers, slices.Min(workers))
-	workers[worker] = max(workers[worker], node.runtime.Now()) + gap
-	return workers[worker]
+	if node.ObserveGap != nil {
+		node.ObserveGap(start-now, gap)
+	}
+	return start + gap
 }
 
 func (a *activation) assignVariables(assignments []Assignment) {

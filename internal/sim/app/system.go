@@ -134,14 +134,20 @@ type Message struct {
 	// Cause, on a failure message, is the failure message (as delivered) that the activation took in
 	// first, or its own call (as sent) that timed out. It is nil if the failure originates here.
 	Cause *Message
-	// LockHolder, on a refusal by a lock, started the activation that took the lock.
-	LockHolder *Message
+	// LockHolder is set on a refusal by a lock.
+	LockHolder *LockHolder
 	// TimedOut is set on a call, after it was sent, when its timeout expires.
 	TimedOut bool
 	// Unmodeled repeats Step.Unmodeled.
 	Unmodeled bool
 	// Tag belongs to the Runtime.
 	Tag any
+}
+
+// LockHolder describes the latest request that took a lock.
+type LockHolder struct {
+	Request Message // a copy without ground truth, so that a lock keeps no trace in memory
+	Time    int64
 }
 
 // DescribeFields returns the values of the fields that protocol.yaml describes, by name.
@@ -166,4 +172,14 @@ func (s *System) IsLocal(message *Message) bool {
 // Endpoint returns the address on which a component listens for protocol.
 func (s *System) Endpoint(component int, protocol *Protocol) netip.AddrPort {
 	return netip.AddrPortFrom(s.HostOf(component).Address, protocol.BasePort+uint16(s.Components[component].slot))
+}
+
+// CountCapturedHosts returns the number of hosts with a tap.
+func (s *System) CountCapturedHosts() (count int) {
+	for _, host := range s.Hosts {
+		if host.Captured {
+			count++
+		}
+	}
+	return count
 }

@@ -75,7 +75,7 @@ type Step struct {
 type LockHolder struct {
 	Type     string            `json:"type"`
 	Fields   map[string]uint64 `json:"fields,omitempty"`
-	SendTime int64             `json:"send_ns"`
+	LockTime int64             `json:"lock_ns"`
 }
 
 // Wire identifies a message between hosts. It is comparable.

@@ -1,0 +1,179 @@
+package scenario
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/design"
+	"kilntrace/internal/sim/simulate"
+)
+
+// fullConditions apply unless a scenario changes them.
+var fullConditions = simulate.Conditions{
+	TapLoss: 0.0045, SharedTapLoss: 0.0005, TCPLoss: 0.0005, Skew: 5 * time.Millisecond, Drift: 20e-6,
+}
+
+// definition is a scenario, given by its differences from the full conditions.
+type definition struct {
+	name          string
+	eventHeavy    bool
+	separatePeers bool
+	minDuration   time.Duration
+	// changeApplication runs on production and on the test environment, with equal random numbers.
+	changeApplication func(*app.System, *rand.Rand)
+	// changePlan runs once both are calibrated.
+	changePlan func(*builder)
+}
+
+var definitions = []*definition{
+	{name: "full"},
+	{name: "concurrent", changePlan: (*builder).raiseConcurrency},
+	{name: "hot10", changePlan: func(b *builder) { b.raiseHostRate(10) }},
+	{name: "hot20", changePlan: func(b *builder) { b.raiseHostRate(20) }},
+	{name: "storm", changePlan: (*builder).addStorm},
+	{name: "few-fields", eventHeavy: true, changeApplication: reduceFields},
+	{name: "missing-handlers", changePlan: (*builder).omitHandlers},
+	{name: "no-structure", changePlan: func(b *builder) { b.Structure = nil }},
+	{name: "unprofiled-failures", changePlan: (*builder).disableLabFaults},
+	{name: "loss", changePlan: (*builder).raiseLoss},
+	{name: "wrap", changeApplication: narrowCounters, changePlan: func(b *builder) { b.Conditions.Wrap = true }},
+	{name: "clock-steps", changePlan: (*builder).addClockSteps},
+	{name: "long-activations", minDuration: longActivation + 8*time.Second, changePlan: (*builder).addLongActivations},
+	{name: "controller-death", changePlan: (*builder).addCrashes},
+	{name: "stale-model", changePlan: (*builder).outdateModel},
+	{name: "nothing-hidden", separatePeers: true},
+}
+
+// ListNames returns the names of the scenarios.
+func ListNames() []string {
+	names := make([]string, len(definitions))
+	for i, listed := range definitions {
+		names[i] = listed.name
+	}
+	return names
+}
+
+func findDefinition(name string) *definition {
+	if index := slices.Index(ListNames(), name); index >= 0 {
+		return definitions[index]
+	}
+	return nil
+}
+
+// preferSteps makes queries prefer the traces in which a step satisfies matches.
+func (b *builder) preferSteps(matches func(*simulate.Step) bool) {
+	b.IsAffected = func(_ *simulate.Result, trace *simulate.Trace) bool { return slices.ContainsFunc(trace.Steps, matches) }
+}
+
+func (b *builder) preferHost(host int) {
+	components := b.Production.Components
+	b.preferSteps(func(step *simulate.Step) bool { return components[step.From].Host == host })
+}
+
+// raiseHostRate brings the busiest host to factor times the nominal mean rate.
+func (b *builder) raiseHostRate(factor float64) {
+	rates := b.pilot.predictLoad(b.pilot.listAllSources()...).Messages
+	host := slices.Index(rates, slices.Max(rates))
+	b.pilot.raiseLoad(host, factor*b.HostRate, func(load simulate.Load) []float64 { return load.Messages[host : host+1] })
+	b.preferHost(host)
+}
+
+// raiseConcurrency brings every component of one host to at least busyConcurrency open requests.
+func (b *builder) raiseConcurrency() {
+	host, _ := b.pilot.predictLoad(b.pilot.listAllSources()...).FindMostConcurrentHost()
+	b.pilot.raiseLoad(host, busyConcurrency, func(load simulate.Load) (requests []float64) {
+		for index, component := range b.Production.Components {
+			if component.Host == host {
+				requests = append(requests, load.Requests[index])
+			}
+		}
+		return requests
+	})
+	b.preferHost(host)
+}
+
+// stormFaultFactor makes most requests for the hot key fail.
+const stormFaultFactor = 40
+
+// addStorm triples the requests of the busiest source of the main request. The added ones are repeated
+// attempts at the hot key, whose equipment is faulty.
+func (b *builder) addStorm() {
+	production := b.Production
+	storm := production.Sources[0]
+	for _, source := range production.Sources {
+		if source.Trigger == storm.Trigger && source.Rate > storm.Rate {
+			storm = source
+		}
+	}
+	storm.Key, storm.Rate = design.HotKey, 2*storm.Rate
+	production.Sources = append(production.Sources, storm)
+	production.FaultKey, production.FaultFactor, production.Slowdown = design.HotKey, stormFaultFactor, 2
+	b.Conditions.TapLoss, b.Conditions.SharedTapLoss = 0.018, 0.002
+}
+
+// reduceFields moves every message to UDP, and makes three in four domain fields opaque.
+func reduceFields(system *app.System, random *rand.Rand) {
+	for _, messageType := range system.Types {
+		messageType.Transport = app.UDP
+		for i := range messageType.Fields {
+			if !messageType.Failure && random.IntN(4) > 0 {
+				messageType.Fields[i].Name = ""
+			}
+		}
+	}
+}
+
+func (b *builder) raiseLoss() {
+	conditions := &b.Conditions
+	conditions.TapLoss, conditions.SharedTapLoss, conditions.TCPLoss, conditions.UDPLoss = 0.015, 0.005, 0.005, 0.005
+}
+
+// narrowCounters gives call ids one byte and UDP sequence numbers two.
+func narrowCounters(system *app.System, _ *rand.Rand) {
+	for _, protocol := range system.Protocols {
+		protocol.CallIDSize, protocol.SequenceSize = 1, min(protocol.SequenceSize, 2)
+	}
+}
+
+func (b *builder) addClockSteps() {
+	b.Conditions.Drift, b.Conditions.ClockStep = 200e-6, 50*time.Millisecond
+	components := b.Production.Components
+	b.IsAffected = func(result *simulate.Result, trace *simulate.Trace) bool {
+		start, end := trace.Steps[0].SendTime, trace.FindEndTime()
+		return slices.ContainsFunc(trace.Steps, func(step *simulate.Step) bool {
+			stepTime := result.Clocks[components[step.To].Host].StepTime
+			return start < stepTime && stepTime < end
+		})
+	}
+}
+
+const (
+	longActivation            = 30 * time.Second
+	longActivationProbability = 0.005
+)
+
+// addLongActivations makes devices in production stall for about longActivation at times. The application
+// has no timeouts on devices, so their callers stay open as well.
+func (b *builder) addLongActivations() {
+	for _, system := range []*app.System{b.Production, b.Profiled} {
+		system.WalkSteps(func(_ *app.Handler, step *app.Step) {
+			if step.Timeout >= design.MinSlowTimeout {
+				step.Timeout = 0
+				step.Cases = slices.DeleteFunc(step.Cases, func(c app.Case) bool { return c.When == app.TimeoutOutcome })
+			}
+			if step.Service > 0 && system == b.Production {
+				step.Stall, step.StallProbability = longActivation, longActivationProbability
+			}
+		})
+	}
+	b.preferSteps(func(step *simulate.Step) bool {
+		return step.SendTime-step.Trace.Steps[0].SendTime > int64(longActivation/2)
+	})
+}
+
+func (b *builder) addCrashes() {
+	b.Conditions.CrashCount = 2 + b.HostCount/DefaultHostCount
+	b.preferSteps(func(step *simulate.Step) bool { return step.Type.Kind == app.KindCall && !step.Answered })
+}

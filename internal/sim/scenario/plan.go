@@ -1,0 +1,187 @@
+// Package scenario combines an application, a deployment, a calibrated load and adverse conditions.
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/design"
+	"kilntrace/internal/sim/simulate"
+)
+
+// Defaults and limits of Options.
+const (
+	DefaultHostCount       = 60
+	DefaultHostRate        = 2500
+	DefaultQueryCount      = 200
+	DefaultProfileMessages = 100_000
+	// DefaultProductionProfileMessages applies with ProfileProduction.
+	DefaultProductionProfileMessages = 1_000_000
+
+	MaxHostCount       = 1000
+	MinHostRate        = 100
+	MaxHostRate        = 20_000
+	MinDuration        = 4 * time.Second
+	MaxDuration        = 10 * time.Minute
+	MaxQueryCount      = 100_000
+	MaxProfileMessages = 20_000_000
+)
+
+const (
+	labLoadShare    = 0.2
+	maxLabHostCount = 18
+)
+
+// Options selects a workload. A zero field means its default, except Seed.
+type Options struct {
+	Application string // signalling (default) or random
+	Scenario    string // one of ListNames; full by default
+	HostCount   int    // captured hosts
+	Seed        uint64
+	HostRate    float64       // mean messages per second and host
+	Duration    time.Duration // of the captures; the default depends on the scenario
+	QueryCount  int           // failure queries
+	// ProfileMessages is the approximate size of the profile.
+	ProfileMessages int
+	// ProfileProduction takes the profile from another run of production, not from the test environment.
+	ProfileProduction bool
+	// Provoke adds the system's provocation, and makes its refusal the first query.
+	Provoke bool
+}
+
+// Plan is everything that determines a workload. Its systems are compiled.
+type Plan struct {
+	Options    // with defaults filled in
+	Production *app.System
+	// Profiled is the system from which the profile comes, at ProfiledRate messages per second.
+	Profiled     *app.System
+	ProfiledRate float64
+	// Structure lists the handlers of structure.yaml. If it is nil there is no such file.
+	Structure  []*app.Handler
+	Conditions simulate.Conditions
+	// IsAffected, if not nil, tells the traces that the scenario's condition touches. Queries prefer them.
+	IsAffected func(*simulate.Result, *simulate.Trace) bool
+}
+
+var applications = map[string]func(design.Parameters) *design.Blueprint{
+	"signalling": design.NewSignalling,
+}
+
+// Build returns the plan that options select. Equal options give equal plans.
+func Build(options Options) (*Plan, error) {
+	selected, err := options.resolveScenario()
+	if err != nil {
+		return nil, err
+	}
+	b := &builder{
+		Plan:       &Plan{Options: options, Conditions: fullConditions},
+		parameters: design.Parameters{Seed: options.Seed, ServiceScale: 1, EventHeavy: selected.eventHeavy},
+		definition: selected, random: rand.New(rand.NewPCG(options.Seed, 1)),
+	}
+	if err := b.buildProduction(); err != nil {
+		return nil, err
+	}
+	if err := b.buildLab(); err != nil {
+		return nil, err
+	}
+	if selected.changePlan != nil {
+		selected.changePlan(b)
+	}
+	b.pilot.sizeWorkerPools()
+	if options.ProfileProduction {
+		b.Profiled, b.ProfiledRate = b.Production, b.pilot.predictTotalRate()
+	}
+	if options.Provoke && b.Production.Provocation == nil {
+		return nil, input.Errorf("application %s has no refusal to provoke", options.Application)
+	}
+	return b.Plan, errors.Join(b.Production.Compile(), b.Profiled.Compile())
+}
+
+// resolveScenario fills in the defaults, checks the limits and returns the scenario.
+func (o *Options) resolveScenario() (*definition, error) {
+	o.Application, o.Scenario = cmp.Or(o.Application, "signalling"), cmp.Or(o.Scenario, "full")
+	selected := findDefinition(o.Scenario)
+	if selected == nil {
+		return nil, input.Errorf("unknown scenario %q; expected one of %s", o.Scenario, strings.Join(ListNames(), ", "))
+	}
+	if applications[o.Application] == nil {
+		return nil, input.Errorf("unknown application %q; expected signalling or random", o.Application)
+	}
+	o.HostCount, o.HostRate = cmp.Or(o.HostCount, DefaultHostCount), cmp.Or(o.HostRate, DefaultHostRate)
+	o.Duration, o.QueryCount = cmp.Or(o.Duration, selected.minDuration, 6*time.Second), cmp.Or(o.QueryCount, DefaultQueryCount)
+	if o.ProfileProduction {
+		o.ProfileMessages = cmp.Or(o.ProfileMessages, DefaultProductionProfileMessages)
+	}
+	o.ProfileMessages = cmp.Or(o.ProfileMessages, DefaultProfileMessages)
+	return selected, errors.Join(
+		checkRange("host count", o.HostCount, design.MinHostCount, MaxHostCount),
+		checkRange("host rate", o.HostRate, MinHostRate, MaxHostRate),
+		checkRange("duration", o.Duration, max(MinDuration, selected.minDuration), MaxDuration),
+		checkRange("query count", o.QueryCount, 1, MaxQueryCount),
+		checkRange("profile message count", o.ProfileMessages, 1, MaxProfileMessages))
+}
+
+func checkRange[T cmp.Ordered](name string, value, low, high T) error {
+	if low <= value && value <= high {
+		return nil
+	}
+	return input.Errorf("%s %v is outside the range %v to %v", name, value, low, high)
+}
+
+type builder struct {
+	*Plan
+	definition *definition
+	parameters design.Parameters
+	pilot      *pilot // of production
+	random     *rand.Rand
+}
+
+// deploySystem builds a new copy of the application and calibrates it to hostRate.
+func (b *builder) deploySystem(hostCount int, hostRate float64) (*pilot, error) {
+	system := applications[b.Application](b.parameters).Deploy(hostCount, rand.New(rand.NewPCG(b.Seed, 0)))
+	if b.definition.changeApplication != nil {
+		b.definition.changeApplication(system, rand.New(rand.NewPCG(b.Seed, 2)))
+	}
+	measured, err := runPilot(system, b.Seed)
+	if err == nil {
+		measured.calibrateRates(hostRate * float64(hostCount))
+	}
+	return measured, err
+}
+
+// buildProduction scales service times on a reference deployment, so that the application is the same at
+// every size and rate, and then deploys it.
+func (b *builder) buildProduction() error {
+	reference, err := b.deploySystem(DefaultHostCount, DefaultHostRate)
+	if err != nil {
+		return err
+	}
+	b.parameters.ServiceScale = reference.findServiceScale()
+	if b.pilot, err = b.deploySystem(b.HostCount, b.HostRate); err != nil {
+		return err
+	}
+	b.Production = b.pilot.system
+	if b.definition.separatePeers {
+		if err := design.SeparatePeers(b.Production); err != nil {
+			return input.Errorf("scenario %s: %w", b.Scenario, err)
+		}
+	}
+	return nil
+}
+
+func (b *builder) buildLab() error {
+	hostCount := min(max(b.HostCount/3, design.MinHostCount), maxLabHostCount)
+	lab, err := b.deploySystem(hostCount, labLoadShare*b.HostRate)
+	if err != nil {
+		return err
+	}
+	lab.sizeWorkerPools()
+	design.PlaceInLab(lab.system, b.random)
+	b.Profiled, b.ProfiledRate, b.Structure = lab.system, lab.predictTotalRate(), lab.system.Handlers
+	return nil
+}

@@ -1,0 +1,28 @@
+package simulate
+
+// Clock is the raw clock of one host.
+type Clock struct {
+	origin int64 // the true time at which the offset applies without drift
+	offset int64
+	drift  float64
+	// At the true time StepTime the clock jumps by StepSize, which may be 0 or negative.
+	StepTime, StepSize int64
+}
+
+// ReadAt returns the clock's reading at a true time.
+func (c Clock) ReadAt(trueTime int64) int64 {
+	reading := trueTime + c.offset + int64(float64(trueTime-c.origin)*c.drift)
+	if trueTime >= c.StepTime {
+		reading += c.StepSize
+	}
+	return reading
+}
+
+func (s *simulator) sampleClock() Clock {
+	sampleSigned := func(limit float64) float64 { return (s.random.Float64() - 0.5) * 2 * limit }
+	clock := Clock{origin: s.Span.Start, offset: int64(sampleSigned(float64(s.Skew) / 2)), drift: sampleSigned(s.Drift)}
+	if s.ClockStep > 0 && s.random.IntN(3) == 0 {
+		clock.StepTime, clock.StepSize = s.sampleMiddleTime(), int64(sampleSigned(float64(s.ClockStep)))
+	}
+	return clock
+}

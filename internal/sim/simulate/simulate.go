@@ -1,0 +1,148 @@
+// Package simulate runs an app.System as a seeded discrete-event simulation. It models TCP, UDP, taps
+// and clocks, writes capture files, and records ground truth.
+package simulate
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/timeline"
+)
+
+// Conditions are the imperfections of the network, the taps and the clocks. Losses are shares of packets.
+type Conditions struct {
+	TapLoss       float64       // in bursts that are independent between taps
+	SharedTapLoss float64       // in bursts that affect all taps at once
+	TCPLoss       float64       // by the network; the sender retransmits
+	UDPLoss       float64       // by the network
+	Skew          time.Duration // the width of the range of clock offsets
+	Drift         float64       // the largest relative rate error of a clock
+	ClockStep     time.Duration // if not 0, a third of the clocks step once by up to this much, either way
+	Wrap          bool          // sequence numbers start just before they wrap
+	CrashCount    int           // controller processes that die and restart during the capture
+}
+
+// Config describes one simulation.
+type Config struct {
+	Conditions
+	Seed uint64
+	// Span is the captured time, on the true clock. Sources and timers start Warmup before it and stop at
+	// its end; the simulation then runs until every trace has ended.
+	Span   timeline.Range
+	Warmup time.Duration
+	// CaptureDirectory receives one HOST.pcap for each captured host. If it is empty there are no taps.
+	CaptureDirectory string
+	// ProvokeTime, if not 0, is the time at which the system's provocation starts.
+	ProvokeTime int64
+	// Result.Traces holds every trace if KeepAll is set. Otherwise it holds those with a failure message,
+	// an unanswered call, or a packet whose raw capture time lies in one of KeepWindows.
+	KeepAll     bool
+	KeepWindows []timeline.Range
+}
+
+// Result is the ground truth of a simulation.
+type Result struct {
+	Traces     []*Trace
+	Flows      []*Flow
+	Clocks     []Clock // by host
+	Properties Properties
+}
+
+const (
+	localTransit = 16 * time.Microsecond
+	transitSigma = 0.3
+	downtime     = 200 * time.Millisecond
+	// cancellationInterval is the simulated time between checks of the context.
+	cancellationInterval = int64(50 * time.Millisecond)
+)
+
+// simulator is the app.Runtime of every node.
+type simulator struct {
+	*eventQueue
+	Config
+	recorder
+	system   *app.System
+	random   *rand.Rand
+	nodes    []*app.Node
+	clocks   []Clock
+	taps     []*tap // by host; nil where there is none
+	network  network
+	counters counters
+}
+
+// Run simulates system, which must be compiled. Equal arguments give equal results and files.
+func Run(ctx context.Context, system *app.System, config Config) (*Result, error) {
+	s := &simulator{
+		eventQueue: newEventQueue(config.Span.Start - int64(config.Warmup)), Config: config, system: system,
+		random: rand.New(rand.NewPCG(config.Seed, 1<<32)), network: newNetwork(), counters: newCounters(system),
+	}
+	for host := range system.Hosts {
+		node := app.NewNode(system, host, s, config.Seed)
+		node.ObserveGap = s.counters.countGap
+		node.Start()
+		s.Schedule(config.Span.End, node.Stop)
+		if config.ProvokeTime != 0 {
+			s.Schedule(config.ProvokeTime, func() { node.ProvokeRefusal() })
+		}
+		s.nodes, s.clocks = append(s.nodes, node), append(s.clocks, s.sampleClock())
+	}
+	for range config.CrashCount {
+		host := s.random.IntN(system.CountCapturedHosts())
+		s.Schedule(s.sampleMiddleTime(), func() {
+			s.nodes[host].Crash(downtime)
+			s.resetConnections(host)
+		})
+	}
+	err := s.openTaps()
+	for limit := s.now; err == nil && s.runUntil(limit); limit += cancellationInterval {
+		err = ctx.Err()
+	}
+	if err := errors.Join(err, s.closeTaps()); err != nil {
+		return nil, err
+	}
+	s.keepUnanswered()
+	return &Result{Traces: s.keptTraces, Flows: s.network.flows, Clocks: s.clocks, Properties: s.measureProperties()}, nil
+}
+
+// sampleMiddleTime returns a time in the middle half of the capture, where queries lie.
+func (s *simulator) sampleMiddleTime() int64 {
+	length := s.Span.End - s.Span.Start
+	return s.Span.Start + length/4 + s.random.Int64N(length/2+1)
+}
+
+func (s *simulator) sampleEvent(probability float64) bool { return s.random.Float64() < probability }
+
+// Send implements app.Runtime.
+func (s *simulator) Send(message *app.Message) {
+	local := s.system.IsLocal(message)
+	var stream *stream
+	if !local && message.Type.Transport == app.TCP {
+		if stream = s.findStream(message); stream.closed {
+			return // the write of a reply to a reset connection fails
+		}
+	}
+	step := s.recordStep(message, s.now, s.KeepAll)
+	s.countStep(step, local)
+	switch {
+	case message.Type.Kind == app.KindTimer:
+		s.scheduleDelivery(step, s.now)
+	case local:
+		s.scheduleDelivery(step, s.now+app.SampleLogNormal(s.random, localTransit, transitSigma))
+	case stream != nil:
+		s.writeStream(stream, step)
+	default:
+		s.writeDatagram(step)
+	}
+}
+
+func (s *simulator) scheduleDelivery(step *Step, deadline int64) {
+	s.Schedule(deadline, func() {
+		if node := s.nodes[s.system.Components[step.To].Host]; !node.IsDown() {
+			s.recordDelivery(step, s.now)
+			node.Deliver(step.Message)
+		}
+	})
+}

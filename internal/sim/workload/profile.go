@@ -1,0 +1,83 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/timeline"
+)
+
+const (
+	profileAge     = 7 * 24 * time.Hour
+	tracesPerWrite = 1024
+)
+
+type profileLine struct {
+	ID          string            `json:"id"`
+	Parent      *string           `json:"parent"`
+	Kind        app.Kind          `json:"kind"`
+	Type        string            `json:"type"`
+	From        string            `json:"from"`
+	FromClass   string            `json:"from_class"`
+	FromHost    string            `json:"from_host"`
+	To          string            `json:"to"`
+	ToClass     string            `json:"to_class"`
+	ToHost      string            `json:"to_host"`
+	SendTime    int64             `json:"send_ns"`
+	ReceiveTime *int64            `json:"receive_ns"`
+	Fields      map[string]uint64 `json:"fields"`
+}
+
+// writeProfile simulates the profiled system, with a seed and clocks of its own, and writes every step.
+func writeProfile(writer io.Writer, plan *scenario.Plan) error {
+	start := captureStart - int64(profileAge)
+	result, err := simulate.Run(context.Background(), plan.Profiled, simulate.Config{
+		Conditions: simulate.Conditions{Skew: plan.Conditions.Skew, Drift: plan.Conditions.Drift, TCPLoss: plan.Conditions.TCPLoss},
+		Span:       timeline.Range{Start: start, End: start + int64(float64(plan.ProfileMessages)/plan.ProfiledRate*1e9)},
+		Seed:       ^plan.Seed, KeepAll: true,
+	})
+	if err != nil {
+		return err
+	}
+	var lines []profileLine
+	for traces := range slices.Chunk(result.Traces, tracesPerWrite) {
+		lines = lines[:0]
+		for _, trace := range traces {
+			for _, step := range trace.Steps {
+				lines = append(lines, newProfileLine(plan.Profiled, result.Clocks, step))
+			}
+		}
+		if err := truth.WriteLines(writer, lines); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatProfileID(step *simulate.Step) string {
+	return fmt.Sprintf("m%d.%d", step.Trace.ID, step.Index)
+}
+
+func newProfileLine(system *app.System, clocks []simulate.Clock, step *simulate.Step) profileLine {
+	from, to := &system.Components[step.From], &system.Components[step.To]
+	line := profileLine{
+		ID: formatProfileID(step), Kind: step.Type.Kind, Type: step.Type.Name,
+		From: from.Name, FromClass: from.Class, FromHost: system.Hosts[from.Host].Name,
+		To: to.Name, ToClass: to.Class, ToHost: system.Hosts[to.Host].Name,
+		SendTime: clocks[from.Host].ReadAt(step.SendTime), Fields: step.DescribeFields(),
+	}
+	if parent := step.FindParent(); parent != nil {
+		line.Parent = new(formatProfileID(parent))
+	}
+	if step.ReceiveTime != 0 {
+		line.ReceiveTime = new(clocks[to.Host].ReadAt(step.ReceiveTime))
+	}
+	return line
+}

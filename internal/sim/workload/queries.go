@@ -1,0 +1,205 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/timeline"
+)
+
+const (
+	// Query windows keep queryMargin from both ends of the captures, and their traces keep traceMargin.
+	queryMargin = 1500 * time.Millisecond
+	traceMargin = time.Second
+	// A failure query's window reaches 1 to maxWindowPadding whole milliseconds beyond its message.
+	maxWindowPadding = 6
+	// A window query selects about windowMessageCount messages. Later candidates replace windows whose
+	// traces reach outside the captures.
+	windowQueryCount     = 2
+	windowCandidateCount = 4
+	windowMessageCount   = 2000
+	// indexInterval is the width of a bucket of the failure index.
+	indexInterval = int64(10 * time.Millisecond)
+	timeLayout    = "2006-01-02T15:04:05.000000000Z"
+)
+
+func shrinkRange(span timeline.Range, margin time.Duration) timeline.Range {
+	return timeline.Range{Start: span.Start + int64(margin), End: span.End - int64(margin)}
+}
+
+func newQuery(window timeline.Range) *query {
+	formatTime := func(t int64) string { return time.Unix(0, t).UTC().Format(timeLayout) }
+	return &query{Start: formatTime(window.Start), End: formatTime(window.End), window: window}
+}
+
+// listCandidateWindows returns disjoint windows, each long enough to hold windowMessageCount messages.
+func listCandidateWindows(plan *scenario.Plan, span timeline.Range) (windows []timeline.Range) {
+	allowed := shrinkRange(span, queryMargin+plan.Conditions.Skew)
+	spacing := (allowed.End - allowed.Start) / windowCandidateCount
+	length := min(spacing, int64(2*windowMessageCount/(plan.HostRate*float64(plan.HostCount))*1e9))
+	for i := range int64(windowCandidateCount) {
+		start := allowed.Start + i*spacing
+		windows = append(windows, timeline.Range{Start: start, End: start + length})
+	}
+	return windows
+}
+
+type queryGenerator struct {
+	plan   *scenario.Plan
+	result *simulate.Result
+	span   timeline.Range
+	random *rand.Rand
+	// failureIndex holds failure messages and unanswered calls by raw capture time over indexInterval.
+	failureIndex map[int64][]*simulate.Step
+}
+
+func newQueryGenerator(plan *scenario.Plan, result *simulate.Result, span timeline.Range) *queryGenerator {
+	g := &queryGenerator{plan, result, span, rand.New(rand.NewPCG(plan.Seed, 3)), map[int64][]*simulate.Step{}}
+	g.visitObservedSteps(func(step *simulate.Step) {
+		if !step.Type.Failure && !isUnanswered(step) {
+			return
+		}
+		for _, sighting := range step.Sightings {
+			first, last := min(sighting.First, sighting.Last), max(sighting.First, sighting.Last)
+			for bucket := first / indexInterval; !sighting.IsEmpty() && bucket <= last/indexInterval; bucket++ {
+				g.failureIndex[bucket] = append(g.failureIndex[bucket], step)
+			}
+		}
+	})
+	return g
+}
+
+func (g *queryGenerator) visitObservedSteps(visit func(*simulate.Step)) {
+	for _, trace := range g.result.Traces {
+		for _, step := range trace.Steps {
+			if step.IsObserved() {
+				visit(step)
+			}
+		}
+	}
+}
+
+// isAnswerable reports whether q selects something, and the captures hold all of its traces.
+func (g *queryGenerator) isAnswerable(q *query) bool {
+	allowed := shrinkRange(g.span, traceMargin)
+	for _, step := range slices.Concat(q.selected, q.optional) {
+		if !allowed.Contains(step.Trace.Steps[0].SendTime) || !allowed.Contains(step.Trace.FindEndTime()) {
+			return false
+		}
+	}
+	return len(q.selected) > 0 && shrinkRange(g.span, queryMargin).Intersect(q.window) == q.window
+}
+
+// generateWindowQueries shortens candidate windows until each selects about windowMessageCount messages.
+func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (queries []*query) {
+	for _, window := range candidates {
+		var entryTimes []int64
+		g.visitObservedSteps(func(step *simulate.Step) {
+			entryTime := window.End
+			for _, sighting := range step.Sightings {
+				if window.Contains(sighting.First) {
+					entryTime = min(entryTime, sighting.First)
+				}
+			}
+			if entryTime < window.End {
+				entryTimes = append(entryTimes, entryTime)
+			}
+		})
+		if slices.Sort(entryTimes); len(entryTimes) > windowMessageCount {
+			window.End = entryTimes[windowMessageCount]
+		}
+		q := newQuery(window)
+		g.visitObservedSteps(func(step *simulate.Step) { q.addIfSelected(g.plan.Production, step) })
+		if g.isAnswerable(q) {
+			if queries = append(queries, q); len(queries) == windowQueryCount {
+				break
+			}
+		}
+	}
+	return queries
+}
+
+// generateFailureQueries returns one query for each of a random sample of failing traces. The provoked
+// refusal comes first, then the traces that the scenario affects.
+func (g *queryGenerator) generateFailureQueries() (queries []*query) {
+	addQuery := func(q *query) {
+		if g.selectFailures(q); g.isAnswerable(q) {
+			queries = append(queries, q)
+		}
+	}
+	if provocation := g.plan.Production.Provocation; g.plan.Provoke {
+		g.visitObservedSteps(func(step *simulate.Step) {
+			if step.Type.Name == provocation.RefusalType && step.DescribeFields()[provocation.KeyField] == provocation.Second.Key {
+				q, _ := g.sampleWindow(step)
+				q.Type, q.Fields = provocation.RefusalType, map[string]uint64{provocation.KeyField: provocation.Second.Key}
+				addQuery(q)
+			}
+		})
+	}
+	for _, trace := range g.rankTraces() {
+		if len(queries) >= g.plan.QueryCount {
+			break
+		}
+		failures := slices.DeleteFunc(slices.Clone(trace.Steps), func(s *simulate.Step) bool { return !s.Type.Failure || !s.IsObserved() })
+		if len(failures) > 0 {
+			addQuery(g.sampleFailureQuery(failures[g.random.IntN(len(failures))]))
+		}
+	}
+	return queries
+}
+
+func (g *queryGenerator) rankTraces() []*simulate.Trace {
+	var affected, others []*simulate.Trace
+	for _, index := range g.random.Perm(len(g.result.Traces)) {
+		if trace := g.result.Traces[index]; g.plan.IsAffected != nil && g.plan.IsAffected(g.result, trace) {
+			affected = append(affected, trace)
+		} else {
+			others = append(others, trace)
+		}
+	}
+	return append(affected, others...)
+}
+
+// sampleWindow returns a query without filters around one sighting of step, and the host of that tap.
+func (g *queryGenerator) sampleWindow(step *simulate.Step) (*query, int) {
+	const millisecond = int64(time.Millisecond)
+	side := g.random.IntN(2)
+	if !step.Sightings[side].IsWhole() {
+		side = 1 - side
+	}
+	start := step.Sightings[side].First / millisecond * millisecond
+	samplePadding := func() int64 { return (1 + g.random.Int64N(maxWindowPadding)) * millisecond }
+	return newQuery(timeline.Range{Start: start - samplePadding(), End: start + millisecond + samplePadding()}), step.Flow.Hosts[side]
+}
+
+// sampleFailureQuery returns one of four forms in which an engineer could ask for a failure message.
+func (g *queryGenerator) sampleFailureQuery(step *simulate.Step) *query {
+	system := g.plan.Production
+	q, host := g.sampleWindow(step)
+	switch form, field := g.random.IntN(4), step.Type.Fields[0]; {
+	case form == 0:
+		q.Host, q.Failures = system.Hosts[host].Name, true
+	case form == 1:
+		q.Component, q.Failures = system.Components[step.From].Name, true
+	case form == 2 && field.Name != "":
+		q.Type, q.Fields = step.Type.Name, map[string]uint64{field.Name: step.Values[field.Variable]}
+	default:
+		q.Component, q.Type = system.Components[step.From].Name, step.Type.Name
+	}
+	return q
+}
+
+func (g *queryGenerator) selectFailures(q *query) {
+	visited := map[*simulate.Step]bool{}
+	for bucket := q.window.Start / indexInterval; bucket <= q.window.End/indexInterval; bucket++ {
+		for _, step := range g.failureIndex[bucket] {
+			if !visited[step] {
+				visited[step] = true
+				q.addIfSelected(g.plan.Production, step)
+			}
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package workload
+
+import (
+	"slices"
+
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/timeline"
+)
+
+// query is one line of a query file, with the messages that it truly selects. Selection is implemented
+// here independently of the product, since it is the oracle for the product's.
+type query struct {
+	Start     string            `json:"start"`
+	End       string            `json:"end"`
+	Host      string            `json:"host,omitempty"`
+	Component string            `json:"component,omitempty"`
+	Type      string            `json:"type,omitempty"`
+	Fields    map[string]uint64 `json:"fields,omitempty"` // own fields of Type
+	Failures  bool              `json:"failures,omitempty"`
+
+	window             timeline.Range
+	selected, optional []*simulate.Step
+}
+
+type selection int
+
+const (
+	notSelected selection = iota
+	optionallySelected
+	certainlySelected
+)
+
+// addIfSelected adds a message between hosts to q.selected or q.optional, if q selects it.
+func (q *query) addIfSelected(system *app.System, step *simulate.Step) {
+	result := notSelected
+	for side, sighting := range step.Sightings {
+		if q.Host == "" || q.Host == system.Hosts[step.Flow.Hosts[side]].Name {
+			result = max(result, q.matchTime(sighting))
+		}
+	}
+	if result == notSelected || !step.IsObserved() {
+		return
+	}
+	switch min(result, q.matchFilters(system, step)) {
+	case certainlySelected:
+		q.selected = append(q.selected, step)
+	case optionallySelected:
+		q.optional = append(q.optional, step)
+	}
+}
+
+func (q *query) matchTime(sighting simulate.Sighting) selection {
+	packets := timeline.Range{Start: min(sighting.First, sighting.Last), End: max(sighting.First, sighting.Last) + 1}
+	switch {
+	case sighting.IsEmpty() || !q.window.Overlaps(packets):
+		return notSelected
+	case sighting.IsWhole() && q.window.Intersect(packets) == packets:
+		return certainlySelected
+	default:
+		return optionallySelected
+	}
+}
+
+func (q *query) matchFilters(system *app.System, step *simulate.Step) selection {
+	if q.Type != "" && q.Type != step.Type.Name ||
+		!slices.Contains([]string{"", system.Components[step.From].Name, system.Components[step.To].Name}, q.Component) {
+		return notSelected
+	}
+	for name, value := range q.Fields {
+		if step.DescribeFields()[name] != value {
+			return notSelected
+		}
+	}
+	switch {
+	case !q.Failures || step.Type.Failure:
+		return certainlySelected
+	case isUnanswered(step): // whether the captures prove it is the product's judgement
+		return optionallySelected
+	default:
+		return notSelected
+	}
+}
+
+func isUnanswered(step *simulate.Step) bool { return step.Type.Kind == app.KindCall && !step.Answered }

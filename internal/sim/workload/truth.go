@@ -1,0 +1,96 @@
+package workload
+
+import (
+	"maps"
+	"slices"
+
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
+)
+
+// buildTruth returns the truth of the queries, the traces that they reference, and every flow.
+func buildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, windowQueries []*query) *truth.File {
+	system := plan.Production
+	file := &truth.File{Header: truth.Header{
+		Workload: plan.Application + "-" + plan.Scenario, Seed: plan.Seed, ComponentHosts: map[string]string{},
+	}}
+	for index, component := range system.Components {
+		file.Header.ComponentHosts[component.Name] = system.HostOf(index).Name
+	}
+	referenced := map[int]*simulate.Trace{}
+	referenceSteps := func(steps []*simulate.Step) (references []truth.StepRef) {
+		for _, step := range steps {
+			referenced[step.Trace.ID] = step.Trace
+			references = append(references, truth.StepRef{Trace: step.Trace.ID, Step: step.Index})
+		}
+		return references
+	}
+	addQueries := func(name string, queries []*query) {
+		for index, q := range queries {
+			file.Queries = append(file.Queries,
+				truth.Query{File: name, Index: index, Selected: referenceSteps(q.selected), Optional: referenceSteps(q.optional)})
+		}
+	}
+	addQueries(QueriesFile, failureQueries)
+	addQueries(WindowQueriesFile, windowQueries)
+	for _, id := range slices.Sorted(maps.Keys(referenced)) {
+		trace := truth.Trace{ID: id}
+		for _, step := range referenced[id].Steps {
+			trace.Steps = append(trace.Steps, convertStep(system, step))
+		}
+		file.Traces = append(file.Traces, trace)
+	}
+	for _, flow := range result.Flows {
+		if len(flow.ObservedSequences) > 0 {
+			file.Flows = append(file.Flows, truth.Flow{
+				Transport: string(flow.Transport), Source: flow.Source.String(), Destination: flow.Destination.String(),
+				Sequences: flow.ObservedSequences,
+			})
+		}
+	}
+	return file
+}
+
+func convertStep(system *app.System, step *simulate.Step) truth.Step {
+	converted := truth.Step{
+		Label: truth.Inferred, Kind: string(step.Type.Kind), Type: step.Type.Name,
+		From: system.Components[step.From].Name, To: system.Components[step.To].Name,
+		Fields: step.DescribeFields(), SendTime: step.SendTime, TimedOut: step.TimedOut, Unmodeled: step.Unmodeled,
+	}
+	if parent := step.FindParent(); parent != nil {
+		converted.Parent = &parent.Index
+	}
+	if step.ReceiveTime != 0 {
+		converted.ReceiveTime = &step.ReceiveTime
+	}
+	if step.Type.Failure {
+		converted.Cause = &step.FindCause().Index
+	}
+	if holder := step.LockHolder; holder != nil {
+		converted.LockedBy = &truth.LockHolder{Type: holder.Request.Type.Name, Fields: holder.Request.DescribeFields(), LockTime: holder.Time}
+	}
+	if step.Flow != nil {
+		addEvidence(&converted, system, step)
+	}
+	return converted
+}
+
+func addEvidence(converted *truth.Step, system *app.System, step *simulate.Step) {
+	flow := step.Flow
+	converted.Label = truth.Lost
+	converted.Wire = &truth.Wire{
+		Transport: string(flow.Transport), Source: flow.Source.String(), Destination: flow.Destination.String(),
+		Sequence: uint64(step.Sequence),
+	}
+	for side, direction := range []string{simulate.Sender: truth.DirectionSend, simulate.Receiver: truth.DirectionReceive} {
+		host, sighting := system.Hosts[flow.Hosts[side]], step.Sightings[side]
+		if sighting.IsWhole() {
+			converted.Label = truth.Observed
+			converted.Evidence = append(converted.Evidence, truth.Evidence{Host: host.Name, Direction: direction, CaptureTime: sighting.First})
+		} else if sighting.IsEmpty() && host.Captured {
+			converted.MissedBy = append(converted.MissedBy, host.Name)
+		}
+	}
+}

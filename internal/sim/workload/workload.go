@@ -1,0 +1,110 @@
+// Package workload writes the files of a simulated workload: model inputs, captures, queries and truth.
+package workload
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/timeline"
+)
+
+// The entries of a workload directory.
+const (
+	ProtocolFile      = "protocol.yaml"
+	DeploymentFile    = "deployment.yaml"
+	StructureFile     = "structure.yaml"
+	ProfileFile       = "profile.jsonl"
+	CaptureDirectory  = "captures"
+	QueriesFile       = "queries.jsonl"
+	WindowQueriesFile = "window-queries.jsonl"
+	TruthFile         = "truth.jsonl"
+)
+
+// warmup lets connections open and requests accumulate before the captures start.
+const warmup = 600 * time.Millisecond
+
+// captureStart is the true time at which every workload's captures start.
+var captureStart = time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC).UnixNano()
+
+// Summary describes a written workload.
+type Summary struct {
+	simulate.Properties
+	QueryCount, WindowQueryCount int
+}
+
+// Write simulates plan into directory, whose captures subdirectory must be absent or empty.
+func Write(ctx context.Context, plan *scenario.Plan, directory string) (*Summary, error) {
+	config := simulate.Config{
+		Conditions: plan.Conditions, Seed: plan.Seed, Warmup: warmup,
+		Span:             timeline.Range{Start: captureStart, End: captureStart + int64(plan.Duration)},
+		CaptureDirectory: filepath.Join(directory, CaptureDirectory),
+	}
+	if err := createEmptyDirectory(config.CaptureDirectory); err != nil {
+		return nil, err
+	}
+	config.KeepWindows = listCandidateWindows(plan, config.Span)
+	if plan.Provoke {
+		config.ProvokeTime = config.Span.Start + int64(queryMargin)
+	}
+	inputsWritten := make(chan error, 1)
+	go func() { inputsWritten <- WriteModelInputs(plan, directory) }()
+	result, err := simulate.Run(ctx, plan.Production, config)
+	if err := errors.Join(err, <-inputsWritten); err != nil {
+		return nil, err
+	}
+	generator := newQueryGenerator(plan, result, config.Span)
+	failures, windows := generator.generateFailureQueries(), generator.generateWindowQueries(config.KeepWindows)
+	return &Summary{result.Properties, len(failures), len(windows)}, errors.Join(
+		writeLinesFile(filepath.Join(directory, QueriesFile), failures),
+		writeLinesFile(filepath.Join(directory, WindowQueriesFile), windows),
+		writeFile(filepath.Join(directory, TruthFile), buildTruth(plan, result, failures, windows).Write))
+}
+
+// WriteModelInputs writes the protocol, the deployment, the structure (if the plan has one) and the profile.
+func WriteModelInputs(plan *scenario.Plan, directory string) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return &input.Error{Err: err}
+	}
+	texts := map[string][]byte{ProtocolFile: plan.Production.FormatProtocol(), DeploymentFile: plan.Production.FormatDeployment()}
+	if plan.Structure != nil {
+		texts[StructureFile] = app.FormatStructure(plan.Structure)
+	}
+	for name, text := range texts {
+		if err := os.WriteFile(filepath.Join(directory, name), text, 0o644); err != nil {
+			return err
+		}
+	}
+	return writeFile(filepath.Join(directory, ProfileFile), func(writer io.Writer) error { return writeProfile(writer, plan) })
+}
+
+func createEmptyDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return &input.Error{Err: err}
+	}
+	entries, err := os.ReadDir(path)
+	if len(entries) > 0 {
+		return input.Errorf("%s is not empty; remove it or choose another output directory", path)
+	}
+	return err
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+func writeLinesFile[T any](path string, values []T) error {
+	return writeFile(path, func(writer io.Writer) error { return truth.WriteLines(writer, values) })
+}
