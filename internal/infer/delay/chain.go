@@ -1,0 +1,147 @@
+package delay
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Chain is the sum of the unobserved delays since a wire event. Chains form a trie that grows on demand
+// and is safe for concurrent use. A chain's values depend only on its sequence of delays, and equal
+// sequences are the same pointer.
+type Chain struct {
+	// Typical is the sum of the medians of the delays.
+	Typical Ticks
+
+	parent   *Chain
+	link     link
+	depth    int32
+	inbound  bool
+	trie     *Trie
+	children atomic.Pointer[[]*Chain]
+	sum      atomic.Pointer[Distribution]
+	tables   [noiseLevels + 1]atomic.Pointer[table]
+}
+
+// link is one delay, or the later of two parallel chains.
+type link struct {
+	delay       *Delay
+	left, right *Chain
+}
+
+// Delay is the duration of one step.
+type Delay struct {
+	Median, Longest Ticks // Longest is exceeded with probability 0.002
+	distribution    *Distribution
+}
+
+// NewDelay wraps distribution.
+func NewDelay(distribution *Distribution) *Delay {
+	return &Delay{distribution.Quantile(0.5), distribution.Quantile(0.998), distribution}
+}
+
+// Trie holds the empty chains.
+type Trie struct {
+	// AfterInbound starts at a received message; AfterOutbound at a sent one.
+	AfterInbound, AfterOutbound *Chain
+	mutex                       sync.Mutex
+	size                        atomic.Int64
+}
+
+// NewTrie returns a trie without delays.
+func NewTrie() *Trie {
+	trie := new(Trie)
+	trie.AfterInbound = &Chain{inbound: true, trie: trie}
+	trie.AfterOutbound = &Chain{trie: trie}
+	return trie
+}
+
+// Size returns the approximate memory use in bytes.
+func (t *Trie) Size() int64 { return t.size.Load() }
+
+// IsEmpty reports whether c has no delay.
+func (c *Chain) IsEmpty() bool { return c.parent == nil }
+
+// Append returns c followed by delay.
+func (c *Chain) Append(delay *Delay) *Chain { return c.appendLink(link{delay: delay}) }
+
+// Depth returns the number of delays in c.
+func (c *Chain) Depth() int32 { return c.depth }
+
+// JoinAfter returns the later of two chains that share their first depth delays and are independent
+// from there on.
+func (c *Chain) JoinAfter(depth int32, other *Chain) *Chain {
+	prefix, left := c.split(depth)
+	_, right := other.split(depth)
+	switch {
+	case right.Typical <= left.Typical/4:
+		return c
+	case left.Typical <= right.Typical/4:
+		return other
+	}
+	return prefix.appendLink(link{left: left, right: right})
+}
+
+// split returns the first depth delays of c, and the rest as a chain of its own.
+func (c *Chain) split(depth int32) (prefix, suffix *Chain) {
+	if c.depth <= depth {
+		return c, c.trie.AfterOutbound
+	}
+	prefix, suffix = c.parent.split(depth)
+	return prefix, suffix.appendLink(c.link)
+}
+
+func (c *Chain) findChild(next link) (child *Chain, siblings []*Chain) {
+	if children := c.children.Load(); children != nil {
+		siblings = *children
+	}
+	for _, child := range siblings {
+		if child.link == next {
+			return child, nil
+		}
+	}
+	return nil, siblings
+}
+
+func (c *Chain) appendLink(next link) *Chain {
+	if child, _ := c.findChild(next); child != nil {
+		return child
+	}
+	c.trie.mutex.Lock()
+	defer c.trie.mutex.Unlock()
+	child, siblings := c.findChild(next)
+	if child != nil {
+		return child
+	}
+	child = &Chain{parent: c, link: next, depth: c.depth + 1, inbound: c.inbound, trie: c.trie}
+	if next.delay != nil {
+		child.Typical = min(c.Typical+next.delay.Median, MaxTicks)
+	} else {
+		child.Typical = min(c.Typical+max(next.left.Typical, next.right.Typical), MaxTicks)
+	}
+	c.children.Store(new(append(slices.Clip(siblings), child)))
+	c.trie.size.Add(160)
+	return child
+}
+
+func (c *Chain) computeSum() *Distribution {
+	sum := c.sum.Load()
+	if sum != nil {
+		return sum
+	}
+	switch {
+	case c.IsEmpty():
+		sum = new(Distribution)
+		sum.addAt(0, 1)
+	case c.link.delay != nil:
+		sum = c.link.delay.distribution
+	default:
+		sum = takeMaximum(c.link.left.computeSum(), c.link.right.computeSum())
+	}
+	if c.depth > 1 {
+		sum = convolve(c.parent.computeSum(), sum)
+	}
+	c.sum.Store(sum)
+	c.trie.size.Add(4 * binCount)
+	return sum
+}

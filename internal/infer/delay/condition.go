@@ -1,0 +1,151 @@
+package delay
+
+import (
+	"sync"
+
+	"kilntrace/internal/infer/logspace"
+)
+
+// Condition says how the delays of one component at one time differ from the profile's.
+// The zero value is the condition that is not known yet, whose densities are broad.
+type Condition struct {
+	// Noise selects the tap jitter and queueing delay, from 1 to noiseLevels.
+	Noise int8
+	// Slowdown multiplies every delay by 2^(Slowdown/4).
+	Slowdown int8
+	// Overhead is the time that a received and a sent message together spend between tap and application.
+	Overhead Ticks
+}
+
+// noises lists the tap jitter, and the probability and median of a wait in a queue, in nanoseconds.
+var noises = [...]struct{ jitter, waitShare, waitMedian float64 }{
+	{3e3, 0.005, 100e3},
+	{10e3, 0.01, 100e3},
+	{15e3, 0.2, 80e3},
+	{15e3, 0.45, 150e3},
+	{15e3, 0.65, 350e3},
+	{15e3, 0.8, 900e3},
+	{15e3, 0.9, 2500e3},
+	{15e3, 0.9, 8000e3},
+}
+
+const noiseLevels = len(noises)
+
+// Neighbors returns the conditions that differ from c by one increment.
+func (c Condition) Neighbors() []Condition {
+	overheadStep := max(c.Overhead/4, 12*Microsecond)
+	neighbors := make([]Condition, 0, 10)
+	for _, change := range [...]Condition{{Noise: 1}, {Slowdown: 1}, {Overhead: overheadStep}, {Noise: 1, Slowdown: -1}, {Slowdown: -1, Overhead: 2 * overheadStep}} {
+		for _, sign := range [...]int8{1, -1} {
+			next := Condition{c.Noise + sign*change.Noise, c.Slowdown + sign*change.Slowdown, c.Overhead + Ticks(sign)*change.Overhead}
+			if next.Noise >= 1 && int(next.Noise) <= noiseLevels && next.Overhead >= 0 && next.Slowdown >= -16 && next.Slowdown <= 24 {
+				neighbors = append(neighbors, next)
+			}
+		}
+	}
+	return neighbors
+}
+
+var noiseDistributions = sync.OnceValue(func() (result [noiseLevels]*Distribution) {
+	for level, noise := range noises {
+		var magnitude, jitter, wait Distribution
+		magnitude.addLogLogistic(noise.jitter, 0.6, 1)
+		jitter.addScaled(&magnitude, -1, 0, 1)
+		wait.addAt(0, float32(1-noise.waitShare))
+		wait.addLogLogistic(noise.waitMedian, 0.8, noise.waitShare)
+		result[level] = convolve(convolve(&magnitude, &jitter), &wait)
+	}
+	return result
+})
+
+// table is a distribution prepared for lookups.
+type table struct {
+	density    [binCount]float32 // per tick, at bin centers
+	survival   [binCount + 1]float32
+	long, tail Ticks
+}
+
+func (c *Chain) buildTable(noise int8) *table {
+	var mass Distribution
+	sum := c.computeSum()
+	if noise == 0 {
+		var overhead Ticks
+		if c.inbound {
+			overhead = 50 * Microsecond
+		}
+		idle, busy := convolve(sum, noiseDistributions()[1]), convolve(sum, noiseDistributions()[4])
+		mass.addScaled(idle, 0.5, 0, 0.05)
+		mass.addScaled(idle, 1, 0, 0.3)
+		mass.addScaled(idle, 1, overhead, 0.4)
+		mass.addScaled(idle, 2, overhead, 0.15)
+		mass.addScaled(busy, 1, overhead, 0.07)
+		mass.addScaled(busy, 4, overhead, 0.03)
+	} else {
+		mass = *convolve(sum, noiseDistributions()[noise-1])
+	}
+	result := &table{long: mass.Quantile(0.997), tail: mass.Quantile(0.99998)}
+	for bin := binCount - 1; bin >= 0; bin-- {
+		result.density[bin] = mass[bin] / float32(binEdges[bin+1]-binEdges[bin])
+		result.survival[bin] = result.survival[bin+1] + mass[bin]
+	}
+	c.tables[noise].Store(result)
+	c.trie.size.Add(8 * binCount)
+	return result
+}
+
+// Curve is the distribution of a chain under a condition.
+type Curve struct {
+	table    *table
+	speed    float32 // inverse of the slowdown factor
+	overhead Ticks
+}
+
+// Curve returns the distribution of c under condition.
+func (c *Chain) Curve(condition Condition) Curve {
+	curve := Curve{table: c.tables[condition.Noise].Load(), speed: float32((logspace.Score(-condition.Slowdown) * (logspace.Bit / 4)).Exp())}
+	if curve.table == nil {
+		curve.table = c.buildTable(condition.Noise)
+	}
+	if c.inbound {
+		curve.overhead = condition.Overhead
+	}
+	return curve
+}
+
+func (c Curve) normalize(t Ticks) Ticks {
+	return Ticks(min(max(float32(t-c.overhead)*c.speed, -float32(MaxTicks)), float32(MaxTicks)))
+}
+
+// Limit returns the delay that is exceeded with probability 0.003, or 0.00002 if includeTail is set.
+func (c Curve) Limit(includeTail bool) Ticks {
+	limit := c.table.long
+	if includeTail {
+		limit = c.table.tail
+	}
+	return Ticks(min(float32(limit)/c.speed, float32(MaxTicks))) + c.overhead
+}
+
+// Density returns the probability per tick of a delay t, averaged over t ± uncertainty.
+func (c Curve) Density(t, uncertainty Ticks) float32 {
+	if uncertainty > 8*Microsecond {
+		// The wider window allows for an uncertainty that is understated.
+		return float32(0.9*c.averageDensity(t, uncertainty)) + float32(0.1*c.averageDensity(t, uncertainty+min(2*uncertainty, Millisecond/2)))
+	}
+	t = c.normalize(t)
+	if t < binEdges[0] {
+		return 0
+	}
+	bin, fraction := locate(t)
+	return float32(c.speed * (c.table.density[bin] + float32(fraction*(c.table.density[bin+1]-c.table.density[bin]))))
+}
+
+func (c Curve) averageDensity(t, radius Ticks) float32 {
+	return max(c.Survival(t-radius)-c.Survival(t+radius), 0) / float32(2*radius)
+}
+
+// Survival returns the probability of a delay above t.
+func (c Curve) Survival(t Ticks) float32 {
+	t = min(max(c.normalize(t), binEdges[0]), binEdges[binCount]-1)
+	bin := findBin(t)
+	return min(c.table.survival[bin+1]+float32(c.table.density[bin]*float32(binEdges[bin+1]-t)), 1)
+}

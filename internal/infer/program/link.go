@@ -1,0 +1,117 @@
+package program
+
+import (
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/wire"
+)
+
+func (l *Library) indexDeployment() {
+	site := l.Model.Deployment
+	hosts := map[string]deployment.HostIndex{}
+	for index := range site.Hosts {
+		hosts[site.Hosts[index].Name] = deployment.HostIndex(index)
+	}
+	l.components = map[string]deployment.ComponentIndex{}
+	l.classMembers = map[string][]deployment.ComponentIndex{}
+	for index, component := range site.Components {
+		l.ComponentHosts = append(l.ComponentHosts, hosts[component.Host])
+		l.components[component.Name] = deployment.ComponentIndex(index)
+		l.classMembers[component.Class] = append(l.classMembers[component.Class], deployment.ComponentIndex(index))
+	}
+}
+
+// listPeers returns the components of class to which sender is configured to send.
+func (l *Library) listPeers(sender deployment.ComponentIndex, class string) []deployment.ComponentIndex {
+	components := l.Model.Deployment.Components
+	if components[sender].Peers == nil {
+		members := slices.Clone(l.classMembers[class])
+		if len(members) == 1 {
+			return members
+		}
+		return slices.DeleteFunc(members, func(member deployment.ComponentIndex) bool { return member == sender })
+	}
+	var peers []deployment.ComponentIndex
+	for _, name := range components[sender].Peers {
+		if peer := l.components[name]; components[peer].Class == class {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// FindSender returns the first component on host that can trigger receiver, or UnknownComponent.
+func (l *Library) FindSender(host deployment.HostIndex, receiver *Program) deployment.ComponentIndex {
+	source := l.Host(host)
+	for _, program := range source.Programs {
+		for index, instruction := range program.Messages {
+			if instruction.Type == receiver.Trigger && slices.Contains(program.Targets[index].Remote, receiver.Component) {
+				return program.Component
+			}
+		}
+	}
+	if !l.Model.Deployment.Hosts[host].IsCaptured() {
+		// The senders of roots have no rules.
+		class := l.Model.Deployment.Components[receiver.Component].Class
+		for _, component := range source.Components {
+			if slices.Contains(l.listPeers(component, class), receiver.Component) {
+				return component
+			}
+		}
+	}
+	return deployment.UnknownComponent
+}
+
+// linkHost instantiates the handlers of a host's components and resolves their receivers.
+func (l *Library) linkHost(hostIndex deployment.HostIndex) *Host {
+	host := new(Host)
+	for index, component := range l.Model.Deployment.Components {
+		if l.ComponentHosts[index] != hostIndex {
+			continue
+		}
+		host.Components = append(host.Components, deployment.ComponentIndex(index))
+		for _, handler := range l.handlers[component.Class] {
+			host.Programs = append(host.Programs, &Program{Handler: handler, Component: deployment.ComponentIndex(index)})
+		}
+	}
+	for _, program := range host.Programs {
+		for _, instruction := range program.Messages {
+			program.Targets = append(program.Targets, l.resolveTargets(host, program.Component, instruction))
+		}
+	}
+	summarize(host, l.Transit)
+	return host
+}
+
+func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, instruction *Instruction) Targets {
+	targets := Targets{Stream: -1}
+	if instruction.Operation == Reply {
+		return targets
+	}
+	for _, peer := range l.listPeers(sender, instruction.Class) {
+		if l.ComponentHosts[peer] != l.ComponentHosts[sender] {
+			targets.Remote = append(targets.Remote, peer)
+		} else if receiver := host.FindProgram(peer, instruction.Type); receiver != nil {
+			targets.Hidden = append(targets.Hidden, receiver)
+		}
+	}
+	if len(targets.Remote) > 0 {
+		stream := Stream{sender, instruction.Type}
+		if targets.Stream = slices.Index(host.Streams, stream); targets.Stream < 0 {
+			targets.Stream = len(host.Streams)
+			host.Streams = append(host.Streams, stream)
+		}
+	}
+	return targets
+}
+
+// FindProgram returns the handler of trigger at component, or nil.
+func (h *Host) FindProgram(component deployment.ComponentIndex, trigger wire.TypeIndex) *Program {
+	for _, program := range h.Programs {
+		if program.Component == component && program.Trigger == trigger {
+			return program
+		}
+	}
+	return nil
+}

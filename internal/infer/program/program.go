@@ -1,0 +1,145 @@
+// Package program compiles the model's per-class rules into per-component programs with probabilities.
+package program
+
+import (
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/model"
+	"kilntrace/internal/wire"
+)
+
+// MaxDepth limits the nesting of hidden activations, which bounds recursive rules.
+const MaxDepth = 10
+
+// The pseudo-types of Instruction.Outcomes and of a decision's context.
+const (
+	NoMessage wire.TypeIndex = -2
+	Timeout   wire.TypeIndex = -3
+)
+
+// Operation is the kind of an Instruction.
+type Operation uint8
+
+// The operations, as in model.Operation.
+const (
+	Call Operation = iota
+	Send
+	Reply
+	Return
+	Choice
+	Parallel
+	Loop
+)
+
+// Handler is a compiled model.Rule, shared by the components of its class.
+type Handler struct {
+	Name     string
+	Trigger  wire.TypeIndex
+	Kind     wire.Kind
+	Count    int
+	Period   delay.Ticks // mean interval of a timer
+	Bindings []Binding
+	Body     []Instruction
+	// Messages lists the Call, Send and Reply instructions by Instruction.Index.
+	Messages []*Instruction
+}
+
+// Instruction is a compiled model.Step.
+type Instruction struct {
+	Operation Operation
+	FanoutAll bool
+	Failure   bool // the message type is a failure
+	Index     int  // into Handler.Messages
+	Name      string
+	Type      wire.TypeIndex
+	Class     string
+	Delay     *delay.Delay
+	Spread    *delay.Delay
+	Bindings  []Binding
+	// Destination binds the receiving component; its Slot and KeySlot may be NoSlot.
+	Destination Binding
+	Timeout     delay.Ticks
+	Outcomes    []Outcome
+	// Branches holds the branches of a Choice or Parallel, the body of a Loop, or the cases of a Call.
+	Branches      [][]Instruction
+	MaxIterations int
+	decisions     []decision
+}
+
+// Outcome is one way in which a call ends.
+type Outcome struct {
+	Type     wire.TypeIndex // a reply type or Timeout
+	Score    logspace.Score
+	Failure  bool
+	Case     int // index into Instruction.Branches, or -1
+	Bindings []Binding
+}
+
+// FindOutcome returns the outcome with the given type, or nil.
+func (i *Instruction) FindOutcome(outcome wire.TypeIndex) *Outcome {
+	for index := range i.Outcomes {
+		if i.Outcomes[index].Type == outcome {
+			return &i.Outcomes[index]
+		}
+	}
+	return nil
+}
+
+// Slot is an index into the variables of an activation: first the local ones, then the trace-wide ones.
+type Slot int8
+
+// The layout of the slots.
+const (
+	NoSlot     Slot = -1
+	LocalSlots      = model.MaxVariables
+	SlotCount       = 2 * model.MaxVariables
+)
+
+// Binding is a compiled model.Binding.
+type Binding struct {
+	Field         int // index into the type's fields
+	Slot, KeySlot Slot
+	Fresh         bool
+	Fidelity      float32 // probability that a sent field equals the assigned slot
+	// Source identifies Values among all bindings; it is 0 if the distribution of values is not known.
+	Source int32
+	Lookup map[uint64]uint64
+}
+
+// ValueDistribution is the distribution of a field with few values, such as a reason code.
+type ValueDistribution struct {
+	Shares map[uint64]float32
+	Unseen float32 // probability of any value that the profile lacks
+}
+
+// Program is a handler at one component.
+type Program struct {
+	*Handler
+	Component deployment.ComponentIndex
+	// Targets holds the possible receivers of each instruction, by Instruction.Index.
+	Targets []Targets
+	// Summary describes a run that starts with this program.
+	Summary Summary
+}
+
+// Targets lists the components to which an instruction can send.
+type Targets struct {
+	Remote []deployment.ComponentIndex // on other hosts, in the order of the peers list
+	Hidden []*Program                  // the handlers of the receivers on the same host
+	// Stream is the index in Host.Streams of the instruction's wire messages; -1 if Remote is empty.
+	Stream int
+}
+
+// Stream identifies the calls or events of one type that one component sends to other hosts.
+type Stream struct {
+	From deployment.ComponentIndex
+	Type wire.TypeIndex
+}
+
+// Host holds the programs of one host.
+type Host struct {
+	Components []deployment.ComponentIndex
+	Programs   []*Program
+	Streams    []Stream
+}

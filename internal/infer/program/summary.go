@@ -1,0 +1,121 @@
+package program
+
+import "kilntrace/internal/infer/delay"
+
+// Summary is what static analysis can say about a program and the hidden activations under it.
+// Its slices are indexed by stream.
+type Summary struct {
+	// Sends is how often one run can send on a stream: 0, 1, or 2 for more than once.
+	Sends []uint8
+	// CanStart marks the streams on which the first wire message, in program order, can be.
+	CanStart []bool
+	// Reach estimates the longest time between two consecutive wire events, timeouts excluded.
+	Reach delay.Ticks
+	// LongestTimeout is 0 if no call has a timeout.
+	LongestTimeout delay.Ticks
+	// CallsRemote: the run can wait for another host.
+	CallsRemote bool
+	// OutlivesReply: it can do so after the reply to its trigger.
+	OutlivesReply bool
+	canBeSilent   bool
+}
+
+// summarize computes the summaries of a host's programs, hidden receivers first. A recursive reference
+// sees the summary of the previous pass.
+func summarize(host *Host, transit *delay.Delay) {
+	for range 2 {
+		analysis := analysis{streamCount: len(host.Streams), transit: transit, visited: map[*Program]bool{}}
+		for _, program := range host.Programs {
+			analysis.summarizeProgram(program)
+		}
+	}
+}
+
+type analysis struct {
+	streamCount int
+	transit     *delay.Delay
+	visited     map[*Program]bool
+}
+
+// position holds what can be true of some path to a point of a handler.
+type position struct {
+	silent  bool // no wire message so far
+	replied bool
+	repeats bool // within a loop
+	reach   delay.Ticks
+}
+
+func (a *analysis) summarizeProgram(program *Program) *Summary {
+	if !a.visited[program] {
+		a.visited[program] = true
+		summary := Summary{Sends: make([]uint8, a.streamCount), CanStart: make([]bool, a.streamCount)}
+		end := a.walkBlock(program, &summary, program.Body, position{silent: true})
+		summary.canBeSilent = summary.canBeSilent || end.silent
+		program.Summary = summary
+	}
+	return &program.Summary
+}
+
+func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruction, at position) position {
+	for index := range block {
+		instruction := &block[index]
+		if instruction.Operation == Return {
+			summary.canBeSilent = summary.canBeSilent || at.silent
+			return position{}
+		}
+		if instruction.Operation <= Reply {
+			at = a.walkMessage(program, summary, instruction, at)
+		}
+		start := at
+		start.repeats = at.repeats || instruction.MaxIterations > 1
+		if instruction.Operation == Choice || instruction.Operation == Loop {
+			at.silent = false
+		}
+		for _, branch := range instruction.Branches {
+			end := a.walkBlock(program, summary, branch, start)
+			at.replied, at.reach = at.replied || end.replied, max(at.reach, end.reach)
+			if instruction.Operation == Parallel {
+				start.silent, at.silent = end.silent, end.silent
+			} else {
+				at.silent = at.silent || end.silent
+			}
+		}
+	}
+	return at
+}
+
+func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *Instruction, at position) position {
+	at.reach = min(at.reach+instruction.Delay.Longest, delay.MaxTicks)
+	after := at
+	after.replied = at.replied || instruction.Operation == Reply
+	summary.LongestTimeout = max(summary.LongestTimeout, instruction.Timeout)
+	addSends := func(stream int, count uint8, canStart bool) {
+		if at.repeats {
+			count *= 2
+		}
+		summary.Sends[stream] = min(summary.Sends[stream]+count, 2)
+		summary.CanStart[stream] = summary.CanStart[stream] || at.silent && canStart
+	}
+	targets := &program.Targets[instruction.Index]
+	if targets.Stream >= 0 {
+		addSends(targets.Stream, 1, true)
+		summary.CallsRemote = summary.CallsRemote || instruction.Operation == Call
+		summary.OutlivesReply = summary.OutlivesReply || instruction.Operation == Call && at.replied
+		after.silent = false
+		at.silent = at.silent && !instruction.FanoutAll
+	}
+	for index, receiver := range targets.Hidden {
+		hidden := a.summarizeProgram(receiver)
+		for stream, count := range hidden.Sends {
+			addSends(stream, count, hidden.CanStart[stream])
+		}
+		detached := at.replied || instruction.Operation == Send || instruction.Timeout > 0
+		summary.CallsRemote = summary.CallsRemote || hidden.CallsRemote
+		summary.OutlivesReply = summary.OutlivesReply || hidden.OutlivesReply || detached && hidden.CallsRemote
+		summary.LongestTimeout = max(summary.LongestTimeout, hidden.LongestTimeout)
+		after.silent = index > 0 && after.silent || at.silent && hidden.canBeSilent
+		after.reach = max(after.reach, min(at.reach+hidden.Reach+a.transit.Median, delay.MaxTicks))
+	}
+	summary.Reach = max(summary.Reach, after.reach)
+	return after
+}
