@@ -2,10 +2,10 @@
 package delay
 
 import (
-"math/bits"
-"sync"
+	"math/bits"
+	"sync"
 
-"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/logspace"
 )
 
 // Ticks is a duration, or a time relative to some origin, in units of 256 ns.

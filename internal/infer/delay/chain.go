@@ -62,6 +62,9 @@ func (t *Trie) Size() int64 { return t.size.Load() }
 // IsEmpty reports whether c has no delay.
 func (c *Chain) IsEmpty() bool { return c.parent == nil }
 
+// IsAfterInbound reports whether c starts at a received message.
+func (c *Chain) IsAfterInbound() bool { return c.inbound }
+
 // Append returns c followed by delay.
 func (c *Chain) Append(delay *Delay) *Chain { return c.appendLink(link{delay: delay}) }
 

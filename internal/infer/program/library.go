@@ -135,6 +135,9 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 		for _, branch := range step.Branches {
 			instruction.Branches = append(instruction.Branches, l.compileBlock(handler, branch))
 		}
+		instruction.Replies = instruction.Operation == Reply || slices.ContainsFunc(instruction.Branches, func(branch []Instruction) bool {
+			return slices.ContainsFunc(branch, func(inner Instruction) bool { return inner.Replies })
+		})
 		if instruction.Operation == Choice || instruction.Operation == Loop {
 			l.compileDecisions(step, instruction)
 		}

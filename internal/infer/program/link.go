@@ -97,10 +97,11 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 		}
 	}
 	if len(targets.Remote) > 0 {
-		stream := Stream{sender, instruction.Type}
+		stream := Stream{sender, instruction.Type, instruction.Class}
 		if targets.Stream = slices.Index(host.Streams, stream); targets.Stream < 0 {
 			targets.Stream = len(host.Streams)
 			host.Streams = append(host.Streams, stream)
+			host.Receivers = append(host.Receivers, slices.Sorted(slices.Values(targets.Remote)))
 		}
 	}
 	return targets

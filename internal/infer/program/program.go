@@ -50,6 +50,7 @@ type Instruction struct {
 	Operation Operation
 	FanoutAll bool
 	Failure   bool // the message type is a failure
+	Replies   bool // it is a Reply, or one of its branches holds one
 	Index     int  // into Handler.Messages
 	Name      string
 	Type      wire.TypeIndex
@@ -133,8 +134,9 @@ type Targets struct {
 
 // Stream identifies the calls or events of one type that one component sends to other hosts.
 type Stream struct {
-	From deployment.ComponentIndex
-	Type wire.TypeIndex
+	From  deployment.ComponentIndex
+	Type  wire.TypeIndex
+	Class string // of the receivers
 }
 
 // Host holds the programs of one host.
@@ -142,4 +144,6 @@ type Host struct {
 	Components []deployment.ComponentIndex
 	Programs   []*Program
 	Streams    []Stream
+	// Receivers holds the possible receivers of each stream, sorted.
+	Receivers [][]deployment.ComponentIndex
 }

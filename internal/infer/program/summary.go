@@ -7,8 +7,9 @@ import "kilntrace/internal/infer/delay"
 type Summary struct {
 	// Sends is how often one run can send on a stream: 0, 1, or 2 for more than once.
 	Sends []uint8
-	// CanStart marks the streams on which the first wire message, in program order, can be.
-	CanStart []bool
+	// StartDelay is the typical time to the first wire message in program order, if that can be on the
+	// stream, and otherwise 0.
+	StartDelay []delay.Ticks
 	// Reach estimates the longest time between two consecutive wire events, timeouts excluded.
 	Reach delay.Ticks
 	// LongestTimeout is 0 if no call has a timeout.
@@ -43,12 +44,13 @@ type position struct {
 	replied bool
 	repeats bool // within a loop
 	reach   delay.Ticks
+	typical delay.Ticks
 }
 
 func (a *analysis) summarizeProgram(program *Program) *Summary {
 	if !a.visited[program] {
 		a.visited[program] = true
-		summary := Summary{Sends: make([]uint8, a.streamCount), CanStart: make([]bool, a.streamCount)}
+		summary := Summary{Sends: make([]uint8, a.streamCount), StartDelay: make([]delay.Ticks, a.streamCount)}
 		end := a.walkBlock(program, &summary, program.Body, position{silent: true})
 		summary.canBeSilent = summary.canBeSilent || end.silent
 		program.Summary = summary
@@ -86,19 +88,22 @@ func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruc
 
 func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *Instruction, at position) position {
 	at.reach = min(at.reach+instruction.Delay.Longest, delay.MaxTicks)
+	at.typical = min(at.typical+max(instruction.Delay.Median, 1), delay.MaxTicks)
 	after := at
 	after.replied = at.replied || instruction.Operation == Reply
 	summary.LongestTimeout = max(summary.LongestTimeout, instruction.Timeout)
-	addSends := func(stream int, count uint8, canStart bool) {
+	addSends := func(stream int, count uint8, startDelay delay.Ticks) {
 		if at.repeats {
 			count *= 2
 		}
 		summary.Sends[stream] = min(summary.Sends[stream]+count, 2)
-		summary.CanStart[stream] = summary.CanStart[stream] || at.silent && canStart
+		if at.silent && startDelay > 0 && summary.StartDelay[stream] == 0 {
+			summary.StartDelay[stream] = min(at.typical+startDelay, delay.MaxTicks)
+		}
 	}
 	targets := &program.Targets[instruction.Index]
 	if targets.Stream >= 0 {
-		addSends(targets.Stream, 1, true)
+		addSends(targets.Stream, 1, 1)
 		summary.CallsRemote = summary.CallsRemote || instruction.Operation == Call
 		summary.OutlivesReply = summary.OutlivesReply || instruction.Operation == Call && at.replied
 		after.silent = false
@@ -107,7 +112,7 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	for index, receiver := range targets.Hidden {
 		hidden := a.summarizeProgram(receiver)
 		for stream, count := range hidden.Sends {
-			addSends(stream, count, hidden.CanStart[stream])
+			addSends(stream, count, hidden.StartDelay[stream])
 		}
 		detached := at.replied || instruction.Operation == Send || instruction.Timeout > 0
 		summary.CallsRemote = summary.CallsRemote || hidden.CallsRemote

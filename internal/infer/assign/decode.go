@@ -1,0 +1,53 @@
+package assign
+
+import (
+	"math"
+	"slices"
+
+	"kilntrace/internal/infer/logspace"
+)
+
+// Decode gives each lattice its best path under the prices over the events that are still free, the most
+// certain lattice first. Before BalancePrices it takes the lattices in order, which is the greedy baseline.
+func (p *Problem) Decode() {
+	for index := range p.Events {
+		p.Events[index].Owner, p.Events[index].bidders = None, [3]bid{}
+	}
+	order := make([]uint64, len(p.Lattices))
+	for index := range p.Lattices {
+		lattice := &p.Lattices[index]
+		var variance float32
+		for edge, posterior := range lattice.posterior {
+			if event := lattice.Edges[edge].Event; event != None {
+				variance += float32(posterior * (1 - posterior))
+				p.Events[event].addBid(bid{int32(index), int32(edge), posterior})
+			}
+		}
+		order[index] = uint64(math.Float32bits(max(variance, 0)))<<32 | uint64(index)
+	}
+	slices.Sort(order)
+	for _, key := range order {
+		lattice := &p.Lattices[int32(key)]
+		lattice.Path = p.findBestPath(lattice, p.scoreEdges(lattice, func(event *Event) logspace.Score {
+			if event.Owner != None {
+				return logspace.Impossible
+			}
+			return event.Price
+		}))
+		p.setOwner(lattice, lattice.Path, int32(key))
+	}
+}
+
+// addBid keeps the most probable bids of distinct lattices, in descending order.
+func (e *Event) addBid(candidate bid) {
+	lattice := candidate.lattice
+	for rank := range e.bidders {
+		current := e.bidders[rank]
+		if candidate.posterior > current.posterior {
+			e.bidders[rank], candidate = candidate, current
+		}
+		if current.lattice == lattice {
+			return
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package assign
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/infer/logspace"
+)
+
+const (
+	// minRivalPosterior is the posterior under the prices below which an edge is not tried. The odds of an
+	// exchange between two lattices are about the square of this posterior.
+	minRivalPosterior = 5e-4
+	// minRivalGain is the change of the objective below which an exchange is not recorded.
+	minRivalGain = -15 * logspace.Bit
+	maxSweeps    = 4
+)
+
+// Rival is another path of a lattice, which it takes in an exchange that was not accepted.
+type Rival struct {
+	Path []int32
+	// Odds is the probability of the exchange relative to the chosen solution.
+	Odds float32
+	// Partner is another lattice of the exchange, or None.
+	Partner int32
+	hash    uint64
+}
+
+// Improve tries the probable unchosen edges of each lattice for which isRelevant holds. It accepts the
+// exchanges that improve the objective, and records the others in Lattice.Rivals.
+func (p *Problem) Improve(isRelevant func(lattice int) bool) {
+	for index := range p.Lattices {
+		p.Lattices[index].Rivals, p.Lattices[index].Examined = nil, false
+	}
+	for range maxSweeps {
+		for index := range p.Lattices {
+			if !p.Lattices[index].Examined && isRelevant(index) && p.Budget > 0 {
+				p.examine(int32(index))
+			}
+		}
+	}
+}
+
+func (p *Problem) examine(index int32) {
+	lattice := &p.Lattices[index]
+	candidates := p.listRivalEdges(lattice, index)
+	for attempt := 0; len(candidates) > 0 && attempt < 8+len(lattice.Path); attempt++ {
+		pathsMark := len(p.paths)
+		gain := p.exchange(index, candidates[0])
+		if gain > 0 {
+			for _, changed := range p.changes {
+				p.Lattices[changed.lattice].Rivals, p.Lattices[changed.lattice].Examined = nil, false
+			}
+			candidates = p.listRivalEdges(lattice, index)
+			continue
+		}
+		// One exchange stands for every edge that takes one of the same events.
+		tried := lattice.Edges[candidates[0]].Event
+		candidates = slices.DeleteFunc(candidates, func(edge int32) bool {
+			event := lattice.Edges[edge].Event
+			return event == tried
+		})
+		p.undoExchange()
+		if gain < minRivalGain || !p.recordRivals(gain) {
+			p.paths = p.paths[:pathsMark]
+		}
+	}
+	lattice.Examined = true
+}
+
+// listRivalEdges returns the probable edges that consume an event of another owner, most probable first.
+func (p *Problem) listRivalEdges(lattice *Lattice, owner int32) []int32 {
+	p.candidates = p.candidates[:0]
+	for index, edge := range lattice.Edges {
+		if edge.Event == None {
+			continue
+		}
+		event := &p.Events[edge.Event]
+		isUnexplained := event.Owner == None && event.Unexplained < 0
+		if event.Owner != owner && (lattice.posterior[index] >= minRivalPosterior || isUnexplained) {
+			p.candidates = append(p.candidates, int32(index))
+		}
+	}
+	slices.SortFunc(p.candidates, func(a, b int32) int {
+		return cmp.Or(cmp.Compare(lattice.posterior[b], lattice.posterior[a]), cmp.Compare(a, b))
+	})
+	return p.candidates
+}
+
+// recordRivals adds the undone exchange to the lattices that it changed. It reports whether any of them
+// did not have it yet.
+func (p *Problem) recordRivals(gain logspace.Score) bool {
+	recorded := false
+	for position, changed := range p.changes {
+		lattice := &p.Lattices[changed.lattice]
+		rival := Rival{Path: changed.oldPath, Odds: float32(gain.Exp()), Partner: None, hash: hashEvents(lattice, changed.oldPath)}
+		if rival.hash == hashEvents(lattice, lattice.Path) {
+			continue
+		}
+		if len(p.changes) > 1 {
+			rival.Partner = p.changes[(position+len(p.changes)-1)%len(p.changes)].lattice
+		}
+		existing := slices.IndexFunc(lattice.Rivals, func(other Rival) bool { return other.hash == rival.hash })
+		if existing < 0 {
+			lattice.Rivals, recorded = append(lattice.Rivals, rival), true
+		} else if lattice.Rivals[existing].Odds < rival.Odds {
+			lattice.Rivals[existing], recorded = rival, true
+		}
+	}
+	return recorded
+}
+
+// hashEvents hashes the set of events on a path.
+func hashEvents(lattice *Lattice, path []int32) uint64 {
+	var hash uint64
+	for _, index := range path {
+		if event := lattice.Edges[index].Event; event != None {
+			mixed := uint64(event+1) * 0x9e3779b97f4a7c15
+			hash += (mixed ^ mixed>>29) * 0xbf58476d1ce4e5b9
+		}
+	}
+	return hash
+}
+
+// ComputeOwnMarginals considers the paths of a lattice that use only its own events. It returns the
+// probability of each edge, valid until the next call on p, and of the chosen path, which it first
+// replaces by the best of these paths.
+func (p *Problem) ComputeOwnMarginals(index int) (edges []float64, path float64) {
+	lattice := &p.Lattices[index]
+	scores := p.scoreEdges(lattice, func(event *Event) logspace.Score {
+		if event.Owner != int32(index) {
+			return logspace.Impossible
+		}
+		return -event.Unexplained
+	})
+	p.setOwner(lattice, lattice.Path, None)
+	lattice.Path = p.findBestPath(lattice, scores)
+	p.setOwner(lattice, lattice.Path, int32(index))
+	edges = p.computeMarginals(lattice, scores)
+	return edges, 1 / p.forward[EndNode]
+}

@@ -1,0 +1,218 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
+)
+
+const (
+	// deviationScore is the prior of a run that stops following its rule: the model is stale, or the
+	// component has died.
+	deviationScore = -15 * logspace.Bit
+	// lostTriggerScore is the log odds that a lost message of unknown kind starts an activation.
+	lostTriggerScore = 2 * logspace.Bit
+	// maxWork bounds the instructions times states that one lattice may execute.
+	maxWork = 400_000
+)
+
+// Action is what an edge stands for.
+type Action uint8
+
+// The actions.
+const (
+	// Start begins the run with Label.Program.
+	Start Action = iota + 1
+	// Transmit sends the message of Label.Instruction.
+	Transmit
+	// Expire is the timeout of the hidden call that ended last.
+	Expire
+	// Suspend ends a thread that continues between Label.Earliest and Label.Latest, beyond the horizon.
+	Suspend
+	// Deviate ends a run that stops following its rule.
+	Deviate
+)
+
+// Label describes an edge.
+type Label struct {
+	Program     *program.Program // of the activation that acts
+	Instruction *program.Instruction
+	Event       int32 // the wire message, or assign.None
+	To          deployment.ComponentIndex
+	Outcome     wire.TypeIndex // of a wire call
+	// Signature identifies the step within its run: its ancestors, type, receiver and loop iterations.
+	Signature        uint32
+	Earliest, Latest delay.Ticks
+	Action           Action
+	Depth, Iteration uint8
+	// TimingScore is the part of the edge's score that Timing contributes.
+	TimingScore logspace.Score
+	Timing      Timing
+}
+
+// Beam limits the states that are kept after each instruction.
+type Beam struct {
+	Width  int
+	Margin logspace.Score
+	// Exhaustive also tries delays in the far tail, and messages that were lost without evidence.
+	Exhaustive bool
+}
+
+// Root describes how a run starts.
+type Root struct {
+	// Event is the trigger, or the first wire message of a timer's run.
+	Event int32
+	// Programs holds one program, or several if the trigger is lost.
+	Programs []*program.Program
+}
+
+// Builder builds lattices over one window. It is not safe for concurrent use.
+type Builder struct {
+	Window *Window
+	Trie   *delay.Trie
+	// Prices guide the beam; they are not part of the edges' scores.
+	Prices []assign.Event
+	// Conditions is indexed like Window.Host.Components.
+	Conditions []delay.Condition
+	Beam       Beam
+
+	trigger, reply int32
+	deadline       delay.Ticks
+	mayFail        bool
+	timerRate      logspace.Score // firings per tick
+	summary        *program.Summary
+	work           int
+	nodeCount      int32
+	edges          []assign.Edge
+	edgeLabels     []int32 // index into labels, or assign.None
+	labels         []Label
+	callers        []registers
+	forks          []fork
+	freeLists      [][]state
+	ranking        []ranked
+	matches        []match
+	output         output
+}
+
+// frame is what all states of one activation share.
+type frame struct {
+	program   *program.Program
+	call      *program.Instruction // that started the activation, if it is hidden
+	condition delay.Condition
+	signature uint32
+	depth     uint8
+	iteration uint8
+}
+
+// Build returns the lattice of root and the label of each edge, nil where an edge only joins paths.
+// Both are valid until Reset.
+func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
+	b.edges, b.edgeLabels, b.labels = b.edges[:0], b.edgeLabels[:0], b.labels[:0]
+	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
+	b.nodeCount, b.work = 2, 0
+	event := &b.Window.Events[root.Event]
+	b.trigger, b.reply, b.mayFail = root.Event, event.Partner, true
+	if event.Source.Outbound {
+		b.trigger, b.reply = assign.None, assign.None
+	}
+	if b.reply != assign.None {
+		reply := &b.Window.Events[b.reply]
+		b.deadline = reply.Time + 2*reply.Uncertainty + reorderLimit
+		b.mayFail = reply.Source.Failure || reply.Source.Origin == wire.Lost
+	}
+	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind {
+		b.connect(&state{}, assign.EndNode, assign.None, nil)
+	} else {
+		b.addDeviation(&state{})
+	}
+	for _, rootProgram := range root.Programs {
+		b.summary = &rootProgram.Summary
+		activation := b.newFrame(rootProgram, mixSignature(0, rootProgram.Trigger, rootProgram.Component))
+		states := append(b.allocate(), b.startRun(&activation, root))
+		states = b.executeBlock(&activation, rootProgram.Body, states)
+		for index := range states {
+			s := &states[index]
+			if s.awaited != 0 {
+				continue
+			}
+			if b.reply != assign.None && !s.replied {
+				b.addDeviation(s)
+			} else {
+				b.connect(s, assign.EndNode, assign.None, nil)
+			}
+		}
+		b.release(states)
+	}
+	return b.compact()
+}
+
+func (b *Builder) newFrame(handler *program.Program, signature uint32) frame {
+	return frame{program: handler, signature: signature, condition: b.Conditions[slices.Index(b.Window.Host.Components, handler.Component)]}
+}
+
+func mixSignature(parent uint32, messageType wire.TypeIndex, to deployment.ComponentIndex) uint32 {
+	return uint32((uint64(parent)<<32 | uint64(uint16(messageType))<<16 | uint64(uint16(to))) * 0x9e3779b97f4a7c15 >> 32)
+}
+
+func (b *Builder) startRun(activation *frame, root Root) state {
+	event, handler := &b.Window.Events[root.Event], activation.program
+	var s state
+	s.previous, s.forkFailure, s.bounded = program.NoMessage, program.NoMessage, b.reply != assign.None
+	if b.trigger == assign.None {
+		startDelay := handler.Summary.StartDelay[event.Stream]
+		s.clock[0] = front{b.Trie.AfterOutbound, event.Time - startDelay, startDelay / 2}
+		s.awaited = root.Event + 1
+		b.timerRate = -logspace.Log(float64(handler.Period))
+	} else {
+		s.clock[0] = front{b.Trie.AfterInbound, event.Time, event.Uncertainty}
+		s.failed = event.Source.Failure
+		s.assignFields(handler.Bindings, event.Source)
+	}
+	if event.Source.Origin == wire.Lost {
+		total := 0
+		for _, rival := range root.Programs {
+			total += rival.Count + 1
+		}
+		s.addScore(logspace.Log(float64(handler.Count+1) / float64(total)))
+		if event.Source.Kind == wire.UnknownKind {
+			s.addScore(lostTriggerScore)
+		}
+	}
+	b.advance(&s, assign.None, &Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature})
+	return s
+}
+
+// connect adds an edge from the state's node that carries its pending score.
+func (b *Builder) connect(s *state, to, event int32, label *Label) {
+	b.edges = append(b.edges, assign.Edge{From: s.node, To: to, Event: event, Score: s.pending})
+	if label == nil {
+		b.edgeLabels = append(b.edgeLabels, assign.None)
+		return
+	}
+	b.edgeLabels = append(b.edgeLabels, int32(len(b.labels)))
+	b.labels = append(b.labels, *label)
+}
+
+// advance moves a state to a new node.
+func (b *Builder) advance(s *state, event int32, label *Label) {
+	b.connect(s, b.nodeCount, event, label)
+	s.node, s.pending = b.nodeCount, 0
+	b.nodeCount++
+}
+
+func (b *Builder) addDeviation(s *state) {
+	b.connect(s, assign.EndNode, assign.None, &Label{Action: Deviate, Event: assign.None})
+	b.edges[len(b.edges)-1].Score += deviationScore
+}
+
+func (f *frame) newLabel(action Action, instruction *program.Instruction, to deployment.ComponentIndex) Label {
+	return Label{
+		Action: action, Program: f.program, Instruction: instruction, Event: assign.None, To: to, Outcome: program.NoMessage,
+		Depth: f.depth, Iteration: f.iteration, Signature: mixSignature(f.signature+uint32(f.iteration), instruction.Type, to),
+	}
+}

@@ -1,0 +1,130 @@
+package lattice
+
+import (
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/logspace"
+)
+
+// reorderLimit is how much earlier than its predecessor a sent message can reach the tap.
+const reorderLimit = 150 * delay.Microsecond
+
+// front is an uncertain time: a known instant plus unobserved delays.
+type front struct {
+	chain               *delay.Chain
+	anchor, uncertainty delay.Ticks
+}
+
+// clock is the time at which a thread is ready: the later of two fronts. The first has the later anchor,
+// and the second, which only a join creates, may be absent.
+type clock [2]front
+
+func (c *clock) wait(duration *delay.Delay) {
+	c[0].chain = c[0].chain.Append(duration)
+	if c[1].chain != nil {
+		c[1].chain = c[1].chain.Append(duration)
+	}
+}
+
+// estimate returns the typical time.
+func (c *clock) estimate() delay.Ticks {
+	typical := c[0].anchor + c[0].chain.Typical
+	if c[1].chain != nil {
+		typical = max(typical, c[1].anchor+c[1].chain.Typical)
+	}
+	return typical
+}
+
+// findRange returns the times that c can plausibly have.
+func (c *clock) findRange(condition delay.Condition, includeTail bool) (earliest, latest delay.Ticks) {
+	earliest = c[0].anchor - 2*c[0].uncertainty
+	if !c[0].chain.IsAfterInbound() {
+		earliest -= reorderLimit
+	}
+	latest = c[0].anchor + c[0].uncertainty + c[0].chain.Curve(condition).Limit(includeTail)
+	if c[1].chain != nil {
+		latest = max(latest, c[1].anchor+c[1].uncertainty+c[1].chain.Curve(condition).Limit(includeTail))
+	}
+	return earliest, latest
+}
+
+// computeSurvival returns the probability that c is later than time.
+func (c *clock) computeSurvival(condition delay.Condition, time delay.Ticks) float32 {
+	survival := c[0].chain.Curve(condition).Survival(time - c[0].anchor)
+	if c[1].chain != nil {
+		survival = max(survival, c[1].chain.Curve(condition).Survival(time-c[1].anchor))
+	}
+	return survival
+}
+
+// join makes c the later of c and other, two branches that started at fork.
+func (c *clock) join(other, fork *clock) {
+	if c[0].chain == nil {
+		*c = *other
+		return
+	}
+	for _, next := range other {
+		if next.chain != nil {
+			c.joinFront(next, fork)
+		}
+	}
+	if c[1].chain != nil && c[1].estimateLate(8) <= int64(c[0].anchor) {
+		c[1] = front{}
+	}
+}
+
+func (c *clock) joinFront(next front, fork *clock) {
+	for index := range c {
+		if c[index].chain == nil || c[index].anchor != next.anchor {
+			continue
+		}
+		var sharedDepth int32
+		for _, start := range fork {
+			if start.chain != nil && start.anchor == next.anchor {
+				sharedDepth = start.chain.Depth()
+			}
+		}
+		c[index].chain = c[index].chain.JoinAfter(sharedDepth, next.chain)
+		return
+	}
+	if next.anchor > c[0].anchor {
+		c[0], next = next, c[0]
+	}
+	if c[1].chain == nil || next.estimateLate(2) > c[1].estimateLate(2) {
+		c[1] = next
+	}
+}
+
+func (f front) estimateLate(factor int64) int64 {
+	return int64(f.anchor+f.uncertainty) + factor*int64(f.chain.Typical)
+}
+
+// Timing is the time of an event relative to the clock of the thread that sent it.
+// Its anchors are the delays, and its uncertainties include the event's.
+type Timing clock
+
+func (c *clock) measure(event *Event) Timing {
+	timing := Timing(*c)
+	for index := range timing {
+		timing[index].anchor = event.Time - timing[index].anchor
+		timing[index].uncertainty += event.Uncertainty
+	}
+	return timing
+}
+
+// IsExact reports whether both ends of the delay were captured on this host.
+func (t *Timing) IsExact() bool { return t[0].chain != nil && t[0].uncertainty == 0 }
+
+// minDensity, per tick, allows for a stall that no delay distribution explains.
+const minDensity = 1e-11
+
+// Score returns the log density of the timing under condition.
+func (t *Timing) Score(condition delay.Condition) logspace.Score {
+	first := t[0].chain.Curve(condition)
+	density := first.Density(t[0].anchor, t[0].uncertainty)
+	if t[1].chain != nil {
+		second := t[1].chain.Curve(condition)
+		density = float32(density*(1-second.Survival(t[1].anchor+t[1].uncertainty))) +
+			float32(second.Density(t[1].anchor, t[1].uncertainty)*(1-first.Survival(t[0].anchor+t[0].uncertainty)))
+	}
+	return logspace.Log(float64(density) + minDensity)
+}

@@ -1,0 +1,144 @@
+package lattice
+
+import (
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
+)
+
+// Every execute function consumes a list of running states and returns their successors.
+
+func isStopped(s *state) bool { return s.status != running }
+
+func (b *Builder) executeBlock(f *frame, block []program.Instruction, states []state) []state {
+	var stopped []state
+	for index := range block {
+		if b.work += len(states); b.work > maxWork {
+			states = states[:0]
+		}
+		if len(states) == 0 {
+			break
+		}
+		states = b.executeInstruction(f, &block[index], states)
+		if index < len(block)-1 {
+			states, stopped = b.extract(states, stopped, isStopped)
+		}
+	}
+	return b.concatenate(stopped, states)
+}
+
+func (b *Builder) executeInstruction(f *frame, instruction *program.Instruction, states []state) []state {
+	switch instruction.Operation {
+	case program.Call, program.Send:
+		return b.executeMessage(f, instruction, states)
+	case program.Reply:
+		return b.executeReply(f, instruction, states)
+	case program.Choice:
+		return b.executeChoice(f, instruction, states)
+	case program.Parallel:
+		return b.executeParallel(f, instruction, states)
+	case program.Loop:
+		return b.executeLoop(f, instruction, states)
+	}
+	for index := range states {
+		states[index].status = returned
+	}
+	return states
+}
+
+// copyStates returns a copy of states in which each has the given additional score.
+func (b *Builder) copyStates(states []state, score logspace.Score) []state {
+	copied := append(b.allocate(), states...)
+	for index := range copied {
+		copied[index].addScore(score)
+	}
+	return copied
+}
+
+func takeBranch(instruction *program.Instruction, states []state, branch, iteration int) []state {
+	for index := range states {
+		s := &states[index]
+		s.addScore(instruction.ScoreBranches(s.failed, s.previous, iteration)[branch])
+	}
+	return states
+}
+
+func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, states []state) []state {
+	var result []state
+	for branch, block := range instruction.Branches {
+		taken := states
+		if branch < len(instruction.Branches)-1 {
+			taken = b.copyStates(states, 0)
+		}
+		result = b.concatenate(result, b.executeBlock(f, block, takeBranch(instruction, taken, branch, 0)))
+	}
+	return b.merge(result)
+}
+
+func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states []state) []state {
+	var result []state
+	body := *f
+	for iteration := 1; len(states) > 0; iteration++ {
+		body.iteration = f.iteration*7 + uint8(iteration-1)
+		states, result = b.extract(b.executeBlock(&body, instruction.Branches[0], states), result, isStopped)
+		if iteration >= instruction.MaxIterations {
+			break
+		}
+		result = b.concatenate(result, takeBranch(instruction, b.copyStates(states, 0), 0, iteration))
+		takeBranch(instruction, states, 1, iteration)
+	}
+	return b.merge(b.concatenate(result, states))
+}
+
+// fork is the progress of a parallel step or a fanout, whose branches are expanded one after another.
+type fork struct {
+	start, end clock
+	parent     int32
+	previous   wire.TypeIndex
+	// failedBefore holds at the fork; status and failed are accumulated over the ended branches.
+	failedBefore, failed bool
+	status               status
+}
+
+func (b *Builder) beginFork(states []state) {
+	mark := len(b.forks)
+	for index := range states {
+		s := &states[index]
+		s.fork = intern(&b.forks, mark, &fork{start: s.clock, parent: s.fork, previous: s.previous, failedBefore: s.failed, failed: s.failed})
+	}
+}
+
+// endBranch records the end of a branch and returns each state to the fork, or joins it after the last one.
+func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
+	mark := len(b.forks)
+	for index := range states {
+		s := &states[index]
+		progress := b.forks[s.fork]
+		progress.end.join(&s.clock, &progress.start)
+		progress.status, progress.failed = max(progress.status, s.status), progress.failed || s.failed
+		if !isLast {
+			s.fork = intern(&b.forks, mark, &progress)
+			s.clock, s.status, s.failed, s.previous = progress.start, running, progress.failedBefore, progress.previous
+			continue
+		}
+		s.clock, s.status, s.failed, s.fork = progress.end, progress.status, progress.failed, progress.parent
+		if !isFanout || s.forkFailure != program.NoMessage {
+			s.previous = s.forkFailure
+		}
+		if s.fork == 0 {
+			s.forkFailure, s.forkFailureTime = program.NoMessage, 0
+		}
+	}
+	return b.merge(states)
+}
+
+func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, states []state) []state {
+	for index := range states {
+		states[index].bounded = states[index].bounded && !instruction.Replies
+	}
+	b.beginFork(states)
+	for branch, block := range instruction.Branches {
+		states = b.endBranch(b.executeBlock(f, block, states), branch == len(instruction.Branches)-1, false)
+	}
+	return states
+}

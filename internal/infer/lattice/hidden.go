@@ -1,0 +1,116 @@
+package lattice
+
+import (
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
+)
+
+// minTimeoutProbability is the probability below which the timeout of a hidden call is not considered.
+const minTimeoutProbability = 1e-7
+
+// sendHidden sends a message within the host and executes the receiver's activation in full.
+func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receiver *program.Program, states []state) []state {
+	if f.depth >= program.MaxDepth {
+		return states[:0]
+	}
+	targets := &f.program.Targets[instruction.Index]
+	label := f.newLabel(Transmit, instruction, receiver.Component)
+	callee := b.newFrame(receiver, label.Signature)
+	callee.call, callee.depth = instruction, f.depth+1
+	mark := len(b.callers)
+	for index := range states {
+		s := &states[index]
+		s.addScore(s.scoreDestination(&instruction.Destination, receiver.Component, len(targets.Remote)+len(targets.Hidden)))
+		s.assignDestination(&instruction.Destination, receiver.Component)
+		b.advance(s, assign.None, &label)
+		b.enterActivation(s, &callee, mark)
+	}
+	states = b.executeBlock(&callee, receiver.Body, states)
+	label.Action = Expire
+	for index := range states {
+		if s := &states[index]; b.leaveActivation(s, &callee) {
+			b.advance(s, assign.None, &label)
+		}
+	}
+	return b.merge(states)
+}
+
+func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
+	call := callee.call
+	entered := registers{clock: s.clock, previous: program.NoMessage, forkFailure: program.NoMessage, failed: call.Failure}
+	entered.bounded = s.bounded && call.Operation == program.Call && (call.Timeout == 0 || s.clock[0].anchor+call.Timeout > b.deadline)
+	entered.clock.wait(b.Window.Library.Transit)
+	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
+	passFields(&s.registers, call.Bindings, &entered, callee.program.Bindings)
+	s.previous = call.Type
+	if call.Operation == program.Call && call.Timeout == 0 {
+		s.clock = clock{} // the reply replaces it, so states that differ only here can merge
+	}
+	entered.caller = intern(&b.callers, mark, &s.registers)
+	s.registers = entered
+}
+
+// leaveActivation resumes the sender, and reports whether its call timed out.
+func (b *Builder) leaveActivation(s *state, callee *frame) bool {
+	call, resumed := callee.call, b.callers[s.caller]
+	returnFields(&resumed, call.Bindings, &s.registers, callee.program.Bindings)
+	if call.Operation == program.Call && !s.replied {
+		if outcome := call.FindOutcome(program.Timeout); outcome != nil && call.Timeout > 0 {
+			resumed.expire(call, outcome)
+		} else {
+			resumed.clock, resumed.status = s.clock, suspended
+		}
+	}
+	s.registers = resumed
+	return s.previous == program.Timeout
+}
+
+func (b *Builder) executeReply(f *frame, instruction *program.Instruction, states []state) []state {
+	if f.program.Kind != wire.KindCall {
+		return states
+	}
+	states, repeated := b.extract(states, nil, func(s *state) bool { return s.replied })
+	waitAll(states, instruction.Delay)
+	if f.call == nil {
+		return b.concatenate(repeated, b.replyOnWire(f, instruction, states))
+	}
+	return b.concatenate(repeated, b.replyHidden(f, instruction, states))
+}
+
+// replyHidden prepares the registers with which the caller resumes: after the reply, or after its timeout.
+func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states []state) []state {
+	outcome, timeout := f.call.FindOutcome(instruction.Type), f.call.FindOutcome(program.Timeout)
+	if outcome == nil {
+		return states[:0]
+	}
+	label := f.newLabel(Transmit, instruction, deployment.UnknownComponent)
+	mark := len(b.callers)
+	for index := range len(states) {
+		s := &states[index]
+		s.replied, s.bounded, s.previous = true, false, instruction.Type
+		b.advance(s, assign.None, &label)
+		resumed := b.callers[s.caller]
+		if timeout != nil && f.call.Timeout > 0 {
+			lateProbability := float64(s.clock.computeSurvival(f.condition, resumed.clock.estimate()+f.call.Timeout))
+			if lateProbability > minTimeoutProbability {
+				late, expired := *s, resumed
+				expired.expire(f.call, timeout)
+				late.caller = intern(&b.callers, mark, &expired)
+				late.addScore(logspace.Log(lateProbability))
+				s.addScore(logspace.Log(1.001 - lateProbability))
+				states = append(states, late)
+				s = &states[index]
+			}
+		}
+		resumed.clock = s.clock
+		resumed.clock.wait(b.Window.Library.Transit)
+		if resumed.takeOutcome(outcome, outcome.Failure, resumed.clock.estimate()) {
+			passFields(&s.registers, instruction.Bindings, &resumed, outcome.Bindings)
+		}
+		s.caller = intern(&b.callers, mark, &resumed)
+	}
+	return states
+}

@@ -1,0 +1,144 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
+)
+
+// maxScan bounds the events that one state examines at one instruction.
+const maxScan = 256
+
+// site is an instruction that sends to another host: to the given receiver, or to any if that is unknown.
+type site struct {
+	*frame
+	instruction *program.Instruction
+	targets     *program.Targets
+	to          deployment.ComponentIndex
+}
+
+// match pairs a state with an event that it can send.
+type match struct {
+	state, event  int32
+	to            deployment.ComponentIndex
+	score, timing logspace.Score
+}
+
+// findMatches fills b.matches and b.ranking with the events that each state can send at a site.
+func (b *Builder) findMatches(at *site, states []state) {
+	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
+	stream := &b.Window.streams[at.targets.Stream]
+	// Scores are relative to the density of the event in its stream.
+	normalizer := -stream.rate
+	if at.to != deployment.UnknownComponent {
+		normalizer += logspace.Log(float64(len(at.targets.Remote)))
+	}
+	for index := range states {
+		s := &states[index]
+		if s.awaited != 0 {
+			b.matchAwaited(at, s, int32(index), normalizer)
+			continue
+		}
+		earliest, latest := s.clock.findRange(at.condition, b.Beam.Exhaustive)
+		if s.bounded {
+			latest = min(latest, b.deadline)
+		}
+		first := findFirstCandidate(stream.candidates, earliest-2*stream.maxUncertainty)
+		for _, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
+			if entry.time > latest+stream.maxUncertainty {
+				break
+			}
+			if at.to != deployment.UnknownComponent && entry.to != at.to {
+				continue
+			}
+			event := &b.Window.Events[entry.event]
+			if entry.time+2*event.Uncertainty >= earliest && entry.time-event.Uncertainty <= latest {
+				timing := s.clock.measure(event)
+				b.addMatch(at, s, match{int32(index), entry.event, entry.to, normalizer, timing.Score(at.condition)})
+			}
+		}
+		for _, lost := range b.Window.lost {
+			if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest {
+				b.matchLost(at, s, int32(index), lost)
+			}
+		}
+	}
+}
+
+func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
+	low, high := 0, len(candidates)
+	for low < high {
+		if middle := (low + high) / 2; candidates[middle].time < time {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// matchAwaited matches the first event of a timer's run, whose density is the timer's rate.
+func (b *Builder) matchAwaited(at *site, s *state, index int32, normalizer logspace.Score) {
+	event := &b.Window.Events[s.awaited-1]
+	if int(event.Stream) == at.targets.Stream && (at.to == deployment.UnknownComponent || at.to == event.Source.To) {
+		b.addMatch(at, s, match{index, s.awaited - 1, event.Source.To, normalizer + b.timerRate, 0})
+	}
+}
+
+// matchLost matches a message that every tap missed. Its score is the probability of sending to that
+// host within the range of the loss.
+func (b *Builder) matchLost(at *site, s *state, index, lost int32) {
+	event := &b.Window.Events[lost]
+	isCall := at.instruction.Operation == program.Call
+	if event.Source.Kind != wire.UnknownKind && isCall != (event.Source.Kind == wire.KindCall) ||
+		event.Source.From != deployment.UnknownComponent && event.Source.From != at.program.Component {
+		return
+	}
+	timing := s.clock.measure(event)
+	score := logspace.Log(float64(2*event.Uncertainty + delay.Microsecond))
+	if at.to == deployment.UnknownComponent {
+		score -= logspace.Log(float64(len(at.targets.Remote)))
+	}
+	for _, to := range at.targets.Remote {
+		if b.Window.Library.ComponentHosts[to] == event.Source.Peer &&
+			(at.to == deployment.UnknownComponent || at.to == to) &&
+			(event.Source.To == deployment.UnknownComponent || event.Source.To == to) {
+			b.addMatch(at, s, match{index, lost, to, score, timing.Score(at.condition)})
+		}
+	}
+}
+
+func (b *Builder) addMatch(at *site, s *state, candidate match) {
+	event, instruction := &b.Window.Events[candidate.event], at.instruction
+	if slices.Contains(s.used[:], candidate.event+1) || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
+		return
+	}
+	candidate.score += candidate.timing + s.scoreDestination(&instruction.Destination, candidate.to, len(at.targets.Remote)+len(at.targets.Hidden))
+	if len(instruction.Bindings) > 0 {
+		candidate.score += b.scoreFields(&s.registers, instruction.Bindings, event.Source)
+	}
+	b.ranking = append(b.ranking, ranked{s.score + candidate.score + b.findPrice(candidate.event), int32(len(b.matches)), int32(b.findStratum(s))})
+	b.matches = append(b.matches, candidate)
+}
+
+// endsBeforeDeadline reports whether a call can end, by its reply or its timeout, before the run's reply.
+func (b *Builder) endsBeforeDeadline(call *Event, instruction *program.Instruction) bool {
+	if instruction.Timeout > 0 && call.Time-call.Uncertainty+instruction.Timeout-findTimeoutSlack(instruction) <= b.deadline {
+		return true
+	}
+	if call.Partner == assign.None {
+		return b.Beam.Exhaustive
+	}
+	reply := &b.Window.Events[call.Partner]
+	return reply.Time-2*reply.Uncertainty <= b.deadline
+}
+
+// findTimeoutSlack returns how near to a call's timeout a reply may or may not be in time.
+func findTimeoutSlack(call *program.Instruction) delay.Ticks {
+	return 500*delay.Microsecond + call.Timeout/32
+}

@@ -1,0 +1,119 @@
+package lattice
+
+import (
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+)
+
+func waitAll(states []state, duration *delay.Delay) {
+	for index := range states {
+		states[index].clock.wait(duration)
+	}
+}
+
+// executeMessage executes a call with its cases, or a send. A step without receivers does nothing.
+func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, states []state) []state {
+	targets := &f.program.Targets[instruction.Index]
+	peerCount := len(targets.Remote) + len(targets.Hidden)
+	if peerCount == 0 {
+		return states
+	}
+	waitAll(states, instruction.Delay)
+	switch {
+	case instruction.FanoutAll && peerCount > 1:
+		states = b.sendToAll(f, instruction, states)
+	case len(targets.Hidden) == 0:
+		states = b.sendOnWire(f, instruction, deployment.UnknownComponent, states)
+	case peerCount == 1:
+		states = b.sendHidden(f, instruction, targets.Hidden[0], states)
+	default:
+		states = b.sendToOne(f, instruction, states)
+	}
+	if len(instruction.Branches) == 0 {
+		return states
+	}
+	return b.executeCases(f, instruction, states)
+}
+
+func (b *Builder) sendToOne(f *frame, instruction *program.Instruction, states []state) []state {
+	targets := &f.program.Targets[instruction.Index]
+	share := -logspace.Log(float64(len(targets.Remote) + len(targets.Hidden)))
+	var result []state
+	if len(targets.Remote) > 0 {
+		result = b.sendOnWire(f, instruction, deployment.UnknownComponent, b.copyStates(states, share+logspace.Log(float64(len(targets.Remote)))))
+	}
+	for _, receiver := range targets.Hidden {
+		result = b.concatenate(result, b.sendHidden(f, instruction, receiver, b.copyStates(states, share)))
+	}
+	b.release(states)
+	return b.merge(result)
+}
+
+// sendToAll expands a fanout. Its first wire message fixes the time of the others.
+func (b *Builder) sendToAll(f *frame, instruction *program.Instruction, states []state) []state {
+	targets := &f.program.Targets[instruction.Index]
+	peerCount := len(targets.Remote) + len(targets.Hidden)
+	b.beginFork(states)
+	for peer := 0; peer < peerCount && len(states) > 0; peer++ {
+		if peer > 0 {
+			waitAll(states, instruction.Spread)
+		}
+		if peer < len(targets.Remote) {
+			states = b.sendOnWire(f, instruction, targets.Remote[peer], states)
+		} else {
+			states = b.sendHidden(f, instruction, targets.Hidden[peer-len(targets.Remote)], states)
+		}
+		states = b.endBranch(states, peer == peerCount-1, true)
+	}
+	return states
+}
+
+func (b *Builder) executeCases(f *frame, instruction *program.Instruction, states []state) []state {
+	var result []state
+	for branch, block := range instruction.Branches {
+		var matched []state
+		states, matched = b.extract(states, nil, func(s *state) bool {
+			if s.matchedCase != int32(branch+1) {
+				return false
+			}
+			s.matchedCase = 0
+			return s.status == running
+		})
+		if matched != nil {
+			result = b.concatenate(result, b.executeBlock(f, block, matched))
+		}
+	}
+	return b.concatenate(result, states)
+}
+
+// takeOutcome records how a call ended at time. It reports whether the reply's fields assign their slots:
+// within a fork, those of the earliest failure stay.
+func (r *registers) takeOutcome(outcome *program.Outcome, isFailure bool, time delay.Ticks) bool {
+	r.previous, r.failed = outcome.Type, r.failed || isFailure
+	if outcome.Case >= 0 && (r.matchedCase == 0 || int32(outcome.Case+1) < r.matchedCase) {
+		r.matchedCase = int32(outcome.Case + 1)
+	}
+	if r.forkFailure != program.NoMessage && (!isFailure || r.forkFailureTime <= time) {
+		return !isFailure
+	}
+	if isFailure && r.fork != 0 {
+		r.forkFailure, r.forkFailureTime = outcome.Type, time
+	}
+	return true
+}
+
+// expire ends a call by its timeout. The clock must hold the time of the send.
+func (r *registers) expire(call *program.Instruction, outcome *program.Outcome) {
+	for index := range r.clock {
+		if r.clock[index].chain != nil {
+			r.clock[index].anchor = min(r.clock[index].anchor+call.Timeout, delay.MaxTicks)
+			r.clock[index].uncertainty += timerUncertainty + call.Timeout/128
+		}
+	}
+	r.takeOutcome(outcome, true, r.clock.estimate())
+}
+
+// timerUncertainty is the least error with which a timeout fires.
+const timerUncertainty = 40 * delay.Microsecond

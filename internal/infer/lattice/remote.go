@@ -1,0 +1,198 @@
+package lattice
+
+import (
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
+)
+
+const (
+	// undetectedLossScore is the prior of a message that every tap missed without a sign of it.
+	undetectedLossScore = -16 * logspace.Bit
+	// replyBonus makes the density of a run's own reply comparable with a deviation, after which the reply
+	// is unexplained and spread over about 15 ms.
+	replyBonus = (16 + 8) * logspace.Bit
+)
+
+// sendOnWire sends a call or event to a receiver on another host.
+func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to deployment.ComponentIndex, states []state) []state {
+	at := &site{f, instruction, &f.program.Targets[instruction.Index], to}
+	b.findMatches(at, states)
+	b.work += len(b.matches) / 4
+	result, forkMark := b.allocate(), len(b.forks)
+	for _, entry := range b.applyBeam(b.Beam.Width) {
+		found := &b.matches[entry.index]
+		result = b.consume(at, states[found.state], found, forkMark, result)
+	}
+	for index := range states {
+		s := &states[index]
+		if s.awaited != 0 {
+			continue
+		}
+		if b.Beam.Exhaustive && instruction.Operation == program.Send {
+			result = append(result, *s)
+			result[len(result)-1].previous = instruction.Type
+			result[len(result)-1].addScore(undetectedLossScore)
+		}
+		if !s.bounded && b.suspend(f, instruction, s, 0) {
+			result = append(result, *s)
+		}
+	}
+	b.release(states)
+	return result
+}
+
+// suspend stops a thread whose next message may lie beyond the horizon, and reports whether it may.
+func (b *Builder) suspend(f *frame, instruction *program.Instruction, s *state, minProbability float32) bool {
+	probability := max(s.clock.computeSurvival(f.condition, b.Window.Horizon-s.clock[0].uncertainty), minProbability)
+	if probability < 1e-3 && minProbability == 0 {
+		return false
+	}
+	label := f.newLabel(Suspend, instruction, deployment.UnknownComponent)
+	label.Earliest, label.Latest = s.clock.findRange(f.condition, false)
+	s.status = suspended
+	s.addScore(logspace.Log(float64(probability)))
+	b.advance(s, assign.None, &label)
+	return true
+}
+
+// consume appends to result the successors of a state that sends a matched event.
+func (b *Builder) consume(at *site, s state, found *match, forkMark int, result []state) []state {
+	event, instruction := &b.Window.Events[found.event], at.instruction
+	label := at.newLabel(Transmit, instruction, found.to)
+	label.Event, label.TimingScore = found.event, found.timing
+	if s.awaited == 0 {
+		label.Timing = s.clock.measure(event)
+	}
+	s.awaited = 0
+	s.addScore(found.score)
+	s.score += b.findPrice(found.event)
+	s.assignFields(instruction.Bindings, event.Source)
+	s.assignDestination(&instruction.Destination, found.to)
+	s.clock, s.previous = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}, instruction.Type
+	if at.to == at.targets.Remote[0] {
+		progress := b.forks[s.fork]
+		progress.start = s.clock
+		s.fork = intern(&b.forks, forkMark, &progress)
+	}
+	switch {
+	case instruction.Operation == program.Call && at.depth == 0 && s.fork == 0:
+		s.used = [len(s.used)]int32{} // everything from here on follows the call's end
+	case b.summary.Sends[at.targets.Stream] > 1 || event.Source.Origin == wire.Lost:
+		copy(s.used[1:], s.used[:])
+		s.used[0] = found.event + 1
+	}
+	if instruction.Operation == program.Send {
+		return b.addSuccessor(result, &s, &label)
+	}
+	return b.awaitReply(at, &s, &label, result)
+}
+
+// awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
+func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) []state {
+	call, instruction := &b.Window.Events[label.Event], at.instruction
+	reply := &Event{Time: delay.MaxTicks}
+	if call.Partner != assign.None {
+		reply = &b.Window.Events[call.Partner]
+	}
+	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
+		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
+		label.Earliest, label.Latest = expiry-slack, expiry+slack+b.summary.Reach
+		if reply.Time >= expiry-slack && expiry-slack < b.Window.Horizon {
+			expired := *s
+			expired.expire(instruction, timeout)
+			label.Outcome = program.Timeout
+			result = b.addSuccessor(result, &expired, label)
+			if reply.Time > expiry+slack && (reply.Source != nil || !b.Beam.Exhaustive) {
+				return result
+			}
+		}
+	}
+	if reply.Source == nil && !s.bounded && label.Outcome != program.Timeout {
+		s.status = suspended
+		return b.addSuccessor(result, s, label)
+	}
+	if reply.Source == nil {
+		if !s.bounded || !b.Beam.Exhaustive {
+			return result
+		}
+		// The run went on, so the reply arrived and no tap shows it.
+		reply = &Event{Source: &undetectedReply, Time: (call.Time + b.deadline) / 2, Uncertainty: max(b.deadline-call.Time, 0) / 2}
+		s.addScore(undetectedLossScore / 2)
+	}
+	s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
+	return b.takeReply(instruction, s, reply, label, result)
+}
+
+var undetectedReply = wire.Event{Message: wire.Message{Type: wire.UnknownType}, Origin: wire.Lost}
+
+// takeReply appends the state after a reply; if its type is not known, one for each type.
+func (b *Builder) takeReply(call *program.Instruction, s *state, reply *Event, label *Label, result []state) []state {
+	if outcome := call.FindOutcome(reply.Source.Type); outcome != nil {
+		s.addScore(b.scoreEcho(&s.registers, outcome.Bindings, b.Window.Events[label.Event].Source, reply.Source))
+		if s.takeOutcome(outcome, reply.Source.Failure, reply.Time) {
+			s.assignFields(outcome.Bindings, reply.Source)
+		}
+		label.Outcome = outcome.Type
+		return b.addSuccessor(result, s, label)
+	}
+	for index := range call.Outcomes {
+		if outcome := &call.Outcomes[index]; outcome.Type != program.Timeout {
+			guessed := *s
+			guessed.addScore(outcome.Score)
+			guessed.takeOutcome(outcome, outcome.Failure, reply.Time)
+			label.Outcome = outcome.Type
+			result = b.addSuccessor(result, &guessed, label)
+		}
+	}
+	return result
+}
+
+// addSuccessor adds the edge that consumes label.Event, to the node of an equal state if result has one.
+func (b *Builder) addSuccessor(result []state, s *state, label *Label) []state {
+	if twin := findTwin(result, s); twin != nil {
+		b.connect(s, twin.node, label.Event, label)
+		twin.score = max(twin.score, s.score)
+		return result
+	}
+	b.advance(s, label.Event, label)
+	if b.Beam.Exhaustive {
+		b.addDeviation(s)
+	}
+	return append(result, *s)
+}
+
+// replyOnWire sends the reply to the run's trigger. Pairing has identified it, so it only constrains the run.
+func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states []state) []state {
+	if b.reply == assign.None {
+		for index := range states {
+			b.suspend(f, instruction, &states[index], 1e-4)
+		}
+		return states
+	}
+	reply := &b.Window.Events[b.reply]
+	if reply.Source.Type != instruction.Type && reply.Source.Origin != wire.Lost {
+		return states[:0]
+	}
+	label := f.newLabel(Transmit, instruction, reply.Source.To)
+	label.Event = b.reply
+	result := states[:0]
+	for index := range states {
+		s := &states[index]
+		if earliest, _ := s.clock.findRange(f.condition, false); reply.Time+2*reply.Uncertainty < earliest {
+			continue
+		}
+		label.Timing = s.clock.measure(reply)
+		label.TimingScore = label.Timing.Score(f.condition)
+		s.addScore(replyBonus + label.TimingScore + b.scoreFields(&s.registers, instruction.Bindings, reply.Source))
+		s.assignFields(instruction.Bindings, reply.Source)
+		s.clock = clock{{b.Trie.AfterOutbound, reply.Time, reply.Uncertainty}}
+		s.replied, s.bounded, s.previous = true, false, instruction.Type
+		b.advance(s, assign.None, &label)
+		result = append(result, *s)
+	}
+	return b.merge(result)
+}

@@ -1,0 +1,193 @@
+package lattice
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
+)
+
+type status uint8
+
+const (
+	running status = iota
+	returned
+	// suspended: the thread waits for something beyond the horizon.
+	suspended
+)
+
+// registers is the state of one activation.
+type registers struct {
+	clock    clock
+	slots    [program.SlotCount]token
+	previous wire.TypeIndex
+	// forkFailure is the earliest failure outcome within the outermost fork, or program.NoMessage.
+	forkFailure     wire.TypeIndex
+	forkFailureTime delay.Ticks
+	caller, fork    int32 // indexes into Builder.callers and Builder.forks; 0 is none
+	status          status
+	failed, replied bool
+	// bounded: the run's own reply is visible and must follow whatever this thread does next.
+	bounded     bool
+	matchedCase int32 // 1 + the first case that the outcomes of the current call match; 0 is none
+}
+
+// configuration is everything that the future of a run depends on. Equal configurations merge.
+type configuration struct {
+	registers
+	// used holds 1 + the latest consumed events that another instruction could consume again.
+	used [3]int32
+	// awaited is 1 + the event that a timer's run must consume first; 0 once it has.
+	awaited int32
+}
+
+// state is a configuration at a node of the lattice.
+type state struct {
+	configuration
+	node int32
+	// pending is the score since node that no edge carries yet.
+	pending logspace.Score
+	// score is that of the best path to the state, with prices.
+	score logspace.Score
+}
+
+func (s *state) addScore(score logspace.Score) {
+	s.pending += score
+	s.score += score
+}
+
+func (s *state) hasConfiguration(other *state) bool {
+	return s.clock[0] == other.clock[0] && s.configuration == other.configuration
+}
+
+// stratumCount is the number of groups of states that the beam prunes separately.
+const stratumCount = 6
+
+// findStratum separates states whose scores are not comparable: those that have ended from those that
+// still collect events, and failed ones, which the run's reply may yet confirm, from the rest.
+func (b *Builder) findStratum(s *state) int {
+	if s.failed && b.mayFail {
+		return 3 + int(s.status)
+	}
+	return int(s.status)
+}
+
+// ranked is the score of the item at an index.
+type ranked struct {
+	score   logspace.Score
+	index   int32
+	stratum int32
+}
+
+// applyBeam keeps the best entries of b.ranking in each stratum, at most width, best first.
+func (b *Builder) applyBeam(width int) []ranked {
+	var best [stratumCount]logspace.Score
+	var counts [stratumCount]int
+	for stratum := range best {
+		best[stratum] = logspace.Impossible
+	}
+	for _, entry := range b.ranking {
+		best[entry.stratum] = max(best[entry.stratum], entry.score)
+	}
+	ranking := slices.DeleteFunc(b.ranking, func(entry ranked) bool { return entry.score < best[entry.stratum]-b.Beam.Margin })
+	if len(ranking) <= width {
+		return ranking
+	}
+	slices.SortFunc(ranking, func(x, y ranked) int { return cmp.Or(int(y.score-x.score), int(x.index-y.index)) })
+	return slices.DeleteFunc(ranking, func(entry ranked) bool {
+		counts[entry.stratum]++
+		return counts[entry.stratum] > width
+	})
+}
+
+// merge prunes states to the beam and joins equal configurations at one node. It consumes states.
+func (b *Builder) merge(states []state) []state {
+	if len(states) < 2 {
+		return states
+	}
+	b.ranking = b.ranking[:0]
+	for index := range states {
+		b.ranking = append(b.ranking, ranked{states[index].score, int32(index), int32(b.findStratum(&states[index]))})
+	}
+	merged, firstNewNode := b.allocate(), b.nodeCount
+	for _, entry := range b.applyBeam(b.Beam.Width) {
+		s := &states[entry.index]
+		twin := findTwin(merged, s)
+		if twin == nil {
+			merged = append(merged, *s)
+			continue
+		}
+		if twin.node < firstNewNode {
+			b.advance(twin, assign.None, nil)
+		}
+		b.connect(s, twin.node, assign.None, nil)
+		twin.score = max(twin.score, s.score)
+	}
+	b.release(states)
+	return merged
+}
+
+func findTwin(states []state, s *state) *state {
+	for index := range states {
+		if states[index].hasConfiguration(s) {
+			return &states[index]
+		}
+	}
+	return nil
+}
+
+// allocate returns an empty list of states. release makes a list available again.
+func (b *Builder) allocate() []state {
+	if len(b.freeLists) == 0 {
+		return make([]state, 0, 16)
+	}
+	list := b.freeLists[len(b.freeLists)-1]
+	b.freeLists = b.freeLists[:len(b.freeLists)-1]
+	return list[:0]
+}
+
+func (b *Builder) release(list []state) { b.freeLists = append(b.freeLists, list) }
+
+// concatenate appends more to states and releases more. states may be nil.
+func (b *Builder) concatenate(states, more []state) []state {
+	if states == nil {
+		return more
+	}
+	states = append(states, more...)
+	b.release(more)
+	return states
+}
+
+// extract moves the states that satisfy predicate to extracted, which may be nil.
+func (b *Builder) extract(states, extracted []state, predicate func(*state) bool) (remaining, result []state) {
+	count := 0
+	for index := range states {
+		if predicate(&states[index]) {
+			if extracted == nil {
+				extracted = b.allocate()
+			}
+			extracted = append(extracted, states[index])
+			continue
+		}
+		if count != index {
+			states[count] = states[index]
+		}
+		count++
+	}
+	return states[:count], extracted
+}
+
+// intern returns the index of value among the entries of table from mark on, appending it if it is absent.
+func intern[T comparable](table *[]T, mark int, value *T) int32 {
+	for index := mark; index < len(*table); index++ {
+		if (*table)[index] == *value {
+			return int32(index)
+		}
+	}
+	*table = append(*table, *value)
+	return int32(len(*table) - 1)
+}

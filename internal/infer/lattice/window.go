@@ -1,0 +1,154 @@
+// Package lattice enumerates, for one trigger, the legal runs of its handler over a host's wire events.
+// It executes the handler on a set of states at once, with a beam, and records the transitions.
+package lattice
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
+)
+
+// Event is a wire event with times relative to Window.Origin.
+type Event struct {
+	Source      *wire.Event
+	Time        delay.Ticks
+	Uncertainty delay.Ticks
+	// Partner is the reply of a call or the call of a reply, or assign.None if the window lacks it.
+	Partner int32
+	// Stream is the first stream that holds the event, or -1.
+	Stream int32
+}
+
+// candidate is an entry of a stream.
+type candidate struct {
+	time  delay.Ticks
+	event int32
+	to    deployment.ComponentIndex
+}
+
+// stream indexes the events of a program.Stream.
+type stream struct {
+	candidates     []candidate // sorted by time
+	maxUncertainty delay.Ticks
+	rate           logspace.Score // events per tick
+}
+
+// Window indexes the events that one problem can see.
+type Window struct {
+	Library *program.Library
+	Host    *program.Host
+	Origin  int64
+	// Horizon is the time from which events are not visible.
+	Horizon delay.Ticks
+	Events  []Event
+
+	streams     []stream
+	times       []int64  // wire.Message.Time of each event
+	early       []int32  // replies whose estimated time precedes that of their call
+	lost        []int32  // outbound lost messages that may be calls or events
+	valueCounts []uint16 // hash table without collision handling
+}
+
+// Reset empties w and keeps its memory.
+func (w *Window) Reset(library *program.Library, host deployment.HostIndex, origin, horizon int64) {
+	w.Library, w.Host, w.Origin = library, library.Host(host), origin
+	w.Horizon = w.ToTicks(horizon)
+	w.Events, w.lost = w.Events[:0], w.lost[:0]
+	w.streams = slices.Grow(w.streams[:0], len(w.Host.Streams))[:len(w.Host.Streams)]
+	for index := range w.streams {
+		w.streams[index] = stream{candidates: w.streams[index].candidates[:0]}
+	}
+}
+
+// ToTicks converts a time on the host's clock.
+func (w *Window) ToTicks(time int64) delay.Ticks { return delay.FromNanoseconds(time - w.Origin) }
+
+// Add appends an event. Events must be added in the order of wire.Message.Time.
+func (w *Window) Add(source *wire.Event) {
+	index := int32(len(w.Events))
+	event := Event{source, w.ToTicks(source.EffectiveTime), delay.FromNanoseconds(source.Uncertainty), assign.None, -1}
+	switch {
+	case source.Kind == wire.KindReply:
+		if call := w.findEvent(source.Call); call != assign.None && w.Events[call].Partner == assign.None {
+			event.Partner, w.Events[call].Partner = call, index
+		} else if source.Call != nil && source.Call.Time >= source.Time {
+			w.early = append(w.early, index)
+		}
+	case source.Outbound && source.Origin == wire.Lost:
+		w.lost = append(w.lost, index)
+	case source.Outbound:
+		for streamIndex, key := range slices.Backward(w.Host.Streams) {
+			if key.Type != source.Type || key.From != source.From && source.From != deployment.UnknownComponent {
+				continue
+			}
+			if _, isPeer := slices.BinarySearch(w.Host.Receivers[streamIndex], source.To); isPeer {
+				target := &w.streams[streamIndex]
+				target.candidates = append(target.candidates, candidate{event.Time, index, source.To})
+				target.maxUncertainty = max(target.maxUncertainty, event.Uncertainty)
+				event.Stream = int32(streamIndex)
+			}
+		}
+	}
+	w.Events = append(w.Events, event)
+	w.times = append(w.times[:index], source.Time)
+}
+
+func (w *Window) findEvent(reference *wire.Ref) int32 {
+	if reference == nil {
+		return assign.None
+	}
+	times := w.times[:len(w.Events)]
+	for index, _ := slices.BinarySearch(times, reference.Time); index < len(times) && times[index] == reference.Time; index++ {
+		if w.Events[index].Source.ID == reference.ID {
+			return int32(index)
+		}
+	}
+	return assign.None
+}
+
+// Finish completes the index. duration is the total time that the events cover.
+func (w *Window) Finish(duration delay.Ticks) {
+	for _, reply := range w.early {
+		if call := w.findEvent(w.Events[reply].Source.Call); call != assign.None && w.Events[call].Partner == assign.None {
+			w.Events[reply].Partner, w.Events[call].Partner = call, reply
+		}
+	}
+	w.early = w.early[:0]
+	size := 256
+	for size < 8*len(w.Events) {
+		size *= 2
+	}
+	w.valueCounts = slices.Grow(w.valueCounts[:0], size)[:size]
+	clear(w.valueCounts)
+	for index := range w.streams {
+		target := &w.streams[index]
+		slices.SortFunc(target.candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.event, b.event)) })
+		target.rate = logspace.Log(float64(max(len(target.candidates), 1)) / float64(duration))
+	}
+	for _, event := range w.Events {
+		if !event.Source.Outbound && event.Source.Kind != wire.KindReply {
+			continue
+		}
+		for field, value := range event.Source.Fields {
+			for _, counter := range [...]*uint16{w.findCounter(event.Source.Type, field, makeToken(value)), w.findCounter(event.Source.Type, field, anyToken)} {
+				*counter = max(*counter, *counter+1)
+			}
+		}
+	}
+}
+
+func (w *Window) findCounter(messageType wire.TypeIndex, field int, value token) *uint16 {
+	hash := (uint64(uint32(value)) | uint64(messageType)<<40 | uint64(field)<<32) * 0x9e3779b97f4a7c15
+	return &w.valueCounts[(hash^hash>>31)*0xbf58476d1ce4e5b9>>32&uint64(len(w.valueCounts)-1)]
+}
+
+// estimateFrequency returns the share of the window's messages of a type that have value in field.
+func (w *Window) estimateFrequency(messageType wire.TypeIndex, field int, value token) float32 {
+	return min((float32(*w.findCounter(messageType, field, value))+0.1)/(float32(*w.findCounter(messageType, field, anyToken))+4), 1)
+}
