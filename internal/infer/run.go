@@ -67,6 +67,3 @@ type Solutions interface {
 	// model.Parameters.MaxActivation.
 	FindReply(call *wire.Event) (*wire.Event, error)
 }
-
-// Solution is the result of solving one tile. It is immutable.
-type Solution struct{}

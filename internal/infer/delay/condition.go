@@ -149,3 +149,11 @@ func (c Curve) Survival(t Ticks) float32 {
 	bin := findBin(t)
 	return min(c.table.survival[bin+1]+float32(c.table.density[bin]*float32(binEdges[bin+1]-t)), 1)
 }
+
+// Exceeds reports whether the delays under c are often beyond Curve.Limit under assumed.
+func (c Condition) Exceeds(assumed Condition) bool {
+	if assumed.Noise == 0 {
+		assumed = Condition{Noise: 4, Slowdown: 3}
+	}
+	return 5*max(c.Noise, 3)+c.Slowdown > 5*max(assumed.Noise, 3)+assumed.Slowdown+2
+}

@@ -27,6 +27,11 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 		found := &b.matches[entry.index]
 		result = b.consume(at, states[found.state], found, forkMark, result)
 	}
+	if b.Beam.Exhaustive {
+		for index := range result {
+			b.addDeviation(&result[index])
+		}
+	}
 	for index := range states {
 		s := &states[index]
 		if s.awaited != 0 {
@@ -100,7 +105,6 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 	}
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
-		label.Earliest, label.Latest = expiry-slack, expiry+slack+b.summary.Reach
 		if reply.Time >= expiry-slack && expiry-slack < b.Window.Horizon {
 			expired := *s
 			expired.expire(instruction, timeout)
@@ -159,9 +163,6 @@ func (b *Builder) addSuccessor(result []state, s *state, label *Label) []state {
 		return result
 	}
 	b.advance(s, label.Event, label)
-	if b.Beam.Exhaustive {
-		b.addDeviation(s)
-	}
 	return append(result, *s)
 }
 

@@ -132,8 +132,14 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 		if instruction.Operation <= Reply {
 			l.compileMessage(handler, step, instruction)
 		}
-		for _, branch := range step.Branches {
-			instruction.Branches = append(instruction.Branches, l.compileBlock(handler, branch))
+		for branch, steps := range step.Branches {
+			firstMessage := len(handler.Messages)
+			instruction.Branches = append(instruction.Branches, l.compileBlock(handler, steps))
+			if instruction.Operation == Parallel {
+				for _, message := range handler.Messages[firstMessage:] {
+					message.threads = slices.Insert(message.threads, 0, thread{instruction, branch})
+				}
+			}
 		}
 		instruction.Replies = instruction.Operation == Reply || slices.ContainsFunc(instruction.Branches, func(branch []Instruction) bool {
 			return slices.ContainsFunc(branch, func(inner Instruction) bool { return inner.Replies })

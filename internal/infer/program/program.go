@@ -66,6 +66,23 @@ type Instruction struct {
 	Branches      [][]Instruction
 	MaxIterations int
 	decisions     []decision
+	// threads lists the branches of Parallel instructions that enclose a message, outermost first.
+	threads []thread
+}
+
+type thread struct {
+	fork   *Instruction
+	branch int
+}
+
+// IsConcurrentWith reports whether, within one loop iteration, neither message waits for the other.
+func (i *Instruction) IsConcurrentWith(other *Instruction) bool {
+	for depth := range min(len(i.threads), len(other.threads)) {
+		if i.threads[depth] != other.threads[depth] {
+			return i.threads[depth].fork == other.threads[depth].fork
+		}
+	}
+	return i == other
 }
 
 // Outcome is one way in which a call ends.

@@ -1,6 +1,12 @@
 package program
 
-import "kilntrace/internal/infer/delay"
+import (
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/wire"
+)
 
 // Summary is what static analysis can say about a program and the hidden activations under it.
 // Its slices are indexed by stream.
@@ -12,13 +18,41 @@ type Summary struct {
 	StartDelay []delay.Ticks
 	// Reach estimates the longest time between two consecutive wire events, timeouts excluded.
 	Reach delay.Ticks
-	// LongestTimeout is 0 if no call has a timeout.
-	LongestTimeout delay.Ticks
+	// Timeouts holds the distinct timeouts of its calls, in nanoseconds.
+	Timeouts []int64
 	// CallsRemote: the run can wait for another host.
 	CallsRemote bool
 	// OutlivesReply: it can do so after the reply to its trigger.
 	OutlivesReply bool
 	canBeSilent   bool
+}
+
+func (s *Summary) addTimeouts(timeouts ...int64) {
+	for _, timeout := range timeouts {
+		if timeout > 0 && !slices.Contains(s.Timeouts, timeout) {
+			s.Timeouts = append(s.Timeouts, timeout)
+		}
+	}
+}
+
+// CanSend reports whether a run of root can put a message of the given sender and type on the wire.
+func (h *Host) CanSend(root *Program, from deployment.ComponentIndex, messageType wire.TypeIndex) bool {
+	for index, stream := range h.Streams {
+		if root.Summary.Sends[index] > 0 && stream.Type == messageType && (stream.From == from || from == deployment.UnknownComponent) {
+			return true
+		}
+	}
+	return root.Component == from && slices.ContainsFunc(root.Messages, func(message *Instruction) bool { return message.Type == messageType })
+}
+
+// CanReceiveReply reports whether a run of root can make a wire call from caller to callee.
+func (h *Host) CanReceiveReply(root *Program, callee, caller deployment.ComponentIndex) bool {
+	for index, stream := range h.Streams {
+		if root.Summary.Sends[index] > 0 && (stream.From == caller || caller == deployment.UnknownComponent) && slices.Contains(h.Receivers[index], callee) {
+			return true
+		}
+	}
+	return false
 }
 
 // summarize computes the summaries of a host's programs, hidden receivers first. A recursive reference
@@ -91,7 +125,7 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	at.typical = min(at.typical+max(instruction.Delay.Median, 1), delay.MaxTicks)
 	after := at
 	after.replied = at.replied || instruction.Operation == Reply
-	summary.LongestTimeout = max(summary.LongestTimeout, instruction.Timeout)
+	summary.addTimeouts(instruction.Timeout.Nanoseconds())
 	addSends := func(stream int, count uint8, startDelay delay.Ticks) {
 		if at.repeats {
 			count *= 2
@@ -117,7 +151,7 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 		detached := at.replied || instruction.Operation == Send || instruction.Timeout > 0
 		summary.CallsRemote = summary.CallsRemote || hidden.CallsRemote
 		summary.OutlivesReply = summary.OutlivesReply || hidden.OutlivesReply || detached && hidden.CallsRemote
-		summary.LongestTimeout = max(summary.LongestTimeout, hidden.LongestTimeout)
+		summary.addTimeouts(hidden.Timeouts...)
 		after.silent = index > 0 && after.silent || at.silent && hidden.canBeSilent
 		after.reach = max(after.reach, min(at.reach+hidden.Reach+a.transit.Median, delay.MaxTicks))
 	}

@@ -1,0 +1,290 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/lattice"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// maxRunTiles bounds the tiles over which one run is followed.
+const maxRunTiles = 512
+
+// FindRun returns the run that holds event. Every event of a run yields an equal run.
+func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions Solutions) (*Run, error) {
+	request, start, err := findStart(event, solutions)
+	if err != nil {
+		return nil, err
+	}
+	if start.draft != nil {
+		whole := assembly{solver: s, host: host, solutions: solutions}
+		run, err := whole.assemble(start)
+		if err != nil || run.holds(event) {
+			return run, err
+		}
+		if run.holds(request) {
+			request = event // a second reply to one call
+		}
+	}
+	run := &Run{Confidence: unknownConfidence}
+	run.addUnmodeled(request, NoStep)
+	if request.Kind == wire.KindCall {
+		reply, err := solutions.FindReply(request)
+		if err != nil {
+			return nil, err
+		}
+		run.addUnmodeled(reply, 0)
+	}
+	if !run.holds(event) {
+		run.Steps = nil
+		run.addUnmodeled(event, NoStep)
+	}
+	return run, nil
+}
+
+// part is a draft with its tile.
+type part struct {
+	*draft
+	tile timeline.Tile
+}
+
+// findStart returns event, or its call if it is a reply, and the draft from which its run starts.
+func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, start part, err error) {
+	reference := event.Ref()
+	if event.Call != nil {
+		reference = *event.Call
+	}
+	for range maxRunTiles {
+		tile := timeline.TileAt(reference.Time)
+		solution, err := solutions.ReadSolution(tile)
+		if err != nil {
+			return nil, part{}, err
+		}
+		found, owner := solution.find(reference)
+		request = cmp.Or(request, found, event)
+		if owner == nil || owner.link == nil {
+			return request, part{owner, tile}, nil
+		}
+		reference = owner.link.Ref()
+	}
+	return request, part{}, nil
+}
+
+// assembly collects what each tile says about one run.
+type assembly struct {
+	solver    *Solver
+	host      deployment.HostIndex
+	solutions Solutions
+	parts     []part
+	tiles     []timeline.Tile // that the run may reach, sorted
+	// members holds the trigger and the outbound calls and events, each from the draft of its own tile.
+	members []move
+}
+
+func (a *assembly) assemble(start part) (*Run, error) {
+	if err := a.addPart(start); err != nil {
+		return nil, err
+	}
+	visited := []timeline.Tile{start.tile}
+	for len(visited) < maxRunTiles {
+		next := slices.IndexFunc(a.tiles, func(tile timeline.Tile) bool { return !slices.Contains(visited, tile) })
+		if next < 0 {
+			break
+		}
+		tile := a.tiles[next]
+		visited = append(visited, tile)
+		solution, err := a.solutions.ReadSolution(tile)
+		if err != nil {
+			return nil, err
+		}
+		for _, index := range solution.continuations {
+			if continuation := &solution.drafts[index]; a.findMember(continuation.link) != nil {
+				if err := a.addPart(part{continuation, tile}); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return a.buildRun(), nil
+}
+
+func isRequest(m *move) bool { return m.event != nil && m.event.Kind != wire.KindReply }
+
+func isSameEvent(a, b *wire.Event) bool {
+	return a == b || a != nil && b != nil && a.Time == b.Time && a.ID == b.ID
+}
+
+func (a *assembly) findMember(event *wire.Event) *move {
+	for index := range a.members {
+		if isSameEvent(a.members[index].event, event) {
+			return &a.members[index]
+		}
+	}
+	return nil
+}
+
+func (a *assembly) addTiles(start, end int64) {
+	for tile := timeline.TileAt(start); tile <= timeline.TileAt(end); tile++ {
+		if position, found := slices.BinarySearch(a.tiles, tile); !found {
+			a.tiles = slices.Insert(a.tiles, position, tile)
+		}
+	}
+}
+
+func (a *assembly) addPart(next part) error {
+	a.parts = append(a.parts, next)
+	for _, span := range next.resumptions {
+		a.addTiles(span.Start, span.End)
+	}
+	for _, member := range next.moves {
+		if !isRequest(&member) {
+			continue
+		}
+		a.addTiles(member.event.Time, member.event.Time)
+		if timeline.TileAt(member.event.Time) != next.tile {
+			continue
+		}
+		if member.reply == nil && member.event.Kind == wire.KindCall {
+			var err error
+			if member.reply, err = a.solutions.FindReply(member.event); err != nil {
+				return err
+			}
+			a.addTimeoutTiles(&member)
+		}
+		if member.reply != nil {
+			a.addTiles(member.reply.Time, member.reply.Time)
+		}
+		a.members = append(a.members, member)
+	}
+	return nil
+}
+
+func (a *assembly) addTimeoutTiles(call *move) {
+	if call.instruction == nil || call.instruction.Timeout == 0 {
+		return
+	}
+	if expiry := call.event.Time + call.instruction.Timeout.Nanoseconds(); call.reply == nil || call.reply.Time > expiry {
+		a.addTiles(expiry, expiry+halo)
+	}
+}
+
+// isComplete reports whether a draft has exactly the members, and saw all their replies.
+func (a *assembly) isComplete(candidate part) bool {
+	count := 0
+	for index := range candidate.moves {
+		if next := &candidate.moves[index]; isRequest(next) {
+			member := a.findMember(next.event)
+			if member == nil || !isSameEvent(member.reply, next.reply) && next.outcome != program.Timeout {
+				return false
+			}
+			count++
+		}
+	}
+	return count == len(a.members)
+}
+
+func (a *assembly) buildRun() *Run {
+	var whole draft
+	if index := slices.IndexFunc(a.parts, a.isComplete); index >= 0 {
+		whole = *a.parts[index].draft
+	} else {
+		whole = a.solver.parseAgain(a.host, a.members, a.parts[0].moves[0].program)
+	}
+	confidence := whole.pathConfidence
+	for _, next := range a.parts {
+		confidence *= next.eventConfidence
+	}
+	moves := slices.Clone(whole.moves)
+	for index := range moves {
+		if next := &moves[index]; isRequest(next) {
+			member := a.findMember(next.event)
+			next.reply, next.confidence, next.alternatives = member.reply, member.confidence, member.alternatives
+			confidence = min(confidence, member.confidence)
+		}
+	}
+	run := a.solver.replay(moves)
+	for _, member := range a.members {
+		if !run.holds(member.event) {
+			run.addUnmodeled(member.event, min(len(run.Steps)-1, 0))
+		}
+		if member.reply != nil && !run.holds(member.reply) {
+			run.addUnmodeled(member.reply, run.findStep(member.event))
+		}
+	}
+	if slices.ContainsFunc(run.Steps, func(step Step) bool { return step.Rule == UnmodeledRule }) {
+		confidence = min(confidence, unknownConfidence)
+	}
+	run.Confidence = float64(confidence)
+	return run
+}
+
+// parseAgain finds the best path of root through exactly the given messages, for a run that no single
+// tile saw whole or about which tiles disagree.
+func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *program.Program) draft {
+	var events []*wire.Event
+	lowestConfidence := float32(1)
+	for _, member := range members {
+		events, lowestConfidence = append(events, member.event), min(lowestConfidence, member.confidence)
+		if member.reply != nil {
+			events = append(events, member.reply)
+		}
+	}
+	slices.SortStableFunc(events, func(a, b *wire.Event) int { return cmp.Compare(a.Time, b.Time) })
+	span := timeline.Range{Start: events[0].Time, End: events[len(events)-1].Time + 1}
+	p := s.problems.Get().(*problem)
+	defer s.problems.Put(p)
+	p.window.Reset(s.library, host, span.Start, span.End+s.library.Model.Parameters.MaxActivation)
+	for _, event := range events {
+		p.window.Add(event)
+	}
+	p.prepare(span, span, visibility)
+	for index, event := range p.window.Events {
+		isTrigger := !event.Source.Outbound && event.Source.Kind != wire.KindReply
+		if isTrigger || root.Kind == wire.KindTimer && event.Stream >= 0 && root.Summary.StartDelay[event.Stream] > 0 {
+			p.roots = append(p.roots, lattice.Root{Event: int32(index), Programs: []*program.Program{root}})
+		}
+	}
+	p.buildAll(wideBeam)
+	p.assign()
+	var best draft
+	for run := range p.roots {
+		var next draft
+		if p.extractDraft(run, &next, nil); len(next.moves) > len(best.moves) {
+			best = next
+		}
+	}
+	for index := range best.moves {
+		best.moves[index].confidence *= lowestConfidence
+	}
+	return best
+}
+
+func (r *Run) findStep(event *wire.Event) int {
+	for index := range r.Steps {
+		if isSameEvent(r.Steps[index].Event, event) {
+			return index
+		}
+	}
+	return NoStep
+}
+
+func (r *Run) holds(event *wire.Event) bool { return r.findStep(event) != NoStep }
+
+// addUnmodeled appends a step that no rule explains, unless event is nil. A reply's parent is certain.
+func (r *Run) addUnmodeled(event *wire.Event, parent int) {
+	if event == nil {
+		return
+	}
+	step := newWireStep(event, parent, UnmodeledRule)
+	if parent != NoStep {
+		step.After = []int{parent}
+	}
+	if event.Outbound && event.Kind != wire.KindReply || parent == NoStep && event.Kind == wire.KindReply {
+		step.Confidence = unknownConfidence
+	}
+	r.Steps = append(r.Steps, step)
+}

@@ -1,0 +1,145 @@
+package infer
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/lattice"
+)
+
+const (
+	// unknownConfidence is the most that is stated where the alternatives were not weighed: the work budget
+	// ran out, the run deviates from its rule, or tiles disagree.
+	unknownConfidence = 0.5
+	// minAlternativeProbability and maxAlternatives select the rivals that a step lists.
+	minAlternativeProbability = 0.02
+	maxAlternatives           = 3
+)
+
+// estimate holds what is needed to state the confidence of one run and its steps. Two things can be wrong:
+// which events the run has, and the hidden path through them.
+type estimate struct {
+	*problem
+	run       int
+	marginals []float64 // of the edges, given the run's events
+	path      float32   // probability of the chosen path, given the run's events
+	totalOdds float32   // of the chosen solution and all rivals
+	ceiling   float32
+}
+
+func (p *problem) estimateConfidence(run int) estimate {
+	marginals, path := p.assignment.ComputeOwnMarginals(run)
+	result := estimate{problem: p, run: run, marginals: marginals, path: float32(path), totalOdds: 1, ceiling: 1}
+	chosen := &p.assignment.Lattices[run]
+	for _, rival := range chosen.Rivals {
+		result.totalOdds += rival.Odds
+	}
+	if !chosen.Examined || p.deviates(run) {
+		result.ceiling = unknownConfidence
+	}
+	return result
+}
+
+// computeEventConfidence returns the probability that the run has the right events in this tile, given
+// that its earlier ones are right, so that the product over tiles is the probability of all of them.
+func (e *estimate) computeEventConfidence() float32 {
+	chosen := &e.assignment.Lattices[e.run]
+	odds := float32(1)
+	for _, rival := range chosen.Rivals {
+		first := min(findFirstDifference(chosen, chosen.Path, rival.Path), findFirstDifference(chosen, rival.Path, chosen.Path))
+		if int(first) < len(e.window.Events) && e.isInCore(first) {
+			odds += rival.Odds
+		}
+	}
+	return e.ceiling / odds
+}
+
+// findFirstDifference returns the earliest event that path consumes and other does not, or math.MaxInt32.
+func findFirstDifference(source *assign.Lattice, path, other []int32) int32 {
+	first := int32(math.MaxInt32)
+	for _, edge := range path {
+		event := source.Edges[edge].Event
+		if event != assign.None && !slices.ContainsFunc(other, func(edge int32) bool { return source.Edges[edge].Event == event }) {
+			first = min(first, event)
+		}
+	}
+	return first
+}
+
+func isSameStep(a, b *lattice.Label) bool {
+	if b == nil || a.Event != b.Event || a.Action != b.Action {
+		return false
+	}
+	return a.Signature == b.Signature || a.Event != assign.None && a.Depth == 0 && b.Depth == 0
+}
+
+// computeStepConfidence returns the probability of the step on an edge of the chosen path, and its rivals.
+func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
+	labels, chosen := e.labels[e.run], &e.assignment.Lattices[e.run]
+	step := labels[edge]
+	probability := e.marginals[edge]
+	var alternatives []Alternative
+	if probability < 0.9999 {
+		probability = 0
+		for other, label := range labels {
+			if isSameStep(step, label) {
+				probability += e.marginals[other]
+			}
+		}
+		if probability < 1-minAlternativeProbability {
+			alternatives = append(alternatives, Alternative{Rule: e.findRivalRule(), Probability: 1 - probability})
+		}
+	}
+	agreeingOdds := float32(1)
+	for _, rival := range chosen.Rivals {
+		if slices.ContainsFunc(rival.Path, func(other int32) bool { return isSameStep(step, labels[other]) }) {
+			agreeingOdds += rival.Odds
+		} else if share := float64(rival.Odds / e.totalOdds); share >= minAlternativeProbability {
+			alternatives = addAlternative(alternatives, e.describeRival(rival, share))
+		}
+	}
+	confidence := e.ceiling * float32(min(probability, 1)) * agreeingOdds / e.totalOdds
+	if len(alternatives) == 0 {
+		return confidence, nil
+	}
+	slices.SortStableFunc(alternatives, func(a, b Alternative) int { return cmp.Compare(b.Probability, a.Probability) })
+	return confidence, new(alternatives[:min(len(alternatives), maxAlternatives)])
+}
+
+func addAlternative(alternatives []Alternative, next Alternative) []Alternative {
+	for index := range alternatives {
+		if alternatives[index].Trigger == next.Trigger && alternatives[index].Rule == next.Rule {
+			alternatives[index].Probability += next.Probability
+			return alternatives
+		}
+	}
+	return append(alternatives, next)
+}
+
+func (e *estimate) describeRival(rival assign.Rival, probability float64) Alternative {
+	if rival.Partner == assign.None {
+		return Alternative{Rule: UnmodeledRule, Probability: probability}
+	}
+	root := e.roots[rival.Partner]
+	alternative := Alternative{Rule: root.Programs[0].Name, Probability: probability}
+	if trigger := e.window.Events[root.Event].Source; !trigger.Outbound {
+		alternative.Trigger = trigger
+	}
+	return alternative
+}
+
+// findRivalRule returns the rule of the most probable message that the chosen path lacks, or the run's
+// rule if the likeliest alternative only omits steps.
+func (e *estimate) findRivalRule() string {
+	labels := e.labels[e.run]
+	rule, best := e.roots[e.run].Programs[0].Name, minAlternativeProbability
+	for edge, label := range labels {
+		if label != nil && label.Action == lattice.Transmit && e.marginals[edge] > best &&
+			!slices.ContainsFunc(e.assignment.Lattices[e.run].Path, func(other int32) bool { return isSameStep(label, labels[other]) }) {
+			rule, best = label.Instruction.Name, e.marginals[edge]
+		}
+	}
+	return rule
+}

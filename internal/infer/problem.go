@@ -1,0 +1,144 @@
+package infer
+
+import (
+	"maps"
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/lattice"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+const (
+	// unmodeledScore is the log share of a stream's messages that no rule is expected to explain.
+	unmodeledScore = -16 * logspace.Bit
+	// unknownLossScore is the same for a lost message of unknown kind, which may be a reply.
+	unknownLossScore = -6 * logspace.Bit
+)
+
+// problem is the joint assignment problem of one tile. roots, labels and assignment.Lattices are parallel,
+// as are window.Events and assignment.Events.
+type problem struct {
+	solver     *Solver
+	core       timeline.Range
+	window     lattice.Window
+	builder    lattice.Builder
+	assignment assign.Problem
+	roots      []lattice.Root
+	labels     [][]*lattice.Label
+}
+
+// load indexes the events of a scope and lists the runs that can be active in its contested range.
+func (p *problem) load(host deployment.HostIndex, extent *scope) {
+	p.window.Reset(p.solver.library, host, extent.core.Start, extent.visible.End)
+	for _, tile := range slices.Sorted(maps.Keys(extent.tiles)) {
+		events := extent.tiles[tile].Events
+		for index := range events {
+			p.window.Add(&events[index])
+		}
+	}
+	p.prepare(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
+	for index := range p.window.Events {
+		event := &p.window.Events[index]
+		if event.Source.Time >= extent.contested.End {
+			break
+		}
+		if event.Source.Time >= extent.visible.Start || extent.distant[event.Source] {
+			p.addRoots(int32(index), p.window.ToTicks(extent.contested.Start))
+		}
+	}
+}
+
+// prepare resets the problem for the events in the window.
+func (p *problem) prepare(core, contested timeline.Range, duration int64) {
+	p.window.Finish(delay.FromNanoseconds(duration))
+	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
+	p.assignment.Reset()
+	for _, event := range p.window.Events {
+		entry := assign.Event{Owner: assign.None}
+		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && contested.Contains(source.Time) {
+			entry.Unexplained = unmodeledScore
+			if source.Kind == wire.UnknownKind {
+				entry.Unexplained = unknownLossScore
+			}
+		}
+		p.assignment.Events = append(p.assignment.Events, entry)
+	}
+	p.builder.Reset()
+	p.builder.Window, p.builder.Trie, p.builder.Prices = &p.window, p.solver.loadTrie(), p.assignment.Events
+	p.builder.Conditions = make([]delay.Condition, len(p.window.Host.Components))
+}
+
+// addRoots adds the runs that an event can start and that can last until activeAt.
+func (p *problem) addRoots(index int32, activeAt delay.Ticks) {
+	event, programs := &p.window.Events[index], p.window.Host.Programs
+	source := event.Source
+	if source.Kind == wire.KindReply || source.Outbound && event.Stream < 0 {
+		return
+	}
+	var receivers []*program.Program
+	for position, candidate := range programs {
+		switch {
+		case source.Outbound:
+			if candidate.Kind != wire.KindTimer || candidate.Summary.StartDelay[event.Stream] == 0 {
+				continue
+			}
+		case source.Origin == wire.Lost:
+			if p.canReceiveLost(candidate, source) {
+				receivers = append(receivers, candidate)
+			}
+			continue
+		case candidate.Trigger != source.Type || candidate.Component != source.To:
+			continue
+		}
+		if p.findLatestActivity(event, &candidate.Summary) >= activeAt {
+			p.roots = append(p.roots, lattice.Root{Event: index, Programs: programs[position : position+1]})
+		}
+	}
+	if len(receivers) > 0 {
+		p.roots = append(p.roots, lattice.Root{Event: index, Programs: receivers})
+	}
+}
+
+func (p *problem) canReceiveLost(receiver *program.Program, lost *wire.Event) bool {
+	if receiver.Kind == wire.KindTimer || lost.Kind != wire.UnknownKind && lost.Kind != receiver.Kind {
+		return false
+	}
+	if lost.To != deployment.UnknownComponent && lost.To != receiver.Component {
+		return false
+	}
+	return lost.Kind == wire.KindCall || p.solver.library.FindSender(lost.Peer, receiver) != deployment.UnknownComponent
+}
+
+// findLatestActivity bounds the time of the last message of a run that starts with event.
+func (p *problem) findLatestActivity(event *lattice.Event, summary *program.Summary) delay.Ticks {
+	isCall := !event.Source.Outbound && event.Source.Kind == wire.KindCall
+	switch {
+	case isCall && event.Partner != assign.None && !summary.OutlivesReply:
+		return p.window.Events[event.Partner].Time + summary.Reach
+	case isCall || summary.CallsRemote:
+		return delay.MaxTicks
+	}
+	return event.Time + summary.Reach
+}
+
+// listUnexplained returns the captured messages in span that a rule could have sent but no run did.
+func (p *problem) listUnexplained(span timeline.Range) []*wire.Event {
+	var unexplained []*wire.Event
+	for index, event := range p.window.Events {
+		if p.isUnexplained(index) && span.Contains(event.Source.Time) {
+			unexplained = append(unexplained, event.Source)
+		}
+	}
+	return unexplained
+}
+
+func (p *problem) isUnexplained(event int) bool {
+	entry := &p.assignment.Events[event]
+	return entry.Owner == assign.None && entry.Unexplained < 0 && p.window.Events[event].Stream >= 0
+}

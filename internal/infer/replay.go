@@ -1,0 +1,194 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/lattice"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
+)
+
+// replayer expands the moves of a run into steps. steps and details are parallel.
+type replayer struct {
+	library *program.Library
+	steps   []Step
+	details []detail
+	stack   [program.MaxDepth + 2]int // by depth: the step that started the current activation
+}
+
+// detail holds what replay knows about a step beyond Step.
+type detail struct {
+	instruction *program.Instruction // nil unless the step was sent on this host
+	receiver    *program.Program     // of the activation that the step starts on this host, if it has a step
+	iteration   uint8
+	reply       int // of a call, or NoStep
+	// waits lists the instants after which the step's delay begins.
+	waits []instant
+}
+
+// instant is offset nanoseconds after a step was sent, or received.
+type instant struct {
+	step     int
+	offset   int64
+	received bool
+}
+
+func newWireStep(event *wire.Event, parent int, rule string) Step {
+	return Step{
+		Event: event, Parent: parent, Kind: event.Kind, Type: event.Type, From: event.From, To: event.To, Rule: rule,
+		SendTime: event.EffectiveTime, ReceiveTime: event.EffectiveTime, Confidence: 1, Failure: event.Failure, Cause: NoStep,
+	}
+}
+
+func (s *Solver) replay(moves []move) *Run {
+	capacity := len(moves)
+	for index := range moves {
+		if moves[index].reply != nil {
+			capacity++
+		}
+	}
+	r := replayer{library: s.library, steps: make([]Step, 0, capacity), details: make([]detail, 0, capacity)}
+	for index := range moves {
+		switch next := &moves[index]; next.action {
+		case lattice.Start:
+			r.start(next)
+		case lattice.Transmit:
+			r.transmit(next)
+		case lattice.Expire:
+			r.steps[r.stack[next.depth+1]].TimedOut = true
+		}
+	}
+	hasHiddenStep := slices.ContainsFunc(moves, func(m move) bool { return m.event == nil })
+	if hasHiddenStep {
+		r.estimateTimes()
+	}
+	r.linkCauses()
+	if hasHiddenStep {
+		r.inferFields()
+	}
+	return &Run{Steps: r.steps}
+}
+
+// add appends a step of the given type, which the rule supplies for a hidden or lost message.
+func (r *replayer) add(step Step, messageType wire.TypeIndex, more detail) int {
+	if step.Event == nil || step.Event.Origin == wire.Lost && messageType >= 0 {
+		description := &r.library.Model.Types[messageType]
+		step.Type, step.Kind, step.Failure = messageType, description.Kind, description.Failure
+	}
+	more.reply = NoStep
+	r.steps, r.details = append(r.steps, step), append(r.details, more)
+	return len(r.steps) - 1
+}
+
+func (r *replayer) start(m *move) {
+	step := Step{Parent: NoStep, From: m.to, Rule: m.program.Name, Cause: NoStep}
+	if m.event != nil {
+		step = newWireStep(m.event, NoStep, m.program.Name)
+	}
+	if m.event == nil || m.event.Kind == wire.UnknownKind {
+		step.Confidence = float64(m.confidence)
+		if step.From == deployment.UnknownComponent {
+			step.From = r.library.FindSender(m.event.Peer, m.program)
+		}
+	}
+	step.To = m.to
+	r.add(step, m.program.Trigger, detail{receiver: m.program})
+}
+
+func (r *replayer) transmit(m *move) {
+	parent := r.stack[m.depth]
+	r.details[parent].receiver = m.program
+	step := Step{Parent: parent, Rule: m.instruction.Name, Cause: NoStep}
+	if m.event != nil {
+		step = newWireStep(m.event, parent, m.instruction.Name)
+	}
+	isReply := m.instruction.Operation == program.Reply
+	step.From, step.To = m.program.Component, m.to
+	if isReply {
+		step.To, r.details[parent].reply = r.steps[parent].From, len(r.steps)
+	}
+	if m.event == nil || !isReply {
+		step.Confidence = float64(m.confidence)
+	}
+	more := detail{instruction: m.instruction, iteration: m.iteration}
+	r.linkPredecessors(&step, &more)
+	index := r.add(step, m.instruction.Type, more)
+	if !isReply {
+		r.stack[m.depth+1] = index
+	}
+	r.steps[index].TimedOut = m.outcome == program.Timeout
+	if m.reply != nil {
+		reply := newWireStep(m.reply, index, m.instruction.Name)
+		reply.From, reply.To, reply.After = step.To, step.From, []int{index}
+		replyIndex := r.add(reply, m.outcome, detail{})
+		r.details[index].reply = replyIndex
+	}
+}
+
+func (d *detail) isConcurrentWith(other *detail) bool {
+	return d.instruction.IsConcurrentWith(other.instruction) && (d.instruction != other.instruction || d.iteration == other.iteration)
+}
+
+// linkPredecessors finds the steps of the same activation whose end directly precedes a new step.
+func (r *replayer) linkPredecessors(step *Step, more *detail) {
+	var predecessors []int
+	for index := len(r.steps) - 1; index > step.Parent; index-- {
+		earlier := &r.details[index]
+		if r.steps[index].Parent != step.Parent || earlier.isConcurrentWith(more) ||
+			slices.ContainsFunc(predecessors, func(later int) bool { return !earlier.isConcurrentWith(&r.details[later]) }) {
+			continue
+		}
+		predecessors = append(predecessors, index)
+		switch {
+		case r.steps[index].TimedOut:
+			more.waits = append(more.waits, instant{step: index, offset: earlier.instruction.Timeout.Nanoseconds()})
+			step.After = append(step.After, r.steps[index].After...)
+		case earlier.reply != NoStep:
+			more.waits, step.After = append(more.waits, instant{step: earlier.reply, received: true}), append(step.After, earlier.reply)
+		default:
+			more.waits, step.After = append(more.waits, instant{step: index}), append(step.After, r.steps[index].After...)
+		}
+	}
+	if len(predecessors) == 0 {
+		more.waits, step.After = []instant{{step: step.Parent, received: true}}, []int{step.Parent}
+	}
+	slices.Sort(step.After)
+	step.After = slices.Compact(step.After)
+}
+
+// linkCauses attributes each failure that was sent here to the first one that its activation took in.
+func (r *replayer) linkCauses() {
+	for index := range r.steps {
+		step := &r.steps[index]
+		if !step.Failure || r.details[index].instruction == nil {
+			continue
+		}
+		if r.steps[step.Parent].Failure {
+			step.Cause = step.Parent
+			continue
+		}
+		var failures []instant
+		for earlier := step.Parent + 1; earlier < index; earlier++ {
+			call := &r.details[earlier]
+			switch {
+			case r.steps[earlier].Parent != step.Parent || call.isConcurrentWith(&r.details[index]):
+			case r.steps[earlier].TimedOut:
+				failures = append(failures, instant{step: earlier, offset: call.instruction.Timeout.Nanoseconds()})
+			case call.reply != NoStep && r.steps[call.reply].Failure:
+				failures = append(failures, instant{step: call.reply, received: true})
+			}
+		}
+		if len(failures) > 0 {
+			step.Cause = slices.MinFunc(failures, func(a, b instant) int { return cmp.Compare(r.findTime(a), r.findTime(b)) }).step
+		}
+	}
+}
+
+func (r *replayer) findTime(at instant) int64 {
+	if at.received {
+		return r.steps[at.step].ReceiveTime + at.offset
+	}
+	return r.steps[at.step].SendTime + at.offset
+}

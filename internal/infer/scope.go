@@ -1,0 +1,166 @@
+package infer
+
+import (
+	"sort"
+	"time"
+
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+const (
+	// visibility is how far on both sides of a tile the solver always reads.
+	visibility = int64(250 * time.Millisecond)
+	// maxLookback bounds the search for the start of a long run.
+	maxLookback = int64(120 * time.Second)
+	// maxTraces bounds the events from which that search continues, and maxTiles the tiles that it reads.
+	maxTraces = 4096
+	maxTiles  = 48
+)
+
+// halo is how far on both sides of a tile every outbound message must be explained.
+var halo = int64(tune("HALO", 30) * float64(time.Millisecond))
+
+// scope is the part of a host's timeline that the problem of one tile covers.
+type scope struct {
+	host         *program.Host
+	observations Observations
+	tiles        map[timeline.Tile]*wire.Observation
+	core         timeline.Range
+	contested    timeline.Range // core and halo
+	visible      timeline.Range
+	// distant holds events before visible that may start a run which is still active.
+	distant map[*wire.Event]bool
+	traced  map[*wire.Event]bool
+}
+
+func readScope(host *program.Host, tile timeline.Tile, observations Observations) (*scope, error) {
+	core := tile.Range()
+	s := &scope{
+		host: host, observations: observations, core: core,
+		tiles:     map[timeline.Tile]*wire.Observation{},
+		contested: timeline.Range{Start: core.Start - halo, End: core.End + halo},
+		visible:   timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
+		distant:   map[*wire.Event]bool{},
+		traced:    map[*wire.Event]bool{},
+	}
+	var lateReplies []*wire.Event
+	for next := timeline.TileAt(s.visible.Start); next <= timeline.TileAt(s.visible.End-1); next++ {
+		observation, err := observations.ReadObservation(next, false)
+		if err != nil {
+			return nil, err
+		}
+		s.tiles[next] = observation
+		for index := range observation.Events {
+			if event := &observation.Events[index]; event.Call != nil && event.Call.Time < s.visible.Start+halo && s.contested.Contains(event.Time) {
+				lateReplies = append(lateReplies, event)
+			}
+		}
+	}
+	_, err := s.addCauses(lateReplies)
+	return s, err
+}
+
+func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
+	if s.tiles[tile] == nil {
+		if len(s.tiles) >= maxTiles || tile.Range().Start < s.core.Start-maxLookback || tile.Range().Start >= s.visible.End {
+			return nil, nil
+		}
+		observation, err := s.observations.ReadObservation(tile, true)
+		if err != nil {
+			return nil, err
+		}
+		s.tiles[tile] = observation
+	}
+	return s.tiles[tile].Events, nil
+}
+
+// addCauses follows events backward, from a reply to its call and from a sent message to the received
+// ones that can have caused it, and adds what it reaches to the scope. It reports whether the scope grew.
+func (s *scope) addCauses(queue []*wire.Event) (bool, error) {
+	before := len(s.distant)
+	for ; len(queue) > 0 && len(s.traced) < maxTraces; queue = queue[1:] {
+		event := queue[0]
+		if s.traced[event] {
+			continue
+		}
+		s.traced[event] = true
+		if event.Kind != wire.KindReply && event.Time < s.visible.Start {
+			s.distant[event] = true
+		}
+		if event.Call != nil {
+			events, err := s.readTile(timeline.TileAt(event.Call.Time))
+			if err != nil {
+				return false, err
+			}
+			if index := findEventIndex(events, *event.Call); index >= 0 {
+				queue = append(queue, &events[index])
+			}
+		}
+		if event.Outbound {
+			causes, err := s.findCauses(event)
+			if err != nil {
+				return false, err
+			}
+			queue = append(queue, causes...)
+		}
+	}
+	return len(s.distant) > before, nil
+}
+
+// findCauses returns the latest events after which some program can send event: its trigger, the reply
+// to one of its calls, or a call that then timed out.
+func (s *scope) findCauses(event *wire.Event) ([]*wire.Event, error) {
+	const maxCauses = 3
+	var causes []*wire.Event
+	for _, sender := range s.host.Programs {
+		if !s.host.CanSend(sender, event.From, event.Type) {
+			continue
+		}
+		reach := sender.Summary.Reach.Nanoseconds()
+		for _, timeout := range append([]int64{0}, sender.Summary.Timeouts...) {
+			span := timeline.Range{Start: event.Time - timeout - timeout/32 - reach, End: event.Time - timeout + 1}
+			limit := len(causes) + maxCauses
+			for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start) && len(causes) < limit; tile-- {
+				events, err := s.readTile(tile)
+				if err != nil {
+					return nil, err
+				}
+				for index := findFirstEvent(events, span.End) - 1; index >= 0 && events[index].Time >= span.Start && len(causes) < limit; index-- {
+					if cause := &events[index]; s.canPrecede(sender, cause, timeout) {
+						causes = append(causes, cause)
+					}
+				}
+			}
+		}
+	}
+	return causes, nil
+}
+
+func (s *scope) canPrecede(sender *program.Program, cause *wire.Event, timeout int64) bool {
+	switch {
+	case timeout > 0:
+		return timeout > halo && cause.Outbound && cause.Kind == wire.KindCall && s.host.CanSend(sender, cause.From, cause.Type)
+	case cause.Outbound:
+		return false
+	case cause.Kind == wire.KindReply:
+		return s.host.CanReceiveReply(sender, cause.From, cause.To)
+	}
+	return cause.To == sender.Component && cause.Type == sender.Trigger
+}
+
+// findFirstEvent returns the index of the first event at or after time.
+func findFirstEvent(events []wire.Event, time int64) int {
+	return sort.Search(len(events), func(index int) bool { return events[index].Time >= time })
+}
+
+// findEventIndex returns the index of the referenced event, or -1.
+func findEventIndex(events []wire.Event, reference wire.Ref) int {
+	for index := findFirstEvent(events, reference.Time); index < len(events) && events[index].Time == reference.Time; index++ {
+		if events[index].ID == reference.ID {
+			return index
+		}
+	}
+	return -1
+}

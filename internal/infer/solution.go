@@ -1,0 +1,160 @@
+package infer
+
+import (
+	"slices"
+	"unsafe"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/lattice"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// Solution is the result of solving one tile. It is immutable. It alone decides to which run each event
+// of its tile belongs, so that no event can be in two runs.
+type Solution struct {
+	events []wire.Event
+	owners []int32 // by event: 1 + the index into drafts, or 0
+	drafts []draft
+	// continuations lists the drafts that have a link.
+	continuations []int32
+	moveCount     int
+}
+
+// draft is one tile's view of a run. It is authoritative only for the events of that tile.
+type draft struct {
+	moves []move
+	// link is an event of the run in another tile, or nil if the run starts in this one.
+	link *wire.Event
+	// resumptions holds the ranges beyond the horizon in which the run continues without a message.
+	resumptions []timeline.Range
+	// pathConfidence is the probability of the hidden steps given the events; eventConfidence that of the
+	// run's events in this tile.
+	pathConfidence, eventConfidence float32
+}
+
+// move is the durable form of a lattice.Label.
+type move struct {
+	program          *program.Program
+	instruction      *program.Instruction
+	event, reply     *wire.Event
+	alternatives     *[]Alternative
+	to               deployment.ComponentIndex
+	outcome          wire.TypeIndex
+	confidence       float32
+	action           lattice.Action
+	depth, iteration uint8
+}
+
+// Size returns the approximate memory use in bytes, with the events that the solution keeps reachable.
+func (s *Solution) Size() int {
+	return 2*len(s.events)*int(unsafe.Sizeof(wire.Event{})) + len(s.drafts)*int(unsafe.Sizeof(draft{})) + s.moveCount*int(unsafe.Sizeof(move{}))
+}
+
+// find returns the referenced event and the draft that holds it. Either may be nil.
+func (s *Solution) find(reference wire.Ref) (*wire.Event, *draft) {
+	index := findEventIndex(s.events, reference)
+	switch {
+	case index < 0:
+		return nil, nil
+	case s.owners[index] == 0:
+		return &s.events[index], nil
+	}
+	return &s.events[index], &s.drafts[s.owners[index]-1]
+}
+
+func (p *problem) extractSolution(tile timeline.Tile, observation *wire.Observation) *Solution {
+	solution := &Solution{events: observation.Events, owners: make([]int32, len(observation.Events))}
+	firstEvent := int32(slices.IndexFunc(p.window.Events, func(event lattice.Event) bool { return event.Source.Time >= tile.Range().Start }))
+	var runs []int
+	for run := range p.roots {
+		if !p.touchesCore(run) {
+			continue
+		}
+		runs = append(runs, run)
+		solution.moveCount += len(p.assignment.Lattices[run].Path)
+	}
+	moves := make([]move, 0, solution.moveCount)
+	solution.drafts = make([]draft, len(runs))
+	for index, run := range runs {
+		extracted := &solution.drafts[index]
+		p.extractDraft(run, extracted, moves)
+		moves = extracted.moves[len(extracted.moves):]
+		if extracted.link = p.findLink(run); extracted.link != nil {
+			solution.continuations = append(solution.continuations, int32(index))
+		}
+		for event := range p.iterateEvents(run) {
+			if p.isInCore(event) {
+				solution.owners[event-firstEvent] = int32(index + 1)
+			}
+		}
+	}
+	return solution
+}
+
+func (p *problem) isInCore(event int32) bool {
+	return p.core.Contains(p.window.Events[event].Source.Time)
+}
+
+func (p *problem) touchesCore(run int) bool {
+	for event := range p.iterateEvents(run) {
+		if p.isInCore(event) {
+			return true
+		}
+	}
+	return false
+}
+
+// findLink returns the event through which the part of a run in this tile is attached to its start. That
+// is the trigger, if the problem had good evidence for it, and otherwise the latest earlier message.
+func (p *problem) findLink(run int) *wire.Event {
+	root := &p.window.Events[p.roots[run].Event]
+	if !root.Source.Outbound {
+		if p.core.Contains(root.Source.Time) {
+			return nil
+		}
+		if root.Partner != assign.None || root.Source.Time >= p.core.Start-halo {
+			return root.Source
+		}
+	}
+	var link *wire.Event
+	var linkEnd int32
+	for index := range p.iterateEvents(run) {
+		event := &p.window.Events[index]
+		if end := max(index, event.Partner); event.Source.Time < p.core.Start && event.Source.Kind != wire.KindReply && (link == nil || end > linkEnd) {
+			link, linkEnd = event.Source, end
+		}
+	}
+	return link
+}
+
+// extractDraft fills target from the chosen path of a run. It appends the moves to the empty slice moves.
+func (p *problem) extractDraft(run int, target *draft, moves []move) {
+	estimate := p.estimateConfidence(run)
+	target.pathConfidence, target.eventConfidence = estimate.path, estimate.computeEventConfidence()
+	for _, edge := range p.assignment.Lattices[run].Path {
+		label := p.labels[run][edge]
+		if label == nil {
+			continue
+		}
+		next := move{
+			program: label.Program, instruction: label.Instruction, to: label.To, outcome: label.Outcome,
+			action: label.Action, depth: label.Depth, iteration: label.Iteration,
+		}
+		next.confidence, next.alternatives = estimate.computeStepConfidence(edge)
+		if label.Event != assign.None {
+			event := &p.window.Events[label.Event]
+			next.event = event.Source
+			if event.Partner != assign.None && event.Source.Kind != wire.KindReply {
+				next.reply = p.window.Events[event.Partner].Source
+			}
+		}
+		if label.Latest > p.window.Horizon {
+			target.resumptions = append(target.resumptions, timeline.Range{Start: p.window.Origin + label.Earliest.Nanoseconds(), End: p.window.Origin + label.Latest.Nanoseconds()})
+		}
+		moves = append(moves, next)
+	}
+	target.moves = moves
+}

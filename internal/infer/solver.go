@@ -1,0 +1,72 @@
+package infer
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/program"
+	"kilntrace/internal/input"
+	"kilntrace/internal/model"
+	"kilntrace/internal/timeline"
+)
+
+// GreedySolver is the model.Parameters.Solver of the baseline, in which each run takes its likeliest free
+// events in time order. It is for benchmarks only: journal/solver.md compares it with the joint solver.
+const GreedySolver = "greedy"
+
+// maxTrieSize is the size in bytes at which the cache of delay tables is replaced by an empty one.
+const maxTrieSize = 256 << 20
+
+// Solver reconstructs runs under one model. It is safe for concurrent use.
+type Solver struct {
+	library  *program.Library
+	greedy   bool
+	trie     atomic.Pointer[delay.Trie]
+	problems sync.Pool
+}
+
+// NewSolver compiles a model.
+func NewSolver(source *model.Model) (*Solver, error) {
+	name := source.Parameters.Solver
+	if name != "" && name != "joint" && name != GreedySolver {
+		return nil, input.Errorf("unknown solver %q; expected joint or %s", name, GreedySolver)
+	}
+	library, err := program.Compile(source)
+	if err != nil {
+		return nil, err
+	}
+	solver := &Solver{library: library, greedy: name == GreedySolver}
+	solver.trie.Store(delay.NewTrie())
+	solver.problems.New = func() any { return &problem{solver: solver} }
+	return solver, nil
+}
+
+// SolveTile decides which run sent each outbound message of a tile. It solves all runs that are active
+// near the tile jointly; neighbouring tiles solve some of the same runs, and FindRun combines the results.
+func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*Solution, error) {
+	extent, err := readScope(s.library.Host(host), tile, observations)
+	if err != nil {
+		return nil, err
+	}
+	p := s.problems.Get().(*problem)
+	defer s.problems.Put(p)
+	p.load(host, extent)
+	p.solve()
+	if grown, err := extent.addCauses(p.listUnexplained(tile.Range())); err != nil {
+		return nil, err
+	} else if grown {
+		p.load(host, extent)
+		p.solve()
+	}
+	return p.extractSolution(tile, extent.tiles[tile]), nil
+}
+
+func (s *Solver) loadTrie() *delay.Trie {
+	trie := s.trie.Load()
+	if trie.Size() > maxTrieSize {
+		s.trie.CompareAndSwap(trie, delay.NewTrie())
+	}
+	return trie
+}
