@@ -13,5 +13,6 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilntrace", Short: "Explain failures from passive captures"}
+	root.AddCommand(newModelCommand())
 	return root
 }

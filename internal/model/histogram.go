@@ -1,6 +1,10 @@
 package model
 
-import "math/bits"
+import (
+	"maps"
+	"math/bits"
+	"slices"
+)
 
 // Histogram counts durations by HistogramBin. It is empty if the profile had no sample.
 type Histogram map[int]int
@@ -15,3 +19,34 @@ func HistogramBin(duration int64) int {
 
 // BinDuration returns the duration at the middle of bin, in nanoseconds.
 func BinDuration(bin int) int64 { return int64(33+bin%16*2) << (bin / 16) / 2 }
+
+// maxHistogramDuration, about 13 days, bounds durations so that their sums cannot overflow.
+const maxHistogramDuration = 1 << 50
+
+// Add counts a duration in nanoseconds. It allocates the histogram if that is nil.
+func (h *Histogram) Add(duration int64) {
+	if *h == nil {
+		*h = Histogram{}
+	}
+	(*h)[HistogramBin(min(duration, maxHistogramDuration))]++
+}
+
+// Total returns the number of samples.
+func (h Histogram) Total() int {
+	total := 0
+	for _, count := range h {
+		total += count
+	}
+	return total
+}
+
+// Percentile returns the duration at or below which percent of the samples lie, or 0 without samples.
+func (h Histogram) Percentile(percent int) int64 {
+	remaining := (h.Total()*percent + 99) / 100
+	for _, bin := range slices.Sorted(maps.Keys(h)) {
+		if remaining -= h[bin]; remaining <= 0 {
+			return BinDuration(bin)
+		}
+	}
+	return 0
+}

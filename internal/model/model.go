@@ -3,6 +3,8 @@
 package model
 
 import (
+	"sync"
+
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/protocol"
 	"kilntrace/internal/wire"
@@ -19,6 +21,9 @@ type Model struct {
 	LocalTransit  Histogram  `json:"local_transit"`
 	RemoteTransit Histogram  `json:"remote_transit"`
 	Parameters    Parameters `json:"parameters"`
+
+	versionOnce sync.Once
+	version     string
 }
 
 // SolverRevision increases whenever the same captures and model file would give another answer.

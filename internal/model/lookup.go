@@ -1,0 +1,89 @@
+package model
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"kilntrace/internal/wire"
+)
+
+// TimerPrefix starts the type name of every timer.
+const TimerPrefix = "timer:"
+
+// FindType returns the index of the type with the given name, or wire.UnknownType and false.
+func (m *Model) FindType(name string) (wire.TypeIndex, bool) {
+	for index := range m.Types {
+		if m.Types[index].Name == name {
+			return wire.TypeIndex(index), true
+		}
+	}
+	return wire.UnknownType, false
+}
+
+// FindRule returns the handler of trigger in class, or nil.
+func (m *Model) FindRule(class, trigger string) *Rule {
+	index, found := slices.BinarySearchFunc(m.Rules, Rule{Class: class, Trigger: trigger}, CompareRules)
+	if !found {
+		return nil
+	}
+	return &m.Rules[index]
+}
+
+// CompareRules is the order of Model.Rules.
+func CompareRules(a, b Rule) int {
+	return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(a.Trigger, b.Trigger))
+}
+
+// Name returns "Class/Trigger".
+func (r *Rule) Name() string { return r.Class + "/" + r.Trigger }
+
+// IsMessage reports whether the step sends a message.
+func (s *Step) IsMessage() bool {
+	return s.Operation == Call || s.Operation == Send || s.Operation == Reply
+}
+
+// FindCase returns the first case that matches outcome, or nil.
+func (s *Step) FindCase(outcome string) *Case {
+	for index := range s.Cases {
+		if s.Cases[index].When == outcome {
+			return &s.Cases[index]
+		}
+	}
+	return nil
+}
+
+// FindOutcome returns the outcome for a reply type or TimeoutOutcome, or nil.
+func (s *Step) FindOutcome(reply string) *Outcome {
+	for index := range s.Outcomes {
+		if s.Outcomes[index].Reply == reply {
+			return &s.Outcomes[index]
+		}
+	}
+	return nil
+}
+
+// WalkSteps yields steps and all their descendants in pre-order.
+func WalkSteps(steps []Step) iter.Seq[*Step] {
+	return func(yield func(*Step) bool) { yieldSteps(steps, yield) }
+}
+
+func yieldSteps(steps []Step, yield func(*Step) bool) bool {
+	for index := range steps {
+		step := &steps[index]
+		if !yield(step) {
+			return false
+		}
+		for _, branch := range step.Cases {
+			if !yieldSteps(branch.Steps, yield) {
+				return false
+			}
+		}
+		for _, branch := range step.Branches {
+			if !yieldSteps(branch, yield) {
+				return false
+			}
+		}
+	}
+	return true
+}
