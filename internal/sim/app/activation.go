@@ -9,10 +9,11 @@ type activation struct {
 	trigger    *Message // nil in a client handler
 	values     Values
 	affinity   uint32 // selects the peer of SamePeer steps
-	// failed is set by each failure taken in, and cleared by a successful retry. firstFailure stays.
-	failed       bool
-	firstFailure *Message
-	lockHolder   *LockHolder
+	// failureCount counts the failures taken in, less those of calls that were retried. firstFailure stays.
+	failureCount         int
+	lastCallFailureCount int // of the Call step that ended last
+	firstFailure         *Message
+	lockHolder           *LockHolder
 }
 
 func (n *Node) newActivation(component int, trigger *Message) *activation {
@@ -35,7 +36,7 @@ func (a *activation) takeIn(message *Message) {
 }
 
 func (a *activation) recordFailure(message *Message, reason uint64) {
-	a.failed = true
+	a.failureCount++
 	if a.firstFailure == nil {
 		a.firstFailure, a.values[ReasonVariable] = message, reason
 	}
@@ -79,21 +80,21 @@ func (a *activation) runParallel(step *Step, next func()) {
 }
 
 func (a *activation) runIteration(step *Step, iteration int, next func()) {
-	isRetry, failedBefore := step.Condition == OnFailure, a.failed
-	if isRetry {
-		a.failed = false
-	}
 	a.runSteps(step.Branches[0], func() {
-		if iteration == step.MaxIterations || !a.evaluateCondition(step) {
-			a.failed = a.failed || failedBefore
+		if iteration < step.MaxIterations && a.decideRepeat(step) {
+			a.runIteration(step, iteration+1, next)
+		} else {
 			next()
-			return
 		}
-		if isRetry {
-			a.failed = failedBefore
-		}
-		a.runIteration(step, iteration+1, next)
 	})
+}
+
+func (a *activation) decideRepeat(loop *Step) bool {
+	if loop.Condition != OnFailure {
+		return a.evaluateCondition(loop)
+	}
+	a.failureCount -= a.lastCallFailureCount
+	return a.lastCallFailureCount > 0
 }
 
 func (a *activation) chooseBranch(step *Step) int {
@@ -117,7 +118,7 @@ func (a *activation) evaluateCondition(step *Step) bool {
 	case OnFault:
 		return a.sampleFault(step.Probability)
 	case OnFailure:
-		return a.failed
+		return a.failureCount > 0
 	case OnConflict:
 		return !a.acquireLock(step.Lock)
 	default:

@@ -17,11 +17,12 @@ type openCall struct {
 
 // callGroup is one execution of a Call step: one call, or the calls of a fanout.
 type callGroup struct {
-	activation *activation
-	step       *Step
-	next       func()
-	unanswered []*Message
-	firstCase  int // the lowest index of a case that matched, or len(step.Cases)
+	activation   *activation
+	step         *Step
+	next         func()
+	unanswered   []*Message
+	failureCount int
+	firstCase    int // the lowest index of a case that matched, or len(step.Cases)
 }
 
 // scheduleSend runs a Call, Send or Reply step after its delays.
@@ -96,7 +97,7 @@ func (a *activation) startCalls(step *Step, next func()) {
 		runtime.Send(call)
 	}
 	if len(group.unanswered) == 0 {
-		next()
+		group.resumeActivation()
 	} else if step.Timeout > 0 {
 		runtime.Schedule(runtime.Now()+int64(step.Timeout), group.expireCalls)
 	}
@@ -129,6 +130,9 @@ func (i *instance) acceptReply(reply *Message) {
 	delete(i.openCalls, key)
 	group := call.group
 	group.activation.takeIn(reply)
+	if reply.Type.Failure {
+		group.failureCount++
+	}
 	group.matchCases(reply.Type.Name)
 	group.unanswered = slices.DeleteFunc(group.unanswered, func(m *Message) bool { return m == call.message })
 	if len(group.unanswered) == 0 {
@@ -146,6 +150,7 @@ func (g *callGroup) expireCalls() {
 		delete(current.instance.openCalls, callKey{call.To, call.CallID})
 		current.recordFailure(call, TimeoutReason)
 	}
+	g.failureCount += len(g.unanswered)
 	g.matchCases(TimeoutOutcome)
 	g.resumeActivation()
 }
@@ -159,6 +164,7 @@ func (g *callGroup) matchCases(outcome string) {
 func (g *callGroup) resumeActivation() {
 	ended := *g
 	*g = callGroup{} // the pending timeout task must neither fire nor keep the trace in memory
+	ended.activation.lastCallFailureCount = ended.failureCount
 	if ended.firstCase < len(ended.step.Cases) {
 		ended.activation.runSteps(ended.step.Cases[ended.firstCase].Steps, ended.next)
 	} else {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	hostsPerClientHost = 60
+	clientsPerHost = 30
 	// hostZipfExponent skews the request rates of the instances of a client.
 	hostZipfExponent = 0.5
 	// hostsPerSwap: for this many hosts, two components exchange hosts, so placement is irregular.
@@ -41,7 +41,11 @@ func (b *Blueprint) Deploy(hostCount int, random *rand.Rand) *app.System {
 	for range hostCount / hostsPerSwap {
 		swapHosts(system, random.IntN(len(system.Components)), random.IntN(len(system.Components)))
 	}
-	for desk := range (hostCount + hostsPerClientHost - 1) / hostsPerClientHost {
+	clientCount := 0
+	for _, clientClass := range b.clients {
+		clientCount += len(d.instances[clientClass.target])
+	}
+	for desk := range (clientCount + clientsPerHost - 1) / clientsPerHost {
 		d.addHost(fmt.Sprintf("desk-%02d", desk+1), false)
 	}
 	for _, clientClass := range b.clients {

@@ -149,11 +149,11 @@ func (b *Blueprint) addTrackElements(p Parameters) {
 		newReply("PointDetected"))
 	throw := withService(p.scaleService(80))
 	b.addHandler(pointMachine, "DriveMachine",
-		newFault(0.0014, newReply("MachineStalled", throw, withReason(pointObstructed))),
+		newFault(0.0018, newReply("MachineStalled", throw, withReason(pointObstructed))),
 		newReply("EndPositionReached", throw, withStall(0.0004, p.scaleTimeout(420))))
 	lower := withService(p.scaleService(100))
 	b.addHandler(levelCrossing, "CloseBarrier",
-		newFault(0.01, newReply("BarrierFailed", lower, withReason(barrierObstructed))),
+		newFault(0.004, newReply("BarrierFailed", lower, withReason(barrierObstructed))),
 		newReply("BarrierClosed", lower, withStall(0.002, p.scaleTimeout(300))))
 }
 

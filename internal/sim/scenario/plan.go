@@ -70,6 +70,7 @@ type Plan struct {
 
 var applications = map[string]func(design.Parameters) *design.Blueprint{
 	"signalling": design.NewSignalling,
+	"random":     design.NewRandom,
 }
 
 // Build returns the plan that options select. Equal options give equal plans.
