@@ -4,13 +4,20 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
+	"iter"
+	"runtime"
 	"slices"
+	"sync"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/trace"
 )
+
+// minChunkLength is the least number of traces that is worth a goroutine.
+const minChunkLength = 16
 
 // Kind classifies a violation.
 type Kind string
@@ -55,6 +62,7 @@ func newViolation(kind Kind, format string, args ...any) *Violation {
 type Checker struct {
 	componentHosts map[string]string
 	capturedHosts  map[string]bool
+	hashSeed       maphash.Seed
 }
 
 // NewChecker returns a Checker for site.
@@ -62,6 +70,7 @@ func NewChecker(site *deployment.Deployment) *Checker {
 	checker := &Checker{
 		componentHosts: make(map[string]string, len(site.Components)),
 		capturedHosts:  make(map[string]bool, len(site.Hosts)),
+		hashSeed:       maphash.MakeSeed(),
 	}
 	for _, component := range site.Components {
 		checker.componentHosts[component.Name] = component.Host
@@ -82,21 +91,48 @@ func (c *Checker) CheckAnswer(answer *trace.Answer) error {
 	if violation := checkStatus(answer); violation != nil {
 		return violation
 	}
-	traceIDs := make(map[string]bool, len(answer.Traces))
-	checker := traceChecker{Checker: c, complete: answer.Status == trace.Complete, nodes: map[string]int{}}
-	for index := range answer.Traces {
-		current := &answer.Traces[index]
-		if current.ID == "" || traceIDs[current.ID] {
-			return newViolation(Malformed, "trace id %q is empty or duplicate", current.ID)
+	// Each goroutine checks a contiguous chunk of traces, so the first violation is deterministic.
+	chunks := slices.Collect(slices.Chunk(answer.Traces, max(minChunkLength, len(answer.Traces)/runtime.GOMAXPROCS(0)+1)))
+	violations, hashes := make([]*Violation, len(chunks)), make([][]uint64, len(chunks))
+	var group sync.WaitGroup
+	for index, chunk := range chunks {
+		group.Go(func() {
+			checker := traceChecker{Checker: c, complete: answer.Status == trace.Complete, nodes: map[string]int{}}
+			hashes[index], violations[index] = checker.checkTraces(chunk)
+		})
+	}
+	group.Wait()
+	if violation := cmp.Or(violations...); violation != nil {
+		return violation
+	}
+	if violation := cmp.Or(checkUniqueIDs(answer.Traces), checkUniqueMessages(answer.Traces, slices.Concat(hashes...))); violation != nil {
+		return violation
+	}
+	return nil
+}
+
+// checkTraces checks each trace by itself, and returns the hashes of their sightings.
+func (c *traceChecker) checkTraces(traces []trace.Trace) (hashes []uint64, violation *Violation) {
+	for index := range traces {
+		if violation := c.checkTrace(&traces[index]); violation != nil {
+			violation.TraceID = traces[index].ID
+			return nil, violation
 		}
-		traceIDs[current.ID] = true
-		if violation := checker.checkTrace(current); violation != nil {
-			violation.TraceID = current.ID
-			return violation
+		for _, current := range listSightings(&traces[index]) {
+			hashes = append(hashes, maphash.Comparable(c.hashSeed, current))
 		}
 	}
-	if violation := checkUniqueMessages(answer); violation != nil {
-		return violation
+	return hashes, nil
+}
+
+func checkUniqueIDs(traces []trace.Trace) *Violation {
+	seen := make(map[string]bool, len(traces))
+	for index := range traces {
+		id := traces[index].ID
+		if id == "" || seen[id] {
+			return newViolation(Malformed, "trace id %q is empty or duplicate", id)
+		}
+		seen[id] = true
 	}
 	return nil
 }
@@ -129,42 +165,38 @@ type sighting struct {
 	captureTime     trace.Time
 }
 
-// visitSightings calls visit for each evidence entry of answer, until visit returns a violation.
-func visitSightings(answer *trace.Answer, visit func(sighting) *Violation) *Violation {
-	for traceIndex := range answer.Traces {
-		current := &answer.Traces[traceIndex]
-		for stepIndex := range current.Steps {
-			step := &current.Steps[stepIndex]
+// listSightings yields the step id and the sighting of each evidence entry.
+func listSightings(current *trace.Trace) iter.Seq2[string, sighting] {
+	return func(yield func(string, sighting) bool) {
+		for index := range current.Steps {
+			step := &current.Steps[index]
 			for _, evidence := range step.Evidence {
-				if violation := visit(sighting{*step.Wire, evidence.Host, evidence.Direction, evidence.CaptureTime}); violation != nil {
-					violation.TraceID, violation.NodeID = current.ID, step.ID
-					return violation
+				if !yield(step.ID, sighting{*step.Wire, evidence.Host, evidence.Direction, evidence.CaptureTime}) {
+					return
 				}
 			}
 		}
 	}
-	return nil
 }
 
-// checkUniqueMessages compares hashes first, and whole sightings only if two hashes are equal.
-func checkUniqueMessages(answer *trace.Answer) *Violation {
-	seed := maphash.MakeSeed()
-	var hashes []uint64
-	visitSightings(answer, func(current sighting) *Violation {
-		hashes = append(hashes, maphash.Comparable(seed, current))
-		return nil
-	})
-	slices.Sort(hashes)
-	if len(slices.Compact(hashes)) == len(hashes) {
+// checkUniqueMessages compares whole sightings only if two of their hashes are equal.
+func checkUniqueMessages(traces []trace.Trace, hashes []uint64) *Violation {
+	distinct := make(map[uint64]struct{}, len(hashes))
+	for _, hash := range hashes {
+		distinct[hash] = struct{}{}
+	}
+	if len(distinct) == len(hashes) {
 		return nil
 	}
 	seen := make(map[sighting]bool, len(hashes))
-	return visitSightings(answer, func(current sighting) *Violation {
-		if seen[current] {
-			return newViolation(DuplicateMessage, "message %+v, captured by %s at %s, occurs twice",
-				current.wire, current.host, current.captureTime)
+	for index := range traces {
+		for stepID, current := range listSightings(&traces[index]) {
+			if seen[current] {
+				return &Violation{DuplicateMessage, traces[index].ID, stepID,
+					fmt.Sprintf("message %+v, captured by %s at %s, occurs twice", current.wire, current.host, current.captureTime)}
+			}
+			seen[current] = true
 		}
-		seen[current] = true
-		return nil
-	})
+	}
+	return nil
 }

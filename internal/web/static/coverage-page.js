@@ -1,0 +1,86 @@
+// The coverage map: for each host, which parts of the window were captured, and what its tap saw.
+
+/** @import { Missing, SearchResult, Site } from "../types.js" */
+import { createBlock, createElement, createShape, createSpan, createTable } from "./dom.js";
+import { formatCount, formatDuration, formatNumber, formatTime, measureDuration } from "./format.js";
+import { allHosts, reasonLabels } from "./missing.js";
+import { buildLink, getTimeZone } from "./route.js";
+import { createTimeAxis, locateRange } from "./time-axis.js";
+import { createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
+
+const stripHeight = 14;
+
+/** @param {AbortSignal} signal */
+export async function loadCoveragePage(signal) {
+  const site = await fetchSite(signal);
+  return loadWindowPage({ title: "Coverage", form: createWindowForm([]), path: "search", signal }, (result) => [
+    createCoverageMap(site, result),
+  ]);
+}
+
+/**
+ * Lists the hosts that lack the most coverage first.
+ * @param {Site} site
+ * @param {SearchResult} result
+ */
+function createCoverageMap(site, result) {
+  const missingByHost = Map.groupBy(result.missing, (range) => range.host);
+  const trafficByHost = new Map(result.hosts.map((traffic) => [traffic.host, traffic]));
+  const hosts = site.hosts
+    .filter((host) => host.captured)
+    .map(({ name }) => {
+      const missing = [name, allHosts].flatMap((host) => missingByHost.get(host) ?? []);
+      return {
+        name,
+        missing,
+        missingDuration: missing.reduce((sum, range) => sum + measureDuration(range.start, range.end), 0),
+      };
+    })
+    .sort((a, b) => b.missingDuration - a.missingDuration);
+  const rows = hosts.map(({ name, missing, missingDuration }) => {
+    const traffic = trafficByHost.get(name);
+    return [
+      createElement("a", { href: buildLink("search", { host: name }), title: "Search this host's failures" }, name),
+      createStrip(result, missing),
+      missingDuration > 0 ? formatDuration(missingDuration) : "none",
+      formatNumber(traffic?.message_count ?? 0),
+      formatNumber(traffic?.hole_count ?? 0),
+      traffic?.last_message ? createElement("code", {}, formatTime(traffic.last_message, getTimeZone())) : "none",
+    ];
+  });
+  const table = createTable(["Host", "", "Missing", "Messages", "Sequence holes", "Last message"], rows);
+  table.rows[0].cells[1].append(createTimeAxis(result));
+  const legend = Object.entries({ covered: "captured", ...reasonLabels }).map(([reason, label]) =>
+    createSpan("", createSpan(`marker reason-${reason}`), label),
+  );
+  const coveredCount = hosts.filter((host) => host.missingDuration === 0).length;
+  const heading = createElement(
+    "h1",
+    {},
+    `${formatNumber(coveredCount)} of ${formatCount(hosts.length, "captured host")} fully covered`,
+  );
+  return createBlock("card coverage", heading, createBlock("legend", ...legend), table);
+}
+
+/**
+ * @param {SearchResult} result
+ * @param {Missing[]} missing
+ */
+function createStrip(result, missing) {
+  const timeZone = getTimeZone();
+  const rectangles = missing.map((range) => {
+    const title = `${reasonLabels[range.reason]}: ${formatTime(range.start, timeZone)} to ${formatTime(range.end, timeZone)}`;
+    return createShape(
+      "rect",
+      { class: `reason-${range.reason}`, ...locateRange(result, range), height: stripHeight },
+      createShape("title", {}, title),
+    );
+  });
+  const size = { width: "100%", height: stripHeight };
+  return createShape(
+    "svg",
+    { class: "strip", ...size },
+    createShape("rect", { class: "reason-covered", ...size }),
+    ...rectangles,
+  );
+}

@@ -1,0 +1,134 @@
+// The failure search: filters, histogram, counts and one page of findings.
+
+/** @import { Finding, SearchResult } from "../types.js" */
+import { createBlock, createElement, createSelect, createSpan, createTable } from "./dom.js";
+import { formatCount, formatDuration, formatFields, formatNumber, formatTime } from "./format.js";
+import { createHistogram } from "./histogram.js";
+import { buildLink, getRoute, getTimeZone, replaceWindow } from "./route.js";
+import { createInput, createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
+
+const maxFacetEntries = 12;
+
+const kindLabels = {
+  "": "All kinds",
+  failure: "Failure messages",
+  timeout: "Timeouts",
+  unanswered: "Unanswered calls",
+  reset: "Connection resets",
+  stopped: "Stopped periodic messages",
+};
+
+/** @type {Record<string, string>} */
+const durationLabels = { timeout: "reply after", stopped: "period" };
+
+/** @param {AbortSignal} signal */
+export async function loadSearchPage(signal) {
+  const site = await fetchSite(signal);
+  const form = createWindowForm([
+    createElement(
+      "label",
+      {},
+      "Kind",
+      createSelect({ name: "kind" }, kindLabels, getRoute().parameters.get("kind") ?? ""),
+    ),
+    createInput("type", "Message type", { suggestions: site.types }),
+    createInput("component", "Component", { suggestions: site.components }),
+    createInput("host", "Host", { suggestions: site.hosts.map((host) => host.name) }),
+    createInput("field", "Fields", { placeholder: "name=value" }),
+  ]);
+  return loadWindowPage({ title: "Failures", form, path: "search", signal }, createResults);
+}
+
+/** @param {Record<string, string>} changes */
+function buildRefinedLink(changes) {
+  return buildLink("search", { cursor: "", ...changes });
+}
+
+/** @param {SearchResult} result */
+function createResults(result) {
+  const timeZone = getTimeZone();
+  const range = createSpan(
+    "muted",
+    ` from ${formatTime(result.start, timeZone)} to ${formatTime(result.end, timeZone)}`,
+  );
+  const histogram = createHistogram(result, ({ start, end }) =>
+    location.assign(buildRefinedLink(replaceWindow(start, end))),
+  );
+  const overview = createBlock("card", createElement("h1", {}, formatCount(result.total, "finding"), range), histogram);
+  if (result.total === 0)
+    return [overview, createBlock("empty", "Nothing matches. Widen the window or remove a filter.")];
+  const types = result.types.map(({ kind, type, count }) =>
+    createFacetEntry(
+      { kind, type },
+      count,
+      createKindMarker(kind),
+      type || kind,
+      type && kind !== "failure" && createSpan("muted", ` ${kind}`),
+    ),
+  );
+  const components = result.components.map(({ component, count }) => createFacetEntry({ component }, count, component));
+  const facets = Object.entries({ "By type": types, "By component": components }).flatMap(([title, entries]) => [
+    createElement("h3", {}, title),
+    ...entries.slice(0, maxFacetEntries),
+  ]);
+  const rows = result.findings.map((finding) => createFindingCells(finding, result.model_version));
+  const table = createTable(["Captured", "Kind", "Message", "From → to", "Details", "Tap"], rows);
+  return [
+    overview,
+    createBlock(
+      "results",
+      createBlock("card facets", ...facets),
+      createBlock("card findings", table, createPager(result)),
+    ),
+  ];
+}
+
+/** @param {string} kind */
+function createKindMarker(kind) {
+  return createSpan(`marker kind-${kind}`);
+}
+
+/**
+ * @param {Record<string, string>} filter
+ * @param {number} count
+ * @param {import("./dom.js").Child[]} label
+ */
+function createFacetEntry(filter, count, ...label) {
+  return createElement(
+    "a",
+    { href: buildRefinedLink(filter) },
+    createSpan("", ...label),
+    createSpan("muted", formatNumber(count)),
+  );
+}
+
+/**
+ * @param {Finding} finding
+ * @param {string} modelVersion
+ */
+function createFindingCells(finding, modelVersion) {
+  const { trace, time, kind, type, duration_ns } = finding;
+  const href = trace && buildLink("trace", { id: trace, at: time, model_version: modelVersion }, []);
+  const duration = duration_ns ? `${durationLabels[kind]} ${formatDuration(duration_ns)} ` : "";
+  return [
+    createElement("code", {}, formatTime(time, getTimeZone())),
+    createSpan("", createKindMarker(kind), kind),
+    href ? createElement("a", { href, title: "Explain" }, type) : type,
+    `${finding.from} → ${finding.to}`,
+    createSpan("wrap", duration, createElement("code", {}, formatFields(finding))),
+    createSpan("muted", finding.host),
+  ];
+}
+
+/** @param {SearchResult} result */
+function createPager({ start, end, findings, total, next_cursor }) {
+  /** @type {(label: string, cursor: string) => HTMLElement} */
+  const createPageLink = (label, cursor) =>
+    createElement("a", { class: "button", href: buildRefinedLink({ ...replaceWindow(start, end), cursor }) }, label);
+  return createBlock(
+    "pager",
+    createSpan("muted", `${formatNumber(findings.length)} of ${formatNumber(total)}`),
+    getRoute().parameters.has("cursor") && createPageLink("First page", ""),
+    next_cursor && createPageLink("Next page", next_cursor),
+  );
+}

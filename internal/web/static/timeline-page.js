@@ -1,0 +1,64 @@
+// A component's timeline for a field value: the requests that share the value, in time order.
+
+/** @import { Step, Timeline } from "../types.js" */
+import { createBlock, createElement, createSpan, createTable } from "./dom.js";
+import { formatConfidence, formatCount, formatFields, formatTime } from "./format.js";
+import { buildLink, getRoute, getTimeZone } from "./route.js";
+import { labelSymbols } from "./trace-tree.js";
+import { createInput, createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
+
+/** @param {AbortSignal} signal */
+export async function loadTimelinePage(signal) {
+  const site = await fetchSite(signal);
+  const filters = [
+    createInput("component", "Component", { suggestions: site.components, required: true }),
+    createInput("field", "Fields", { placeholder: "name=value", required: true }),
+  ];
+  const form = createWindowForm(filters, "2s");
+  if (!getRoute().parameters.has("component")) {
+    const hint = "Name a component and a field value to list the requests that carried the value through it.";
+    return { title: "Timeline", content: [form, createBlock("empty", hint)] };
+  }
+  return loadWindowPage({ title: "Timeline", form, path: "timeline", signal }, createTimeline);
+}
+
+/** @param {Timeline} timeline */
+function createTimeline({ requests, model_version }) {
+  const cards = requests.map(({ trace, steps }) => {
+    const href = buildLink("trace", { id: trace, step: steps[0].id, model_version }, []);
+    const failure = steps.findLast((step) => step.failure);
+    const summary = createElement(
+      "summary",
+      {},
+      createElement("code", {}, formatTime(steps[0].send_time, getTimeZone(), 6)),
+      createElement("a", { href, title: "Explain" }, steps[0].type),
+      createSpan("", `${steps[0].from} → ${steps[0].to}`),
+      createElement("code", {}, formatFields(steps[0])),
+      createSpan("muted", formatCount(steps.length, "step")),
+      failure && createSpan("badge failure", `✕ ${failure.type} ${failure.outcome ?? formatFields(failure)}`),
+    );
+    const details = createElement("details", { class: "request" }, summary);
+    const appendSteps = () =>
+      details.append(createTable(["Sent", "Label", "Message", "From → to", "Fields"], steps.map(createStepCells)));
+    details.addEventListener("toggle", appendSteps, { once: true });
+    return details;
+  });
+  const caveat =
+    "Related, not causal: these requests share a component and a field value. No captured message links one to another.";
+  return [
+    createBlock("notice", caveat),
+    createBlock("card", createElement("h1", {}, formatCount(requests.length, "related request")), ...cards),
+  ];
+}
+
+/** @param {Step} step */
+function createStepCells(step) {
+  const confidence = step.label === "inferred" ? ` ${formatConfidence(step.confidence)}` : "";
+  return [
+    createElement("code", {}, formatTime(step.send_time, getTimeZone(), 6)),
+    createSpan(`badge ${step.label}`, `${labelSymbols[step.label]} ${step.label}${confidence}`),
+    createSpan("", step.type, " ", step.failure && createSpan("badge failure", `✕ ${step.outcome ?? "failure"}`)),
+    `${step.from} → ${step.to}`,
+    createElement("code", { class: "wrap" }, formatFields(step)),
+  ];
+}

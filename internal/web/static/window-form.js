@@ -1,0 +1,124 @@
+// The form that the search, timeline and coverage pages share: a time window and filters.
+
+/** @import { Page, Site } from "../types.js" */
+import { fetchJSON } from "./api.js";
+import { createBlock, createElement, createSelect, setChildren } from "./dom.js";
+import { formatOffset, formatTime } from "./format.js";
+import { createMissingNotice } from "./missing.js";
+import { buildLink, getRoute, getTimeZone, mergeParameters, replaceWindow } from "./route.js";
+
+/** @param {unknown} error */
+export function createErrorNotice(error) {
+  return createElement(
+    "div",
+    { class: "notice failure", role: "alert" },
+    error instanceof Error ? error.message : String(error),
+  );
+}
+
+/**
+ * Returns a labelled input that holds the current value of the parameter name.
+ * @param {string} name
+ * @param {string} label
+ * @param {{ placeholder?: string, required?: boolean, suggestions?: string[] }} options
+ */
+export function createInput(name, label, { suggestions, ...attributes } = {}) {
+  const value = formatInputValue(getRoute().parameters.get(name) ?? "");
+  const list = suggestions && `${name}-suggestions`;
+  return createElement(
+    "label",
+    {},
+    label,
+    createElement("input", { name, value, list, autocomplete: "off", spellcheck: "false", ...attributes }),
+    suggestions &&
+      createElement("datalist", { id: list }, ...suggestions.map((text) => createElement("option", { value: text }))),
+  );
+}
+
+/**
+ * Rewrites a time of the API in the displayed zone, and returns any other value unchanged.
+ * @param {string} value
+ */
+function formatInputValue(value) {
+  if (!/^[\d-]{10}T[\d:]{8}\.\d{9}Z$/.test(value)) return value;
+  const timeZone = getTimeZone();
+  return `${formatTime(value, timeZone, 9).replace(/\.?0+$/, "")} ${formatOffset(value, timeZone)}`;
+}
+
+/**
+ * @param {HTMLElement[]} filters
+ * @param {string} defaultRadius
+ */
+export function createWindowForm(filters, defaultRadius = "5m") {
+  const { page, parameters } = getRoute();
+  /** @type {Record<string, HTMLElement[]>} */
+  const inputsByMode = {
+    latest: [],
+    since: [createInput("since", "Duration", { placeholder: "15m", required: true })],
+    around: [
+      createInput("around", "Time", { placeholder: "03:12", required: true }),
+      createInput("radius", "±", { placeholder: defaultRadius }),
+    ],
+    start: [
+      createInput("start", "From", { placeholder: "2027-01-08 03:00", required: true }),
+      createInput("end", "To", { placeholder: "04:00", required: true }),
+    ],
+  };
+  const modeLabels = { latest: "Latest captures", since: "Last…", around: "Around…", start: "Between…" };
+  const mode = createSelect(
+    { id: "window-mode" },
+    modeLabels,
+    Object.keys(modeLabels).find((name) => parameters.has(name)) ?? "latest",
+  );
+  const inputs = createBlock("window-inputs", ...inputsByMode[mode.value]);
+  mode.addEventListener("change", () => setChildren(inputs, inputsByMode[mode.value]));
+  const submit = createElement("button", { class: "primary" }, "Search");
+  const form = createElement(
+    "form",
+    { class: "card query" },
+    createElement("label", {}, "When", mode),
+    inputs,
+    ...filters,
+    submit,
+  );
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const link = buildLink(
+      page,
+      Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()])),
+      [],
+    );
+    if (link === location.hash) dispatchEvent(new HashChangeEvent("hashchange"));
+    else location.assign(link);
+  });
+  return form;
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<Site>}
+ */
+export function fetchSite(signal) {
+  return fetchJSON("site", new URLSearchParams(), signal);
+}
+
+/**
+ * Sends the current parameters to path, and shows the result or the error under form.
+ * @param {{ title: string, form: HTMLElement, path: string, signal: AbortSignal }} request
+ * @param {(result: any) => Page["content"]} createContent
+ * @returns {Promise<Page>}
+ */
+export async function loadWindowPage({ title, form, path, signal }, createContent) {
+  const parameters = mergeParameters({ timezone: getTimeZone(), field: "" });
+  for (const field of getRoute()
+    .parameters.get("field")
+    ?.split(/[\s,]+(?=[\w.-]+=)/) ?? [])
+    parameters.append("field", field);
+  try {
+    const result = await fetchJSON(path, parameters, signal);
+    const content = [form, createMissingNotice(result.missing, getTimeZone()), ...createContent(result)];
+    return { title, content, pinnedParameters: replaceWindow(result.start, result.end) };
+  } catch (error) {
+    return { title, content: [form, createErrorNotice(error)] };
+  }
+}
