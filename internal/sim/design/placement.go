@@ -17,11 +17,12 @@ func swapHosts(system *app.System, first, second int) {
 // thirds of its hosts.
 func PlaceInLab(system *app.System, random *rand.Rand) {
 	hostCount := system.CountCapturedHosts()
+	labHostCount := hostCount * 2 / 3
 	for position, component := range random.Perm(hostCount * ComponentsPerHost) {
-		system.Components[component].Host = position % (hostCount * 2 / 3)
+		system.Components[component].Host = position % labHostCount
 	}
 	for i := range system.Hosts {
-		system.Hosts[i].Name = fmt.Sprintf("lab-%03d", i+1)
+		system.Hosts[i].Name, system.Hosts[i].Captured = fmt.Sprintf("lab-%03d", i+1), i < labHostCount
 	}
 }
 

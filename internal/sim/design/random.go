@@ -18,6 +18,8 @@ const (
 	hiddenShareTolerance = 0.03
 	// minSlowShare is the least share of the main request's calls that wait for a device.
 	minSlowShare = 0.3
+	// minMainFaultShare is the least share of the faults that occur in the main request.
+	minMainFaultShare = 0.75
 )
 
 // NewRandom returns an application generated from parameters.Seed. It uses every construct of
@@ -84,6 +86,15 @@ func (g *generator) sampleBetween(low, high float64) float64 {
 	return low + float64((high-low)*g.random.Float64())
 }
 
+// sampleFaultProbability makes faults rarer outside the main request, which is generated first, so that
+// most failing traces are large.
+func (g *generator) sampleFaultProbability() float64 {
+	if len(g.clients) > 0 {
+		return g.sampleBetween(0.0001, 0.001)
+	}
+	return g.sampleBetween(0.0005, 0.005)
+}
+
 func (g *generator) addClasses() {
 	for range 3 + g.random.IntN(MinHostCount-2) {
 		var template [ComponentsPerHost]string
@@ -109,18 +120,22 @@ func (g *generator) addRequests() bool {
 	if g.EventHeavy {
 		shares = []float64{0.35, 0.03, 0.02, 0.4, 0.2}
 	}
-	totalHiddenShare := 0.0
+	totalHiddenShare, totalFaultRate := 0.0, 0.0
 	for i, entry := range entries {
 		g.addClient(fmt.Sprintf("Client%c", 'A'+i), shares[i], g.newInteraction(entry), sampleKey, sampleSubject)
 		totalHiddenShare += shares[i] * entry.cost.hidden / entry.cost.messages
+		totalFaultRate += float64(shares[i] * entry.cost.computeFaultsPerMessage())
 	}
-	return math.Abs(totalHiddenShare-hiddenShare) <= hiddenShareTolerance
+	return math.Abs(totalHiddenShare-hiddenShare) <= hiddenShareTolerance &&
+		shares[0]*mainEntry.cost.computeFaultsPerMessage() >= minMainFaultShare*totalFaultRate
 }
+
+func (c cost) computeFaultsPerMessage() float64 { return (c.hiddenFaults + c.wireFaults) / c.messages }
 
 func isTypicalMainRequest(c cost) bool {
 	faults := c.hiddenFaults + c.wireFaults
 	return math.Abs(c.messages-mainRequestSize) <= mainRequestTolerance && c.slowCalls >= minSlowShare*c.calls &&
-		faults > 0.04 && math.Abs(c.hiddenFaults/faults-0.5) < 0.15
+		faults > 0.04 && math.Abs(c.hiddenFaults/faults-0.55) < 0.1 // timeouts add causes on the wire
 }
 
 // addTimers gives a third of the classes a timer. Timers prefer message types that others send as well.

@@ -11,6 +11,8 @@ import (
 const (
 	maxHiddenDepth = 4
 	maxPeerCount   = 6
+	// A handler with more than wideBudget messages works concurrently, so a failure cuts few of them off.
+	wideBudget = 40
 	// silentBranchProbability is the probability of a rare hidden branch that leaves no message on the wire.
 	silentBranchProbability = 0.004
 )
@@ -87,7 +89,7 @@ func (h *handlerBuilder) generateCallHandler(budget float64) (steps []app.Step, 
 		steps, total = h.generateSteps(budget)
 		steps = append(steps, reply)
 		if budget < 10 && h.sampleEvent(0.25) {
-			total.ownFault = h.sampleBetween(0.0005, 0.004)
+			total.ownFault = h.sampleFaultProbability()
 			steps = slices.Insert(steps, 0, newFault(total.ownFault, h.newOriginalFailure()))
 		}
 	}
@@ -111,7 +113,7 @@ func (h *handlerBuilder) generateLeaf(reply app.Step) (steps []app.Step, total c
 		withStall(0.0002, h.scaleTimeout(6*total.service))(&reply)
 	}
 	if h.sampleEvent(0.7) {
-		total.ownFault = h.sampleBetween(0.0005, 0.005)
+		total.ownFault = h.sampleFaultProbability()
 		failure := h.newOriginalFailure()
 		failure.Service = reply.Service
 		steps = append(steps, newFault(total.ownFault, failure))
@@ -145,7 +147,9 @@ func (h *handlerBuilder) newOriginalFailure() app.Step {
 func (h *handlerBuilder) generateSteps(budget float64) (steps []app.Step, total cost) {
 	for remaining := 1 + h.random.IntN(3); remaining > 0 && budget-total.messages >= 1; remaining-- {
 		share := 1.0
-		if remaining > 1 {
+		if budget-total.messages > wideBudget {
+			share = h.sampleBetween(0.85, 1)
+		} else if remaining > 1 {
 			share = h.sampleBetween(0.05, 0.7)
 		}
 		construct, constructCost := h.generateConstruct(share * (budget - total.messages))
@@ -162,7 +166,7 @@ func (h *handlerBuilder) generateSteps(budget float64) (steps []app.Step, total 
 
 func (h *handlerBuilder) generateConstruct(budget float64) (steps []app.Step, total cost) {
 	switch selector := h.random.IntN(10); {
-	case selector < 3 && budget >= 4:
+	case selector < 3 && budget >= 4, selector < 6 && budget > wideBudget:
 		return h.generateParallel(budget)
 	case selector == 3:
 		return h.generateChoice(budget)

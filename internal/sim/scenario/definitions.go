@@ -23,15 +23,16 @@ type definition struct {
 	minDuration   time.Duration
 	// changeApplication runs on production and on the test environment, with equal random numbers.
 	changeApplication func(*app.System, *rand.Rand)
-	// changePlan runs once both are calibrated.
+	// raiseLoad and changePlan run once both are calibrated.
+	raiseLoad  func(*builder) error
 	changePlan func(*builder)
 }
 
 var definitions = []*definition{
 	{name: "full"},
-	{name: "concurrent", changePlan: (*builder).raiseConcurrency},
-	{name: "hot10", changePlan: func(b *builder) { b.raiseHostRate(10) }},
-	{name: "hot20", changePlan: func(b *builder) { b.raiseHostRate(20) }},
+	{name: "concurrent", raiseLoad: (*builder).raiseConcurrency},
+	{name: "hot10", raiseLoad: func(b *builder) error { return b.raiseHostRate(10) }},
+	{name: "hot20", raiseLoad: func(b *builder) error { return b.raiseHostRate(20) }},
 	{name: "storm", changePlan: (*builder).addStorm},
 	{name: "few-fields", eventHeavy: true, changeApplication: reduceFields},
 	{name: "missing-handlers", changePlan: (*builder).omitHandlers},
@@ -62,28 +63,29 @@ func findDefinition(name string) *definition {
 	return nil
 }
 
-// preferSteps makes queries prefer the traces in which a step satisfies matches.
-func (b *builder) preferSteps(matches func(*simulate.Step) bool) {
+// focusQueries limits failure queries to the traces in which a step satisfies matches.
+func (b *builder) focusQueries(matches func(*simulate.Step) bool) {
 	b.IsAffected = func(_ *simulate.Result, trace *simulate.Trace) bool { return slices.ContainsFunc(trace.Steps, matches) }
 }
 
-func (b *builder) preferHost(host int) {
+func (b *builder) focusQueriesOnHost(host int) {
 	components := b.Production.Components
-	b.preferSteps(func(step *simulate.Step) bool { return components[step.From].Host == host })
+	b.focusQueries(func(step *simulate.Step) bool { return components[step.From].Host == host })
 }
 
 // raiseHostRate brings the busiest host to factor times the nominal mean rate.
-func (b *builder) raiseHostRate(factor float64) {
+func (b *builder) raiseHostRate(factor float64) error {
 	rates := b.pilot.predictLoad(b.pilot.listAllSources()...).Messages
 	host := slices.Index(rates, slices.Max(rates))
-	b.pilot.raiseLoad(host, factor*b.HostRate, func(load simulate.Load) []float64 { return load.Messages[host : host+1] })
-	b.preferHost(host)
+	b.focusQueriesOnHost(host)
+	return b.pilot.raiseLoad(host, factor*b.HostRate, func(load simulate.Load) []float64 { return load.Messages[host : host+1] })
 }
 
 // raiseConcurrency brings every component of one host to at least busyConcurrency open requests.
-func (b *builder) raiseConcurrency() {
+func (b *builder) raiseConcurrency() error {
 	host, _ := b.pilot.predictLoad(b.pilot.listAllSources()...).FindMostConcurrentHost()
-	b.pilot.raiseLoad(host, busyConcurrency, func(load simulate.Load) (requests []float64) {
+	b.focusQueriesOnHost(host)
+	return b.pilot.raiseLoad(host, busyConcurrency, func(load simulate.Load) (requests []float64) {
 		for index, component := range b.Production.Components {
 			if component.Host == host {
 				requests = append(requests, load.Requests[index])
@@ -91,7 +93,6 @@ func (b *builder) raiseConcurrency() {
 		}
 		return requests
 	})
-	b.preferHost(host)
 }
 
 // stormFaultFactor makes most requests for the hot key fail.
@@ -168,12 +169,12 @@ func (b *builder) addLongActivations() {
 			}
 		})
 	}
-	b.preferSteps(func(step *simulate.Step) bool {
+	b.focusQueries(func(step *simulate.Step) bool {
 		return step.SendTime-step.Trace.Steps[0].SendTime > int64(longActivation/2)
 	})
 }
 
 func (b *builder) addCrashes() {
 	b.Conditions.CrashCount = 2 + b.HostCount/DefaultHostCount
-	b.preferSteps(func(step *simulate.Step) bool { return step.Type.Kind == app.KindCall && !step.Answered })
+	b.focusQueries(func(step *simulate.Step) bool { return step.Type.Kind == app.KindCall && !step.Answered })
 }

@@ -36,7 +36,7 @@ func (b *builder) disableLabFaults() {
 		fault.Probability = 0
 		unprofiled[fault.Branches[1][0].Message] = true
 	}
-	b.preferSteps(func(step *simulate.Step) bool {
+	b.focusQueries(func(step *simulate.Step) bool {
 		return step.TimedOut || step.Cause == nil && unprofiled[step.Type.Name]
 	})
 }
@@ -59,7 +59,7 @@ func (b *builder) outdateModel() {
 	for _, handler := range b.Profiled.Handlers {
 		handler.Steps = removeUnmodeled(handler.Steps)
 	}
-	b.preferSteps(func(step *simulate.Step) bool { return step.Unmodeled })
+	b.focusQueries(func(step *simulate.Step) bool { return step.Unmodeled })
 }
 
 func isLeaf(handler *app.Handler) bool {

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A pilot lasts one second, in which each source starts pilotRequests/len(sources) requests, but at
-	// least minPilotRequests.
+	// least minPilotRequests and at least its own rate.
 	pilotRequests    = 1200
 	minPilotRequests = 20
 	// busyConcurrency is the target number of open requests on a busy component.
@@ -29,6 +29,7 @@ const (
 // pilot predicts a system's load from the traces of a short run. Load is linear in the sources' rates.
 type pilot struct {
 	system *app.System
+	seed   uint64
 	traces map[int][]*simulate.Trace // by client component; under timerRoots for timers
 }
 
@@ -38,17 +39,17 @@ func runPilot(system *app.System, seed uint64) (*pilot, error) {
 	if err := system.Compile(); err != nil {
 		return nil, err
 	}
-	uniform := *system
-	uniform.Sources = slices.Clone(system.Sources)
-	for i := range uniform.Sources {
-		uniform.Sources[i].Rate = float64(max(minPilotRequests, pilotRequests/len(uniform.Sources)))
+	sampled := *system
+	sampled.Sources = slices.Clone(system.Sources)
+	for i := range sampled.Sources {
+		sampled.Sources[i].Rate = max(system.Sources[i].Rate, minPilotRequests, pilotRequests/float64(len(system.Sources)))
 	}
 	config := simulate.Config{Seed: seed, Span: timeline.Range{End: int64(time.Second)}, KeepAll: true}
-	result, err := simulate.Run(context.Background(), &uniform, config)
+	result, err := simulate.Run(context.Background(), &sampled, config)
 	if err != nil {
 		return nil, err
 	}
-	p := &pilot{system, map[int][]*simulate.Trace{}}
+	p := &pilot{system, seed, map[int][]*simulate.Trace{}}
 	for _, trace := range result.Traces {
 		client := trace.Steps[0].From
 		if trace.Steps[0].Type.Kind == app.KindTimer {
@@ -135,19 +136,30 @@ func (p *pilot) sizeWorkerPools() {
 
 // raiseLoad adds requests that pass through host until every value that measure returns has reached
 // target. Each source grows in proportion to the share of its messages that are on that host.
-func (p *pilot) raiseLoad(host int, target float64, measure func(simulate.Load) []float64) {
-	increments := slices.Clone(p.system.Sources)
+func (p *pilot) raiseLoad(host int, target float64, measure func(simulate.Load) []float64) error {
+	original, increments := slices.Clone(p.system.Sources), slices.Clone(p.system.Sources)
 	for i, source := range increments {
 		increments[i].Rate *= p.predictLoad(source).Messages[host] / max(1, p.predictRate(source))
 	}
-	present, growth := measure(p.predictLoad(p.listAllSources()...)), measure(p.predictLoad(increments...))
-	factor := 0.0
-	for i := range present {
-		if growth[i] > 0 {
-			factor = max(factor, (target-present[i])/growth[i])
+	setRates := func() {
+		copy(p.system.Sources, original)
+		present, growth := measure(p.predictLoad(p.listAllSources()...)), measure(p.predictLoad(increments...))
+		factor := 0.0
+		for i := range present {
+			if growth[i] > 0 {
+				factor = max(factor, (target-present[i])/growth[i])
+			}
+		}
+		for i, increment := range increments {
+			p.system.Sources[i].Rate += float64(factor * increment.Rate)
 		}
 	}
-	for i, increment := range increments {
-		p.system.Sources[i].Rate += float64(factor * increment.Rate)
+	setRates()
+	// The sources that grew had few samples. A pilot at their new rates corrects the estimate.
+	refined, err := runPilot(p.system, p.seed)
+	if err == nil {
+		*p = *refined
+		setRates()
 	}
+	return err
 }

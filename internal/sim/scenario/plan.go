@@ -64,7 +64,7 @@ type Plan struct {
 	// Structure lists the handlers of structure.yaml. If it is nil there is no such file.
 	Structure  []*app.Handler
 	Conditions simulate.Conditions
-	// IsAffected, if not nil, tells the traces that the scenario's condition touches. Queries prefer them.
+	// IsAffected, if not nil, limits failure queries to the traces that the scenario's condition touches.
 	IsAffected func(*simulate.Result, *simulate.Trace) bool
 }
 
@@ -89,6 +89,11 @@ func Build(options Options) (*Plan, error) {
 	}
 	if err := b.buildLab(); err != nil {
 		return nil, err
+	}
+	if selected.raiseLoad != nil {
+		if err := selected.raiseLoad(b); err != nil {
+			return nil, err
+		}
 	}
 	if selected.changePlan != nil {
 		selected.changePlan(b)

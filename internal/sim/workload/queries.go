@@ -122,8 +122,8 @@ func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (que
 	return queries
 }
 
-// generateFailureQueries returns one query for each of a random sample of failing traces. The provoked
-// refusal comes first, then the traces that the scenario affects.
+// generateFailureQueries returns one query for each of a random sample of the failing traces that the
+// scenario affects. The provoked refusal comes first.
 func (g *queryGenerator) generateFailureQueries() (queries []*query) {
 	addQuery := func(q *query) {
 		if g.selectFailures(q); g.isAnswerable(q) {
@@ -139,28 +139,17 @@ func (g *queryGenerator) generateFailureQueries() (queries []*query) {
 			}
 		})
 	}
-	for _, trace := range g.rankTraces() {
+	for _, index := range g.random.Perm(len(g.result.Traces)) {
 		if len(queries) >= g.plan.QueryCount {
 			break
 		}
+		trace := g.result.Traces[index]
 		failures := slices.DeleteFunc(slices.Clone(trace.Steps), func(s *simulate.Step) bool { return !s.Type.Failure || !s.IsObserved() })
-		if len(failures) > 0 {
+		if len(failures) > 0 && (g.plan.IsAffected == nil || g.plan.IsAffected(g.result, trace)) {
 			addQuery(g.sampleFailureQuery(failures[g.random.IntN(len(failures))]))
 		}
 	}
 	return queries
-}
-
-func (g *queryGenerator) rankTraces() []*simulate.Trace {
-	var affected, others []*simulate.Trace
-	for _, index := range g.random.Perm(len(g.result.Traces)) {
-		if trace := g.result.Traces[index]; g.plan.IsAffected != nil && g.plan.IsAffected(g.result, trace) {
-			affected = append(affected, trace)
-		} else {
-			others = append(others, trace)
-		}
-	}
-	return append(affected, others...)
 }
 
 // sampleWindow returns a query without filters around one sighting of step, and the host of that tap.

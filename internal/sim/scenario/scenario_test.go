@@ -1,0 +1,189 @@
+package scenario
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/design"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/timeline"
+)
+
+// outcome is a simulated plan.
+type outcome struct {
+	testing.TB
+	*Plan
+	*simulate.Result
+}
+
+func simulatePlan(t testing.TB, options Options, config simulate.Config, duration time.Duration) outcome {
+	t.Helper()
+	plan, err := Build(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Conditions, config.Warmup = plan.Conditions, 400*time.Millisecond
+	config.Span = timeline.Range{Start: 1e9, End: 1e9 + int64(duration)}
+	result, err := simulate.Run(t.Context(), plan.Production, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return outcome{t, plan, result}
+}
+
+func expectRange[T int | float64 | time.Duration](t testing.TB, name string, value, low, high T) {
+	t.Helper()
+	if err := checkRange(name, value, low, high); err != nil {
+		t.Error(err)
+	}
+}
+
+func (o outcome) expectStep(name string, matches func(*simulate.Step) bool) {
+	o.Helper()
+	if !slices.ContainsFunc(o.Traces, func(trace *simulate.Trace) bool { return slices.ContainsFunc(trace.Steps, matches) }) {
+		o.Errorf("no step is %s", name)
+	}
+}
+
+func TestSignallingMeetsFullConditions(t *testing.T) {
+	t.Parallel()
+	o := simulatePlan(t, Options{Seed: 1}, simulate.Config{}, 3*time.Second)
+	p := o.Properties
+	t.Logf("\n%v", p)
+	expectRange(t, "classes", p.ClassCount, 12, 20)
+	expectRange(t, "mean host rate", p.MeanHostRate, 2350, 2650)
+	expectRange(t, "busiest host over the mean", p.MaxHostRate/p.MeanHostRate, 1.5, 6)
+	expectRange(t, "hidden share", p.HiddenShare, 0.31, 0.36)
+	expectRange(t, "hidden depth", p.MaxHiddenDepth, 4, 4)
+	expectRange(t, "busy concurrency", p.BusyConcurrency, 26, 34)
+	expectRange(t, "median gap", p.MedianGap, 180*time.Microsecond, 220*time.Microsecond)
+	expectRange(t, "tail gap", p.TailGap, 8*p.MedianGap, 30*p.MedianGap)
+	expectRange(t, "queued share", p.QueuedShare, 0.1, 0.4)
+	expectRange(t, "failing trace steps", p.FailingTraceSteps, 150, 170)
+	expectRange(t, "failing trace hosts", p.FailingTraceHosts, 38, 48)
+	expectRange(t, "hidden cause share", p.HiddenCauseShare, 0.4, 0.6)
+	expectRange(t, "UDP share", p.UDPShare, 0.1, 0.4)
+	expectRange(t, "lab hosts", o.Profiled.CountCapturedHosts(), 4, 12)
+	o.expectStep("refused for the opposing route of the hot one", func(step *simulate.Step) bool {
+		return step.LockHolder != nil && step.LockHolder.Request.Values[app.KeyVariable] == design.HotKey && step.LockHolder.Time < step.SendTime
+	})
+}
+
+func countMissedTaps(step *simulate.Step) (count int) {
+	if step.Flow == nil || step.Index == 0 || step.FindParent().Index == 0 || step.SendTime < 1.1e9 || step.SendTime > 1.9e9 {
+		return 0
+	}
+	for _, sighting := range step.Sightings {
+		if sighting.IsEmpty() {
+			count++
+		}
+	}
+	return count
+}
+
+func countSteps(system *app.System, matches func(*app.Step) bool) (count int) {
+	system.WalkSteps(func(_ *app.Handler, step *app.Step) {
+		if matches(step) {
+			count++
+		}
+	})
+	return count
+}
+
+// scenarioChecks verifies that the condition of each scenario really occurs.
+var scenarioChecks = map[string]func(outcome){
+	"full":       func(o outcome) { expectRange(o, "tap loss", o.Properties.TapLoss, 0.001, 0.012) },
+	"concurrent": func(o outcome) { expectRange(o, "host concurrency", o.Properties.HostConcurrency, 25, 40) },
+	"hot10":      func(o outcome) { expectRange(o, "host rate", o.Properties.MaxHostRate/o.HostRate, 9, 12) },
+	"hot20":      func(o outcome) { expectRange(o, "host rate", o.Properties.MaxHostRate/o.HostRate, 18, 24) },
+	"storm": func(o outcome) {
+		expectRange(o, "median gap", o.Properties.MedianGap, 350*time.Microsecond, 480*time.Microsecond)
+		expectRange(o, "tap loss", o.Properties.TapLoss, 0.01, 0.03)
+		expectRange(o, "failing traces", o.Properties.FailingTraceCount, 80, 400)
+		o.expectStep("a call with a late reply", func(step *simulate.Step) bool { return step.TimedOut && step.Answered })
+	},
+	"few-fields": func(o outcome) {
+		expectRange(o, "UDP share", o.Properties.UDPShare, 1, 1)
+		expectRange(o, "event share", o.Properties.EventShare, 0.5, 0.8)
+	},
+	"missing-handlers": func(o outcome) {
+		expectRange(o, "listed handlers", len(o.Structure), len(o.Production.Handlers)/2, len(o.Production.Handlers)*2/3)
+	},
+	"no-structure": func(o outcome) { expectRange(o, "listed handlers", len(o.Structure), 0, 0) },
+	"unprofiled-failures": func(o outcome) {
+		isFault := func(step *app.Step) bool { return step.Condition == app.OnFault && step.Probability > 0 }
+		expectRange(o, "profiled faults", countSteps(o.Profiled, isFault), 1, countSteps(o.Production, isFault)/2)
+	},
+	"loss": func(o outcome) {
+		o.expectStep("lost at one tap", func(step *simulate.Step) bool { return countMissedTaps(step) == 1 && step.ReceiveTime != 0 })
+		o.expectStep("lost at both taps", func(step *simulate.Step) bool { return countMissedTaps(step) == 2 })
+		o.expectStep("lost by the network", func(step *simulate.Step) bool { return step.ReceiveTime == 0 })
+	},
+	"wrap": func(o outcome) {
+		o.expectStep("a call with id 0", func(step *simulate.Step) bool { return step.Type.Kind == app.KindCall && step.CallID == 0 })
+		for _, transport := range []app.Transport{app.TCP, app.UDP} {
+			o.expectStep("past a wrap of "+string(transport), func(step *simulate.Step) bool {
+				return step.IsObserved() && step.Flow.Transport == transport && uint64(step.Sequence)+60000 < step.Flow.ObservedSequences[0]
+			})
+		}
+	},
+	"clock-steps": func(o outcome) {
+		o.expectStep("seen 10 ms apart by its taps", func(step *simulate.Step) bool {
+			return step.Sightings[0].IsWhole() && step.Sightings[1].First-step.Sightings[0].First > 10e6
+		})
+	},
+	"long-activations": func(o outcome) {
+		o.expectStep("a reply to a root after 27 s", func(step *simulate.Step) bool {
+			root := step.Trace.Steps[0]
+			return step.Type.Kind == app.KindReply && step.FindParent() == root && step.SendTime-root.SendTime > 27e9
+		})
+	},
+	"controller-death": func(o outcome) {
+		o.expectStep("a call that was received and never answered", func(step *simulate.Step) bool {
+			return step.Type.Kind == app.KindCall && step.ReceiveTime != 0 && !step.Answered
+		})
+	},
+	"stale-model": func(o outcome) {
+		o.expectStep("unmodeled", func(step *simulate.Step) bool { return step.Unmodeled })
+		sendsMessage := func(step *app.Step) bool { return step.Message != "" }
+		expectRange(o, "steps absent from the model", countSteps(o.Production, sendsMessage)-countSteps(o.Profiled, sendsMessage), 2, 10)
+	},
+	"nothing-hidden": func(o outcome) { expectRange(o, "hidden share", o.Properties.HiddenShare, 0, 0) },
+}
+
+func TestScenarioConditionsOccur(t *testing.T) {
+	t.Parallel()
+	for _, name := range ListNames() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := Options{Scenario: name, HostCount: 12, Seed: 2}
+			if strings.HasPrefix(name, "hot") {
+				options.HostRate = 500
+			}
+			scenarioChecks[name](simulatePlan(t, options, simulate.Config{KeepAll: true, CaptureDirectory: t.TempDir()}, time.Second))
+		})
+	}
+}
+
+func TestInvalidOptionsAreInputErrors(t *testing.T) {
+	for expected, options := range map[string]Options{
+		`"calm"`: {Scenario: "calm"}, `"shop"`: {Application: "shop"}, "host count 5": {HostCount: 5},
+		"host count 1001": {HostCount: 1001}, "host rate NaN": {HostRate: math.NaN()},
+		"duration 6s": {Scenario: "long-activations", Duration: 6 * time.Second},
+	} {
+		if _, err := Build(options); !input.IsError(err) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %v, expected an input error with %s", err, expected)
+		}
+	}
+}
+
+func BenchmarkFullConditions(b *testing.B) {
+	for b.Loop() {
+		simulatePlan(b, Options{Seed: 1}, simulate.Config{CaptureDirectory: b.TempDir()}, 6*time.Second)
+	}
+}
