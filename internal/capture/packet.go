@@ -2,7 +2,9 @@
 package capture
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"kilntrace/internal/packet"
 	"kilntrace/internal/timeline"
@@ -31,4 +33,14 @@ type Window struct {
 type Source interface {
 	// ReadWindow returns the packets of host in span. Absent coverage is Window.Missing, not an error.
 	ReadWindow(ctx context.Context, host string, span timeline.Range) (Window, error)
+}
+
+// SortPackets sorts packets by time. Equal times keep their order.
+func SortPackets(packets []Packet) {
+	for index := 1; index < len(packets); index++ {
+		if packets[index].Time < packets[index-1].Time {
+			slices.SortStableFunc(packets, func(a, b Packet) int { return cmp.Compare(a.Time, b.Time) })
+			return
+		}
+	}
 }
