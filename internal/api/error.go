@@ -36,17 +36,20 @@ func GetStatusCode(err error) int {
 // IsPermanent reports whether repeating the request that returned err cannot succeed.
 func IsPermanent(err error) bool { return input.IsError(err) }
 
-// WriteError responds with err: an Error has its own status, an input.Error 400, any other 500.
-func WriteError(w http.ResponseWriter, err error) {
-	status := GetStatusCode(err)
-	switch {
-	case status != 0:
-	case input.IsError(err):
-		status = http.StatusBadRequest
-	default:
-		status = http.StatusInternalServerError
+// ChooseStatusCode returns the status of an Error, 400 for an input.Error, and 500 for any other error.
+func ChooseStatusCode(err error) int {
+	if status := GetStatusCode(err); status != 0 {
+		return status
 	}
-	writeJSONStatus(w, status, Error{Message: err.Error()})
+	if input.IsError(err) {
+		return http.StatusBadRequest
+	}
+	return http.StatusInternalServerError
+}
+
+// WriteError responds with err and the status of ChooseStatusCode.
+func WriteError(w http.ResponseWriter, err error) {
+	writeJSONStatus(w, ChooseStatusCode(err), Error{Message: err.Error()})
 }
 
 // readError converts a response with an error status into an Error.
@@ -55,6 +58,9 @@ func readError(response *http.Response) error {
 	refusal := &Error{Status: response.StatusCode}
 	if json.Unmarshal(body, refusal) != nil || refusal.Message == "" {
 		refusal.Message = fmt.Sprintf("%s answered %d %q", response.Request.URL.Host, refusal.Status, strings.TrimSpace(string(body)))
+	}
+	if strings.Contains(refusal.Message, "HTTP request to an HTTPS server") { // the response of net/http
+		refusal.Message = fmt.Sprintf("collector %s uses TLS, so --credentials is required", response.Request.URL.Host)
 	}
 	switch refusal.Status {
 	case http.StatusBadRequest, http.StatusForbidden, http.StatusRequestEntityTooLarge:

@@ -20,7 +20,7 @@ const (
 	// UploadHeader holds the Upload of a request as JSON. The body is the segments, as frames.
 	UploadHeader = "Kilntrace-Upload"
 	// MaxUploadSize is the size limit of the body of an upload, in bytes.
-	MaxUploadSize = 32 << 20
+	MaxUploadSize = 8 << 20
 	// MaxUploadSegments is the limit on the number of segments in an upload.
 	MaxUploadSegments = 1024
 	// OpenEnd is the Epoch.End of a live capture.
@@ -54,8 +54,10 @@ type AgentReport struct {
 type Upload struct {
 	Epoch  Epoch       `json:"epoch"`
 	Report AgentReport `json:"report"`
-	// ReceivedAt is the time of receipt in Unix seconds. The first collector sets it for the replicas.
-	ReceivedAt int64 `json:"received_at,omitempty"`
+	// The first collector sets these fields for the replicas: the time of receipt in Unix seconds,
+	// and the catalog's version of the host under which it checked the epoch's ownership.
+	ReceivedAt  int64  `json:"received_at,omitempty"`
+	HostVersion uint64 `json:"host_version,omitempty"`
 }
 
 // Outcome is the result of uploading one segment.

@@ -26,6 +26,7 @@ import (
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/input"
+	"kilntrace/internal/wait"
 )
 
 // PathPrefix is the prefix of the routes of Handler.
@@ -137,7 +138,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, c.endLifetime)
 	group.Go(func() error { return c.maintainMembership(ctx) })
 	group.Go(func() error {
-		for sleep(ctx, retryInterval) {
+		for wait.Sleep(ctx, retryInterval) {
 			c.reconcileServers(ctx)
 		}
 		return nil
@@ -181,7 +182,7 @@ func (c *Catalog) enableElections() error {
 func (c *Catalog) markCommitted(ctx context.Context) {
 	var marked uint64
 	for running := true; running; {
-		running = sleep(ctx, retryInterval)
+		running = wait.Sleep(ctx, retryInterval)
 		if index := c.GetState().Index; index > marked && c.log.write(logRecord{Committed: index}) == nil {
 			marked = index
 		}

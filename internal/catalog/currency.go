@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/api"
+	"kilntrace/internal/wait"
 )
 
 // Sync returns a state that includes every change committed before the call.
@@ -67,7 +68,7 @@ func (c *Catalog) pollVoter(ctx context.Context, voter api.Member, results chan<
 			case <-ctx.Done():
 			}
 		}
-		if !sleep(ctx, retryInterval) {
+		if !wait.Sleep(ctx, retryInterval) {
 			return
 		}
 	}
@@ -80,7 +81,7 @@ func (c *Catalog) WaitForIndex(ctx context.Context, index uint64) (*State, error
 		if state.Index >= index {
 			return state, nil
 		}
-		if !sleep(ctx, pollInterval) {
+		if !wait.Sleep(ctx, pollInterval) {
 			return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog replica is at index %d, behind the required %d", state.Index, index)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"kilntrace/internal/api"
 	"kilntrace/internal/hedge"
 	"kilntrace/internal/input"
+	"kilntrace/internal/wait"
 )
 
 // Raft assumes that a voter never forgets a vote or an entry. A restored disk breaks that, and a
@@ -104,7 +105,7 @@ func (c *Catalog) runVoteGuard(ctx context.Context) error {
 			warnAt = time.Now().Add(time.Minute)
 			c.config.Logger.Warn("withholding the catalog vote until more voters are reachable, since this disk may be old", "voters", voters)
 		}
-		if !sleep(ctx, retryInterval) {
+		if !wait.Sleep(ctx, retryInterval) {
 			return nil
 		}
 	}

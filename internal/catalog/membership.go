@@ -12,6 +12,7 @@ import (
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/hedge"
+	"kilntrace/internal/wait"
 )
 
 const (
@@ -30,7 +31,7 @@ func (c *Catalog) HasJoined() bool { return c.joined.Load() }
 // maintainMembership keeps this collector in the roster, with its current address and zone.
 func (c *Catalog) maintainMembership(ctx context.Context) error {
 	warnAt := time.Now().Add(3 * time.Second)
-	for interval := time.Duration(0); sleep(ctx, interval); {
+	for interval := time.Duration(0); wait.Sleep(ctx, interval); {
 		interval = retryInterval
 		state, err := c.GetState(), errNoLeader
 		if state.Index > 0 {

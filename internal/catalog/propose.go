@@ -9,6 +9,7 @@ import (
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/input"
+	"kilntrace/internal/wait"
 )
 
 const (
@@ -31,7 +32,7 @@ func (c *Catalog) Propose(ctx context.Context, command Command) (*State, error) 
 		if api.IsPermanent(err) {
 			return nil, err
 		}
-		if !sleep(ctx, retryInterval) {
+		if !wait.Sleep(ctx, retryInterval) {
 			return nil, api.Errorf(http.StatusServiceUnavailable, "change the catalog: %v", err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"kilntrace/internal/api"
+	"kilntrace/internal/wait"
 )
 
 const (
@@ -65,7 +66,7 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, 
 	isTarget := func(server raft.Server) bool { return server.ID == id && server.Address == address }
 	for {
 		err := t.call(id, address, appendPath, timeout, request, response)
-		if err == nil || !sleep(t.catalog.lifetime, retryInterval) || !t.catalog.IsLeader() ||
+		if err == nil || !wait.Sleep(t.catalog.lifetime, retryInterval) || !t.catalog.IsLeader() ||
 			t.catalog.log.getTerm() != request.Term || !slices.ContainsFunc(t.catalog.listServers(), isTarget) {
 			return err
 		}

@@ -45,11 +45,19 @@ type Member struct {
 // Rank returns members in order of preference for the slot of host. The best member of each zone
 // precedes the second member of any zone; a member without a zone is a zone of its own.
 func Rank(members []Member, host string, slot Slot) []Member {
+	return RankByHash(members, HashHost(host), slot)
+}
+
+// HashHost returns the hash of a host's name.
+func HashHost(host string) uint64 { return xxhash.Sum64String(host) }
+
+// RankByHash is Rank for a host of which only HashHost is known.
+func RankByHash(members []Member, hostHash uint64, slot Slot) []Member {
 	type candidate struct {
 		index, rankInZone int
 		score             uint64
 	}
-	key := mixBits(xxhash.Sum64String(host) + uint64(slot))
+	key := mixBits(hostHash + uint64(slot))
 	candidates := make([]candidate, len(members))
 	for i, member := range members {
 		candidates[i] = candidate{index: i, score: mixBits(key ^ xxhash.Sum64String(member.ID))}

@@ -7,16 +7,17 @@ import (
 	"hash/crc32"
 	"io"
 
-	"github.com/cespare/xxhash/v2"
-
+	"kilntrace/internal/placement"
 	"kilntrace/internal/segment"
 	"kilntrace/internal/timeline"
 )
 
 const (
 	recordMagic      = "KTR1"
-	descriptorSize   = 48
+	descriptorSize   = KeySize + 16
 	recordHeaderSize = 12 + descriptorSize // magic, checksum, payload length, descriptor
+	// KeySize is the size of an encoded Key, in bytes.
+	KeySize = 32
 	// MaxRecordSize is the size limit of a record's payload, in bytes.
 	MaxRecordSize = 64 << 20
 )
@@ -33,7 +34,7 @@ var (
 type HostKey uint64
 
 // HashHost returns the key of the host with the given name.
-func HashHost(name string) HostKey { return HostKey(xxhash.Sum64String(name)) }
+func HashHost(name string) HostKey { return HostKey(placement.HashHost(name)) }
 
 // Key identifies a segment.
 type Key struct {
@@ -89,23 +90,34 @@ type Entry struct {
 	Partition PartitionID
 }
 
-func appendDescriptor(buffer []byte, descriptor Descriptor) []byte {
-	for _, value := range [...]uint64{uint64(descriptor.Host), descriptor.Epoch, uint64(descriptor.Start), uint64(descriptor.End), descriptor.Digest} {
+// AppendKey appends the KeySize bytes that encode key.
+func AppendKey(buffer []byte, key Key) []byte {
+	for _, value := range [...]uint64{uint64(key.Host), key.Epoch, uint64(key.Start), uint64(key.End)} {
 		buffer = byteOrder.AppendUint64(buffer, value)
 	}
+	return buffer
+}
+
+// DecodeKey decodes the first KeySize bytes of data.
+func DecodeKey(data []byte) Key {
+	return Key{
+		Host:  HostKey(byteOrder.Uint64(data)),
+		Epoch: byteOrder.Uint64(data[8:]),
+		Range: timeline.Range{Start: int64(byteOrder.Uint64(data[16:])), End: int64(byteOrder.Uint64(data[24:]))},
+	}
+}
+
+func appendDescriptor(buffer []byte, descriptor Descriptor) []byte {
+	buffer = byteOrder.AppendUint64(AppendKey(buffer, descriptor.Key), descriptor.Digest)
 	return byteOrder.AppendUint32(byteOrder.AppendUint32(buffer, descriptor.ReceivedAt), uint32(descriptor.Flags))
 }
 
 func decodeDescriptor(data []byte) Descriptor {
 	return Descriptor{
-		Key: Key{
-			Host:  HostKey(byteOrder.Uint64(data)),
-			Epoch: byteOrder.Uint64(data[8:]),
-			Range: timeline.Range{Start: int64(byteOrder.Uint64(data[16:])), End: int64(byteOrder.Uint64(data[24:]))},
-		},
-		Digest:     byteOrder.Uint64(data[32:]),
-		ReceivedAt: byteOrder.Uint32(data[40:]),
-		Flags:      Flags(byteOrder.Uint32(data[44:])),
+		Key:        DecodeKey(data),
+		Digest:     byteOrder.Uint64(data[KeySize:]),
+		ReceivedAt: byteOrder.Uint32(data[KeySize+8:]),
+		Flags:      Flags(byteOrder.Uint32(data[KeySize+12:])),
 	}
 }
 

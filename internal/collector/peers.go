@@ -1,0 +1,203 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/hedge"
+	"kilntrace/internal/placement"
+	"kilntrace/internal/wait"
+)
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	heartbeatTimeout  = 750 * time.Millisecond
+	// minFreeBytes is the free space below which a collector reports its disk as full.
+	minFreeBytes = 64 << 10
+)
+
+// heartbeat is a collector's report on itself.
+type heartbeat struct {
+	Status      api.CollectorStatus `json:"status"`
+	Joined      bool                `json:"joined"`
+	Incarnation string              `json:"incarnation"`
+	Time        time.Time           `json:"time"`
+}
+
+// peer is what this collector knows about a member, itself included. The zero value is a member
+// that has not been probed yet, and counts as up.
+type peer struct {
+	heartbeat
+	receivedAt time.Time
+	downSince  time.Time // zero while the member responds
+	timedOut   bool      // the last probe got no response, as opposed to a refusal
+}
+
+func (p peer) isDown() bool { return !p.downSince.IsZero() }
+
+func (p peer) getDowntime() time.Duration {
+	if !p.isDown() {
+		return 0
+	}
+	return max(1, time.Since(p.downSince))
+}
+
+// isShedding reports whether new segments should go to other collectors first.
+func (p peer) isShedding() bool {
+	return p.Status.State == api.CollectorSlow || p.Status.State == api.CollectorFull
+}
+
+type peerTable struct {
+	byID sync.Map // of peer; each key has one writer
+}
+
+func (t *peerTable) get(id string) peer {
+	value, _ := t.byID.Load(id)
+	state, _ := value.(peer)
+	return state
+}
+
+func (t *peerTable) isDown(member api.Member) bool { return t.get(member.ID).isDown() }
+
+// monitorPeers runs one probe loop for each member of the roster.
+func (n *Node) monitorPeers(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	for running := true; running; running = wait.Sleep(ctx, heartbeatInterval/4) {
+		for _, member := range n.catalog.GetState().Roster.Members {
+			if _, exists := n.peers.byID.LoadOrStore(member.ID, peer{}); !exists {
+				loops.Go(func() { n.monitorPeer(ctx, member.ID) })
+			}
+		}
+	}
+}
+
+func (n *Node) monitorPeer(ctx context.Context, id string) {
+	defer n.peers.byID.Delete(id)
+	var state peer
+	for running := true; running; running = wait.Sleep(ctx, heartbeatInterval) {
+		member, found := n.catalog.GetState().FindMember(id)
+		if !found {
+			return
+		}
+		report, err := n.fetchHeartbeat(ctx, member)
+		switch {
+		case err == nil:
+			if state.isDown() {
+				n.logger.Info("collector is up", "id", id, "address", member.Address)
+			}
+			state = peer{heartbeat: report, receivedAt: time.Now()}
+		case !state.isDown() && ctx.Err() == nil:
+			n.logger.Warn("collector is down", "id", id, "address", member.Address, "error", err)
+			state.downSince = time.Now()
+		}
+		state.timedOut = errors.Is(err, context.DeadlineExceeded)
+		n.peers.byID.Store(id, state)
+	}
+}
+
+func (n *Node) fetchHeartbeat(ctx context.Context, member api.Member) (report heartbeat, err error) {
+	if member.ID == n.Self().ID {
+		return n.describeSelf(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	err = n.PeerClient(member).CallJSON(ctx, http.MethodGet, heartbeatPath, nil, &report)
+	return report, err
+}
+
+func (n *Node) serveHeartbeat(w http.ResponseWriter, _ *http.Request) error {
+	api.WriteJSON(w, n.describeSelf())
+	return nil
+}
+
+func (n *Node) describeSelf() heartbeat {
+	usage := n.store.GetUsage()
+	status := api.CollectorStatus{
+		Member: n.Self(), State: api.CollectorReady, Leader: n.catalog.IsLeader(),
+		SegmentCount: usage.SegmentCount, StoredBytes: usage.StoredBytes, FreeBytes: usage.FreeBytes,
+		RepairBacklog: n.repair.countBacklog(), CorruptRecords: usage.CorruptCount,
+	}
+	switch {
+	case n.catalog.GetState().IsDraining(status.ID):
+		status.State = api.CollectorDraining
+	case usage.FreeBytes < minFreeBytes:
+		status.State = api.CollectorFull
+	case n.ingest.isSlow():
+		status.State = api.CollectorSlow
+	case !n.catalog.HasJoined():
+		status.State = api.CollectorNotReady
+	}
+	return heartbeat{status, n.catalog.HasJoined(), n.incarnation, time.Now().Round(0)}
+}
+
+// LiveMembers returns this collector and the others that are up and may answer queries.
+func (n *Node) LiveMembers() []api.Member {
+	members := []api.Member{n.Self()}
+	for _, member := range n.catalog.GetState().Roster.Members {
+		if state := n.peers.get(member.ID); member.ID != n.Self().ID && state.Joined && !state.isDown() {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// RankOwners returns LiveMembers, those most likely to hold the segments of host at the given time first.
+func (n *Node) RankOwners(host string, at int64) []api.Member {
+	return placement.Rank(n.LiveMembers(), host, placement.SlotAt(at))
+}
+
+// bindToPeer returns a context for a request to member. It ends after timeout, or earlier if member
+// is found to be down, so that a paused collector delays a caller only until it is detected.
+func (n *Node) bindToPeer(parent context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(parent, timeout)
+	timer := time.AfterFunc(heartbeatTimeout/2, func() {
+		for !n.peers.isDown(member) && wait.Sleep(ctx, heartbeatInterval/8) {
+		}
+		cancel()
+	})
+	return ctx, func() { timer.Stop(); cancel() }
+}
+
+// gather posts request to the given members, calling handleLocally instead for this collector, and
+// returns the successful responses.
+func gather[Request, Response any](ctx context.Context, n *Node, members []api.Member, path string, request Request,
+	handleLocally func(context.Context, Request) (Response, error)) (responses []Response) {
+	for result := range hedge.RunAll(ctx, members, func(member api.Member) (response Response, err error) {
+		ctx, cancel := n.bindToPeer(ctx, member, 5*time.Second)
+		defer cancel()
+		if member.ID == n.Self().ID {
+			return handleLocally(ctx, request)
+		}
+		err = n.PeerClient(member).CallJSON(ctx, http.MethodPost, path, request, &response)
+		return response, err
+	}) {
+		if result.Err == nil {
+			responses = append(responses, result.Value)
+		}
+	}
+	return responses
+}
+
+// listClocks returns the current time on the clock of each collector that is up.
+func (n *Node) listClocks() []time.Time {
+	clocks := []time.Time{time.Now().Round(0)}
+	for _, member := range n.catalog.GetState().Roster.Members {
+		if state := n.peers.get(member.ID); member.ID != n.Self().ID && !state.isDown() && !state.receivedAt.IsZero() {
+			clocks = append(clocks, state.Time.Add(time.Since(state.receivedAt)))
+		}
+	}
+	return clocks
+}
+
+// findMedians returns the lower and upper median of clocks. Of two or more clocks, one wrong clock
+// can move neither lower into the future nor upper into the past.
+func findMedians(clocks []time.Time) (lower, upper time.Time) {
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
+}

@@ -1,0 +1,197 @@
+package collector
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/catalog"
+	"kilntrace/internal/hedge"
+	"kilntrace/internal/input"
+	"kilntrace/internal/placement"
+	"kilntrace/internal/store"
+)
+
+const (
+	repairTimeout = 30 * time.Second
+	// maxBatchBytes is the size at which a batch of records for repair, scrubbing or a hold ends.
+	maxBatchBytes = 2 << 20
+	// receiptSize is the size of the time of receipt that precedes the segment in a repair frame.
+	receiptSize = 4
+)
+
+// copyCensus records which collectors hold one segment.
+type copyCensus struct {
+	key     store.Key
+	ranked  []api.Member // the collectors that are up and not draining
+	holders []api.Member
+}
+
+// restoreCopies counts the copies of local segments and sends the missing ones to the best-ranked
+// collectors. Copies anywhere count, so adding a collector moves no data. It reports whether every
+// segment now has enough copies.
+func (n *Node) restoreCopies(ctx context.Context, state *catalog.State, keys []store.Key) (isComplete bool, err error) {
+	members := state.ListStorageMembers()
+	requiredCount := min(placement.CopyCount, max(len(members), placement.AcknowledgeCount))
+	members = slices.DeleteFunc(members, n.peers.isDown)
+	censuses := make([]*copyCensus, len(keys))
+	for i, key := range keys {
+		censuses[i] = &copyCensus{key: key, ranked: placement.RankByHash(members, uint64(key.Host), placement.SlotAt(key.Start))}
+		if slices.Contains(members, n.Self()) {
+			censuses[i].holders = []api.Member{n.Self()}
+		}
+	}
+	topCount := min(len(members), placement.CopyCount)
+	for _, ranks := range [][2]int{{0, topCount}, {topCount, len(members)}} {
+		if err := n.countCopies(ctx, members, censuses, ranks[0], ranks[1]); err != nil {
+			return false, err
+		}
+		censuses = slices.DeleteFunc(censuses, func(census *copyCensus) bool { return len(census.holders) >= requiredCount })
+	}
+	isComplete = true
+	transfers := map[api.Member][]store.Key{}
+	for _, census := range censuses {
+		for _, member := range census.ranked {
+			if len(census.holders) < requiredCount && !slices.Contains(census.holders, member) && !n.refusesWrites(member) {
+				transfers[member], census.holders = append(transfers[member], census.key), append(census.holders, member)
+			}
+		}
+		isComplete = isComplete && len(census.holders) >= requiredCount
+	}
+	var group errgroup.Group
+	for member, keys := range transfers {
+		group.Go(func() error { return n.sendCopies(ctx, member, keys) })
+	}
+	return isComplete, group.Wait()
+}
+
+// countCopies asks the collectors at the ranks [firstRank, endRank) of each census whether they hold its segment.
+func (n *Node) countCopies(ctx context.Context, members []api.Member, censuses []*copyCensus, firstRank, endRank int) error {
+	questions := map[api.Member][]*copyCensus{}
+	for _, census := range censuses {
+		for _, member := range census.ranked[firstRank:endRank] {
+			if member != n.Self() {
+				questions[member] = append(questions[member], census)
+			}
+		}
+	}
+	for result := range hedge.RunAll(ctx, members, func(member api.Member) ([]byte, error) { return n.findOnPeer(ctx, member, questions[member]) }) {
+		if result.Err != nil {
+			return result.Err
+		}
+		for i, census := range questions[result.Target] {
+			if result.Value[i] != 0 {
+				census.holders = append(census.holders, result.Target)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// findOnPeer returns one byte per census, which is not 0 if member holds the segment.
+func (n *Node) findOnPeer(ctx context.Context, member api.Member, censuses []*copyCensus) ([]byte, error) {
+	if len(censuses) == 0 {
+		return nil, nil
+	}
+	var body []byte
+	for _, census := range censuses {
+		body = store.AppendKey(body, census.key)
+	}
+	ctx, cancel := n.bindToPeer(ctx, member, repairTimeout)
+	defer cancel()
+	found, err := n.PeerClient(member).Call(ctx, http.MethodPost, findPath, body)
+	if err == nil && len(found) != len(censuses) {
+		err = fmt.Errorf("collector %s returned %d results for %d keys", member.Address, len(found), len(censuses))
+	}
+	return found, err
+}
+
+func (n *Node) serveFind(w http.ResponseWriter, r *http.Request) error {
+	body, err := api.ReadBody(w, r, maxCheckedKeys*store.KeySize)
+	if err != nil {
+		return err
+	}
+	keys := make([]store.Key, len(body)/store.KeySize)
+	for i := range keys {
+		keys[i] = store.DecodeKey(body[i*store.KeySize:])
+	}
+	entries, err := n.store.Find(keys)
+	if err != nil {
+		return err
+	}
+	response := make([]byte, len(keys))
+	for i, key := range keys {
+		if _, found := entries[key]; found {
+			response[i] = 1
+		}
+	}
+	api.WriteBytes(w, response)
+	return nil
+}
+
+func (n *Node) sendCopies(ctx context.Context, member api.Member, keys []store.Key) error {
+	found, err := n.store.Find(keys)
+	if err != nil {
+		return err
+	}
+	var entries []store.Entry
+	for _, key := range keys {
+		if entry, exists := found[key]; exists {
+			entries = append(entries, entry)
+		}
+	}
+	return n.readBatches(entries, func(records []store.Record) error {
+		frames := make([][]byte, len(records))
+		for i, record := range records {
+			frames[i] = append(binary.LittleEndian.AppendUint32(nil, record.ReceivedAt), record.Data...)
+		}
+		ctx, cancel := n.bindToPeer(ctx, member, repairTimeout)
+		defer cancel()
+		_, err := n.PeerClient(member).Call(ctx, http.MethodPost, repairPath, api.EncodeFrames(frames))
+		if err == nil {
+			n.metrics.repairedSegments.Add(float64(len(records)))
+		}
+		return err
+	})
+}
+
+func (n *Node) serveRepair(w http.ResponseWriter, r *http.Request) error {
+	return admitFrames(w, r, &n.ingest.replicas, true, func(_ []byte, frames [][]byte) (err error) {
+		segments := make([]parsedSegment, len(frames))
+		for i, frame := range frames {
+			if len(frame) < receiptSize {
+				return input.Errorf("repair frame %d is truncated", i)
+			}
+			if segments[i], err = parseSegment(frame[receiptSize:], int64(binary.LittleEndian.Uint32(frame))); err != nil {
+				return input.Errorf("repair frame %d: %w", i, err)
+			}
+		}
+		_, err = n.storeSegments(segments, false)
+		return err
+	})
+}
+
+// readBatches calls visit with the intact records of entries, in batches that fit in one request.
+func (n *Node) readBatches(entries []store.Entry, visit func([]store.Record) error) error {
+	for len(entries) > 0 {
+		count := 0
+		for size := 0; count < min(len(entries), api.MaxUploadSegments) && size < maxBatchBytes; count++ {
+			size += int(entries[count].Size)
+		}
+		records, err := n.store.Read(entries[:count])
+		if err == nil && len(records) > 0 {
+			err = visit(records)
+		}
+		if err != nil {
+			return err
+		}
+		entries = entries[count:]
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/hedge"
+	"kilntrace/internal/placement"
+	"kilntrace/internal/store"
+)
+
+const (
+	// A write also goes to a spare collector after spareDelay, plus spareDelayPerByte for each byte
+	// of the uploads in progress.
+	spareDelay        = 250 * time.Millisecond
+	spareDelayPerByte = 10 * time.Nanosecond
+	// spareCount bounds the extra copies, and so the extra load when every collector is slow.
+	spareCount       = 2
+	replicateTimeout = 10 * time.Second
+)
+
+var errSkipped = errors.New("collector is down")
+
+// replicate writes segments to three collectors and returns once two have synced them.
+// The third write continues in the background. body holds the segments as frames.
+func (n *Node) replicate(ctx context.Context, upload api.Upload, segments []parsedSegment, body []byte) ([]api.Outcome, error) {
+	if len(segments) == 0 {
+		return nil, nil
+	}
+	acknowledgement, failure := make(chan []api.Outcome, 1), make(chan error, 1)
+	go func() {
+		if err := n.writeCopies(context.WithoutCancel(ctx), upload, segments, body, acknowledgement); err != nil {
+			failure <- err
+		}
+	}()
+	select {
+	case outcomes := <-acknowledgement:
+		return outcomes, nil
+	case err := <-failure:
+		return nil, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// writeCopies sends the outcomes to acknowledgement after the second copy, or returns an error.
+func (n *Node) writeCopies(ctx context.Context, upload api.Upload, segments []parsedSegment, body []byte, acknowledgement chan<- []api.Outcome) error {
+	ctx, cancel := context.WithTimeout(ctx, replicateTimeout)
+	defer cancel()
+	targets := n.rankWriteTargets(upload.Epoch.Host, placement.SlotAt(segments[0].Start))
+	initialCount := placement.CopyCount
+	if len(targets) >= initialCount && n.peers.isDown(targets[initialCount-1]) {
+		initialCount = placement.AcknowledgeCount
+	}
+	var copyCount atomic.Int32
+	var failures []string
+	outcomes := slices.Repeat([]api.Outcome{api.Stored}, len(segments))
+	delay := spareDelay + time.Duration(n.ingest.uploads.used.Load())*spareDelayPerByte
+	for result := range hedge.Run(ctx, targets, initialCount, delay, func(target api.Member) ([]api.Outcome, error) {
+		if copyCount.Load() >= placement.AcknowledgeCount && n.peers.isDown(target) {
+			return nil, errSkipped
+		}
+		return n.writeCopy(ctx, target, upload, segments, body)
+	}) {
+		if result.Err != nil {
+			failures = append(failures, fmt.Sprintf("; %s: %v", result.Target.Address, result.Err))
+			continue
+		}
+		for i, outcome := range result.Value {
+			if outcome != api.Stored {
+				outcomes[i] = outcome
+			}
+		}
+		switch copyCount.Add(1) {
+		case placement.AcknowledgeCount:
+			acknowledgement <- slices.Clone(outcomes)
+		case placement.CopyCount:
+			return nil
+		}
+	}
+	if copyCount.Load() >= placement.AcknowledgeCount {
+		return nil
+	}
+	return api.Errorf(http.StatusServiceUnavailable, "an acknowledgement requires %d collectors, but %d of %d stored the segments%s",
+		placement.AcknowledgeCount, copyCount.Load(), len(targets), strings.Join(failures, ""))
+}
+
+// rankWriteTargets returns distinct collectors in placement order, shedding ones and then down ones last.
+func (n *Node) rankWriteTargets(host string, slot placement.Slot) []api.Member {
+	ranked := placement.Rank(n.catalog.GetState().ListStorageMembers(), host, slot)
+	ranked = placement.Defer(ranked, func(member api.Member) bool { return n.peers.get(member.ID).isShedding() })
+	return placement.Defer(ranked, n.peers.isDown)[:min(len(ranked), placement.CopyCount+spareCount)]
+}
+
+func (n *Node) writeCopy(ctx context.Context, target api.Member, upload api.Upload, segments []parsedSegment, body []byte) ([]api.Outcome, error) {
+	release, err := n.ingest.getTargetBudget(target.ID).reserve(int64(len(body)), maxTargetBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if target.ID == n.Self().ID {
+		return n.storeUpload(upload, segments, true)
+	}
+	result, err := n.PeerClient(target).PostSegments(ctx, replicatePath, upload, body)
+	if err == nil && len(result.Outcomes) != len(segments) {
+		err = fmt.Errorf("%d outcomes for %d segments", len(result.Outcomes), len(segments))
+	}
+	return result.Outcomes, err
+}
+
+// serveReplica stores a copy of another collector's upload.
+func (n *Node) serveReplica(w http.ResponseWriter, r *http.Request) error {
+	upload, err := parseUploadHeader(r)
+	if err != nil {
+		return err
+	}
+	return admitFrames(w, r, &n.ingest.replicas, upload.Report.Backlog, func(_ []byte, frames [][]byte) error {
+		segments, err := parseSegments(upload, frames)
+		if err != nil {
+			return err
+		}
+		outcomes, err := n.storeUpload(upload, segments, false)
+		if err == nil {
+			api.WriteJSON(w, api.UploadResult{Outcomes: outcomes})
+		}
+		return err
+	})
+}
+
+// storeUpload makes segments durable on this collector, unless a takeover forbids it. An epoch
+// that the local catalog does not know yet is accepted: the first collector has checked it.
+func (n *Node) storeUpload(upload api.Upload, segments []parsedSegment, isFirst bool) ([]api.Outcome, error) {
+	key := store.EpochKey{Host: store.HashHost(upload.Epoch.Host), Epoch: upload.Epoch.ID}
+	lock := n.ingest.getHostLock(key.Host)
+	lock.RLock()
+	defer lock.RUnlock()
+	if host := n.catalog.GetState().Hosts[upload.Epoch.Host]; host.Version > upload.HostVersion {
+		for _, parsed := range segments {
+			if host.Fenced || host.GetOwnership(key.Epoch, parsed.Range).Contested {
+				return nil, api.Errorf(http.StatusServiceUnavailable, "another epoch is taking over host %q", upload.Epoch.Host)
+			}
+		}
+	}
+	n.ingest.setReport(key, upload.Report)
+	return n.storeSegments(segments, isFirst)
+}
+
+// storeSegments appends those segments that this collector lacks.
+func (n *Node) storeSegments(segments []parsedSegment, isFirst bool) ([]api.Outcome, error) {
+	if n.catalog.GetState().IsDraining(n.Self().ID) {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "collector is being decommissioned")
+	}
+	outcomes, absent, err := n.compareWithStored(segments)
+	if err != nil || len(absent) == 0 {
+		return outcomes, err
+	}
+	records := make([]store.Record, len(absent))
+	for i, parsed := range absent {
+		records[i] = parsed.Record
+	}
+	if err := n.appendRecords(records); err != nil {
+		return nil, err
+	}
+	for _, parsed := range absent {
+		n.metrics.storedPackets.Add(float64(parsed.header.PacketCount))
+		for _, observe := range n.observers {
+			observe(parsed.header, isFirst)
+		}
+	}
+	return outcomes, nil
+}
+
+func (n *Node) appendRecords(records []store.Record) error {
+	start, slowTimer := time.Now(), time.AfterFunc(slowAppendDuration, n.ingest.markSlow)
+	partition, err := n.store.Append(records)
+	if !slowTimer.Stop() {
+		n.ingest.markSlow()
+	}
+	if errors.Is(err, store.ErrFull) {
+		return api.Errorf(http.StatusInsufficientStorage, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	n.metrics.appendDuration.Observe(time.Since(start).Seconds())
+	n.repair.addRecent(partition, records)
+	return nil
+}
+
+// compareWithStored returns the outcome that each segment has once the absent ones are appended.
+// A copy that was received much earlier counts as absent, so that a resent segment is kept for the
+// whole retention period.
+func (n *Node) compareWithStored(segments []parsedSegment) (outcomes []api.Outcome, absent []parsedSegment, err error) {
+	keys := make([]store.Key, len(segments))
+	for i, parsed := range segments {
+		keys[i] = parsed.Key
+	}
+	entries, err := n.store.Find(keys)
+	outcomes = slices.Repeat([]api.Outcome{api.Stored}, len(segments))
+	for i, parsed := range segments {
+		switch entry, found := entries[parsed.Key]; {
+		case found && entry.Digest != parsed.Digest:
+			outcomes[i] = api.Conflict
+		case !found || int64(parsed.ReceivedAt)-int64(entry.ReceivedAt) > int64(n.getRetentionMargin().Seconds()):
+			absent = append(absent, parsed)
+		}
+	}
+	return outcomes, absent, err
+}

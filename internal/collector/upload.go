@@ -1,0 +1,159 @@
+package collector
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/catalog"
+	"kilntrace/internal/input"
+	"kilntrace/internal/segment"
+	"kilntrace/internal/store"
+)
+
+// parsedSegment is an encoded segment whose hash has been verified.
+type parsedSegment struct {
+	store.Record
+	header segment.Header
+}
+
+func parseSegment(data []byte, receivedAt int64) (parsedSegment, error) {
+	header, err := segment.ParseHeader(data)
+	return parsedSegment{store.Record{Descriptor: store.Describe(header, receivedAt), Data: data}, header}, err
+}
+
+func parseUploadHeader(r *http.Request) (upload api.Upload, err error) {
+	if err := json.Unmarshal([]byte(r.Header.Get(api.UploadHeader)), &upload); err != nil {
+		return upload, input.Errorf("header %s: %w", api.UploadHeader, err)
+	}
+	if epoch := upload.Epoch; epoch.Host == "" || epoch.Start < 0 || epoch.Range().IsEmpty() {
+		return upload, input.Errorf("header %s: invalid epoch of host %q with range [%d, %d)", api.UploadHeader, epoch.Host, epoch.Start, epoch.End)
+	}
+	return upload, nil
+}
+
+// parseSegments verifies that each frame is a segment of the upload's epoch.
+func parseSegments(upload api.Upload, frames [][]byte) ([]parsedSegment, error) {
+	segments := make([]parsedSegment, len(frames))
+	for i, frame := range frames {
+		parsed, err := parseSegment(frame, upload.ReceivedAt)
+		switch header, epoch := parsed.header, upload.Epoch; {
+		case err != nil:
+			return nil, input.Errorf("segment %d of the upload: %w", i, err)
+		case header.Host != epoch.Host || header.Epoch != epoch.ID:
+			return nil, input.Errorf("segment %d is of host %q and epoch %x, but the upload is of host %q and epoch %x", i, header.Host, header.Epoch, epoch.Host, epoch.ID)
+		case header.Range.IsEmpty() || header.Range.Intersect(epoch.Range()) != header.Range:
+			return nil, input.Errorf("segment %d has the range %v, which is empty or outside its epoch's %v", i, header.Range, epoch.Range())
+		}
+		segments[i] = parsed
+	}
+	return segments, nil
+}
+
+// serveUpload takes a batch from an agent, and responds once two collectors have synced it.
+func (n *Node) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
+	start := time.Now()
+	defer func() {
+		if err == nil {
+			n.metrics.uploadDuration.Observe(time.Since(start).Seconds())
+		} else {
+			n.metrics.uploadErrors.WithLabelValues(strconv.Itoa(api.ChooseStatusCode(err))).Inc()
+		}
+	}()
+	upload, err := parseUploadHeader(r)
+	if err != nil {
+		return err
+	}
+	if holder, found := getHolder(r); found && holder.Name != upload.Epoch.Host {
+		return api.Errorf(http.StatusForbidden, "the credentials of agent %q may not upload as host %q", holder.Name, upload.Epoch.Host)
+	}
+	_, now := findMedians(n.listClocks())
+	upload.ReceivedAt = now.Unix() + 1
+	return admitFrames(w, r, &n.ingest.uploads, upload.Report.Backlog, func(body []byte, frames [][]byte) error {
+		segments, err := parseSegments(upload, frames)
+		if err != nil {
+			return err
+		}
+		if err := n.checkContent(r.Context(), segments); err != nil {
+			return err
+		}
+		outcomes, err := n.ingestSegments(r.Context(), upload, segments, body)
+		if err == nil {
+			api.WriteJSON(w, api.UploadResult{Outcomes: outcomes, RosterVersion: n.catalog.GetState().Roster.Version})
+		}
+		return err
+	})
+}
+
+// checkContent decodes each segment, so that nothing is acknowledged that a query could not read.
+func (n *Node) checkContent(ctx context.Context, segments []parsedSegment) error {
+	for i, parsed := range segments {
+		select {
+		case n.ingest.decodeSlots <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		_, _, err := segment.Decode(parsed.Data)
+		<-n.ingest.decodeSlots
+		if err != nil {
+			return input.Errorf("segment %d of the upload: %w", i, err)
+		}
+	}
+	return nil
+}
+
+// ingestSegments registers the epoch if necessary and replicates the segments that it owns.
+// body holds the segments as frames.
+func (n *Node) ingestSegments(ctx context.Context, upload api.Upload, segments []parsedSegment, body []byte) ([]api.Outcome, error) {
+	host, err := n.ensureClaim(ctx, upload.Epoch, segments)
+	if err != nil {
+		return nil, err
+	}
+	// A conflicting segment is not forwarded: it could reach a collector that lacks the original.
+	outcomes, _, err := n.compareWithStored(segments)
+	if err != nil {
+		return nil, err
+	}
+	var accepted []parsedSegment
+	var acceptedIndexes []int
+	var frames [][]byte
+	for i, parsed := range segments {
+		if !host.GetOwnership(upload.Epoch.ID, parsed.Range).Owned {
+			outcomes[i] = api.NotOwned
+		} else if outcomes[i] != api.Conflict {
+			accepted, acceptedIndexes, frames = append(accepted, parsed), append(acceptedIndexes, i), append(frames, parsed.Data)
+		}
+	}
+	if len(accepted) < len(segments) {
+		body = api.EncodeFrames(frames)
+	}
+	upload.HostVersion = host.Version
+	replicated, err := n.replicate(ctx, upload, accepted, body)
+	if err != nil {
+		return nil, err
+	}
+	for i, outcome := range replicated {
+		outcomes[acceptedIndexes[i]] = outcome
+	}
+	n.metrics.countOutcomes(segments, outcomes)
+	return outcomes, n.endEpoch(ctx, upload.Epoch, host, segments)
+}
+
+// endEpoch releases the time after a Final segment, which readers then report as not captured.
+func (n *Node) endEpoch(ctx context.Context, epoch api.Epoch, host catalog.Host, segments []parsedSegment) error {
+	index := slices.IndexFunc(segments, func(parsed parsedSegment) bool { return parsed.header.Final })
+	if index < 0 {
+		return nil
+	}
+	remainder := epoch.Range()
+	remainder.Start, epoch.End = segments[index].End, segments[index].End
+	if !host.GetOwnership(epoch.ID, remainder).Owned {
+		return nil
+	}
+	_, err := n.propose(ctx, catalog.Command{EndEpoch: &epoch})
+	return err
+}

@@ -1,0 +1,115 @@
+package collector
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/catalog"
+	"kilntrace/internal/placement"
+	"kilntrace/internal/segment"
+	"kilntrace/internal/timeline"
+)
+
+// windowBuilder assembles a window from the responses of collectors. Each instant is taken from
+// one segment of the epoch that owns it, so copies and resent segments never duplicate a packet.
+type windowBuilder struct {
+	host        string
+	owners      []catalog.Span
+	remaining   [][]timeline.Range // by owner: what no response has covered yet
+	progress    []epochProgress    // by owner
+	silentCount int                // collectors that have not responded
+	size        int
+	window      api.EncodedWindow
+}
+
+func newWindowBuilder(host string, span timeline.Range, owners []catalog.Span, collectorCount int) *windowBuilder {
+	b := &windowBuilder{host: host, owners: owners, progress: make([]epochProgress, len(owners)), silentCount: collectorCount}
+	for _, owner := range owners {
+		b.remaining = append(b.remaining, []timeline.Range{owner.Range})
+	}
+	for _, unowned := range timeline.SubtractRanges([]timeline.Range{span}, slices.Concat(b.remaining...)) {
+		b.window.Missing = append(b.window.Missing, timeline.Missing{Host: host, Range: unowned, Reason: timeline.NotCaptured})
+	}
+	return b
+}
+
+func (b *windowBuilder) isComplete() bool {
+	return !slices.ContainsFunc(b.remaining, func(ranges []timeline.Range) bool { return len(ranges) > 0 })
+}
+
+// getRequest returns a request for what remains. The builder must not be complete.
+func (b *windowBuilder) getRequest() readRequest {
+	ranges := slices.Concat(b.remaining...)
+	return readRequest{b.host, timeline.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}, listEpochKeys(b.host, b.owners)}
+}
+
+// add takes one collector's response. It returns only the errors that no other collector can remedy.
+func (b *windowBuilder) add(response readResponse, readErr error) error {
+	if api.GetStatusCode(readErr) == http.StatusRequestEntityTooLarge {
+		return readErr
+	} else if readErr != nil {
+		return nil
+	}
+	b.silentCount--
+	mergeProgress(b.progress, response.progress)
+	for _, data := range response.segments {
+		if header, err := segment.ParseHeader(data); err == nil && header.Host == b.host {
+			b.addSegment(header, data)
+		}
+	}
+	return checkReadSize(b.size)
+}
+
+func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
+	pieceCount := len(b.window.Pieces)
+	for i, owner := range b.owners {
+		if owner.Epoch != header.Epoch {
+			continue
+		}
+		for _, needed := range b.remaining[i] {
+			switch part := needed.Intersect(header.Range); {
+			case part.IsEmpty():
+			case header.Uncovered:
+				b.window.Missing = append(b.window.Missing, timeline.Missing{Host: b.host, Range: part, Reason: timeline.NotCaptured})
+			default:
+				b.window.Pieces = append(b.window.Pieces, api.Piece{Range: part, Segment: len(b.window.Segments)})
+			}
+		}
+		b.remaining[i] = timeline.SubtractRanges(b.remaining[i], []timeline.Range{header.Range})
+	}
+	if len(b.window.Pieces) > pieceCount {
+		b.window.Segments, b.size = append(b.window.Segments, data), b.size+len(data)
+	}
+}
+
+func (b *windowBuilder) listMissing() []timeline.Missing {
+	missing := slices.Clone(b.window.Missing)
+	for i, ranges := range b.remaining {
+		for _, absent := range ranges {
+			missing = append(missing, explainAbsence(b.host, absent, b.progress[i], b.silentCount)...)
+		}
+	}
+	return timeline.NormalizeMissing(missing)
+}
+
+func (b *windowBuilder) build() api.EncodedWindow {
+	window := b.window
+	window.Missing = b.listMissing()
+	slices.SortFunc(window.Pieces, func(a, b api.Piece) int { return cmp.Compare(a.Start, b.Start) })
+	return window
+}
+
+// explainAbsence splits an owned range that no responding collector holds by reason. An acknowledged
+// segment is on two collectors, so with at most one silent, a range above the watermark was not flushed.
+func explainAbsence(host string, absent timeline.Range, progress epochProgress, silentCount int) []timeline.Missing {
+	boundary := min(max(progress.getPendingStart(), absent.Start), absent.End)
+	if silentCount >= placement.AcknowledgeCount {
+		boundary = absent.End
+	}
+	return slices.DeleteFunc([]timeline.Missing{
+		{Host: host, Range: timeline.Range{Start: absent.Start, End: boundary}, Reason: timeline.Unavailable},
+		{Host: host, Range: timeline.Range{Start: boundary, End: absent.End}, Reason: timeline.NotFlushed},
+	}, timeline.Missing.IsEmpty)
+}

@@ -1,0 +1,18 @@
+// Package wait provides a sleep that a context can cancel.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep pauses for duration or until ctx is done, and reports whether ctx is still active.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
