@@ -13,6 +13,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilntrace", Short: "Explain failures from passive captures"}
+	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newDecommissionCommand())
 	root.AddCommand(newModelCommand())
 	return root
 }

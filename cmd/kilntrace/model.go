@@ -9,5 +9,6 @@ func newModelCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
+	command.AddCommand(newModelPublishCommand(), newModelListCommand())
 	return command
 }

@@ -1,11 +1,15 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
+
+	"kilntrace/internal/wait"
 )
 
 // The routes that read and change the catalog.
@@ -81,11 +85,31 @@ type DecommissionRequest struct {
 	Force     bool   `json:"force,omitempty"` // remove a collector that is down, without copying its segments
 }
 
-// Decommission starts the removal of a collector and returns that collector. The removal has
-// ended once the collector is absent from the roster.
-func (c *Client) Decommission(ctx context.Context, request DecommissionRequest) (member Member, err error) {
-	err = c.CallJSON(ctx, http.MethodPost, DecommissionPath, request, &member)
-	return member, err
+// Decommission removes a collector and returns it once it has left the roster. Meanwhile it calls
+// reportProgress whenever the collector's state or repair backlog changes.
+func (c *Client) Decommission(ctx context.Context, request DecommissionRequest, reportProgress func(CollectorStatus)) (member Member, err error) {
+	roster, err := c.GetRoster(ctx)
+	if err == nil {
+		err = c.CallJSON(ctx, http.MethodPost, DecommissionPath, request, &member)
+	}
+	var last CollectorStatus
+	for observer, attempt := c, 0; err == nil && wait.Sleep(ctx, 250*time.Millisecond); attempt++ {
+		now := time.Now()
+		status, statusErr := observer.GetStatus(ctx, now, now.Add(1))
+		if statusErr != nil || !status.CatalogCurrent { // the observer may be the collector that has left
+			observer = c.ForMember(roster.Members[attempt%len(roster.Members)])
+			continue
+		}
+		index := slices.IndexFunc(status.Collectors, func(collector CollectorStatus) bool { return collector.ID == member.ID })
+		if index < 0 {
+			return member, nil
+		}
+		if current := status.Collectors[index]; current.State != last.State || current.RepairBacklog != last.RepairBacklog {
+			last = current
+			reportProgress(current)
+		}
+	}
+	return member, cmp.Or(err, ctx.Err())
 }
 
 // setTime sets a query parameter to value in RFC 3339, unless value is zero.

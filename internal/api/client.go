@@ -69,11 +69,12 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 		return nil, err
 	}
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		TLSHandshakeTimeout: 5 * time.Second,
-		MaxIdleConnsPerHost: 64,
-		IdleConnTimeout:     5 * time.Minute,
-		DisableCompression:  true,
+		DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		TLSHandshakeTimeout:   5 * time.Second,
+		MaxIdleConnsPerHost:   64,
+		ResponseHeaderTimeout: time.Minute,
+		IdleConnTimeout:       5 * time.Minute,
+		DisableCompression:    true,
 	}
 	client := &Client{address: address, scheme: "http", http: &http.Client{
 		Transport:     transport,

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"io"
+	"log/slog"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/collector"
+	"kilntrace/internal/credentials"
+	"kilntrace/internal/input"
+	"kilntrace/internal/timespec"
+)
+
+type collectorFlags struct {
+	config                              collector.Config
+	credentialsPath, retention, maxDisk string
+	logFormat                           string
+	logLevel                            slog.Level
+}
+
+func newCollectorCommand() *cobra.Command {
+	var options collectorFlags
+	command := &cobra.Command{
+		Use:   "collector --listen ADDRESS --data-dir DIR (--bootstrap | --join ADDRESS,...)",
+		Short: "Run one node of the cluster that stores captures and answers queries",
+		Example: `  kilntrace collector --listen 127.0.0.1:7400 --data-dir data/1 --bootstrap
+  kilntrace collector --listen 127.0.0.1:7410 --data-dir data/2 --join 127.0.0.1:7400`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := options.buildConfig(command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			node, err := collector.Open(config)
+			if err != nil {
+				return err
+			}
+			if err := attachServices(command.Context(), node); err != nil {
+				return err
+			}
+			return node.Run(command.Context())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.config.Listen, "listen", "", "`ADDRESS` (HOST:PORT) for agents, users and other collectors")
+	flags.StringVar(&options.config.Advertise, "advertise", "", "`ADDRESS` at which they reach this collector (default: --listen)")
+	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "`DIR` for segments and the catalog; an empty one makes a new collector")
+	flags.BoolVar(&options.config.Bootstrap, "bootstrap", false, "create a cluster; give it once, to the first collector")
+	flags.StringSliceVar(&options.config.Join, "join", nil, "`ADDRESS`es of collectors, which may include this one; every restart uses it")
+	flags.BoolVar(&options.config.RecoverCatalog, "recover-catalog", false, "continue as the only voter, after a majority of the voters' disks is lost for good")
+	flags.StringVar(&options.config.Zone, "zone", "", "`NAME` of the failure domain; copies go to different zones")
+	flags.StringVar(&options.retention, "retention", "72h", "`DURATION` for which segments are kept after their receipt")
+	flags.StringVar(&options.maxDisk, "max-disk", "0", "`SIZE` of segments, such as 2TB, above which writes are refused; 0 uses the whole disk")
+	flags.StringVar(&options.logFormat, "log-format", "text", "`FORMAT` of the log on standard error: text or json")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
+	addCredentialsFlag(command, &options.credentialsPath)
+	command.MarkFlagsOneRequired("bootstrap", "join", "recover-catalog")
+	command.MarkFlagsMutuallyExclusive("bootstrap", "join", "recover-catalog")
+	return command
+}
+
+func (f *collectorFlags) buildConfig(logOutput io.Writer) (config collector.Config, err error) {
+	if config = f.config; config.Listen == "" || config.DataDirectory == "" {
+		return config, input.Errorf("--listen and --data-dir are required")
+	}
+	if len(config.Join) == 0 && !config.Bootstrap && !config.RecoverCatalog {
+		return config, input.Errorf("--join needs at least one address")
+	}
+	switch options := (&slog.HandlerOptions{Level: f.logLevel}); f.logFormat {
+	case "text":
+		config.Logger = slog.New(slog.NewTextHandler(logOutput, options))
+	case "json":
+		config.Logger = slog.New(slog.NewJSONHandler(logOutput, options))
+	default:
+		return config, input.Errorf("--log-format %q is not text or json", f.logFormat)
+	}
+	if config.Retention, err = timespec.ParseDuration(f.retention); err != nil {
+		return config, input.Errorf("--retention: %w", err)
+	}
+	maxBytes, err := humanize.ParseBytes(f.maxDisk)
+	if config.MaxStoredBytes = int64(maxBytes); err != nil || config.MaxStoredBytes < 0 {
+		return config, input.Errorf("--max-disk %q is not a size such as 500GB", f.maxDisk)
+	}
+	config.Identity, err = credentials.Load(f.credentialsPath)
+	return config, err
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/statustext"
+	"kilntrace/internal/timespec"
+)
+
+// holdMargin exceeds the longest default activation, so that a hold keeps whole traces.
+const holdMargin = time.Minute
+
+func newHoldCommand() *cobra.Command {
+	var window timespec.Window
+	var hold api.Hold
+	var margin time.Duration
+	command := &cobra.Command{
+		Use:     "hold --server ADDRESS --start TIME --end TIME",
+		Short:   "Keep a time range past retention, and print the hold's id",
+		Example: `  kilntrace hold --server 127.0.0.1:7400 --around 03:12 --note "refused route 12"`,
+		Args:    cobra.NoArgs,
+	}
+	window.AddFlags(command.Flags(), timespec.DefaultRadius)
+	command.Flags().StringSliceVar(&hold.Hosts, "host", nil, "hold only this `HOST` (repeatable; default: all, since traces span hosts)")
+	command.Flags().StringVar(&hold.Note, "note", "", "`TEXT` that says why the range is held")
+	command.Flags().DurationVar(&margin, "margin", holdMargin, "also hold this `DURATION` on each side, for traces that reach outside the range")
+	setClientAction(command, func(client *api.Client, _ []string) error {
+		span, _, err := window.Resolve(time.Now())
+		if err != nil {
+			return err
+		}
+		hold.Start, hold.End = time.Unix(0, span.Start).Add(-margin.Abs()), time.Unix(0, span.End).Add(margin.Abs())
+		if hold, err = client.AddHold(command.Context(), hold); err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), hold.ID)
+		}
+		return err
+	})
+
+	list := &cobra.Command{Use: "list --server ADDRESS", Short: "List the holds", Args: cobra.NoArgs}
+	setReportAction(list, (*api.Client).ListHolds, statustext.WriteHolds)
+	release := &cobra.Command{Use: "release ID --server ADDRESS", Short: "Delete a hold, so that its range can expire", Args: cobra.ExactArgs(1)}
+	setClientAction(release, func(client *api.Client, args []string) error { return client.ReleaseHold(release.Context(), args[0]) })
+	command.AddCommand(list, release)
+	return command
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/credentials"
+	"kilntrace/internal/deployment"
+)
+
+func newInitCommand() *cobra.Command {
+	var outputDirectory, deploymentPath string
+	var request credentials.Request
+	command := &cobra.Command{
+		Use:   "init --output DIR",
+		Short: "Create the credentials of a cluster for mutual TLS",
+		Long: `Create a certificate authority and credentials for collectors, an admin, a reader and agents.
+Run it again on the same directory to add agents or names; existing credentials stay valid.`,
+		Example: "  kilntrace init --output credentials --deployment deployment.yaml --name collector-1.example.net",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if deploymentPath != "" {
+				site, err := deployment.Load(deploymentPath)
+				if err != nil {
+					return err
+				}
+				for _, host := range site.Hosts {
+					if host.IsCaptured() {
+						request.AgentHosts = append(request.AgentHosts, host.Name)
+					}
+				}
+			}
+			paths, err := credentials.Initialize(outputDirectory, request)
+			for _, path := range paths {
+				fmt.Fprintln(command.OutOrStdout(), path)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&outputDirectory, "output", "", "`DIR` for the credentials")
+	flags.StringVar(&deploymentPath, "deployment", "", "create agent credentials for each captured host of this `FILE`")
+	flags.StringSliceVar(&request.AgentHosts, "agent", nil, "create agent credentials for this `HOST` (repeatable)")
+	flags.StringSliceVar(&request.ServerNames, "name", nil, "DNS `NAME` or IP address at which curl and browsers reach a collector (repeatable)")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	return command
+}
