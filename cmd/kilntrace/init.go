@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/credentials"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/input"
 )
 
 func newInitCommand() *cobra.Command {
@@ -21,8 +22,8 @@ Run it again on the same directory to add agents or names; existing credentials 
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if deploymentPath != "" {
-				site, err := deployment.Load(deploymentPath)
-				if err != nil {
+				var site deployment.Deployment
+				if _, err := input.ReadYAML(deploymentPath, &site); err != nil {
 					return err
 				}
 				for _, host := range site.Hosts {

@@ -1,6 +1,7 @@
 package collector_test
 
 import (
+	"flag"
 	"fmt"
 	"reflect"
 	"slices"
@@ -163,4 +164,12 @@ func (f *fixture) addHold(index, startTile, endTile int) api.Hold {
 	hold, err := f.Client(index).AddHold(f.t.Context(), api.Hold{Start: time.Unix(0, getTileStart(startTile)), End: time.Unix(0, getTileStart(endTile))})
 	requireSuccess(f.t, err)
 	return hold
+}
+
+// TestMain raises the default of -parallel, since the tests mostly wait for timers.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "12"); err != nil {
+		panic(err)
+	}
+	m.Run()
 }

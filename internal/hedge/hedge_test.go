@@ -1,0 +1,30 @@
+package hedge
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestRunAddsTargetsAfterDelaysAndErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		type target struct {
+			latency time.Duration
+			err     error
+		}
+		targets := []target{{time.Minute, nil}, {time.Millisecond, errors.New("refused")}, {time.Millisecond, nil}, {time.Millisecond, nil}}
+		start := time.Now()
+		var arrivals []time.Duration
+		for range Run(t.Context(), targets, 1, time.Second, func(target target) (any, error) {
+			time.Sleep(target.latency)
+			return nil, target.err
+		}) {
+			arrivals = append(arrivals, time.Since(start))
+		}
+		if expected := "[1.001s 1.002s 2.002s 1m0s]"; fmt.Sprint(arrivals) != expected {
+			t.Errorf("results arrived after %v, expected %s", arrivals, expected)
+		}
+	})
+}

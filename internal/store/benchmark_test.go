@@ -1,0 +1,96 @@
+package store
+
+import (
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// BenchmarkAppend measures group commit of 39 KB segments by 64 writers.
+func BenchmarkAppend(b *testing.B) {
+	s, data := openStore(b, Directory(b.TempDir()), Options{}), make([]byte, 39_000)
+	var sequence atomic.Int64
+	b.SetBytes(int64(len(data)))
+	b.SetParallelism(max(1, 64/runtime.GOMAXPROCS(0)))
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			number := int(sequence.Add(1))
+			appendRecords(b, s, Record{makeRecord(HostKey(number%600), number/600).Descriptor, data})
+		}
+	})
+}
+
+// One of 12 collectors holds a quarter of 600 hosts at any time, and fills a partition every 11 s.
+const (
+	retainedHostCount    = 150
+	segmentsPerPartition = 44 // of each host
+	retainedPartitions   = int(72*time.Hour) / int(segmentLength) / segmentsPerPartition
+	sampleStride         = 24
+)
+
+// createRetainedStore writes the manifest and the file names that 72 h at full load leave. To save
+// 9 GB, only every sampleStride-th index has content; a lookup opens no other partition's index.
+func createRetainedStore(b *testing.B) Directory {
+	files := Directory(b.TempDir())
+	s := openStore(b, files, Options{})
+	entries := make([]Entry, retainedHostCount*segmentsPerPartition)
+	for id := range PartitionID(retainedPartitions) {
+		for sequence := range segmentsPerPartition {
+			descriptor := makeRecord(0, int(id)*segmentsPerPartition+sequence).Descriptor
+			for host := range retainedHostCount {
+				descriptor.Host = HostKey(host)
+				entries[sequence*retainedHostCount+host].Descriptor = descriptor
+			}
+		}
+		s.partitions[id], s.manifestStale = &partition{ID: id}, true
+		s.addEntries(s.partitions[id], entries)
+		contents := map[string][]byte{id.dataName(): nil, id.indexName(): nil}
+		if id%sampleStride == 0 {
+			contents[id.indexName()] = encodeIndex(entries)
+		}
+		for name, content := range contents {
+			if err := os.WriteFile(files.join(name), content, 0o600); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	if err := s.Close(); err != nil {
+		b.Fatal(err)
+	}
+	return files
+}
+
+func measureHeap() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+// BenchmarkFullRetention measures start-up, memory and lookups with 72 h of index entries.
+func BenchmarkFullRetention(b *testing.B) {
+	files := createRetainedStore(b)
+	var s *Store
+	b.Run("open", func(b *testing.B) {
+		s = nil
+		heapBefore := min(measureHeap(), measureHeap())
+		for b.Loop() {
+			s = openStore(b, files, Options{})
+		}
+		b.ReportMetric((measureHeap()-heapBefore)/1e6, "heap-MB")
+		b.ReportMetric(float64(s.GetUsage().SegmentCount), "segments")
+	})
+	b.Run("lookup", func(b *testing.B) {
+		s, random := openStore(b, files, Options{}), rand.New(rand.NewPCG(1, 1))
+		for b.Loop() {
+			partition := random.IntN(retainedPartitions/sampleStride) * sampleStride
+			record := makeRecord(HostKey(random.IntN(retainedHostCount)), partition*segmentsPerPartition+random.IntN(40))
+			if entries, err := s.Lookup(record.Host, record.Range); len(entries) != 1 {
+				b.Fatalf("Lookup returned %v, %v", entries, err)
+			}
+		}
+	})
+}
