@@ -14,5 +14,6 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilnsim", Short: "Stand-in application, scorer and benchmarks"}
 	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newScoreCommand())
 	return root
 }

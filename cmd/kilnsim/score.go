@@ -1,0 +1,56 @@
+package main
+
+import (
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/score"
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/sim/workload"
+)
+
+func newScoreCommand() *cobra.Command {
+	var truthPath, queryFile string
+	var details bool
+	var format reportFormat
+	command := &cobra.Command{
+		Use:     "score --truth FILE [ANSWERS]",
+		Short:   "Score the output of explain --queries --format json against ground truth",
+		Example: "  kilnsim score --truth workload/truth.jsonl answers.jsonl",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			file, err := truth.Load(truthPath)
+			if err != nil {
+				return err
+			}
+			answers, name := command.InOrStdin(), "standard input"
+			if len(args) == 1 {
+				opened, err := input.OpenText(args[0])
+				if err != nil {
+					return err
+				}
+				defer opened.Close()
+				answers, name = opened, args[0]
+			}
+			var scorer score.Scorer
+			if details && format == "json" {
+				scorer.Details = command.ErrOrStderr()
+			} else if details {
+				scorer.Details = command.OutOrStdout()
+			}
+			if err := scorer.AddAnswers(file, filepath.Base(queryFile), answers, name); err != nil {
+				return err
+			}
+			return format.writeReport(command, &scorer.Report, scorer.Report.ViolationCount)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&truthPath, "truth", "", "ground truth of the workload (truth.jsonl)")
+	flags.StringVar(&queryFile, "queries", workload.QueriesFile, "name of the query file that was answered")
+	flags.BoolVar(&details, "details", false, "print the missing (-) and wrong (+) links of each wrong trace")
+	addFormatFlag(command, &format)
+	cobra.CheckErr(command.MarkFlagRequired("truth"))
+	return command
+}

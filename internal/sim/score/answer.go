@@ -1,0 +1,135 @@
+package score
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/trace"
+)
+
+// Answer is one parsed answer.
+type Answer struct {
+	trace.Answer
+	encodings []digest // of each trace's JSON bytes
+}
+
+// ParseAnswer parses one line of the output of explain.
+func ParseAnswer(line []byte) (*Answer, error) {
+	var envelope struct {
+		trace.Answer
+		Traces []json.RawMessage `json:"traces"`
+	}
+	if err := json.Unmarshal(line, &envelope); err != nil {
+		return nil, err
+	}
+	answer := &Answer{Answer: envelope.Answer}
+	answer.Traces = make([]trace.Trace, len(envelope.Traces))
+	for i, encoded := range envelope.Traces {
+		if err := json.Unmarshal(encoded, &answer.Traces[i]); err != nil {
+			return nil, fmt.Errorf("trace %d: %w", i, err)
+		}
+		answer.encodings = append(answer.encodings, computeDigest(string(encoded)))
+	}
+	return answer, nil
+}
+
+// ListWires returns the wire of every step that has one.
+func (a *Answer) ListWires() (wires []truth.Wire) {
+	for _, answered := range a.Traces {
+		for _, step := range answered.Steps {
+			if step.Wire != nil {
+				wires = append(wires, *convertWire(step.Wire))
+			}
+		}
+	}
+	return wires
+}
+
+func convertWire(wire *trace.Wire) *truth.Wire {
+	if wire == nil {
+		return nil
+	}
+	return &truth.Wire{Transport: wire.Transport, Source: wire.Source, Destination: wire.Destination, Sequence: wire.Sequence}
+}
+
+// answeredTrace is a trace of an answer, as a tree.
+type answeredTrace struct {
+	*trace.Trace
+	nodes    []*node        // the steps in order, then the gaps that name no step
+	indexes  map[string]int // into nodes, by id; -1 for a gap that names a step
+	tree     digest
+	encoding digest
+}
+
+// newAnsweredTrace returns an error if the ids and references of source do not form a forest.
+func newAnsweredTrace(source *trace.Trace, encoding digest) (*answeredTrace, error) {
+	t := &answeredTrace{Trace: source, indexes: map[string]int{}, encoding: encoding}
+	var parentIDs []*string
+	for _, step := range source.Steps {
+		t.indexes[step.ID] = len(t.nodes)
+		t.nodes = append(t.nodes, newNode(step.Label, step.Type, step.From, step.To, convertWire(step.Wire)))
+		parentIDs = append(parentIDs, step.Parent)
+	}
+	for _, gap := range source.Gaps {
+		t.indexes[gap.ID] = -1
+		if gap.Step == nil {
+			t.indexes[gap.ID] = len(t.nodes)
+			t.nodes, parentIDs = append(t.nodes, newNode(truth.Lost, "", gap.From, gap.To, nil)), append(parentIDs, gap.Parent)
+		}
+	}
+	if _, hasEmptyID := t.indexes[""]; hasEmptyID || len(t.indexes) < len(source.Steps)+len(source.Gaps) {
+		return nil, errors.New("a step or gap has an empty or duplicate id")
+	}
+	for _, id := range listReferences(source) {
+		if index, found := t.indexes[id]; !found || index < 0 {
+			return nil, fmt.Errorf("%q refers to no node", id)
+		}
+	}
+	for index, id := range parentIDs {
+		if id != nil {
+			t.nodes[index].setParent(t.findNode(*id))
+		}
+	}
+	var acyclic bool
+	if t.tree, acyclic = digestForest(t.nodes); !acyclic {
+		return nil, errors.New("the parents form a cycle")
+	}
+	return t, nil
+}
+
+func listReferences(source *trace.Trace) (ids []string) {
+	addID := func(id *string) {
+		if id != nil {
+			ids = append(ids, *id)
+		}
+	}
+	for _, step := range source.Steps {
+		addID(step.Parent)
+		ids = append(ids, step.After...)
+		if step.Cause != "" {
+			addID(&step.Cause)
+		}
+	}
+	for _, gap := range source.Gaps {
+		addID(gap.Parent)
+		addID(gap.Step)
+	}
+	if source.Cause != nil {
+		ids = append(append(ids, source.Cause.Step), source.Cause.Path...)
+	}
+	return ids
+}
+
+func (t *answeredTrace) findNode(id string) *node { return t.nodes[t.indexes[id]] }
+
+type answeredStep struct {
+	*trace.Step
+	node  *node
+	trace *answeredTrace
+}
+
+func (t *answeredTrace) getStep(index int) answeredStep {
+	return answeredStep{&t.Steps[index], t.nodes[index], t}
+}

@@ -1,0 +1,112 @@
+package score
+
+import (
+	"slices"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/truth"
+)
+
+// Oracle is ground truth, indexed for scoring.
+type Oracle struct {
+	componentHosts map[string]string
+	traces         map[int]*trueTrace
+	observed       map[string]trueStep // by node key
+	links, trees   map[digest]bool
+	flows          map[truth.Wire][]uint64 // sorted sequences, by a wire whose Sequence is 0
+}
+
+type trueTrace struct {
+	*truth.Trace
+	nodes []*node // by step index
+	tree  digest
+}
+
+type trueStep struct {
+	*truth.Step
+	node  *node
+	trace *trueTrace
+}
+
+func (t *trueTrace) getStep(index int) trueStep { return trueStep{&t.Steps[index], t.nodes[index], t} }
+
+// NewOracle indexes file. It returns an input error if an index in file refers to nothing.
+func NewOracle(file *truth.File) (*Oracle, error) {
+	o := &Oracle{
+		componentHosts: file.Header.ComponentHosts, traces: map[int]*trueTrace{}, observed: map[string]trueStep{},
+		links: map[digest]bool{}, trees: map[digest]bool{}, flows: map[truth.Wire][]uint64{},
+	}
+	for i := range file.Traces {
+		if err := o.addTrace(&file.Traces[i]); err != nil {
+			return nil, err
+		}
+	}
+	for _, flow := range file.Flows {
+		key := truth.Wire{Transport: flow.Transport, Source: flow.Source, Destination: flow.Destination}
+		o.flows[key] = append(o.flows[key], flow.Sequences...)
+		slices.Sort(o.flows[key])
+	}
+	for _, query := range file.Queries {
+		for _, reference := range slices.Concat(query.Selected, query.Optional) {
+			if found := o.traces[reference.Trace]; found == nil || !isValidIndex(&reference.Step, len(found.Steps)) {
+				return nil, input.Errorf("query %d of %s refers to absent step %d of trace %d", query.Index, query.File, reference.Step, reference.Trace)
+			}
+		}
+	}
+	return o, nil
+}
+
+func isValidIndex(index *int, length int) bool { return index == nil || 0 <= *index && *index < length }
+
+func (o *Oracle) addTrace(source *truth.Trace) error {
+	added := &trueTrace{Trace: source}
+	for _, step := range source.Steps {
+		added.nodes = append(added.nodes, newNode(step.Label, step.Type, step.From, step.To, step.Wire))
+	}
+	for index, step := range source.Steps {
+		if !isValidIndex(step.Parent, len(source.Steps)) || !isValidIndex(step.Cause, len(source.Steps)) {
+			return input.Errorf("true trace %d: the parent or cause of step %d is out of range", source.ID, index)
+		}
+		if step.Parent != nil {
+			added.nodes[index].setParent(added.nodes[*step.Parent])
+		}
+	}
+	var acyclic bool
+	if added.tree, acyclic = digestForest(added.nodes); !acyclic {
+		return input.Errorf("true trace %d has a cycle", source.ID)
+	}
+	o.traces[source.ID], o.trees[added.tree] = added, true
+	for index, n := range added.nodes {
+		o.links[n.link] = true
+		if n.label == truth.Observed {
+			o.observed[n.key] = added.getStep(index)
+		}
+	}
+	return nil
+}
+
+func (o *Oracle) resolveSteps(references []truth.StepRef) []trueStep {
+	steps := make([]trueStep, len(references))
+	for i, reference := range references {
+		steps[i] = o.traces[reference.Trace].getStep(reference.Step)
+	}
+	return steps
+}
+
+func (o *Oracle) isInFlow(wire truth.Wire) bool {
+	sequence := wire.Sequence
+	wire.Sequence = 0
+	_, found := slices.BinarySearch(o.flows[wire], sequence)
+	return found
+}
+
+func (o *Oracle) hasMessage(n *node) bool { return n != nil && o.observed[n.key].node != nil }
+
+// canJudgeLink reports whether the true traces hold an observed message of n's link. A link without
+// observed messages is judged if they hold any message of its trace.
+func (o *Oracle) canJudgeLink(n *node, answered *answeredTrace) bool {
+	if n.anchor == nil && n.label != truth.Observed {
+		return slices.ContainsFunc(answered.nodes, o.hasMessage)
+	}
+	return o.hasMessage(n) || o.hasMessage(n.anchor)
+}
