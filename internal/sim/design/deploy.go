@@ -14,6 +14,7 @@ import (
 
 const (
 	clientsPerHost = 30
+	hostsPerRegion = 60
 	// hostZipfExponent skews the request rates of the instances of a client.
 	hostZipfExponent = 0.5
 	// hostsPerSwap: for this many hosts, two components exchange hosts, so placement is irregular.
@@ -82,14 +83,28 @@ func (d deployer) addComponent(class string, host int, peers ...int) int {
 	return index
 }
 
-// connectPeers gives consecutive senders consecutive blocks of receivers, as along a railway line.
+// connectPeers connects senders to receivers of their own region. Each region borrows one receiver from
+// the next, so the site is connected while the span of a trace does not grow with its size.
 func (d deployer) connectPeers(classLink link) {
-	senders, receivers, components := d.instances[classLink.from], d.instances[classLink.to], d.system.Components
+	senders, receivers := d.instances[classLink.from], d.instances[classLink.to]
+	regionCount := max(1, len(d.system.Hosts)/hostsPerRegion)
+	if regionCount > 1 {
+		receivers = slices.Concat(receivers[1:], receivers[:1])
+	}
+	for region := range regionCount {
+		selectRegion := func(all []int) []int { return all[len(all)*region/regionCount : len(all)*(region+1)/regionCount] }
+		d.connectRegion(classLink, selectRegion(senders), selectRegion(receivers))
+	}
+}
+
+// connectRegion gives consecutive senders consecutive blocks of receivers, as along a railway line.
+func (d deployer) connectRegion(classLink link, senders, receivers []int) {
+	components := d.system.Components
 	offset := d.random.IntN(len(receivers))
 	stride := max(classLink.count, len(receivers)/len(senders))
 	for position, sender := range senders {
 		var peers []int
-		for _, receiver := range receivers {
+		for _, receiver := range d.instances[classLink.to] {
 			if classLink.local && components[receiver].Host == components[sender].Host {
 				peers = append(peers, receiver)
 			}

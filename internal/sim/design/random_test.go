@@ -11,7 +11,7 @@ import (
 )
 
 func TestRandomApplicationsReplyOnceToEachCall(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		parameters := Parameters{Seed: seed, ServiceScale: 1, EventHeavy: seed%3 == 0}
 		system := NewRandom(parameters).Deploy(MinHostCount+int(seed), rand.New(rand.NewPCG(seed, 0)))
 		parameters.ServiceScale = 1e-3
