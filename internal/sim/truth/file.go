@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 
 	"kilntrace/internal/input"
@@ -61,10 +62,25 @@ func (f *File) addLine(line []byte) error {
 		f.Queries = append(f.Queries, *parsed.Query)
 	case parsed.Trace != nil:
 		f.Traces = append(f.Traces, *parsed.Trace)
+		return parsed.Trace.checkSteps()
 	case parsed.Flow != nil:
 		f.Flows = append(f.Flows, *parsed.Flow)
 	default:
 		return errors.New("expected one of the keys header, query, trace and flow")
+	}
+	return nil
+}
+
+func (t *Trace) checkSteps() error {
+	for i, step := range t.Steps {
+		if step.Label != Observed && step.Label != Inferred && step.Label != Lost {
+			return fmt.Errorf("step %d has the unknown label %q", i, step.Label)
+		}
+		for _, index := range []*int{step.Parent, step.Cause} {
+			if index != nil && (*index < 0 || *index >= len(t.Steps)) {
+				return fmt.Errorf("step %d references step %d, but the trace has %d steps", i, *index, len(t.Steps))
+			}
+		}
 	}
 	return nil
 }

@@ -45,7 +45,10 @@ func TestSampleRoundTrip(t *testing.T) {
 }
 
 func TestReadNamesInvalidLine(t *testing.T) {
-	for _, line := range []string{`{"trace":`, `{"other":1}`, `{"trace":{"id":"x"}}`} {
+	for _, line := range []string{
+		`{"trace":`, `{"other":1}`, `{"trace":{"id":"x"}}`,
+		`{"trace":{"steps":[{"label":"seen"}]}}`, `{"trace":{"steps":[{"label":"lost","cause":1}]}}`,
+	} {
 		_, err := Read(strings.NewReader("{\"header\":{}}\r\n\r\n"+line), "truth.jsonl")
 		if !input.IsError(err) || !strings.HasPrefix(err.Error(), "truth.jsonl:3: ") {
 			t.Errorf("line %s: error %v, expected an input error for line 3", line, err)
