@@ -1,10 +1,16 @@
 // Package deployment describes the hosts and components of a site (deployment.yaml).
 package deployment
 
-import "net/netip"
+import (
+	"net/netip"
+	"sync"
+)
 
 // HostIndex is an index into Deployment.Hosts.
 type HostIndex int32
+
+// UnknownHost marks an address that belongs to no host of the deployment.
+const UnknownHost HostIndex = -1
 
 // ComponentIndex is an index into Deployment.Components.
 type ComponentIndex int32
@@ -12,10 +18,13 @@ type ComponentIndex int32
 // UnknownComponent marks a sender or receiver that the wire does not identify.
 const UnknownComponent ComponentIndex = -1
 
-// Deployment is the content of deployment.yaml.
+// Deployment is the content of deployment.yaml. It must not change after the first lookup.
 type Deployment struct {
 	Hosts      []Host      `json:"hosts"`
 	Components []Component `json:"components"`
+
+	indexOnce sync.Once
+	index     index
 }
 
 // Host is one machine.

@@ -83,7 +83,8 @@ func ReadYAML(path string, target any) ([]byte, error) {
 	return text, nil
 }
 
-// Locate returns the line of the node at yamlPath, such as "$.hosts[2].name", or 1 if it is absent.
+// Locate returns the line of the node at yamlPath, such as "$.hosts[2].name". For an absent node it
+// returns the line of the nearest ancestor, or 1.
 func Locate(text []byte, yamlPath string) int {
 	path, err := yaml.PathString(yamlPath)
 	if err != nil {
@@ -91,6 +92,9 @@ func Locate(text []byte, yamlPath string) int {
 	}
 	node, err := path.ReadNode(bytes.NewReader(text))
 	if err != nil || node == nil {
+		if end := strings.LastIndexByte(yamlPath, '.'); end > 1 {
+			return Locate(text, yamlPath[:end])
+		}
 		return 1
 	}
 	return node.GetToken().Position.Line
