@@ -2,9 +2,7 @@ package main
 
 import (
 	"io"
-	"log/slog"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/collector"
@@ -16,8 +14,7 @@ import (
 type collectorFlags struct {
 	config                              collector.Config
 	credentialsPath, retention, maxDisk string
-	logFormat                           string
-	logLevel                            slog.Level
+	log                                 logFlags
 }
 
 func newCollectorCommand() *cobra.Command {
@@ -53,8 +50,7 @@ func newCollectorCommand() *cobra.Command {
 	flags.StringVar(&options.config.Zone, "zone", "", "`NAME` of the failure domain; copies go to different zones")
 	flags.StringVar(&options.retention, "retention", "72h", "`DURATION` for which segments are kept after their receipt")
 	flags.StringVar(&options.maxDisk, "max-disk", "0", "`SIZE` of segments, such as 2TB, above which writes are refused; 0 uses the whole disk")
-	flags.StringVar(&options.logFormat, "log-format", "text", "`FORMAT` of the log on standard error: text or json")
-	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
+	options.log.register(command)
 	addCredentialsFlag(command, &options.credentialsPath)
 	command.MarkFlagsOneRequired("bootstrap", "join", "recover-catalog")
 	command.MarkFlagsMutuallyExclusive("bootstrap", "join", "recover-catalog")
@@ -68,20 +64,14 @@ func (f *collectorFlags) buildConfig(logOutput io.Writer) (config collector.Conf
 	if len(config.Join) == 0 && !config.Bootstrap && !config.RecoverCatalog {
 		return config, input.Errorf("--join needs at least one address")
 	}
-	switch options := (&slog.HandlerOptions{Level: f.logLevel}); f.logFormat {
-	case "text":
-		config.Logger = slog.New(slog.NewTextHandler(logOutput, options))
-	case "json":
-		config.Logger = slog.New(slog.NewJSONHandler(logOutput, options))
-	default:
-		return config, input.Errorf("--log-format %q is not text or json", f.logFormat)
+	if config.Logger, err = f.log.newLogger(logOutput); err != nil {
+		return config, err
 	}
 	if config.Retention, err = timespec.ParseDuration(f.retention); err != nil {
 		return config, input.Errorf("--retention: %w", err)
 	}
-	maxBytes, err := humanize.ParseBytes(f.maxDisk)
-	if config.MaxStoredBytes = int64(maxBytes); err != nil || config.MaxStoredBytes < 0 {
-		return config, input.Errorf("--max-disk %q is not a size such as 500GB", f.maxDisk)
+	if config.MaxStoredBytes, err = parseSize("--max-disk", f.maxDisk); err != nil {
+		return config, err
 	}
 	config.Identity, err = credentials.Load(f.credentialsPath)
 	return config, err

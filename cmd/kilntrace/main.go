@@ -15,5 +15,6 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilntrace", Short: "Explain failures from passive captures"}
 	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newDecommissionCommand())
 	root.AddCommand(newModelCommand())
+	root.AddCommand(newAgentCommand())
 	return root
 }

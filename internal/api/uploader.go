@@ -127,7 +127,7 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot placement.
 		case result.Err == nil && len(result.Value.Outcomes) != len(segments):
 			return nil, fmt.Errorf("collector %s returned %d outcomes for %d segments", result.Target.Address, len(result.Value.Outcomes), len(segments))
 		case result.Err == nil:
-			u.recordResponse(targets[:slices.Index(targets, result.Target)], result.Value.RosterVersion)
+			u.recordResponse(ctx, targets[:slices.Index(targets, result.Target)], result.Value.RosterVersion)
 			return result.Value.Outcomes, nil
 		case IsPermanent(result.Err), GetStatusCode(result.Err) == http.StatusConflict:
 			return nil, result.Err
@@ -137,7 +137,7 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot placement.
 		}
 		failure = selectError(failure, result.Err)
 	}
-	u.recordResponse(targets, 0)
+	u.recordResponse(ctx, targets, 0)
 	return nil, selectError(failure, ctx.Err())
 }
 
@@ -178,7 +178,7 @@ func (u *Uploader) rankTargets(host string, slot placement.Slot) []Member {
 }
 
 // recordResponse ranks the targets that failed last for a while, and refreshes a roster that may be stale.
-func (u *Uploader) recordResponse(failed []Member, rosterVersion uint64) {
+func (u *Uploader) recordResponse(ctx context.Context, failed []Member, rosterVersion uint64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	now := time.Now()
@@ -187,7 +187,7 @@ func (u *Uploader) recordResponse(failed []Member, rosterVersion uint64) {
 	}
 	if rosterVersion != u.roster.Version && now.Sub(u.refreshedAt) >= rosterInterval {
 		u.refreshedAt = now
-		go u.refreshRoster(context.Background()) // after an error, the next response triggers another attempt
+		go u.refreshRoster(context.WithoutCancel(ctx)) // after an error, the next response triggers another attempt
 	}
 }
 

@@ -19,14 +19,12 @@ const (
 	LinkLinuxCookedV2 LinkType = 276
 )
 
+// The EtherTypes of IP and of VLAN tags.
 const (
-	etherTypeIPv4       = 0x0800
-	etherTypeERSPAN3    = 0x22eb
-	etherTypeEthernet   = 0x6558
-	etherTypeVLAN       = 0x8100
-	etherTypeIPv6       = 0x86dd
-	etherTypeQinQ       = 0x88a8
-	etherTypeERSPAN     = 0x88be
+	EtherTypeIPv4       = 0x0800
+	EtherTypeIPv6       = 0x86dd
+	EtherTypeVLAN       = 0x8100
+	EtherTypeQinQ       = 0x88a8
 	etherTypeLegacyQinQ = 0x9100
 
 	noEtherType = -1
@@ -74,9 +72,9 @@ func findIPHeader(linkType LinkType, frame layer) (int, SkipReason) {
 			return headerSize, notSkipped
 		}
 		switch binary.BigEndian.Uint16(frame.data[etherTypeOffset:]) {
-		case etherTypeIPv4, etherTypeIPv6:
+		case EtherTypeIPv4, EtherTypeIPv6:
 			return headerSize, notSkipped
-		case etherTypeVLAN, etherTypeQinQ, etherTypeLegacyQinQ:
+		case EtherTypeVLAN, EtherTypeQinQ, etherTypeLegacyQinQ:
 			headerSize, etherTypeOffset = headerSize+4, headerSize+2
 		default:
 			return 0, NotIP

@@ -6,6 +6,10 @@ import (
 )
 
 const (
+	etherTypeERSPAN   = 0x88be
+	etherTypeERSPAN3  = 0x22eb
+	etherTypeEthernet = 0x6558
+
 	greHeaderSize      = 4
 	greChecksumFlag    = 0x80
 	greKeyFlag         = 0x20
@@ -29,7 +33,7 @@ func (p *Parser) parseGRE(rest layer, result *Packet) SkipReason {
 	linkType := LinkEthernet
 	switch binary.BigEndian.Uint16(rest.data[2:]) {
 	case etherTypeEthernet:
-	case etherTypeIPv4, etherTypeIPv6:
+	case EtherTypeIPv4, EtherTypeIPv6:
 		linkType = LinkRaw
 	case etherTypeERSPAN:
 		// Type I has no header, and is told from type II by the absent sequence number.

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/agent"
+	"kilntrace/internal/agent/spool"
+	"kilntrace/internal/api"
+	"kilntrace/internal/capture"
+	"kilntrace/internal/cli"
+	"kilntrace/internal/credentials"
+	"kilntrace/internal/input"
+)
+
+type agentFlags struct {
+	host, readPath, spoolDirectory    string
+	credentialsPath, metricsAddress   string
+	spoolSize, bufferSize, uploadRate string
+	collectors, ports                 []string
+	connectTimeout, flushTimeout      time.Duration
+	tap                               capture.TapOptions
+	log                               logFlags
+}
+
+func newAgentCommand() *cobra.Command {
+	var options agentFlags
+	command := &cobra.Command{
+		Use:   "agent --host NAME --collectors ADDRESS,... --spool-dir DIR (--interface NAME | --read FILE)",
+		Short: "Capture one host's packets, or read them from files, and upload them to the collectors",
+		Example: `  kilntrace agent --host ctl-001 --collectors 127.0.0.1:7400 --spool-dir spool --interface eth0 --ports 7000-7063
+  kilntrace agent --host ctl-001 --collectors 127.0.0.1:7400 --read ctl-001.pcap`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.runAgent(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.host, "host", "", "`NAME` of this host in the deployment")
+	flags.StringSliceVar(&options.collectors, "collectors", nil, "`ADDRESS`es (HOST:PORT) of some collectors; the agent learns the others")
+	flags.StringVar(&options.spoolDirectory, "spool-dir", "", "`DIR` for unacknowledged segments; unused with --read")
+	flags.StringVar(&options.tap.Interface, "interface", "", "`NAME` of the network interface to capture")
+	flags.StringVar(&options.readPath, "read", "", "upload this capture `FILE`, or directory of rotated files, and exit")
+	flags.StringSliceVar(&options.ports, "ports", nil, "capture only these TCP and UDP `PORTS`, such as 7000-7063,7100 (default: all traffic)")
+	flags.BoolVar(&options.tap.Promiscuous, "promiscuous", false, "also capture frames addressed to other hosts, as on a mirror port")
+	flags.StringVar(&options.spoolSize, "spool-size", "1GiB", "`SIZE` limit of the spool; when it is full, new packets are dropped")
+	flags.StringVar(&options.bufferSize, "buffer-size", "16MiB", "`SIZE` of the kernel's packet ring")
+	flags.StringVar(&options.uploadRate, "upload-rate", "", "limit of the uploaded `SIZE` per second; 0 is unlimited (default: 10MB, or 0 with --read)")
+	flags.DurationVar(&options.flushTimeout, "flush-timeout", 3*time.Second, "how long to continue uploading after SIGINT or SIGTERM")
+	flags.DurationVar(&options.connectTimeout, "connect-timeout", time.Minute, "with --read, fail if no collector has ever responded after this long; 0 waits forever")
+	flags.StringVar(&options.metricsAddress, "metrics-listen", "", "loopback `ADDRESS` at which to serve Prometheus metrics")
+	options.log.register(command)
+	addCredentialsFlag(command, &options.credentialsPath)
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("host"), command.MarkFlagRequired("collectors")))
+	command.MarkFlagsOneRequired("interface", "read")
+	command.MarkFlagsMutuallyExclusive("interface", "read")
+	command.MarkFlagsMutuallyExclusive("ports", "read")
+	return command
+}
+
+func (f *agentFlags) runAgent(command *cobra.Command) (err error) {
+	config := agent.Config{Host: f.host}
+	if config.Logger, err = f.log.newLogger(command.ErrOrStderr()); err != nil {
+		return err
+	}
+	if config.UploadRate, err = f.parseUploadRate(); err != nil {
+		return err
+	}
+	identity, err := credentials.Load(f.credentialsPath)
+	if err != nil {
+		return err
+	}
+	uploader, err := api.NewUploader(f.collectors, identity)
+	if err != nil {
+		return err
+	}
+	defer uploader.Close()
+	registry := prometheus.NewRegistry()
+	config.Uploader, config.Metrics = uploader, registry
+	if f.metricsAddress != "" {
+		server, err := startMetricsServer(f.metricsAddress, registry)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+	}
+	if f.readPath != "" {
+		return f.importFiles(command, config)
+	}
+	return f.captureInterface(command.Context(), config)
+}
+
+func (f *agentFlags) parseUploadRate() (int, error) {
+	defaultRate := "10MB"
+	if f.readPath != "" {
+		defaultRate = "0"
+	}
+	uploadRate, err := parseSize("--upload-rate", cmp.Or(f.uploadRate, defaultRate))
+	return int(uploadRate), err
+}
+
+func startMetricsServer(address string, registry *prometheus.Registry) (*http.Server, error) {
+	if !credentials.IsLoopback(address) {
+		return nil, input.Errorf("--metrics-listen %q is not a loopback address; the endpoint has no access control", address)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, input.Errorf("--metrics-listen: %w", err)
+	}
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: 10 * time.Second}
+	go server.Serve(listener) // returns when the server is closed
+	return server, nil
+}
+
+func (f *agentFlags) importFiles(command *cobra.Command, config agent.Config) error {
+	recording, err := capture.OpenRecording(f.readPath)
+	if err != nil {
+		return err
+	}
+	defer recording.Close()
+	progress := cli.NewProgressBar(command.ErrOrStderr(), "uploading packets", int64(recording.PacketCount()))
+	return agent.Import(command.Context(), recording, agent.ImportConfig{
+		Config: config, ConnectTimeout: f.connectTimeout, OnProgress: func(packetCount int) { _ = progress.Add(packetCount) },
+	})
+}
+
+func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) error {
+	if f.spoolDirectory == "" {
+		return input.Errorf("--spool-dir is required with --interface")
+	}
+	spoolSize, spoolError := parseSize("--spool-size", f.spoolSize)
+	bufferSize, bufferError := parseSize("--buffer-size", f.bufferSize)
+	ports, portsError := capture.ParsePortRanges(f.ports)
+	if err := cmp.Or(spoolError, bufferError, portsError); err != nil {
+		return err
+	}
+	f.tap.BufferSize, f.tap.Filter.Ports = int(bufferSize), ports
+	directory, err := spool.LockDirectory(f.spoolDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	segments, err := spool.Open(directory, spool.Options{Host: f.host, MaxSize: spoolSize, Logger: config.Logger})
+	if err != nil {
+		return err
+	}
+	defer segments.Close()
+	tap, err := capture.OpenTap(f.tap)
+	if err != nil {
+		return err
+	}
+	defer tap.Close()
+	return agent.Capture(ctx, agent.CaptureConfig{Config: config, Tap: tap, Filter: f.tap.Filter, Spool: segments, FlushTimeout: f.flushTimeout})
+}

@@ -1,0 +1,20 @@
+package agent
+
+import "time"
+
+// clockReading is the wall clock and the monotonic clock at one instant, in nanoseconds.
+// Both are slewed alike, so their difference changes only when the wall clock steps or the host suspends.
+type clockReading struct{ wall, monotonic int64 }
+
+var processStart = time.Now()
+
+// readSystemClock repeats a reading that preemption interrupted, which would look like a step.
+func readSystemClock() clockReading {
+	for {
+		before := time.Since(processStart)
+		now := time.Now()
+		if after := time.Since(processStart); int64(after-before) < minClockStep/2 {
+			return clockReading{wall: now.UnixNano(), monotonic: int64(after)}
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"fmt"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/segment"
+)
+
+// draft is a sealed segment that has no host, epoch or sequence number yet, and is not yet encoded.
+type draft struct {
+	segment.Header
+	packets []capture.Packet // sorted by time
+}
+
+// splitDraft divides whole into adjacent drafts within segment.MaxDecodedSize. The first one keeps the
+// drop count and the clock step.
+func splitDraft(whole draft) ([]draft, error) {
+	var parts []draft
+	for {
+		count := countFittingPackets(whole.packets)
+		if count == len(whole.packets) {
+			return append(parts, whole), nil
+		}
+		// A segment holds every packet of its range, so packets with equal times stay together.
+		splitTime := whole.packets[count].Time
+		for count > 0 && whole.packets[count-1].Time == splitTime {
+			count--
+		}
+		if count == 0 {
+			return nil, fmt.Errorf("the packets with timestamp %s exceed the limit of %d bytes for one timestamp", formatTime(splitTime), segment.MaxDecodedSize)
+		}
+		part := draft{whole.Header, whole.packets[:count]}
+		part.Range.End = splitTime
+		parts = append(parts, part)
+		whole.Range.Start, whole.DropCount, whole.ClockStep, whole.packets = splitTime, 0, 0, whole.packets[count:]
+	}
+}
+
+func countFittingPackets(packets []capture.Packet) int {
+	size := 0
+	for index := range packets {
+		if size += segment.MeasurePacket(&packets[index]); size > segment.MaxDecodedSize {
+			return index
+		}
+	}
+	return len(packets)
+}
+
+func measurePackets(packets []capture.Packet) (size int) {
+	for index := range packets {
+		size += segment.MeasurePacket(&packets[index])
+	}
+	return size
+}

@@ -1,0 +1,183 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/capture"
+	"kilntrace/internal/input"
+	"kilntrace/internal/segment"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wait"
+)
+
+const (
+	importWorkerCount = 8
+	importBatchSize   = 2 << 20 // of decoded packets
+)
+
+// ImportConfig configures Import.
+type ImportConfig struct {
+	Config
+	// ConnectTimeout, unless 0, is how long to retry while no collector has ever responded.
+	ConnectTimeout time.Duration
+	// OnProgress, unless nil, is called concurrently with the packet count of each finished batch.
+	OnProgress func(packetCount int)
+}
+
+type importer struct {
+	ImportConfig
+	recording *capture.Recording
+	sender    *sender
+	workers   *errgroup.Group
+	startTime time.Time
+
+	nextSequence uint64
+	batch        []draft
+	batchSize    int
+
+	hasResponse   atomic.Bool
+	rejectedMutex sync.Mutex
+	rejected      []timeline.Range
+}
+
+// Import uploads recording as one epoch, and returns nil once every segment is acknowledged.
+// The epoch derives from the content, so repeating an import stores nothing twice.
+func Import(ctx context.Context, recording *capture.Recording, config ImportConfig) error {
+	if err := config.normalize(); err != nil {
+		return err
+	}
+	coverage := recording.Coverage()
+	if len(coverage) == 0 {
+		config.Logger.Warn("the capture has no packets and covers no time; nothing to upload")
+		return nil
+	}
+	digest := xxhash.New()
+	if err := recording.WriteContent(digest); err != nil {
+		return err
+	}
+	epoch := api.Epoch{Host: config.Host, ID: digest.Sum64(), Start: coverage[0].Start, End: coverage[len(coverage)-1].End}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(1 + importWorkerCount)
+	i := &importer{
+		ImportConfig: config, recording: recording, workers: workers, startTime: time.Now(),
+		sender: newSender(config.Config, epoch, newMetrics(config.Metrics)),
+	}
+	workers.Go(func() error { return i.readRecording(ctx) })
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	if rejected := timeline.MergeRanges(i.rejected); len(rejected) > 0 {
+		return input.Errorf("%d of %d segments were not stored: the cluster holds another capture of host %q between %s and %s",
+			len(i.rejected), i.nextSequence, config.Host, formatTime(rejected[0].Start), formatTime(rejected[len(rejected)-1].End))
+	}
+	config.Logger.Info("capture stored", "host", config.Host, "packets", recording.PacketCount(), "segments", i.nextSequence,
+		"start", formatTime(epoch.Start), "end", formatTime(epoch.End))
+	return nil
+}
+
+func (i *importer) readRecording(ctx context.Context) error {
+	remaining := i.sender.epoch.Range()
+	for busy := range i.recording.SplitBusyRanges(remaining) {
+		i.addIdleRange(ctx, timeline.Range{Start: remaining.Start, End: busy.Start})
+		window, err := i.recording.ReadWindow(ctx, i.Host, busy)
+		if err != nil {
+			return err
+		}
+		parts, err := splitDraft(draft{segment.Header{Range: busy}, window.Packets})
+		if err != nil {
+			return &input.Error{Err: err}
+		}
+		for _, part := range parts {
+			for _, drop := range window.Drops {
+				part.DropCount += drop.Count
+			}
+			i.addDraft(ctx, part)
+		}
+		remaining.Start = busy.End
+	}
+	i.addIdleRange(ctx, remaining)
+	return nil
+}
+
+// addIdleRange adds one segment for each covered and each uncovered part of span, which has no packets.
+func (i *importer) addIdleRange(ctx context.Context, span timeline.Range) {
+	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, i.recording.Coverage()) {
+		i.addDraft(ctx, draft{Header: segment.Header{Range: timeline.Range{Start: span.Start, End: uncovered.Start}}})
+		i.addDraft(ctx, draft{Header: segment.Header{Range: uncovered, Uncovered: true}})
+		span.Start = uncovered.End
+	}
+	i.addDraft(ctx, draft{Header: segment.Header{Range: span}})
+}
+
+// addDraft numbers next, unless its range is empty, and passes a full batch to a worker.
+func (i *importer) addDraft(ctx context.Context, next draft) {
+	if next.Range.IsEmpty() {
+		return
+	}
+	epoch := i.sender.epoch
+	next.Host, next.Epoch, next.Sequence, next.Final = epoch.Host, epoch.ID, i.nextSequence, next.Range.End == epoch.End
+	i.nextSequence++
+	i.batch, i.batchSize = append(i.batch, next), i.batchSize+measurePackets(next.packets)
+	if batch := i.batch; next.Final || len(batch) == maxBatchSegments || i.batchSize >= importBatchSize {
+		i.batch, i.batchSize = nil, 0
+		i.workers.Go(func() error { return i.storeBatch(ctx, batch) })
+	}
+}
+
+func (i *importer) storeBatch(ctx context.Context, batch []draft) (err error) {
+	segments, packetCount := make([][]byte, len(batch)), 0
+	for index, next := range batch {
+		if segments[index], err = segment.Encode(next.Header, next.packets); err != nil {
+			return err
+		}
+		packetCount += len(next.packets)
+	}
+	clear(batch) // frees the packets during the upload
+	for {
+		if segments, err = i.attemptUpload(ctx, segments); err != nil {
+			return err
+		} else if len(segments) == 0 {
+			break
+		}
+		if !wait.Sleep(ctx, retryDelay) {
+			return ctx.Err()
+		}
+	}
+	i.sender.metrics.capturedPackets.Add(float64(packetCount))
+	if i.OnProgress != nil {
+		i.OnProgress(packetCount)
+	}
+	return nil
+}
+
+// attemptUpload returns the segments to resend, or an error that ends the import.
+func (i *importer) attemptUpload(ctx context.Context, segments [][]byte) (pending [][]byte, err error) {
+	outcomes, err := i.sender.sendSegments(ctx, segments, api.AgentReport{Backlog: true})
+	if api.IsPermanent(err) {
+		return nil, err
+	}
+	for index, outcome := range outcomes {
+		if outcome == api.Pending {
+			pending = append(pending, segments[index])
+		} else if outcome != api.Stored {
+			header, _ := segment.ParseHeader(segments[index]) // the output of Encode
+			i.rejectedMutex.Lock()
+			i.rejected = append(i.rejected, header.Range)
+			i.rejectedMutex.Unlock()
+		}
+	}
+	if len(pending) < len(segments) || api.GetStatusCode(err) != 0 {
+		i.hasResponse.Store(true)
+	}
+	if !i.hasResponse.Load() && i.ConnectTimeout > 0 && time.Since(i.startTime) > i.ConnectTimeout {
+		return nil, input.Errorf("no collector responded within %s: %w", i.ConnectTimeout, err)
+	}
+	return pending, nil
+}

@@ -1,0 +1,183 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/agent/spool"
+	"kilntrace/internal/api"
+	"kilntrace/internal/capture"
+	"kilntrace/internal/wait"
+)
+
+const (
+	// draftQueueLength is how many segments wait for a slow disk before the ring starts to fill.
+	draftQueueLength = 8
+	liveBatchSize    = 1 << 20 // of encoded segments
+	// backlogInterval is the pause of the backlog upload after a failure, or while it has nothing to send.
+	backlogInterval = 500 * time.Millisecond
+	// drainTimeout bounds the wait at shutdown for the watermark to pass the time of the signal.
+	drainTimeout = int64(time.Second)
+)
+
+// CaptureConfig configures Capture.
+type CaptureConfig struct {
+	Config
+	Tap    capture.Tap
+	Filter capture.Filter // the one that Tap was opened with
+	Spool  *spool.Spool
+	// FlushTimeout is how long to continue uploading at shutdown. The rest stays in the spool.
+	FlushTimeout time.Duration
+
+	readClock func() clockReading // replaced by tests
+}
+
+type liveAgent struct {
+	CaptureConfig
+	metrics   *metrics
+	sender    *sender
+	spooled   chan struct{} // signals a new segment in the spool
+	dropCount atomic.Uint64
+}
+
+// Capture captures and uploads until ctx is done or an error that retrying cannot fix occurs.
+func Capture(ctx context.Context, config CaptureConfig) error {
+	if err := config.normalize(); err != nil {
+		return err
+	}
+	if config.readClock == nil {
+		config.readClock = readSystemClock
+	}
+	a := &liveAgent{CaptureConfig: config, metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
+	clock := a.readClock()
+	writer := newSpoolWriter(a, clock.wall)
+	sealer := newSealer(max(clock.wall, writer.end), clock)
+	a.sender = newSender(config.Config, writer.epoch, a.metrics)
+	a.Logger.Info("capturing", "host", a.Host, "epoch", fmt.Sprintf("%016x", writer.epoch.ID), "pending_segments", a.Spool.GetBacklog().SegmentCount)
+	if writer.end > clock.wall {
+		a.Logger.Warn("the clock is behind the spool; packets are dropped until it catches up", "resume_time", formatTime(writer.end))
+	}
+
+	uploadContext, stopUploads := context.WithCancel(excludeConnections(context.WithoutCancel(ctx), a.Tap, a.Filter, a.Logger))
+	defer stopUploads()
+	group, uploadContext := errgroup.WithContext(uploadContext)
+	drafts := make(chan draft, draftQueueLength)
+	group.Go(func() error { return a.uploadRecent(uploadContext) })
+	group.Go(func() error { return a.uploadBacklog(uploadContext) })
+	group.Go(func() error {
+		defer stopUploads()
+		writer.writeDrafts(drafts)
+		a.waitForUploads(uploadContext)
+		return nil
+	})
+	isStopping := func() bool { return ctx.Err() != nil || uploadContext.Err() != nil }
+	tapError := a.readTap(sealer, isStopping, drafts)
+	close(drafts)
+	return errors.Join(tapError, group.Wait())
+}
+
+// readTap sends sealed drafts until everything captured before isStopping became true is sealed.
+func (a *liveAgent) readTap(sealer *sealer, isStopping func() bool, drafts chan<- draft) error {
+	var stop *clockReading
+	for {
+		batch, tapError := a.Tap.ReadBatch()
+		if stop == nil && isStopping() {
+			stop = new(a.readClock())
+		}
+		clock := a.readClock()
+		a.metrics.capturedPackets.Add(float64(len(batch.Packets)))
+		sealer.addBatch(batch, clock)
+		isLast := tapError != nil || stop != nil && (sealer.watermark-sealDelay > stop.wall || clock.monotonic-stop.monotonic > drainTimeout)
+		if isLast {
+			sealer.finish()
+		}
+		for _, sealed := range sealer.takeDrafts() {
+			parts, err := splitDraft(sealed)
+			if err != nil {
+				return err
+			}
+			for _, part := range parts {
+				drafts <- part
+			}
+		}
+		if isLast {
+			return tapError
+		}
+	}
+}
+
+func (a *liveAgent) waitForUploads(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, a.FlushTimeout)
+	defer cancel()
+	for a.Spool.GetBacklog().SegmentCount > 0 && wait.Sleep(ctx, 10*time.Millisecond) {
+	}
+	a.Logger.Info("stopped", "pending_segments", a.Spool.GetBacklog().SegmentCount)
+}
+
+func (a *liveAgent) uploadRecent(ctx context.Context) error {
+	for ctx.Err() == nil {
+		lease := a.Spool.LeaseRecent(maxBatchSegments, liveBatchSize)
+		if lease == nil {
+			select {
+			case <-a.spooled:
+			case <-ctx.Done():
+			}
+		} else if err := a.uploadLease(ctx, lease, false); api.IsPermanent(err) {
+			return err
+		} else if err != nil {
+			wait.Sleep(ctx, retryDelay)
+		}
+	}
+	return nil
+}
+
+func (a *liveAgent) uploadBacklog(ctx context.Context) error {
+	segmentCount := maxBatchSegments
+	for ctx.Err() == nil {
+		if size := a.sender.getSpareBandwidth(liveBatchSize); size <= 0 {
+			wait.Sleep(ctx, retryDelay)
+		} else if lease := a.Spool.LeaseOldest(segmentCount, size); lease == nil {
+			wait.Sleep(ctx, backlogInterval)
+		} else if err := a.uploadLease(ctx, lease, true); api.IsPermanent(err) {
+			return err
+		} else if segmentCount = maxBatchSegments; err != nil {
+			segmentCount = 1 // enough to detect the end of an outage
+			wait.Sleep(ctx, backlogInterval)
+		}
+	}
+	return nil
+}
+
+func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBacklog bool) error {
+	defer a.updateBacklogMetrics()
+	segments, err := lease.ReadSegments()
+	defer lease.Release()
+	if err != nil {
+		a.sender.failureWarning.Do(func() { a.Logger.Error("cannot read the spool; retrying", "error", err) })
+		return err
+	}
+	others := lease.GetOtherBacklog()
+	outcomes, err := a.sender.sendSegments(ctx, segments, api.AgentReport{
+		PendingSegments: others.SegmentCount, PendingBytes: others.ByteCount, PendingStart: others.Start,
+		DropCount: a.dropCount.Load(), Backlog: isBacklog,
+	})
+	for index, outcome := range outcomes {
+		if outcome != api.Pending {
+			lease.Acknowledge(index)
+		} else if err == nil {
+			err = errors.New("a segment was not acknowledged")
+		}
+	}
+	return err
+}
+
+func (a *liveAgent) updateBacklogMetrics() {
+	backlog := a.Spool.GetBacklog()
+	a.metrics.pendingSegments.Set(float64(backlog.SegmentCount))
+	a.metrics.pendingBytes.Set(float64(backlog.ByteCount))
+}

@@ -1,0 +1,143 @@
+package agent
+
+import (
+	"sort"
+	"time"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/segment"
+	"kilntrace/internal/timeline"
+)
+
+const (
+	// sealDelay is how far sealing lags the tap's watermark. It covers the time between a packet's
+	// timestamp and its arrival in the ring, and a backward clock step of up to maxCoveredInterruption.
+	sealDelay = int64(125 * time.Millisecond)
+	// maxCoveredInterruption is the longest ring overflow or clock step that a covered segment reports.
+	// A longer one becomes an uncovered segment.
+	maxCoveredInterruption = int64(50 * time.Millisecond)
+	minClockStep           = int64(200 * time.Microsecond)
+	// maxUnsealedSize is the size of the waiting packets at which they are sealed without sealDelay.
+	maxUnsealedSize = 16 << 20
+)
+
+// sealer is the state machine that cuts a tap's batches into adjacent drafts. It performs no I/O.
+type sealer struct {
+	startTime int64            // what the tap queued before it is outside the coverage, not dropped
+	sealedEnd int64            // the end of the last draft; it never decreases
+	watermark int64            // the greatest of the tap's watermarks
+	packets   []capture.Packet // unsealed; each Time >= sealedEnd
+	size      int              // measurePackets(packets)
+	drops     []capture.Drop   // each goes to the first draft that ends after its Start
+	clock     clockReading     // after the last batch
+	clockStep int64            // goes to the next draft
+	lateCount uint64           // packets that arrived for sealed time; goes to the next draft
+	drafts    []draft
+}
+
+func newSealer(start int64, clock clockReading) *sealer {
+	return &sealer{startTime: clock.wall, sealedEnd: start, clock: clock}
+}
+
+// addBatch takes a batch, and a reading of the clock from after the tap returned it.
+func (s *sealer) addBatch(batch capture.Batch, clock clockReading) {
+	s.copyPackets(batch.Packets)
+	if batch.Drop.Count > 0 {
+		s.drops = append(s.drops, batch.Drop)
+	}
+	unsteppedTime := s.clock.wall + clock.monotonic - s.clock.monotonic
+	step := clock.wall - unsteppedTime
+	s.clock = clock
+	if max(step, -step) > maxCoveredInterruption {
+		// The packets since the last watermark carry times of either side of the step. Coverage resumes
+		// at a time that both sides have passed.
+		s.sealUntil(s.watermark - sealDelay)
+		s.clockStep += step
+		s.skipUntil(max(clock.wall, unsteppedTime))
+		return
+	}
+	if max(step, -step) >= minClockStep {
+		s.clockStep += step
+	}
+	if drop := batch.Drop; drop.Count > 0 && drop.End-drop.Start > maxCoveredInterruption {
+		s.sealUntil(drop.Start)
+		s.skipUntil(drop.End)
+	}
+	s.watermark = max(s.watermark, batch.Watermark)
+	s.sealUntil(timeline.TileAt(s.watermark - sealDelay).Range().Start)
+	if s.size > maxUnsealedSize {
+		s.sealUntil(s.watermark - int64(time.Millisecond))
+	}
+}
+
+// finish seals the part of the current tile that is known to be whole.
+func (s *sealer) finish() { s.sealUntil(s.watermark - sealDelay) }
+
+// takeDrafts returns the drafts sealed since the last call. They may exceed segment.MaxDecodedSize.
+func (s *sealer) takeDrafts() []draft {
+	drafts := s.drafts
+	s.drafts = nil
+	return drafts
+}
+
+func (s *sealer) copyPackets(packets []capture.Packet) {
+	dataSize := 0
+	for index := range packets {
+		dataSize += len(packets[index].Data)
+	}
+	buffer := make([]byte, 0, dataSize)
+	for _, frame := range packets {
+		if frame.Time < s.sealedEnd {
+			if frame.Time >= s.startTime || s.sealedEnd > s.startTime {
+				s.lateCount++
+			}
+			continue
+		}
+		buffer = append(buffer, frame.Data...)
+		frame.Data = buffer[len(buffer)-len(frame.Data):]
+		s.packets, s.size = append(s.packets, frame), s.size+segment.MeasurePacket(&frame)
+	}
+}
+
+// sealUntil seals the time before end. A draft with packets or drops stays within one tile.
+func (s *sealer) sealUntil(end int64) {
+	if end > s.sealedEnd {
+		capture.SortPackets(s.packets)
+	}
+	for s.sealedEnd < end {
+		nextEvent := end
+		if len(s.packets) > 0 {
+			nextEvent = min(nextEvent, s.packets[0].Time)
+		}
+		if len(s.drops) > 0 {
+			nextEvent = min(nextEvent, s.drops[0].Start)
+		}
+		idleEnd := timeline.TileAt(nextEvent).Range().Start
+		s.drafts = append(s.drafts, s.cutDraft(min(end, max(idleEnd, timeline.TileAt(s.sealedEnd).Range().End))))
+	}
+}
+
+// skipUntil seals the time before end as uncovered, and counts its packets as dropped.
+func (s *sealer) skipUntil(end int64) {
+	if end > s.sealedEnd {
+		capture.SortPackets(s.packets)
+		skipped := s.cutDraft(end)
+		skipped.Uncovered, skipped.DropCount, skipped.packets = true, skipped.DropCount+uint64(len(skipped.packets)), nil
+		s.drafts = append(s.drafts, skipped)
+	}
+}
+
+// cutDraft removes and returns everything before end. s.packets must be sorted.
+func (s *sealer) cutDraft(end int64) draft {
+	count := sort.Search(len(s.packets), func(index int) bool { return s.packets[index].Time >= end })
+	sealed := draft{
+		Header:  segment.Header{Range: timeline.Range{Start: s.sealedEnd, End: end}, DropCount: s.lateCount, ClockStep: s.clockStep},
+		packets: s.packets[:count:count],
+	}
+	for ; len(s.drops) > 0 && s.drops[0].Start < end; s.drops = s.drops[1:] {
+		sealed.DropCount += s.drops[0].Count
+	}
+	s.packets, s.size = s.packets[count:], s.size-measurePackets(sealed.packets)
+	s.sealedEnd, s.lateCount, s.clockStep = end, 0, 0
+	return sealed
+}

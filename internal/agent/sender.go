@@ -1,0 +1,99 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/wait"
+)
+
+const (
+	retryDelay      = 100 * time.Millisecond
+	warningInterval = 10 * time.Second
+	// maxBatchSegments bounds an upload of small segments.
+	maxBatchSegments = 64
+)
+
+// sender uploads the segments of one epoch within the rate limit, and logs and counts the outcomes.
+type sender struct {
+	uploader Uploader
+	epoch    api.Epoch
+	limiter  *rate.Limiter // nil if unlimited; its burst is one second's worth
+	logger   *slog.Logger
+	metrics  *metrics
+
+	isFailing                        atomic.Bool
+	failureWarning, rejectionWarning rate.Sometimes
+}
+
+func newSender(config Config, epoch api.Epoch, metrics *metrics) *sender {
+	s := &sender{uploader: config.Uploader, epoch: epoch, logger: config.Logger, metrics: metrics}
+	s.failureWarning.Interval, s.rejectionWarning.Interval = warningInterval, warningInterval
+	if config.UploadRate > 0 {
+		s.limiter = rate.NewLimiter(rate.Limit(config.UploadRate), config.UploadRate)
+	}
+	return s
+}
+
+// sendSegments makes one attempt. It returns one outcome per segment even with an error.
+func (s *sender) sendSegments(ctx context.Context, segments [][]byte, report api.AgentReport) ([]api.Outcome, error) {
+	if !wait.Sleep(ctx, s.reserveBandwidth(segments)) {
+		return make([]api.Outcome, len(segments)), ctx.Err()
+	}
+	outcomes, err := s.uploader.Upload(ctx, s.epoch, segments, report)
+	for index, outcome := range outcomes {
+		s.recordOutcome(outcome, len(segments[index]))
+	}
+	switch {
+	case err == nil && s.isFailing.Swap(false):
+		s.logger.Info("uploads resumed")
+	case err != nil && ctx.Err() == nil && !api.IsPermanent(err):
+		s.metrics.uploadErrors.Inc()
+		s.failureWarning.Do(func() {
+			s.isFailing.Store(true)
+			s.logger.Warn("upload failed; retrying", "error", err)
+		})
+	}
+	return outcomes, err
+}
+
+func (s *sender) recordOutcome(outcome api.Outcome, size int) {
+	switch outcome {
+	case api.Pending:
+		return
+	case api.Stored:
+		s.metrics.uploadedBytes.Add(float64(size))
+	default:
+		s.rejectionWarning.Do(func() {
+			s.logger.Warn("the cluster holds another capture of this host for the same time; discarding segments", "outcome", outcome)
+		})
+	}
+	s.metrics.segments.WithLabelValues(string(outcome)).Inc()
+}
+
+// reserveBandwidth returns how long the upload of segments must wait for the rate limit.
+func (s *sender) reserveBandwidth(segments [][]byte) (delay time.Duration) {
+	if s.limiter == nil {
+		return 0
+	}
+	for _, encoded := range segments {
+		for remaining := len(encoded); remaining > 0; remaining -= s.limiter.Burst() {
+			delay = s.limiter.ReserveN(time.Now(), min(remaining, s.limiter.Burst())).Delay()
+		}
+	}
+	return delay
+}
+
+// getSpareBandwidth returns how many bytes, up to limit, can be sent while half of the burst stays
+// available for live data.
+func (s *sender) getSpareBandwidth(limit int) int {
+	if s.limiter == nil {
+		return limit
+	}
+	return min(limit, int(s.limiter.Tokens())-s.limiter.Burst()/2)
+}

@@ -1,0 +1,140 @@
+package spool
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"sort"
+	"time"
+
+	"kilntrace/internal/segment"
+)
+
+// recentDuration is how long after Append a segment counts as live data rather than backlog.
+const recentDuration = 2 * time.Second
+
+// Backlog summarizes unacknowledged segments.
+type Backlog struct {
+	SegmentCount, ByteCount int64
+	Start                   int64 // of the oldest; 0 if there is none
+}
+
+// Lease is the exclusive right to upload some consecutive pending segments, until Release.
+type Lease struct {
+	spool    *Spool
+	entries  []entry
+	readable []int // the index in entries of each result of ReadSegments
+}
+
+// GetBacklog summarizes all pending segments.
+func (s *Spool) GetBacklog() Backlog { return (&Lease{spool: s}).GetOtherBacklog() }
+
+// LeaseRecent leases the first of the segments appended in the last two seconds, or returns nil.
+// The lease holds at most maxCount segments, and at most maxSize bytes unless it is a single one.
+func (s *Spool) LeaseRecent(maxCount, maxSize int) *Lease {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.leaseEntries(s.pending[s.findFirstRecent():], maxCount, maxSize)
+}
+
+// LeaseOldest is LeaseRecent for all other segments.
+func (s *Spool) LeaseOldest(maxCount, maxSize int) *Lease {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.leaseEntries(s.pending[:s.findFirstRecent()], maxCount, maxSize)
+}
+
+func (s *Spool) findFirstRecent() int {
+	now := time.Since(s.openTime)
+	return sort.Search(len(s.pending), func(index int) bool { return s.pending[index].recentUntil > now })
+}
+
+func (s *Spool) leaseEntries(candidates []entry, maxCount, maxSize int) *Lease {
+	first := slices.IndexFunc(candidates, func(candidate entry) bool { return !candidate.isLeased })
+	if first < 0 {
+		return nil
+	}
+	lease, size := &Lease{spool: s}, 0
+	for index := first; index < min(len(candidates), first+maxCount) && !candidates[index].isLeased; index++ {
+		if size += int(candidates[index].size); size > maxSize && index > first {
+			break
+		}
+		lease.entries = append(lease.entries, candidates[index])
+		candidates[index].isLeased = true
+	}
+	return lease
+}
+
+// GetOtherBacklog summarizes the pending segments outside l.
+func (l *Lease) GetOtherBacklog() Backlog {
+	s := l.spool
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	backlog, oldest := Backlog{SegmentCount: int64(len(s.pending) - len(l.entries)), ByteCount: s.pendingBytes}, 0
+	for _, leased := range l.entries {
+		backlog.ByteCount -= int64(leased.size)
+		if s.pending[oldest].sequence == leased.sequence {
+			oldest++
+		}
+	}
+	if oldest < len(s.pending) {
+		backlog.Start = s.pending[oldest].start
+	}
+	return backlog
+}
+
+// ReadSegments returns the leased segments. It logs and gives up those that were deleted or damaged on disk.
+func (l *Lease) ReadSegments() ([][]byte, error) {
+	var segments [][]byte
+	for index := range l.entries {
+		leased := &l.entries[index]
+		encoded, err := l.spool.readSegment(leased)
+		switch {
+		case err == nil:
+			segments, l.readable = append(segments, encoded), append(l.readable, index)
+		case errors.Is(err, segment.ErrMalformed) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF):
+			l.spool.options.Logger.Error("a spooled segment is lost", "file", leased.file.name, "start", time.Unix(0, leased.start).UTC(), "error", err)
+			leased.isFinished = true
+			leased.file.isDamaged.Store(true)
+		default:
+			return nil, err
+		}
+	}
+	return segments, nil
+}
+
+func (s *Spool) readSegment(location *entry) ([]byte, error) {
+	file, err := s.files.Open(location.file.name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	encoded := make([]byte, location.size)
+	if _, err = file.ReadAt(encoded, int64(location.offset)); err == nil {
+		_, err = segment.ParseHeader(encoded)
+	}
+	return encoded, err
+}
+
+// Acknowledge marks the segment at index of ReadSegments' result as needing no further upload.
+func (l *Lease) Acknowledge(index int) { l.entries[l.readable[index]].isFinished = true }
+
+// Release removes the acknowledged segments from the spool, and makes the others available again.
+func (l *Lease) Release() {
+	s := l.spool
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	first := sort.Search(len(s.pending), func(index int) bool { return s.pending[index].sequence >= l.entries[0].sequence })
+	var remaining []entry
+	for _, leased := range l.entries {
+		if !leased.isFinished {
+			remaining = append(remaining, leased)
+			continue
+		}
+		s.pendingBytes -= int64(leased.size)
+		leased.file.pendingCount--
+		s.removeIfFinished(leased.file)
+	}
+	s.pending = slices.Replace(s.pending, first, first+len(l.entries), remaining...)
+}

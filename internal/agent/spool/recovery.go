@@ -1,0 +1,115 @@
+package spool
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/segment"
+	"kilntrace/internal/store"
+)
+
+const damagedSuffix = ".damaged"
+
+type fileName struct {
+	name          string
+	epochStart    int64
+	firstSequence uint64
+}
+
+// Open reads the spool in files. Every intact segment becomes pending.
+func Open(files store.FileSystem, options Options) (*Spool, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &Spool{options: options, files: files, openTime: time.Now()}
+	names, err := listFiles(files)
+	if err != nil {
+		return nil, err
+	}
+	for index, name := range names {
+		if name.epochStart != names[0].epochStart {
+			return nil, input.Errorf("spool files %s and %s belong to different epochs; give each epoch its own directory", names[0].name, name.name)
+		}
+		endSequence := uint64(math.MaxUint64)
+		if index+1 < len(names) {
+			endSequence = names[index+1].firstSequence
+		}
+		if err := s.recoverFile(name, endSequence); err != nil {
+			return nil, err
+		}
+	}
+	if s.newest == nil {
+		return s, nil
+	}
+	return s, s.syncFile(s.newest.name)
+}
+
+func listFiles(files store.FileSystem) ([]fileName, error) {
+	names, err := files.List()
+	slices.Sort(names)
+	var parsed []fileName
+	for _, name := range names {
+		next := fileName{name: name}
+		_, scanError := fmt.Sscanf(name, fileNameFormat, &next.epochStart, &next.firstSequence)
+		if scanError == nil && name == fmt.Sprintf(fileNameFormat, next.epochStart, next.firstSequence) {
+			parsed = append(parsed, next)
+		}
+	}
+	return parsed, err
+}
+
+// recoverFile adds the file's intact segments. Those from endSequence on are left over from a failed Append.
+func (s *Spool) recoverFile(name fileName, endSequence uint64) error {
+	data, err := store.ReadFile(s.files, name.name)
+	if err != nil {
+		return err
+	}
+	file, damagedSize := &spoolFile{name: name.name}, 0
+	for offset := 0; offset < len(data); {
+		header, size, isIntact := parseRecord(data[offset:])
+		if !isIntact {
+			offset, damagedSize = offset+1, damagedSize+1
+			continue
+		}
+		if header.Host != s.options.Host {
+			return input.Errorf("spool file %s belongs to host %q, not %q; give each host its own directory", name.name, header.Host, s.options.Host)
+		}
+		if header.Sequence < endSequence {
+			s.addEntry(file, &header, int64(offset+recordHeaderSize), size, 0)
+			s.newest, s.recovered, s.recoveredStart = file, header, name.epochStart
+		}
+		offset += recordHeaderSize + size
+	}
+	if damagedSize > 0 {
+		s.options.Logger.Warn("skipped a torn or damaged part of the spool", "file", name.name, "bytes", damagedSize)
+	}
+	switch {
+	case file.pendingCount > 0:
+		return nil
+	case len(data) > 0:
+		return s.files.Rename(name.name, name.name+damagedSuffix)
+	}
+	return s.files.Remove(name.name)
+}
+
+// syncFile makes a recovered file durable, since a killed agent may have left it in the page cache only.
+func (s *Spool) syncFile(name string) error {
+	file, err := s.files.Open(name)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Sync(), file.Close(), s.files.SyncDirectory())
+}
+
+func parseRecord(data []byte) (header segment.Header, size int, isIntact bool) {
+	if len(data) < recordHeaderSize || binary.LittleEndian.Uint32(data) > uint32(len(data)-recordHeaderSize) {
+		return header, 0, false
+	}
+	size = int(binary.LittleEndian.Uint32(data))
+	header, err := segment.ParseHeader(data[recordHeaderSize:][:size])
+	return header, size, err == nil
+}

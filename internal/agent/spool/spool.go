@@ -1,0 +1,168 @@
+// Package spool is the durable, bounded queue of an agent's unacknowledged segments.
+//
+// It is a directory of append-only files named START-SEQUENCE.spool, where START is the start of the
+// epoch and SEQUENCE the number of the file's first segment, both as 16 hexadecimal digits. A record is
+// the length of a segment (4 bytes, little-endian) followed by the segment, whose hash detects damage.
+//
+// Acknowledgements are kept in memory only. A file is removed when all its segments are acknowledged,
+// except for the newest, which tells a restarted agent where its epoch continues. A restart resends
+// the remaining files whole, and collectors ignore the duplicates.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/segment"
+	"kilntrace/internal/store"
+)
+
+const (
+	fileNameFormat   = "%016x-%016x.spool"
+	recordHeaderSize = 4
+	maxFileCharge    = 1 << 20
+	// minSegmentCharge is the least that a segment counts towards the size limit. It bounds the index's
+	// memory at about 1% of the limit.
+	minSegmentCharge = 4 << 10
+)
+
+// ErrFull is wrapped by the error of an Append that would exceed the size limit.
+var ErrFull = errors.New("spool is full")
+
+// Options configures Open.
+type Options struct {
+	Host    string
+	MaxSize int64
+	Logger  *slog.Logger // may be nil
+}
+
+// Spool is safe for one goroutine that appends and any number that lease.
+type Spool struct {
+	options  Options
+	files    store.FileSystem
+	openTime time.Time
+
+	recovered      segment.Header // the last segment that Open found
+	recoveredStart int64
+	writer         store.File // of newest; nil if the next Append starts a file
+
+	mutex        sync.Mutex
+	newest       *spoolFile
+	pending      []entry // by ascending sequence
+	pendingBytes int64
+	charge       int64 // the sum over all files
+}
+
+type spoolFile struct {
+	name         string
+	size, charge int64
+	pendingCount int
+	isDamaged    atomic.Bool // a read failed, so nothing more is appended
+}
+
+// entry locates an unacknowledged segment.
+type entry struct {
+	file         *spoolFile
+	sequence     uint64
+	start        int64
+	recentUntil  time.Duration // since Spool.openTime
+	offset, size uint32
+	isLeased     bool
+	isFinished   bool
+}
+
+func computeCharge(size int) int64 { return int64(max(recordHeaderSize+size, minSegmentCharge)) }
+
+// GetRecovered returns the last segment that Open found, and the start of its epoch.
+func (s *Spool) GetRecovered() (last segment.Header, epochStart int64, found bool) {
+	return s.recovered, s.recoveredStart, s.recovered.Host != ""
+}
+
+// Append durably adds the epoch's next segments, all or none. After an error the caller may reuse their
+// sequence numbers. The size limit does not apply while nothing is pending.
+func (s *Spool) Append(epochStart int64, segments [][]byte) (err error) {
+	headers, charge := make([]segment.Header, len(segments)), int64(0)
+	for index, encoded := range segments {
+		if headers[index], err = segment.ParseHeader(encoded); err != nil {
+			return err
+		}
+		charge += computeCharge(len(encoded))
+	}
+	s.mutex.Lock()
+	file, isFull := s.newest, len(s.pending) > 0 && s.charge+charge > s.options.MaxSize
+	s.mutex.Unlock()
+	if isFull {
+		return fmt.Errorf("%w: its limit is %d bytes", ErrFull, s.options.MaxSize)
+	}
+	if s.writer == nil || file.isDamaged.Load() || file.charge+charge > min(maxFileCharge, s.options.MaxSize/8) {
+		s.Close() // every write is synced already
+		file = &spoolFile{name: fmt.Sprintf(fileNameFormat, epochStart, headers[0].Sequence)}
+	}
+	if err := s.writeRecords(file, api.EncodeFrames(segments)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, encoded := range segments {
+		s.addEntry(file, &headers[index], file.size+recordHeaderSize, len(encoded), time.Since(s.openTime)+recentDuration)
+	}
+	previous := s.newest
+	s.newest = file
+	s.removeIfFinished(previous)
+	return nil
+}
+
+func (s *Spool) writeRecords(file *spoolFile, records []byte) error {
+	if s.writer == nil {
+		writer, err := s.files.Create(file.name)
+		if err != nil {
+			return err
+		}
+		s.writer = writer
+	}
+	_, err := s.writer.WriteAt(records, file.size)
+	if err == nil {
+		err = s.writer.Sync()
+	}
+	if err == nil && file.size == 0 {
+		err = s.files.SyncDirectory()
+	}
+	if err != nil {
+		// If the truncation fails too, the next file supersedes these records by its sequence number.
+		return errors.Join(err, s.writer.Truncate(file.size), s.Close())
+	}
+	return nil
+}
+
+func (s *Spool) addEntry(file *spoolFile, header *segment.Header, offset int64, size int, recentUntil time.Duration) {
+	s.pending = append(s.pending, entry{
+		file: file, sequence: header.Sequence, start: header.Range.Start, recentUntil: recentUntil, offset: uint32(offset), size: uint32(size),
+	})
+	s.pendingBytes, s.charge = s.pendingBytes+int64(size), s.charge+computeCharge(size)
+	file.size, file.charge = offset+int64(size), file.charge+computeCharge(size)
+	file.pendingCount++
+}
+
+func (s *Spool) removeIfFinished(file *spoolFile) {
+	if file == nil || file == s.newest || file.pendingCount > 0 {
+		return
+	}
+	s.charge -= file.charge
+	if err := s.files.Remove(file.name); err != nil {
+		s.options.Logger.Warn("cannot remove an acknowledged spool file", "error", err)
+	}
+}
+
+// Close closes the file that is open for appending.
+func (s *Spool) Close() error {
+	writer := s.writer
+	if s.writer = nil; writer == nil {
+		return nil
+	}
+	return writer.Close()
+}

@@ -1,0 +1,226 @@
+package capture
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/packet"
+)
+
+const (
+	// ringBlockSize holds the largest frame of ordinary segmentation offload, 64 KiB, with its headers.
+	ringBlockSize = 128 << 10
+	// ringBlockTimeout is the age at which the kernel hands over a partly filled block. At low rates
+	// the ring therefore bridges a pause of this long per block.
+	ringBlockTimeout = 50 * time.Millisecond
+	minRingBlocks    = 4
+	vlanTagSize      = 4
+	macAddressSize   = 6
+)
+
+// ring is a Tap on an AF_PACKET socket with a TPACKET_V3 receive ring.
+type ring struct {
+	device   *net.Interface
+	linkType LinkType
+	memory   []byte
+
+	socketMutex sync.Mutex // orders SetFilter and Close
+	socket      int
+
+	blockIndex     int    // the oldest block that the kernel has not got back
+	isBlockLent    bool   // the caller holds the packets of blockIndex
+	drops          []Drop // by block: the overflow that ended when the kernel got that block back
+	lastPacketTime int64
+	packets        []Packet
+}
+
+// OpenTap starts capturing on one network interface, which must not be a loopback interface.
+func OpenTap(options TapOptions) (Tap, error) {
+	device, err := net.InterfaceByName(options.Interface)
+	if err != nil {
+		return nil, input.Errorf("interface %q: %w ('ip link' lists the interfaces)", options.Interface, err)
+	}
+	if device.Flags&net.FlagLoopback != 0 {
+		return nil, input.Errorf("interface %q is a loopback interface; name the one that connects this host to the others", device.Name)
+	}
+	// SOCK_DGRAM strips whatever link-layer header an interface other than Ethernet has.
+	r, socketType := &ring{device: device, linkType: packet.LinkRaw}, unix.SOCK_DGRAM
+	if len(device.HardwareAddr) == macAddressSize {
+		r.linkType, socketType = packet.LinkEthernet, unix.SOCK_RAW
+	}
+	// Protocol 0 receives nothing until bind, so no packet bypasses the filter.
+	if r.socket, err = unix.Socket(unix.AF_PACKET, socketType|unix.SOCK_CLOEXEC, 0); err != nil {
+		return nil, fmt.Errorf("interface %q: open a packet socket, which requires CAP_NET_RAW: %w", device.Name, err)
+	}
+	if err := r.configureSocket(options); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("interface %q: %w", device.Name, err)
+	}
+	return r, nil
+}
+
+func (r *ring) configureSocket(options TapOptions) error {
+	if err := r.SetFilter(options.Filter); err != nil {
+		return err
+	}
+	if err := r.mapRing(max(options.BufferSize/ringBlockSize, minRingBlocks)); err != nil {
+		return fmt.Errorf("create a ring of %d bytes: %w", options.BufferSize, err)
+	}
+	if options.Promiscuous {
+		membership := unix.PacketMreq{Ifindex: int32(r.device.Index), Type: unix.PACKET_MR_PROMISC}
+		if err := unix.SetsockoptPacketMreq(r.socket, unix.SOL_PACKET, unix.PACKET_ADD_MEMBERSHIP, &membership); err != nil {
+			return fmt.Errorf("enable promiscuous mode: %w", err)
+		}
+	}
+	allProtocols := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
+	return unix.Bind(r.socket, &unix.SockaddrLinklayer{Protocol: allProtocols, Ifindex: r.device.Index})
+}
+
+func (r *ring) mapRing(blockCount int) (err error) {
+	r.drops = make([]Drop, blockCount)
+	if err := errors.Join(
+		unix.SetsockoptInt(r.socket, unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V3),
+		unix.SetsockoptInt(r.socket, unix.SOL_PACKET, unix.PACKET_RESERVE, vlanTagSize),
+		unix.SetsockoptTpacketReq3(r.socket, unix.SOL_PACKET, unix.PACKET_RX_RING, &unix.TpacketReq3{
+			Block_size: ringBlockSize, Block_nr: uint32(blockCount),
+			Frame_size: ringBlockSize, Frame_nr: uint32(blockCount),
+			Retire_blk_tov: uint32(ringBlockTimeout.Milliseconds()),
+		}),
+	); err != nil {
+		return err
+	}
+	r.memory, err = unix.Mmap(r.socket, 0, blockCount*ringBlockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return err
+}
+
+func (r *ring) SetFilter(filter Filter) error {
+	instructions, err := bpf.Assemble(filter.compile(r.linkType))
+	if err == nil {
+		r.socketMutex.Lock()
+		defer r.socketMutex.Unlock()
+		err = unix.SetsockoptSockFprog(r.socket, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
+			&unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))})
+	}
+	if err != nil {
+		return fmt.Errorf("attach a filter of %d instructions: %w", len(instructions), err)
+	}
+	return nil
+}
+
+func (r *ring) Close() (err error) {
+	r.socketMutex.Lock()
+	defer r.socketMutex.Unlock()
+	if r.memory != nil {
+		err = unix.Munmap(r.memory)
+	}
+	err = errors.Join(err, unix.Close(r.socket))
+	r.socket, r.memory = -1, nil
+	return err
+}
+
+// getBlock returns the block at blockIndex and its header.
+func (r *ring) getBlock() ([]byte, *unix.TpacketHdrV1) {
+	block := r.memory[r.blockIndex*ringBlockSize:][:ringBlockSize]
+	return block, (*unix.TpacketHdrV1)(unsafe.Pointer(&block[unsafe.Offsetof(unix.TpacketBlockDesc{}.Hdr)]))
+}
+
+func isRetired(header *unix.TpacketHdrV1) bool {
+	return atomic.LoadUint32(&header.Block_status)&unix.TP_STATUS_USER != 0
+}
+
+func (r *ring) ReadBatch() (Batch, error) {
+	if err := r.releaseBlock(); err != nil {
+		return Batch{}, fmt.Errorf("interface %q: read the drop count: %w", r.device.Name, err)
+	}
+	block, header := r.getBlock()
+	if !isRetired(header) {
+		boundTime, err := r.waitForBlock()
+		if err != nil {
+			return Batch{}, fmt.Errorf("interface %q: %w", r.device.Name, err)
+		}
+		// The kernel counts the packets of the open block in shared memory. A count of 0 proves that
+		// nothing is waiting, however late the kernel's block timer runs.
+		if atomic.LoadUint32(&header.Num_pkts) == 0 && !isRetired(header) {
+			return Batch{Watermark: boundTime}, nil
+		}
+		if !isRetired(header) {
+			return Batch{}, nil
+		}
+	}
+	r.isBlockLent = true
+	r.parseBlock(block, header)
+	nextDrop := &r.drops[(r.blockIndex+1)%len(r.drops)]
+	batch := Batch{Packets: r.packets, Watermark: min(r.lastPacketTime, time.Now().UnixNano()), Drop: *nextDrop}
+	batch.Drop.Start, *nextDrop = r.lastPacketTime+1, Drop{}
+	return batch, nil
+}
+
+// releaseBlock returns the lent block to the kernel. The kernel drops packets only while it waits for
+// the oldest block, so any new drops precede that block's next content, a whole ring later in read order.
+func (r *ring) releaseBlock() error {
+	if !r.isBlockLent {
+		return nil
+	}
+	_, header := r.getBlock()
+	atomic.StoreUint32(&header.Num_pkts, 0)
+	atomic.StoreUint32(&header.Block_status, unix.TP_STATUS_KERNEL)
+	statistics, err := unix.GetsockoptTpacketStatsV3(r.socket, unix.SOL_PACKET, unix.PACKET_STATISTICS)
+	if err != nil {
+		return err
+	}
+	drop := &r.drops[r.blockIndex]
+	drop.End, drop.Count = time.Now().UnixNano(), uint64(statistics.Drops)
+	r.blockIndex, r.isBlockLent = (r.blockIndex+1)%len(r.drops), false
+	return nil
+}
+
+// waitForBlock waits briefly for a retired block. It returns a time at which the socket was still bound.
+func (r *ring) waitForBlock() (int64, error) {
+	descriptors := []unix.PollFd{{Fd: int32(r.socket), Events: unix.POLLIN}}
+	if _, err := unix.Poll(descriptors, int(ringBlockTimeout.Milliseconds())*3/2); err != nil && err != unix.EINTR {
+		return 0, err
+	}
+	if descriptors[0].Revents&unix.POLLERR != 0 {
+		// The link went down, and capture resumes when it is up. Reading the error clears it.
+		if _, err := unix.GetsockoptInt(r.socket, unix.SOL_SOCKET, unix.SO_ERROR); err != nil {
+			return 0, err
+		}
+	}
+	boundTime := time.Now().UnixNano()
+	address, err := unix.Getsockname(r.socket)
+	if link, isLink := address.(*unix.SockaddrLinklayer); isLink && link.Ifindex != r.device.Index {
+		return 0, errors.New("the interface was removed")
+	}
+	return boundTime, err
+}
+
+func (r *ring) parseBlock(block []byte, blockHeader *unix.TpacketHdrV1) {
+	r.packets = r.packets[:0]
+	offset := blockHeader.Offset_to_first_pkt
+	for range blockHeader.Num_pkts {
+		header := (*unix.Tpacket3Hdr)(unsafe.Pointer(&block[offset]))
+		start := offset + uint32(header.Mac)
+		end, length := start+header.Snaplen, header.Len
+		if header.Status&unix.TP_STATUS_VLAN_VALID != 0 && r.linkType == packet.LinkEthernet {
+			// The kernel moves the outer VLAN tag to the header. PACKET_RESERVE left room to restore it.
+			start, length = start-vlanTagSize, length+vlanTagSize
+			tag := block[start+2*macAddressSize:]
+			copy(block[start:], block[start+vlanTagSize:][:2*macAddressSize])
+			binary.BigEndian.PutUint16(tag, header.Hv1.Vlan_tpid)
+			binary.BigEndian.PutUint16(tag[2:], uint16(header.Hv1.Vlan_tci))
+		}
+		r.lastPacketTime = int64(header.Sec)*1e9 + int64(header.Nsec)
+		r.packets = append(r.packets, Packet{Time: r.lastPacketTime, Data: block[start:end:end], Length: length, LinkType: r.linkType})
+		offset += header.Next_offset
+	}
+}
