@@ -71,9 +71,9 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 	transport := &http.Transport{
 		DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		TLSHandshakeTimeout:   5 * time.Second,
-		MaxIdleConnsPerHost:   64,
+		MaxIdleConnsPerHost:   1024, // agents flush together, and a closed connection costs a TLS handshake
 		ResponseHeaderTimeout: time.Minute,
-		IdleConnTimeout:       5 * time.Minute,
+		IdleConnTimeout:       2 * time.Minute,
 		DisableCompression:    true,
 	}
 	client := &Client{address: address, scheme: "http", http: &http.Client{

@@ -36,6 +36,9 @@ const (
 	// DefaultRetention is how long a segment is kept after its receipt, unless Config says otherwise.
 	DefaultRetention = 72 * time.Hour
 
+	// groupCommitInterval makes fsync groups larger, which saves CPU time (journal/segment-store.md).
+	groupCommitInterval = 10 * time.Millisecond
+
 	syncTimeout    = 2 * time.Second
 	proposeTimeout = 8 * time.Second
 )
@@ -143,7 +146,7 @@ func (n *Node) openStorage(address string) error {
 	if err := unix.Flock(int(n.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return input.Errorf("--data-dir %s is in use by another collector: %w", directory, err)
 	}
-	if n.store, err = store.Open(segments, store.Options{MaxBytes: n.config.MaxStoredBytes, Logger: n.logger}); err != nil {
+	if n.store, err = store.Open(segments, store.Options{MaxBytes: n.config.MaxStoredBytes, SyncInterval: groupCommitInterval, Logger: n.logger}); err != nil {
 		return err
 	}
 	n.catalog, err = catalog.Open(catalog.Config{

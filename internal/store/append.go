@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // maxPartitionEntries bounds the memory index and the recovery time of a partition of small records.
@@ -29,6 +30,7 @@ type writer struct {
 
 	syncMutex  sync.Mutex // held during fsync, and guards the fields below
 	syncedSize int64
+	syncedAt   time.Time
 	syncErr    error // permanent: the kernel may have dropped the dirty pages
 }
 
@@ -77,7 +79,7 @@ func (s *Store) commit(data []byte, entries []Entry) (*writer, error) {
 	}
 	end, err := w.write(data, entries, s.options.PartitionSize)
 	if err == nil {
-		err = w.syncUntil(end)
+		err = w.syncUntil(end, s.options.SyncInterval)
 	}
 	if err == nil {
 		s.mutex.Lock()
@@ -109,7 +111,7 @@ func (w *writer) write(data []byte, entries []Entry, maxSize int64) (int64, erro
 }
 
 // syncUntil makes the first end bytes durable. One fsync serves every caller that was waiting.
-func (w *writer) syncUntil(end int64) error {
+func (w *writer) syncUntil(end int64, interval time.Duration) error {
 	w.syncMutex.Lock()
 	defer w.syncMutex.Unlock()
 	if w.syncedSize >= end {
@@ -118,6 +120,8 @@ func (w *writer) syncUntil(end int64) error {
 	if w.syncErr != nil {
 		return w.syncErr
 	}
+	time.Sleep(interval - time.Since(w.syncedAt))
+	w.syncedAt = time.Now()
 	w.mutex.Lock()
 	size := w.size
 	w.mutex.Unlock()

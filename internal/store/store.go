@@ -19,13 +19,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Options configures a Store. The zero value of a field selects its default.
 type Options struct {
 	PartitionSize int64 // a partition is sealed at this size; default 256 MiB, at most 1 GiB
 	MaxBytes      int64 // appends are refused above this total size; default unlimited
-	Logger        *slog.Logger
+	// SyncInterval is the least time between the starts of two fsyncs; default none.
+	SyncInterval time.Duration
+	Logger       *slog.Logger
 }
 
 // PartitionID numbers the partitions in order of creation.
