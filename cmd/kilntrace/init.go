@@ -7,7 +7,6 @@ import (
 
 	"kilntrace/internal/credentials"
 	"kilntrace/internal/deployment"
-	"kilntrace/internal/input"
 )
 
 func newInitCommand() *cobra.Command {
@@ -22,8 +21,8 @@ Run it again on the same directory to add agents or names; existing credentials 
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if deploymentPath != "" {
-				var site deployment.Deployment
-				if _, err := input.ReadYAML(deploymentPath, &site); err != nil {
+				site, err := deployment.Load(deploymentPath)
+				if err != nil {
 					return err
 				}
 				for _, host := range site.Hosts {

@@ -74,6 +74,7 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 		MaxIdleConnsPerHost:   1024, // agents flush together, and a closed connection costs a TLS handshake
 		ResponseHeaderTimeout: time.Minute,
 		IdleConnTimeout:       2 * time.Minute,
+		WriteBufferSize:       64 << 10, // holds a request with a typical segment
 		DisableCompression:    true,
 	}
 	client := &Client{address: address, scheme: "http", http: &http.Client{

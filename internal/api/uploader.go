@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -83,10 +84,13 @@ func (u *Uploader) Upload(ctx context.Context, epoch Epoch, segments [][]byte, r
 			return outcomes, err
 		}
 	}
-	var group errgroup.Group
+	group, untilError := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBatches)
 	for _, batch := range batches {
 		group.Go(func() error {
+			if err := untilError.Err(); err != nil {
+				return err
+			}
 			result, err := u.sendBatch(ctx, Upload{Epoch: epoch, Report: report}, batch.slot, segments[batch.start:batch.end])
 			copy(outcomes[batch.start:batch.end], result)
 			return err
@@ -129,7 +133,7 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot placement.
 		case result.Err == nil:
 			u.recordResponse(ctx, targets[:slices.Index(targets, result.Target)], result.Value.RosterVersion)
 			return result.Value.Outcomes, nil
-		case IsPermanent(result.Err), GetStatusCode(result.Err) == http.StatusConflict:
+		case IsPermanent(result.Err) && GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict:
 			return nil, result.Err
 		case failure == nil:
 			// A silent collector must not delay the retry of those that refused and may have recovered.
@@ -138,12 +142,16 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot placement.
 		failure = selectError(failure, result.Err)
 	}
 	u.recordResponse(ctx, targets, 0)
+	if permanent, found := errors.AsType[*input.Error](failure); found {
+		failure = permanent.Err // one collector with wrong credentials must not stop the agent
+	}
 	return nil, selectError(failure, ctx.Err())
 }
 
 // selectError returns the more informative error: a collector's refusal before a network error.
 func selectError(first, second error) error {
-	if first == nil || GetStatusCode(first) == 0 && GetStatusCode(second) != 0 {
+	isRefusal := func(err error) bool { return GetStatusCode(err) != 0 || IsPermanent(err) }
+	if first == nil || !isRefusal(first) && isRefusal(second) {
 		return second
 	}
 	return first
@@ -203,9 +211,6 @@ func (u *Uploader) refreshRoster(ctx context.Context) error {
 			u.roster = result.Value
 			u.mutex.Unlock()
 			return nil
-		}
-		if IsPermanent(result.Err) {
-			return result.Err
 		}
 		failure = selectError(failure, result.Err)
 	}

@@ -9,9 +9,7 @@ package catalog
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"net/http"
@@ -104,23 +102,6 @@ func Open(config Config) (*Catalog, error) {
 
 func generateID() string { return strings.ToLower(rand.Text()[:16]) }
 
-// becomeOnlyVoter commits a configuration of this collector alone, in a term that no former voter has reached.
-func (c *Catalog) becomeOnlyVoter() error {
-	join, err := json.Marshal(Command{ClusterID: generateID(), Join: &c.self})
-	if err != nil {
-		return err
-	}
-	configuration := raft.Configuration{Servers: []raft.Server{{ID: raft.ServerID(c.self.ID), Address: raft.ServerAddress(c.self.Address)}}}
-	term, index := c.log.getTerm()+1000, c.log.getLastPosition().Index
-	if err := errors.Join(c.log.SetUint64(currentTermKey, term), c.log.StoreLogs([]*raft.Log{
-		{Index: index + 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration)},
-		{Index: index + 2, Term: term, Type: raft.LogCommand, Data: join},
-	})); err != nil {
-		return err
-	}
-	return c.log.write(logRecord{Committed: index + 2})
-}
-
 // Handler serves the requests of other replicas, under PathPrefix.
 func (c *Catalog) Handler() http.Handler {
 	mux := http.NewServeMux()
@@ -143,17 +124,24 @@ func (c *Catalog) Run(ctx context.Context) error {
 		}
 		return nil
 	})
-	group.Go(func() error {
-		if err := c.runVoteGuard(ctx); err != nil {
-			return fmt.Errorf("start catalog: %w", err)
+	group.Go(func() error { return c.runRaft(ctx) })
+	err := group.Wait()
+	if node := c.raft.Load(); node != nil {
+		err = errors.Join(err, node.Shutdown().Error())
+	}
+	c.log.markCommitted(c.GetState().Index)
+	return errors.Join(err, c.log.file.Close())
+}
+
+func (c *Catalog) runRaft(ctx context.Context) error {
+	err := c.runVoteGuard(ctx)
+	for err == nil && wait.Sleep(ctx, retryInterval) {
+		c.log.markCommitted(c.GetState().Index)
+		if c.isOnlyPeerReplaced(ctx) {
+			err = c.restartAsOnlyVoter()
 		}
-		c.markCommitted(ctx)
-		if node := c.raft.Load(); node != nil {
-			return node.Shutdown().Error()
-		}
-		return nil
-	})
-	return errors.Join(group.Wait(), c.log.file.Close())
+	}
+	return err
 }
 
 // startRaft starts Raft as a follower that calls no election until enableElections.
@@ -175,18 +163,6 @@ func (c *Catalog) enableElections() error {
 	config := node.ReloadableConfig()
 	config.HeartbeatTimeout, config.ElectionTimeout = heartbeatTimeout, electionTimeout
 	return node.ReloadConfig(config)
-}
-
-// markCommitted records the applied index until ctx ends. After a restart without a majority, the
-// replica then still knows the roster and the registered epochs, so that ingest continues.
-func (c *Catalog) markCommitted(ctx context.Context) {
-	var marked uint64
-	for running := true; running; {
-		running = wait.Sleep(ctx, retryInterval)
-		if index := c.GetState().Index; index > marked && c.log.write(logRecord{Committed: index}) == nil {
-			marked = index
-		}
-	}
 }
 
 // Self returns this collector.

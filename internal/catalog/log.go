@@ -128,6 +128,17 @@ func (s *logStore) write(record logRecord) error {
 	return s.apply(record)
 }
 
+// markCommitted records that index is committed. After a restart without a majority, the replica
+// then still knows the roster and the registered epochs, so that ingest continues.
+func (s *logStore) markCommitted(index uint64) {
+	s.mutex.Lock()
+	isMarked := index <= s.committed
+	s.mutex.Unlock()
+	if !isMarked {
+		_ = s.write(logRecord{Committed: index}) // after an error, the next call tries again
+	}
+}
+
 func (s *logStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
 func (s *logStore) StoreLogs(entries []*raft.Log) error { return s.write(logRecord{Entries: entries}) }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -28,7 +29,7 @@ const (
 type transport struct {
 	catalog          *Catalog
 	requests         chan raft.RPC
-	processHeartbeat func(raft.RPC) // set while Raft is created
+	processHeartbeat atomic.Pointer[func(raft.RPC)] // set while Raft is created
 }
 
 func (t *transport) Consumer() <-chan raft.RPC { return t.requests }
@@ -41,7 +42,7 @@ func (t *transport) EncodePeer(_ raft.ServerID, address raft.ServerAddress) []by
 
 func (t *transport) DecodePeer(data []byte) raft.ServerAddress { return raft.ServerAddress(data) }
 
-func (t *transport) SetHeartbeatHandler(handler func(raft.RPC)) { t.processHeartbeat = handler }
+func (t *transport) SetHeartbeatHandler(handler func(raft.RPC)) { t.processHeartbeat.Store(&handler) }
 
 func (t *transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
 	return nil, raft.ErrPipelineReplicationNotSupported
@@ -111,7 +112,7 @@ func (t *transport) deliver(ctx context.Context, request any) (any, error) {
 	responses := make(chan raft.RPCResponse, 1)
 	rpc, requests := raft.RPC{Command: request, RespChan: responses}, t.requests
 	if r, ok := request.(*raft.AppendEntriesRequest); ok && r.PrevLogEntry == 0 && len(r.Entries) == 0 && r.LeaderCommitIndex == 0 {
-		t.processHeartbeat(rpc) // does not queue behind disk writes
+		(*t.processHeartbeat.Load())(rpc) // does not queue behind disk writes
 		requests = nil
 	}
 	for {

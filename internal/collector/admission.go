@@ -7,10 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/store"
+	"kilntrace/internal/timeline"
 )
 
 const (
@@ -45,9 +47,10 @@ func (b *byteBudget) reserve(size, limit int64) (release func(), err error) {
 
 // ingestState is the bookkeeping of the write path.
 type ingestState struct {
-	uploads, replicas byteBudget
-	decodeSlots       chan struct{}
-	claims            singleflight.Group
+	uploads, replicas  byteBudget
+	decodeSlots        chan struct{}
+	claims             singleflight.Group
+	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no room
 	// hostLocks are held shared from the ownership check of a write to its fsync. A takeover
 	// acquires the host's lock exclusively before it reads a watermark.
 	hostLocks [256]sync.RWMutex
@@ -130,4 +133,30 @@ func admitFrames(w http.ResponseWriter, r *http.Request, budget *byteBudget, isB
 		return err
 	}
 	return handle(body, frames)
+}
+
+// limitReads makes requests to next wait while the ranges in progress add up to maxReadSeconds.
+// A range counts as at most a quarter of that, since its size is limited too.
+func limitReads(next api.HandlerFunc) api.HandlerFunc {
+	const maxReadSeconds = 256
+	seconds := semaphore.NewWeighted(maxReadSeconds)
+	return func(w http.ResponseWriter, r *http.Request) error {
+		weight := int64(maxReadSeconds / 4)
+		if span, err := api.ParseRange(r.URL.Query()); err == nil { // next reports a bad range
+			weight = min(weight, 1+int64(measureRange(span)/time.Second))
+		}
+		if err := seconds.Acquire(r.Context(), weight); err != nil {
+			return err
+		}
+		defer seconds.Release(weight)
+		if err := http.NewResponseController(w).SetWriteDeadline(time.Now().Add(30 * time.Second)); err != nil {
+			return err
+		}
+		return next(w, r)
+	}
+}
+
+// measureRange returns the length of span, saturating instead of overflowing.
+func measureRange(span timeline.Range) time.Duration {
+	return time.Unix(0, span.End).Sub(time.Unix(0, span.Start))
 }

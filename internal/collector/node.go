@@ -74,7 +74,6 @@ type Node struct {
 	ingest      ingestState
 	repair      repairQueue
 	models      modelCache
-	statusSlots chan struct{}
 	observers   []func(segment.Header, bool)
 }
 
@@ -84,7 +83,7 @@ func Open(config Config) (_ *Node, err error) {
 	if config, err = normalizeConfig(config); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, logger: config.Logger, incarnation: rand.Text(), mux: http.NewServeMux(), statusSlots: make(chan struct{}, 2)}
+	n := &Node{config: config, logger: config.Logger, incarnation: rand.Text(), mux: http.NewServeMux()}
 	defer func() {
 		if err != nil {
 			n.releaseResources()

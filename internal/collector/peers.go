@@ -126,7 +126,7 @@ func (n *Node) describeSelf() heartbeat {
 	switch {
 	case n.catalog.GetState().IsDraining(status.ID):
 		status.State = api.CollectorDraining
-	case usage.FreeBytes < minFreeBytes:
+	case usage.FreeBytes < minFreeBytes+n.ingest.freeBytesAtRefusal.Load():
 		status.State = api.CollectorFull
 	case n.ingest.isSlow():
 		status.State = api.CollectorSlow

@@ -146,7 +146,7 @@ func (n *Node) readLocalSegments(ctx context.Context, request readRequest) (resp
 }
 
 func checkReadLength(span timeline.Range) error {
-	if length := time.Unix(0, span.End).Sub(time.Unix(0, span.Start)); length > maxReadLength {
+	if length := measureRange(span); length > maxReadLength {
 		return input.Errorf("a read of %s exceeds the limit of %s", length, maxReadLength)
 	}
 	return nil

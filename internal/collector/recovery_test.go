@@ -215,3 +215,14 @@ func TestBadConfigurationsAreRefused(t *testing.T) {
 	f.Stop(0)
 	checkRefusal(collector.Config{Listen: "127.0.0.1:0", DataDirectory: f.Directories[0], Bootstrap: true}, "restart with --join")
 }
+
+func TestClusterOfTwoSurvivesTheLossOfEitherDisk(t *testing.T) {
+	f, epoch := startFixture(t, 2, collectortest.Options{}), makeImportEpoch(1, 0, 8)
+	f.uploadTiles(epoch, 0, 8)
+	for index := range 2 {
+		f.wipeDisks(index)
+		f.Restart(index)
+		f.checkWindow(makeRange(0, 8), makePackets(epoch, 0, 8))
+		f.waitForCopies(0, 8, 2)
+	}
+}

@@ -184,6 +184,7 @@ func (n *Node) appendRecords(records []store.Record) error {
 		n.ingest.markSlow()
 	}
 	if errors.Is(err, store.ErrFull) {
+		n.ingest.freeBytesAtRefusal.Store(min(n.store.GetUsage().FreeBytes, api.MaxUploadSize))
 		return api.Errorf(http.StatusInsufficientStorage, "%v", err)
 	} else if err != nil {
 		return err

@@ -39,9 +39,9 @@ func (n *Node) registerRoutes() {
 			"POST " + api.SegmentsPath: n.serveUpload,
 		},
 		credentials.Reader: {
-			"GET " + api.SegmentsPath:              n.serveLocalSegments,
-			"GET " + api.WindowPath:                n.serveWindow,
-			"GET " + api.StatusPath:                n.serveStatus,
+			"GET " + api.SegmentsPath:              limitReads(n.serveLocalSegments),
+			"GET " + api.WindowPath:                limitReads(n.serveWindow),
+			"GET " + api.StatusPath:                limitReads(n.serveStatus),
 			"GET " + api.ModelsPath:                n.serveModelList,
 			"GET " + api.ModelsPath + "/{version}": n.serveModel,
 			"GET " + api.HoldsPath:                 n.serveHoldList,

@@ -105,15 +105,9 @@ func (n *Node) serveStatus(w http.ResponseWriter, r *http.Request) (err error) {
 		}
 	}
 	hostCount := max(1, len(n.catalog.GetState().Hosts))
-	length, limit := time.Unix(0, window.End).Sub(time.Unix(0, window.Start)), min(api.MaxStatusWindow, maxStatusWork/time.Duration(hostCount))
+	length, limit := measureRange(window), min(api.MaxStatusWindow, maxStatusWork/time.Duration(hostCount))
 	if length > limit {
 		return input.Errorf("a coverage window of %s exceeds the limit of %s for %d hosts", length, limit.Truncate(time.Second), hostCount)
-	}
-	select {
-	case n.statusSlots <- struct{}{}:
-		defer func() { <-n.statusSlots }()
-	case <-r.Context().Done():
-		return r.Context().Err()
 	}
 	api.WriteJSON(w, n.getStatus(r.Context(), window))
 	return nil
