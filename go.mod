@@ -16,6 +16,7 @@ require (
 	github.com/schollz/progressbar/v3 v3.19.1
 	github.com/spf13/cobra v1.10.2
 	github.com/spf13/pflag v1.0.9
+	github.com/zeebo/xxh3 v1.2.1
 	go.opentelemetry.io/collector/pdata v1.71.0
 	golang.org/x/net v0.60.0
 	golang.org/x/sync v0.25.0

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"kilntrace/internal/api"
@@ -58,7 +58,7 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 		config.Logger.Warn("the capture has no packets and covers no time; nothing to upload")
 		return nil
 	}
-	digest := xxhash.New()
+	digest := xxh3.New()
 	if err := recording.WriteContent(digest); err != nil {
 		return err
 	}

@@ -101,14 +101,9 @@ func (f Filter) compileIPv6(ipOffset uint32) program {
 
 // compileTransport expects the IP protocol in the accumulator and the IP header's size in register X.
 func (f Filter) compileTransport(ipOffset, sourceOffset, addressSize uint32) program {
-	var exclusions program
-	for _, endpoint := range f.Excluded {
-		if address := endpoint.Addr().Unmap().AsSlice(); len(address) == int(addressSize) {
-			exclusions = slices.Concat(exclusions,
-				compileExclusion(address, sourceOffset, endpoint.Port(), ipOffset),
-				compileExclusion(address, sourceOffset+addressSize, endpoint.Port(), ipOffset+2))
-		}
-	}
+	exclusions := slices.Concat(
+		f.compileExclusions(sourceOffset, addressSize, ipOffset),
+		f.compileExclusions(sourceOffset+addressSize, addressSize, ipOffset+2))
 	portTests := acceptPacket
 	if len(f.Ports) > 0 {
 		portTests = slices.Concat(f.compilePortTest(ipOffset), f.compilePortTest(ipOffset+2), rejectPacket)
@@ -119,17 +114,30 @@ func (f Filter) compileTransport(ipOffset, sourceOffset, addressSize uint32) pro
 		acceptPacket)
 }
 
-// compileExclusion rejects a packet that has both address and port, and continues otherwise.
-func compileExclusion(address []byte, addressOffset uint32, port uint16, portOffset uint32) program {
-	tests := rejectPacket
-	prependTest := func(load bpf.Instruction, value uint32) {
-		tests = slices.Concat(program{load, bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipFalse: uint8(len(tests))}}, tests)
+// compileExclusions rejects a packet whose address and port at the offsets are in f.Excluded, and
+// continues otherwise. It copies both to scratch memory first: the kernel expands each load from the packet
+// to a dozen instructions, and charges them against net.core.optmem_max.
+func (f Filter) compileExclusions(addressOffset, addressSize, portOffset uint32) program {
+	wordCount := int(addressSize / 4)
+	exclusions := program{bpf.LoadIndirect{Off: portOffset, Size: 2}, bpf.StoreScratch{N: wordCount}}
+	for index := range wordCount {
+		exclusions = append(exclusions, bpf.LoadAbsolute{Off: addressOffset + 4*uint32(index), Size: 4}, bpf.StoreScratch{N: index})
 	}
-	for offset := 0; offset < len(address); offset += 4 {
-		prependTest(bpf.LoadAbsolute{Off: addressOffset + uint32(offset), Size: 4}, binary.BigEndian.Uint32(address[offset:]))
+	for _, endpoint := range f.Excluded {
+		address, tests := endpoint.Addr().Unmap().AsSlice(), rejectPacket
+		if len(address) != int(addressSize) {
+			continue
+		}
+		prependTest := func(index int, value uint32) {
+			tests = slices.Concat(program{bpf.LoadScratch{N: index}, bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: value, SkipTrue: uint8(len(tests))}}, tests)
+		}
+		for index := range wordCount {
+			prependTest(index, binary.BigEndian.Uint32(address[4*index:]))
+		}
+		prependTest(wordCount, uint32(endpoint.Port()))
+		exclusions = append(exclusions, tests...)
 	}
-	prependTest(bpf.LoadIndirect{Off: portOffset, Size: 2}, uint32(port))
-	return tests
+	return exclusions
 }
 
 // compilePortTest accepts a packet whose port is in f.Ports, and continues otherwise.

@@ -59,7 +59,7 @@ func (p *Parser) parseIPv4(rest layer, result *Packet) SkipReason {
 		if totalLength < headerSize {
 			return Malformed
 		}
-		rest = rest.limitLength(totalLength)
+		rest = limitIPLength(rest, totalLength, result)
 	}
 	rest = rest.skipHeader(headerSize)
 	protocol, addresses := Protocol(header[9]), header[12:20]
@@ -82,9 +82,18 @@ func (p *Parser) parseIPv6(rest layer, result *Packet) SkipReason {
 	rest = rest.skipHeader(IPv6HeaderSize)
 	// Jumbograms and segmentation offload leave the payload length 0.
 	if payloadLength := int(binary.BigEndian.Uint16(header[4:])); payloadLength != 0 {
-		rest = rest.limitLength(payloadLength)
+		rest = limitIPLength(rest, payloadLength, result)
 	}
 	return p.parseIPPayload(Protocol(header[6]), header[8:40], rest, result)
+}
+
+// limitIPLength applies the length field of an IP header. Only a packet that an ICMP error quotes can be
+// longer than its frame.
+func limitIPLength(rest layer, length int, result *Packet) layer {
+	if length > rest.length && !result.Unreachable {
+		return rest
+	}
+	return rest.limitLength(length)
 }
 
 // parseIPPayload parses what follows an IP header. addresses is the source address followed by the

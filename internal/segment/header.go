@@ -2,8 +2,9 @@
 package segment
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
 
 	"kilntrace/internal/timeline"
 )
@@ -61,10 +62,8 @@ func appendHeader(encoded []byte, header *Header) []byte {
 	return append(append(encoded, flags, byte(len(header.Host))), header.Host...)
 }
 
-func computeHash(encoded []byte) [16]byte {
-	digest := sha256.Sum256(encoded[fieldsOffset:])
-	return [16]byte(digest[:])
-}
+// computeHash detects damage, not forgery: whoever can alter a segment can recompute any unkeyed hash.
+func computeHash(encoded []byte) [16]byte { return xxh3.Hash128(encoded[fieldsOffset:]).Bytes() }
 
 // splitSegment verifies encoded, and returns its header and its still compressed body.
 func splitSegment(encoded []byte) (Header, []byte, error) {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"kilntrace/internal/capture"
+	"kilntrace/internal/packet"
 )
 
 const (
@@ -27,11 +27,11 @@ func newMalformedError(format string, args ...any) error {
 }
 
 // MeasurePacket returns how much of MaxDecodedSize frame uses.
-func MeasurePacket(frame *capture.Packet) int { return len(frame.Data) + packetOverhead }
+func MeasurePacket(frame *packet.Frame) int { return len(frame.Data) + packetOverhead }
 
 // Encode returns the segment that holds packets, which must be sorted by time and lie in header.Range.
 // It ignores header.PacketCount and header.Hash. Equal arguments give equal bytes.
-func Encode(header Header, packets []capture.Packet) ([]byte, error) {
+func Encode(header Header, packets []packet.Frame) ([]byte, error) {
 	header.PacketCount = uint32(len(packets))
 	if err := errors.Join(header.validate(), validatePackets(&header, packets)); err != nil {
 		return nil, err
@@ -47,7 +47,7 @@ func Encode(header Header, packets []capture.Packet) ([]byte, error) {
 
 // Decode verifies a segment and returns its content, which does not alias encoded.
 // Whatever the input, it allocates at most a small multiple of MaxDecodedSize.
-func Decode(encoded []byte) (Header, []capture.Packet, error) {
+func Decode(encoded []byte) (Header, []packet.Frame, error) {
 	header, body, err := splitSegment(encoded)
 	if err != nil || header.PacketCount == 0 && len(body) == 0 {
 		return header, nil, err
@@ -62,7 +62,7 @@ func Decode(encoded []byte) (Header, []capture.Packet, error) {
 	return header, packets, nil
 }
 
-func validatePackets(header *Header, packets []capture.Packet) error {
+func validatePackets(header *Header, packets []packet.Frame) error {
 	previousTime, decodedSize := header.Range.Start, 0
 	for index := range packets {
 		frame := &packets[index]
