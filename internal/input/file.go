@@ -61,20 +61,29 @@ func OpenText(path string) (io.ReadCloser, error) {
 	return fileReader{transform.NewReader(file, unicode.BOMOverride(transform.Nop)), file.Close}, nil
 }
 
-// ReadYAML decodes the file at path into target. An unknown key is an error that names its line.
-// It returns the file's text, for Locate.
-func ReadYAML(path string, target any) ([]byte, error) {
+// ReadText returns the content of the text file at path, which must not exceed maxSize bytes.
+func ReadText(path string, maxSize int) ([]byte, error) {
 	file, err := OpenText(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, MaxYAMLSize+1))
+	text, err := io.ReadAll(io.LimitReader(file, int64(maxSize)+1))
 	if err != nil {
 		return nil, Errorf("%s: %w", path, err)
 	}
-	if len(text) > MaxYAMLSize {
-		return nil, Errorf("%s: file exceeds the limit of %d bytes", path, MaxYAMLSize)
+	if len(text) > maxSize {
+		return nil, Errorf("%s: file exceeds the limit of %d bytes", path, maxSize)
+	}
+	return text, nil
+}
+
+// ReadYAML decodes the file at path into target. An unknown key is an error that names its line.
+// It returns the file's text, for Locate.
+func ReadYAML(path string, target any) ([]byte, error) {
+	text, err := ReadText(path, MaxYAMLSize)
+	if err != nil {
+		return nil, err
 	}
 	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
 	if err := yaml.UnmarshalWithOptions(text, target, yaml.Strict()); err != nil {

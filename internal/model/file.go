@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"io"
 
 	"kilntrace/internal/input"
 )
@@ -25,14 +24,9 @@ type document struct {
 
 // Load reads and validates the model file at path.
 func Load(path string) (*Model, error) {
-	file, err := input.OpenText(path)
+	data, err := input.ReadText(path, MaxFileSize)
 	if err != nil {
 		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
-	if err != nil {
-		return nil, input.Errorf("%s: %w", path, err)
 	}
 	m, err := Parse(data)
 	if err != nil {

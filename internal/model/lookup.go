@@ -43,6 +43,14 @@ func (s *Step) IsMessage() bool {
 	return s.Operation == Call || s.Operation == Send || s.Operation == Reply
 }
 
+// CountOptions returns the length of Decision.Counts for a choice or a loop.
+func (s *Step) CountOptions() int {
+	if s.Operation == Loop {
+		return 2
+	}
+	return len(s.Branches)
+}
+
 // FindCase returns the first case that matches outcome, or nil.
 func (s *Step) FindCase(outcome string) *Case {
 	for index := range s.Cases {
@@ -63,6 +71,17 @@ func (s *Step) FindOutcome(reply string) *Outcome {
 	return nil
 }
 
+// ListSequences returns the step lists of the cases, then those of the branches.
+func (s *Step) ListSequences() (sequences []*[]Step) {
+	for index := range s.Cases {
+		sequences = append(sequences, &s.Cases[index].Steps)
+	}
+	for index := range s.Branches {
+		sequences = append(sequences, &s.Branches[index])
+	}
+	return sequences
+}
+
 // WalkSteps yields steps and all their descendants in pre-order.
 func WalkSteps(steps []Step) iter.Seq[*Step] {
 	return func(yield func(*Step) bool) { yieldSteps(steps, yield) }
@@ -74,13 +93,8 @@ func yieldSteps(steps []Step, yield func(*Step) bool) bool {
 		if !yield(step) {
 			return false
 		}
-		for _, branch := range step.Cases {
-			if !yieldSteps(branch.Steps, yield) {
-				return false
-			}
-		}
-		for _, branch := range step.Branches {
-			if !yieldSteps(branch, yield) {
+		for _, sequence := range step.ListSequences() {
+			if !yieldSteps(*sequence, yield) {
 				return false
 			}
 		}

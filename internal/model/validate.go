@@ -27,6 +27,11 @@ func (m *Model) Validate() error {
 	if limit := time.Duration(m.Parameters.MaxActivation); limit <= 0 || limit > MaxActivationLimit {
 		return fmt.Errorf("max_activation %v is outside (0s, %v]", limit, MaxActivationLimit)
 	}
+	for index, described := range m.Protocol.Types() {
+		if index >= len(m.Types) || fmt.Sprint(described) != fmt.Sprint(m.Types[index]) {
+			return fmt.Errorf("type %d differs from the protocol's type %q", index, described.Name)
+		}
+	}
 	v := validator{types: map[string]*wire.Type{}}
 	for index := range m.Types {
 		messageType := &m.Types[index]
@@ -106,11 +111,8 @@ func (v *validator) checkSteps(steps []Step, depth int) {
 		} else {
 			v.checkControlStep(step)
 		}
-		for _, branch := range step.Cases {
-			v.checkSteps(branch.Steps, depth+1)
-		}
-		for _, branch := range step.Branches {
-			v.checkSteps(branch, depth+1)
+		for _, sequence := range step.ListSequences() {
+			v.checkSteps(*sequence, depth+1)
 		}
 	}
 }
@@ -152,14 +154,13 @@ func (v *validator) checkMessageStep(step *Step) {
 }
 
 func (v *validator) checkControlStep(step *Step) {
-	optionCount := len(step.Branches)
+	optionCount := step.CountOptions()
 	switch step.Operation {
 	case Return:
 		v.require(len(step.Branches) == 0, "return step has branches")
 	case Choice, Parallel:
 		v.require(len(step.Branches) > 0, "%s step has no branches", step.Operation)
 	case Loop:
-		optionCount = 2
 		v.require(len(step.Branches) == 1, "loop has %d bodies", len(step.Branches))
 		v.require(step.MaxIterations >= 1 && step.MaxIterations <= MaxLoopIterations,
 			"max_iterations %d is outside [1, %d]", step.MaxIterations, MaxLoopIterations)
@@ -178,8 +179,7 @@ func (v *validator) checkControlStep(step *Step) {
 
 func (v *validator) checkFields(bindings []Binding, messageType *wire.Type) {
 	for _, binding := range bindings {
-		exists := slices.ContainsFunc(messageType.Fields, func(field wire.Field) bool { return field.Name == binding.Field })
-		v.require(exists, "type %q has no field %q", messageType.Name, binding.Field)
+		v.require(messageType.FindField(binding.Field) >= 0, "type %q has no field %q", messageType.Name, binding.Field)
 		v.checkBinding(&binding)
 	}
 }

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/infer"
+	"kilntrace/internal/input"
+	"kilntrace/internal/learn"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/describe"
+)
+
+type modelBuildOptions struct {
+	files         learn.Files
+	parameters    model.Parameters
+	maxActivation time.Duration
+	outputPath    string
+}
+
+func newModelBuildCommand() *cobra.Command {
+	var options modelBuildOptions
+	command := &cobra.Command{
+		Use:   "build --protocol FILE --deployment FILE [--structure FILE] --profile FILE... --output MODEL",
+		Short: "Learn a model from a test-environment profile",
+		Example: "  kilntrace model build --protocol protocol.yaml --deployment deployment.yaml \\\n" +
+			"    --structure structure.yaml --profile profile.jsonl --output site.model",
+		RunE: func(command *cobra.Command, args []string) error {
+			// A shell pattern after --profile expands to further arguments.
+			options.files.Profiles = append(options.files.Profiles, args...)
+			return options.buildModel(command)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.files.Protocol, "protocol", "", "protocol description `FILE`")
+	flags.StringVar(&options.files.Deployment, "deployment", "", "production deployment `FILE`")
+	flags.StringVar(&options.files.Structure, "structure", "", "`FILE` of static handlers (YAML) or a call graph (.dot, .gv); absent handlers are mined")
+	flags.StringArrayVar(&options.files.Profiles, "profile", nil, "profile `FILE` or directory: JSON lines, OTLP or Jaeger, also .gz or .zst; repeatable")
+	flags.StringVar(&options.outputPath, "output", "", "`MODEL` file to write")
+	flags.DurationVar(&options.maxActivation, "max-activation", learn.DefaultMaxActivation, "longest time from a call to its reply")
+	flags.StringVar(&options.parameters.Solver, "solver", "", "for benchmarks: \""+infer.GreedySolver+"\" selects the baseline solver")
+	flags.StringSliceVar(&options.parameters.DisabledEvidence, "disable-evidence", nil, "for benchmarks: `KINDS` of evidence that the solver ignores")
+	for _, name := range []string{"protocol", "deployment", "profile", "output"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func (o *modelBuildOptions) validate() error {
+	if o.maxActivation <= 0 || o.maxActivation > model.MaxActivationLimit {
+		return input.Errorf("--max-activation %v is outside (0s, %v]", o.maxActivation, model.MaxActivationLimit)
+	}
+	output, err := os.Stat(o.outputPath)
+	if err != nil {
+		return nil // nothing is replaced
+	}
+	if !output.Mode().IsRegular() {
+		return input.Errorf("--output %s is not a regular file", o.outputPath)
+	}
+	for _, path := range append([]string{o.files.Protocol, o.files.Deployment, o.files.Structure}, o.files.Profiles...) {
+		if source, err := os.Stat(path); err == nil && os.SameFile(source, output) {
+			return input.Errorf("--output %s would replace the input %s", o.outputPath, path)
+		}
+	}
+	return nil
+}
+
+func (o *modelBuildOptions) buildModel(command *cobra.Command) error {
+	if err := o.validate(); err != nil {
+		return err
+	}
+	o.parameters.MaxActivation = int64(o.maxActivation)
+	result, warnings, err := learn.BuildFromFiles(o.files, o.parameters)
+	if err != nil {
+		return err
+	}
+	for _, warning := range warnings {
+		command.PrintErrln("warning:", warning)
+	}
+	if _, err := infer.NewSolver(result); err != nil {
+		return err
+	}
+	data, err := result.Marshal()
+	if err != nil {
+		return err
+	}
+	if err := maybe.WriteFile(o.outputPath, data, 0o644); err != nil {
+		return input.Errorf("--output %s: %w", o.outputPath, err)
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), describe.Summarize(result))
+	return err
+}

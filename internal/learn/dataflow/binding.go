@@ -1,0 +1,135 @@
+package dataflow
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kilntrace/internal/model"
+)
+
+const (
+	// maxDistinctValues is the limit of model.Binding.Values.
+	maxDistinctValues = 32
+	// maxUnprovenTrials caps the trials of a copy that rests on equal names, since its values never varied.
+	maxUnprovenTrials = 10
+)
+
+// listOrigins returns the samples of a sent site that are not copies.
+func (s *site) listOrigins() []*sample {
+	if !s.copies.holds(copyPercent) {
+		return s.samples
+	}
+	return slices.DeleteFunc(slices.Clone(s.samples), func(current *sample) bool { return current.isCopy })
+}
+
+// needsVariable reports whether a site's cluster predicts any sent value.
+func (f *ruleFlow) needsVariable(index int) bool {
+	s := f.sites[index]
+	members := f.listMembers(s.cluster)
+	if s.cluster < 0 || len(members) > 1 {
+		return s.cluster < 0 || slices.ContainsFunc(members, func(member *site) bool { return member.isSent && member.copies.holds(copyPercent) })
+	}
+	repeats := f.tallies[indexPair{index, index}]
+	return repeats != nil && repeats.isSignificant() && repeats.holds(copyPercent)
+}
+
+func (f *ruleFlow) writeBindings(pooled fieldEvidence) {
+	bindings, keys := make([]model.Binding, len(f.sites)), map[int]int{}
+	weights := map[int]int{} // of the clusters that need a variable
+	for index, s := range f.sites {
+		origins := s.samples
+		if f.needsVariable(index) {
+			origins = s.listOrigins()
+			weights[s.cluster] += 1 + s.copies.matches
+		}
+		if !s.isSent {
+			continue
+		}
+		bindings[index] = f.describeOrigins(s, origins, pooled)
+		if s.isTraceWide {
+			origins = s.samples // on a host that has not seen the variable, another one can determine it
+		}
+		origins = s.selectIndependent(origins)
+		if key, found := f.findKey(s, origins); found {
+			keys[index] = key
+			if weights[key] += len(origins); !s.isDestination() {
+				bindings[index].Lookup = f.buildLookup(origins, key)
+			}
+		}
+	}
+	variables := allocateLocalVariables(weights)
+	for index, s := range f.sites {
+		if key, found := keys[index]; found {
+			bindings[index].Key = variables[key]
+		}
+		s.storeBinding(bindings[index], variables[s.cluster])
+	}
+}
+
+// allocateLocalVariables numbers the heaviest local clusters. A trace-wide cluster keeps its variable.
+func allocateLocalVariables(weights map[int]int) map[int]model.Variable {
+	variables, next := map[int]model.Variable{}, model.Variable(1)
+	for _, cluster := range slices.SortedFunc(maps.Keys(weights), func(a, b int) int { return cmp.Or(weights[b]-weights[a], a-b) }) {
+		if cluster < 0 {
+			variables[cluster] = model.Variable(cluster)
+		} else if next <= model.MaxVariables {
+			variables[cluster] = next
+			next++
+		}
+	}
+	return variables
+}
+
+// describeOrigins fills PerInstance and Values.
+func (f *ruleFlow) describeOrigins(s *site, origins []*sample, pooled fieldEvidence) (binding model.Binding) {
+	if s.isDestination() || len(origins) == 0 && (len(s.samples) > 0 || s.cluster < 0) {
+		return binding
+	}
+	binding.PerInstance = f.isPerInstance(s, origins, pooled)
+	values := &distribution{}
+	for _, current := range origins {
+		values.addValue(current.value)
+	}
+	if shared := pooled.timeoutValues[s.field]; len(origins) == 0 && s.onTimeout && s.isFailure && shared != nil && len(shared.counts) == 1 {
+		for value := range shared.counts {
+			values.addValue(value)
+		}
+	}
+	if len(values.counts) <= maxDistinctValues {
+		binding.Values = values.counts
+	}
+	return binding
+}
+
+func (s *site) storeBinding(binding model.Binding, variable model.Variable) {
+	binding.Field, binding.Variable = s.field, variable
+	if binding.Key == 0 {
+		binding.Lookup = nil
+	}
+	if variable != 0 && s.isSent {
+		if binding.Fresh = !s.copies.holds(copyPercent); !binding.Fresh {
+			binding.Matches, binding.Trials = s.copies.matches, s.copies.trials
+		}
+		if binding.Trials > maxUnprovenTrials && !s.isFailure && !s.hasVariedValues() {
+			binding.Matches, binding.Trials = binding.Matches*maxUnprovenTrials/binding.Trials, maxUnprovenTrials
+		}
+	}
+	switch {
+	case variable == 0 && binding.Key == 0 && !binding.PerInstance && len(binding.Values) == 0:
+	case s.isDestination():
+		s.step.Destination = &binding
+	default:
+		*s.bindings = append(*s.bindings, binding)
+	}
+}
+
+// hasVariedValues reports whether the site had two values at one component.
+func (s *site) hasVariedValues() bool {
+	for _, values := range s.byInstance {
+		if len(values.counts) > 1 {
+			return true
+		}
+	}
+	return false
+}
