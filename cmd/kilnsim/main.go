@@ -15,5 +15,6 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilnsim", Short: "Stand-in application, scorer and benchmarks"}
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newScoreCommand())
+	root.AddCommand(newAuditCommand())
 	return root
 }

@@ -46,21 +46,29 @@ func NewSolver(source *model.Model) (*Solver, error) {
 // SolveTile decides which run sent each outbound message of a tile. It solves all runs that are active
 // near the tile jointly; neighbouring tiles solve some of the same runs, and FindRun combines the results.
 func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*Solution, error) {
-	extent, err := readScope(s.library.Host(host), tile, observations)
+	p := s.problems.Get().(*problem)
+	defer s.problems.Put(p)
+	extent, err := p.solveTile(host, tile, observations)
 	if err != nil {
 		return nil, err
 	}
-	p := s.problems.Get().(*problem)
-	defer s.problems.Put(p)
+	return p.extractSolution(tile, extent.tiles[tile]), nil
+}
+
+// solveTile solves a tile, and once more if messages stay unexplained whose runs may have started earlier.
+func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
+	extent, err := readScope(p.solver.library.Host(host), tile, observations)
+	if err != nil {
+		return nil, err
+	}
 	p.load(host, extent)
 	p.solve()
-	if grown, err := extent.addCauses(p.listUnexplained(tile.Range())); err != nil {
-		return nil, err
-	} else if grown {
+	grown, err := extent.addCauses(p.listUnexplained(tile.Range()))
+	if grown {
 		p.load(host, extent)
 		p.solve()
 	}
-	return p.extractSolution(tile, extent.tiles[tile]), nil
+	return extent, err
 }
 
 func (s *Solver) loadTrie() *delay.Trie {

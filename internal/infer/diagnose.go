@@ -1,0 +1,58 @@
+package infer
+
+import (
+	"math"
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// ScoreRuns returns the solver's objective for hypothetical runs near a tile, in bits. Each run is given as
+// its trigger, unless that is a timer, and its outbound calls and events. Sums are comparable between sets
+// of runs that hold the same events. A run that no rule allows scores -Inf.
+func (s *Solver) ScoreRuns(host deployment.HostIndex, tile timeline.Tile, observations Observations, runs [][]*wire.Event) ([]float64, error) {
+	p := s.problems.Get().(*problem)
+	defer s.problems.Put(p)
+	if _, err := p.solveTile(host, tile, observations); err != nil {
+		return nil, err
+	}
+	scores := make([]float64, len(runs))
+	for index, run := range runs {
+		scores[index] = p.scoreRun(run)
+	}
+	return scores, nil
+}
+
+func (p *problem) scoreRun(members []*wire.Event) float64 {
+	const decisivePrice = 200 * logspace.Bit
+	p.roots, p.builder.Beam = p.roots[:0], wideBeam
+	for index, event := range p.window.Events {
+		p.assignment.Events[index].Price = -decisivePrice
+		if slices.Contains(members, event.Source) {
+			p.assignment.Events[index].Price = decisivePrice
+			p.addRoots(int32(index), math.MinInt32)
+		}
+	}
+	best := math.Inf(-1)
+	for _, root := range p.roots {
+		built, _ := p.builder.Build(root)
+		p.assignment.Lattices = append(p.assignment.Lattices[:0], built)
+		p.assignment.Decode()
+		var score logspace.Score
+		memberCount := 1
+		for _, index := range p.assignment.Lattices[0].Path {
+			edge := built.Edges[index]
+			if score += edge.Score; edge.Event != assign.None && edge.Event != root.Event {
+				memberCount++
+			}
+		}
+		if memberCount == len(members) {
+			best = max(best, float64(score)/float64(logspace.Bit))
+		}
+	}
+	return best
+}
