@@ -60,7 +60,7 @@ func (s *Solver) replay(moves []move) *Run {
 			r.steps[r.stack[next.depth+1]].TimedOut = true
 		}
 	}
-	hasHiddenStep := slices.ContainsFunc(moves, func(m move) bool { return m.event == nil })
+	hasHiddenStep := slices.ContainsFunc(r.steps, func(step Step) bool { return step.Event == nil })
 	if hasHiddenStep {
 		r.estimateTimes()
 	}
