@@ -117,11 +117,13 @@ func (e exchange) findFields(messageType *wire.Type) map[string]string {
 
 // findType returns the type of a call or event, and its fields.
 func (n *spanNames) findType(e exchange) (*wire.Type, map[string]string) {
-	names := []string{e.findAttribute(typeKey)}
-	names = append(names, e[0].name, e[1].name, e.findAttribute("rpc.method"), e[0].name[strings.LastIndexAny(e[0].name, "/.: ")+1:])
+	httpName, httpFields := n.matchHTTPRequest(e)
+	lastWord := e[0].name[strings.LastIndexAny(e[0].name, "/.: ")+1:]
+	names := []string{e.findAttribute(typeKey), httpName, e[0].name, e[1].name, e.findAttribute("rpc.method"), lastWord}
 	for _, name := range names {
 		if messageType := n.triggers[NormalizeName(name)]; messageType != nil {
 			fields := e.findFields(messageType)
+			maps.Copy(fields, httpFields)
 			return messageType, fields
 		}
 	}
@@ -136,7 +138,7 @@ func (n *spanNames) findType(e exchange) (*wire.Type, map[string]string) {
 // findReplyType returns the type that an attribute or the HTTP status names. Failing that, it returns the
 // first reply with the span's error status whose name extends the call's, or that follows the call.
 func (n *spanNames) findReplyType(e exchange, call string) *wire.Type {
-	if named := n.described[e.findAttribute(replyKey)]; named != nil {
+	if named := cmp.Or(n.described[e.findAttribute(replyKey)], n.described[n.matchHTTPStatus(e, call)]); named != nil {
 		return named
 	}
 	var candidates []string

@@ -71,34 +71,33 @@ func Load(path string, names Names) (*Structure, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := converter{path: path, text: text, names: names}
+	c := converter{names: names}
 	result, defined := &Structure{}, map[string]bool{}
 	for index, handler := range source.Handlers {
 		node := fmt.Sprintf("$.handlers[%d]", index)
 		rule := model.Rule{Class: handler.Class, Trigger: handler.Trigger}
 		c.requireClass(node+".class", rule.Class)
-		c.require(!defined[rule.Name()], node+".trigger", "handler %q is defined twice", rule.Name())
+		c.Require(!defined[rule.Name()], node+".trigger", "handler %q is defined twice", rule.Name())
 		defined[rule.Name()] = true
 		c.trigger, c.stepCount = rule.Trigger, 0
 		c.references = append(c.references, reference{node + ".trigger", rule.Trigger, wire.UnknownKind, false})
 		rule.Steps = c.convertSteps(node+".steps", handler.Steps, 0)
 		result.Rules = append(result.Rules, rule)
 	}
-	if result.Types = c.resolveTypes(); c.err != nil {
-		return nil, c.err
+	result.Types = c.resolveTypes()
+	if err := c.LocateErr(path, text); err != nil {
+		return nil, err
 	}
 	return result, nil
 }
 
 // converter turns YAML steps into model steps and keeps the first error. A node is a YAML path.
 type converter struct {
-	path       string
-	text       []byte
+	input.Validator
 	names      Names
 	references []reference
 	trigger    string // of the current handler
 	stepCount  int    // of the current handler
-	err        error
 }
 
 // reference is one use of a type name. The kind of a trigger is wire.UnknownKind.
@@ -108,22 +107,16 @@ type reference struct {
 	isSent     bool
 }
 
-func (c *converter) require(condition bool, node, format string, args ...any) {
-	if !condition && c.err == nil {
-		c.err = input.Errorf("%s:%d: %s", c.path, input.Locate(c.text, node), fmt.Sprintf(format, args...))
-	}
-}
-
 func (c *converter) requireClass(node, class string) {
-	c.require(c.names.Classes[class], node, "class %q is in neither the deployment nor the profile", class)
+	c.Require(c.names.Classes[class], node, "class %q is in neither the deployment nor the profile", class)
 }
 
 func (c *converter) convertSteps(node string, sources []step, depth int) []model.Step {
 	c.stepCount += len(sources)
-	c.require(depth <= model.MaxNestingDepth, node, "steps nest deeper than the limit of %d", model.MaxNestingDepth)
-	c.require(c.stepCount <= model.MaxRuleSteps, node, "handler exceeds the limit of %d steps", model.MaxRuleSteps)
+	c.Require(depth <= model.MaxNestingDepth, node, "steps nest deeper than the limit of %d", model.MaxNestingDepth)
+	c.Require(c.stepCount <= model.MaxRuleSteps, node, "handler exceeds the limit of %d steps", model.MaxRuleSteps)
 	var steps []model.Step
-	for index := 0; index < len(sources) && c.err == nil; index++ {
+	for index := 0; index < len(sources) && c.Err() == nil; index++ {
 		steps = append(steps, c.convertStep(fmt.Sprintf("%s[%d]", node, index), sources[index], depth+1)...)
 	}
 	return steps
@@ -135,7 +128,7 @@ func (c *converter) convertStep(node string, source step, depth int) (steps []mo
 		steps = append(steps, c.convertMessage(node+".call", model.Call, source.Call, depth))
 	}
 	if source.Send != nil {
-		c.require(source.Send.TimeoutMS == 0 && source.Send.Cases == nil, node, "send takes neither timeout_ms nor cases")
+		c.Require(source.Send.TimeoutMS == 0 && source.Send.Cases == nil, node, "send takes neither timeout_ms nor cases")
 		steps = append(steps, c.convertMessage(node+".send", model.Send, source.Send, depth))
 	}
 	if source.Reply != nil {
@@ -143,7 +136,7 @@ func (c *converter) convertStep(node string, source step, depth int) (steps []mo
 		steps = append(steps, model.Step{Operation: model.Reply, Message: *source.Reply})
 	}
 	if source.Return != nil {
-		c.require(*source.Return, node, "return must be true")
+		c.Require(*source.Return, node, "return must be true")
 		steps = append(steps, model.Step{Operation: model.Return})
 	}
 	if source.Choice != nil {
@@ -153,16 +146,16 @@ func (c *converter) convertStep(node string, source step, depth int) (steps []mo
 		steps = append(steps, c.convertBranches(node+".parallel", model.Parallel, source.Parallel, depth))
 	}
 	if loop := source.Loop; loop != nil {
-		c.require(loop.Max >= 1 && loop.Max <= model.MaxLoopIterations, node, "loop max %d is outside [1, %d]", loop.Max, model.MaxLoopIterations)
+		c.Require(loop.Max >= 1 && loop.Max <= model.MaxLoopIterations, node, "loop max %d is outside [1, %d]", loop.Max, model.MaxLoopIterations)
 		body := c.convertSteps(node+".loop.steps", loop.Steps, depth)
 		steps = append(steps, model.Step{Operation: model.Loop, MaxIterations: loop.Max, Branches: [][]model.Step{body}})
 	}
-	c.require(len(steps) == 1, node, "a step needs exactly one of call, send, reply, return, choice, parallel and loop")
+	c.Require(len(steps) == 1, node, "a step needs exactly one of call, send, reply, return, choice, parallel and loop")
 	return steps
 }
 
 func (c *converter) convertBranches(node string, operation model.Operation, sources [][]step, depth int) model.Step {
-	c.require(len(sources) > 0, node, "%s has no branches", operation)
+	c.Require(len(sources) > 0, node, "%s has no branches", operation)
 	result := model.Step{Operation: operation}
 	for index, source := range sources {
 		result.Branches = append(result.Branches, c.convertSteps(fmt.Sprintf("%s[%d]", node, index), source, depth))
@@ -172,10 +165,10 @@ func (c *converter) convertBranches(node string, operation model.Operation, sour
 
 func (c *converter) convertMessage(node string, operation model.Operation, source *message, depth int) model.Step {
 	fanout, limit := strings.ToLower(source.Fanout), model.MaxActivationLimit.Milliseconds()
-	c.require(source.To != "" && source.Message != "", node, "%s needs the keys to and message", operation)
+	c.Require(source.To != "" && source.Message != "", node, "%s needs the keys to and message", operation)
 	c.requireClass(node+".to", source.To)
-	c.require(fanout == "" || fanout == "one" || fanout == "all", node+".fanout", "fanout %q is neither one nor all", source.Fanout)
-	c.require(source.TimeoutMS >= 0 && source.TimeoutMS <= float64(limit), node+".timeout_ms", "timeout_ms %v is outside [0, %d]", source.TimeoutMS, limit)
+	c.Require(fanout == "" || fanout == "one" || fanout == "all", node+".fanout", "fanout %q is neither one nor all", source.Fanout)
+	c.Require(source.TimeoutMS >= 0 && source.TimeoutMS <= float64(limit), node+".timeout_ms", "timeout_ms %v is outside [0, %d]", source.TimeoutMS, limit)
 	c.references = append(c.references, reference{node + ".message", source.Message, operation.MessageKind(), true})
 	result := model.Step{
 		Operation: operation, Message: source.Message, To: source.To, FanoutAll: fanout == "all",
@@ -213,8 +206,8 @@ func (c *converter) resolveTypes() (added []wire.Type) {
 	}
 	for _, use := range c.references {
 		kind := max(c.names.Kinds[use.name], addedKinds[use.name])
-		c.require(kind != wire.UnknownKind, use.node, "message type %q is in neither the protocol nor the profile", use.name)
-		c.require(kind == use.kind || use.kind == wire.UnknownKind && kind != wire.KindReply, use.node,
+		c.Require(kind != wire.UnknownKind, use.node, "message type %q is in neither the protocol nor the profile", use.name)
+		c.Require(kind == use.kind || use.kind == wire.UnknownKind && kind != wire.KindReply, use.node,
 			"%q is %s; expected %s", use.name, kindDescriptions[kind], kindDescriptions[use.kind])
 	}
 	return added

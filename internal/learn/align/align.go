@@ -102,6 +102,7 @@ func (e *Environment) MayBeTruncated(trigger *profile.Message) bool {
 type Result struct {
 	Paths    []Path
 	Unparsed []*profile.Message
+	Work     int // steps that the search visited
 }
 
 // refinementRounds is how often ambiguous activations are parsed again with the statistics of all parses.
@@ -130,6 +131,7 @@ func (e *Environment) Align(rule *model.Rule, triggers []*profile.Message) Resul
 			}
 		}
 	}
+	result.Work = p.work
 	return result
 }
 

@@ -23,10 +23,13 @@ func (p *parser) canMatch(step *model.Step, index int) bool {
 // parseMessage matches a step with the earliest unused message of its type. In a parallel step that one
 // may belong to another branch, so later ones are tried too.
 func (p *parser) parseMessage(step *model.Step, state thread, next func(thread)) {
-	candidateCount := 0
+	candidateCount, firstUnused := 0, slices.Index(p.used, false)
 	for index, message := range p.trigger.Children {
 		if !p.canMatch(step, index) {
 			continue
+		}
+		if !state.inParallel && p.trigger.Children[firstUnused].SendTime < message.SendTime-reorderTolerance {
+			return // no later step could match the earlier message
 		}
 		if message.SendTime >= state.time-reorderTolerance {
 			candidateCount++

@@ -30,7 +30,8 @@ type parser struct {
 	used        []bool // parallel to trigger.Children
 	unusedCount int
 	executions  []Execution
-	budget      int
+	workLimit   int
+	work        int // steps visited, over all activations
 
 	best       Path
 	parseCount int
@@ -64,7 +65,7 @@ func (p *parser) parseActivation(trigger *profile.Message) {
 	p.trigger, p.truncatable = trigger, p.environment.MayBeTruncated(trigger)
 	p.unusedCount = len(trigger.Children)
 	p.used = append(p.used[:0], make([]bool, p.unusedCount)...)
-	p.budget = baseBudget + budgetPerMessage*p.unusedCount
+	p.workLimit = p.work + baseBudget + budgetPerMessage*p.unusedCount
 	p.best, p.parseCount = Path{Cost: math.Inf(1)}, 0
 	p.parseSteps(p.rule.Steps, thread{time: trigger.ReceiveTime, failed: trigger.Failure}, p.acceptParse)
 }
@@ -83,7 +84,7 @@ func (p *parser) pushExecution(execution Execution) { p.executions = append(p.ex
 func (p *parser) popExecution()                     { p.executions = p.executions[:len(p.executions)-1] }
 
 func (p *parser) parseSteps(steps []model.Step, state thread, next func(thread)) {
-	if p.budget--; p.budget < 0 || state.cost > p.best.Cost+ambiguityMargin {
+	if p.work++; p.work > p.workLimit || state.cost > p.best.Cost+ambiguityMargin {
 		return
 	}
 	if len(steps) == 0 || state.stopped {

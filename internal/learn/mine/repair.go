@@ -11,7 +11,7 @@ import (
 
 const (
 	maxRepairRounds  = 8
-	maxEditsPerRound = 2000
+	maxRepairWork    = 5_000_000 // in units of align.Result.Work; about a second
 	repairSampleSize = 48
 )
 
@@ -19,19 +19,20 @@ const (
 // inferred timeout, an edit only adds paths. triggers holds all activations of the rule.
 func Repair(environment *align.Environment, rule *model.Rule, triggers, unparsed []*profile.Message) {
 	r := repairer{detector: newFanoutDetector(environment, triggers), timeouts: inferTimeouts(triggers)}
-	for round := 0; round < maxRepairRounds && len(unparsed) > 0; round++ {
+	for round, work := 0, 0; round < maxRepairRounds && work < maxRepairWork && len(unparsed) > 0; round++ {
 		sample := unparsed[:min(len(unparsed), repairSampleSize)]
 		r.listMessages(sample)
-		bestCount, bestCost, trial, editCount := 0, 0.0, *rule, 0
+		bestCount, bestCost, trial := 0, 0.0, *rule
 		for trial.Steps = range r.listEdits(rule.Steps) {
-			paths, cost := environment.Align(&trial, sample).Paths, 0.0
+			result := environment.Align(&trial, sample)
+			paths, cost := result.Paths, 0.0
 			for _, path := range paths {
 				cost += path.Cost
 			}
 			if len(paths) > bestCount || len(paths) == bestCount && cost < bestCost {
 				rule.Steps, bestCount, bestCost = trial.Steps, len(paths), cost
 			}
-			if editCount++; editCount == maxEditsPerRound {
+			if work += result.Work + len(rule.Steps); work >= maxRepairWork {
 				break
 			}
 		}
