@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,10 @@ import (
 	"kilntrace/internal/credentials"
 	"kilntrace/internal/input"
 )
+
+// liveAgentThreadCount bounds the CPU that capturing takes from the application, and saves the runtime
+// from waking a garbage collection worker on every core (journal/agent.md).
+const liveAgentThreadCount = 2
 
 type agentFlags struct {
 	host, readPath, spoolDirectory    string
@@ -142,6 +147,7 @@ func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) 
 	if err := cmp.Or(spoolError, bufferError, portsError); err != nil {
 		return err
 	}
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), liveAgentThreadCount))
 	f.tap.BufferSize, f.tap.Filter.Ports = int(bufferSize), ports
 	directory, err := spool.LockDirectory(f.spoolDirectory)
 	if err != nil {

@@ -33,12 +33,11 @@ type CaptureConfig struct {
 	Spool  *spool.Spool
 	// FlushTimeout is how long to continue uploading at shutdown. The rest stays in the spool.
 	FlushTimeout time.Duration
-
-	readClock func() clockReading // replaced by tests
 }
 
 type liveAgent struct {
 	CaptureConfig
+	startTime time.Time
 	metrics   *metrics
 	sender    *sender
 	spooled   chan struct{} // signals a new segment in the spool
@@ -50,11 +49,8 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 	if err := config.normalize(); err != nil {
 		return err
 	}
-	if config.readClock == nil {
-		config.readClock = readSystemClock
-	}
-	a := &liveAgent{CaptureConfig: config, metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
-	clock := a.readClock()
+	a := &liveAgent{CaptureConfig: config, startTime: time.Now(), metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
+	clock := readClock(a.startTime)
 	writer := newSpoolWriter(a, clock.wall)
 	sealer := newSealer(max(clock.wall, writer.end), clock)
 	a.sender = newSender(config.Config, writer.epoch, a.metrics)
@@ -87,9 +83,9 @@ func (a *liveAgent) readTap(sealer *sealer, isStopping func() bool, drafts chan<
 	for {
 		batch, tapError := a.Tap.ReadBatch()
 		if stop == nil && isStopping() {
-			stop = new(a.readClock())
+			stop = new(readClock(a.startTime))
 		}
-		clock := a.readClock()
+		clock := readClock(a.startTime)
 		a.metrics.capturedPackets.Add(float64(len(batch.Packets)))
 		sealer.addBatch(batch, clock)
 		isLast := tapError != nil || stop != nil && (sealer.watermark-sealDelay > stop.wall || clock.monotonic-stop.monotonic > drainTimeout)

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -23,6 +25,7 @@ const (
 	// ringBlockTimeout is the age at which the kernel hands over a partly filled block. At low rates
 	// the ring therefore bridges a pause of this long per block.
 	ringBlockTimeout = 50 * time.Millisecond
+	idleReadTimeout  = 2 * ringBlockTimeout
 	minRingBlocks    = 4
 	vlanTagSize      = 4
 	macAddressSize   = 6
@@ -36,6 +39,10 @@ type ring struct {
 
 	socketMutex sync.Mutex // orders SetFilter and Close
 	socket      int
+	file        *os.File // owns socket
+	// poller waits in the runtime's network poller. A blocking poll(2) keeps the runtime's monitor thread
+	// spinning, which costs more CPU than the capture itself (journal/agent.md).
+	poller syscall.RawConn
 
 	blockIndex     int    // the oldest block that the kernel has not got back
 	isBlockLent    bool   // the caller holds the packets of blockIndex
@@ -59,7 +66,7 @@ func OpenTap(options TapOptions) (Tap, error) {
 		r.linkType, socketType = packet.LinkEthernet, unix.SOCK_RAW
 	}
 	// Protocol 0 receives nothing until bind, so no packet bypasses the filter.
-	if r.socket, err = unix.Socket(unix.AF_PACKET, socketType|unix.SOCK_CLOEXEC, 0); err != nil {
+	if r.socket, err = unix.Socket(unix.AF_PACKET, socketType|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0); err != nil {
 		return nil, fmt.Errorf("interface %q: open a packet socket, which requires CAP_NET_RAW: %w", device.Name, err)
 	}
 	if err := r.configureSocket(options); err != nil {
@@ -69,7 +76,11 @@ func OpenTap(options TapOptions) (Tap, error) {
 	return r, nil
 }
 
-func (r *ring) configureSocket(options TapOptions) error {
+func (r *ring) configureSocket(options TapOptions) (err error) {
+	r.file = os.NewFile(uintptr(r.socket), r.device.Name)
+	if r.poller, err = r.file.SyscallConn(); err != nil {
+		return err
+	}
 	if err := r.SetFilter(options.Filter); err != nil {
 		return err
 	}
@@ -123,7 +134,7 @@ func (r *ring) Close() (err error) {
 	if r.memory != nil {
 		err = unix.Munmap(r.memory)
 	}
-	err = errors.Join(err, unix.Close(r.socket))
+	err = errors.Join(err, r.file.Close())
 	r.socket, r.memory = -1, nil
 	return err
 }
@@ -144,7 +155,7 @@ func (r *ring) ReadBatch() (Batch, error) {
 	}
 	block, header := r.getBlock()
 	if !isRetired(header) {
-		boundTime, err := r.waitForBlock()
+		boundTime, err := r.waitForBlock(header)
 		if err != nil {
 			return Batch{}, fmt.Errorf("interface %q: %w", r.device.Name, err)
 		}
@@ -185,16 +196,13 @@ func (r *ring) releaseBlock() error {
 }
 
 // waitForBlock waits briefly for a retired block. It returns a time at which the socket was still bound.
-func (r *ring) waitForBlock() (int64, error) {
-	descriptors := []unix.PollFd{{Fd: int32(r.socket), Events: unix.POLLIN}}
-	if _, err := unix.Poll(descriptors, int(ringBlockTimeout.Milliseconds())*3/2); err != nil && err != unix.EINTR {
-		return 0, err
+func (r *ring) waitForBlock(header *unix.TpacketHdrV1) (int64, error) {
+	err := r.file.SetReadDeadline(time.Now().Add(idleReadTimeout))
+	if err == nil {
+		err = r.poller.Read(func(uintptr) bool { return isRetired(header) })
 	}
-	if descriptors[0].Revents&unix.POLLERR != 0 {
-		// The link went down, and capture resumes when it is up. Reading the error clears it.
-		if _, err := unix.GetsockoptInt(r.socket, unix.SOL_SOCKET, unix.SO_ERROR); err != nil {
-			return 0, err
-		}
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return 0, err
 	}
 	boundTime := time.Now().UnixNano()
 	address, err := unix.Getsockname(r.socket)

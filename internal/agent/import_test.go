@@ -1,0 +1,70 @@
+package agent
+
+import (
+	"bytes"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/capture"
+	"kilntrace/internal/capture/capturetest"
+	"kilntrace/internal/collector/collectortest"
+	"kilntrace/internal/input"
+	"kilntrace/internal/timeline"
+)
+
+// openRecording returns rotated files with an absent middle file, drops, and a day without packets at the end.
+func openRecording(t *testing.T, packetCount int) *capture.Recording {
+	frames, directory := capturetest.GenerateTraffic(t, packetCount, 100), t.TempDir()
+	capturetest.WriteFile(t, filepath.Join(directory, "first.pcap"), capturetest.EncodePcap(t, frames[:packetCount/3]))
+	var last bytes.Buffer
+	writer := capture.NewWriter(&last)
+	frames = frames[packetCount/2:]
+	for _, frame := range frames {
+		requireNoError(t, writer.WritePacket("eth0", frame, ""))
+	}
+	requireNoError(t, writer.WriteStatistics("eth0", timeline.Range{Start: frames[0].Time, End: startTime + int64(24*time.Hour)}, 5))
+	requireNoError(t, writer.Flush())
+	capturetest.WriteFile(t, filepath.Join(directory, "last.pcapng"), last.Bytes())
+	recording, err := capture.OpenRecording(directory)
+	requireNoError(t, err)
+	t.Cleanup(func() { recording.Close() })
+	return recording
+}
+
+func TestImportedWindowsEqualThoseOfTheFiles(t *testing.T) {
+	cluster := collectortest.Start(t, 3, collectortest.Options{})
+	uploader, err := api.NewUploader(cluster.Addresses, nil)
+	requireNoError(t, err)
+	defer uploader.Close()
+	recording, config := openRecording(t, 3000), ImportConfig{Config: Config{Host: "a", Uploader: uploader}}
+	for range 2 {
+		requireNoError(t, Import(t.Context(), recording, config))
+	}
+	for _, offset := range []time.Duration{-time.Second, 7100 * time.Millisecond, 28 * time.Second, 12 * time.Hour, 24*time.Hour - time.Second} {
+		span := timeline.Range{Start: startTime + int64(offset), End: startTime + int64(offset+10*time.Second)}
+		expected, err := recording.ReadWindow(t.Context(), "a", span)
+		requireNoError(t, err)
+		actual, err := cluster.Client(0).ReadWindow(t.Context(), "a", span)
+		requireNoError(t, err)
+		capturetest.RequireEqualFrames(t, actual.Packets, expected.Packets)
+		if !slices.Equal(actual.Missing, expected.Missing) || !slices.Equal(actual.Drops, expected.Drops) {
+			t.Errorf("offset %s: missing %v and drops %v, expected %v and %v", offset, actual.Missing, actual.Drops, expected.Missing, expected.Drops)
+		}
+	}
+	if err := Import(t.Context(), openRecording(t, 2000), config); !input.IsError(err) || !strings.Contains(err.Error(), "another capture") {
+		t.Errorf("a different capture of the same time gave %v, expected an input error", err)
+	}
+}
+
+func TestImportFailsIfNoCollectorEverResponds(t *testing.T) {
+	uploader := &fakeUploader{}
+	uploader.isDown.Store(true)
+	err := Import(t.Context(), openRecording(t, 30), ImportConfig{Config: Config{Host: "a", Uploader: uploader}, ConnectTimeout: time.Millisecond})
+	if !input.IsError(err) || !strings.Contains(err.Error(), errUnreachable.Error()) {
+		t.Errorf("error is %v, expected an input error with the cause", err)
+	}
+}
