@@ -2,7 +2,6 @@
 package deployment
 
 import (
-	"net/netip"
 	"sync"
 )
 
@@ -29,9 +28,9 @@ type Deployment struct {
 
 // Host is one machine.
 type Host struct {
-	Name      string       `json:"name"`
-	Addresses []netip.Addr `json:"addresses"`
-	Captured  *bool        `json:"captured,omitempty"`
+	Name      string    `json:"name"`
+	Addresses Addresses `json:"addresses"`
+	Captured  *bool     `json:"captured,omitempty"`
 }
 
 // IsCaptured reports whether the host has a tap.

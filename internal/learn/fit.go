@@ -2,10 +2,8 @@ package learn
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"kilntrace/internal/learn/mine"
 	"kilntrace/internal/model"
@@ -15,15 +13,11 @@ import (
 
 // forEachRule calls visit for all rules concurrently.
 func forEachRule(rules []model.Rule, visit func(index int, rule *model.Rule)) {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	var group sync.WaitGroup
 	for index := range rules {
-		group.Go(func() error {
-			visit(index, &rules[index])
-			return nil
-		})
+		group.Go(func() { visit(index, &rules[index]) })
 	}
-	_ = group.Wait() // no task returns an error
+	group.Wait()
 }
 
 func cloneSteps(steps []model.Step) []model.Step {

@@ -98,7 +98,7 @@ func BenchmarkHeldOut(b *testing.B) {
 		for _, size := range []int{3_000, 10_000, 100_000} {
 			b.Run(fmt.Sprintf("%s/messages=%d", application, size), func(b *testing.B) {
 				unparsedCount, totalCount := 0, 0
-				for seed := uint64(11); seed <= 18; seed++ {
+				for seed := uint64(101); seed <= 110; seed++ {
 					unparsed, total := countHeldOut(b, application, seed, size)
 					unparsedCount, totalCount = unparsedCount+unparsed, totalCount+total
 				}

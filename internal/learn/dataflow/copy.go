@@ -38,7 +38,6 @@ func (f *ruleFlow) compareSites() {
 
 // mergeProfiledSites gives one variable to the sites whose profiled values are equal.
 func (f *ruleFlow) mergeProfiledSites(aliases aliasSet) {
-	f.compareSites()
 	for _, pair := range sortByEvidence(f.tallies) {
 		source, target, comparison := f.sites[pair.first], f.sites[pair.second], f.tallies[pair]
 		isPlausible := comparison.isSignificant() || aliasSet(nil).areRelated(source, target) || comparison.holds(100) && f.isRenamedFailureCode(source, target)

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"kilntrace/internal/learn/align"
 	"kilntrace/internal/model"
@@ -20,11 +21,18 @@ import (
 // Learn fills the bindings of rules, whose outcomes must be complete. paths is parallel to rules.
 func Learn(rules []model.Rule, paths [][]align.Path, types map[string]*wire.Type, messages []*profile.Message) {
 	traces := findTraceVariables(messages)
-	aliases := aliasSet{}
 	flows := make([]*ruleFlow, len(rules))
+	var group sync.WaitGroup
 	for index := range rules {
-		flows[index] = newRuleFlow(&rules[index], paths[index], types, traces)
-		flows[index].mergeProfiledSites(aliases)
+		group.Go(func() {
+			flows[index] = newRuleFlow(&rules[index], paths[index], types, traces)
+			flows[index].compareSites()
+		})
+	}
+	group.Wait()
+	aliases := aliasSet{}
+	for _, flow := range flows {
+		flow.mergeProfiledSites(aliases)
 	}
 	for _, flow := range flows {
 		flow.mergeUnprofiledSites(aliases)
@@ -32,8 +40,9 @@ func Learn(rules []model.Rule, paths [][]align.Path, types map[string]*wire.Type
 	}
 	fields := poolFieldEvidence(flows)
 	for _, flow := range flows {
-		flow.writeBindings(fields)
+		group.Go(func() { flow.writeBindings(fields) })
 	}
+	group.Wait()
 }
 
 const (
