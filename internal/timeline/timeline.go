@@ -21,6 +21,9 @@ func (r Range) Intersect(other Range) Range {
 // Overlaps reports whether r and other share an instant.
 func (r Range) Overlaps(other Range) bool { return !r.Intersect(other).IsEmpty() }
 
+// Widen returns r extended by margin at both ends.
+func (r Range) Widen(margin int64) Range { return Range{r.Start - margin, r.End + margin} }
+
 // TileLength is the length of a tile in nanoseconds.
 const TileLength = int64(250 * time.Millisecond)
 
@@ -34,6 +37,9 @@ func TileAt(t int64) Tile {
 	}
 	return Tile(t / TileLength)
 }
+
+// CountTiles returns the least number of tiles whose total length is at least duration.
+func CountTiles(duration int64) int { return int((duration + TileLength - 1) / TileLength) }
 
 // Range returns the interval that t covers.
 func (t Tile) Range() Range { return Range{int64(t) * TileLength, int64(t+1) * TileLength} }

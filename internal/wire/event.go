@@ -1,6 +1,11 @@
 package wire
 
-import "kilntrace/internal/timeline"
+import (
+	"slices"
+	"unsafe"
+
+	"kilntrace/internal/timeline"
+)
 
 // Origin says which tap an event comes from.
 type Origin uint8
@@ -28,8 +33,12 @@ type Event struct {
 	// when its last byte and every earlier byte of the flow had arrived.
 	EffectiveTime int64
 	Uncertainty   int64 // half-width of the range around EffectiveTime; 0 for Captured
+	PeerTime      int64 // for Recovered, the raw capture time at the peer's tap
 	Call          *Ref  // for a reply, its call (which may be Lost); nil if the call was not found
 	Origin        Origin
+	// DeliveryUnknown marks a Recovered inbound datagram with no other sign of tap loss around it: the
+	// network may have lost it instead.
+	DeliveryUnknown bool
 }
 
 // Ref returns the reference to e.
@@ -42,4 +51,26 @@ type Observation struct {
 	PossibleLoss []timeline.Range
 	// Missing lists the absent coverage on which Events depends.
 	Missing []timeline.Missing
+	// OptionalMissing lists the ranges beyond the fixed neighbourhood that were searched and never captured.
+	OptionalMissing []timeline.Missing
+}
+
+// Size returns the approximate memory use of o in bytes.
+func (o *Observation) Size() int { return int(unsafe.Sizeof(*o)) + MeasureEvents(o.Events) }
+
+// ListMissing returns all absent coverage on which o depends.
+func (o *Observation) ListMissing() []timeline.Missing {
+	return slices.Concat(o.Missing, o.OptionalMissing)
+}
+
+// MeasureEvents returns the approximate memory use of events in bytes.
+func MeasureEvents(events []Event) int {
+	size := len(events) * int(unsafe.Sizeof(Event{}))
+	for i := range events {
+		size += len(events[i].Fields) * int(unsafe.Sizeof(Value{}))
+		if events[i].Call != nil {
+			size += int(unsafe.Sizeof(Ref{}))
+		}
+	}
+	return size
 }

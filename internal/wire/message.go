@@ -83,6 +83,7 @@ type Message struct {
 	Type     TypeIndex
 	From, To deployment.ComponentIndex
 	Peer     deployment.HostIndex // the host at the other end
+	Size     uint32               // in bytes; 0 if unknown
 	Kind     Kind
 	Outbound bool
 	Failure  bool

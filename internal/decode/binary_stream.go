@@ -1,0 +1,145 @@
+package decode
+
+import (
+	"time"
+
+	"kilntrace/internal/timeline"
+)
+
+const (
+	// contextSegmentCount is the number of segments before a tile from which framing starts. By the tile's
+	// first byte it has then found the message boundaries, whatever the opaque bytes hold.
+	contextSegmentCount = 6
+	// chainLength is the number of headers after a candidate header that must be valid too.
+	chainLength = 2
+	// maxLookahead is how long after its tile the last byte of a message may arrive.
+	maxLookahead = int64(time.Second)
+)
+
+// decodeStream adds the messages of one direction of a TCP connection.
+func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
+	lowest, isContiguous, found := findLowestSequence(c.getSegments(0, direction))
+	if !found {
+		return
+	}
+	s := &c.streams[direction]
+	if !isContiguous || !b.frameContinuation(c, direction, lowest) {
+		first := c.findFirstTransmission(direction, lowest)
+		for last := 0; last <= timeline.CountTiles(maxLookahead); last++ {
+			b.frameStream(c, direction, c.assembleStream(direction, lowest, first, last))
+			if !b.needsLaterTile(c, direction, last) {
+				break
+			}
+		}
+	}
+	if len(s.pieces) == 0 {
+		return
+	}
+	position := s.pieces[0].start
+	for _, message := range c.extents[direction] {
+		if message.start > position {
+			c.countUndecoded(s, extent{position, message.start})
+		}
+		position = message.end
+		if when, _ := s.describeExtent(message); c.span.Contains(when.first) {
+			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getBytes(message.start), message.end-message.start, when)
+		}
+	}
+	c.countUndecoded(s, extent{position, s.pieces[len(s.pieces)-1].end})
+}
+
+// frameContinuation frames a tile whose segments are contiguous from lowest on, with only the last
+// segments of the previous tile. It fails unless they end at lowest and the tile ends with a message.
+func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Direction, lowest uint32) bool {
+	previous := c.getSegments(-1, direction)
+	for i := range previous {
+		if Subtract(previous[i].GetEnd(), lowest) > 0 {
+			return false
+		}
+	}
+	if len(previous) == 0 || previous[len(previous)-1].GetEnd() != lowest {
+		return false
+	}
+	s := &c.streams[direction]
+	s.reset(lowest)
+	s.addSegments(previous[max(0, len(previous)-contextSegmentCount):])
+	s.addSegments(c.getSegments(0, direction))
+	s.finish()
+	b.frameStream(c, direction, s)
+	return !b.needsLaterTile(c, direction, 0)
+}
+
+// needsLaterTile reports whether the stream, which reaches to the tile at offset last, lacks bytes that a
+// message of the current tile waits for. Beyond the next tile, only unacknowledged bytes can follow.
+func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction Direction, last int) bool {
+	s, extents := &c.streams[direction], c.extents[direction]
+	final := len(s.pieces) - 1
+	for final >= 0 && !c.span.Contains(s.pieces[final].segment.Time) {
+		final--
+	}
+	if final < 0 {
+		return false
+	}
+	needed := s.pieces[final].end + b.HeaderSize
+	for i := len(extents) - 1; i >= 0 && extents[i].end >= s.pieces[final].end; i-- {
+		if needed = s.pieces[final].end; extents[i].start < needed {
+			needed = extents[i].end
+		}
+	}
+	for i := 0; i < len(s.pieces) && s.pieces[i].end < needed; i++ {
+		end := s.pieces[i].end
+		if (i+1 == len(s.pieces) || s.pieces[i+1].start > end) && (last == 0 || !c.isAcknowledged(direction, s.getSequence(end)+1)) {
+			return true
+		}
+	}
+	return false
+}
+
+// frameStream stores the extents of the messages whose headers s holds.
+func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *stream) {
+	extents := c.extents[direction][:0]
+	for position, found := s.findCaptured(-1 << 31); found; position, found = s.findCaptured(position) {
+		data := s.getBytes(position)
+		size := b.readSize(data)
+		if size > 0 {
+			followsMessage := len(extents) > 0 && extents[len(extents)-1].end == position
+			startsSegment := func() bool { return s.pieces[s.findPiece(position)].segment.Sequence == s.getSequence(position) }
+			if followsMessage && b.isPlausible(c, direction, data) || b.isSynchronized(c, direction, data, startsSegment()) {
+				extents = append(extents, extent{position, position + size})
+				position += size
+				continue
+			}
+		}
+		position++
+	}
+	c.extents[direction] = extents
+}
+
+// isPlausible reports whether a header at which the previous message ends is credible.
+func (b *binaryCodec) isPlausible(c *connectionDecoder, direction Direction, data []byte) bool {
+	if b.Magic != nil {
+		return true
+	}
+	header := b.readHeader(c, direction, data)
+	return header.hasComponents || header.message != nil
+}
+
+// isSynchronized reports whether a message starts at data, of which nothing earlier is framed. Its type and
+// components must be known; at the start of a segment with a magic, either suffices. Its length must
+// lead to further valid headers, as far as data reaches.
+func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, data []byte, startsSegment bool) bool {
+	header := b.readHeader(c, direction, data)
+	isDescribed := header.message != nil
+	if !(header.hasComponents && isDescribed || startsSegment && b.Magic != nil && (header.hasComponents || isDescribed)) {
+		return false
+	}
+	for range chainLength {
+		if data = data[min(b.readSize(data), len(data)):]; len(data) < b.HeaderSize {
+			break
+		}
+		if b.readSize(data) == 0 || !b.isPlausible(c, direction, data) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,184 @@
+// Package decode turns the packets of one tap into application messages and evidence of loss.
+//
+// It works in two steps. ParseWindow groups the packets of one tile by connection. DecodeTile reassembles
+// and decodes the messages that start in one tile, and reads other tiles only as far as a connection
+// needs them. Both are pure functions, so a result does not depend on what was decoded before.
+package decode
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/packet"
+	"kilntrace/internal/protocol"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// codec decodes one protocol.
+type codec interface {
+	// decodeConnection adds the messages of c that start in its tile to c's output.
+	decodeConnection(c *connectionDecoder)
+}
+
+// datagramCodec is a codec whose datagrams are numbered within their flow.
+type datagramCodec interface {
+	// numberDatagram returns the sequence number of the first message of payload, and the number of
+	// messages, which is 0 if payload is not of the protocol.
+	numberDatagram(payload []byte) (first, count uint32)
+	// getSequenceBits returns the width at which those numbers wrap, at most 32.
+	getSequenceBits() int
+}
+
+// Decoder decodes the protocols of one description. It is safe for concurrent use.
+type Decoder struct {
+	description *protocol.Description
+	site        *deployment.Deployment
+	types       []wire.Type
+	codecs      []codec // parallel to description.Protocols
+	workspaces  sync.Pool
+}
+
+// NewDecoder returns a decoder. If site is nil, it decodes the packets of any addresses and leaves every
+// host and component unknown.
+func NewDecoder(description *protocol.Description, site *deployment.Deployment) *Decoder {
+	d := &Decoder{description: description, site: site, types: description.Types()}
+	d.workspaces.New = func() any { return &workspace{} }
+	for i := range description.Protocols {
+		d.codecs = append(d.codecs, newCodec(&description.Protocols[i]))
+	}
+	return d
+}
+
+func newCodec(p *protocol.Protocol) codec {
+	return newBinaryCodec(p)
+}
+
+// PacketReader returns the packets of one host in tile. It never returns nil.
+type PacketReader func(tile timeline.Tile) *Packets
+
+// workspace holds the buffers that successive calls of DecodeTile reuse.
+type workspace struct {
+	events  []wire.Event
+	order   []eventKey
+	extents [2][]extent // of the framed TCP messages of the current connection, by Direction
+	streams [2]stream
+}
+
+type eventKey struct {
+	time  int64
+	index int
+}
+
+// connectionDecoder is the input and output of a codec for one connection in one tile.
+type connectionDecoder struct {
+	*Decoder
+	*workspace
+	history
+	host   deployment.HostIndex
+	span   timeline.Range // of the tile
+	tap    *Tap
+	values []wire.Value // unused storage for field values
+}
+
+// DecodeTile returns the messages of host whose first byte was first captured in tile.
+func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *Tap {
+	buffers := d.workspaces.Get().(*workspace)
+	defer d.workspaces.Put(buffers)
+	packets := read(tile)
+	c := &connectionDecoder{Decoder: d, workspace: buffers, host: host, span: tile.Range(), tap: &Tap{Counters: packets.Counters}}
+	for i := range packets.Connections {
+		c.history = newHistory(&packets.Connections[i], tile, read)
+		c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
+		d.codecs[c.current.Protocol].decodeConnection(c)
+		c.addHoles()
+		c.addSignals()
+	}
+	c.tap.Events = buffers.takeSortedEvents()
+	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
+	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
+	return c.tap
+}
+
+// takeSortedEvents empties w.events into a slice sorted by time. Equal times keep their order.
+func (w *workspace) takeSortedEvents() []wire.Event {
+	w.order = w.order[:0]
+	for i := range w.events {
+		w.order = append(w.order, eventKey{w.events[i].Time, i})
+	}
+	slices.SortFunc(w.order, func(a, b eventKey) int {
+		if a.time != b.time {
+			return cmp.Compare(a.time, b.time)
+		}
+		return a.index - b.index
+	})
+	sorted := make([]wire.Event, len(w.events))
+	for i, key := range w.order {
+		sorted[i] = w.events[key.index]
+	}
+	w.events = w.events[:0]
+	return sorted
+}
+
+// addEvent appends a message of unknown type. The pointer is valid until the next call.
+func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size int, when arrival) *wire.Event {
+	c.events = append(c.events, wire.Event{})
+	event := &c.events[len(c.events)-1]
+	event.ID.Flow, event.ID.Sequence = c.current.GetFlow(direction), sequence
+	event.Peer, event.Outbound, event.Size = c.current.Peer, direction == Outbound, uint32(size)
+	event.Type, event.From, event.To = wire.UnknownType, deployment.UnknownComponent, deployment.UnknownComponent
+	event.Time, event.EffectiveTime, event.Uncertainty = when.first, when.readable, when.uncertainty
+	event.Origin, event.PeerTime, event.DeliveryUnknown = when.origin, when.peerTime, when.deliveryUnknown
+	if event.Outbound {
+		event.EffectiveTime = when.first
+	}
+	return event
+}
+
+// allocateFields returns absent values for the fields of message's type.
+func (c *connectionDecoder) allocateFields(message *protocol.Message) []wire.Value {
+	const blockLength = 256
+	count := len(c.types[message.Type].Fields)
+	if count == 0 {
+		return nil
+	}
+	if len(c.values) < count {
+		c.values = make([]wire.Value, max(count, blockLength))
+	}
+	fields := c.values[:count:count]
+	c.values = c.values[count:]
+	return fields
+}
+
+// setType gives event the type of message. A lost event takes only the kind.
+func (c *connectionDecoder) setType(event *wire.Event, message *protocol.Message, fields []wire.Value) {
+	event.Kind = message.Kind
+	if event.Origin != wire.Lost {
+		event.Type, event.Fields, event.Failure = message.Type, fields, c.types[message.Type].IsFailure(fields)
+	}
+}
+
+func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time int64) *Signal {
+	c.tap.Signals = append(c.tap.Signals, Signal{
+		Kind: kind, Time: time, Flow: c.current.GetFlow(direction), Peer: c.current.Peer, Outbound: direction == Outbound,
+	})
+	return &c.tap.Signals[len(c.tap.Signals)-1]
+}
+
+// addSignals adds the signals of the transport layer.
+func (c *connectionDecoder) addSignals() {
+	for direction := range directionCount {
+		for i := range c.current.Segments[direction] {
+			if segment := &c.current.Segments[direction][i]; segment.Flags&packet.RST != 0 {
+				c.addSignal(Reset, direction, segment.Time)
+			} else if segment.Flags&packet.FIN != 0 {
+				c.addSignal(Close, direction, segment.Time)
+			}
+		}
+	}
+	for _, rejection := range c.current.Rejections {
+		c.addSignal(Unreachable, rejection.Direction, rejection.Time)
+	}
+}

@@ -1,0 +1,68 @@
+package decode
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/timeline"
+)
+
+const (
+	// lookback is how long before a segment its earlier transmission is always found.
+	lookback = int64(time.Second)
+	// maxLookback is that time for a segment that is not acknowledged, and for a series of retransmissions.
+	maxLookback = int64(16 * time.Second)
+)
+
+// history gives access to one connection in the tiles around the one being decoded.
+type history struct {
+	current, previous *Connection
+	tile              timeline.Tile
+	read              PacketReader
+}
+
+func newHistory(current *Connection, tile timeline.Tile, read PacketReader) history {
+	return history{current: current, previous: read(tile - 1).FindConnection(current.Flow), tile: tile, read: read}
+}
+
+// getSegments returns the segments of the tile at offset from the current one.
+func (h *history) getSegments(offset int, direction Direction) []Segment {
+	switch offset {
+	case 0:
+		return h.current.Segments[direction]
+	case -1:
+		return h.previous.Segments[direction]
+	}
+	return h.read(h.tile + timeline.Tile(offset)).FindConnection(h.current.Flow).Segments[direction]
+}
+
+// isAcknowledged reports whether the current or the next tile acknowledges direction's bytes before end.
+func (h *history) isAcknowledged(direction Direction, end uint32) bool {
+	for offset := range 2 {
+		if slices.ContainsFunc(h.getSegments(offset, direction.Reverse()), func(s Segment) bool { return s.Acknowledges(end) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
+// sequence on, and at most -1. The search ends at a segment that was sent before those bytes.
+func (h *history) findFirstTransmission(direction Direction, sequence uint32) int {
+	earliest := -1
+	for offset := -1; offset >= -timeline.CountTiles(maxLookback); offset-- {
+		segments := h.getSegments(offset, direction)
+		if len(segments) > 0 {
+			earliest = offset
+		}
+		for i := range segments {
+			if Subtract(segments[i].GetEnd(), sequence) <= 0 {
+				return earliest
+			}
+		}
+		if earliest-offset == timeline.CountTiles(lookback)-1 && h.isAcknowledged(direction, sequence+1) {
+			break
+		}
+	}
+	return earliest
+}

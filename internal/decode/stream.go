@@ -1,0 +1,199 @@
+package decode
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"kilntrace/internal/packet"
+	"kilntrace/internal/wire"
+)
+
+// extent is a half-open range of positions in a stream.
+type extent struct{ start, end int }
+
+// piece is the part of a segment that no earlier segment holds.
+type piece struct {
+	extent
+	segment *Segment
+	offset  int // of its first byte in stream.data
+	// runEnd is the position at which the contiguous captured bytes that include its first one end.
+	runEnd int
+	// readable is when it and every earlier piece had arrived.
+	readable int64
+}
+
+// stream is a reassembled part of one direction of a TCP connection. A position is the distance of a
+// sequence number from base.
+type stream struct {
+	base   uint32
+	pieces []piece // sorted and disjoint
+	data   []byte
+	cursor int // the result of the last findPiece
+}
+
+func (s *stream) reset(base uint32) {
+	*s = stream{base: base, pieces: s.pieces[:0], data: s.data[:0]}
+}
+
+func (s *stream) getSequence(position int) uint32 { return s.base + uint32(position) }
+
+// addSegments adds the bytes that s lacks. Segments must be added in time order, and before finish.
+func (s *stream) addSegments(segments []Segment) {
+	for i := range segments {
+		segment := &segments[i]
+		if segment.Length == 0 || segment.Flags&packet.RST != 0 {
+			continue
+		}
+		start := Subtract(segment.Sequence, s.base)
+		added := piece{extent: extent{start, start + int(segment.Length)}, segment: segment}
+		if len(s.pieces) == 0 || s.pieces[len(s.pieces)-1].end <= start {
+			s.pieces = append(s.pieces, added)
+		} else {
+			s.insertPiece(added)
+		}
+	}
+}
+
+// insertPiece inserts the parts of added that lie between the existing pieces.
+func (s *stream) insertPiece(added piece) {
+	for index := s.findPiece(added.start); added.start < added.end; index++ {
+		if index == len(s.pieces) || added.start < s.pieces[index].start {
+			part := added
+			if index < len(s.pieces) {
+				part.end = min(part.end, s.pieces[index].start)
+			}
+			s.pieces = slices.Insert(s.pieces, index, part)
+		}
+		added.start = s.pieces[index].end
+	}
+}
+
+// finish copies the captured bytes of the pieces into s.data.
+func (s *stream) finish() {
+	s.data = s.data[:0]
+	var readable int64
+	for i := range s.pieces {
+		p := &s.pieces[i]
+		skipped, payload := Subtract(s.getSequence(p.start), p.segment.Sequence), p.segment.Payload
+		captured := payload[min(skipped, len(payload)):min(skipped+p.end-p.start, len(payload))]
+		if i == 0 || p.start-s.pieces[i-1].end > maxStreamHole {
+			readable = p.segment.Time
+		}
+		readable = max(readable, p.segment.Time)
+		p.offset, p.runEnd, p.readable = len(s.data), p.start+len(captured), readable
+		s.data = append(s.data, captured...)
+	}
+	for i := len(s.pieces) - 2; i >= 0; i-- {
+		if s.pieces[i].runEnd == s.pieces[i+1].start {
+			s.pieces[i].runEnd = s.pieces[i+1].runEnd
+		}
+	}
+}
+
+// findPiece returns the index of the first piece that ends after position, or len(s.pieces).
+func (s *stream) findPiece(position int) int {
+	for index := s.cursor; index < min(s.cursor+2, len(s.pieces)); index++ {
+		if s.pieces[index].start <= position && position < s.pieces[index].end {
+			s.cursor = index
+			return index
+		}
+	}
+	s.cursor = sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].end > position })
+	return s.cursor
+}
+
+// getBytes returns the contiguous captured bytes from position on.
+func (s *stream) getBytes(position int) []byte {
+	if index := s.findPiece(position); index < len(s.pieces) {
+		if p := &s.pieces[index]; p.start <= position && position < p.runEnd {
+			return s.data[p.offset+position-p.start : p.offset+p.runEnd-p.start]
+		}
+	}
+	return nil
+}
+
+// findCaptured returns the first position from position on that holds a captured byte.
+func (s *stream) findCaptured(position int) (captured int, found bool) {
+	for index := s.findPiece(position); index < len(s.pieces); index++ {
+		if captured = max(position, s.pieces[index].start); captured < s.pieces[index].runEnd {
+			return captured, true
+		}
+	}
+	return 0, false
+}
+
+// arrival says when and from which tap the bytes of a message came.
+type arrival struct {
+	first, readable int64
+	uncertainty     int64
+	peerTime        int64
+	origin          wire.Origin
+	deliveryUnknown bool
+}
+
+func describeSegment(segment *Segment) arrival {
+	when := arrival{first: segment.Time, readable: segment.Time, uncertainty: int64(segment.Uncertainty)}
+	if segment.Recovered {
+		when.origin, when.peerTime, when.deliveryUnknown = wire.Recovered, segment.PeerTime, segment.DeliveryUnknown
+	}
+	return when
+}
+
+// describeExtent returns the arrival of message, whose first byte must be in s, and whether s has a
+// segment for each of its bytes. The origin is Lost unless one tap alone has them all.
+func (s *stream) describeExtent(message extent) (when arrival, isComplete bool) {
+	index := s.findPiece(message.start)
+	when = describeSegment(s.pieces[index].segment)
+	position, missedByPeer := message.start, false
+	for ; position < message.end && index < len(s.pieces) && s.pieces[index].start <= position; index++ {
+		p := &s.pieces[index]
+		position, when.readable, missedByPeer = p.end, p.readable, missedByPeer || p.segment.MissedByPeer
+		if p.segment.Recovered {
+			when.origin, when.uncertainty = wire.Recovered, max(when.uncertainty, int64(p.segment.Uncertainty))
+			when.peerTime = cmp.Or(when.peerTime, p.segment.PeerTime)
+		}
+	}
+	if position < message.end || missedByPeer && when.origin == wire.Recovered {
+		when.origin = wire.Lost
+	}
+	return when, position >= message.end
+}
+
+// findLowestSequence returns the lowest sequence number of the payloads of segments, and whether they
+// follow each other without a hole or overlap.
+func findLowestSequence(segments []Segment) (lowest uint32, isContiguous, found bool) {
+	var next uint32
+	for i := range segments {
+		segment := &segments[i]
+		if segment.Length == 0 {
+			continue
+		}
+		isContiguous = !found || isContiguous && segment.Sequence == next
+		if !found || Subtract(segment.Sequence, lowest) < 0 {
+			lowest = segment.Sequence
+		}
+		next, found = segment.GetEnd(), true
+	}
+	return lowest, isContiguous, found
+}
+
+// assembleStream reassembles one direction from the tiles at the offsets first to last.
+func (c *connectionDecoder) assembleStream(direction Direction, base uint32, first, last int) *stream {
+	s := &c.streams[direction]
+	s.reset(base)
+	for offset := first; offset <= last; offset++ {
+		s.addSegments(c.getSegments(offset, direction))
+	}
+	s.finish()
+	return s
+}
+
+// countUndecoded counts the captured bytes of skipped that arrived in the current tile.
+func (c *connectionDecoder) countUndecoded(s *stream, skipped extent) {
+	for index := s.findPiece(skipped.start); index < len(s.pieces) && s.pieces[index].start < skipped.end; index++ {
+		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) {
+			c.tap.UndecodedByteCount += max(0, min(p.end, p.runEnd, skipped.end)-max(p.start, skipped.start))
+		}
+	}
+}

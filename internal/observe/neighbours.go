@@ -1,0 +1,51 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/model"
+)
+
+// findNeighbours returns, by host and sorted, the other captured hosts to which a rule of one of its
+// components can send, or from which one can receive.
+func findNeighbours(m *model.Model) [][]deployment.HostIndex {
+	targetClasses := map[string][]string{}
+	for i := range m.Rules {
+		rule := &m.Rules[i]
+		for step := range model.WalkSteps(rule.Steps) {
+			if step.To != "" && !slices.Contains(targetClasses[rule.Class], step.To) {
+				targetClasses[rule.Class] = append(targetClasses[rule.Class], step.To)
+			}
+		}
+	}
+	site := m.Deployment
+	neighbours := make([][]deployment.HostIndex, len(site.Hosts))
+	addNeighbour := func(host, neighbour deployment.HostIndex) {
+		if index, found := slices.BinarySearch(neighbours[host], neighbour); !found && host != neighbour && site.Hosts[neighbour].IsCaptured() {
+			neighbours[host] = slices.Insert(neighbours[host], index, neighbour)
+		}
+	}
+	for i := range site.Components {
+		senderHost := site.GetComponentHost(deployment.ComponentIndex(i))
+		for _, receiver := range listReceivers(site, &site.Components[i], targetClasses[site.Components[i].Class]) {
+			addNeighbour(senderHost, site.GetComponentHost(receiver))
+			addNeighbour(site.GetComponentHost(receiver), senderHost)
+		}
+	}
+	return neighbours
+}
+
+// listReceivers returns the peers of sender, or without that key the instances of targetClasses.
+func listReceivers(site *deployment.Deployment, sender *deployment.Component, targetClasses []string) (receivers []deployment.ComponentIndex) {
+	for _, name := range sender.Peers {
+		peer, _ := site.FindComponent(name)
+		receivers = append(receivers, peer)
+	}
+	if sender.Peers == nil {
+		for _, class := range targetClasses {
+			receivers = append(receivers, site.ListClassComponents(class)...)
+		}
+	}
+	return receivers
+}

@@ -1,0 +1,196 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/decode"
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/packet"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+const (
+	// maxSkew is the largest clock difference at which packets are recovered from a peer.
+	maxSkew = int64(2 * time.Second)
+	// assumedSkew bounds the clock difference to a peer with which the host has no packet in common.
+	assumedSkew = int64(10 * time.Millisecond)
+	// anchorLookback is how far back such a packet is searched.
+	anchorLookback = int64(2 * time.Second)
+	// minShiftEvidence is the number of unmatched packets from which a skew above one tile is suspected.
+	minShiftEvidence = 8
+)
+
+// peerTap is what one repair has read of the tap of one peer. Its tiles are on the peer's clock.
+type peerTap struct {
+	*repair
+	peer deployment.HostIndex
+	// shift is the number of tiles by which the host's clock is ahead of the peer's, rounded toward zero.
+	shift       timeline.Tile
+	exchanges   map[timeline.Tile]*decode.Packets
+	comparisons map[timeline.Tile]*comparison
+	searched    []timeline.Tile // whose absent segments have been recovered
+}
+
+// peerTile names a tile of a peer.
+type peerTile struct {
+	tap  *peerTap
+	tile timeline.Tile
+}
+
+// fetchExchanges reads, in one batch, those of tiles that have not been read.
+func (r *repair) fetchExchanges(tiles []peerTile) {
+	var requests []ExchangeRequest
+	for _, next := range tiles {
+		if next.tap.exchanges[next.tile] == nil {
+			next.tap.exchanges[next.tile] = &decode.Packets{}
+			requests = append(requests, ExchangeRequest{Host: next.tap.peer, Peer: r.host, Tile: next.tile})
+		}
+	}
+	if len(requests) == 0 || r.err != nil {
+		return
+	}
+	exchanges, err := r.store.ReadExchanges(requests)
+	if r.err = err; err != nil {
+		return
+	}
+	for i, request := range requests {
+		r.peers[request.Host].exchanges[request.Tile] = exchanges[i]
+		for _, missing := range exchanges[i].Missing {
+			if missing.Reason != timeline.NotCaptured { // findUnfilled adds those that leave a hole unfilled
+				r.missing = append(r.missing, missing)
+			}
+		}
+	}
+}
+
+func (p *peerTap) readExchange(tile timeline.Tile) *decode.Packets {
+	p.fetchExchanges([]peerTile{{p, tile}})
+	return p.exchanges[tile]
+}
+
+func (p *peerTap) compareTile(tile timeline.Tile) *comparison {
+	if p.comparisons[tile] == nil {
+		p.comparisons[tile] = p.compareTaps(p.readExchange(tile), tile+p.shift)
+	}
+	return p.comparisons[tile]
+}
+
+// findShift sets p.shift if the host's tap holds the peer's packets of tile more than one tile away.
+func (p *peerTap) findShift(tile timeline.Tile) bool {
+	const step = 3 // compareTaps reads this many tiles
+	for distance := step; distance <= timeline.CountTiles(maxSkew)+1; distance += step {
+		for _, center := range []timeline.Tile{tile - timeline.Tile(distance), tile + timeline.Tile(distance)} {
+			if clock := p.compareTaps(p.readExchange(tile), center).clock; !clock.isEmpty() {
+				p.shift = timeline.Tile(clock.anchors[0].offset / timeline.TileLength)
+				clear(p.comparisons)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listTiles returns the peer's tiles that cover spans, which are on the host's clock.
+func (p *peerTap) listTiles(spans []timeline.Range) (tiles []peerTile) {
+	if same := p.compareTile(p.tile); same.clock.isEmpty() && len(same.absent) >= minShiftEvidence {
+		p.findShift(p.tile)
+	}
+	clock := &p.compareTile(p.tile).clock
+	for _, span := range spans {
+		if clock.isEmpty() {
+			span = span.Widen(assumedSkew)
+		} else {
+			first, last := clock.anchors[0].offset, clock.anchors[len(clock.anchors)-1].offset
+			span = timeline.Range{Start: span.Start - max(first, last), End: span.End - min(first, last)}.Widen(max(clock.latency, 0) + clock.jitter)
+		}
+		for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+			tiles = append(tiles, peerTile{p, tile})
+		}
+	}
+	return tiles
+}
+
+// findClock returns the clock map of the nearest tile that has anchors, or nil. It depends only on tile,
+// so every repair gives a packet of the peer the same time, and exactly one repair includes it.
+func (p *peerTap) findClock(tile timeline.Tile) *clockMap {
+	candidates := []timeline.Tile{tile, tile - 1, tile + 1}
+	for distance := 2; distance <= timeline.CountTiles(anchorLookback); distance++ {
+		candidates = append(candidates, tile-timeline.Tile(distance))
+	}
+	for _, candidate := range candidates {
+		if candidate == tile || p.hasLocalTraffic(candidate+p.shift) {
+			if clock := &p.compareTile(candidate).clock; !clock.isEmpty() {
+				return clock
+			}
+		}
+	}
+	return nil
+}
+
+func (p *peerTap) hasLocalTraffic(tile timeline.Tile) bool {
+	return slices.ContainsFunc(p.readPackets(tile).Connections, func(c decode.Connection) bool { return c.Peer == p.peer })
+}
+
+// recoverTile adds the segments of the peer's tile that the host's tap missed to the repair.
+func (p *peerTap) recoverTile(tile timeline.Tile) {
+	if slices.Contains(p.searched, tile) {
+		return
+	}
+	p.searched = append(p.searched, tile)
+	absentSegments := p.compareTile(tile).absent
+	if len(absentSegments) == 0 {
+		return
+	}
+	clock := p.findClock(tile)
+	if clock == nil && p.findShift(tile) {
+		return
+	}
+	for _, absent := range absentSegments {
+		segment := *absent.Segment
+		uncertainty := assumedSkew
+		if clock != nil {
+			segment.Time, uncertainty = clock.convertTime(absent.Time, absent.direction)
+		}
+		segment.Recovered, segment.PeerTime, segment.Uncertainty = true, absent.Time, int32(min(uncertainty, timeline.TileLength))
+		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
+			p.recovered = append(p.recovered, recoveredSegment{segment, absent, tile})
+		}
+	}
+}
+
+// isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
+// host at localTime, can have done so.
+func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64) bool {
+	if sent.connection.Flow.Transport == wire.UDP {
+		return !slices.ContainsFunc(sent.connection.Rejections, func(rejection decode.Rejection) bool {
+			return rejection.Direction == decode.Outbound && rejection.Time >= sent.Time && rejection.Time < sent.Time+burstRadius
+		})
+	}
+	if isAcknowledged, isDecided := findOutcome(sent.Segment, sent.connection); isDecided {
+		return isAcknowledged
+	}
+	isRefused := false
+	for _, local := range p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime)) {
+		for i := range local.Segments[decode.Outbound] {
+			answer := &local.Segments[decode.Outbound][i]
+			if answer.Acknowledges(sent.GetEnd()) && answer.Time-localTime < tile.Range().End-sent.Time {
+				return true
+			}
+			isRefused = isRefused || answer.Flags&packet.RST != 0
+		}
+	}
+	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
+	return isAcknowledged || !isDecided && !isRefused
+}
+
+// findOutcome reports whether the sender's connection shows that sent was acknowledged or retransmitted,
+// and whether the acknowledgement came first.
+func findOutcome(sent *decode.Segment, connection *decode.Connection) (isAcknowledged, isDecided bool) {
+	received, transmitted := connection.Segments[decode.Inbound], connection.Segments[decode.Outbound]
+	acknowledgement := slices.IndexFunc(received, func(s decode.Segment) bool { return s.Acknowledges(sent.GetEnd()) })
+	retransmission := slices.IndexFunc(transmitted, func(s decode.Segment) bool { return s.Time > sent.Time && sent.Sequence-s.Sequence < s.Length })
+	isAcknowledged = acknowledgement >= 0 && (retransmission < 0 || received[acknowledgement].Time < transmitted[retransmission].Time)
+	return isAcknowledged, isAcknowledged || retransmission >= 0
+}

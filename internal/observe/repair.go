@@ -1,0 +1,264 @@
+package observe
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+	"unsafe"
+
+	"kilntrace/internal/decode"
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/packet"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+const (
+	// burstRadius is how far from a missed packet its loss burst may reach.
+	burstRadius = int64(10 * time.Millisecond)
+	// maxAcknowledgementDelay is how long before a delayed ACK the bytes that it acknowledges are searched.
+	maxAcknowledgementDelay = int64(50 * time.Millisecond)
+	// maxNeighbourCount is the largest number of neighbours that are all consulted after a burst. A host
+	// with more consults those with which it has traffic.
+	maxNeighbourCount = 128
+	// Below quietPacketRate packets per second a burst may leave no sign. Such a host always consults its
+	// neighbours, if it has at most maxQuietNeighbourCount.
+	quietPacketRate        = 1500
+	maxQuietNeighbourCount = 16
+)
+
+// repairedPackets holds the packets of the host's tap and those that only a peer's tap captured.
+type repairedPackets struct {
+	decode.Packets
+	lossTimes []int64 // sorted times of the packets in and near the tile that the tap is known to have missed
+	size      int     // of what Packets does not share with the host's own packets
+}
+
+func (p *repairedPackets) Size() int { return p.size }
+
+// recoveredSegment is a segment of a peer's tap, on the host's clock.
+type recoveredSegment struct {
+	decode.Segment
+	source   absentSegment
+	peerTile timeline.Tile
+}
+
+// repair finds the packets of one tile that the host's tap missed.
+type repair struct {
+	*reader
+	tile                  timeline.Tile
+	span                  timeline.Range // of the tile, widened by burstRadius
+	peers                 map[deployment.HostIndex]*peerTap
+	recovered             []recoveredSegment // those in span
+	localIndex, peerIndex segmentIndex       // buffers of compareTaps
+}
+
+// suspicions holds, by peer, the ranges in which the tap may have missed packets.
+type suspicions map[deployment.HostIndex][]timeline.Range
+
+func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
+	return readStage(r, repairStage, tile, repairTile)
+}
+
+// repairTile first consults the peers whose connections show loss. If the tap did miss packets, the same
+// burst can have taken whole exchanges without a sign, so it then consults the other peers too.
+func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
+	r := &repair{reader: source, tile: tile, span: tile.Range().Widen(burstRadius), peers: map[deployment.HostIndex]*peerTap{}}
+	own := r.readPackets(tile)
+	if r.isUncovered(tile) {
+		return &repairedPackets{Packets: *own}
+	}
+	holes := slices.Concat(decode.FindHoles(tile, r.readPackets), decode.FindHoles(tile+1, r.readPackets))
+	holes = slices.DeleteFunc(holes, func(hole decode.Hole) bool { return !hole.Span.Overlaps(r.span) })
+	r.consultPeers(r.findSuspicions(holes))
+	bursts := slices.Concat(own.Drops, r.findUnfilled(holes))
+	suspected := slices.Clone(bursts)
+	for i := range r.recovered {
+		suspected = append(suspected, surround(r.recovered[i].Time, burstRadius))
+	}
+	r.consultPeers(r.spreadSuspicions(suspected))
+	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
+	r.markUnknownDelivery(bursts)
+	return r.mergeRecovered(own)
+}
+
+// findSuspicions returns the ranges of holes, and those before an ACK that is the first sign of its connection.
+func (r *repair) findSuspicions(holes []decode.Hole) suspicions {
+	found := suspicions{}
+	for _, hole := range holes {
+		found[hole.Peer] = append(found[hole.Peer], hole.Span)
+	}
+	for tile := r.tile; tile <= r.tile+1; tile++ {
+		connections := r.readPackets(tile).Connections
+		for i := range connections {
+			first := findFirstSegment(&connections[i])
+			if first == nil || first.Length > 0 || first.Flags != packet.ACK {
+				continue
+			}
+			span := timeline.Range{Start: first.Time - maxAcknowledgementDelay, End: first.Time}
+			if span.Overlaps(r.span) && findFirstSegment(r.readPackets(tile-1).FindConnection(connections[i].Flow)) == nil {
+				found[connections[i].Peer] = append(found[connections[i].Peer], span)
+			}
+		}
+	}
+	return found
+}
+
+// findFirstSegment returns the earliest segment of either direction, or nil.
+func findFirstSegment(connection *decode.Connection) (first *decode.Segment) {
+	for _, segments := range connection.Segments {
+		if len(segments) > 0 && (first == nil || segments[0].Time < first.Time) {
+			first = &segments[0]
+		}
+	}
+	return first
+}
+
+// spreadSuspicions returns the parts of spans that lie in the tile, for every peer that can be concerned.
+func (r *repair) spreadSuspicions(spans []timeline.Range) suspicions {
+	neighbours, own := r.getNeighbours()[r.host], r.readPackets(r.tile)
+	packetRate := int64(own.PacketCount-own.UnrelatedPacketCount) * int64(time.Second) / timeline.TileLength
+	if packetRate < quietPacketRate && len(neighbours) <= maxQuietNeighbourCount {
+		spans = append(spans, r.span)
+	}
+	for i := range spans {
+		spans[i] = spans[i].Intersect(r.tile.Range())
+	}
+	if spans = timeline.MergeRanges(spans); len(spans) == 0 {
+		return nil
+	}
+	spread := suspicions{}
+	if len(neighbours) <= maxNeighbourCount {
+		for _, peer := range neighbours {
+			spread[peer] = spans
+		}
+	}
+	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
+		connections := r.readPackets(tile).Connections
+		for i := range connections {
+			spread[connections[i].Peer] = spans
+		}
+	}
+	return spread
+}
+
+// consultPeers recovers what the captured ones of the suspected peers hold, with two batches of reads: the
+// tile itself, which gives the clock difference, and then the tiles into which that moves the ranges.
+func (r *repair) consultPeers(suspected suspicions) {
+	var sameTiles, coveringTiles []peerTile
+	for _, peer := range slices.Sorted(maps.Keys(suspected)) {
+		if !r.isCaptured(peer) {
+			continue
+		}
+		if r.peers[peer] == nil {
+			r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*decode.Packets{}, comparisons: map[timeline.Tile]*comparison{}}
+		}
+		sameTiles = append(sameTiles, peerTile{r.peers[peer], r.tile})
+	}
+	r.fetchExchanges(sameTiles)
+	for _, same := range sameTiles {
+		coveringTiles = append(coveringTiles, same.tap.listTiles(suspected[same.tap.peer])...)
+	}
+	r.fetchExchanges(coveringTiles)
+	for _, covering := range coveringTiles {
+		covering.tap.recoverTile(covering.tile)
+	}
+}
+
+// findUnfilled returns the time ranges of those holes that the peer's tap does not fill.
+func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
+	for _, hole := range holes {
+		parts := []decode.Hole{hole}
+		var missing []timeline.Missing
+		if tap := r.peers[hole.Peer]; tap != nil {
+			peerFlow, peerDirection := hole.Flow, decode.Outbound
+			if hole.Outbound {
+				peerFlow, peerDirection = hole.Flow.Reverse(), decode.Inbound
+			}
+			for _, tile := range tap.searched {
+				parts = decode.SubtractSegments(parts, tap.exchanges[tile].FindConnection(peerFlow).Segments[peerDirection])
+				missing = append(missing, tap.exchanges[tile].Missing...)
+			}
+		}
+		if len(parts) > 0 {
+			spans = append(spans, hole.Span)
+			r.missing = append(r.missing, slices.DeleteFunc(missing, func(m timeline.Missing) bool { return !m.Overlaps(hole.Span.Widen(assumedSkew)) })...)
+		}
+	}
+	return spans
+}
+
+// isCovered reports whether the host's tap was capturing at time.
+func (r *reader) isCovered(time int64) bool {
+	return !slices.ContainsFunc(r.readPackets(timeline.TileAt(time)).Missing, func(m timeline.Missing) bool { return m.Contains(time) })
+}
+
+// markUnknownDelivery marks the inbound datagrams that lie neither in one of bursts nor near another
+// missed packet.
+func (r *repair) markUnknownDelivery(bursts []timeline.Range) {
+	for i := range r.recovered {
+		segment := &r.recovered[i]
+		isIsolated := (i == 0 || segment.Time-r.recovered[i-1].Time > burstRadius) &&
+			(i+1 == len(r.recovered) || r.recovered[i+1].Time-segment.Time > burstRadius) &&
+			!slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(segment.Time) })
+		segment.DeliveryUnknown = isIsolated && segment.source.direction == decode.Inbound && segment.source.connection.Flow.Transport == wire.UDP
+	}
+}
+
+// mergeRecovered returns own with the recovered segments of the tile.
+func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
+	result := &repairedPackets{Packets: *own}
+	var changed []decode.Connection
+	indexByFlow := map[wire.Flow]int{}
+	for i := range r.recovered {
+		segment := &r.recovered[i]
+		if !segment.DeliveryUnknown {
+			result.lossTimes = append(result.lossTimes, segment.Time)
+		}
+		if !r.tile.Range().Contains(segment.Time) {
+			continue
+		}
+		index, found := indexByFlow[segment.source.connection.Flow]
+		if !found {
+			index, indexByFlow[segment.source.connection.Flow] = len(changed), len(changed)
+			changed = append(changed, r.copyConnection(own, segment.source.connection))
+			result.size += (len(changed[index].Segments[0]) + len(changed[index].Segments[1])) * int(unsafe.Sizeof(decode.Segment{}))
+		}
+		r.insertSegment(&changed[index].Segments[segment.source.direction], segment)
+	}
+	if len(changed) > 0 {
+		result.Packets = *own.ReplaceConnections(changed)
+		result.size += 2 * len(result.Connections) * int(unsafe.Sizeof(decode.Connection{}))
+	}
+	return result
+}
+
+// copyConnection returns a modifiable copy of the host's side of a peer's connection.
+func (r *repair) copyConnection(own *decode.Packets, atPeer *decode.Connection) decode.Connection {
+	connection := *own.FindConnection(atPeer.Flow.Reverse())
+	connection.Flow, connection.Protocol, connection.SequenceUnit = atPeer.Flow.Reverse(), atPeer.Protocol, atPeer.SequenceUnit
+	connection.Peer, _ = r.model.Deployment.FindHostByAddress(atPeer.Flow.Source.Addr())
+	for _, direction := range directions {
+		connection.Segments[direction] = slices.Clone(connection.Segments[direction])
+	}
+	return connection
+}
+
+// insertSegment inserts recovered in time order, and marks the TCP segments around it that the peer lacks.
+func (r *repair) insertSegment(segments *[]decode.Segment, recovered *recoveredSegment) {
+	if source := recovered.source; source.connection.Flow.Transport == wire.TCP {
+		r.peerIndex.build(source.Sequence, wire.TCP, decode.SelectSegments(source.connection.Segments[source.direction.Reverse()], surround(source.Time, 2*burstRadius)))
+		comparedSpan := recovered.peerTile.Range().Widen(-int64(recovered.Uncertainty))
+		near := decode.SelectSegments(*segments, surround(recovered.Time, burstRadius))
+		for i := range near {
+			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) && !r.peerIndex.holds(&near[i]) {
+				near[i].MissedByPeer = true
+			}
+		}
+	}
+	segment := recovered.Segment
+	segment.Payload = slices.Clone(segment.Payload) // so that it does not retain the peer's whole tile
+	index := len(decode.SelectSegments(*segments, timeline.Range{Start: r.span.Start, End: segment.Time + 1}))
+	*segments = slices.Insert(*segments, index, segment)
+}

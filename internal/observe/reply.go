@@ -1,0 +1,102 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/decode"
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// FindReply returns the reply to a call that host sent or received, or nil if there is none within the
+// model's MaxActivation, before the callee closed the connection, or before the coverage ends.
+//
+// missing lists the absent coverage on which the result depends. It includes ranges that were never
+// captured only if they ended an unsuccessful search. A Lost reply that lies in a hole far from its call,
+// or on a flow that was idle, is in no Observation.
+func (o *Observer) FindReply(store Store, host deployment.HostIndex, call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
+	r := o.newReader(store, host)
+	reply, searched := r.searchReply(call)
+	if reply == nil {
+		reply = r.inferLostReply(call, searched)
+	}
+	if r.err != nil {
+		return nil, nil, r.err
+	}
+	if reply != nil {
+		searched = timeline.Range{}
+	}
+	missing, _ = splitMissing(r.missing, searched)
+	name := o.model.Deployment.Hosts[host].Name
+	return reply, slices.DeleteFunc(missing, func(m timeline.Missing) bool { return m.Reason == timeline.NotCaptured && m.Host != name }), nil
+}
+
+// searchReply returns the reply to call from the observations, or else the range in which there is none.
+func (r *reader) searchReply(call *wire.Event) (*wire.Event, timeline.Range) {
+	first := timeline.TileAt(call.Time)
+	searched := timeline.Range{Start: call.Time, End: call.Time + r.model.Parameters.MaxActivation}
+	isCallerClosed := false
+	for tile := first; tile <= timeline.TileAt(searched.End-1); tile++ {
+		if reply := r.findReplyInTile(call, tile); reply != nil {
+			return reply, searched
+		}
+		if tile == first+1 && timeline.TileAt(call.Time-maxClockStep) < first {
+			if reply := r.findReplyInTile(call, first-1); reply != nil {
+				return reply, searched
+			}
+		}
+		for _, signal := range r.readMessages(tile).Signals {
+			isFromCaller, isFromCallee := signal.Flow == call.ID.Flow, signal.Flow == call.ID.Flow.Reverse()
+			if signal.Time < call.Time-burstRadius || !isFromCaller && !isFromCallee {
+				continue
+			}
+			// A caller that closes first may expect the reply on another connection.
+			isCallerClosed = isCallerClosed || signal.Kind == decode.Close && isFromCaller && !r.isBoundToConnection(call)
+			if signal.Kind == decode.Reset || signal.Kind == decode.Disconnect || signal.Kind == decode.Unreachable && isFromCaller ||
+				signal.Kind == decode.Close && isFromCallee && !isCallerClosed {
+				searched.End = min(searched.End, max(signal.Time, call.Time)+maxClockStep)
+			}
+		}
+		if r.isUncovered(tile) {
+			searched.End = min(searched.End, tile.Range().End)
+		}
+	}
+	return nil, searched
+}
+
+// isBoundToConnection reports whether the protocol of event pairs calls and replies by their connection.
+func (o *Observer) isBoundToConnection(event *wire.Event) bool {
+	index := o.model.Protocol.FindProtocol(event.ID.Flow)
+	return index >= 0 && o.model.Protocol.Protocols[index].Header == nil
+}
+
+func (r *reader) findReplyInTile(call *wire.Event, tile timeline.Tile) *wire.Event {
+	isNear := tile.Range().Start <= call.Time+pairingHorizon+3*timeline.TileLength // of a hole that claims call
+	if !isNear && r.readMessages(tile).orphanCounts[getCallKey(call)] == 0 {
+		return nil
+	}
+	events := r.readObservation(tile).Events
+	for i := range events {
+		if reference := events[i].Call; reference != nil && reference.Time == call.Time && reference.ID == call.ID {
+			return &events[i]
+		}
+	}
+	return nil
+}
+
+// inferLostReply returns a lost reply to a call that has none in searched, or nil if no loss can hold it.
+func (r *reader) inferLostReply(call *wire.Event, searched timeline.Range) *wire.Event {
+	if call.ID.Flow.Transport == wire.TCP { // a datagram, in contrast, may not have arrived
+		for _, hole := range r.listHoles(searched) {
+			if hole.Flow == call.ID.Flow.Reverse() && hole.Span.End-1 > call.Time {
+				return new(newCounterpart(call, r.narrowSpan(hole.Span.Intersect(searched))))
+			}
+		}
+	}
+	searched.End = min(searched.End, call.Time+pairingHorizon)
+	if bursts := r.listConcealingBursts(call, searched); len(bursts) > 0 {
+		return new(newCounterpart(call, bursts[0]))
+	}
+	return nil
+}
