@@ -34,7 +34,8 @@ const (
 	heartbeatTimeout = 500 * time.Millisecond
 	electionTimeout  = time.Second
 	retryInterval    = 50 * time.Millisecond
-	pollInterval     = 2 * time.Millisecond // between checks of the local replica while a caller waits for it
+	idleInterval     = 200 * time.Millisecond // of background work that no caller waits for
+	pollInterval     = 4 * time.Millisecond   // the first retry while a caller waits; it doubles up to retryInterval
 	noElection       = 100 * 365 * 24 * time.Hour
 )
 
@@ -119,7 +120,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, c.endLifetime)
 	group.Go(func() error { return c.maintainMembership(ctx) })
 	group.Go(func() error {
-		for wait.Sleep(ctx, retryInterval) {
+		for wait.Sleep(ctx, idleInterval/2) {
 			c.reconcileServers(ctx)
 		}
 		return nil
@@ -135,7 +136,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 
 func (c *Catalog) runRaft(ctx context.Context) error {
 	err := c.runVoteGuard(ctx)
-	for err == nil && wait.Sleep(ctx, retryInterval) {
+	for err == nil && wait.Sleep(ctx, idleInterval) {
 		c.log.markCommitted(c.GetState().Index)
 		if c.isOnlyPeerReplaced(ctx) {
 			err = c.restartAsOnlyVoter()
@@ -149,7 +150,7 @@ func (c *Catalog) startRaft() error {
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(c.self.ID)
 	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = noElection, noElection, heartbeatTimeout
-	config.CommitTimeout, config.MaxAppendEntries = 30*time.Millisecond, maxAppendEntries
+	config.CommitTimeout, config.MaxAppendEntries = idleInterval, maxAppendEntries
 	config.SnapshotThreshold = math.MaxUint64
 	config.ShutdownOnRemove = false
 	config.Logger = hclog.NewNullLogger()

@@ -25,7 +25,7 @@ func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
 	defer cancel()
 	results := make(chan probeResult)
 	polled, lastIndexes, term := map[string]bool{}, map[string]uint64{}, uint64(0)
-	ticker := time.NewTicker(pollInterval)
+	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
 	for {
 		state, voters, confirmedCount := c.GetState(), c.listVoters(), 0
@@ -43,6 +43,7 @@ func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
 		}
 		select {
 		case result := <-results:
+			c.learnCommit(result.Committed)
 			if result.Position.isBefore(result.Floor.Position) {
 				result.Position = result.Floor.Position
 			}
@@ -60,7 +61,7 @@ func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
 
 // pollVoter sends the results of a voter whose guard has a floor, until ctx ends.
 func (c *Catalog) pollVoter(ctx context.Context, voter api.Member, results chan<- probeResult) {
-	for {
+	for delay := pollInterval; ; delay = min(2*delay, retryInterval) {
 		// Cancelling the requests to the slower voters would close their connections on every call.
 		if result, err := c.probe(c.lifetime, voter, ""); err == nil && result.Floor != nil {
 			select {
@@ -68,21 +69,27 @@ func (c *Catalog) pollVoter(ctx context.Context, voter api.Member, results chan<
 			case <-ctx.Done():
 			}
 		}
-		if !wait.Sleep(ctx, retryInterval) {
+		if !wait.Sleep(ctx, delay) {
 			return
 		}
 	}
 }
 
-// WaitForIndex returns the local state once it has reached index.
-func (c *Catalog) WaitForIndex(ctx context.Context, index uint64) (*State, error) {
-	for {
-		state := c.GetState()
-		if state.Index >= index {
-			return state, nil
-		}
-		if !wait.Sleep(ctx, pollInterval) {
-			return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog replica is at index %d, behind the required %d", state.Index, index)
-		}
+// learnCommit applies the local log up to a position that another replica knows to be committed,
+// without waiting for Raft's next message. Logs that share a position are equal up to it.
+func (c *Catalog) learnCommit(committed logPosition) {
+	if committed.Index <= c.log.getLastPosition().Index && c.log.getPosition(committed.Index) == committed {
+		c.machine.advance(committed.Index)
 	}
+}
+
+// WaitForIndex returns the local state once it has reached index, which must be committed.
+func (c *Catalog) WaitForIndex(ctx context.Context, index uint64) (state *State, err error) {
+	if state = c.GetState(); state.Index < index {
+		state, err = c.Sync(ctx)
+	}
+	if err == nil && state.Index < index {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog ends at index %d, before the required %d", state.Index, index)
+	}
+	return state, err
 }

@@ -47,6 +47,7 @@ type probeResult struct {
 	ClusterID string       `json:"cluster_id"`
 	Term      uint64       `json:"term"`
 	Position  logPosition  `json:"position"` // of the last entry
+	Committed logPosition  `json:"committed"`
 	Voters    []api.Member `json:"voters"`
 	Floor     *voteFloor   `json:"floor,omitempty"` // nil while the replica's own guard is waiting
 	// Confirmed is set on request if a majority of voters has just confirmed the replica's state.
@@ -54,8 +55,9 @@ type probeResult struct {
 }
 
 func (c *Catalog) describeLog() probeResult {
+	state := c.GetState()
 	return probeResult{
-		NodeID: c.self.ID, ClusterID: c.GetState().ClusterID, Floor: c.floor.Load(),
+		NodeID: c.self.ID, ClusterID: state.ClusterID, Committed: c.log.getPosition(state.Index), Floor: c.floor.Load(),
 		Term: c.log.getTerm(), Position: c.log.getLastPosition(), Voters: c.listVoters(),
 	}
 }

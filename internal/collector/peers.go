@@ -68,7 +68,7 @@ func (t *peerTable) isDown(member api.Member) bool { return t.get(member.ID).isD
 func (n *Node) monitorPeers(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	for running := true; running; running = wait.Sleep(ctx, heartbeatInterval/4) {
+	for running := true; running; running = wait.Sleep(ctx, heartbeatInterval/2) {
 		for _, member := range n.catalog.GetState().Roster.Members {
 			if _, exists := n.peers.byID.LoadOrStore(member.ID, peer{}); !exists {
 				loops.Go(func() { n.monitorPeer(ctx, member.ID) })

@@ -194,7 +194,9 @@ func (c *Cluster) PublishModel(ctx context.Context, path string) error {
 }
 
 // GetSpoolDirectory returns the spool of host's agent.
-func (c *Cluster) GetSpoolDirectory(host string) string { return filepath.Join(c.Directory, "spool-"+host) }
+func (c *Cluster) GetSpoolDirectory(host string) string {
+	return filepath.Join(c.Directory, "spool-"+host)
+}
 
 // StartAgent starts an agent for host; args must include --read or --interface. Another call for the same
 // host restarts it on the same spool. See StartProcess for prepareThread.
