@@ -74,7 +74,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		earlier := s.readMessages(tile)
 		open := earlier.openCallsByKey[s.key]
 		if skipCount < len(open) {
-			return callLink{call: new(open[len(open)-1-skipCount].Ref())}
+			return s.linkCall(open[len(open)-1-skipCount])
 		}
 		skipCount += earlier.orphanCounts[s.key] - len(open)
 		if distance == 1 {
@@ -102,6 +102,15 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		return link
 	}
 	return callLink{lossSpan: s.fallback}
+}
+
+// linkCall returns the link to call. A call of unknown delivery that was not answered within
+// pairingHorizon is in no observation, so it counts as lost.
+func (s *callSearch) linkCall(call *wire.Event) callLink {
+	if call.DeliveryUnknown && s.tile > timeline.TileAt(call.Time+pairingHorizon) {
+		return callLink{lossSpan: surround(call.Time, call.Uncertainty)}
+	}
+	return callLink{call: new(call.Ref())}
 }
 
 // findLaterCall returns a call that an estimated time or a clock step has placed after the reply, or nil.

@@ -79,7 +79,7 @@ func readStage[T any, P sizedPointer[T]](r *reader, stage Stage, tile timeline.T
 func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
 	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *decode.Packets {
 		window, err := r.store.ReadWindow(r.host, tile)
-		r.err = err
+		r.missing, r.err = slices.Clone(window.Missing), err
 		return r.decoder.ParseWindow(r.host, window)
 	})
 }

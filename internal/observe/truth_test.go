@@ -117,7 +117,9 @@ func auditWorkload(t *testing.T, directory string) *audit {
 func (a *audit) expect(condition bool, name string, details ...any) bool {
 	if !condition {
 		if a.errors[name]++; a.errors[name] <= 3 {
-			a.Logf("%s: %+v", name, details)
+			for _, detail := range details {
+				a.Logf("%s: %+v", name, detail)
+			}
 		}
 	}
 	return condition
