@@ -253,7 +253,7 @@ func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *pro
 	var best draft
 	for run := range p.roots {
 		var next draft
-		if p.extractDraft(run, &next, nil); len(next.moves) > len(best.moves) {
+		if p.extractDraft(run, &next); len(next.moves) > len(best.moves) {
 			best = next
 		}
 	}

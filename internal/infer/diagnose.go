@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/deployment"
-	"kilntrace/internal/infer/assign"
 	"kilntrace/internal/infer/logspace"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
@@ -37,20 +36,23 @@ func (p *problem) scoreRun(members []*wire.Event) float64 {
 			p.addRoots(int32(index), math.MinInt32)
 		}
 	}
+	p.builder.Preference = func(event int32) logspace.Score { return min(p.assignment.Events[event].Price, 0) }
 	best := math.Inf(-1)
 	for _, root := range p.roots {
-		built, _ := p.builder.Build(root)
-		p.assignment.Lattices = append(p.assignment.Lattices[:0], built)
+		built, labels := p.builder.Build(root)
+		p.assignment.Lattices, p.labels = append(p.assignment.Lattices[:0], built), append(p.labels[:0], labels)
 		p.assignment.Decode()
 		var score logspace.Score
-		memberCount := 1
 		for _, index := range p.assignment.Lattices[0].Path {
-			edge := built.Edges[index]
-			if score += edge.Score; edge.Event != assign.None && edge.Event != root.Event {
-				memberCount++
-			}
+			score += built.Edges[index].Score
 		}
-		if memberCount == len(members) {
+		missing := slices.Clone(members)
+		for event := range p.iterateEvents(0) {
+			missing = slices.DeleteFunc(missing, func(member *wire.Event) bool {
+				return member == p.window.Events[event].Source || p.window.ToTicks(member.Time) >= p.window.Horizon
+			})
+		}
+		if len(missing) == 0 {
 			best = max(best, float64(score)/float64(logspace.Bit))
 		}
 	}

@@ -31,6 +31,7 @@ type problem struct {
 	assignment assign.Problem
 	roots      []lattice.Root
 	labels     [][]*lattice.Label
+	moves      []move // scratch
 }
 
 // load indexes the events of a scope and lists the runs that can be active in its contested range.
@@ -61,7 +62,7 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	p.assignment.Reset()
 	for _, event := range p.window.Events {
 		entry := assign.Event{Owner: assign.None}
-		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && contested.Contains(source.Time) {
+		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && !event.IsFollower && contested.Contains(source.Time) {
 			entry.Unexplained = unmodeledScore
 			if source.Kind == wire.UnknownKind {
 				entry.Unexplained = unknownLossScore
@@ -70,7 +71,7 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 		p.assignment.Events = append(p.assignment.Events, entry)
 	}
 	p.builder.Reset()
-	p.builder.Window, p.builder.Trie, p.builder.Prices = &p.window, p.solver.loadTrie(), p.assignment.Events
+	p.builder.Window, p.builder.Trie = &p.window, p.solver.loadTrie()
 	p.builder.Conditions = make([]delay.Condition, len(p.window.Host.Components))
 }
 
@@ -121,10 +122,12 @@ func (p *problem) findLatestActivity(event *lattice.Event, summary *program.Summ
 	switch {
 	case isCall && event.Partner != assign.None && !summary.OutlivesReply:
 		return p.window.Events[event.Partner].Time + summary.Reach
-	case isCall || summary.CallsRemote:
+	case isCall && event.Partner != assign.None:
+		return max(p.window.Events[event.Partner].Time, event.Time+p.window.BoundDuration(summary))
+	case isCall:
 		return delay.MaxTicks
 	}
-	return event.Time + summary.Reach
+	return event.Time + p.window.BoundDuration(summary)
 }
 
 // listUnexplained returns the captured messages in span that a rule could have sent but no run did.

@@ -12,16 +12,16 @@ import (
 )
 
 var (
-	narrowBeam      = lattice.Beam{Width: int(tune("W", 12)), Margin: logspace.Score(tune("M", 12)) * logspace.Bit}
-	wideBeam        = lattice.Beam{Width: int(tune("WW", 40)), Margin: logspace.Score(tune("WM", 26)) * logspace.Bit, Exhaustive: true}
+	narrowBeam      = lattice.Beam{Width: int(tune("W", 12)), Margin: logspace.Score(tune("M", 14)) * logspace.Bit}
+	wideBeam        = lattice.Beam{Width: int(tune("WW", 40)), Margin: logspace.Score(tune("WM", 22)) * logspace.Bit, Exhaustive: true}
 	priceIterations = int32(tune("IT", 16))
 )
 
 const (
 	// maxCalibrations bounds how often the lattices are rebuilt because delays are longer than assumed.
 	maxCalibrations = 3
-	// exchangeBudget is the number of edge visits, per edge of the problem, that exchanges may spend.
-	exchangeBudget = 200
+	// takingBias makes a wide search prefer the run's own and unexplained events.
+	takingBias = 6 * logspace.Bit
 )
 
 // solve assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
@@ -45,32 +45,32 @@ func (p *problem) solve() {
 		p.buildAll(narrowBeam)
 	}
 	p.assign()
-	if p.rebuildTroubled() {
-		p.assign()
+	for range int(tune("R", 2)) {
+		if !p.rebuildTroubled() {
+			break
+		}
+		p.assignment.BalancePrices(priceIterations / 2)
+		p.assignment.Improve()
+		p.dump("rebuilt")
 	}
 }
 
 func (p *problem) buildAll(beam lattice.Beam) {
 	p.builder.Reset()
-	p.builder.Beam = beam
+	p.builder.Beam, p.builder.Preference = beam, nil
 	p.assignment.Lattices, p.labels = p.assignment.Lattices[:0], p.labels[:0]
-	for index := range p.assignment.Events {
-		p.assignment.Events[index].Price = 0
-	}
 	for _, root := range p.roots {
 		built, labels := p.builder.Build(root)
 		p.assignment.Lattices, p.labels = append(p.assignment.Lattices, built), append(p.labels, labels)
 	}
+	p.assignment.ResetPrices()
 }
 
 func (p *problem) assign() {
-	p.assignment.Budget = 0
-	for index := range p.assignment.Lattices {
-		p.assignment.Budget += exchangeBudget * len(p.assignment.Lattices[index].Edges)
-	}
 	p.assignment.BalancePrices(priceIterations)
 	p.assignment.Decode()
-	p.assignment.Improve(func(int) bool { return true })
+	p.assignment.Improve()
+	p.dump("assign")
 }
 
 // rebuildTroubled widens the lattices of the runs that deviate from their rule, or that were active at an
@@ -93,9 +93,17 @@ func (p *problem) rebuildTroubled() bool {
 		couldSend := func(event *lattice.Event) bool {
 			return summary.Sends[event.Stream] > 0 && event.Time >= start.Time-start.Uncertainty && event.Time <= end+10*delay.Millisecond
 		}
-		if p.deviates(index) || slices.ContainsFunc(unexplained, couldSend) {
-			p.assignment.Lattices[index], p.labels[index] = p.builder.Build(root)
-			rebuilt = true
+		if !p.deviates(index) && !slices.ContainsFunc(unexplained, couldSend) {
+			continue
+		}
+		p.builder.Preference = func(event int32) logspace.Score {
+			if entry := &p.assignment.Events[event]; entry.Owner == int32(index) || entry.Owner == assign.None && entry.Unexplained < 0 {
+				return 0
+			}
+			return -takingBias
+		}
+		if built, labels := p.builder.Build(root); p.assignment.Replace(index, built) {
+			p.labels[index], rebuilt = labels, true
 		}
 	}
 	return rebuilt
@@ -121,11 +129,13 @@ func (p *problem) iterateEvents(run int) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		for _, edge := range p.assignment.Lattices[run].Path {
 			label := p.labels[run][edge]
-			if label == nil || label.Event == assign.None {
+			if label == nil {
 				continue
 			}
-			if partner := p.window.Events[label.Event].Partner; !yield(label.Event) || partner != assign.None && !yield(partner) {
-				return
+			for event := label.Event; event != assign.None; event = p.window.Events[event].Next {
+				if partner := p.window.Events[event].Partner; !yield(event) || partner != assign.None && !yield(partner) {
+					return
+				}
 			}
 		}
 	}

@@ -74,14 +74,12 @@ func (p *problem) extractSolution(tile timeline.Tile, observation *wire.Observat
 			continue
 		}
 		runs = append(runs, run)
-		solution.moveCount += len(p.assignment.Lattices[run].Path)
 	}
-	moves := make([]move, 0, solution.moveCount)
 	solution.drafts = make([]draft, len(runs))
 	for index, run := range runs {
 		extracted := &solution.drafts[index]
-		p.extractDraft(run, extracted, moves)
-		moves = extracted.moves[len(extracted.moves):]
+		p.extractDraft(run, extracted)
+		solution.moveCount += len(extracted.moves)
 		if extracted.link = p.findLink(run); extracted.link != nil {
 			solution.continuations = append(solution.continuations, int32(index))
 		}
@@ -130,8 +128,9 @@ func (p *problem) findLink(run int) *wire.Event {
 	return link
 }
 
-// extractDraft fills target from the chosen path of a run. It appends the moves to the empty slice moves.
-func (p *problem) extractDraft(run int, target *draft, moves []move) {
+// extractDraft fills target from the chosen path of a run.
+func (p *problem) extractDraft(run int, target *draft) {
+	moves := p.moves[:0]
 	estimate := p.estimateConfidence(run)
 	target.pathConfidence, target.eventConfidence = estimate.path, estimate.computeEventConfidence()
 	for _, edge := range p.assignment.Lattices[run].Path {
@@ -144,17 +143,26 @@ func (p *problem) extractDraft(run int, target *draft, moves []move) {
 			action: label.Action, depth: label.Depth, iteration: label.Iteration,
 		}
 		next.confidence, next.alternatives = estimate.computeStepConfidence(edge)
-		if label.Event != assign.None {
-			event := &p.window.Events[label.Event]
-			next.event = event.Source
-			if event.Partner != assign.None && event.Source.Kind != wire.KindReply {
-				next.reply = p.window.Events[event.Partner].Source
-			}
-		}
 		if label.Latest > p.window.Horizon {
 			target.resumptions = append(target.resumptions, timeline.Range{Start: p.window.Origin + label.Earliest.Nanoseconds(), End: p.window.Origin + label.Latest.Nanoseconds()})
 		}
-		moves = append(moves, next)
+		if label.Event == assign.None {
+			moves = append(moves, next)
+		}
+		for index := label.Event; index != assign.None; index = p.window.Events[index].Next {
+			event := &p.window.Events[index]
+			next.event, next.reply = event.Source, nil
+			if event.Partner != assign.None && event.Source.Kind != wire.KindReply {
+				next.reply = p.window.Events[event.Partner].Source
+			}
+			if event.IsFollower || event.Next != assign.None {
+				next.to, next.outcome = event.Source.To, program.NoMessage
+				if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil {
+					next.outcome = outcome.Type
+				}
+			}
+			moves = append(moves, next)
+		}
 	}
-	target.moves = moves
+	target.moves, p.moves = slices.Clone(moves), moves
 }

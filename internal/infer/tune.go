@@ -1,7 +1,9 @@
 package infer
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"strconv"
 )
 
@@ -10,4 +12,26 @@ func tune(name string, value float64) float64 {
 		return parsed
 	}
 	return value
+}
+
+var debugSequence = uint64(tune("SEQ", 0))
+
+func (p *problem) dump(stage string) {
+	for run, root := range p.roots {
+		if e := p.window.Events[root.Event].Source; debugSequence != 0 && e.ID.Sequence == debugSequence && e.ID.Ordinal == uint32(tune("ORD", 0)) {
+			l := p.assignment.Lattices[run]
+			println(stage, "core", p.core.Start/1000%1e7, "edges", len(l.Edges), "budget", p.assignment.Budget)
+			for i, edge := range l.Edges[:min(len(l.Edges), 60)] {
+				text := fmt.Sprint(slices.Contains(l.Path, int32(i)), edge.From, edge.To, edge.Score/256)
+				if b := p.labels[run][i]; b != nil && b.Instruction != nil {
+					text += " " + b.Instruction.Name + fmt.Sprint(" a", b.Action)
+				}
+				if edge.Event >= 0 {
+					s := p.window.Events[edge.Event].Source
+					text += fmt.Sprint(" ev ", s.Time/1000%1e7, s.ID.Sequence, s.ID.Ordinal, " price ", p.assignment.Events[edge.Event].Price/256, p.assignment.Events[edge.Event].Owner)
+				}
+				println("  ", text)
+			}
+		}
+	}
 }

@@ -10,7 +10,7 @@ import (
 
 // solveMatching solves a square assignment problem in which lattice i takes event j with scores[i][j].
 func solveMatching(scores [][]logspace.Score, budget int) *Problem {
-	p := &Problem{Budget: budget}
+	p := new(Problem)
 	for _, row := range scores {
 		edges := []Edge{{StartNode, EndNode, None, -15 * logspace.Bit}}
 		for event, score := range row {
@@ -21,7 +21,8 @@ func solveMatching(scores [][]logspace.Score, budget int) *Problem {
 	}
 	p.BalancePrices(16)
 	p.Decode()
-	p.Improve(func(int) bool { return true })
+	p.Budget = budget
+	p.Improve()
 	return p
 }
 

@@ -11,16 +11,17 @@ import (
 // certain lattice first. Before BalancePrices it takes the lattices in order, which is the greedy baseline.
 func (p *Problem) Decode() {
 	for index := range p.Events {
-		p.Events[index].Owner, p.Events[index].bidders = None, [3]bid{}
+		p.Events[index].Owner = None
 	}
+	p.Budget = 0
 	order := make([]uint64, len(p.Lattices))
 	for index := range p.Lattices {
 		lattice := &p.Lattices[index]
+		p.Budget += exchangeBudget * len(lattice.Edges)
 		var variance float32
 		for edge, posterior := range lattice.posterior {
-			if event := lattice.Edges[edge].Event; event != None {
+			if lattice.Edges[edge].Event != None {
 				variance += float32(posterior * (1 - posterior))
-				p.Events[event].addBid(bid{int32(index), int32(edge), posterior})
 			}
 		}
 		order[index] = uint64(math.Float32bits(max(variance, 0)))<<32 | uint64(index)
@@ -35,6 +36,19 @@ func (p *Problem) Decode() {
 			return event.Price
 		}))
 		p.setOwner(lattice, lattice.Path, int32(key))
+	}
+}
+
+func (p *Problem) collectBids() {
+	for index := range p.Events {
+		p.Events[index].bidders = [3]bid{}
+	}
+	for index := range p.Lattices {
+		for edge, posterior := range p.Lattices[index].posterior {
+			if event := p.Lattices[index].Edges[edge].Event; event != None {
+				p.Events[event].addBid(bid{int32(index), int32(edge), max(posterior, 1e-30)})
+			}
+		}
 	}
 }
 

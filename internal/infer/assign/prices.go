@@ -5,16 +5,44 @@ import "kilntrace/internal/infer/logspace"
 // priceTolerance is the deviation of an event's expected use from 1 that needs no correction.
 const priceTolerance = logspace.Bit / 16
 
+// ResetPrices gives each event the price at which the best edge for it gains a little.
+func (p *Problem) ResetPrices() {
+	const initialGain = 4 * logspace.Bit
+	for index := range p.Events {
+		p.Events[index].Price = -p.Events[index].Unexplained
+	}
+	for index := range p.Lattices {
+		for _, edge := range p.Lattices[index].Edges {
+			if edge.Event != None {
+				p.Events[edge.Event].Price = min(p.Events[edge.Event].Price, initialGain-edge.Score)
+			}
+		}
+	}
+}
+
 // BalancePrices adjusts the prices until each event is used once in expectation (Sinkhorn scaling), or
 // for at most iterationLimit iterations. It recomputes only lattices with an event whose price changed.
 func (p *Problem) BalancePrices(iterationLimit int32) {
 	for index := range p.Events {
 		event := &p.Events[index]
 		event.usage, event.stepSize, event.lastChange, event.changedAt = 0, 0.5, 0, -1
+		event.lastBidder, event.contested = None, false
 	}
 	edgeCount := 0
 	for index := range p.Lattices {
 		edgeCount += len(p.Lattices[index].Edges)
+		for _, edge := range p.Lattices[index].Edges {
+			if edge.Event != None {
+				event := &p.Events[edge.Event]
+				event.contested = event.contested || event.lastBidder != None && event.lastBidder != int32(index)
+				event.lastBidder = int32(index)
+			}
+		}
+	}
+	for index := range p.Events {
+		if event := &p.Events[index]; !event.contested {
+			event.Price = -event.Unexplained // exact for a single bidder
+		}
 	}
 	p.posteriors = resize(p.posteriors, edgeCount)
 	remaining := p.posteriors
@@ -50,8 +78,7 @@ func (p *Problem) updatePrices(iteration int32) bool {
 	changed := false
 	for index := range p.Events {
 		event := &p.Events[index]
-		if event.usage == 0 && iteration == 0 {
-			event.Price = -event.Unexplained
+		if !event.contested {
 			continue
 		}
 		excess := logspace.Log(float64(max(event.usage, 0)) + (event.Unexplained + event.Price).Exp())

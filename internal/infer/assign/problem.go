@@ -46,6 +46,8 @@ type Event struct {
 	// Owner is the lattice whose path consumes the event, or None.
 	Owner int32
 
+	contested  bool // several lattices have an edge for it
+	lastBidder int32
 	usage      float32
 	stepSize   float32
 	lastChange logspace.Score

@@ -14,6 +14,8 @@ const (
 	// minRivalGain is the change of the objective below which an exchange is not recorded.
 	minRivalGain = -15 * logspace.Bit
 	maxSweeps    = 4
+	// exchangeBudget is the number of edge visits, per edge of the problem, that exchanges may spend.
+	exchangeBudget = 100
 )
 
 // Rival is another path of a lattice, which it takes in an exchange that was not accepted.
@@ -26,15 +28,13 @@ type Rival struct {
 	hash    uint64
 }
 
-// Improve tries the probable unchosen edges of each lattice for which isRelevant holds. It accepts the
+// Improve tries the probable unchosen edges of each lattice that is not examined yet. It accepts the
 // exchanges that improve the objective, and records the others in Lattice.Rivals.
-func (p *Problem) Improve(isRelevant func(lattice int) bool) {
-	for index := range p.Lattices {
-		p.Lattices[index].Rivals, p.Lattices[index].Examined = nil, false
-	}
+func (p *Problem) Improve() {
+	p.collectBids()
 	for range maxSweeps {
 		for index := range p.Lattices {
-			if !p.Lattices[index].Examined && isRelevant(index) && p.Budget > 0 {
+			if !p.Lattices[index].Examined && p.Budget > 0 {
 				p.examine(int32(index))
 			}
 		}
@@ -122,17 +122,37 @@ func hashEvents(lattice *Lattice, path []int32) uint64 {
 	return hash
 }
 
+// scoreOwnEdges is scoreEdges for paths that may use only the events of owner.
+func (p *Problem) scoreOwnEdges(lattice *Lattice, owner int32) []logspace.Score {
+	return p.scoreEdges(lattice, func(event *Event) logspace.Score {
+		if event.Owner != owner {
+			return logspace.Impossible
+		}
+		return -event.Unexplained
+	})
+}
+
+// Replace substitutes a lattice by a new one for the same run, unless that explains the run's present
+// events worse. It reports whether it did.
+func (p *Problem) Replace(index int, replacement Lattice) bool {
+	old := &p.Lattices[index]
+	replacement.Path = p.findBestPath(&replacement, p.scoreOwnEdges(&replacement, int32(index)))
+	if p.scorePath(&replacement, replacement.Path) < p.scorePath(old, old.Path)-logspace.Bit {
+		return false
+	}
+	p.setOwner(old, old.Path, None)
+	p.setOwner(&replacement, replacement.Path, int32(index))
+	p.Budget += exchangeBudget * len(replacement.Edges)
+	*old = replacement
+	return true
+}
+
 // ComputeOwnMarginals considers the paths of a lattice that use only its own events. It returns the
 // probability of each edge, valid until the next call on p, and of the chosen path, which it first
 // replaces by the best of these paths.
 func (p *Problem) ComputeOwnMarginals(index int) (edges []float64, path float64) {
 	lattice := &p.Lattices[index]
-	scores := p.scoreEdges(lattice, func(event *Event) logspace.Score {
-		if event.Owner != int32(index) {
-			return logspace.Impossible
-		}
-		return -event.Unexplained
-	})
+	scores := p.scoreOwnEdges(lattice, int32(index))
 	p.setOwner(lattice, lattice.Path, None)
 	lattice.Path = p.findBestPath(lattice, scores)
 	p.setOwner(lattice, lattice.Path, int32(index))

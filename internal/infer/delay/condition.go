@@ -116,13 +116,10 @@ func (c Curve) normalize(t Ticks) Ticks {
 	return Ticks(min(max(float32(t-c.overhead)*c.speed, -float32(MaxTicks)), float32(MaxTicks)))
 }
 
-// Limit returns the delay that is exceeded with probability 0.003, or 0.00002 if includeTail is set.
-func (c Curve) Limit(includeTail bool) Ticks {
-	limit := c.table.long
-	if includeTail {
-		limit = c.table.tail
-	}
-	return Ticks(min(float32(limit)/c.speed, float32(MaxTicks))) + c.overhead
+// Limits returns the delays that are exceeded with probability 0.003 and 0.00002.
+func (c Curve) Limits() (long, tail Ticks) {
+	restore := func(t Ticks) Ticks { return Ticks(min(float32(t)/c.speed, float32(MaxTicks))) + c.overhead }
+	return restore(c.table.long), restore(c.table.tail)
 }
 
 // Density returns the probability per tick of a delay t, averaged over t ± uncertainty.
@@ -150,7 +147,7 @@ func (c Curve) Survival(t Ticks) float32 {
 	return min(c.table.survival[bin+1]+float32(c.table.density[bin]*float32(binEdges[bin+1]-t)), 1)
 }
 
-// Exceeds reports whether the delays under c are often beyond Curve.Limit under assumed.
+// Exceeds reports whether the delays under c are often beyond Curve.Limits under assumed.
 func (c Condition) Exceeds(assumed Condition) bool {
 	if assumed.Noise == 0 {
 		assumed = Condition{Noise: 4, Slowdown: 3}

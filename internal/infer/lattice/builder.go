@@ -75,8 +75,8 @@ type Root struct {
 type Builder struct {
 	Window *Window
 	Trie   *delay.Trie
-	// Prices guide the beam; they are not part of the edges' scores.
-	Prices []assign.Event
+	// Preference, if not nil, guides the beam toward or away from an event. It is not part of the scores.
+	Preference func(event int32) logspace.Score
 	// Conditions is indexed like Window.Host.Components.
 	Conditions []delay.Condition
 	Beam       Beam
@@ -88,8 +88,7 @@ type Builder struct {
 	summary        *program.Summary
 	work           int
 	nodeCount      int32
-	edges          []assign.Edge
-	edgeLabels     []int32 // index into labels, or assign.None
+	edges          []edge
 	labels         []Label
 	callers        []registers
 	forks          []fork
@@ -99,6 +98,20 @@ type Builder struct {
 	output         output
 }
 
+// edge is an edge before compaction.
+type edge struct {
+	assign.Edge
+	label int32 // index into Builder.labels
+	// bias is what the beam adds to the edge's score.
+	bias logspace.Score
+}
+
+// The values of edge.label that every lattice has.
+const (
+	noLabel        int32 = -1
+	deviationLabel int32 = 0
+)
+
 // frame is what all states of one activation share.
 type frame struct {
 	program   *program.Program
@@ -107,12 +120,14 @@ type frame struct {
 	signature uint32
 	depth     uint8
 	iteration uint8
+	// detached: steps that come later in program order need not wait for this activation.
+	detached bool
 }
 
 // Build returns the lattice of root and the label of each edge, nil where an edge only joins paths.
 // Both are valid until Reset.
 func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
-	b.edges, b.edgeLabels, b.labels = b.edges[:0], b.edgeLabels[:0], b.labels[:0]
+	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
 	b.nodeCount, b.work = 2, 0
 	event := &b.Window.Events[root.Event]
@@ -126,7 +141,7 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 		b.mayFail = reply.Source.Failure || reply.Source.Origin == wire.Lost
 	}
 	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind {
-		b.connect(&state{}, assign.EndNode, assign.None, nil)
+		b.connect(&state{}, assign.EndNode, assign.None, noLabel)
 	} else {
 		b.addDeviation(&state{})
 	}
@@ -143,7 +158,7 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 			if b.reply != assign.None && !s.replied {
 				b.addDeviation(s)
 			} else {
-				b.connect(s, assign.EndNode, assign.None, nil)
+				b.connect(s, assign.EndNode, assign.None, noLabel)
 			}
 		}
 		b.release(states)
@@ -183,30 +198,29 @@ func (b *Builder) startRun(activation *frame, root Root) state {
 			s.addScore(lostTriggerScore)
 		}
 	}
-	b.advance(&s, assign.None, &Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature})
+	b.advance(&s, assign.None, b.addLabel(&Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature}))
 	return s
 }
 
 // connect adds an edge from the state's node that carries its pending score.
-func (b *Builder) connect(s *state, to, event int32, label *Label) {
-	b.edges = append(b.edges, assign.Edge{From: s.node, To: to, Event: event, Score: s.pending})
-	if label == nil {
-		b.edgeLabels = append(b.edgeLabels, assign.None)
-		return
-	}
-	b.edgeLabels = append(b.edgeLabels, int32(len(b.labels)))
+func (b *Builder) connect(s *state, to, event, label int32) {
+	b.edges = append(b.edges, edge{assign.Edge{From: s.node, To: to, Event: event, Score: s.pending}, label, s.bias})
+}
+
+func (b *Builder) addLabel(label *Label) int32 {
 	b.labels = append(b.labels, *label)
+	return int32(len(b.labels) - 1)
 }
 
 // advance moves a state to a new node.
-func (b *Builder) advance(s *state, event int32, label *Label) {
+func (b *Builder) advance(s *state, event, label int32) {
 	b.connect(s, b.nodeCount, event, label)
-	s.node, s.pending = b.nodeCount, 0
+	s.node, s.pending, s.bias = b.nodeCount, 0, 0
 	b.nodeCount++
 }
 
 func (b *Builder) addDeviation(s *state) {
-	b.connect(s, assign.EndNode, assign.None, &Label{Action: Deviate, Event: assign.None})
+	b.connect(s, assign.EndNode, assign.None, deviationLabel)
 	b.edges[len(b.edges)-1].Score += deviationScore
 }
 

@@ -34,17 +34,24 @@ func (c *clock) estimate() delay.Ticks {
 	return typical
 }
 
-// findRange returns the times that c can plausibly have.
-func (c *clock) findRange(condition delay.Condition, includeTail bool) (earliest, latest delay.Ticks) {
-	earliest = c[0].anchor - 2*c[0].uncertainty
-	if !c[0].chain.IsAfterInbound() {
-		earliest -= reorderLimit
+// findEarliest returns the time before which the thread cannot send.
+func (c *clock) findEarliest() delay.Ticks {
+	if c[0].chain.IsAfterInbound() {
+		return c[0].anchor - 2*c[0].uncertainty
 	}
-	latest = c[0].anchor + c[0].uncertainty + c[0].chain.Curve(condition).Limit(includeTail)
-	if c[1].chain != nil {
-		latest = max(latest, c[1].anchor+c[1].uncertainty+c[1].chain.Curve(condition).Limit(includeTail))
+	return c[0].anchor - 2*c[0].uncertainty - reorderLimit
+}
+
+// findRange returns the earliest time that c can have, and the limits of delay.Curve.Limits.
+func (c *clock) findRange(condition delay.Condition) (earliest, usual, latest delay.Ticks) {
+	usual, latest = -delay.MaxTicks, -delay.MaxTicks
+	for _, next := range c {
+		if next.chain != nil {
+			long, tail := next.chain.Curve(condition).Limits()
+			usual, latest = max(usual, next.anchor+next.uncertainty+long), max(latest, next.anchor+next.uncertainty+tail)
+		}
 	}
-	return earliest, latest
+	return c.findEarliest(), usual, latest
 }
 
 // computeSurvival returns the probability that c is later than time.

@@ -29,18 +29,6 @@ func fill[T any](buffer []T, length int32, value T) []T {
 	return buffer
 }
 
-func (b *Builder) priceEdge(edge *assign.Edge) logspace.Score {
-	if edge.Event == assign.None {
-		return edge.Score
-	}
-	return edge.Score + b.findPrice(edge.Event)
-}
-
-// findPrice limits an event's price, so that an unexplained event does not push all others out of the beam.
-func (b *Builder) findPrice(event int32) logspace.Score {
-	return min(b.Prices[event].Price, b.Beam.Margin/2)
-}
-
 // compact copies the edges that lie on a complete path near the best one, and renumbers their nodes.
 func (b *Builder) compact() (assign.Lattice, []*Label) {
 	out := &b.output
@@ -50,12 +38,12 @@ func (b *Builder) compact() (assign.Lattice, []*Label) {
 	out.nodes[assign.StartNode], out.nodes[assign.EndNode] = assign.StartNode, assign.EndNode
 	for index := len(b.edges) - 1; index >= 0; index-- {
 		edge := &b.edges[index]
-		out.backward[edge.From] = max(out.backward[edge.From], out.backward[edge.To]+b.priceEdge(edge))
+		out.backward[edge.From] = max(out.backward[edge.From], out.backward[edge.To]+edge.Score+edge.bias)
 	}
-	threshold := out.backward[assign.StartNode] - b.Beam.Margin*3/2
-	start, nodeCount := len(out.edges), int32(2)
+	threshold := out.backward[assign.StartNode] - b.Beam.Margin
+	start, nodeCount, lastLabel := len(out.edges), int32(2), noLabel
 	for index, edge := range b.edges {
-		score := out.forward[edge.From] + b.priceEdge(&edge)
+		score := out.forward[edge.From] + edge.Score + edge.bias
 		if index > 0 && score+out.backward[edge.To] < threshold {
 			continue
 		}
@@ -66,11 +54,13 @@ func (b *Builder) compact() (assign.Lattice, []*Label) {
 		}
 		edge.From, edge.To = out.nodes[edge.From], out.nodes[edge.To]
 		var label *Label
-		if b.edgeLabels[index] != assign.None {
-			out.labels = append(out.labels, b.labels[b.edgeLabels[index]])
+		if edge.label != noLabel {
+			if edge.label != lastLabel {
+				out.labels, lastLabel = append(out.labels, b.labels[edge.label]), edge.label
+			}
 			label = &out.labels[len(out.labels)-1]
 		}
-		out.edges, out.edgeLabels = append(out.edges, edge), append(out.edgeLabels, label)
+		out.edges, out.edgeLabels = append(out.edges, edge.Edge), append(out.edgeLabels, label)
 	}
 	return assign.Lattice{Edges: out.edges[start:], NodeCount: nodeCount}, out.edgeLabels[start:]
 }

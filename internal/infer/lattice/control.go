@@ -114,6 +114,7 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 	for index := range states {
 		s := &states[index]
 		progress := b.forks[s.fork]
+		s.sentBurst = false
 		progress.end.join(&s.clock, &progress.start)
 		progress.status, progress.failed = max(progress.status, s.status), progress.failed || s.failed
 		if !isLast {

@@ -1,6 +1,8 @@
 package lattice
 
 import (
+	"slices"
+
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer/assign"
 	"kilntrace/internal/infer/logspace"
@@ -20,19 +22,20 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	label := f.newLabel(Transmit, instruction, receiver.Component)
 	callee := b.newFrame(receiver, label.Signature)
 	callee.call, callee.depth = instruction, f.depth+1
-	mark := len(b.callers)
+	callee.detached = f.detached || instruction.Operation == program.Send || slices.ContainsFunc(states, func(s state) bool { return s.fork != 0 || s.replied })
+	mark, labelIndex := len(b.callers), b.addLabel(&label)
 	for index := range states {
 		s := &states[index]
 		s.addScore(s.scoreDestination(&instruction.Destination, receiver.Component, len(targets.Remote)+len(targets.Hidden)))
 		s.assignDestination(&instruction.Destination, receiver.Component)
-		b.advance(s, assign.None, &label)
+		b.advance(s, assign.None, labelIndex)
 		b.enterActivation(s, &callee, mark)
 	}
 	states = b.executeBlock(&callee, receiver.Body, states)
 	label.Action = Expire
 	for index := range states {
 		if s := &states[index]; b.leaveActivation(s, &callee) {
-			b.advance(s, assign.None, &label)
+			b.advance(s, assign.None, b.addLabel(&label))
 		}
 	}
 	return b.merge(states)
@@ -87,11 +90,11 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		return states[:0]
 	}
 	label := f.newLabel(Transmit, instruction, deployment.UnknownComponent)
-	mark := len(b.callers)
+	mark, labelIndex := len(b.callers), b.addLabel(&label)
 	for index := range len(states) {
 		s := &states[index]
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
-		b.advance(s, assign.None, &label)
+		b.advance(s, assign.None, labelIndex)
 		resumed := b.callers[s.caller]
 		if timeout != nil && f.call.Timeout > 0 {
 			lateProbability := float64(s.clock.computeSurvival(f.condition, resumed.clock.estimate()+f.call.Timeout))

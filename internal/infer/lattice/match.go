@@ -14,6 +14,9 @@ import (
 // maxScan bounds the events that one state examines at one instruction.
 const maxScan = 256
 
+// plausibleScore is the score of a match that makes a search of the far tail unnecessary.
+const plausibleScore = -4 * logspace.Bit
+
 // site is an instruction that sends to another host: to the given receiver, or to any if that is unknown.
 type site struct {
 	*frame
@@ -44,13 +47,14 @@ func (b *Builder) findMatches(at *site, states []state) {
 			b.matchAwaited(at, s, int32(index), normalizer)
 			continue
 		}
-		earliest, latest := s.clock.findRange(at.condition, b.Beam.Exhaustive)
+		earliest, usual, latest := s.clock.findRange(at.condition)
 		if s.bounded {
 			latest = min(latest, b.deadline)
 		}
+		best := logspace.Impossible
 		first := findFirstCandidate(stream.candidates, earliest-2*stream.maxUncertainty)
 		for _, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
-			if entry.time > latest+stream.maxUncertainty {
+			if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive {
 				break
 			}
 			if at.to != deployment.UnknownComponent && entry.to != at.to {
@@ -59,7 +63,7 @@ func (b *Builder) findMatches(at *site, states []state) {
 			event := &b.Window.Events[entry.event]
 			if entry.time+2*event.Uncertainty >= earliest && entry.time-event.Uncertainty <= latest {
 				timing := s.clock.measure(event)
-				b.addMatch(at, s, match{int32(index), entry.event, entry.to, normalizer, timing.Score(at.condition)})
+				best = max(best, b.addMatch(at, s, match{int32(index), entry.event, entry.to, normalizer, timing.Score(at.condition)}))
 			}
 		}
 		for _, lost := range b.Window.lost {
@@ -113,17 +117,25 @@ func (b *Builder) matchLost(at *site, s *state, index, lost int32) {
 	}
 }
 
-func (b *Builder) addMatch(at *site, s *state, candidate match) {
+func (b *Builder) prefer(event int32) logspace.Score {
+	if b.Preference == nil {
+		return 0
+	}
+	return b.Preference(event)
+}
+
+func (b *Builder) addMatch(at *site, s *state, candidate match) logspace.Score {
 	event, instruction := &b.Window.Events[candidate.event], at.instruction
 	if slices.Contains(s.used[:], candidate.event+1) || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
-		return
+		return logspace.Impossible
 	}
 	candidate.score += candidate.timing + s.scoreDestination(&instruction.Destination, candidate.to, len(at.targets.Remote)+len(at.targets.Hidden))
 	if len(instruction.Bindings) > 0 {
 		candidate.score += b.scoreFields(&s.registers, instruction.Bindings, event.Source)
 	}
-	b.ranking = append(b.ranking, ranked{s.score + candidate.score + b.findPrice(candidate.event), int32(len(b.matches)), int32(b.findStratum(s))})
+	b.ranking = append(b.ranking, ranked{s.score + candidate.score + b.prefer(candidate.event), int32(len(b.matches)), int32(b.findStratum(s))})
 	b.matches = append(b.matches, candidate)
+	return candidate.score
 }
 
 // endsBeforeDeadline reports whether a call can end, by its reply or its timeout, before the run's reply.

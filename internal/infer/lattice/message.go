@@ -56,16 +56,23 @@ func (b *Builder) sendToAll(f *frame, instruction *program.Instruction, states [
 	targets := &f.program.Targets[instruction.Index]
 	peerCount := len(targets.Remote) + len(targets.Hidden)
 	b.beginFork(states)
-	for peer := 0; peer < peerCount && len(states) > 0; peer++ {
-		if peer > 0 {
+	var sentBurst []state
+	for index, peer := range targets.Remote {
+		if len(states) == 0 {
+			break
+		}
+		if index > 0 {
 			waitAll(states, instruction.Spread)
 		}
-		if peer < len(targets.Remote) {
-			states = b.sendOnWire(f, instruction, targets.Remote[peer], states)
-		} else {
-			states = b.sendHidden(f, instruction, targets.Hidden[peer-len(targets.Remote)], states)
-		}
-		states = b.endBranch(states, peer == peerCount-1, true)
+		states, sentBurst = b.extract(b.sendOnWire(f, instruction, peer, states), sentBurst, func(s *state) bool { return s.sentBurst })
+		states = b.endBranch(states, index == peerCount-1, true)
+	}
+	if sentBurst != nil {
+		states = b.concatenate(b.endBranch(sentBurst, len(targets.Hidden) == 0, true), states)
+	}
+	for index, receiver := range targets.Hidden {
+		waitAll(states, instruction.Spread)
+		states = b.endBranch(b.sendHidden(f, instruction, receiver, states), index == len(targets.Hidden)-1, true)
 	}
 	return states
 }

@@ -22,10 +22,12 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	at := &site{f, instruction, &f.program.Targets[instruction.Index], to}
 	b.findMatches(at, states)
 	b.work += len(b.matches) / 4
-	result, forkMark := b.allocate(), len(b.forks)
+	result, forkMark, excess := b.allocate(), len(b.forks), b.findExcess(states)
 	for _, entry := range b.applyBeam(b.Beam.Width) {
 		found := &b.matches[entry.index]
-		result = b.consume(at, states[found.state], found, forkMark, result)
+		s := states[found.state]
+		s.addBias(b.prefer(found.event) - excess)
+		result = b.consume(at, &s, found, forkMark, result)
 	}
 	if b.Beam.Exhaustive {
 		for index := range result {
@@ -57,15 +59,15 @@ func (b *Builder) suspend(f *frame, instruction *program.Instruction, s *state, 
 		return false
 	}
 	label := f.newLabel(Suspend, instruction, deployment.UnknownComponent)
-	label.Earliest, label.Latest = s.clock.findRange(f.condition, false)
+	label.Earliest, label.Latest, _ = s.clock.findRange(f.condition)
 	s.status = suspended
 	s.addScore(logspace.Log(float64(probability)))
-	b.advance(s, assign.None, &label)
+	b.advance(s, assign.None, b.addLabel(&label))
 	return true
 }
 
 // consume appends to result the successors of a state that sends a matched event.
-func (b *Builder) consume(at *site, s state, found *match, forkMark int, result []state) []state {
+func (b *Builder) consume(at *site, s *state, found *match, forkMark int, result []state) []state {
 	event, instruction := &b.Window.Events[found.event], at.instruction
 	label := at.newLabel(Transmit, instruction, found.to)
 	label.Event, label.TimingScore = found.event, found.timing
@@ -74,7 +76,6 @@ func (b *Builder) consume(at *site, s state, found *match, forkMark int, result 
 	}
 	s.awaited = 0
 	s.addScore(found.score)
-	s.score += b.findPrice(found.event)
 	s.assignFields(instruction.Bindings, event.Source)
 	s.assignDestination(&instruction.Destination, found.to)
 	s.clock, s.previous = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}, instruction.Type
@@ -83,17 +84,22 @@ func (b *Builder) consume(at *site, s state, found *match, forkMark int, result 
 		progress.start = s.clock
 		s.fork = intern(&b.forks, forkMark, &progress)
 	}
-	switch {
-	case instruction.Operation == program.Call && at.depth == 0 && s.fork == 0:
-		s.used = [len(s.used)]int32{} // everything from here on follows the call's end
-	case b.summary.Sends[at.targets.Stream] > 1 || event.Source.Origin == wire.Lost:
+	b.forgetUsed(at.frame, s)
+	s.sentBurst = event.Next != assign.None
+	if b.summary.Sends[at.targets.Stream] > 1 || event.Source.Origin == wire.Lost {
 		copy(s.used[1:], s.used[:])
 		s.used[0] = found.event + 1
 	}
 	if instruction.Operation == program.Send {
-		return b.addSuccessor(result, &s, &label)
+		return b.addSuccessor(result, s, label.Event, &label)
 	}
-	return b.awaitReply(at, &s, &label, result)
+	if !s.sentBurst {
+		return b.awaitReply(at, s, &label, result)
+	}
+	if b.consumeBurst(s, instruction, found.event) {
+		return b.addSuccessor(result, s, label.Event, &label)
+	}
+	return result
 }
 
 // awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
@@ -109,7 +115,7 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 			expired := *s
 			expired.expire(instruction, timeout)
 			label.Outcome = program.Timeout
-			result = b.addSuccessor(result, &expired, label)
+			result = b.addSuccessor(result, &expired, label.Event, label)
 			if reply.Time > expiry+slack && (reply.Source != nil || !b.Beam.Exhaustive) {
 				return result
 			}
@@ -117,7 +123,7 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 	}
 	if reply.Source == nil && !s.bounded && label.Outcome != program.Timeout {
 		s.status = suspended
-		return b.addSuccessor(result, s, label)
+		return b.addSuccessor(result, s, label.Event, label)
 	}
 	if reply.Source == nil {
 		if !s.bounded || !b.Beam.Exhaustive {
@@ -136,12 +142,9 @@ var undetectedReply = wire.Event{Message: wire.Message{Type: wire.UnknownType}, 
 // takeReply appends the state after a reply; if its type is not known, one for each type.
 func (b *Builder) takeReply(call *program.Instruction, s *state, reply *Event, label *Label, result []state) []state {
 	if outcome := call.FindOutcome(reply.Source.Type); outcome != nil {
-		s.addScore(b.scoreEcho(&s.registers, outcome.Bindings, b.Window.Events[label.Event].Source, reply.Source))
-		if s.takeOutcome(outcome, reply.Source.Failure, reply.Time) {
-			s.assignFields(outcome.Bindings, reply.Source)
-		}
+		b.takeKnownReply(s, outcome, &b.Window.Events[label.Event], reply)
 		label.Outcome = outcome.Type
-		return b.addSuccessor(result, s, label)
+		return b.addSuccessor(result, s, label.Event, label)
 	}
 	for index := range call.Outcomes {
 		if outcome := &call.Outcomes[index]; outcome.Type != program.Timeout {
@@ -149,20 +152,27 @@ func (b *Builder) takeReply(call *program.Instruction, s *state, reply *Event, l
 			guessed.addScore(outcome.Score)
 			guessed.takeOutcome(outcome, outcome.Failure, reply.Time)
 			label.Outcome = outcome.Type
-			result = b.addSuccessor(result, &guessed, label)
+			result = b.addSuccessor(result, &guessed, label.Event, label)
 		}
 	}
 	return result
 }
 
-// addSuccessor adds the edge that consumes label.Event, to the node of an equal state if result has one.
-func (b *Builder) addSuccessor(result []state, s *state, label *Label) []state {
+func (b *Builder) takeKnownReply(s *state, outcome *program.Outcome, call, reply *Event) {
+	s.addScore(b.scoreEcho(&s.registers, outcome.Bindings, call.Source, reply.Source))
+	if s.takeOutcome(outcome, reply.Source.Failure, reply.Time) {
+		s.assignFields(outcome.Bindings, reply.Source)
+	}
+}
+
+// addSuccessor adds the edge that consumes event, to the node of an equal state if result has one.
+func (b *Builder) addSuccessor(result []state, s *state, event int32, label *Label) []state {
 	if twin := findTwin(result, s); twin != nil {
-		b.connect(s, twin.node, label.Event, label)
+		b.connect(s, twin.node, event, b.addLabel(label))
 		twin.score = max(twin.score, s.score)
 		return result
 	}
-	b.advance(s, label.Event, label)
+	b.advance(s, event, b.addLabel(label))
 	return append(result, *s)
 }
 
@@ -180,20 +190,44 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	}
 	label := f.newLabel(Transmit, instruction, reply.Source.To)
 	label.Event = b.reply
-	result := states[:0]
+	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
 	for index := range states {
-		s := &states[index]
-		if earliest, _ := s.clock.findRange(f.condition, false); reply.Time+2*reply.Uncertainty < earliest {
-			continue
+		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest() {
+			timing := s.clock.measure(reply)
+			found := match{state: int32(index), timing: timing.Score(f.condition)}
+			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply.Source)
+			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
 		}
-		label.Timing = s.clock.measure(reply)
-		label.TimingScore = label.Timing.Score(f.condition)
-		s.addScore(replyBonus + label.TimingScore + b.scoreFields(&s.registers, instruction.Bindings, reply.Source))
+	}
+	result, excess := b.allocate(), b.findExcess(states)
+	for _, entry := range b.applyBeam(2 * b.Beam.Width) {
+		found := &b.matches[entry.index]
+		s := &states[found.state]
+		label.Timing, label.TimingScore = s.clock.measure(reply), found.timing
+		s.addScore(found.score)
+		s.addBias(-excess)
 		s.assignFields(instruction.Bindings, reply.Source)
 		s.clock = clock{{b.Trie.AfterOutbound, reply.Time, reply.Uncertainty}}
+		b.forgetUsed(f, s)
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
-		b.advance(s, assign.None, &label)
-		result = append(result, *s)
+		result = b.addSuccessor(result, s, assign.None, &label)
 	}
-	return b.merge(result)
+	b.release(states)
+	return result
+}
+
+// forgetUsed drops the used events that are too early for any later instruction, so that states can merge.
+func (b *Builder) forgetUsed(f *frame, s *state) {
+	if s.used[0] == 0 || f.detached || s.fork != 0 || f.depth > 0 && s.replied {
+		return
+	}
+	var kept [len(s.used)]int32
+	count, earliest := 0, s.clock.findEarliest()
+	for _, used := range s.used {
+		if used != 0 && b.Window.Events[used-1].Time+b.Window.Events[used-1].Uncertainty >= earliest {
+			kept[count] = used
+			count++
+		}
+	}
+	s.used = kept
 }

@@ -32,7 +32,9 @@ type registers struct {
 	status          status
 	failed, replied bool
 	// bounded: the run's own reply is visible and must follow whatever this thread does next.
-	bounded     bool
+	bounded bool
+	// sentBurst: one edge has sent the current fanout to all its remote peers.
+	sentBurst   bool
 	matchedCase int32 // 1 + the first case that the outcomes of the current call match; 0 is none
 }
 
@@ -49,15 +51,35 @@ type configuration struct {
 type state struct {
 	configuration
 	node int32
-	// pending is the score since node that no edge carries yet.
-	pending logspace.Score
-	// score is that of the best path to the state, with prices.
+	// pending and bias accumulate since node, for the next edge.
+	pending, bias logspace.Score
+	// score is that of the best path to the state, with biases.
 	score logspace.Score
 }
 
 func (s *state) addScore(score logspace.Score) {
 	s.pending += score
 	s.score += score
+}
+
+// addBias changes the score that the beam sees, but not the lattice's.
+func (s *state) addBias(bias logspace.Score) {
+	s.bias += bias
+	s.score += bias
+}
+
+// findExcess returns by how much the best entry of b.ranking outscores the best of the states that it
+// extends. The beam discounts that: otherwise a path that takes other runs' events, each of which it explains
+// better than chance, would push out the true path with fewer events.
+func (b *Builder) findExcess(states []state) logspace.Score {
+	before, after := logspace.Impossible, logspace.Impossible
+	for index := range states {
+		before = max(before, states[index].score)
+	}
+	for _, entry := range b.ranking {
+		after = max(after, entry.score)
+	}
+	return max(after-before, 0)
 }
 
 func (s *state) hasConfiguration(other *state) bool {
@@ -122,9 +144,9 @@ func (b *Builder) merge(states []state) []state {
 			continue
 		}
 		if twin.node < firstNewNode {
-			b.advance(twin, assign.None, nil)
+			b.advance(twin, assign.None, noLabel)
 		}
-		b.connect(s, twin.node, assign.None, nil)
+		b.connect(s, twin.node, assign.None, noLabel)
 		twin.score = max(twin.score, s.score)
 	}
 	b.release(states)

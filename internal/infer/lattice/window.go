@@ -23,6 +23,9 @@ type Event struct {
 	Partner int32
 	// Stream is the first stream that holds the event, or -1.
 	Stream int32
+	// Next is the next message of the burst that the event belongs to, or assign.None.
+	Next       int32
+	IsFollower bool
 }
 
 // candidate is an entry of a stream.
@@ -36,6 +39,7 @@ type candidate struct {
 type stream struct {
 	candidates     []candidate // sorted by time
 	maxUncertainty delay.Ticks
+	longestCall    delay.Ticks    // among those sent before the origin
 	rate           logspace.Score // events per tick
 }
 
@@ -72,7 +76,7 @@ func (w *Window) ToTicks(time int64) delay.Ticks { return delay.FromNanoseconds(
 // Add appends an event. Events must be added in the order of wire.Message.Time.
 func (w *Window) Add(source *wire.Event) {
 	index := int32(len(w.Events))
-	event := Event{source, w.ToTicks(source.EffectiveTime), delay.FromNanoseconds(source.Uncertainty), assign.None, -1}
+	event := Event{source, w.ToTicks(source.EffectiveTime), delay.FromNanoseconds(source.Uncertainty), assign.None, -1, assign.None, false}
 	switch {
 	case source.Kind == wire.KindReply:
 		if call := w.findEvent(source.Call); call != assign.None && w.Events[call].Partner == assign.None {
@@ -130,6 +134,16 @@ func (w *Window) Finish(duration delay.Ticks) {
 		target := &w.streams[index]
 		slices.SortFunc(target.candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.event, b.event)) })
 		target.rate = logspace.Log(float64(max(len(target.candidates), 1)) / float64(duration))
+		for _, entry := range target.candidates {
+			if call := &w.Events[entry.event]; call.Source.Kind == wire.KindCall && call.Time < 0 {
+				end := w.Horizon
+				if call.Partner != assign.None {
+					end = w.Events[call.Partner].Time
+				}
+				target.longestCall = max(target.longestCall, end-call.Time)
+			}
+		}
+		w.groupBursts(target, w.Host.Senders[index])
 	}
 	for _, event := range w.Events {
 		if !event.Source.Outbound && event.Source.Kind != wire.KindReply {
@@ -141,6 +155,17 @@ func (w *Window) Finish(duration delay.Ticks) {
 			}
 		}
 	}
+}
+
+// BoundDuration estimates how long a run that starts before the origin can last at most.
+func (w *Window) BoundDuration(summary *program.Summary) delay.Ticks {
+	total := int64(summary.Reach)
+	for index, count := range summary.Sends {
+		if longest := w.streams[index].longestCall; longest > 0 {
+			total += int64(count) * int64(longest+summary.Reach)
+		}
+	}
+	return delay.Ticks(min(total, int64(delay.MaxTicks)))
 }
 
 func (w *Window) findCounter(messageType wire.TypeIndex, field int, value token) *uint16 {

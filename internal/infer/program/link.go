@@ -102,7 +102,9 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 			targets.Stream = len(host.Streams)
 			host.Streams = append(host.Streams, stream)
 			host.Receivers = append(host.Receivers, slices.Sorted(slices.Values(targets.Remote)))
+			host.Senders = append(host.Senders, nil)
 		}
+		host.Senders[targets.Stream] = append(host.Senders[targets.Stream], Sender{instruction, targets.Remote})
 	}
 	return targets
 }

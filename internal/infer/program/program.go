@@ -156,6 +156,12 @@ type Stream struct {
 	Class string // of the receivers
 }
 
+// Sender is an instruction at one component.
+type Sender struct {
+	*Instruction
+	Remote []deployment.ComponentIndex
+}
+
 // Host holds the programs of one host.
 type Host struct {
 	Components []deployment.ComponentIndex
@@ -163,4 +169,6 @@ type Host struct {
 	Streams    []Stream
 	// Receivers holds the possible receivers of each stream, sorted.
 	Receivers [][]deployment.ComponentIndex
+	// Senders holds the instructions that send on each stream.
+	Senders [][]Sender
 }

@@ -11,8 +11,8 @@ import (
 // Summary is what static analysis can say about a program and the hidden activations under it.
 // Its slices are indexed by stream.
 type Summary struct {
-	// Sends is how often one run can send on a stream: 0, 1, or 2 for more than once.
-	Sends []uint8
+	// Sends is how often one run can send on a stream; a fanout counts once.
+	Sends []int
 	// StartDelay is the typical time to the first wire message in program order, if that can be on the
 	// stream, and otherwise 0.
 	StartDelay []delay.Ticks
@@ -66,6 +66,9 @@ func summarize(host *Host, transit *delay.Delay) {
 	}
 }
 
+// maxRepeats is where counts of sends saturate.
+const maxRepeats = 1000
+
 type analysis struct {
 	streamCount int
 	transit     *delay.Delay
@@ -76,7 +79,7 @@ type analysis struct {
 type position struct {
 	silent  bool // no wire message so far
 	replied bool
-	repeats bool // within a loop
+	repeats int // iterations of the enclosing loops
 	reach   delay.Ticks
 	typical delay.Ticks
 }
@@ -84,8 +87,8 @@ type position struct {
 func (a *analysis) summarizeProgram(program *Program) *Summary {
 	if !a.visited[program] {
 		a.visited[program] = true
-		summary := Summary{Sends: make([]uint8, a.streamCount), StartDelay: make([]delay.Ticks, a.streamCount)}
-		end := a.walkBlock(program, &summary, program.Body, position{silent: true})
+		summary := Summary{Sends: make([]int, a.streamCount), StartDelay: make([]delay.Ticks, a.streamCount)}
+		end := a.walkBlock(program, &summary, program.Body, position{silent: true, repeats: 1})
 		summary.canBeSilent = summary.canBeSilent || end.silent
 		program.Summary = summary
 	}
@@ -103,7 +106,7 @@ func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruc
 			at = a.walkMessage(program, summary, instruction, at)
 		}
 		start := at
-		start.repeats = at.repeats || instruction.MaxIterations > 1
+		start.repeats = min(at.repeats*min(max(instruction.MaxIterations, 1), maxRepeats), maxRepeats)
 		if instruction.Operation == Choice || instruction.Operation == Loop {
 			at.silent = false
 		}
@@ -126,11 +129,8 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	after := at
 	after.replied = at.replied || instruction.Operation == Reply
 	summary.addTimeouts(instruction.Timeout.Nanoseconds())
-	addSends := func(stream int, count uint8, startDelay delay.Ticks) {
-		if at.repeats {
-			count *= 2
-		}
-		summary.Sends[stream] = min(summary.Sends[stream]+count, 2)
+	addSends := func(stream int, count int, startDelay delay.Ticks) {
+		summary.Sends[stream] = min(summary.Sends[stream]+count*at.repeats, maxRepeats)
 		if at.silent && startDelay > 0 && summary.StartDelay[stream] == 0 {
 			summary.StartDelay[stream] = min(at.typical+startDelay, delay.MaxTicks)
 		}

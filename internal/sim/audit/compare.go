@@ -106,8 +106,15 @@ func (h *host) compareRuns(learned *model.Model, span timeline.Range) ([]*compar
 	return comparisons, h.findSearchErrors(comparisons)
 }
 
+// subtract returns the difference of two multisets.
 func subtract[T comparable](values, others []T) []T {
-	return slices.DeleteFunc(slices.Clone(values), func(value T) bool { return slices.Contains(others, value) })
+	values = slices.Clone(values)
+	for _, other := range others {
+		if index := slices.Index(values, other); index >= 0 {
+			values = slices.Delete(values, index, index+1)
+		}
+	}
+	return values
 }
 
 // groupErrors returns the connected groups of runs that have each other's events.
