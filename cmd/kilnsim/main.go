@@ -16,5 +16,11 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newScoreCommand())
 	root.AddCommand(newAuditCommand())
+	root.AddCommand(newDemoCommand())
+	root.AddCommand(newPrepareCommand())
+	root.AddCommand(newLiveCommand())
+	root.AddCommand(newLoadCommand())
+	root.AddCommand(newBenchCommand())
+	root.AddCommand(newAccuracyCommand())
 	return root
 }

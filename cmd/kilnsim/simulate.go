@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,21 +34,8 @@ func newSimulateCommand() *cobra.Command {
 	addScenarioFlags(command, &options)
 	flags := command.Flags()
 	flags.StringVar(&outputDirectory, "output", "", "directory for the workload")
-	flags.DurationVar(&options.Duration, "duration", 0, "length of the captures (default 6s; 38s for long-activations)")
-	flags.IntVar(&options.QueryCount, "queries", scenario.DefaultQueryCount, "largest number of failure queries")
+	addCaptureFlags(command, &options)
 	flags.BoolVar(&options.Provoke, "provoke", false, "provoke one refusal by a lock, and make it the first query")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
-}
-
-// addScenarioFlags registers the flags that select an application and its conditions.
-func addScenarioFlags(command *cobra.Command, options *scenario.Options) {
-	flags := command.Flags()
-	flags.StringVar(&options.Application, "application", "signalling", "signalling, or random for an application generated from the seed")
-	flags.StringVar(&options.Scenario, "scenario", "full", strings.Join(scenario.ListNames(), ", "))
-	flags.IntVar(&options.HostCount, "hosts", scenario.DefaultHostCount, "number of captured hosts")
-	flags.Uint64Var(&options.Seed, "seed", 1, "seed of every random choice")
-	flags.Float64Var(&options.HostRate, "host-rate", scenario.DefaultHostRate, "mean messages per second and host, hidden ones included")
-	flags.IntVar(&options.ProfileMessages, "profile-messages", 0, "approximate size of the profile (default 100000; 1000000 with --profile-production)")
-	flags.BoolVar(&options.ProfileProduction, "profile-production", false, "profile another run of production instead of the test environment")
 }

@@ -69,7 +69,7 @@ type deployer struct {
 
 func (d deployer) addHost(name string, captured bool) {
 	index := len(d.system.Hosts)
-	address := netip.AddrFrom4([4]byte{10, 77, byte(index / 250), byte(index%250 + 1)})
+	address := netip.AddrFrom4([4]byte{10, 20, byte(index / 250), byte(index%250 + 1)})
 	d.system.Hosts = append(d.system.Hosts, app.Host{Name: name, Address: address, Captured: captured})
 }
 

@@ -50,6 +50,14 @@ type Sighting struct {
 	parts       parts
 }
 
+// NewSighting returns the sighting of a tap that holds every byte of a message, or only some.
+func NewSighting(first, last int64, whole bool) Sighting {
+	if whole {
+		return Sighting{first, last, allParts}
+	}
+	return Sighting{first, last, headPart}
+}
+
 // IsWhole reports whether the tap holds every byte.
 func (s Sighting) IsWhole() bool { return s.parts == allParts }
 

@@ -130,12 +130,17 @@ func (s *simulator) Send(message *app.Message) {
 	case message.Type.Kind == app.KindTimer:
 		s.scheduleDelivery(step, s.now)
 	case local:
-		s.scheduleDelivery(step, s.now+app.SampleLogNormal(s.random, localTransit, transitSigma))
+		s.scheduleDelivery(step, s.now+SampleLocalTransit(s.random))
 	case stream != nil:
 		s.writeStream(stream, step)
 	default:
 		s.writeDatagram(step)
 	}
+}
+
+// SampleLocalTransit returns the time from the send of a hidden message to its receipt, in nanoseconds.
+func SampleLocalTransit(random *rand.Rand) int64 {
+	return app.SampleLogNormal(random, localTransit, transitSigma)
 }
 
 func (s *simulator) scheduleDelivery(step *Step, deadline int64) {

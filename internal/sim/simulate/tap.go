@@ -26,22 +26,30 @@ const (
 	backgroundInterval = 40 * time.Millisecond
 )
 
-var logServer = netip.MustParseAddrPort("10.77.255.254:514")
+var logServer = netip.MustParseAddrPort("10.20.255.254:514")
 
-// burstProcess decides which packets a tap drops. Its times must not decrease.
-type burstProcess struct {
+// BurstProcess decides which packets a tap drops.
+type BurstProcess struct {
+	schedule   *rand.Rand
 	loss       float64
 	start, end int64 // of the present or next burst
 }
 
-func (b *burstProcess) sampleDrop(now int64, random *rand.Rand) bool {
+// NewBurstProcess returns a process that drops the share loss of the packets after start. Processes with
+// equal arguments have their bursts at the same times.
+func NewBurstProcess(loss float64, start int64, schedule *rand.Rand) *BurstProcess {
+	return &BurstProcess{schedule: schedule, loss: loss, end: start}
+}
+
+// SampleDrop reports whether the packet at time now is dropped. now must not decrease.
+func (b *BurstProcess) SampleDrop(now int64, random *rand.Rand) bool {
 	if b.loss == 0 {
 		return false
 	}
 	for b.end <= now {
 		meanInterval := float64(minBurstLength+maxBurstLength) / 2 * (burstDropShare/b.loss - 1)
-		b.start = b.end + int64(random.ExpFloat64()*meanInterval)
-		b.end = b.start + int64(minBurstLength) + random.Int64N(int64(maxBurstLength-minBurstLength))
+		b.start = b.end + int64(b.schedule.ExpFloat64()*meanInterval)
+		b.end = b.start + int64(minBurstLength) + b.schedule.Int64N(int64(maxBurstLength-minBurstLength))
 	}
 	return now >= b.start && random.Float64() < burstDropShare
 }
@@ -52,14 +60,14 @@ type tap struct {
 	buffer       *bufio.Writer
 	writer       *pcapgo.Writer
 	encoder      *frameEncoder
-	ownBursts    burstProcess
-	sharedBursts *burstProcess
+	ownBursts    *BurstProcess
+	sharedBursts *BurstProcess
 	err          error // the first one
 }
 
 func (s *simulator) openTaps() error {
 	s.taps = make([]*tap, len(s.system.Hosts))
-	encoder, sharedBursts := newFrameEncoder(), &burstProcess{loss: s.SharedTapLoss, end: s.now}
+	encoder, sharedBursts := newFrameEncoder(), NewBurstProcess(s.SharedTapLoss, s.now, s.random)
 	for index, host := range s.system.Hosts {
 		if !host.Captured || s.CaptureDirectory == "" {
 			continue
@@ -71,7 +79,7 @@ func (s *simulator) openTaps() error {
 		buffer := bufio.NewWriterSize(file, 1<<16)
 		opened := &tap{
 			file: file, buffer: buffer, writer: pcapgo.NewWriterNanos(buffer), encoder: encoder,
-			ownBursts: burstProcess{loss: s.TapLoss, end: s.now}, sharedBursts: sharedBursts,
+			ownBursts: NewBurstProcess(s.TapLoss, s.now, s.random), sharedBursts: sharedBursts,
 		}
 		s.taps[index], opened.err = opened, opened.writer.WriteFileHeader(snapshotLength, layers.LinkTypeEthernet)
 		s.scheduleBackground(index, s.Span.Start)
@@ -122,7 +130,7 @@ func (s *simulator) tapPacket(offered *packet, side Side) {
 		return
 	}
 	s.counters.packets++
-	if hostTap.ownBursts.sampleDrop(s.now, s.random) || hostTap.sharedBursts.sampleDrop(s.now, s.random) {
+	if hostTap.ownBursts.SampleDrop(s.now, s.random) || hostTap.sharedBursts.SampleDrop(s.now, s.random) {
 		s.counters.droppedPackets++
 		return
 	}

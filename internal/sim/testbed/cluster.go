@@ -125,11 +125,30 @@ func (c *Cluster) JoinAddresses() string {
 	return strings.Join(addresses, ",")
 }
 
-// StartProgram starts a process that Close kills, with the log name.log. See StartProcess for prepareThread.
-func (c *Cluster) StartProgram(name string, program Program, prepareThread func() error, args ...string) (*Process, error) {
+// ListClients returns a client of each collector.
+func (c *Cluster) ListClients() (clients []*api.Client) {
+	for _, collector := range c.Collectors {
+		clients = append(clients, collector.Client)
+	}
+	return clients
+}
+
+// RestartAll kills and restarts every collector, and waits until all are ready.
+func (c *Cluster) RestartAll(ctx context.Context) (err error) {
+	for _, collector := range c.Collectors {
+		err = cmp.Or(err, collector.Restart())
+	}
+	for i := 0; err == nil && i < len(c.Collectors); i++ {
+		err = c.Collectors[i].WaitReady(ctx)
+	}
+	return err
+}
+
+// StartProgram starts a process that Close kills, with the log name.log.
+func (c *Cluster) StartProgram(name string, program Program, args ...string) (*Process, error) {
 	command := program.NewCommand(args...)
 	command.Env = append(os.Environ(), c.Environment...)
-	process, err := StartProcess(command, filepath.Join(c.Directory, name+".log"), prepareThread)
+	process, err := StartProcess(command, filepath.Join(c.Directory, name+".log"), nil)
 	if err == nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -140,7 +159,7 @@ func (c *Cluster) StartProgram(name string, program Program, prepareThread func(
 
 func (c *Collector) startProcess(args ...string) error {
 	args = slices.Concat([]string{"collector", "--listen", c.Address, "--data-dir", c.DataDirectory}, c.cluster.CollectorArgs, args)
-	process, err := c.cluster.StartProgram(filepath.Base(c.DataDirectory), c.cluster.Kilntrace, nil, args...)
+	process, err := c.cluster.StartProgram(filepath.Base(c.DataDirectory), c.cluster.Kilntrace, args...)
 	if err == nil {
 		c.Process = process
 	}
@@ -199,10 +218,19 @@ func (c *Cluster) GetSpoolDirectory(host string) string {
 }
 
 // StartAgent starts an agent for host; args must include --read or --interface. Another call for the same
-// host restarts it on the same spool. See StartProcess for prepareThread.
-func (c *Cluster) StartAgent(host string, prepareThread func() error, args ...string) (*Process, error) {
+// host restarts it on the same spool.
+func (c *Cluster) StartAgent(host string, args ...string) (*Process, error) {
 	common := []string{"agent", "--host", host, "--collectors", c.JoinAddresses(), "--spool-dir", c.GetSpoolDirectory(host)}
-	return c.StartProgram("agent-"+host, c.Kilntrace, prepareThread, append(common, args...)...)
+	return c.StartProgram("agent-"+host, c.Kilntrace, append(common, args...)...)
+}
+
+// CheckAgentLive returns nil if the agent of host has uploaded within the last seconds.
+func (c *Cluster) CheckAgentLive(ctx context.Context, host string) error {
+	status, err := c.Collectors[0].Client.GetStatus(ctx, time.Time{}, time.Time{})
+	if err == nil && !slices.ContainsFunc(status.Hosts, func(h api.HostStatus) bool { return h.Host == host && h.State == api.AgentLive }) {
+		return fmt.Errorf("the agent of host %s is not live", host)
+	}
+	return err
 }
 
 // ImportCaptures runs agent --read on every entry of a capture directory, until all is acknowledged.
@@ -216,7 +244,7 @@ func (c *Cluster) ImportCaptures(ctx context.Context, captureDirectory string) e
 	for _, entry := range entries {
 		group.Go(func() error {
 			host, _, _ := strings.Cut(entry.Name(), ".pcap")
-			agent, err := c.StartAgent(host, nil, "--read", filepath.Join(captureDirectory, entry.Name()))
+			agent, err := c.StartAgent(host, "--read", filepath.Join(captureDirectory, entry.Name()))
 			if err != nil {
 				return err
 			}

@@ -132,8 +132,8 @@ type Usage struct {
 	PeakMemory int64 // resident bytes
 }
 
-// ReadUsage returns the usage so far, of a running or an exited process. The kernel's figure for the peak
-// memory of an exited process is at least the size that its parent had at the fork.
+// ReadUsage returns the usage so far. PeakMemory is 0 after the exit, because the kernel's figure then
+// includes the size that the parent had at the fork.
 func (p *Process) ReadUsage() Usage {
 	if running, err := procfs.NewProc(p.PID()); err == nil && p.CheckRunning() == nil {
 		stat, statErr := running.Stat()
@@ -143,5 +143,19 @@ func (p *Process) ReadUsage() Usage {
 	}
 	<-p.exited
 	state := p.command.ProcessState
-	return Usage{state.UserTime() + state.SystemTime(), state.SysUsage().(*syscall.Rusage).Maxrss << 10}
+	return Usage{state.UserTime() + state.SystemTime(), 0}
+}
+
+// pollPeakMemory returns the latest peak that it read before the exit or the end of ctx.
+func (p *Process) pollPeakMemory(ctx context.Context) (peak int64) {
+	for {
+		select {
+		case <-p.exited:
+			return peak
+		case <-ctx.Done():
+			return peak
+		case <-time.After(pollInterval):
+			peak = max(peak, p.ReadUsage().PeakMemory)
+		}
+	}
 }

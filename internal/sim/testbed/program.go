@@ -67,8 +67,9 @@ func (p Program) Measure(ctx context.Context, args ...string) ([]byte, Usage, er
 	if err != nil {
 		return nil, Usage{}, err
 	}
+	peakMemory := process.pollPeakMemory(ctx)
 	err = process.Wait(ctx)
-	return output.Bytes(), process.ReadUsage(), err
+	return output.Bytes(), Usage{process.ReadUsage().CPUTime, peakMemory}, err
 }
 
 // IgnoreIncomplete returns nil if err only reports that explain printed a partial or a refused answer.

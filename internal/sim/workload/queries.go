@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/timeline"
@@ -30,9 +31,10 @@ func shrinkRange(span timeline.Range, margin time.Duration) timeline.Range {
 	return timeline.Range{Start: span.Start + int64(margin), End: span.End - int64(margin)}
 }
 
-func newQuery(window timeline.Range) *query {
+// NewQuery returns a query without filters.
+func NewQuery(window timeline.Range) *Query {
 	formatTime := func(t int64) string { return time.Unix(0, t).UTC().Format(timeLayout) }
-	return &query{Start: formatTime(window.Start), End: formatTime(window.End), window: window}
+	return &Query{Start: formatTime(window.Start), End: formatTime(window.End), Window: window}
 }
 
 // listCandidateWindows returns disjoint windows, each long enough to hold windowMessageCount messages.
@@ -59,7 +61,7 @@ type queryGenerator struct {
 func newQueryGenerator(plan *scenario.Plan, result *simulate.Result, span timeline.Range) *queryGenerator {
 	g := &queryGenerator{plan, result, span, rand.New(rand.NewPCG(plan.Seed, 3)), map[int64][]*simulate.Step{}}
 	g.visitObservedSteps(func(step *simulate.Step) {
-		if !step.Type.Failure && !isUnanswered(step) {
+		if !MayBeFailure(step) {
 			return
 		}
 		for _, sighting := range step.Sightings {
@@ -83,18 +85,18 @@ func (g *queryGenerator) visitObservedSteps(visit func(*simulate.Step)) {
 }
 
 // isAnswerable reports whether q selects something, and the captures hold all of its traces.
-func (g *queryGenerator) isAnswerable(q *query) bool {
+func (g *queryGenerator) isAnswerable(q *Query) bool {
 	allowed := shrinkRange(g.span, traceMargin)
 	for _, step := range slices.Concat(q.selected, q.optional) {
 		if !allowed.Contains(step.Trace.Steps[0].SendTime) || !allowed.Contains(step.Trace.FindEndTime()) {
 			return false
 		}
 	}
-	return len(q.selected) > 0 && shrinkRange(g.span, queryMargin).Intersect(q.window) == q.window
+	return len(q.selected) > 0 && shrinkRange(g.span, queryMargin).Intersect(q.Window) == q.Window
 }
 
 // generateWindowQueries shortens candidate windows until each selects about windowMessageCount messages.
-func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (queries []*query) {
+func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (queries []*Query) {
 	for _, window := range candidates {
 		var entryTimes []int64
 		g.visitObservedSteps(func(step *simulate.Step) {
@@ -111,8 +113,8 @@ func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (que
 		if slices.Sort(entryTimes); len(entryTimes) > windowMessageCount {
 			window.End = entryTimes[windowMessageCount]
 		}
-		q := newQuery(window)
-		g.visitObservedSteps(func(step *simulate.Step) { q.addIfSelected(g.plan.Production, step) })
+		q := NewQuery(window)
+		g.visitObservedSteps(func(step *simulate.Step) { q.AddIfSelected(g.plan.Production, step) })
 		if g.isAnswerable(q) {
 			if queries = append(queries, q); len(queries) == windowQueryCount {
 				break
@@ -124,8 +126,8 @@ func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (que
 
 // generateFailureQueries returns one query for each of a random sample of the failing traces that the
 // scenario affects. The provoked refusal comes first.
-func (g *queryGenerator) generateFailureQueries() (queries []*query) {
-	addQuery := func(q *query) {
+func (g *queryGenerator) generateFailureQueries() (queries []*Query) {
+	addQuery := func(q *Query) {
 		if g.selectFailures(q); g.isAnswerable(q) {
 			queries = append(queries, q)
 		}
@@ -133,7 +135,7 @@ func (g *queryGenerator) generateFailureQueries() (queries []*query) {
 	if provocation := g.plan.Production.Provocation; g.plan.Provoke {
 		g.visitObservedSteps(func(step *simulate.Step) {
 			if step.Type.Name == provocation.RefusalType && step.DescribeFields()[provocation.KeyField] == provocation.Second.Key {
-				q, _ := g.sampleWindow(step)
+				q, _ := sampleWindow(step, g.random)
 				q.Type, q.Fields = provocation.RefusalType, map[string]uint64{provocation.KeyField: provocation.Second.Key}
 				addQuery(q)
 			}
@@ -146,29 +148,28 @@ func (g *queryGenerator) generateFailureQueries() (queries []*query) {
 		trace := g.result.Traces[index]
 		failures := slices.DeleteFunc(slices.Clone(trace.Steps), func(s *simulate.Step) bool { return !s.Type.Failure || !s.IsObserved() })
 		if len(failures) > 0 && (g.plan.IsAffected == nil || g.plan.IsAffected(g.result, trace)) {
-			addQuery(g.sampleFailureQuery(failures[g.random.IntN(len(failures))]))
+			addQuery(SampleFailureQuery(g.plan.Production, failures[g.random.IntN(len(failures))], g.random))
 		}
 	}
 	return queries
 }
 
 // sampleWindow returns a query without filters around one sighting of step, and the host of that tap.
-func (g *queryGenerator) sampleWindow(step *simulate.Step) (*query, int) {
+func sampleWindow(step *simulate.Step, random *rand.Rand) (*Query, int) {
 	const millisecond = int64(time.Millisecond)
-	side := g.random.IntN(2)
+	side := random.IntN(2)
 	if !step.Sightings[side].IsWhole() {
 		side = 1 - side
 	}
 	start := step.Sightings[side].First / millisecond * millisecond
-	samplePadding := func() int64 { return (1 + g.random.Int64N(maxWindowPadding)) * millisecond }
-	return newQuery(timeline.Range{Start: start - samplePadding(), End: start + millisecond + samplePadding()}), step.Flow.Hosts[side]
+	samplePadding := func() int64 { return (1 + random.Int64N(maxWindowPadding)) * millisecond }
+	return NewQuery(timeline.Range{Start: start - samplePadding(), End: start + millisecond + samplePadding()}), step.Flow.Hosts[side]
 }
 
-// sampleFailureQuery returns one of four forms in which an engineer could ask for a failure message.
-func (g *queryGenerator) sampleFailureQuery(step *simulate.Step) *query {
-	system := g.plan.Production
-	q, host := g.sampleWindow(step)
-	switch form, field := g.random.IntN(4), step.Type.Fields[0]; {
+// SampleFailureQuery returns one of four forms in which an engineer could ask for a failure message.
+func SampleFailureQuery(system *app.System, step *simulate.Step, random *rand.Rand) *Query {
+	q, host := sampleWindow(step, random)
+	switch form, field := random.IntN(4), step.Type.Fields[0]; {
 	case form == 0:
 		q.Host, q.Failures = system.Hosts[host].Name, true
 	case form == 1:
@@ -181,13 +182,13 @@ func (g *queryGenerator) sampleFailureQuery(step *simulate.Step) *query {
 	return q
 }
 
-func (g *queryGenerator) selectFailures(q *query) {
+func (g *queryGenerator) selectFailures(q *Query) {
 	visited := map[*simulate.Step]bool{}
-	for bucket := q.window.Start / indexInterval; bucket <= q.window.End/indexInterval; bucket++ {
+	for bucket := q.Window.Start / indexInterval; bucket <= q.Window.End/indexInterval; bucket++ {
 		for _, step := range g.failureIndex[bucket] {
 			if !visited[step] {
 				visited[step] = true
-				q.addIfSelected(g.plan.Production, step)
+				q.AddIfSelected(g.plan.Production, step)
 			}
 		}
 	}

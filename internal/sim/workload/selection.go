@@ -8,9 +8,9 @@ import (
 	"kilntrace/internal/timeline"
 )
 
-// query is one line of a query file, with the messages that it truly selects. Selection is implemented
+// Query is one line of a query file, with the messages that it truly selects. Selection is implemented
 // here independently of the product, since it is the oracle for the product's.
-type query struct {
+type Query struct {
 	Start     string            `json:"start"`
 	End       string            `json:"end"`
 	Host      string            `json:"host,omitempty"`
@@ -19,7 +19,7 @@ type query struct {
 	Fields    map[string]uint64 `json:"fields,omitempty"` // own fields of Type
 	Failures  bool              `json:"failures,omitempty"`
 
-	window             timeline.Range
+	Window             timeline.Range `json:"-"`
 	selected, optional []*simulate.Step
 }
 
@@ -31,18 +31,12 @@ const (
 	certainlySelected
 )
 
-// addIfSelected adds a message between hosts to q.selected or q.optional, if q selects it.
-func (q *query) addIfSelected(system *app.System, step *simulate.Step) {
-	result := notSelected
-	for side, sighting := range step.Sightings {
-		if q.Host == "" || q.Host == system.Hosts[step.Flow.Hosts[side]].Name {
-			result = max(result, q.matchTime(sighting))
-		}
-	}
-	if result == notSelected || !step.IsObserved() {
+// AddIfSelected adds a message between hosts to q.selected or q.optional, if q selects it.
+func (q *Query) AddIfSelected(system *app.System, step *simulate.Step) {
+	if !step.IsObserved() {
 		return
 	}
-	switch min(result, q.matchFilters(system, step)) {
+	switch q.matchStep(system, step) {
 	case certainlySelected:
 		q.selected = append(q.selected, step)
 	case optionallySelected:
@@ -50,19 +44,37 @@ func (q *query) addIfSelected(system *app.System, step *simulate.Step) {
 	}
 }
 
-func (q *query) matchTime(sighting simulate.Sighting) selection {
+// MaySelect reports whether q may select a message of which only some sightings are known.
+func (q *Query) MaySelect(system *app.System, step *simulate.Step) bool {
+	return q.matchStep(system, step) != notSelected
+}
+
+func (q *Query) matchStep(system *app.System, step *simulate.Step) selection {
+	result := notSelected
+	for side, sighting := range step.Sightings {
+		if q.Host == "" || q.Host == system.Hosts[step.Flow.Hosts[side]].Name {
+			result = max(result, q.matchTime(sighting))
+		}
+	}
+	if result == notSelected {
+		return notSelected
+	}
+	return min(result, q.matchFilters(system, step))
+}
+
+func (q *Query) matchTime(sighting simulate.Sighting) selection {
 	packets := timeline.Range{Start: min(sighting.First, sighting.Last), End: max(sighting.First, sighting.Last) + 1}
 	switch {
-	case sighting.IsEmpty() || !q.window.Overlaps(packets):
+	case sighting.IsEmpty() || !q.Window.Overlaps(packets):
 		return notSelected
-	case sighting.IsWhole() && q.window.Intersect(packets) == packets:
+	case sighting.IsWhole() && q.Window.Intersect(packets) == packets:
 		return certainlySelected
 	default:
 		return optionallySelected
 	}
 }
 
-func (q *query) matchFilters(system *app.System, step *simulate.Step) selection {
+func (q *Query) matchFilters(system *app.System, step *simulate.Step) selection {
 	if q.Type != "" && q.Type != step.Type.Name ||
 		!slices.Contains([]string{"", system.Components[step.From].Name, system.Components[step.To].Name}, q.Component) {
 		return notSelected
@@ -81,5 +93,8 @@ func (q *query) matchFilters(system *app.System, step *simulate.Step) selection 
 		return notSelected
 	}
 }
+
+// MayBeFailure reports whether a query for failures may select step.
+func MayBeFailure(step *simulate.Step) bool { return step.Type.Failure || isUnanswered(step) }
 
 func isUnanswered(step *simulate.Step) bool { return step.Type.Kind == app.KindCall && !step.Answered }

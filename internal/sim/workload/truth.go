@@ -10,8 +10,8 @@ import (
 	"kilntrace/internal/sim/truth"
 )
 
-// buildTruth returns the truth of the queries, the traces that they reference, and every flow.
-func buildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, windowQueries []*query) *truth.File {
+// BuildTruth returns the truth of the queries, the traces that they reference, and every flow.
+func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, windowQueries []*Query) *truth.File {
 	system := plan.Production
 	file := &truth.File{Header: truth.Header{
 		Workload: plan.Application + "-" + plan.Scenario, Seed: plan.Seed, ComponentHosts: map[string]string{},
@@ -27,7 +27,7 @@ func buildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 		}
 		return references
 	}
-	addQueries := func(name string, queries []*query) {
+	addQueries := func(name string, queries []*Query) {
 		for index, q := range queries {
 			file.Queries = append(file.Queries,
 				truth.Query{File: name, Index: index, Selected: referenceSteps(q.selected), Optional: referenceSteps(q.optional)})

@@ -48,7 +48,7 @@ func Write(ctx context.Context, plan *scenario.Plan, directory string) (*Summary
 		Span:             timeline.Range{Start: captureStart, End: captureStart + int64(plan.Duration)},
 		CaptureDirectory: filepath.Join(directory, CaptureDirectory),
 	}
-	if err := createEmptyDirectory(config.CaptureDirectory); err != nil {
+	if err := CreateEmptyDirectory(config.CaptureDirectory); err != nil {
 		return nil, err
 	}
 	config.KeepWindows = listCandidateWindows(plan, config.Span)
@@ -66,7 +66,7 @@ func Write(ctx context.Context, plan *scenario.Plan, directory string) (*Summary
 	return &Summary{result.Properties, len(failures), len(windows)}, errors.Join(
 		writeLinesFile(filepath.Join(directory, QueriesFile), failures),
 		writeLinesFile(filepath.Join(directory, WindowQueriesFile), windows),
-		writeFile(filepath.Join(directory, TruthFile), buildTruth(plan, result, failures, windows).Write))
+		writeFile(filepath.Join(directory, TruthFile), BuildTruth(plan, result, failures, windows).Write))
 }
 
 // WriteModelInputs writes the protocol, the deployment, the structure (if the plan has one) and the profile.
@@ -86,7 +86,8 @@ func WriteModelInputs(plan *scenario.Plan, directory string) error {
 	return writeFile(filepath.Join(directory, ProfileFile), func(writer io.Writer) error { return writeProfile(writer, plan) })
 }
 
-func createEmptyDirectory(path string) error {
+// CreateEmptyDirectory creates path, or returns an input error if it already has entries.
+func CreateEmptyDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o755); err != nil {
 		return &input.Error{Err: err}
 	}

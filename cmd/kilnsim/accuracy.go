@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/sim/bench"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/testbed"
+)
+
+type accuracyFlags struct {
+	matrix           bench.Matrix
+	location         testbed.Workspace
+	format           reportFormat
+	solver, plotPath string
+	disabledEvidence []string
+}
+
+func newAccuracyCommand() *cobra.Command {
+	var options accuracyFlags
+	command := &cobra.Command{
+		Use:   "accuracy [WORKLOAD...]",
+		Short: "Tabulate accuracy over scenarios, applications and seeds, and over workload directories",
+		Example: `  kilnsim accuracy --scenarios all --seeds 101,102 --plot calibration.svg
+  kilnsim accuracy --solver greedy my-workload`,
+		RunE: options.runMatrix,
+	}
+	addSizeFlags(command, &options.matrix.Options)
+	addCaptureFlags(command, &options.matrix.Options)
+	addWorkspaceFlags(command, &options.location.Kilntrace, &options.location.Directory)
+	addFormatFlag(command, &options.format)
+	flags := command.Flags()
+	flags.StringSliceVar(&options.matrix.Scenarios, "scenarios", nil, "scenario `NAMES`, or all (default: full,storm,few-fields if there is no WORKLOAD)")
+	flags.StringSliceVar(&options.matrix.Applications, "applications", []string{"signalling", "random"}, "application `NAMES`")
+	flags.UintSliceVar(&options.matrix.Seeds, "seeds", []uint{1}, "`SEEDS`, whose counts are summed")
+	flags.IntVar(&options.matrix.Concurrency, "jobs", 2, "number of workloads to measure at once")
+	flags.StringVar(&options.solver, "solver", "", "passed to kilntrace model build")
+	flags.StringSliceVar(&options.disabledEvidence, "disable-evidence", nil, "passed to kilntrace model build")
+	flags.StringVar(&options.plotPath, "plot", "", "write a calibration plot of all answers to this SVG `FILE`")
+	return command
+}
+
+func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) error {
+	matrix := f.matrix
+	matrix.Workloads, matrix.Progress = workloads, command.ErrOrStderr()
+	matrix.ModelArgs = []string{"--solver=" + f.solver, "--disable-evidence=" + strings.Join(f.disabledEvidence, ",")}
+	if slices.Contains(matrix.Scenarios, "all") {
+		matrix.Scenarios = scenario.ListNames()
+	} else if len(matrix.Scenarios)+len(workloads) == 0 {
+		matrix.Scenarios = []string{"full", "storm", "few-fields"}
+	}
+	workspace, err := testbed.OpenWorkspace(command.Context(), f.location.Kilntrace, f.location.Directory)
+	if err != nil {
+		return err
+	}
+	defer workspace.Close()
+	table, err := bench.MeasureAccuracy(command.Context(), workspace, matrix)
+	if err != nil {
+		return err
+	}
+	total := table.SumRows().Accuracy
+	if f.plotPath != "" {
+		err = os.WriteFile(f.plotPath, bench.PlotCalibration(&total), 0o644)
+	}
+	return errors.Join(err, f.format.writeReport(command, table, total.ViolationCount))
+}

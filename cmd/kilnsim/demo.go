@@ -1,0 +1,31 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/cli"
+	"kilntrace/internal/sim/demo"
+	"kilntrace/internal/sim/scenario"
+)
+
+func newDemoCommand() *cobra.Command {
+	config := demo.Config{Options: scenario.Options{HostCount: 6, HostRate: 500, Seed: 1}}
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Start a cluster and the stand-in application, provoke a refusal and explain it",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config.Output, config.Progress = command.OutOrStdout(), command.ErrOrStderr()
+			if err := demo.Run(command.Context(), config); command.Context().Err() == nil {
+				return err
+			}
+			return cli.ExitFailure // interrupted, and cleaned up
+		},
+	}
+	addSizeFlags(command, &config.Options)
+	addWorkspaceFlags(command, &config.Kilntrace, &config.Directory)
+	addScheduleFlags(command, &config.Load)
+	command.Flags().BoolVar(&config.Simulated, "simulated", false, "feed simulated captures to the cluster, as where user namespaces are unavailable")
+	command.Flags().DurationVar(&config.Load.Duration, "load", 0, "afterwards run the queries of kilnsim load for this long")
+	return command
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/credentials"
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/load"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/testbed"
+)
+
+// addScenarioFlags adds the flags that select one application, scenario and seed, and the size flags.
+func addScenarioFlags(command *cobra.Command, options *scenario.Options) {
+	flags := command.Flags()
+	flags.StringVar(&options.Application, "application", "signalling", "signalling, or random for an application generated from the seed")
+	flags.StringVar(&options.Scenario, "scenario", "full", strings.Join(scenario.ListNames(), ", "))
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of every random choice")
+	flags.IntVar(&options.ProfileMessages, "profile-messages", 0, "approximate size of the profile (default 100000; 1000000 with --profile-production)")
+	flags.BoolVar(&options.ProfileProduction, "profile-production", false, "profile another run of production instead of the test environment")
+	addSizeFlags(command, options)
+}
+
+// addSizeFlags takes its defaults from options, where they are set.
+func addSizeFlags(command *cobra.Command, options *scenario.Options) {
+	flags := command.Flags()
+	flags.IntVar(&options.HostCount, "hosts", cmp.Or(options.HostCount, scenario.DefaultHostCount), "number of captured hosts")
+	flags.Float64Var(&options.HostRate, "host-rate", cmp.Or(options.HostRate, scenario.DefaultHostRate), "mean messages per second and host, hidden ones included")
+}
+
+func addCaptureFlags(command *cobra.Command, options *scenario.Options) {
+	flags := command.Flags()
+	flags.DurationVar(&options.Duration, "duration", 0, "length of the captures (default 6s; 38s for long-activations)")
+	flags.IntVar(&options.QueryCount, "queries", scenario.DefaultQueryCount, "largest number of failure queries")
+}
+
+func addWorkspaceFlags(command *cobra.Command, kilntrace *testbed.Program, directory *string) {
+	flags := command.Flags()
+	flags.StringVar((*string)(kilntrace), "kilntrace", "", "`PATH` of kilntrace (default: the one beside kilnsim, or else a fresh build)")
+	flags.StringVar(directory, "directory", "", "empty `DIR` in which to keep inputs, data and logs (default: a temporary one)")
+}
+
+func addScheduleFlags(command *cobra.Command, schedule *load.Schedule) {
+	flags, defaults := command.Flags(), load.DefaultSchedule
+	flags.Float64Var(&schedule.Rate, "query-rate", defaults.Rate, "failure queries per second")
+	flags.DurationVar(&schedule.WindowInterval, "window-interval", defaults.WindowInterval, "time between queries for 2,000 messages; 0 sends none")
+	flags.DurationVar(&schedule.FreshnessInterval, "freshness-interval", defaults.FreshnessInterval, "time between queries for a failure as it happens; 0 sends none")
+}
+
+func addSiteFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "site", "", "the site.json `FILE` that kilnsim prepare wrote")
+	cobra.CheckErr(command.MarkFlagRequired("site"))
+}
+
+// collectorFlags name a running cluster.
+type collectorFlags struct {
+	addresses       []string
+	credentialsPath string
+}
+
+func (f *collectorFlags) register(command *cobra.Command) {
+	command.Flags().StringSliceVar(&f.addresses, "collectors", nil, "`ADDRESS`es (HOST:PORT) of the collectors to query in turn")
+	command.Flags().StringVar(&f.credentialsPath, "credentials", "", "`FILE` with reader credentials; not needed on loopback")
+}
+
+func (f *collectorFlags) newClients() ([]*api.Client, error) {
+	if len(f.addresses) == 0 {
+		return nil, input.Errorf("--collectors needs at least one address")
+	}
+	identity, err := credentials.Load(f.credentialsPath)
+	clients := make([]*api.Client, len(f.addresses))
+	for i := 0; err == nil && i < len(clients); i++ {
+		clients[i], err = api.NewClient(f.addresses[i], identity)
+	}
+	return clients, err
+}

@@ -1,0 +1,167 @@
+package hostlog
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"kilntrace/internal/packet"
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/sim/workload"
+)
+
+// entryID identifies an entry among all hosts.
+type entryID struct {
+	host  int
+	index Index
+}
+
+// joiner walks from fragment to fragment. Each round asks every host for the other ends of the messages
+// that the previous round found.
+type joiner struct {
+	*Client
+	requests   []FragmentRequest // of the next round, by host
+	entrySteps map[entryID]*simulate.Step
+	wireSteps  map[Key]*simulate.Step
+	sends      []send
+}
+
+// send is the sender's knowledge of a step.
+type send struct {
+	step          *simulate.Step
+	parent, cause entryID
+}
+
+// JoinTraces returns the true traces of the messages that queries may select, and of the messages in wires.
+// The id of a trace is its index. The result's flows list only the messages of these traces.
+func (c *Client) JoinTraces(ctx context.Context, queries []*workload.Query, wires []truth.Wire) (*simulate.Result, error) {
+	j := &joiner{
+		Client: c, requests: make([]FragmentRequest, len(c.system.Hosts)),
+		entrySteps: map[entryID]*simulate.Step{}, wireSteps: map[Key]*simulate.Step{},
+	}
+	for host := range j.requests {
+		j.requests[host].Queries = slices.DeleteFunc(slices.Clone(queries), func(q *workload.Query) bool {
+			return q.Host != "" && q.Host != c.system.Hosts[host].Name
+		})
+	}
+	if err := j.fetchClosure(ctx); err != nil {
+		return nil, err
+	}
+	j.requestUnknownWires(wires)
+	if err := j.fetchClosure(ctx); err != nil {
+		return nil, err
+	}
+	return &simulate.Result{Traces: j.buildTraces(), Flows: j.listFlows()}, nil
+}
+
+func (j *joiner) fetchClosure(ctx context.Context) error {
+	isPending := func(r FragmentRequest) bool { return len(r.Keys)+len(r.AbsoluteKeys)+len(r.Queries) > 0 }
+	for slices.ContainsFunc(j.requests, isPending) {
+		responses := make([][]Record, len(j.requests))
+		err := j.VisitHosts(func(host int) error {
+			if !isPending(j.requests[host]) {
+				return nil
+			}
+			return j.callHost(ctx, host, fragmentsPath, j.requests[host], &responses[host])
+		})
+		if err != nil {
+			return err
+		}
+		clear(j.requests)
+		for host, records := range responses {
+			for i := range records {
+				j.addRecord(host, &records[i])
+			}
+		}
+	}
+	return nil
+}
+
+func (j *joiner) addRecord(host int, record *Record) {
+	id := entryID{host, record.Index}
+	if j.entrySteps[id] != nil {
+		return
+	}
+	sender, receiver := j.system.Components[record.From].Host, j.system.Components[record.To].Host
+	step := &simulate.Step{}
+	if key := record.Key; key != nil && j.wireSteps[*key] != nil {
+		step = j.wireSteps[*key]
+	} else if key != nil {
+		peer := &j.requests[sender+receiver-host]
+		j.wireSteps[*key], peer.Keys = step, append(peer.Keys, *key)
+	}
+	j.entrySteps[id] = step
+	record.fillStep(step, j.system, host, j.types[record.Type])
+	if host == sender {
+		j.sends = append(j.sends, send{step, entryID{host, record.Parent}, entryID{host, record.Cause}})
+	}
+}
+
+func (j *joiner) requestUnknownWires(wires []truth.Wire) {
+	known, capturedHosts := map[Key]bool{}, map[netip.Addr]int{}
+	for key, step := range j.wireSteps {
+		known[Key{key.Flow, step.Sequence}] = true
+	}
+	for index, host := range j.system.Hosts {
+		if host.Captured {
+			capturedHosts[host.Address] = index
+		}
+	}
+	for _, wire := range wires {
+		key := convertWire(wire)
+		for _, endpoint := range []netip.AddrPort{key.Flow.Source, key.Flow.Destination} {
+			if host, found := capturedHosts[endpoint.Addr()]; found && !known[key] {
+				known[key], j.requests[host].AbsoluteKeys = true, append(j.requests[host].AbsoluteKeys, key)
+			}
+		}
+	}
+}
+
+// convertWire returns a key that matches no message if wire is malformed.
+func convertWire(wire truth.Wire) Key {
+	source, _ := netip.ParseAddrPort(wire.Source)
+	destination, _ := netip.ParseAddrPort(wire.Destination)
+	flow := packet.Flow{Source: source, Destination: destination, Protocol: packet.TCP}
+	if wire.Transport == string(app.UDP) {
+		flow.Protocol = packet.UDP
+	}
+	return Key{flow, uint32(wire.Sequence)}
+}
+
+func (j *joiner) listFlows() []*simulate.Flow {
+	flows := map[packet.Flow]*simulate.Flow{}
+	for key, step := range j.wireSteps {
+		if step.IsObserved() {
+			flow := cmp.Or(flows[key.Flow], step.Flow)
+			flows[key.Flow], flow.ObservedSequences = flow, append(flow.ObservedSequences, uint64(step.Sequence))
+		}
+	}
+	return slices.Collect(maps.Values(flows))
+}
+
+func (j *joiner) buildTraces() (traces []*simulate.Trace) {
+	children := map[*simulate.Step][]*simulate.Step{} // the roots are under nil
+	for _, sent := range j.sends {
+		step, parent := sent.step, j.entrySteps[sent.parent]
+		if children[parent] = append(children[parent], step); parent != nil {
+			step.Parent = parent.Message
+			parent.Answered = parent.Answered || step.Type.Kind == app.KindReply && step.ReceiveTime != 0
+		}
+		if cause := j.entrySteps[sent.cause]; cause != nil {
+			step.Cause, cause.TimedOut = cause.Message, cause.Type.Kind == app.KindCall
+		}
+	}
+	for id, root := range children[nil] {
+		joined := &simulate.Trace{ID: id, Steps: []*simulate.Step{root}}
+		for index := 0; index < len(joined.Steps); index++ {
+			step := joined.Steps[index]
+			step.Trace, step.Index, joined.Steps = joined, index, append(joined.Steps, children[step]...)
+		}
+		traces = append(traces, joined)
+	}
+	return traces
+}

@@ -1,0 +1,173 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"kilntrace/internal/packet"
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/hostlog"
+	"kilntrace/internal/sim/simulate"
+)
+
+// Options says how hosts run.
+type Options struct {
+	// Bridge, if not empty, gives each host a network namespace of its own, attached to this bridge.
+	Bridge string
+	// Sources and timers start after StartDelay, and stop Duration later. The hosts then still answer
+	// messages and serve their logs.
+	StartDelay, Duration time.Duration
+	// ProvokeInterval, if not 0, is the period of the system's provocation.
+	ProvokeInterval time.Duration
+	// Realtime runs the components under SCHED_FIFO, so that other processes do not delay them.
+	Realtime bool
+}
+
+// host is the app.Runtime of one host.
+type host struct {
+	*eventLoop
+	system *app.System
+	index  int
+	node   *app.Node
+	log    *hostlog.Log
+	random *rand.Rand
+
+	connections       map[netip.AddrPort]*connection // outgoing, by destination
+	datagramSockets   map[netip.AddrPort]int
+	datagramSequences map[packet.Flow]uint32
+	buffer            []byte
+}
+
+// tag is the app.Message.Tag of every message.
+type tag struct {
+	index      hostlog.Index
+	connection *connection // on which the message arrived
+}
+
+func getTag(message *app.Message) tag {
+	if message == nil {
+		return tag{}
+	}
+	return message.Tag.(tag)
+}
+
+// Run runs the hosts with the given indexes until ctx ends.
+func Run(ctx context.Context, site *Site, indexes []int, options Options) error {
+	// Even on one core the kernel, not the Go scheduler, must choose between a host, its tap and its log server.
+	runtime.GOMAXPROCS(3*len(indexes) + 1)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, index := range indexes {
+		group.Go(func() error {
+			runtime.LockOSThread() // its namespace and priority change, so the thread ends with the goroutine
+			if err := runHost(ctx, group, site, index, options); err != nil {
+				return fmt.Errorf("host %s: %w", site.System.Hosts[index].Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func runHost(ctx context.Context, group *errgroup.Group, site *Site, index int, options Options) error {
+	loop, err := newEventLoop()
+	if err != nil {
+		return err
+	}
+	defer loop.closeAll()
+	h := &host{
+		eventLoop: loop, system: site.System, index: index, log: hostlog.NewLog(site.System, index),
+		random: site.newRandom(payloadStream, index), connections: map[netip.AddrPort]*connection{},
+		datagramSockets: map[netip.AddrPort]int{}, datagramSequences: map[packet.Flow]uint32{}, buffer: make([]byte, 1<<16),
+	}
+	h.node = app.NewNode(site.System, index, h, site.Options.Seed)
+	if err := h.attachNetwork(ctx, group, site, options.Bridge); err != nil {
+		return err
+	}
+	if h.openSockets(); h.err != nil {
+		return h.err
+	}
+	listener, err := net.Listen("tcp4", netip.AddrPortFrom(site.System.Hosts[index].Address, site.LogPort).String())
+	if err != nil {
+		return err
+	}
+	clock := newTapClock(site, index)
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: hostlog.NewHandler(h.log, func() int64 { return clock.convertTime(h.Now()) })}
+	defer server.Close()
+	go server.Serve(listener)
+	if options.Realtime {
+		attributes := &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}
+		h.checkError("set real-time priority", unix.SchedSetAttr(0, attributes, 0))
+	}
+	h.scheduleLoad(options)
+	return h.runUntilDone(ctx)
+}
+
+// attachNetwork moves the thread to the host's namespace, if there is a bridge, and starts the tap. The
+// tap's interface stays in the original namespace, where the agent runs.
+func (h *host) attachNetwork(ctx context.Context, group *errgroup.Group, site *Site, bridge string) error {
+	machine := h.system.Hosts[h.index]
+	if !machine.Captured {
+		return enterHostNamespace(machine, bridge)
+	}
+	output, err := openMirror(machine.Name)
+	if err != nil {
+		return err
+	}
+	hostTap := newTap(site, h.index, h.log, output)
+	if err = enterHostNamespace(machine, bridge); err == nil {
+		err = hostTap.openInput()
+	}
+	if err != nil {
+		return errors.Join(err, output.Close())
+	}
+	group.Go(func() error { return errors.Join(hostTap.copyPackets(ctx), hostTap.input.Close(), output.Close()) })
+	return nil
+}
+
+func (h *host) scheduleLoad(options Options) {
+	start := h.Now() + int64(options.StartDelay)
+	h.Schedule(start, h.node.Start)
+	h.Schedule(start+int64(options.Duration), h.node.Stop)
+	var provoke func()
+	provoke = func() {
+		if h.Now() < start+int64(options.Duration) && h.node.ProvokeRefusal() {
+			h.Schedule(h.Now()+int64(options.ProvokeInterval), provoke)
+		}
+	}
+	if options.ProvokeInterval > 0 {
+		h.Schedule(start+int64(options.ProvokeInterval), provoke)
+	}
+}
+
+// Send implements app.Runtime.
+func (h *host) Send(message *app.Message) {
+	switch {
+	case h.system.IsLocal(message):
+		h.logMessage(message, hostlog.Key{}, 0, nil)
+		deadline := h.Now()
+		if message.Type.Kind != app.KindTimer {
+			deadline += simulate.SampleLocalTransit(h.random)
+		}
+		h.Schedule(deadline, func() { h.node.Deliver(message) })
+	case message.Type.Transport == app.TCP:
+		h.findConnection(message).writeMessage(message)
+	default:
+		h.writeDatagram(message)
+	}
+}
+
+func (h *host) logMessage(message *app.Message, key hostlog.Key, size int, source *connection) {
+	message.Tag = tag{connection: source, index: h.log.AddEvent(hostlog.Event{
+		Message: message, Time: h.Now(), Parent: getTag(message.Parent).index, Cause: getTag(message.Cause).index, Key: key, Size: size,
+	})}
+}

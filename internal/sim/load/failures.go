@@ -1,0 +1,80 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/hostlog"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/wait"
+)
+
+const pollInterval = 500 * time.Millisecond
+
+// failurePool holds the failures that clients were told of, and that no query has aimed at yet.
+type failurePool struct {
+	firstTime int64
+	// newest hands a failure that has just happened to a waiting probe, instead of the pool.
+	newest chan *simulate.Step
+
+	mutex          sync.Mutex
+	recent, mature []*simulate.Step
+}
+
+func newFailurePool(firstTime int64) *failurePool {
+	return &failurePool{firstTime: firstTime, newest: make(chan *simulate.Step)}
+}
+
+// startPolling polls every host that clients send requests to.
+func (p *failurePool) startPolling(ctx context.Context, group *sync.WaitGroup, logs *hostlog.Client, system *app.System) {
+	hosts := map[int]bool{}
+	for _, source := range system.Sources {
+		for _, peer := range system.Components[source.Component].Peers {
+			hosts[system.Components[peer].Host] = true
+		}
+	}
+	for host := range hosts {
+		group.Go(func() {
+			for knownCount, delay := 0, rand.N(pollInterval); wait.Sleep(ctx, delay); delay = pollInterval {
+				failures, _ := logs.ListRefusals(ctx, host, knownCount) // the next poll makes up for a failed one
+				knownCount += len(failures)
+				p.addFailures(failures)
+			}
+		})
+	}
+}
+
+func (p *failurePool) addFailures(failures []*simulate.Step) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, failure := range slices.Backward(failures) {
+		if !failure.IsObserved() || failure.SendTime < p.firstTime {
+			continue
+		}
+		select {
+		case p.newest <- failure:
+		default:
+			p.recent = append(p.recent, failure)
+		}
+	}
+}
+
+// takeFailure removes and returns a random failure sent before endTime, or returns nil.
+func (p *failurePool) takeFailure(endTime int64, random *rand.Rand) *simulate.Step {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.recent) > 0 && p.recent[0].SendTime < endTime {
+		p.mature, p.recent = append(p.mature, p.recent[0]), p.recent[1:]
+	}
+	if len(p.mature) == 0 {
+		return nil
+	}
+	index := random.IntN(len(p.mature))
+	taken := p.mature[index]
+	p.mature[index], p.mature = p.mature[0], p.mature[1:]
+	return taken
+}
