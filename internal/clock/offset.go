@@ -1,0 +1,78 @@
+// Package clock corrects the times of one trace: it estimates each host's clock offset from the messages
+// that two taps saw, then enforces causal order on the corrected times.
+package clock
+
+import (
+	"maps"
+	"slices"
+)
+
+// Sample is one message as both of its hosts timed it. Hosts are numbered from 0.
+type Sample struct {
+	Sender, Receiver int
+	Delta            int64 // receive time on the receiver's clock minus send time on the sender's
+	Uncertainty      int64 // of Delta; 0 if both taps captured the message
+}
+
+// Offset is the correction to add to a host's raw times, in nanoseconds.
+type Offset struct{ Value, Uncertainty int64 }
+
+// Transit is the network delay assumed between two hosts that have samples in one direction only.
+type Transit struct{ Typical, Uncertainty int64 }
+
+// edge gives the offset of a host relative to a neighbour.
+type edge struct {
+	host   int
+	offset Offset
+}
+
+// EstimateOffsets returns the offsets that map each host's clock to that of host 0. Each offset follows
+// the path of host pairs with the least total uncertainty. A host without such a path has a zero Offset.
+func EstimateOffsets(hostCount int, samples []Sample, transit Transit) []Offset {
+	edges := buildEdges(hostCount, samples, transit)
+	offsets, reached := make([]Offset, hostCount), make([]bool, hostCount)
+	reached[0] = true
+	for queue := []int{0}; len(queue) > 0; queue = queue[1:] {
+		base := offsets[queue[0]]
+		for _, next := range edges[queue[0]] {
+			candidate := Offset{base.Value + next.offset.Value, base.Uncertainty + next.offset.Uncertainty}
+			if !reached[next.host] || candidate.Uncertainty < offsets[next.host].Uncertainty {
+				offsets[next.host], reached[next.host] = candidate, true
+				queue = append(queue, next.host)
+			}
+		}
+	}
+	return offsets
+}
+
+func buildEdges(hostCount int, samples []Sample, transit Transit) [][]edge {
+	// The fastest message of each direction has the least queueing in its Delta.
+	best := map[int]*Sample{}
+	for index := range samples {
+		sample := &samples[index]
+		direction := sample.Sender*hostCount + sample.Receiver
+		if other := best[direction]; other == nil || sample.Uncertainty < other.Uncertainty ||
+			sample.Uncertainty == other.Uncertainty && sample.Delta < other.Delta {
+			best[direction] = sample
+		}
+	}
+	edges := make([][]edge, hostCount)
+	for _, direction := range slices.Sorted(maps.Keys(best)) {
+		forward := best[direction]
+		offset := estimatePair(forward, best[forward.Receiver*hostCount+forward.Sender], transit)
+		edges[forward.Sender] = append(edges[forward.Sender], edge{forward.Receiver, offset})
+		edges[forward.Receiver] = append(edges[forward.Receiver], edge{forward.Sender, Offset{-offset.Value, offset.Uncertainty}})
+	}
+	return edges
+}
+
+// estimatePair returns the offset of forward's receiver relative to its sender. backward may be nil.
+func estimatePair(forward, backward *Sample, transit Transit) Offset {
+	if backward == nil || forward.Uncertainty > 0 || backward.Uncertainty > 0 {
+		return Offset{transit.Typical - forward.Delta, transit.Uncertainty + forward.Uncertainty}
+	}
+	// Both transits are positive, so the offset lies in (-forward.Delta, backward.Delta). The round trip
+	// is negative only if a clock stepped between the two messages.
+	roundTrip := forward.Delta + backward.Delta
+	return Offset{(backward.Delta - forward.Delta) / 2, (max(roundTrip, -roundTrip) + 1) / 2}
+}

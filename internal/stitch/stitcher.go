@@ -1,0 +1,204 @@
+package stitch
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/trace"
+	"kilntrace/internal/wire"
+)
+
+const (
+	// MaxSkew bounds the difference between the raw times of one message at its two taps.
+	MaxSkew = int64(2 * time.Second)
+	// lostSkew is that bound for a lost message, beyond the uncertainty of its time.
+	lostSkew = int64(100 * time.Millisecond)
+	// uniqueSkew is a distance within which no wire.ID repeats. Two ends this close need only one lookup.
+	uniqueSkew = int64(20 * time.Millisecond)
+)
+
+// Stitcher collects the traces of one query.
+type Stitcher struct {
+	ctx          context.Context
+	site         *Site
+	source       Source
+	reserveSteps func(count int) error
+	lookups      *errgroup.Group
+
+	mutex    sync.Mutex // guards the fields below, and the choice and missing of every end
+	vertices map[runKey]*vertex
+	selected []*end
+	missing  []timeline.Missing
+}
+
+// New returns a Stitcher. It calls reserveSteps with the size of each run that it keeps; an error from
+// that function ends the query.
+func New(ctx context.Context, site *Site, source Source, reserveSteps func(count int) error) *Stitcher {
+	s := &Stitcher{site: site, source: source, reserveSteps: reserveSteps, vertices: map[runKey]*vertex{}}
+	s.lookups, s.ctx = errgroup.WithContext(ctx)
+	return s
+}
+
+// Select starts to collect the trace of the message that probe finds. It is safe for concurrent use.
+func (s *Stitcher) Select(probe Probe) { s.startLookup(probe, nil) }
+
+// Finish waits for every lookup. It returns the traces in the order of their roots' raw times, and the
+// absent coverage on which they depend. Every call of Select must have returned.
+func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
+	if err := s.lookups.Wait(); err != nil {
+		return nil, nil, err
+	}
+	roots := s.listRoots()
+	traces, missing := make([]trace.Trace, len(roots)), make([][]timeline.Missing, len(roots))
+	workerCount := min(len(roots), runtime.GOMAXPROCS(0))
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for index := worker; index < len(roots); index += workerCount {
+				traces[index], missing[index] = buildTrace(s.site, roots[index])
+			}
+		})
+	}
+	workers.Wait()
+	traces = slices.DeleteFunc(traces, func(built trace.Trace) bool { return built.ID == "" })
+	return traces, timeline.NormalizeMissing(slices.Concat(append(missing, s.missing)...)), nil
+}
+
+func (s *Stitcher) listRoots() []*vertex {
+	for _, v := range s.vertices {
+		v.assignRoot()
+	}
+	var roots []*vertex
+	listed := map[*vertex]bool{}
+	for _, selected := range s.selected {
+		if sender := selected.findOpposite(); sender != nil && selected.isInbound() {
+			selected = sender
+		}
+		if root := selected.vertex.root; !listed[root] {
+			roots, listed[root] = append(roots, root), true
+		}
+	}
+	slices.SortFunc(roots, compareVertices)
+	return roots
+}
+
+// startLookup finds the opposite end of origin in the background. origin is nil for a selected message.
+func (s *Stitcher) startLookup(probe Probe, origin *end) {
+	s.lookups.Go(func() error {
+		if err := s.ctx.Err(); err != nil {
+			return err
+		}
+		match, err := s.source.FindRun(s.ctx, probe)
+		if err != nil {
+			return err
+		}
+		unresolved, err := s.recordMatch(probe, match, origin)
+		for _, next := range unresolved {
+			s.startLookup(next.newOppositeProbe(), next)
+		}
+		return err
+	})
+}
+
+// recordMatch adds a match to the graph. If its run is new, it returns the ends that need a lookup.
+func (s *Stitcher) recordMatch(probe Probe, match Match, origin *end) ([]*end, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if origin != nil {
+		origin.missing, origin.peerHasLoss = match.Missing, len(match.PossibleLoss) > 0
+	} else {
+		s.missing = append(s.missing, match.Missing...)
+	}
+	if match.Run == nil {
+		return s.listReplyLookup(origin), nil
+	}
+	key := newRunKey(probe.Host, match.Run)
+	v, known := s.vertices[key]
+	if !known {
+		if err := s.reserveSteps(len(match.Run.Steps)); err != nil {
+			return nil, err
+		}
+		v = newVertex(key, match)
+		s.vertices[key] = v
+	}
+	found := v.findEnd(match)
+	switch {
+	case found == nil: // coverage arrived between two lookups of one run
+		s.missing = append(append(s.missing, match.Missing...), v.match.Missing...)
+	case origin == nil:
+		s.selected = append(s.selected, found)
+	default:
+		origin.choice = found
+		joinIfUnique(origin, found)
+		joinIfUnique(origin.counterpart, found.counterpart)
+	}
+	if known {
+		return s.listReplyLookup(origin), nil
+	}
+	return append(s.listReplyLookup(origin), s.listLookups(v)...), nil
+}
+
+// findEnd returns the end of the event that match found, or nil if v's version of the run lacks it.
+func (v *vertex) findEnd(match Match) *end {
+	if match.Step >= len(v.ends) {
+		return nil
+	}
+	found := &v.ends[match.Step]
+	if found.Event == nil || found.Event.Ref() != match.Run.Steps[match.Step].Event.Ref() {
+		return nil
+	}
+	return found
+}
+
+// joinIfUnique sets the choices of two ends where their lookups could have no other result.
+func joinIfUnique(a, b *end) {
+	if a == nil || b == nil || a.isLost() {
+		return
+	}
+	if probe := a.newOppositeProbe(); probe.Accepts(b.Event) && max(a.Event.Time-b.Event.Time, b.Event.Time-a.Event.Time) <= uniqueSkew {
+		a.choice, b.choice = b, a
+	}
+}
+
+// listLookups returns the ends of a new vertex that need a lookup now. A reply waits for the lookup of its
+// call, which nearly always joins it too.
+func (s *Stitcher) listLookups(v *vertex) []*end {
+	var unresolved []*end
+	for index := range v.ends {
+		if current := &v.ends[index]; s.needsLookup(current) && (current.Kind != wire.KindReply || !s.needsLookup(current.counterpart)) {
+			unresolved = append(unresolved, current)
+		}
+	}
+	return unresolved
+}
+
+// listReplyLookup returns the reply that waited for the lookup of call, if that left it unresolved.
+func (s *Stitcher) listReplyLookup(call *end) []*end {
+	if call == nil || call.Kind == wire.KindReply || !s.needsLookup(call.counterpart) {
+		return nil
+	}
+	return []*end{call.counterpart}
+}
+
+func (s *Stitcher) needsLookup(e *end) bool {
+	if e == nil || e.Event == nil || e.choice != nil || !s.site.hasTap(e.Event.Peer) {
+		return false
+	}
+	// A lost message is looked up by ID only if no counterpart can join it.
+	return !e.isLost() || e.counterpart == nil || e.counterpart.isLost() && e.Kind != wire.KindReply
+}
+
+func (e *end) newOppositeProbe() Probe {
+	probe := NewProbe(e.Event.Peer, e.Event)
+	probe.Outbound, probe.Radius = !probe.Outbound, MaxSkew
+	if probe.Lost {
+		probe.Radius = min(e.Event.Uncertainty+lostSkew, MaxSkew)
+	}
+	return probe
+}
