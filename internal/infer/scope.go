@@ -35,6 +35,15 @@ type scope struct {
 	traced  map[*wire.Event]bool
 }
 
+// ListVisibleTiles returns the tiles that SolveTile always reads for tile.
+func ListVisibleTiles(tile timeline.Tile) []timeline.Tile {
+	var tiles []timeline.Tile
+	for next := timeline.TileAt(tile.Range().Start - visibility); next.Range().Start < tile.Range().End+visibility; next++ {
+		tiles = append(tiles, next)
+	}
+	return tiles
+}
+
 func readScope(host *program.Host, tile timeline.Tile, observations Observations) (*scope, error) {
 	core := tile.Range()
 	s := &scope{
@@ -46,7 +55,7 @@ func readScope(host *program.Host, tile timeline.Tile, observations Observations
 		traced:    map[*wire.Event]bool{},
 	}
 	var lateReplies []*wire.Event
-	for next := timeline.TileAt(s.visible.Start); next <= timeline.TileAt(s.visible.End-1); next++ {
+	for _, next := range ListVisibleTiles(tile) {
 		observation, err := observations.ReadObservation(next, false)
 		if err != nil {
 			return nil, err

@@ -3,6 +3,7 @@ package trace
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"kilntrace/internal/input"
 	"kilntrace/internal/timeline"
@@ -64,4 +65,23 @@ func (f *FieldFilters) UnmarshalJSON(data []byte) error {
 		(*f)[name] = text
 	}
 	return nil
+}
+
+// ParseFields converts filters of the form NAME=VALUE. It returns nil if there are none.
+func ParseFields(filters []string) (FieldFilters, error) {
+	if len(filters) == 0 {
+		return nil, nil
+	}
+	fields := FieldFilters{}
+	for _, filter := range filters {
+		name, value, found := strings.Cut(filter, "=")
+		if name = strings.TrimSpace(name); !found || name == "" {
+			return nil, input.Errorf("field filter %q is not NAME=VALUE", filter)
+		}
+		if previous, repeated := fields[name]; repeated && previous != value {
+			return nil, input.Errorf("field %q cannot equal both %q and %q", name, previous, value)
+		}
+		fields[name] = value
+	}
+	return fields, nil
 }

@@ -1,0 +1,84 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// block is a value whose size is its number.
+type block int
+
+func (b block) Size() int { return int(b) }
+
+func acceptAll(block) bool { return true }
+
+func load(t *testing.T, c *Cache[string, block], key string, computed block) block {
+	value, _ := c.Load(t.Context(), key, acceptAll, func() (block, bool, error) { return computed, true, nil })
+	return value
+}
+
+func TestEvictsLeastRecentlyUsedBytes(t *testing.T) {
+	c := New[string, block](100)
+	for index, step := range []struct {
+		key                string
+		computed, expected block
+	}{{"a", 40, 40}, {"b", 40, 40}, {"a", 1, 40}, {"c", 40, 40}, {"a", 1, 40}, {"b", 2, 2}, {"huge", 500, 500}, {"huge", 3, 3}} {
+		if actual := load(t, c, step.key, step.computed); actual != step.expected || c.Statistics().Size > 100 {
+			t.Fatalf("step %d: value %d, expected %d; statistics %+v", index, actual, step.expected, c.Statistics())
+		}
+	}
+}
+
+func TestReplacesInvalidValue(t *testing.T) {
+	c := New[string, block](100)
+	load(t, c, "a", 40)
+	value, _ := c.Load(t.Context(), "a", func(b block) bool { return b != 40 }, func() (block, bool, error) { return 7, true, nil })
+	if value != 7 || c.Statistics().Size != 7 {
+		t.Errorf("value %d and size %d, expected 7", value, c.Statistics().Size)
+	}
+}
+
+func TestConcurrentLoadsShareOnlySharedValues(t *testing.T) {
+	for name, test := range map[string]struct {
+		shared        bool
+		err           error
+		expectedCount int
+	}{"shared": {true, nil, 1}, "private": {false, nil, 5}, "failed": {true, errors.New("failed"), 5}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, computeCount := New[string, block](100), 0
+			var callers sync.WaitGroup
+			for range 5 {
+				callers.Go(func() {
+					value, err := c.Load(t.Context(), "a", acceptAll, func() (block, bool, error) {
+						computeCount++
+						time.Sleep(time.Second)
+						return 9, test.shared, test.err
+					})
+					if value != 9 || err != test.err {
+						t.Errorf("%s: value %d, error %v", name, value, err)
+					}
+				})
+			}
+			if callers.Wait(); computeCount != test.expectedCount {
+				t.Errorf("%s: %d computations, expected %d", name, computeCount, test.expectedCount)
+			}
+		})
+	}
+}
+
+func TestWaitEndsWithContext(t *testing.T) {
+	c := New[string, block](100)
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := c.Load(t.Context(), "a", acceptAll, func() (block, bool, error) {
+		_, err := c.Load(canceled, "a", acceptAll, nil)
+		return 0, false, err
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("error %v, expected context.Canceled", err)
+	}
+}

@@ -1,0 +1,75 @@
+package query
+
+import (
+	"fmt"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"kilntrace/internal/cache"
+)
+
+// Defaults for an Engine over capture files.
+const (
+	DefaultCacheSize       = 1 << 30
+	DefaultMaxSteps        = 2_000_000
+	DefaultMaxScannedTiles = 500_000
+)
+
+// Resources is the memory and processor budget of a process. Engines of several models may share one.
+type Resources struct {
+	cache *cache.Cache[resultKey, cachedResult]
+	// solveSlots bounds the tiles being solved, each of which holds a large workspace.
+	solveSlots *semaphore.Weighted
+	maxSteps   int64
+	stepCount  atomic.Int64
+}
+
+// NewResources returns Resources with a cache of cacheSize bytes, under which the queries in progress
+// hold at most maxSteps steps together.
+func NewResources(cacheSize, maxSteps int64) *Resources {
+	return &Resources{
+		cache:      cache.New[resultKey, cachedResult](cacheSize),
+		solveSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		maxSteps:   maxSteps,
+	}
+}
+
+// CacheStatistics describes the cache of derived tiles.
+func (r *Resources) CacheStatistics() cache.Statistics { return r.cache.Statistics() }
+
+// reservation is the steps that one query holds. It is not safe for concurrent use.
+type reservation struct {
+	resources *Resources
+	stepCount int64
+	refusal   error
+}
+
+func (r *reservation) addSteps(count int) error {
+	if r.refusal != nil {
+		return r.refusal
+	}
+	r.stepCount += int64(count)
+	if r.resources.stepCount.Add(int64(count)) > r.resources.maxSteps && r.stepCount > min(smallQuerySteps, r.resources.maxSteps) {
+		r.release() // at once, so that one refusal makes room for the other queries
+		r.refusal = Refusef("the traces in progress exceed the limit of %d steps; narrow the window or add a filter", r.resources.maxSteps)
+	}
+	return r.refusal
+}
+
+// smallQuerySteps is the size up to which a query is never refused because of other queries' steps.
+const smallQuerySteps = 5000
+
+func (r *reservation) release() {
+	r.resources.stepCount.Add(-r.stepCount)
+	r.stepCount = 0
+}
+
+// Refusal is an error that ends a query with status refused.
+type Refusal struct{ Reason string }
+
+func (r *Refusal) Error() string { return r.Reason }
+
+// Refusef formats a Refusal.
+func Refusef(format string, args ...any) error { return &Refusal{fmt.Sprintf(format, args...)} }

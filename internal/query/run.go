@@ -1,0 +1,138 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"kilntrace/internal/infer"
+	"kilntrace/internal/stitch"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// lossRadius is the distance from an event within which possible loss is reported with its run.
+const lossRadius = int64(10 * time.Millisecond)
+
+// FindRun implements Executor.
+func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
+	reader := &hostReader{store: store{s, ctx}, host: probe.Host}
+	event, err := reader.findEvent(probe, false)
+	if err != nil {
+		return stitch.Match{}, err
+	}
+	var match stitch.Match
+	if event == nil {
+		match.PossibleLoss, err = reader.listPossibleLoss([]int64{probe.Time})
+	} else {
+		match, err = reader.matchEvent(event)
+	}
+	match.Missing = timeline.NormalizeMissing(reader.missing)
+	return match, err
+}
+
+func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
+	run, err := r.engine.solver.FindRun(r.host, event, r)
+	if err != nil {
+		return stitch.Match{}, err
+	}
+	match, times := stitch.Match{Run: run}, make([]int64, 0, len(run.Steps))
+	for index := range run.Steps {
+		member := run.Steps[index].Event
+		if member == nil {
+			continue
+		}
+		times = append(times, member.Time)
+		if member.Time == event.Time && member.ID == event.ID {
+			match.Step = index
+		}
+		if slices.Contains(r.unanswered, member.Ref()) {
+			match.Unanswered = append(match.Unanswered, index)
+		}
+	}
+	r.requireStart(run)
+	match.PossibleLoss, err = r.listPossibleLoss(times)
+	return match, err
+}
+
+// requireStart makes the host's uncaptured past count as missing, for a reply whose call may lie in it.
+func (r *hostReader) requireStart(run *infer.Run) {
+	first := run.Steps[0].Event
+	if first == nil || first.Kind != wire.KindReply || first.Call != nil {
+		return
+	}
+	for _, absent := range r.optionalMissing {
+		if absent.Host == r.engine.model.Deployment.Hosts[r.host].Name && absent.Start < first.Time {
+			r.missing = append(r.missing, absent)
+		}
+	}
+}
+
+// findEvent returns the event that probe asks for, or nil. It reads tiles in the order of their distance
+// from probe.Time, until no nearer event is possible. Every tile after the first is optional.
+func (r *hostReader) findEvent(probe stitch.Probe, optional bool) (*wire.Event, error) {
+	var nearest *wire.Event
+	tile := timeline.TileAt(probe.Time)
+	for first, last := tile, tile; ; optional = true {
+		observation, err := r.ReadObservation(tile, optional)
+		if err != nil {
+			return nil, err
+		}
+		if event := findNearestEvent(observation.Events, &probe); event != nil {
+			nearest, probe.Radius = event, max(event.Time-probe.Time, probe.Time-event.Time)-1
+		}
+		backward, forward := probe.Time-first.Range().Start+1, last.Range().End-probe.Time
+		if min(backward, forward) > probe.Radius {
+			return nearest, nil
+		}
+		if tile = last + 1; backward < forward {
+			tile = first - 1
+		}
+		first, last = min(first, tile), max(last, tile)
+	}
+}
+
+// findNearestEvent scans events, which are sorted by time, outward from probe.Time.
+func findNearestEvent(events []wire.Event, probe *stitch.Probe) *wire.Event {
+	before := sliceEvents(events, timeline.Range{Start: probe.Time - probe.Radius, End: probe.Time})
+	after := sliceEvents(events, timeline.Range{Start: probe.Time, End: probe.Time + probe.Radius + 1})
+	for len(before)+len(after) > 0 {
+		var event *wire.Event
+		if last := len(before) - 1; last < 0 || len(after) > 0 && after[0].Time-probe.Time <= probe.Time-before[last].Time {
+			event, after = &after[0], after[1:]
+		} else {
+			event, before = &before[last], before[:last]
+		}
+		if probe.Accepts(event) {
+			return event
+		}
+	}
+	return nil
+}
+
+// sliceEvents returns the part of events, which are sorted by time, that lies in span.
+func sliceEvents(events []wire.Event, span timeline.Range) []wire.Event {
+	events = events[sort.Search(len(events), func(index int) bool { return events[index].Time >= span.Start }):]
+	return events[:sort.Search(len(events), func(index int) bool { return events[index].Time >= span.End })]
+}
+
+// listPossibleLoss returns the ranges of possible loss near any of times.
+func (r *hostReader) listPossibleLoss(times []int64) ([]timeline.Range, error) {
+	var ranges []timeline.Range
+	var observation *wire.Observation
+	for index, instant := range times {
+		if tile := timeline.TileAt(instant); index == 0 || tile != timeline.TileAt(times[index-1]) {
+			var err error
+			if observation, err = r.ReadObservation(tile, true); err != nil {
+				return nil, err
+			}
+		}
+		for _, span := range observation.PossibleLoss {
+			if span.Overlaps(timeline.Range{Start: instant - lossRadius, End: instant + lossRadius}) {
+				ranges = append(ranges, span)
+			}
+		}
+	}
+	return timeline.MergeRanges(ranges), nil
+}

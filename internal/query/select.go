@@ -1,0 +1,73 @@
+package query
+
+import (
+	"context"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/stitch"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// SelectRequest asks for the messages that match Plan and that the tap of Host captured in Range.
+type SelectRequest struct {
+	Plan  *Plan
+	Host  deployment.HostIndex
+	Range timeline.Range // within one placement slot
+}
+
+// Selection is the result of a SelectRequest.
+type Selection struct {
+	Probes  []stitch.Probe
+	Missing []timeline.Missing
+}
+
+// SelectMessages implements Executor.
+func (s *Session) SelectMessages(ctx context.Context, request SelectRequest) (Selection, error) {
+	reader := &hostReader{store: store{s, ctx}, host: request.Host}
+	var probes []stitch.Probe
+	for tile := timeline.TileAt(request.Range.Start); tile.Range().Start < request.Range.End; tile++ {
+		observation, err := reader.ReadObservation(tile, false)
+		if err != nil {
+			return Selection{}, err
+		}
+		events := sliceEvents(observation.Events, request.Range)
+		for index := range events {
+			if selected, err := reader.isSelected(request.Plan, &events[index]); err != nil {
+				return Selection{}, err
+			} else if selected {
+				probes = append(probes, stitch.NewProbe(request.Host, &events[index]))
+			}
+		}
+	}
+	return Selection{probes, timeline.NormalizeMissing(reader.missing)}, nil
+}
+
+func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
+	filter := plan.filter
+	switch {
+	case plan.locator != nil:
+		return event.Origin != wire.Lost && stitch.NewLocator(r.host, &event.Message) == *plan.locator, nil
+	case event.Origin != wire.Captured || !filter.matchHeader(&event.Message):
+		return false, nil
+	case filter.failures && !event.Failure:
+		if event.Kind != wire.KindCall || !filter.MatchContent(&event.Message, nil) {
+			return false, nil
+		}
+		return r.isUnanswered(event)
+	case filter.MatchContent(&event.Message, nil):
+		return true, nil
+	case event.Call == nil:
+		return false, nil
+	}
+	call, err := r.findEvent(stitch.Probe{ID: event.Call.ID, Time: event.Call.Time, Outbound: !event.Outbound}, true)
+	return call != nil && filter.MatchContent(&event.Message, &call.Message), err
+}
+
+// isUnanswered reports whether the captures prove that call has no reply. If the search for the reply ends
+// at a range that was never captured, there is no proof, and none can follow.
+func (r *hostReader) isUnanswered(call *wire.Event) (bool, error) {
+	reply, missing, err := r.engine.observer.FindReply(r.store, r.host, call)
+	r.addMissing(missing, true)
+	return reply == nil && len(missing) == 0, err
+}

@@ -1,0 +1,107 @@
+// Package workloadtest opens a workload directory for tests that run the product inside their process.
+package workloadtest
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/learn"
+	"kilntrace/internal/model"
+	"kilntrace/internal/query"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/score"
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/timespec"
+	"kilntrace/internal/trace"
+)
+
+// Workload is a workload directory with its model built and its captures open.
+type Workload struct {
+	Directory string
+	Model     *model.Model
+	Captures  *capture.Directory
+}
+
+func failOnError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Simulate writes a workload to a temporary directory and opens it.
+func Simulate(t testing.TB, options scenario.Options) *Workload {
+	t.Helper()
+	plan, err := scenario.Build(options)
+	failOnError(t, err)
+	directory := t.TempDir()
+	_, err = workload.Write(t.Context(), plan, directory)
+	failOnError(t, err)
+	return Open(t, directory)
+}
+
+// Open opens the workload in directory. It skips the test if directory is absent.
+func Open(t testing.TB, directory string) *Workload {
+	t.Helper()
+	if _, err := os.Stat(directory); err != nil {
+		t.Skipf("the workload is absent: %v", err)
+	}
+	files := learn.Files{
+		Protocol: filepath.Join(directory, workload.ProtocolFile), Deployment: filepath.Join(directory, workload.DeploymentFile),
+		Structure: filepath.Join(directory, workload.StructureFile), Profiles: []string{filepath.Join(directory, workload.ProfileFile)},
+	}
+	if _, err := os.Stat(files.Structure); err != nil {
+		files.Structure = ""
+	}
+	built, _, err := learn.BuildFromFiles(files, model.Parameters{})
+	failOnError(t, err)
+	captures, err := capture.OpenDirectory(filepath.Join(directory, workload.CaptureDirectory))
+	failOnError(t, err)
+	t.Cleanup(func() { captures.Close() })
+	return &Workload{directory, built, captures}
+}
+
+// ReadQueries returns the queries in one of the workload's files.
+func (w *Workload) ReadQueries(t testing.TB, fileName string) []trace.Query {
+	t.Helper()
+	queries, _, err := query.ReadQueries(filepath.Join(w.Directory, fileName), timespec.Parser{Location: time.UTC})
+	if err != nil || len(queries) == 0 {
+		t.Fatalf("%s holds %d queries; error: %v", fileName, len(queries), err)
+	}
+	return queries
+}
+
+// NewEngine returns an engine with the workload's model that reads source.
+func (w *Workload) NewEngine(t testing.TB, source capture.Source, options query.Options) *query.Engine {
+	t.Helper()
+	engine, err := query.NewEngine(w.Model, source, options)
+	failOnError(t, err)
+	return engine
+}
+
+// ScoreQueries answers the queries in one of the workload's files with engine, and scores the answers.
+func (w *Workload) ScoreQueries(t testing.TB, engine *query.Engine, fileName string) *score.Report {
+	t.Helper()
+	var answers bytes.Buffer
+	for _, request := range w.ReadQueries(t, fileName) {
+		failOnError(t, Explain(t, engine, request).WriteJSON(&answers))
+	}
+	truthFile, err := truth.Load(filepath.Join(w.Directory, workload.TruthFile))
+	failOnError(t, err)
+	var scorer score.Scorer
+	failOnError(t, scorer.AddAnswers(truthFile, fileName, &answers, "answers"))
+	return &scorer.Report
+}
+
+// Explain returns engine's answer to request, and fails the test on an error.
+func Explain(t testing.TB, engine *query.Engine, request trace.Query) *trace.Answer {
+	t.Helper()
+	answer, err := engine.Explain(t.Context(), request)
+	failOnError(t, err)
+	return answer
+}
