@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kilntrace/internal/query"
+)
+
+// Work is estimated in scanned tiles. The estimates assume that every collector has this one's core count.
+const (
+	// maxTilesPerCore is about what one core scans within queryTimeout.
+	maxTilesPerCore = 4000
+	// admittedTilesPerCore is the work in progress that one collector admits for each of its cores.
+	admittedTilesPerCore = 256
+	// traceTiles stands for the work of a query's traces, which is unknown before its selection.
+	traceTiles = 64
+	// minConcurrency is the number of queries that run at once however large they are.
+	minConcurrency = 4
+
+	maxQueueLength = 256
+	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
+	maxQueueTime = 4 * time.Second
+)
+
+func getTileLimit(collectorCount int) int64 {
+	return int64(collectorCount * runtime.GOMAXPROCS(0) * maxTilesPerCore)
+}
+
+// admission bounds the estimated work of the queries that one collector coordinates. Others wait in order.
+type admission struct {
+	capacity    int64
+	tiles       *semaphore.Weighted
+	queueLength atomic.Int64
+}
+
+func newAdmission() *admission {
+	capacity := int64(runtime.GOMAXPROCS(0) * admittedTilesPerCore)
+	return &admission{capacity: capacity, tiles: semaphore.NewWeighted(capacity)}
+}
+
+// admitQuery waits for room for a query that scans tileCount tiles, or returns a query.Refusal.
+func (a *admission) admitQuery(ctx context.Context, tileCount int64, collectorCount int) (release func(), err error) {
+	defer a.queueLength.Add(-1)
+	if a.queueLength.Add(1) > maxQueueLength {
+		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later", maxQueueLength)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, maxQueueTime,
+		query.Refusef("the collector is overloaded: the query waited %s to start; repeat it later", maxQueueTime))
+	defer cancel()
+	weight := min(traceTiles+tileCount/int64(collectorCount), a.capacity/minConcurrency)
+	if a.tiles.Acquire(ctx, weight) != nil {
+		return nil, context.Cause(ctx)
+	}
+	return func() { a.tiles.Release(weight) }, nil
+}

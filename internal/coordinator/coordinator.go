@@ -1,0 +1,148 @@
+// Package coordinator answers queries inside a collector. It runs the engine of package query, and sends
+// each operation on one host's packets to the collector that stores them.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/capture"
+	"kilntrace/internal/credentials"
+	"kilntrace/internal/dispatch"
+	"kilntrace/internal/input"
+	"kilntrace/internal/model"
+	"kilntrace/internal/query"
+	"kilntrace/internal/stitch"
+	"kilntrace/internal/trace"
+)
+
+const (
+	// queryTimeout leaves a second of the promised ten for encoding and sending the answer.
+	queryTimeout = 9 * time.Second
+	// maxSteps limits the steps of the traces in progress on one collector. A step takes about 2 KB.
+	maxSteps = 500_000
+	// maxEngines limits the models that are kept compiled.
+	maxEngines = 4
+)
+
+// Node is what a Coordinator needs from its collector.
+type Node interface {
+	capture.Source
+	dispatch.Cluster
+	SyncCatalog(ctx context.Context) error
+	WaitForCatalog(ctx context.Context, index uint64) error
+	CatalogIndex() uint64
+	CoverageGeneration() uint64
+	FindModel(version string, at int64) (*model.Model, error)
+	LiveMembers() []api.Member
+	Handle(pattern string, required credentials.Role, handler http.Handler)
+	Metrics() prometheus.Registerer
+	Logger() *slog.Logger
+}
+
+// Coordinator answers queries, and runs the tasks of other collectors' queries.
+type Coordinator struct {
+	node       Node
+	resources  *query.Resources
+	engines    *lru.Cache[*model.Model, func() (*query.Engine, error)]
+	dispatcher *dispatch.Dispatcher
+	admission  *admission
+	metrics    *metrics
+}
+
+// Options configures a Coordinator.
+type Options struct {
+	CacheSize int64 // of the derived tiles, in bytes
+}
+
+// Attach registers the routes of a new Coordinator on node.
+func Attach(node Node, options Options) *Coordinator {
+	c := &Coordinator{
+		node: node, resources: query.NewResources(options.CacheSize, maxSteps),
+		dispatcher: dispatch.NewDispatcher(node, tasksPath), admission: newAdmission(),
+	}
+	c.engines, _ = lru.New[*model.Model, func() (*query.Engine, error)](maxEngines) // fails only for a count below 1
+	c.metrics = newMetrics(node.Metrics(), c.resources, c.dispatcher)
+	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewExplainHandler(c.Explain))
+	node.Handle("POST "+tasksPath, credentials.Collector, dispatch.NewHandler(c.newWorker))
+	return c
+}
+
+// Explain answers request within queryTimeout, or refuses it. It is an api.ExplainFunc.
+func (c *Coordinator) Explain(ctx context.Context, request trace.Query, modelVersion string) (answer *trace.Answer, err error) {
+	defer func(start time.Time) {
+		c.metrics.recordQuery(answer, time.Since(start))
+		if err != nil && !input.IsError(err) && ctx.Err() == nil {
+			c.node.Logger().Error("query failed", "query", request, "error", err)
+		}
+	}(time.Now())
+	limited, cancel := context.WithTimeoutCause(ctx, queryTimeout,
+		query.Refusef("the query did not finish within %s; repeat it, narrow the window or add a filter", queryTimeout))
+	defer cancel()
+	engine, err := c.selectEngine(limited, request, modelVersion)
+	if err != nil {
+		return query.ConvertRefusal(modelVersion, err)
+	}
+	if answer, err = c.runQuery(limited, engine, request); err != nil {
+		return query.ConvertRefusal(engine.ModelVersion(), cmp.Or(context.Cause(limited), err))
+	}
+	return answer, nil
+}
+
+// selectEngine returns the engine of the model that answers request, by a catalog that is provably current.
+func (c *Coordinator) selectEngine(ctx context.Context, request trace.Query, modelVersion string) (*query.Engine, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	start := int64(request.Start)
+	if request.Trace != "" {
+		locator, err := stitch.ParseLocator(request.Trace)
+		if err != nil {
+			return nil, err
+		}
+		start = locator.Time
+	}
+	if err := c.node.SyncCatalog(ctx); err != nil {
+		return nil, query.Refusef("this collector cannot confirm that its catalog is current: %v", err)
+	}
+	return c.FindEngine(modelVersion, start)
+}
+
+// FindEngine returns the engine of a model version, or if that is empty, of the model that applies at a time.
+func (c *Coordinator) FindEngine(modelVersion string, at int64) (*query.Engine, error) {
+	found, err := c.node.FindModel(modelVersion, at)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if getEngine, cached := c.engines.Get(found); cached {
+			return getEngine()
+		}
+		c.engines.ContainsOrAdd(found, sync.OnceValues(func() (*query.Engine, error) {
+			return query.NewEngine(found, waitingSource{c.node}, query.Options{Resources: c.resources})
+		}))
+	}
+}
+
+func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, request trace.Query) (*trace.Answer, error) {
+	ctx = withFlushDeadline(ctx, time.Now().Add(maxFlushWait))
+	collectorCount := len(c.node.LiveMembers())
+	plan, err := engine.PlanQuery(request, getTileLimit(collectorCount))
+	if err != nil {
+		return nil, err
+	}
+	release, err := c.admission.admitQuery(ctx, plan.CountTiles(), collectorCount)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, request))
+}

@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/agent"
+	"kilntrace/internal/api"
+	"kilntrace/internal/collector"
+	"kilntrace/internal/collector/collectortest"
+	"kilntrace/internal/input"
+	"kilntrace/internal/query"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/sim/workload/workloadtest"
+	"kilntrace/internal/trace"
+)
+
+func importHosts(t *testing.T, cluster *collectortest.Cluster, w *workloadtest.Workload, hosts []string) {
+	t.Helper()
+	uploader, err := api.NewUploader(cluster.Addresses, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer uploader.Close()
+	for _, host := range hosts {
+		recording, err := w.Captures.Recording(host)
+		if err == nil {
+			err = agent.Import(t.Context(), recording, agent.ImportConfig{Config: agent.Config{Host: host, Uploader: uploader}})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// TestClusterLifecycle follows one cluster from empty, through a late import and a stopped collector, to
+// the loss of its catalog majority.
+func TestClusterLifecycle(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 400, Seed: 3, QueryCount: 10, ProfileMessages: 10_000})
+	window := w.ReadQueries(t, workload.WindowQueriesFile)[0]
+	beyondEnd := trace.Query{Start: window.End, End: window.End + trace.Time(10*time.Second), Failures: true}
+	queries := append(w.ReadQueries(t, workload.QueriesFile), window, beyondEnd)
+	offline := w.NewEngine(t, w.Captures, query.Options{})
+	cluster := collectortest.Start(t, 4, collectortest.Options{Attach: func(_ context.Context, node *collector.Node) error {
+		Attach(node, Options{CacheSize: 64 << 20})
+		return nil
+	}})
+	client, hosts := cluster.Client(0), w.Captures.Hosts()
+	expectOfflineAnswers := func(collectorIndexes ...int) {
+		t.Helper()
+		for _, request := range queries {
+			expected := append(workloadtest.Explain(t, offline, request).AppendJSON(nil), '\n')
+			for _, index := range collectorIndexes {
+				if actual, _, err := cluster.Client(index).ExplainJSON(t.Context(), request, ""); !bytes.Equal(actual, expected) {
+					t.Fatalf("collector %d, query %+v: error %v, answer %.500s\nexpected %.500s", index, request, err, actual, expected)
+				}
+			}
+		}
+	}
+
+	if _, err := client.Explain(t.Context(), window, ""); !input.IsError(err) {
+		t.Errorf("without a model: error %v, expected an input error", err)
+	}
+	encodedModel, err := w.Model.Marshal()
+	if err == nil {
+		_, err = client.PublishModel(t.Context(), encodedModel, time.Time{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := client.Explain(t.Context(), window, "0123456789abcdef"); !input.IsError(err) {
+		t.Errorf("with an unknown model version: error %v, expected an input error", err)
+	}
+
+	importHosts(t, cluster, w, hosts[1:])
+	answer, err := client.Explain(t.Context(), window, w.Model.Version())
+	if err != nil || !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == hosts[0] }) {
+		t.Fatalf("the answer does not name %s as missing; error %v", hosts[0], err)
+	}
+	importHosts(t, cluster, w, hosts[:1])
+	expectOfflineAnswers(0, 1, 2, 3)
+
+	cluster.Stop(3)
+	expectOfflineAnswers(0)
+
+	cluster.Stop(1, 2)
+	if answer, err := client.Explain(t.Context(), queries[0], ""); err != nil || answer.Status != trace.Refused || !strings.Contains(answer.Reason, "catalog") {
+		t.Errorf("without a catalog majority: answer %+v, error %v", answer, err)
+	}
+}

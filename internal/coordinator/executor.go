@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"kilntrace/internal/decode"
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/dispatch"
+	"kilntrace/internal/observe"
+	"kilntrace/internal/query"
+	"kilntrace/internal/stitch"
+	"kilntrace/internal/trace"
+)
+
+// tasksPath changes with the encoding of tasks, so that collectors of two releases never misread each other.
+const tasksPath = "/peer/v1/query-tasks"
+
+// batchHeader is what the tasks of one query share.
+type batchHeader struct {
+	ModelVersion string        `json:"model_version"`
+	CatalogIndex uint64        `json:"catalog_index"` // the worker's catalog must be at least this recent
+	FlushWait    time.Duration `json:"flush_wait"`
+	Query        trace.Query   `json:"query"`
+}
+
+// executor is the query.Executor that runs each operation on the collector that stores its packets.
+type executor struct {
+	site    *deployment.Deployment
+	session *query.Session
+	router  *dispatch.Router
+}
+
+func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, request trace.Query) *executor {
+	e := &executor{site: engine.Model().Deployment}
+	e.session = engine.NewSession(query.SessionOptions{CoverageGeneration: c.node.CoverageGeneration(), Peers: e})
+	e.router = c.dispatcher.NewRouter(ctx, func() []byte {
+		flushWait := max(time.Until(getFlushDeadline(ctx)), 0)
+		header, _ := json.Marshal(batchHeader{engine.ModelVersion(), c.node.CatalogIndex(), flushWait, request}) // cannot fail
+		return header
+	})
+	return e
+}
+
+func (e *executor) SelectMessages(ctx context.Context, request query.SelectRequest) (query.Selection, error) {
+	return dispatch.Run(ctx, e.router, dispatch.Task[query.Selection]{
+		Host: e.site.Hosts[request.Host].Name, Time: request.Range.Start,
+		Request:      encode(&task{kind: selectTask, selection: request}, (*codec).codeTask),
+		DecodeResult: newDecoder((*codec).codeSelection),
+		RunLocally:   func() (query.Selection, error) { return e.session.SelectMessages(ctx, request) },
+	})
+}
+
+func (e *executor) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
+	return dispatch.Run(ctx, e.router, dispatch.Task[stitch.Match]{
+		Host: e.site.Hosts[probe.Host].Name, Time: probe.Time,
+		Request:      encode(&task{kind: probeTask, probe: probe}, (*codec).codeTask),
+		DecodeResult: newDecoder((*codec).codeMatch),
+		RunLocally:   func() (stitch.Match, error) { return e.session.FindRun(ctx, probe) },
+	})
+}
+
+func (e *executor) ReadExchange(ctx context.Context, request observe.ExchangeRequest) (*decode.Packets, error) {
+	return dispatch.Run(ctx, e.router, dispatch.Task[*decode.Packets]{
+		Host: e.site.Hosts[request.Host].Name, Time: request.Tile.Range().Start,
+		Request: encode(&task{kind: exchangeTask, exchange: request}, (*codec).codeTask),
+		DecodeResult: func(data []byte) (*decode.Packets, error) {
+			packets := &decode.Packets{}
+			return packets, packets.UnmarshalBinary(data)
+		},
+		RunLocally: func() (*decode.Packets, error) { return e.session.ReadExchange(ctx, request) },
+	})
+}

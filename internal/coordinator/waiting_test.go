@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/query"
+	"kilntrace/internal/timeline"
+)
+
+// These tests run on the virtual clock of package synctest.
+
+// lateSource reports every range as not flushed before flushTime.
+type lateSource struct{ flushTime time.Time }
+
+func (s lateSource) ReadWindow(_ context.Context, host string, span timeline.Range) (window capture.Window, err error) {
+	if time.Now().Before(s.flushTime) {
+		window.Missing = []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}
+	}
+	return window, nil
+}
+
+func TestReadWaitsOnlyForAnImminentFlush(t *testing.T) {
+	for name, test := range map[string]struct {
+		rangeEnd, flushTime, maxWait time.Duration // from the start of the query
+		expectsData                  bool
+	}{
+		"about to flush":  {200 * time.Millisecond, 500 * time.Millisecond, 600 * time.Millisecond, true},
+		"agent just died": {0, time.Hour, maxFlushLag, false},
+		"agent long dead": {-time.Minute, time.Hour, 0, false},
+		"distant future":  {time.Minute, time.Minute, 0, false},
+		"query deadline":  {2 * time.Second, 3 * time.Second, maxFlushWait, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			source := waitingSource{lateSource{start.Add(test.flushTime)}}
+			span := timeline.Range{End: start.Add(test.rangeEnd).UnixNano()}
+			window, err := source.ReadWindow(withFlushDeadline(t.Context(), start.Add(maxFlushWait)), "host", span)
+			if err != nil || (len(window.Missing) == 0) != test.expectsData || time.Since(start) > test.maxWait {
+				t.Errorf("%s: missing %v and error %v after %s", name, window.Missing, err, time.Since(start))
+			}
+		})
+	}
+}
+
+func TestAdmissionQueuesThenRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newAdmission()
+		expectRefusal := func(expectedWait time.Duration) {
+			start := time.Now()
+			_, err := gate.admitQuery(t.Context(), 1, 1)
+			if _, refused := errors.AsType[*query.Refusal](err); !refused || time.Since(start) != expectedWait {
+				t.Errorf("error %v after %s, expected a refusal after %s", err, time.Since(start), expectedWait)
+			}
+		}
+		var release func()
+		var err error
+		for range minConcurrency {
+			if release, err = gate.admitQuery(t.Context(), 1e9, 1); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var queued sync.WaitGroup
+		for range maxQueueLength {
+			queued.Go(func() { expectRefusal(maxQueueTime) })
+		}
+		synctest.Wait()
+		expectRefusal(0)
+		queued.Wait()
+		time.AfterFunc(time.Second, release)
+		if _, err := gate.admitQuery(t.Context(), 1e9, 1); err != nil {
+			t.Errorf("after a release: %v", err)
+		}
+	})
+}
