@@ -15,6 +15,7 @@ type collectorFlags struct {
 	config                              collector.Config
 	credentialsPath, retention, maxDisk string
 	log                                 logFlags
+	queries                             coordinatorFlags
 }
 
 func newCollectorCommand() *cobra.Command {
@@ -30,11 +31,15 @@ func newCollectorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			queryOptions, err := options.queries.buildOptions()
+			if err != nil {
+				return err
+			}
 			node, err := collector.Open(config)
 			if err != nil {
 				return err
 			}
-			if err := attachServices(command.Context(), node); err != nil {
+			if err := attachServices(command.Context(), node, queryOptions); err != nil {
 				return err
 			}
 			return node.Run(command.Context())
@@ -50,6 +55,7 @@ func newCollectorCommand() *cobra.Command {
 	flags.StringVar(&options.config.Zone, "zone", "", "`NAME` of the failure domain; copies go to different zones")
 	flags.StringVar(&options.retention, "retention", "72h", "`DURATION` for which segments are kept after their receipt")
 	flags.StringVar(&options.maxDisk, "max-disk", "0", "`SIZE` of segments, such as 2TB, above which writes are refused; 0 uses the whole disk")
+	options.queries.register(command)
 	options.log.register(command)
 	addCredentialsFlag(command, &options.credentialsPath)
 	command.MarkFlagsOneRequired("bootstrap", "join", "recover-catalog")

@@ -16,5 +16,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newDecommissionCommand())
 	root.AddCommand(newModelCommand())
 	root.AddCommand(newAgentCommand())
+	root.AddCommand(newExplainCommand())
 	return root
 }

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/cli"
+	"kilntrace/internal/query"
+	"kilntrace/internal/render"
+	"kilntrace/internal/trace"
+)
+
+// clusterConcurrency is the number of a file's queries that wait on a cluster at once.
+const clusterConcurrency = 8
+
+type explainFlags struct {
+	source  sourceFlags
+	queries queryFlags
+	format  cli.Format
+	text    render.Options
+}
+
+func newExplainCommand() *cobra.Command {
+	var options explainFlags
+	command := &cobra.Command{
+		Use:   "explain (--server ADDRESS | --model FILE --captures DIR) (--start TIME --end TIME [FILTERS] | --trace ID | --queries FILE)",
+		Short: "Print the whole trace and the root cause of each selected message",
+		Long: `Print the whole trace and the root cause of each selected message.
+
+Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other errors.`,
+		Example: `  kilntrace explain --server 127.0.0.1:7400 --around 03:12:07 --failures --field route=12
+  kilntrace explain --model site.model --captures captures --queries queries.jsonl --format json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			usesCluster, err := options.source.usesCluster()
+			if err != nil {
+				return err
+			} else if usesCluster {
+				return options.explainFromCluster(command)
+			}
+			return options.explainFromFiles(command)
+		},
+	}
+	options.source.register(command)
+	options.queries.register(command)
+	options.format.Register(command)
+	command.Flags().BoolVar(&options.text.ObservedOnly, "observed-only", false, "print what the taps captured and nothing that was inferred")
+	return command
+}
+
+func (f *explainFlags) explainFromCluster(command *cobra.Command) error {
+	client, err := f.source.server.newClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return f.writeAnswers(command, clusterConcurrency, nil, func(ctx context.Context, request trace.Query) ([]byte, trace.Status, error) {
+		if f.format == cli.JSON && !f.text.ObservedOnly {
+			return client.ExplainJSON(ctx, request, f.source.modelVersion)
+		}
+		return f.formatAnswer(client.Explain(ctx, request, f.source.modelVersion))
+	})
+}
+
+func (f *explainFlags) explainFromFiles(command *cobra.Command) error {
+	source, err := f.source.files.open()
+	if err != nil {
+		return err
+	}
+	defer source.captures.Close()
+	return f.writeAnswers(command, runtime.GOMAXPROCS(0), source.findEnd, func(ctx context.Context, request trace.Query) ([]byte, trace.Status, error) {
+		return f.formatAnswer(source.Explain(ctx, request))
+	})
+}
+
+func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, findNow func() (time.Time, error),
+	explain func(context.Context, trace.Query) ([]byte, trace.Status, error)) error {
+	queries, location, err := f.queries.resolve(findNow)
+	if err != nil {
+		return err
+	}
+	output := command.OutOrStdout()
+	f.text.Location, f.text.Color = location, render.SupportsColor(output)
+	statuses, err := query.WriteAnswers(command.Context(), output, len(queries), concurrency, func(ctx context.Context, index int) ([]byte, trace.Status, error) {
+		text, status, err := explain(ctx, queries[index])
+		return text, status, f.queries.locateError(index, err)
+	})
+	switch {
+	case statuses[trace.Refused]:
+		return cli.ExitRefused
+	case statuses[trace.Partial]:
+		return cli.ExitPartial
+	}
+	return err
+}
+
+func (f *explainFlags) formatAnswer(answer *trace.Answer, err error) ([]byte, trace.Status, error) {
+	var buffer bytes.Buffer
+	switch {
+	case err != nil:
+		return nil, "", err
+	case f.format != cli.JSON:
+		err = render.WriteAnswer(&buffer, answer, f.text)
+	case f.text.ObservedOnly:
+		err = render.SelectObserved(answer).WriteJSON(&buffer)
+	default:
+		err = answer.WriteJSON(&buffer)
+	}
+	return buffer.Bytes(), answer.Status, err
+}

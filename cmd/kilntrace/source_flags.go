@@ -1,0 +1,83 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/input"
+	"kilntrace/internal/model"
+	"kilntrace/internal/query"
+)
+
+// sourceFlags choose between a cluster and capture files.
+type sourceFlags struct {
+	server       serverFlags
+	modelVersion string
+	files        fileFlags
+}
+
+func (f *sourceFlags) register(command *cobra.Command) {
+	f.server.register(command)
+	command.Flags().StringVar(&f.modelVersion, "model-version", "", "published model `VERSION` (default: the one that applies at the start of the window)")
+	f.files.register(command)
+}
+
+// usesCluster reports whether the flags name a cluster rather than capture files.
+func (f *sourceFlags) usesCluster() (bool, error) {
+	usesCluster, usesFiles := f.server.address != "" || f.modelVersion != "", f.files != fileFlags{}
+	if usesCluster == usesFiles {
+		return false, input.Errorf("give either --server (optionally with --model-version), or --model with --captures")
+	}
+	return usesCluster, nil
+}
+
+// fileFlags name a model and capture files.
+type fileFlags struct{ modelPath, capturesPath string }
+
+func (f *fileFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&f.modelPath, "model", "", "model `FILE` from 'kilntrace model build'")
+	command.Flags().StringVar(&f.capturesPath, "captures", "", "`DIR` with one capture file, or one subdirectory of rotated files, per host")
+}
+
+// fileSource is an engine over capture files. The caller closes captures.
+type fileSource struct {
+	*query.Engine
+	captures *capture.Directory
+}
+
+func (f *fileFlags) open() (*fileSource, error) {
+	if f.modelPath == "" || f.capturesPath == "" {
+		return nil, input.Errorf("--model and --captures are both required")
+	}
+	loaded, err := model.Load(f.modelPath)
+	if err != nil {
+		return nil, err
+	}
+	captures, err := capture.OpenDirectory(f.capturesPath)
+	if err != nil {
+		return nil, err
+	}
+	engine, err := query.NewEngine(loaded, captures, query.Options{})
+	if err != nil {
+		captures.Close()
+		return nil, err
+	}
+	return &fileSource{engine, captures}, nil
+}
+
+// findEnd returns the end of the latest capture, from which relative times count back.
+func (s *fileSource) findEnd() (time.Time, error) {
+	var end int64
+	for _, host := range s.captures.Hosts() {
+		recording, err := s.captures.Recording(host)
+		if err != nil {
+			return time.Time{}, err
+		}
+		for _, covered := range recording.Coverage() {
+			end = max(end, covered.End)
+		}
+	}
+	return time.Unix(0, end), nil
+}

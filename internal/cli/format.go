@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// Format is the value of a --format flag.
+type Format string
+
+// The formats.
+const (
+	Text Format = "text"
+	JSON Format = "json"
+)
+
+// Register adds --format to command, with Text as its default.
+func (f *Format) Register(command *cobra.Command) {
+	*f = Text
+	command.Flags().Var(f, "format", "output `FORMAT`: text or json")
+}
+
+func (f *Format) String() string { return string(*f) }
+
+// Type implements pflag.Value.
+func (f *Format) Type() string { return "string" }
+
+// Set implements pflag.Value. It accepts any letter case.
+func (f *Format) Set(value string) error {
+	format := Format(strings.ToLower(value))
+	if format != Text && format != JSON {
+		return errors.New("expected text or json")
+	}
+	*f = format
+	return nil
+}
