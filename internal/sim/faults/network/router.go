@@ -1,0 +1,79 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// Router forwards packets between namespaces, and can drop them silently. It configures the namespace
+// of its process, which must be a private one. It is safe for concurrent use.
+type Router struct{ nodeCount, ruleCount atomic.Int32 }
+
+// makeAddress returns an address of the range for benchmarks (RFC 2544). The router has index 0.
+func makeAddress(index int32) netip.Addr {
+	return netip.AddrFrom4([4]byte{198, 18, 0, byte(100 + index)})
+}
+
+// NewRouter enables forwarding. It refuses a namespace that has a route, which may be a real network.
+func NewRouter() (*Router, error) {
+	routes, err := netlink.RouteList(nil, netlink.FAMILY_V4)
+	if err != nil {
+		return nil, err
+	} else if len(routes) > 0 {
+		return nil, fmt.Errorf("the network namespace has %d routes, expected a new one without any", len(routes))
+	}
+	return &Router{}, errors.Join(
+		netlink.LinkSetUp(loopback), addLocalAddress(makeAddress(0)),
+		os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+}
+
+// AddNode returns a new namespace that is connected to the router, and its address.
+func (r *Router) AddNode() (*Namespace, netip.Addr, error) {
+	index := r.nodeCount.Add(1)
+	address := makeAddress(index)
+	namespace, err := NewNamespace()
+	if err != nil {
+		return nil, address, err
+	}
+	attributes := netlink.NewLinkAttrs()
+	attributes.Name = fmt.Sprintf("link%d", index)
+	pair := netlink.NewVeth(attributes)
+	pair.PeerName, pair.PeerNamespace = "uplink", netlink.NsFd(namespace.handle)
+	return namespace, address, errors.Join(
+		netlink.LinkAdd(pair), addRoute(pair.Name, makeHostPrefix(address), nil),
+		namespace.Run(func() error {
+			return errors.Join(addLocalAddress(address), addRoute(pair.PeerName, makeHostPrefix(makeAddress(0)), nil),
+				addRoute(pair.PeerName, nil, makeAddress(0).AsSlice()))
+		}))
+}
+
+func addRoute(linkName string, destination *net.IPNet, gateway net.IP) error {
+	link, err := netlink.LinkByName(linkName)
+	if err != nil {
+		return err
+	}
+	route := &netlink.Route{LinkIndex: link.Attrs().Index, Dst: destination, Gw: gateway}
+	if gateway == nil {
+		route.Scope = netlink.SCOPE_LINK
+	}
+	return errors.Join(netlink.LinkSetUp(link), netlink.RouteAdd(route))
+}
+
+// DropPackets drops the packets from source to destination until the returned function is called.
+// The destination port 0 matches every port.
+func (r *Router) DropPackets(source netip.Addr, destination netip.AddrPort) (restore func() error, err error) {
+	rule := netlink.NewRule()
+	rule.Priority, rule.Type = int(r.ruleCount.Add(1)), unix.RTN_BLACKHOLE
+	rule.Src, rule.Dst = makeHostPrefix(source), makeHostPrefix(destination.Addr())
+	if port := destination.Port(); port != 0 {
+		rule.Dport = netlink.NewRulePortRange(port, port)
+	}
+	return func() error { return netlink.RuleDel(rule) }, netlink.RuleAdd(rule)
+}

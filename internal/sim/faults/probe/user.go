@@ -1,0 +1,170 @@
+package probe
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/sim/faults/fixture"
+	"kilntrace/internal/sim/faults/history"
+	"kilntrace/internal/sim/testbed"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/trace"
+	"kilntrace/internal/wait"
+)
+
+const (
+	// requestTimeout exceeds the promised 10 s, so that the history shows a late answer.
+	requestTimeout = 12 * time.Second
+	// overloadFactor is the rate of queries in an overload, as a multiple of the measured capacity.
+	overloadFactor = 10
+)
+
+var answerCompressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+
+// User sends the requests of engineers and administrators. It is safe for concurrent use.
+type User struct {
+	config *Config
+	client *api.Client
+	// Span is the time that the hosts' packets have in the cluster.
+	Span         timeline.Range
+	answerHashes sync.Map
+}
+
+// NewUser returns a User with the fixture's credentials.
+func NewUser(config *Config) (*User, error) {
+	client, err := config.Fixture.NewClient(config.Collectors[0], fixture.AdminCredentials)
+	return &User{config: config, client: client, Span: config.Fixture.Span}, err
+}
+
+// Close closes idle connections.
+func (u *User) Close() { u.client.Close() }
+
+// SetReplayStart moves Span to where Host.Replay puts the packets.
+func (u *User) SetReplayStart(start int64) {
+	u.Span = timeline.Range{Start: start, End: start + u.Span.End - u.Span.Start}
+}
+
+// GetClient returns a client of the collector at address.
+func (u *User) GetClient(address string) *api.Client {
+	return u.client.ForMember(api.Member{Address: address})
+}
+
+// PublishModel publishes a model of the fixture, and tries the collectors in turn until one succeeds.
+func (u *User) PublishModel(ctx context.Context, entry string, collectors []string) error {
+	data, err := os.ReadFile(u.config.Fixture.GetPath(entry))
+	if err != nil {
+		return err
+	}
+	start, attemptCount := history.Now(), 0
+	return testbed.WaitUntil(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		attemptCount++
+		info, err := u.GetClient(collectors[attemptCount%len(collectors)]).PublishModel(ctx, data, time.Time{})
+		if err == nil {
+			u.config.Recorder.Record(history.History{Publications: []history.Publication{{Interval: history.Since(start), Version: info.Version}}})
+		}
+		return err
+	})
+}
+
+// SendQuery sends event.Query to event.Collector and records the result.
+func (u *User) SendQuery(ctx context.Context, event history.Query) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	start := history.Now()
+	answer, _, err := u.GetClient(event.Collector).ExplainJSON(ctx, event.Query, "")
+	if event.Interval = history.Since(start); err != nil {
+		event.Error, event.StatusCode = err.Error(), api.GetStatusCode(err)
+	} else {
+		event.AnswerHash = xxhash.Sum64(answer)
+		if _, isRecorded := u.answerHashes.LoadOrStore(event.AnswerHash, true); !isRecorded {
+			event.Answer = answerCompressor.EncodeAll(answer, nil)
+		}
+	}
+	u.config.Recorder.Record(history.History{Queries: []history.Query{event}})
+}
+
+// drawQuery returns a query for failures, for one host or for everything, that starts in starts.
+func (u *User) drawQuery(random *rand.Rand, starts timeline.Range) trace.Query {
+	query := trace.Query{Start: trace.Time(starts.Start + random.Int64N(max(1, starts.End-starts.Start)))}
+	length := 10 * time.Millisecond
+	switch hosts := u.config.Fixture.Hosts; random.IntN(3) {
+	case 0:
+		query.Failures, length = true, 300*time.Millisecond
+	case 1:
+		query.Host, length = hosts[random.IntN(len(hosts))], 50*time.Millisecond
+	}
+	query.End = query.Start + trace.Time(length)
+	return query
+}
+
+// SendQueries sends a query to a random collector at each interval, whether or not earlier ones have
+// been answered, for the length of Span. Half of them ask about the two seconds that are being flushed.
+func (u *User) SendQueries(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	shift := u.Span.Start - history.Now()
+	for wait.Sleep(ctx, interval) && history.Now()+shift < u.Span.End {
+		starts := timeline.Range{Start: u.Span.Start, End: history.Now() + shift}
+		if random.IntN(2) == 0 {
+			starts.Start = max(starts.Start, starts.End-int64(2*time.Second))
+		}
+		event := history.Query{Collector: collectors[random.IntN(len(collectors))], Query: u.drawQuery(random, starts)}
+		queries.Go(func() { u.SendQuery(ctx, event) })
+	}
+}
+
+// SendFinalQueries sends the same queryCount queries, spread over Span, to each of collectors.
+func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collectors []string, queryCount int64) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	stride := (u.Span.End - u.Span.Start) / queryCount
+	for index := range queryCount {
+		query := u.drawQuery(random, timeline.Range{Start: u.Span.Start + index*stride, End: u.Span.Start + (index+1)*stride})
+		queries.Go(func() {
+			for _, collector := range collectors {
+				u.SendQuery(ctx, history.Query{Collector: collector, Query: query, Final: true})
+			}
+		})
+		if index%8 == 7 { // more at once would be an overload
+			queries.Wait()
+		}
+	}
+}
+
+// Overload measures at what rate collector answers queries for all of window. Then it sends
+// overloadFactor times that rate for duration, and waits for the responses.
+func (u *User) Overload(ctx context.Context, collector string, window timeline.Range, duration time.Duration) {
+	const clientCount, measurementDuration = 4, 500 * time.Millisecond
+	var queries sync.WaitGroup
+	var queryCount atomic.Int64
+	sendQuery := func() { // no two queries are equal, so none can be answered from another
+		query := trace.Query{Start: trace.Time(window.Start + queryCount.Add(1)), End: trace.Time(window.End)}
+		u.SendQuery(ctx, history.Query{Collector: collector, Query: query})
+	}
+	sendQuery() // waits for the flush and fills the caches
+	start := time.Now()
+	for range clientCount {
+		queries.Go(func() {
+			for ctx.Err() == nil && time.Since(start) < measurementDuration {
+				sendQuery()
+			}
+		})
+	}
+	queries.Wait()
+	interval := time.Since(start) / time.Duration(overloadFactor*queryCount.Load())
+	start = time.Now()
+	for due := interval; due < duration && wait.Sleep(ctx, due-time.Since(start)); due += interval {
+		queries.Go(sendQuery)
+	}
+	queries.Wait()
+}
