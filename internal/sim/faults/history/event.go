@@ -112,6 +112,8 @@ type Fault struct {
 	Overload   bool           `json:"overload,omitempty"`   // queries exceed the capacity
 	// StopsCapture means that the agents of Hosts may miss packets during Interval.
 	StopsCapture bool `json:"stops_capture,omitempty"`
+	// RepairedAt is when the segments of a destroyed collector were seen to have CopyCount copies again.
+	RepairedAt int64 `json:"repaired_at,omitempty"`
 }
 
 // Exit describes a process that has ended.

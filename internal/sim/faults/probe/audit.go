@@ -19,30 +19,45 @@ const (
 	auditMargin = int64(10 * time.Minute)
 )
 
-// Audit records what collectors store and serve, once every segment has history.CopyCount copies among
-// them, or else after repairTimeout. It returns how long it waited.
-func (u *User) Audit(ctx context.Context, collectors []string) (time.Duration, error) {
-	for start := time.Now(); ; wait.Sleep(ctx, 500*time.Millisecond) {
-		elapsed := time.Since(start)
-		audits, err := u.readAudits(ctx, collectors)
-		if err == nil && history.CountCopies(audits).AreRestored(len(collectors)) || elapsed > repairTimeout || ctx.Err() != nil {
-			u.config.Recorder.Record(history.History{Audits: audits})
-			return elapsed, err
-		}
+// WaitForCopies waits until collectors hold history.CopyCount copies of each of their segments that
+// starts before end, or else for repairTimeout.
+func (u *User) WaitForCopies(ctx context.Context, collectors []string, end int64) {
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	for !u.areCopiesRestored(ctx, collectors, end) && wait.Sleep(ctx, 400*time.Millisecond) {
 	}
 }
 
-func (u *User) readAudits(ctx context.Context, collectors []string) (audits []history.Audit, err error) {
+func (u *User) areCopiesRestored(ctx context.Context, collectors []string, end int64) bool {
+	for _, host := range u.config.Fixture.Hosts {
+		var audits []history.Audit
+		for _, collector := range collectors {
+			ids, err := identifySegments(u.GetClient(collector).ReadSegments(ctx, host, timeline.Range{Start: u.Span.Start - auditMargin, End: end}))
+			if err != nil {
+				return false
+			}
+			audits = append(audits, history.Audit{Collector: collector, Copies: ids})
+		}
+		if !history.CountCopies(audits).AreRestored(len(collectors)) {
+			return false
+		}
+	}
+	return true
+}
+
+// Audit waits for repair, and records what each of collectors stores and serves.
+func (u *User) Audit(ctx context.Context, collectors []string) error {
+	u.WaitForCopies(ctx, collectors, u.Span.End+auditMargin)
 	for _, collector := range collectors {
 		for _, host := range u.config.Fixture.Hosts {
 			audit, err := u.readAudit(ctx, collector, host)
 			if err != nil {
-				return nil, fmt.Errorf("audit host %s on collector %s: %w", host, collector, err)
+				return fmt.Errorf("audit host %s on collector %s: %w", host, collector, err)
 			}
-			audits = append(audits, audit)
+			u.config.Recorder.Record(history.History{Audits: []history.Audit{audit}})
 		}
 	}
-	return audits, nil
+	return nil
 }
 
 func (u *User) readAudit(ctx context.Context, collector, host string) (history.Audit, error) {

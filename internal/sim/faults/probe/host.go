@@ -97,6 +97,17 @@ func (h *Host) Close() {
 	h.namespace.Close()
 }
 
+// WaitForCapture waits until an agent sends a segment that covers a time after the call.
+func (h *Host) WaitForCapture(ctx context.Context) error {
+	start := time.Now().UnixNano()
+	return testbed.WaitUntil(ctx, func(context.Context) error {
+		if h.coveredEnd.Load() <= start || !h.hasOutcomes.Load() {
+			return fmt.Errorf("the agent of host %s uploads no new packets", h.Name)
+		}
+		return nil
+	})
+}
+
 // Agent is an agent process of a Host.
 type Agent struct {
 	*testbed.Process

@@ -33,6 +33,7 @@ type Proxy struct {
 	transport   *http.Transport
 	recordedIDs sync.Map // of history.SegmentID to *sync.Once
 	hasOutcomes atomic.Bool
+	coveredEnd atomic.Int64 // the latest end of a covered segment
 }
 
 func newProxy(config *Config, host string) (*Proxy, error) {
@@ -50,9 +51,6 @@ func newProxy(config *Config, host string) (*Proxy, error) {
 	}
 	return p, nil
 }
-
-// HasUploaded reports whether a collector has responded to an upload with outcomes.
-func (p *Proxy) HasUploaded() bool { return p.hasOutcomes.Load() }
 
 func (p *Proxy) serveRequest(w http.ResponseWriter, r *http.Request) {
 	if err := p.relayRequest(w, r); err != nil {
@@ -139,6 +137,9 @@ func (p *Proxy) recordSegment(data []byte) (history.SegmentID, error) {
 	once, _ := p.recordedIDs.LoadOrStore(id, new(sync.Once))
 	once.(*sync.Once).Do(func() {
 		p.recorder.Record(history.History{Segments: []history.Segment{{Time: history.Now(), Data: data}}})
+		if !header.Uncovered && header.Range.End > p.coveredEnd.Load() {
+			p.coveredEnd.Store(header.Range.End)
+		}
 	})
 	return id, nil
 }

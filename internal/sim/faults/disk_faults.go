@@ -1,0 +1,89 @@
+package faults
+
+import (
+	"errors"
+	"time"
+
+	"kilntrace/internal/sim/faults/history"
+)
+
+func (i *injection) dropUnsyncedWrites(c *collector) error { return c.disk.LosePower(i.random) }
+
+func (i *injection) cutPower() error { return i.crashCollectors(i.dropUnsyncedWrites, i.impairAny()) }
+
+// cutPowerOfAll first slows the disks, so that the power fails while writes wait for their fsync.
+func (i *injection) cutPowerOfAll() error {
+	collectors := i.impairCollectors(i.collectors...)
+	for _, c := range collectors {
+		c.disk.SetSyncDelay(drawDuration(i.random, 0, 200*time.Millisecond))
+	}
+	i.sleep(400 * time.Millisecond)
+	return i.crashCollectors(func(c *collector) error {
+		c.disk.SetSyncDelay(0)
+		return i.dropUnsyncedWrites(c)
+	}, collectors...)
+}
+
+// fillDisks fills one disk, or in one case of three all disks but one.
+func (i *injection) fillDisks() error {
+	members := i.shuffleMembers()[1:]
+	if i.random.IntN(3) > 0 {
+		members = members[:1]
+	}
+	members = i.impairCollectors(members...)
+	for _, c := range members {
+		c.disk.SetFull(true)
+	}
+	i.sleep(i.duration)
+	for _, c := range members {
+		c.disk.SetFull(false)
+	}
+	return i.waitForRecovery(members...)
+}
+
+func (i *injection) slowDisk() error {
+	c := i.impairAny()
+	c.disk.SetSyncDelay(drawDuration(i.random, 100*time.Millisecond, detectionDelay))
+	i.sleep(i.duration)
+	c.disk.SetSyncDelay(0)
+	return i.waitForRecovery(c)
+}
+
+// flipBits damages every file of a running collector, which in half of the cases then restarts.
+func (i *injection) flipBits() error {
+	c := i.impairAny()
+	if err := c.disk.FlipBits(i.random, 1+i.random.IntN(20)); err != nil {
+		return err
+	}
+	if i.random.IntN(2) == 0 {
+		return i.crashCollectors(nil, c)
+	}
+	i.user.WaitForCopies(i.ctx, listAddresses(i.listMembers()), i.user.Span.End)
+	return nil
+}
+
+func (i *injection) eraseDisk() error {
+	return i.crashCollectors(func(c *collector) error { return c.disk.Restore(nil) }, i.impairAny())
+}
+
+// restoreOldDisk returns a collector to its disk from before any agent registered, or of a second earlier.
+func (i *injection) restoreOldDisk() (err error) {
+	c := i.impairAny()
+	snapshot := c.firstSnapshot
+	if i.random.IntN(2) == 0 {
+		snapshot, err = c.disk.TakeSnapshot()
+		i.sleep(time.Second)
+		i.event.Interval.Start = history.Now()
+	}
+	return errors.Join(err, i.crashCollectors(func(c *collector) error { return c.disk.Restore(snapshot) }, c))
+}
+
+// eraseIsolatedDisk destroys whatever a collector stored while agents, but no other collector, reached it.
+func (i *injection) eraseIsolatedDisk() error {
+	c := i.impairAny()
+	err := i.cutLinks(listBothWays([]*collector{c}, i.collectors), anyPort, func() {
+		i.sleep(max(i.duration, time.Second))
+		c.kill()
+	})
+	return errors.Join(err, c.disk.Restore(nil), startCollectors(i.ctx, c), i.waitForRecovery(c))
+}

@@ -1,0 +1,114 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/sim/faults/history"
+	"kilntrace/internal/wait"
+)
+
+// detectionDelay is how long a partition, a pause or a disk fault still counts after it is undone. It
+// allows for one probe that times out and for the next one.
+const detectionDelay = 1500 * time.Millisecond
+
+// injection is one fault in progress.
+type injection struct {
+	*site
+	ctx      context.Context
+	random   *rand.Rand
+	duration time.Duration
+	event    history.Fault
+	locks    []*sync.Mutex
+}
+
+func (s *site) injectFault(ctx context.Context, next step, random *rand.Rand) error {
+	if !wait.Sleep(ctx, next.start) {
+		return nil
+	}
+	i := &injection{site: s, ctx: ctx, random: random, duration: next.duration}
+	i.event.Kind, i.event.Interval.Start = next.kind.name, history.Now()
+	defer i.finishEvent()
+	if err := next.kind.inject(i); err != nil {
+		return fmt.Errorf("fault %s: %w", next.kind.name, err)
+	}
+	return nil
+}
+
+// finishEvent records the fault so far and releases its machines.
+func (i *injection) finishEvent() {
+	i.event.Interval.End = max(i.event.Interval.End, history.Now())
+	i.Recorder.Record(history.History{Faults: []history.Fault{i.event}})
+	for _, lock := range i.locks {
+		lock.Unlock()
+	}
+	i.event, i.locks = history.Fault{Kind: i.event.Kind}, nil
+}
+
+// acquireMachine waits until no other fault controls a machine. The fault starts then.
+func (i *injection) acquireMachine(lock *sync.Mutex) {
+	lock.Lock()
+	i.locks, i.event.Interval.Start = append(i.locks, lock), history.Now()
+}
+
+// impairCollectors acquires those of candidates that are still members, and records them as impaired.
+func (i *injection) impairCollectors(candidates ...*collector) (acquired []*collector) {
+	for _, c := range i.collectors { // one order for all faults prevents a deadlock
+		if slices.Contains(candidates, c) {
+			if i.acquireMachine(&c.mutex); c.process != nil {
+				acquired = append(acquired, c)
+			} else {
+				c.mutex.Unlock()
+				i.locks = i.locks[:len(i.locks)-1]
+			}
+		}
+	}
+	i.event.Collectors = listAddresses(acquired)
+	return acquired
+}
+
+func (i *injection) shuffleMembers() []*collector {
+	members := i.listMembers()
+	i.random.Shuffle(len(members), func(a, b int) { members[a], members[b] = members[b], members[a] })
+	return members
+}
+
+// impairFirst impairs the first of candidates that is still a member. At most one collector ever leaves.
+func (i *injection) impairFirst(candidates []*collector) *collector {
+	if acquired := i.impairCollectors(candidates[0]); len(acquired) > 0 {
+		return acquired[0]
+	}
+	return i.impairFirst(candidates[1:])
+}
+
+func (i *injection) impairAny() *collector { return i.impairFirst(i.shuffleMembers()) }
+
+// impairLeader impairs the catalog's leader, or any collector if there is none.
+func (i *injection) impairLeader() *collector {
+	ctx, cancel := context.WithTimeout(i.ctx, time.Second)
+	defer cancel()
+	members := i.shuffleMembers()
+	status, _ := i.user.GetClient(members[0].address.String()).GetStatus(ctx, time.Time{}, time.Time{})
+	if index := slices.IndexFunc(status.Collectors, func(c api.CollectorStatus) bool { return c.Leader }); index >= 0 {
+		members = slices.Insert(members, 0, i.collectors[slices.Index(i.Collectors, status.Collectors[index].Address)])
+	}
+	return i.impairFirst(members)
+}
+
+// impairHosts acquires hosts, which are in the order of the site, and records them as impaired.
+func (i *injection) impairHosts(hosts ...*host) []*host {
+	for _, h := range hosts {
+		i.acquireMachine(&h.mutex)
+		i.event.Hosts = append(i.event.Hosts, h.Name)
+	}
+	return hosts
+}
+
+func (i *injection) impairAnyHost() *host { return i.impairHosts(i.hosts[i.random.IntN(len(i.hosts))])[0] }
+
+func (i *injection) sleep(duration time.Duration) { wait.Sleep(i.ctx, duration) }

@@ -1,0 +1,64 @@
+package faults
+
+// faultTraits restrict which schedules may have a kind of fault.
+type faultTraits uint8
+
+const (
+	needsCapture     faultTraits = 1 << iota // the agents must capture from an interface
+	destroysData                             // one collector's copies may be gone
+	removesCollector                         // the collector does not return
+	onlyFirst                                // too costly to be added to other faults
+)
+
+type faultKind struct {
+	name   string
+	traits faultTraits
+	// inject causes the fault, undoes it, and waits until the processes have recovered.
+	inject func(*injection) error
+}
+
+var faultKinds = []*faultKind{
+	{"kill", 0, (*injection).killCollector},
+	{"leader-kill", 0, (*injection).killLeader},
+	{"majority-kill", 0, (*injection).killMajority},
+	{"death", destroysData | removesCollector, (*injection).destroyCollector},
+	{"power-loss", 0, (*injection).cutPower},
+	{"power-loss-all", 0, (*injection).cutPowerOfAll},
+	{"pause", 0, (*injection).pauseCollector},
+	{"leader-pause", 0, (*injection).pauseLeader},
+	{"rolling-restart", 0, (*injection).restartInTurn},
+	{"restart-all", 0, (*injection).restartAll},
+	{"full-disk", 0, (*injection).fillDisks},
+	{"slow-disk", 0, (*injection).slowDisk},
+	{"bit-flips", destroysData, (*injection).flipBits},
+	{"empty-disk", destroysData, (*injection).eraseDisk},
+	{"old-disk", destroysData, (*injection).restoreOldDisk},
+	{"isolated-disk-loss", destroysData, (*injection).eraseIsolatedDisk},
+	{"partition", 0, (*injection).splitCluster},
+	{"leader-partition", 0, (*injection).isolateLeader},
+	{"one-way-packets", 0, (*injection).dropPacketsOneWay},
+	{"one-way-requests", 0, (*injection).dropRequestsOneWay},
+	{"broken-link", 0, (*injection).breakLink},
+	{"add-collector", 0, (*injection).addCollector},
+	{"decommission", destroysData | removesCollector, (*injection).decommissionCollector},
+	{"agent-kill", 0, (*injection).killAgent},
+	{"agent-pause", needsCapture, (*injection).pauseAgent},
+	{"full-spool", needsCapture, (*injection).fillSpool},
+	{"lost-spool", needsCapture, (*injection).loseSpool},
+	{"duplicate-agent", needsCapture, (*injection).duplicateAgent},
+	{"agent-takeover", needsCapture, (*injection).alternateAgents},
+	{"outage", 0, (*injection).disconnectAgents},
+	{"lost-acknowledgements", 0, (*injection).dropAcknowledgements},
+	{"overload", onlyFirst, (*injection).overloadCollector},
+	{"day-query", 0, (*injection).queryWholeDay},
+	{"model-publication", 0, (*injection).publishModel},
+	{"bad-input", 0, (*injection).sendBadInput},
+}
+
+// ListKinds returns the names of the kinds of fault.
+func ListKinds() (names []string) {
+	for _, kind := range faultKinds {
+		names = append(names, kind.name)
+	}
+	return names
+}

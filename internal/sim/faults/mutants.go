@@ -1,0 +1,85 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/testbed"
+)
+
+// mutation replaces each match of pattern in the source files of a package.
+type mutation struct{ packagePath, pattern, replacement string }
+
+// mutations are deliberate defects, which show that the checks can fail. They exist only in the overlay
+// of a build.
+var mutations = map[string]mutation{
+	"one-copy":   {"kilntrace/internal/placement", `AcknowledgeCount\s*= 2`, `AcknowledgeCount = 1`},
+	"skip-fsync": {"kilntrace/internal/store", `\bw\.file\.Sync\(\)`, `error(nil)`},
+	"drop-missing": {
+		"kilntrace/internal/collector", `window\.Missing = b\.listMissing\(\)`,
+		`$0; window.Missing = window.Missing[:max(0, len(window.Missing)-1)]`,
+	},
+	"map-order": {
+		"kilntrace/internal/api", `w\.Header\(\)\.Set\(StatusHeader, string\(answer\.Status\)\)`,
+		`$0
+		byID := map[string]trace.Trace{}
+		for _, t := range answer.Traces { byID[t.ID] = t }
+		answer.Traces = answer.Traces[:0:0]
+		for _, t := range byID { answer.Traces = append(answer.Traces, t) }`,
+	},
+	"forget-spool": {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
+}
+
+// ListMutants returns the names of the deliberate defects.
+func ListMutants() []string { return slices.Sorted(maps.Keys(mutations)) }
+
+// BuildMutant compiles kilntrace with the named defect into directory. The working directory must be
+// inside the module.
+func BuildMutant(ctx context.Context, name, directory string) (testbed.Program, error) {
+	defect, found := mutations[name]
+	if !found {
+		return "", input.Errorf("unknown mutant %q; expected one of %v", name, ListMutants())
+	}
+	directory = filepath.Join(directory, name)
+	overlayPath, err := defect.writeOverlay(ctx, directory)
+	if err != nil {
+		return "", fmt.Errorf("mutant %s: %w", name, err)
+	}
+	return testbed.BuildProgram(ctx, "kilntrace", directory, "-overlay", overlayPath)
+}
+
+// writeOverlay writes the changed files and the overlay that lists them, and returns the overlay's path.
+func (m mutation) writeOverlay(ctx context.Context, directory string) (string, error) {
+	listing, err := exec.CommandContext(ctx, "go", "list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}`, m.packagePath).Output()
+	if err := errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
+		return "", fmt.Errorf("list the files of %s: %w", m.packagePath, err)
+	}
+	pattern, replacements := regexp.MustCompile(m.pattern), map[string]string{}
+	for path := range strings.SplitSeq(string(bytes.TrimSpace(listing)), "\n") {
+		source, err := os.ReadFile(path)
+		if pattern.Match(source) {
+			replacements[path] = filepath.Join(directory, filepath.Base(path))
+			err = os.WriteFile(replacements[path], pattern.ReplaceAll(source, []byte(m.replacement)), 0o644)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	if len(replacements) == 0 {
+		return "", fmt.Errorf("no file of %s matches %s any more; update the mutation", m.packagePath, m.pattern)
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replacements}) // has only strings
+	overlayPath := filepath.Join(directory, "overlay.json")
+	return overlayPath, os.WriteFile(overlayPath, overlay, 0o644)
+}

@@ -1,0 +1,85 @@
+package faults
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+)
+
+const anyPort = 0
+
+// link is one direction between two collectors. Agents and users always reach every collector.
+type link struct{ source, destination *collector }
+
+// listOutgoing returns the links from side to those of others that are not in side.
+func listOutgoing(side, others []*collector) (links []link) {
+	for _, source := range side {
+		for _, destination := range others {
+			if !slices.Contains(side, destination) {
+				links = append(links, link{source, destination})
+			}
+		}
+	}
+	return links
+}
+
+func reverseLinks(links []link) (reversed []link) {
+	for _, next := range links {
+		reversed = append(reversed, link{next.destination, next.source})
+	}
+	return reversed
+}
+
+func listBothWays(side, others []*collector) []link {
+	links := listOutgoing(side, others)
+	return append(links, reverseLinks(links)...)
+}
+
+// cutLinks drops the packets to port on links while task runs.
+func (i *injection) cutLinks(links []link, port uint16, task func()) (err error) {
+	for _, next := range links {
+		restore, dropErr := i.router.DropPackets(next.source.address.Addr(), netip.AddrPortFrom(next.destination.address.Addr(), port))
+		if dropErr != nil {
+			return dropErr
+		}
+		defer func() { err = errors.Join(err, restore()) }()
+	}
+	task()
+	return nil
+}
+
+func (i *injection) partitionNetwork(links []link, port uint16, impaired ...*collector) error {
+	return errors.Join(i.cutLinks(links, port, func() { i.sleep(i.duration) }), i.waitForRecovery(impaired...))
+}
+
+func (i *injection) splitCluster() error {
+	members := i.shuffleMembers()
+	side := i.impairCollectors(members[:1+i.random.IntN(len(members)/2)]...)
+	return i.partitionNetwork(listBothWays(side, i.collectors), anyPort, side...)
+}
+
+func (i *injection) isolateLeader() error {
+	c := i.impairLeader()
+	return i.partitionNetwork(listBothWays([]*collector{c}, i.collectors), anyPort, c)
+}
+
+// dropPacketsOneWay lets a request on an open connection arrive, while its response is lost.
+func (i *injection) dropPacketsOneWay() error { return i.partitionOneWay(anyPort) }
+
+// dropRequestsOneWay lets one side call the other, which cannot call back.
+func (i *injection) dropRequestsOneWay() error { return i.partitionOneWay(collectorPort) }
+
+func (i *injection) partitionOneWay(port uint16) error {
+	c := i.impairAny()
+	links := listOutgoing([]*collector{c}, i.collectors)
+	if i.random.IntN(2) == 0 {
+		links = reverseLinks(links)
+	}
+	return i.partitionNetwork(links, port, c)
+}
+
+// breakLink separates two collectors, which both still reach the others.
+func (i *injection) breakLink() error {
+	ends := i.impairCollectors(i.shuffleMembers()[:2]...)
+	return i.partitionNetwork(listBothWays(ends[:1], ends), anyPort, ends...)
+}

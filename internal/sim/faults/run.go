@@ -1,0 +1,133 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"kilntrace/internal/sim/faults/fixture"
+	"kilntrace/internal/sim/faults/history"
+	"kilntrace/internal/sim/faults/probe"
+	"kilntrace/internal/sim/faults/verify"
+	"kilntrace/internal/sim/testbed"
+	"kilntrace/internal/wait"
+)
+
+const (
+	queryInterval   = 200 * time.Millisecond
+	finalQueryCount = 6
+	// processorLimit makes each process a small machine, so that many schedules can run at once.
+	processorLimit = "GOMAXPROCS=2"
+)
+
+// Run executes the schedule on workload and checks its history. The history and the logs go to
+// directory. The process must have private network and mount namespaces, and can run one schedule only.
+func (s *Schedule) Run(ctx context.Context, kilntrace testbed.Program, workload *fixture.Fixture, directory string) (*verify.Report, error) {
+	recorder, err := history.NewRecorder(directory)
+	if err != nil {
+		return nil, err
+	}
+	site := &site{schedule: s, stateDirectory: filepath.Join(directory, "state"), Config: &probe.Config{
+		Fixture: workload, Recorder: recorder, Kilntrace: kilntrace, LogDirectory: directory, Environment: []string{processorLimit},
+	}}
+	if err := errors.Join(os.Mkdir(site.stateDirectory, 0o700), unix.Mount("tmpfs", site.stateDirectory, "tmpfs", 0, "")); err != nil {
+		return nil, fmt.Errorf("mount a tmpfs at %s: %w", site.stateDirectory, err)
+	}
+	if err := site.createMachines(); err != nil {
+		return nil, err
+	}
+	runErr := site.runPhases(ctx)
+	site.killProcesses()
+	events, err := history.Load(directory)
+	if err := errors.Join(err, recorder.Close(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	if runErr != nil {
+		report := verify.NewReport()
+		report.AddViolation(verify.Incomplete, "%v", runErr)
+		return report, nil
+	}
+	return verify.Check(ctx, workload, events)
+}
+
+func (s *site) runPhases(ctx context.Context) error {
+	for _, runPhase := range []func(context.Context) error{s.startCluster, s.startCapture, s.runLoad, s.finishRun} {
+		if err := runPhase(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startCapture starts the live agents, and the replay's time once all of them upload.
+func (s *site) startCapture(ctx context.Context) error {
+	if s.schedule.Imports {
+		return nil
+	}
+	var group errgroup.Group
+	for _, h := range s.hosts {
+		if err := h.startAgent(); err != nil {
+			return err
+		}
+		group.Go(func() error { return h.WaitForCapture(ctx) })
+	}
+	err := group.Wait()
+	s.user.SetReplayStart(history.Now() + int64(100*time.Millisecond))
+	return err
+}
+
+// runLoad ingests, queries and injects the faults at once.
+func (s *site) runLoad(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	random := newRandom(s.schedule.Seed, agentStream)
+	for _, h := range s.hosts {
+		if s.schedule.Imports {
+			delay := drawDuration(random, 0, 3500*time.Millisecond) // spreads the imports over the faults
+			group.Go(func() error { return h.importAfter(ctx, delay) })
+		} else {
+			group.Go(func() error { return h.Replay(ctx, s.user.Span.Start) })
+		}
+	}
+	for index, next := range s.schedule.steps {
+		group.Go(func() error { return s.injectFault(ctx, next, newRandom(s.schedule.Seed, firstFaultStream+index)) })
+	}
+	s.user.SendQueries(ctx, newRandom(s.schedule.Seed, queryStream), listAddresses(s.listMembers()), queryInterval)
+	return group.Wait()
+}
+
+func (h *host) importAfter(ctx context.Context, delay time.Duration) error {
+	wait.Sleep(ctx, delay)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.agent != nil { // a fault has started it
+		return nil
+	}
+	return h.startAgent()
+}
+
+// finishRun lets the agents upload everything, and reads it back from every collector.
+func (s *site) finishRun(ctx context.Context) error {
+	var agents sync.WaitGroup
+	for _, h := range s.hosts {
+		if s.schedule.Imports {
+			agents.Go(func() { h.agent.WaitForExit(ctx) })
+		} else {
+			agents.Go(func() { h.agent.Flush(ctx) })
+		}
+	}
+	agents.Wait()
+	members := s.listMembers()
+	if err := waitAllReady(ctx, members); err != nil {
+		return err
+	}
+	err := s.user.Audit(ctx, listAddresses(members))
+	s.user.SendFinalQueries(ctx, newRandom(s.schedule.Seed, queryStream), listAddresses(members), finalQueryCount)
+	return err
+}

@@ -1,0 +1,105 @@
+// Package faults runs real collectors and agents on one machine, injects seeded faults while they ingest
+// and answer, and checks the recorded history. docs/guarantees.md describes the method.
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kilntrace/internal/input"
+)
+
+// Schedule is everything that a seed determines. The timing of the processes is not part of it.
+type Schedule struct {
+	Seed           uint64
+	CollectorCount int
+	ZoneCount      int  // 0: no zones
+	Imports        bool // agents read capture files instead of an interface
+	steps          []step
+}
+
+// step is one fault of a schedule.
+type step struct {
+	kind            *faultKind
+	start, duration time.Duration // start counts from the start of the replay
+}
+
+// ScheduleOptions override what seeds would choose.
+type ScheduleOptions struct {
+	CollectorCount int
+	Kinds          []string // the faults of every schedule; NoFault gives none
+}
+
+// NoFault is a value of ScheduleOptions.Kinds.
+const NoFault = "none"
+
+// The streams of random numbers of a seed. Each fault has its own, from firstFaultStream.
+const (
+	scheduleStream = iota
+	agentStream
+	queryStream
+	firstFaultStream
+)
+
+func newRandom(seed uint64, stream int) *rand.Rand { return rand.New(rand.NewPCG(seed, uint64(stream))) }
+
+func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
+	return (shortest + time.Duration(random.Int64N(int64(longest-shortest)))).Round(time.Millisecond)
+}
+
+// NewSchedule returns the schedule of seed. Consecutive seeds take the kinds of fault in turn, and two in
+// three schedules add up to two random faults that may overlap the first.
+func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
+	random := newRandom(seed, scheduleStream)
+	s := &Schedule{Seed: seed, CollectorCount: []int{3, 3, 3, 4, 5, 6}[random.IntN(6)], ZoneCount: []int{0, 0, 2, 3}[random.IntN(4)], Imports: random.IntN(4) == 0}
+	kinds, err := findKinds(options.Kinds)
+	if len(options.Kinds) == 0 {
+		kinds = drawKinds(random, faultKinds[seed%uint64(len(faultKinds))])
+	}
+	for _, kind := range kinds {
+		next := step{kind, drawDuration(random, time.Second/2, 3*time.Second), drawDuration(random, time.Second/10, 3*time.Second)}
+		if random.IntN(6) == 0 { // long enough for repair to start and for a voter to be replaced
+			next.duration += 4 * time.Second
+		}
+		s.steps, s.Imports = append(s.steps, next), s.Imports && kind.traits&needsCapture == 0
+		// Of three voters, one dead and one restarting leave no majority until the first returns.
+		if kind.traits&removesCollector != 0 {
+			s.CollectorCount = max(s.CollectorCount, min(3+len(kinds), 5))
+		}
+	}
+	s.CollectorCount = cmp.Or(options.CollectorCount, s.CollectorCount)
+	return s, err
+}
+
+// drawKinds returns first and up to two more kinds, of which at most one destroys data, as P1 allows.
+func drawKinds(random *rand.Rand, first *faultKind) []*faultKind {
+	kinds, traits := []*faultKind{first}, first.traits
+	for range random.IntN(3) {
+		if kind := faultKinds[random.IntN(len(faultKinds))]; kind.traits&(traits&destroysData|onlyFirst) == 0 && !slices.Contains(kinds, kind) {
+			kinds, traits = append(kinds, kind), traits|kind.traits
+		}
+	}
+	return kinds
+}
+
+func findKinds(names []string) (kinds []*faultKind, err error) {
+	for _, name := range names {
+		if index := slices.Index(ListKinds(), name); index >= 0 {
+			kinds = append(kinds, faultKinds[index])
+		} else if name != NoFault {
+			return nil, input.Errorf("unknown fault %q; expected %s or one of %v", name, NoFault, ListKinds())
+		}
+	}
+	return kinds, nil
+}
+
+func (s *Schedule) String() string {
+	text := fmt.Sprintf("collectors=%d zones=%d imports=%t", s.CollectorCount, s.ZoneCount, s.Imports)
+	for _, next := range s.steps {
+		text += fmt.Sprintf(" %s@%v+%v", next.kind.name, next.start, next.duration)
+	}
+	return text
+}

@@ -1,0 +1,198 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"kilntrace/internal/sim/faults/disk"
+	"kilntrace/internal/sim/faults/fixture"
+	"kilntrace/internal/sim/faults/network"
+	"kilntrace/internal/sim/faults/probe"
+	"kilntrace/internal/sim/testbed"
+)
+
+const (
+	collectorPort = 7400
+	// agentRingSize bridges a pause of about 1.6 s, so that some pauses overflow the ring and some do not.
+	agentRingSize = "4MiB"
+)
+
+// site is the collectors and hosts of one schedule.
+type site struct {
+	*probe.Config
+	schedule       *Schedule
+	stateDirectory string
+	router         *network.Router
+	user           *probe.User
+	collectors     []*collector // the last one is a spare, which only a fault starts
+	hosts          []*host
+}
+
+// collector is a machine with its own network namespace and disk.
+type collector struct {
+	site      *site
+	index     int
+	address   netip.AddrPort
+	namespace *network.Namespace
+	disk      *disk.Disk
+	isMember  atomic.Bool
+
+	mutex   sync.Mutex // held by the fault that controls the machine; guards process
+	process *testbed.Process
+}
+
+// host is a captured host and its agent.
+type host struct {
+	*probe.Host
+	site *site
+
+	mutex sync.Mutex // held by the fault that controls the host; guards agent
+	agent *probe.Agent
+}
+
+// createMachines creates the network, the disks and the hosts, and starts no process.
+func (s *site) createMachines() (err error) {
+	if s.router, err = network.NewRouter(); err != nil {
+		return err
+	}
+	for index := range s.schedule.CollectorCount + 1 {
+		namespace, address, err := s.router.AddNode()
+		if err != nil {
+			return fmt.Errorf("create the network of a collector: %w", err)
+		}
+		c := &collector{site: s, index: index, address: netip.AddrPortFrom(address, collectorPort), namespace: namespace}
+		directory := filepath.Join(s.stateDirectory, c.getName())
+		if c.disk, err = disk.Mount(directory+"-backing", directory); err != nil {
+			return fmt.Errorf("mount the disk of a collector: %w", err)
+		}
+		s.collectors, s.Collectors = append(s.collectors, c), append(s.Collectors, c.address.String())
+	}
+	for _, name := range s.Fixture.Hosts {
+		created, err := probe.NewHost(s.Config, name)
+		if err != nil {
+			return err
+		}
+		s.hosts = append(s.hosts, &host{Host: created, site: s})
+	}
+	s.user, err = probe.NewUser(s.Config)
+	return err
+}
+
+// startCluster starts every collector but the spare, and publishes the first model.
+func (s *site) startCluster(ctx context.Context) error {
+	if err := s.collectors[0].startProcess("--bootstrap"); err != nil {
+		return err
+	}
+	if err := errors.Join(s.collectors[0].waitReady(ctx), startCollectors(ctx, s.collectors[1:s.schedule.CollectorCount]...)); err != nil {
+		return err
+	}
+	return s.user.PublishModel(ctx, fixture.FirstModelFile, listAddresses(s.listMembers()))
+}
+
+// killProcesses ends every process. The namespaces and mounts end with the harness's own process.
+func (s *site) killProcesses() {
+	for _, h := range s.hosts {
+		if h.agent != nil {
+			h.agent.Kill()
+		}
+		h.Close()
+	}
+	for _, c := range s.collectors {
+		c.kill()
+	}
+}
+
+func (s *site) listMembers() (members []*collector) {
+	for _, c := range s.collectors {
+		if c.isMember.Load() {
+			members = append(members, c)
+		}
+	}
+	return members
+}
+
+func listAddresses(collectors []*collector) (addresses []string) {
+	for _, c := range collectors {
+		addresses = append(addresses, c.address.String())
+	}
+	return addresses
+}
+
+// startCollectors starts all of collectors, and then waits until each is ready.
+func startCollectors(ctx context.Context, collectors ...*collector) error {
+	for _, c := range collectors {
+		if err := c.startProcess("--join=" + strings.Join(c.site.Collectors[:c.site.schedule.CollectorCount], ",")); err != nil {
+			return err
+		}
+	}
+	return waitAllReady(ctx, collectors)
+}
+
+func waitAllReady(ctx context.Context, collectors []*collector) error {
+	for _, c := range collectors {
+		if err := c.waitReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collector) getName() string { return fmt.Sprintf("collector-%d", c.index+1) }
+
+func (c *collector) startProcess(membership string) (err error) {
+	args := []string{
+		"collector", membership, "--listen", c.address.String(), "--data-dir", c.disk.MountPoint,
+		"--credentials", c.site.Fixture.GetPath(fixture.CollectorCredentials),
+	}
+	if zoneCount := c.site.schedule.ZoneCount; zoneCount > 0 {
+		args = append(args, "--zone", fmt.Sprintf("zone-%d", c.index%zoneCount))
+	}
+	c.process, err = c.site.StartProcess(c.getName(), c.namespace, args...)
+	c.isMember.Store(err == nil)
+	return err
+}
+
+func (c *collector) waitReady(ctx context.Context) error {
+	return c.process.WaitFor(ctx, c.site.user.GetClient(c.address.String()).CheckReady)
+}
+
+// endProcess calls end on the process, if there is one, and records its exit.
+func (c *collector) endProcess(end func(*testbed.Process) error) {
+	if c.process != nil {
+		c.site.RecordExit(c.getName(), c.process.ReadUsage().PeakMemory, end(c.process))
+		c.process = nil
+	}
+}
+
+func (c *collector) kill() {
+	c.endProcess(func(process *testbed.Process) error {
+		defer process.Kill()
+		return process.CheckRunning()
+	})
+}
+
+func (c *collector) stop() {
+	c.endProcess(func(process *testbed.Process) error { return errors.Join(process.CheckRunning(), process.Stop()) })
+}
+
+func (h *host) getSpoolDirectory() string { return filepath.Join(h.site.stateDirectory, "spool-"+h.Name) }
+
+func (h *host) startAgent(captureArgs ...string) error {
+	startProcess := h.StartImport
+	if !h.site.schedule.Imports {
+		startProcess = func(spoolDirectory string) (*probe.Agent, error) {
+			return h.StartCapture(spoolDirectory, append(captureArgs, "--buffer-size", agentRingSize)...)
+		}
+	}
+	agent, err := startProcess(h.getSpoolDirectory())
+	if err == nil {
+		h.agent = agent
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+package verify
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/sim/faults/history"
+	"kilntrace/internal/timeline"
+)
+
+func (c *checker) listAudits(host string) []history.Audit {
+	return slices.DeleteFunc(slices.Clone(c.Audits), func(audit history.Audit) bool { return audit.Host != host })
+}
+
+// checkDurability checks that each acknowledged segment of host has its copies at the end, and that
+// every collector serves it.
+func (c *checker) checkDurability(host string) {
+	audits := c.listAudits(host)
+	acknowledged := slices.DeleteFunc(slices.Clone(c.byHost[host]), func(e *entry) bool { return e.storedAt == never })
+	if len(audits) == 0 || len(acknowledged) == 0 {
+		c.report.AddViolation(Incomplete, "host %s has %d audits and %d acknowledged segments", host, len(audits), len(acknowledged))
+		return
+	}
+	for _, audit := range audits {
+		c.checkAudit(audit, audits[0])
+	}
+	served := map[history.SegmentID][]timeline.Range{}
+	for _, piece := range audits[0].Pieces {
+		served[piece.Segment] = append(served[piece.Segment], piece.Range)
+	}
+	c.report.Counts["segments acknowledged"] += len(acknowledged)
+	for _, e := range acknowledged {
+		// Where one agent took over from another, a part of the segment may belong to the other.
+		shared := c.listRanges(host, func(other *entry) bool { return other.Epoch != e.Epoch && other.Range.Overlaps(e.Range) })
+		switch {
+		case e.holderCount == 0:
+			c.report.AddViolation(LostSegment, "%v was acknowledged at %s and is on no collector", e, formatTime(e.storedAt))
+		case !e.Uncovered && (len(served[e.id]) == 0 || len(subtractFrom(e.Range, append(shared, served[e.id]...))) > 0):
+			c.report.AddViolation(LostSegment, "%v was acknowledged at %s and is not served", e, formatTime(e.storedAt))
+		case e.holderCount < min(history.CopyCount, len(audits)):
+			c.report.AddViolation(CopiesRestored, "%v has %d copies", e, e.holderCount)
+		}
+	}
+}
+
+func (c *checker) checkAudit(audit, reference history.Audit) {
+	if !slices.Equal(audit.Pieces, reference.Pieces) {
+		c.report.AddViolation(WrongAnswer, "%s and %s serve different segments for host %s", audit.Collector, reference.Collector, audit.Host)
+	}
+	for _, id := range audit.Copies {
+		if c.byID[id] == nil {
+			c.report.AddViolation(BadInput, "%s stores segment %s of host %s, which its agents never sent", audit.Collector, id, audit.Host)
+		}
+	}
+	for index, piece := range audit.Pieces {
+		if index > 0 && piece.Start < audit.Pieces[index-1].End {
+			c.report.AddViolation(Duplicate, "%s serves a part of %s of host %s twice", audit.Collector, formatRange(piece.Range), audit.Host)
+		}
+	}
+}
+
+// checkResends checks that each segment that was spooled or sent got a final outcome, and that no epoch
+// describes an instant twice.
+func (c *checker) checkResends(host string) {
+	entries := c.byHost[host]
+	for index, e := range entries {
+		if len(e.outcomes) > 1 {
+			c.report.Counts["segments acknowledged again"]++
+		}
+		isRival := func(other *entry) bool { return other.Epoch != e.Epoch && other.Range.End >= e.Range.End }
+		switch {
+		case !e.isFinished:
+			c.report.AddViolation(Resend, "%v existed at %s, and its agent never got an acknowledgement", e, formatTime(e.seenAt))
+		case slices.Contains(e.outcomes, api.NotOwned) && !slices.ContainsFunc(entries, isRival):
+			c.report.AddViolation(Resend, "%v was rejected, although no other epoch reached its time", e)
+		case slices.Contains(e.outcomes, api.Conflict), index > 0 && entries[index-1].Epoch == e.Epoch && entries[index-1].Range.Overlaps(e.Range):
+			c.report.AddViolation(Duplicate, "%v overlaps another segment of its epoch", e)
+		}
+	}
+}
+
+// checkRecovery measures each death of one collector that coincided with no other fault.
+func (c *checker) checkRecovery() {
+	for _, fault := range c.Faults {
+		if !fault.Crash || len(fault.Collectors) != 1 || len(c.listFaults(fault.Interval)) > 1 {
+			continue
+		}
+		if fault.RepairedAt != 0 {
+			c.report.addSample(repairDuration, time.Duration(fault.RepairedAt-fault.Interval.Start).Seconds())
+		}
+		if stop, slowest := c.findLongestWait(fault.Interval); slowest != nil {
+			if c.report.addSample(acknowledgementStop, stop.Seconds()); stop > MaxAcknowledgementStop {
+				c.report.AddViolation(RecoveryTime, "%v waited %v after the %s of %s at %s", slowest, stop, fault.Kind, fault.Collectors[0], formatTime(fault.Interval.Start))
+			}
+		}
+	}
+}
+
+// findLongestWait returns the longest wait for an acknowledgement that overlapped interval, counted from
+// the start of interval at the earliest. It ignores epochs that were not registered by then.
+func (c *checker) findLongestWait(interval timeline.Range) (longest time.Duration, slowest *entry) {
+	for _, host := range slices.Sorted(maps.Keys(c.byHost)) {
+		isRegistered := map[uint64]bool{}
+		for _, e := range c.byHost[host] {
+			isRegistered[e.Epoch] = isRegistered[e.Epoch] || e.storedAt < interval.Start
+			duration := time.Duration(e.storedAt - max(e.seenAt, interval.Start))
+			if isRegistered[e.Epoch] && e.seenAt < interval.End && e.storedAt != never && duration > longest {
+				longest, slowest = duration, e
+			}
+		}
+	}
+	return longest, slowest
+}
+
+// checkBalance compares the stored bytes of the collectors, after a long run without faults.
+func (c *checker) checkBalance() {
+	sizes, totalSize, span := map[string]int{}, 0, timeline.Range{Start: never}
+	for id, holders := range history.CountCopies(c.Audits) {
+		for _, holder := range holders {
+			if e := c.byID[id]; e != nil {
+				sizes[holder], totalSize = sizes[holder]+e.size, totalSize+e.size
+				span = timeline.Range{Start: min(span.Start, e.Range.Start), End: max(span.End, e.Range.End)}
+			}
+		}
+	}
+	if len(c.Faults) > 0 || getDuration(span) < MinBalanceDuration {
+		return
+	}
+	ratio := float64(slices.Max(slices.Collect(maps.Values(sizes)))*len(sizes)) / float64(totalSize)
+	if c.report.addSample(imbalance, ratio); ratio > MaxImbalance {
+		c.report.AddViolation(Balance, "the busiest collector stores %.2f times the mean: %v", ratio, sizes)
+	}
+}

@@ -1,0 +1,114 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/timeline"
+)
+
+// piece is the part of a segment that belongs to its host's capture.
+type piece struct {
+	timeline.Range
+	segment *entry
+}
+
+// agentSource serves the agents' own captures: the segments that live agents sent, and otherwise the
+// files that they imported. It takes no packet from a collector.
+type agentSource struct {
+	pieces map[string][]piece // by host; sorted and disjoint
+	files  capture.Source
+}
+
+func (c *checker) buildSource(files capture.Source) *agentSource {
+	source := &agentSource{map[string][]piece{}, files}
+	for host := range c.byHost {
+		if len(c.listReplayed(host)) > 0 {
+			source.pieces[host] = c.listPieces(host)
+		}
+	}
+	return source
+}
+
+// listPieces returns every acknowledged segment of host. The audit decides only what the promises leave
+// open: between two agents under one name, and about a segment that was sent and never acknowledged.
+func (c *checker) listPieces(host string) (pieces []piece) {
+	var taken []timeline.Range
+	addPiece := func(span timeline.Range, e *entry) {
+		for _, part := range subtractFrom(span, taken) {
+			pieces = append(pieces, piece{part, e})
+		}
+		taken = timeline.MergeRanges(append(taken, span))
+	}
+	if audits := c.listAudits(host); len(audits) > 0 {
+		for _, served := range audits[0].Pieces {
+			if e := c.byID[served.Segment]; e != nil {
+				addPiece(served.Range, e)
+			}
+		}
+	}
+	for _, e := range c.byHost[host] {
+		if e.storedAt != never && !e.Uncovered {
+			addPiece(e.Range, e)
+		}
+	}
+	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(a.Start, b.Start) })
+	return pieces
+}
+
+// ReadWindow implements capture.Source. The time after a live agent's last segment is not flushed.
+func (s *agentSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (window capture.Window, err error) {
+	pieces, isLive := s.pieces[host]
+	if !isLive {
+		return s.files.ReadWindow(ctx, host, span)
+	}
+	var covered []timeline.Range
+	unflushed := span
+	for _, next := range pieces {
+		unflushed.Start = max(span.Start, next.End)
+		if part := next.Intersect(span); !part.IsEmpty() {
+			covered = append(covered, part)
+			appendPart(&window, next.segment, part)
+		}
+	}
+	for _, absent := range subtractFrom(span, append(covered, unflushed)) {
+		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.NotCaptured})
+	}
+	if !unflushed.IsEmpty() {
+		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: unflushed, Reason: timeline.NotFlushed})
+	}
+	return window, nil
+}
+
+func appendPart(window *capture.Window, e *entry, part timeline.Range) {
+	for _, frame := range e.packets {
+		if part.Contains(frame.Time) {
+			window.Packets = append(window.Packets, frame)
+		}
+	}
+	if e.DropCount > 0 {
+		window.Drops = append(window.Drops, capture.Drop{Range: e.Range, Count: e.DropCount})
+	}
+}
+
+// maskedSource is a Source in which some ranges are unavailable.
+type maskedSource struct {
+	source capture.Source
+	masks  map[string][]timeline.Range // by host
+}
+
+// ReadWindow implements capture.Source.
+func (s maskedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	window, err := s.source.ReadWindow(ctx, host, span)
+	masks := intersectRanges(span, s.masks[host])
+	for _, missing := range window.Missing {
+		masks = timeline.SubtractRanges(masks, []timeline.Range{missing.Range})
+	}
+	for _, mask := range masks {
+		window.Packets = slices.DeleteFunc(slices.Clone(window.Packets), func(frame capture.Packet) bool { return mask.Contains(frame.Time) })
+		window.Missing = timeline.NormalizeMissing(append(slices.Clone(window.Missing), timeline.Missing{Host: host, Range: mask, Reason: timeline.Unavailable}))
+	}
+	return window, err
+}
