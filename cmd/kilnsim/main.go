@@ -13,6 +13,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilnsim", Short: "Stand-in application, scorer and benchmarks"}
+	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newScoreCommand())
 	root.AddCommand(newAuditCommand())

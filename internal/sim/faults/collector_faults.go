@@ -86,7 +86,9 @@ func (i *injection) restartInTurn() error {
 	return nil
 }
 
-func (i *injection) restartAll() error { return i.restartCollectors(i.impairCollectors(i.collectors...)) }
+func (i *injection) restartAll() error {
+	return i.restartCollectors(i.impairCollectors(i.collectors...))
+}
 
 func (i *injection) restartCollectors(collectors []*collector) error {
 	for _, c := range collectors {

@@ -109,6 +109,8 @@ func (i *injection) impairHosts(hosts ...*host) []*host {
 	return hosts
 }
 
-func (i *injection) impairAnyHost() *host { return i.impairHosts(i.hosts[i.random.IntN(len(i.hosts))])[0] }
+func (i *injection) impairAnyHost() *host {
+	return i.impairHosts(i.hosts[i.random.IntN(len(i.hosts))])[0]
+}
 
 func (i *injection) sleep(duration time.Duration) { wait.Sleep(i.ctx, duration) }

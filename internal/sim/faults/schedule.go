@@ -44,7 +44,9 @@ const (
 	firstFaultStream
 )
 
-func newRandom(seed uint64, stream int) *rand.Rand { return rand.New(rand.NewPCG(seed, uint64(stream))) }
+func newRandom(seed uint64, stream int) *rand.Rand {
+	return rand.New(rand.NewPCG(seed, uint64(stream)))
+}
 
 func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
 	return (shortest + time.Duration(random.Int64N(int64(longest-shortest)))).Round(time.Millisecond)

@@ -42,6 +42,8 @@ type collector struct {
 	namespace *network.Namespace
 	disk      *disk.Disk
 	isMember  atomic.Bool
+	// firstSnapshot is the disk when the collector first became ready.
+	firstSnapshot disk.Snapshot
 
 	mutex   sync.Mutex // held by the fault that controls the machine; guards process
 	process *testbed.Process
@@ -86,13 +88,23 @@ func (s *site) createMachines() (err error) {
 
 // startCluster starts every collector but the spare, and publishes the first model.
 func (s *site) startCluster(ctx context.Context) error {
-	if err := s.collectors[0].startProcess("--bootstrap"); err != nil {
+	first, others := s.collectors[:1], s.collectors[1:s.schedule.CollectorCount]
+	if err := first[0].startProcess("--bootstrap"); err != nil {
 		return err
 	}
-	if err := errors.Join(s.collectors[0].waitReady(ctx), startCollectors(ctx, s.collectors[1:s.schedule.CollectorCount]...)); err != nil {
+	if err := errors.Join(waitAllReady(ctx, first), takeFirstSnapshots(first), startCollectors(ctx, others...), takeFirstSnapshots(others)); err != nil {
 		return err
 	}
 	return s.user.PublishModel(ctx, fixture.FirstModelFile, listAddresses(s.listMembers()))
+}
+
+func takeFirstSnapshots(collectors []*collector) (err error) {
+	for _, c := range collectors {
+		if c.firstSnapshot, err = c.disk.TakeSnapshot(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // killProcesses ends every process. The namespaces and mounts end with the harness's own process.
@@ -181,7 +193,9 @@ func (c *collector) stop() {
 	c.endProcess(func(process *testbed.Process) error { return errors.Join(process.CheckRunning(), process.Stop()) })
 }
 
-func (h *host) getSpoolDirectory() string { return filepath.Join(h.site.stateDirectory, "spool-"+h.Name) }
+func (h *host) getSpoolDirectory() string {
+	return filepath.Join(h.site.stateDirectory, "spool-"+h.Name)
+}
 
 func (h *host) startAgent(captureArgs ...string) error {
 	startProcess := h.StartImport

@@ -18,9 +18,10 @@ import (
 type Program string
 
 // BuildProgram compiles cmd/name into directory. The working directory must be inside the module.
-func BuildProgram(ctx context.Context, name, directory string) (Program, error) {
+func BuildProgram(ctx context.Context, name, directory string, buildFlags ...string) (Program, error) {
 	path := filepath.Join(directory, name)
-	if output, err := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", path, "kilntrace/cmd/"+name).CombinedOutput(); err != nil {
+	args := slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, buildFlags, []string{"kilntrace/cmd/" + name})
+	if output, err := exec.CommandContext(ctx, "go", args...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build kilntrace/cmd/%s: %w\n%s", name, err, bytes.TrimSpace(output))
 	}
 	return Program(path), nil

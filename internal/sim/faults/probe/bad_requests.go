@@ -3,8 +3,8 @@ package probe
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/capture"
@@ -52,9 +54,9 @@ func listBadRequests(epoch api.Epoch, otherHost string) ([]badRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	bodyOffset := bytes.Index(valid, []byte(zstandardMagic))
-	if bodyOffset < 0 || !bytes.Equal(rehashSegment(valid), valid) {
-		return nil, errors.New("the segment format has changed: update rehashSegment and listBadRequests")
+	empty, err := segment.Encode(header, nil)
+	if err != nil || !bytes.Equal(rehashSegment(valid), valid) {
+		return nil, errors.New("the segment format has changed: update rehashSegment and buildSegmentBomb")
 	}
 	wrap := func(segments ...[]byte) []byte { return api.EncodeFrames(segments) }
 	agent, reader, admin := fixture.GetAgentCredentials(epoch.Host), fixture.ReaderCredentials, fixture.AdminCredentials
@@ -64,7 +66,7 @@ func listBadRequests(epoch api.Epoch, otherHost string) ([]badRequest, error) {
 		{"not a segment", agent, api.SegmentsPath, wrap(frame.Data)},
 		{"wrong hash", agent, api.SegmentsPath, wrap(append(slices.Clone(valid), 0))},
 		{"truncated body with a right hash", agent, api.SegmentsPath, wrap(rehashSegment(valid[:len(valid)-8]))},
-		{"decompression bomb", agent, api.SegmentsPath, wrap(rehashSegment(slices.Concat(valid[:bodyOffset], buildZstandardBomb())))},
+		{"decompression bomb", agent, api.SegmentsPath, wrap(buildSegmentBomb(valid[:len(empty)]))},
 		{"oversized segment", agent, api.SegmentsPath, wrap(rehashSegment(slices.Concat(valid, make([]byte, segment.MaxSize))))},
 		{"oversized upload", agent, api.SegmentsPath, make([]byte, api.MaxUploadSize+1)},
 		{"too many segments", agent, api.SegmentsPath, wrap(slices.Repeat([][]byte{valid}, api.MaxUploadSegments+1)...)},
@@ -86,20 +88,28 @@ func listBadRequests(epoch api.Epoch, otherHost string) ([]badRequest, error) {
 	}, nil
 }
 
-const zstandardMagic = "\x28\xb5\x2f\xfd"
+// buildSegmentBomb returns a segment whose first column declares a small size and holds a bomb.
+func buildSegmentBomb(header []byte) []byte {
+	const dataSize, firstTime, timeUnit, columnSize = 1024, 0, 1, 1024
+	encoded, bomb := slices.Clone(header), buildZstandardBomb()
+	for _, number := range []int{dataSize, firstTime, timeUnit, columnSize, len(bomb)} {
+		encoded = binary.AppendUvarint(encoded, uint64(number))
+	}
+	return rehashSegment(append(encoded, bomb...))
+}
 
 // buildZstandardBomb returns a frame (RFC 8878) of 256 KiB that expands to 8 GiB, and does not say so.
 func buildZstandardBomb() []byte {
-	const frameHeader = "\x00\x38"                                  // no content size; a window of 128 KiB
+	const frameHeader = "\x28\xb5\x2f\xfd\x00\x38"                  // no content size; a window of 128 KiB
 	const block, lastBlock = "\x02\x00\x10\x00", "\x03\x00\x10\x00" // a run of 128 KiB of zeros
-	return []byte(zstandardMagic + frameHeader + strings.Repeat(block, 1<<16) + lastBlock)
+	return []byte(frameHeader + strings.Repeat(block, 1<<16) + lastBlock)
 }
 
 // rehashSegment returns a copy of an encoded segment with the hash that matches its content.
 func rehashSegment(encoded []byte) []byte {
 	const hashStart, hashEnd = 5, 21
-	digest := sha256.Sum256(encoded[hashEnd:])
-	return slices.Concat(encoded[:hashStart], digest[:hashEnd-hashStart], encoded[hashEnd:])
+	digest := xxh3.Hash128(encoded[hashEnd:]).Bytes()
+	return slices.Concat(encoded[:hashStart], digest[:], encoded[hashEnd:])
 }
 
 func (u *User) sendBadRequest(ctx context.Context, collector string, bad badRequest, uploadMetadata string) error {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"

@@ -33,7 +33,7 @@ type Proxy struct {
 	transport   *http.Transport
 	recordedIDs sync.Map // of history.SegmentID to *sync.Once
 	hasOutcomes atomic.Bool
-	coveredEnd atomic.Int64 // the latest end of a covered segment
+	coveredEnd  atomic.Int64 // the latest end of a covered segment
 }
 
 func newProxy(config *Config, host string) (*Proxy, error) {

@@ -25,6 +25,8 @@ const (
 	requestTimeout = 12 * time.Second
 	// overloadFactor is the rate of queries in an overload, as a multiple of the measured capacity.
 	overloadFactor = 10
+	// minOverloadInterval applies if the measured queries failed at once, which says nothing about capacity.
+	minOverloadInterval = 500 * time.Microsecond
 )
 
 var answerCompressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
@@ -161,7 +163,7 @@ func (u *User) Overload(ctx context.Context, collector string, window timeline.R
 		})
 	}
 	queries.Wait()
-	interval := time.Since(start) / time.Duration(overloadFactor*queryCount.Load())
+	interval := max(minOverloadInterval, time.Since(start)/time.Duration(overloadFactor*queryCount.Load()))
 	start = time.Now()
 	for due := interval; due < duration && wait.Sleep(ctx, due-time.Since(start)); due += interval {
 		queries.Go(sendQuery)

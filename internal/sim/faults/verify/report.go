@@ -65,7 +65,9 @@ func (r *Report) AddViolation(rule Rule, format string, args ...any) {
 	}
 }
 
-func (r *Report) addSample(name string, value float64) { r.Samples[name] = append(r.Samples[name], value) }
+func (r *Report) addSample(name string, value float64) {
+	r.Samples[name] = append(r.Samples[name], value)
+}
 
 // CountViolations returns the number of violations of all rules.
 func (r *Report) CountViolations() (total int) {

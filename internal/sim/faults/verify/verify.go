@@ -126,7 +126,9 @@ func (c *checker) mustAnswer(collector string, interval timeline.Range) bool {
 	return c.mustReachData(collector, interval) && !slices.ContainsFunc(c.listFaults(interval), func(fault history.Fault) bool { return fault.Overload })
 }
 
-func getDuration(interval timeline.Range) time.Duration { return time.Duration(interval.End - interval.Start) }
+func getDuration(interval timeline.Range) time.Duration {
+	return time.Duration(interval.End - interval.Start)
+}
 
 func formatTime(nanoseconds int64) string {
 	return time.Unix(0, nanoseconds).UTC().Format("15:04:05.000")
