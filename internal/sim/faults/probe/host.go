@@ -98,11 +98,11 @@ func (h *Host) Close() {
 	h.namespace.Close()
 }
 
-// WaitForCapture waits until an agent sends a segment that covers a time after the call.
+// WaitForCapture waits until a segment that covers a time after the call is acknowledged.
 func (h *Host) WaitForCapture(ctx context.Context) error {
 	start := time.Now().UnixNano()
 	return testbed.WaitUntil(ctx, func(context.Context) error {
-		if h.coveredEnd.Load() <= start || !h.hasOutcomes.Load() {
+		if h.storedEnd.Load() <= start {
 			return fmt.Errorf("the agent of host %s uploads no new packets", h.Name)
 		}
 		return nil

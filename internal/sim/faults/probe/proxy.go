@@ -28,12 +28,16 @@ type Proxy struct {
 	// While DropResponses is set, collectors get the uploads, and the agent gets a reset connection.
 	DropResponses atomic.Bool
 
-	recorder    *history.Recorder
-	server      *http.Server
-	transport   *http.Transport
-	recordedIDs sync.Map // of history.SegmentID to *sync.Once
-	hasOutcomes atomic.Bool
-	coveredEnd  atomic.Int64 // the latest end of a covered segment
+	recorder  *history.Recorder
+	server    *http.Server
+	transport *http.Transport
+	segments  sync.Map     // of history.SegmentID to *relayedSegment
+	storedEnd atomic.Int64 // the latest end of an acknowledged, covered segment
+}
+
+type relayedSegment struct {
+	segment.Header
+	record sync.Once
 }
 
 func newProxy(config *Config, host string) (*Proxy, error) {
@@ -111,7 +115,12 @@ func (p *Proxy) recordUpload(upload history.Upload, responseBody []byte) error {
 	}
 	upload.Outcomes, upload.Dropped = result.Outcomes, p.DropResponses.Load()
 	p.recorder.Record(history.History{Uploads: []history.Upload{upload}})
-	p.hasOutcomes.Store(true)
+	for index, outcome := range result.Outcomes[:min(len(result.Outcomes), len(upload.Segments))] {
+		value, _ := p.segments.Load(upload.Segments[index])
+		if relayed := value.(*relayedSegment); outcome == api.Stored && !relayed.Uncovered {
+			p.storedEnd.Store(max(p.storedEnd.Load(), relayed.Range.End))
+		}
+	}
 	if upload.Dropped {
 		return errors.New("the response was dropped")
 	}
@@ -134,12 +143,9 @@ func (p *Proxy) recordSegment(data []byte) (history.SegmentID, error) {
 		return "", err
 	}
 	id := history.GetSegmentID(header)
-	once, _ := p.recordedIDs.LoadOrStore(id, new(sync.Once))
-	once.(*sync.Once).Do(func() {
+	relayed, _ := p.segments.LoadOrStore(id, &relayedSegment{Header: header})
+	relayed.(*relayedSegment).record.Do(func() {
 		p.recorder.Record(history.History{Segments: []history.Segment{{Time: history.Now(), Data: data}}})
-		if !header.Uncovered && header.Range.End > p.coveredEnd.Load() {
-			p.coveredEnd.Store(header.Range.End)
-		}
 	})
 	return id, nil
 }
