@@ -1,7 +1,8 @@
 package main
 
 import (
-	"context"
+	"cmp"
+"context"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,7 @@ func newModelShowCommand() *cobra.Command {
 	return command
 }
 
-// readModel loads the file name, or with --server fetches the version name (by default the current one).
+// readModel loads the file name, or with --server fetches the version name (by default the latest).
 func readModel(ctx context.Context, server *serverFlags, name string) (*model.Model, error) {
 	if server.address == "" && name == "" {
 		return nil, input.Errorf("expected a model file or --server")
@@ -41,6 +42,14 @@ func readModel(ctx context.Context, server *serverFlags, name string) (*model.Mo
 	client, err := server.newClient()
 	if err != nil {
 		return nil, err
+	}
+	defer client.Close()
+	if name == "" {
+		published, err := client.ListModels(ctx)
+		if err != nil || len(published) == 0 {
+			return nil, cmp.Or(err, input.Errorf("%s has no published model", server.address))
+		}
+		name = published[len(published)-1].Version
 	}
 	data, err := client.FetchModel(ctx, name)
 	if err != nil {

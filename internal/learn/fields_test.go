@@ -127,3 +127,17 @@ func TestModelIsIndependentOfLineOrder(t *testing.T) {
 		t.Errorf("a round trip changes the version; error %v", err)
 	}
 }
+
+func TestValueBelowAFanoutToOnePeerIsNotTraceWide(t *testing.T) {
+	f := &fixture{}
+	for value := range 100 {
+		f.startActivation(0)
+		call := f.addMessage(f.trigger, "call", "Ask", "m1", "a1", 100, fields{"item": value})
+		f.addMessage(call, "event", "Note", "a1", "b1", 200, fields{"topic": value})
+		f.addMessage(call, "reply", "Ok", "a1", "m1", 300, nil)
+	}
+	result, _ := buildModel(t, f.writeInputs(t, "[{call: {to: A, message: Ask, fanout: all}}]"))
+	if actual := result.FindRule("A", "Ask").TriggerFields; len(actual) != 1 || actual[0].Variable <= 0 {
+		t.Errorf("got %+v, expected a local variable", actual)
+	}
+}

@@ -118,7 +118,9 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	forEachRule(result.Rules, func(index int, rule *model.Rule) { paths[index] = b.countRule(rule) })
 	dataflow.Learn(result.Rules, paths, b.types, inputs.Profile.Messages)
 	b.countTransit()
-	b.removeUndeployedRules()
+	if b.removeUndeployedRules(); len(result.Rules) == 0 {
+		return nil, nil, input.Errorf("no class of the deployment receives a profiled message: %s", strings.Join(b.warnings, "; "))
+	}
 	for index := range result.Rules {
 		b.widenUndecidedFanouts(&result.Rules[index])
 		nameSteps(&result.Rules[index])

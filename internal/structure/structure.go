@@ -72,6 +72,7 @@ func Load(path string, names Names) (*Structure, error) {
 		return nil, err
 	}
 	c := converter{names: names}
+	c.Require(source.Handlers != nil, "$", "the key handlers is absent")
 	result, defined := &Structure{}, map[string]bool{}
 	for index, handler := range source.Handlers {
 		node := fmt.Sprintf("$.handlers[%d]", index)

@@ -20,7 +20,7 @@ import (
 
 // Learn fills the bindings of rules, whose outcomes must be complete. paths is parallel to rules.
 func Learn(rules []model.Rule, paths [][]align.Path, types map[string]*wire.Type, messages []*profile.Message) {
-	traces := findTraceVariables(messages)
+	traces := findTraceVariables(paths, messages)
 	flows := make([]*ruleFlow, len(rules))
 	var group sync.WaitGroup
 	for index := range rules {

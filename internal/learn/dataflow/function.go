@@ -132,27 +132,38 @@ func (f *ruleFlow) findKey(s *site, samples []*sample) (key int, found bool) {
 		if cluster == s.cluster || cluster >= 0 && (f.sites[cluster].cluster != cluster || f.sites[cluster].isDestination()) {
 			continue
 		}
-		if result := f.testKey(s, samples, cluster, marginals); result.holds(functionPercent) && result.evidence > bestEvidence {
-			key, found, bestEvidence = cluster, true, result.evidence
+		// A function that all instances share repeats its arguments more often, so it needs fewer samples.
+		for _, isShared := range []bool{true, false} {
+			if result := f.testKey(s, samples, cluster, marginals, isShared); result.holds(functionPercent) && result.evidence > bestEvidence {
+				key, found, bestEvidence = cluster, true, result.evidence
+			}
 		}
 	}
 	return key, found
 }
 
-func (f *ruleFlow) testKey(s *site, samples []*sample, cluster int, marginals map[instancePair]*distribution) (result tally) {
+func (f *ruleFlow) testKey(s *site, samples []*sample, cluster int, marginals map[instancePair]*distribution, isShared bool) (result tally) {
 	type argument struct {
 		instancePair
 		key uint64
 	}
 	values := map[argument]uint64{}
 	for _, current := range samples {
-		if key, isAssigned := f.findKeyValue(current, cluster); isAssigned {
-			pair := s.getInstances(current)
-			if previous, found := values[argument{pair, key}]; found {
-				result.addTrial(previous == current.value, marginals[pair].computeFrequency(current.value))
-			}
-			values[argument{pair, key}] = current.value
+		key, isAssigned := f.findKeyValue(current, cluster)
+		if !isAssigned {
+			continue
 		}
+		input := argument{key: key}
+		if !isShared {
+			input.instancePair = s.getInstances(current)
+		}
+		if previous, found := values[input]; found {
+			result.addTrial(previous == current.value, marginals[s.getInstances(current)].computeFrequency(current.value))
+		}
+		if (result.trials-result.matches)*100 > len(samples)*(100-functionPercent) {
+			break
+		}
+		values[input] = current.value
 	}
 	return result
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"kilntrace/internal/learn/align"
 	"kilntrace/internal/model"
 	"kilntrace/internal/profile"
 )
@@ -18,10 +19,10 @@ type slotName struct{ messageType, field string }
 type slot struct {
 	slotName
 	values distribution // the first value in each trace
-	// isOrdinary: some message that is not a failure has the field. A trace rarely holds two failures,
-	// so the fields of failures look trace-wide even where they are not.
-	isOrdinary bool
-	cluster    int // index of one slot with the same value
+	// isConclusive: some message with the field is neither a failure nor below a fanout to one peer. A
+	// test trace rarely holds two of those, so their fields look trace-wide even where they are not.
+	isConclusive bool
+	cluster      int // index of one slot with the same value
 }
 
 // traceVariables holds the values that are constant throughout a trace.
@@ -50,11 +51,30 @@ type slotTable struct {
 	indexes map[slotName]int
 	// tallies compares two slots once for each trace that has both; first <= second. A slot is compared
 	// with itself in the traces that have it twice.
-	tallies map[indexPair]*tally
+	tallies           map[indexPair]*tally
+	belowSingleFanout map[*profile.Message]bool
 }
 
-func findTraceVariables(messages []*profile.Message) *traceVariables {
-	table := slotTable{indexes: map[slotName]int{}, tallies: map[indexPair]*tally{}}
+// markSingleFanouts returns the messages of fanouts that had one receiver, and their descendants.
+func markSingleFanouts(paths [][]align.Path, messages []*profile.Message) map[*profile.Message]bool {
+	marked := map[*profile.Message]bool{}
+	for _, path := range slices.Concat(paths...) {
+		for _, execution := range path.Executions {
+			if execution.Step.FanoutAll && len(execution.Messages) == 1 {
+				marked[execution.Messages[0]] = true
+			}
+		}
+	}
+	for _, message := range messages {
+		if marked[message.Parent] {
+			marked[message] = true
+		}
+	}
+	return marked
+}
+
+func findTraceVariables(paths [][]align.Path, messages []*profile.Message) *traceVariables {
+	table := slotTable{indexes: map[slotName]int{}, tallies: map[indexPair]*tally{}, belowSingleFanout: markSingleFanouts(paths, messages)}
 	var summaries [][]slotSummary
 	for trace := range splitTraces(messages) {
 		summaries = append(summaries, table.summarizeTrace(trace))
@@ -112,7 +132,7 @@ func (t *slotTable) summarizeTrace(messages []*profile.Message) (summaries []slo
 				index = len(t.slots)
 				t.indexes[name], t.slots = index, append(t.slots, slot{slotName: name, cluster: index})
 			}
-			t.slots[index].isOrdinary = t.slots[index].isOrdinary || !message.Failure
+			t.slots[index].isConclusive = t.slots[index].isConclusive || !message.Failure && !t.belowSingleFanout[message]
 			position, found := slices.BinarySearchFunc(summaries, index, func(s slotSummary, slot int) int { return s.slot - slot })
 			if found {
 				summary := &summaries[position]
@@ -182,7 +202,7 @@ func (t *slotTable) numberClusters() *traceVariables {
 	for _, pair := range sortByEvidence(t.tallies) {
 		a, b := &t.slots[pair.first], &t.slots[pair.second]
 		conflicts[indexPair{a.cluster, b.cluster}], conflicts[indexPair{b.cluster, a.cluster}] = true, true
-		if comparison := t.tallies[pair]; a.cluster == b.cluster && (a.isOrdinary || b.isOrdinary) && comparison.holds(tracePercent) {
+		if comparison := t.tallies[pair]; a.cluster == b.cluster && (a.isConclusive || b.isConclusive) && comparison.holds(tracePercent) {
 			ensureEntry(weights, indexPair{a.cluster, a.cluster}).evidence += comparison.evidence
 		}
 	}
