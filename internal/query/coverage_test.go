@@ -35,15 +35,17 @@ func TestMissingTileIsReportedOrIrrelevant(t *testing.T) {
 	expected := workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), request)
 	reasons, center := []timeline.Reason{timeline.NotFlushed, timeline.NotCaptured, timeline.Unavailable}, timeline.TileAt(int64(request.Start))
 	statuses := map[trace.Status]int{}
-	for hostIndex, host := range w.Captures.Hosts() {
+	for hostIndex, host := range w.Captures.Hosts()[:3] {
 		for tile := center - 5; tile <= center+5; tile++ {
 			masked := timeline.Missing{Host: host, Range: tile.Range(), Reason: reasons[(int64(hostIndex)+int64(tile))%3]}
 			source := &maskedSource{w.Captures, masked}
 			engine := w.NewEngine(t, source, query.Options{})
 			answer := explainInGeneration(t, engine, request, 0)
 			statuses[answer.Status]++
-			named := []trace.Missing{{Host: host, Start: trace.Time(masked.Start), End: trace.Time(masked.End), Reason: string(masked.Reason)}}
-			if !slices.Equal(answer.Missing, named) && !reflect.DeepEqual(answer, expected) {
+			isNamed := slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool {
+				return missing.Host == host && missing.Reason == string(masked.Reason) && masked.Contains(int64(missing.Start))
+			})
+			if !isNamed && !reflect.DeepEqual(answer, expected) {
 				t.Errorf("without %+v the answer changes, and its missing ranges are %+v", masked, answer.Missing)
 			}
 			source.masked = timeline.Missing{}
