@@ -17,5 +17,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newModelCommand())
 	root.AddCommand(newAgentCommand())
 	root.AddCommand(newExplainCommand())
+	root.AddCommand(newSearchCommand(), newTimelineCommand(), newExportCommand(), newVerifyCommand(), newServeCommand())
+	registerCompletions(root)
 	return root
 }

@@ -126,12 +126,9 @@ func (e *Engine) ExecutePlan(ctx context.Context, plan *Plan, executor Executor)
 }
 
 func newAnswer(modelVersion string, traces []trace.Trace, missing []timeline.Missing) *trace.Answer {
-	answer := &trace.Answer{ModelVersion: modelVersion, Status: trace.Complete, Missing: []trace.Missing{}, Traces: traces}
-	for _, absent := range missing {
+	answer := &trace.Answer{ModelVersion: modelVersion, Status: trace.Complete, Missing: trace.ConvertMissing(missing), Traces: traces}
+	if len(missing) > 0 {
 		answer.Status = trace.Partial
-		answer.Missing = append(answer.Missing, trace.Missing{
-			Host: absent.Host, Start: trace.Time(absent.Start), End: trace.Time(absent.End), Reason: string(absent.Reason),
-		})
 	}
 	return answer
 }

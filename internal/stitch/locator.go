@@ -26,7 +26,7 @@ const (
 type Locator struct {
 	Host deployment.HostIndex
 	Time int64
-	hash uint64 // of the wire.ID
+	Hash uint64 // of the wire.ID
 }
 
 // NewLocator returns the locator of a message of host.
@@ -54,6 +54,6 @@ func ParseLocator(text string) (Locator, error) {
 func (l Locator) String() string {
 	var data [locatorSize]byte
 	binary.BigEndian.PutUint64(data[:], uint64(l.Time))
-	binary.BigEndian.PutUint64(data[8:], uint64(l.Host)<<hashBits|l.hash)
+	binary.BigEndian.PutUint64(data[8:], uint64(l.Host)<<hashBits|l.Hash)
 	return hex.EncodeToString(data[:])
 }

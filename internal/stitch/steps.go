@@ -2,7 +2,6 @@ package stitch
 
 import (
 	"cmp"
-	"encoding/json"
 	"strconv"
 
 	"kilntrace/internal/infer"
@@ -74,25 +73,8 @@ func (t *tree) formatStep(n *node) trace.Step {
 }
 
 func (s *Site) addFields(step *trace.Step, messageType wire.TypeIndex, values []wire.Value) {
-	for index, value := range values {
-		if !value.Present {
-			continue
-		}
-		if step.Fields == nil {
-			step.Fields = map[string]any{}
-		}
-		field := &s.types[messageType].Fields[index]
-		if field.Text {
-			step.Fields[field.Name] = field.FormatValue(value)
-		} else {
-			step.Fields[field.Name] = json.Number(field.FormatValue(value))
-		}
-		if name, found := field.ValueNames[value.Number]; found {
-			if step.ValueNames == nil {
-				step.ValueNames = map[string]string{}
-			}
-			step.ValueNames[field.Name] = name
-		}
+	if len(values) > 0 {
+		step.AddFields(&s.types[messageType], values)
 	}
 }
 

@@ -78,7 +78,7 @@ export interface Gap {
 
 export interface Site {
   model_version: string;
-  hosts: { name: string; captured: boolean }[];
+  captured_hosts: string[];
   components: string[];
   types: string[];
 }

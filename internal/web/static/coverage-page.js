@@ -26,9 +26,8 @@ export async function loadCoveragePage(signal) {
 function createCoverageMap(site, result) {
   const missingByHost = Map.groupBy(result.missing, (range) => range.host);
   const trafficByHost = new Map(result.hosts.map((traffic) => [traffic.host, traffic]));
-  const hosts = site.hosts
-    .filter((host) => host.captured)
-    .map(({ name }) => {
+  const hosts = site.captured_hosts
+    .map((name) => {
       const missing = [name, allHosts].flatMap((host) => missingByHost.get(host) ?? []);
       return {
         name,

@@ -19,7 +19,7 @@ const kindLabels = {
 };
 
 /** @type {Record<string, string>} */
-const durationLabels = { timeout: "reply after", stopped: "period" };
+const durationLabels = { timeout: "reply after", unanswered: "no reply in", stopped: "period" };
 
 /** @param {AbortSignal} signal */
 export async function loadSearchPage(signal) {
@@ -33,7 +33,7 @@ export async function loadSearchPage(signal) {
     ),
     createInput("type", "Message type", { suggestions: site.types }),
     createInput("component", "Component", { suggestions: site.components }),
-    createInput("host", "Host", { suggestions: site.hosts.map((host) => host.name) }),
+    createInput("host", "Host", { suggestions: site.captured_hosts }),
     createInput("field", "Fields", { placeholder: "name=value" }),
   ]);
   return loadWindowPage({ title: "Failures", form, path: "search", signal }, createResults);

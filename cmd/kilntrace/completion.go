@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/userapi"
+)
+
+const completionTimeout = 2 * time.Second
+
+// registerCompletions adds shell completion of flag values to command and its descendants.
+func registerCompletions(command *cobra.Command) {
+	for name, complete := range map[string]cobra.CompletionFunc{
+		"format":    completeWords("text", "json"),
+		"kind":      completeWords(index.KindNames[:]...),
+		"captures":  cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
+		"component": completeNames(func(site *userapi.Site) []string { return site.Components }),
+		"type":      completeNames(func(site *userapi.Site) []string { return site.Types }),
+		"host":      completeNames(func(site *userapi.Site) []string { return site.CapturedHosts }),
+	} {
+		if _, isRegistered := command.GetFlagCompletionFunc(name); !isRegistered && command.Flag(name) != nil {
+			cobra.CheckErr(command.RegisterFlagCompletionFunc(name, complete))
+		}
+	}
+	for _, child := range command.Commands() {
+		registerCompletions(child)
+	}
+}
+
+func completeWords(words ...string) cobra.CompletionFunc {
+	return cobra.FixedCompletions(words, cobra.ShellCompDirectiveNoFileComp)
+}
+
+// completeNames completes from the model that --model or --server, earlier on the command line, names.
+func completeNames(selectNames func(*userapi.Site) []string) cobra.CompletionFunc {
+	return func(command *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
+		site, err := fetchSite(command)
+		if err != nil {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		return selectNames(site), cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+func fetchSite(command *cobra.Command) (site *userapi.Site, err error) {
+	getFlag := func(name string) string {
+		value, _ := command.Flags().GetString(name) // empty if the command has no such flag
+		return value
+	}
+	if path := getFlag("model"); path != "" {
+		loaded, err := model.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		return userapi.DescribeSite(loaded), nil
+	}
+	client, err := (&serverFlags{getFlag("server"), getFlag("credentials")}).newClient()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
+	defer cancel()
+	err = client.CallJSON(ctx, http.MethodGet, userapi.SitePath, nil, &site)
+	return site, err
+}

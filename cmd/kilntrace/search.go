@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/cli"
+	"kilntrace/internal/render"
+	"kilntrace/internal/search"
+	"kilntrace/internal/timespec"
+	"kilntrace/internal/userapi"
+)
+
+func newSearchCommand() *cobra.Command {
+	var options searchFlags
+	command := &cobra.Command{
+		Use:   "search (--server ADDRESS | --model FILE --captures DIR) [--around TIME | --since DURATION | --start TIME --end TIME] [FILTERS]",
+		Short: "List failures, timeouts, unanswered calls, resets and stopped periodic messages",
+		Long: `List failures, timeouts, unanswered calls, resets and stopped periodic messages, earliest first.
+Without a window, search the last hour of the captures.
+
+Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other errors.`,
+		Example: `  kilntrace search --server 127.0.0.1:7400 --around 03:12 --type RouteRefused --field route=12
+  kilntrace search --server 127.0.0.1:7400 --since 15m --kind unanswered,reset,stopped`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := fetchResult(command, &options, userapi.SearchPath, func(ctx context.Context, files *indexedFiles) (*search.Result, error) {
+				return files.search.Search(ctx, options.request, newIndexProgress(command.ErrOrStderr()))
+			})
+			if err != nil {
+				return err
+			}
+			return printResult(command, &options, result, result.Status, writeSearchText)
+		},
+	}
+	options.register(command, timespec.DefaultRadius)
+	flags := command.Flags()
+	flags.StringVar(&options.request.Kinds, "kind", "", "only these `KINDS`, separated by commas: failure, timeout, unanswered, reset, stopped")
+	flags.StringVar(&options.request.Host, "host", "", "only what host `NAME` sent or received")
+	flags.IntVar(&options.request.Limit, "limit", search.DefaultLimit, "`COUNT` of findings on a page")
+	flags.StringVar(&options.request.Cursor, "cursor", "", "continue from the `CURSOR` that the previous page printed")
+	return command
+}
+
+// newIndexProgress returns a function that shows a progress bar from its first call on.
+func newIndexProgress(output io.Writer) func(done, total int) {
+	var bar *progressbar.ProgressBar
+	return func(done, total int) {
+		if bar == nil {
+			bar = cli.NewProgressBar(output, "indexing captures", int64(total))
+		}
+		_ = bar.Set(done)
+	}
+}
+
+func writeSearchText(output io.Writer, result *search.Result, options render.Options) error {
+	err := search.WriteResult(output, result, options)
+	if err == nil && result.NextCursor != "" {
+		_, err = fmt.Fprintln(output, "Next page: add --cursor", render.Escape(result.NextCursor))
+	}
+	if err == nil && len(result.Findings) > 0 {
+		_, err = fmt.Fprintln(output, "To see a cause, run kilntrace explain with the same source and --trace TRACE.")
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/cli"
+	"kilntrace/internal/render"
+	"kilntrace/internal/search"
+	"kilntrace/internal/timespec"
+	"kilntrace/internal/trace"
+)
+
+// searchFlags are the flags that search and timeline share.
+type searchFlags struct {
+	source   sourceFlags
+	request  search.Request
+	format   cli.Format
+	location *time.Location // set by fetchResult
+}
+
+func (f *searchFlags) register(command *cobra.Command, defaultRadius string) {
+	f.source.register(command)
+	f.format.Register(command)
+	flags := command.Flags()
+	f.request.AddFlags(flags, defaultRadius)
+	flags.StringVar(&f.request.Component, "component", "", "only what component `NAME` sent or received")
+	flags.StringVar(&f.request.Type, "type", "", "only messages of type `NAME`")
+	flags.StringArrayVar(&f.request.Fields, "field", nil, "only messages with this `NAME=VALUE`; a reply without the field matches on its call's (repeatable)")
+}
+
+// fetchResult sends the request to path on a cluster, or calls searchFiles.
+func fetchResult[Result any](command *cobra.Command, f *searchFlags, path string,
+	searchFiles func(context.Context, *indexedFiles) (*Result, error)) (result *Result, err error) {
+	if f.location, err = timespec.ParseLocation(f.request.Timezone); err != nil {
+		return nil, fmt.Errorf("--timezone: %w", err)
+	}
+	if usesCluster, err := f.source.usesCluster(); err != nil {
+		return nil, err
+	} else if usesCluster {
+		err = f.callCluster(command, path, &result)
+		return result, err
+	}
+	files, err := openIndexedFiles(command.Context(), &f.source.files)
+	if err != nil {
+		return nil, err
+	}
+	defer files.close()
+	return searchFiles(command.Context(), files)
+}
+
+// callCluster resolves the window first, because the collector may be in another time zone.
+func (f *searchFlags) callCluster(command *cobra.Command, path string, result any) error {
+	client, err := f.source.server.newClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if f.request.ModelVersion = f.source.modelVersion; f.request.IsSet() {
+		span, _, err := f.request.Resolve(time.Now().Add(-search.FlushDelay))
+		if err != nil {
+			return err
+		}
+		f.request.Window = timespec.Window{Start: trace.Time(span.Start).String(), End: trace.Time(span.End).String()}
+	}
+	err = client.CallJSON(command.Context(), http.MethodGet, path+"?"+f.request.Encode(), nil, result)
+	if api.GetStatusCode(err) == http.StatusServiceUnavailable {
+		return reportRefusal(command, err.Error())
+	}
+	return err
+}
+
+func printResult[Result any](command *cobra.Command, f *searchFlags, result Result, status trace.Status,
+	writeText func(io.Writer, Result, render.Options) error) (err error) {
+	if output := command.OutOrStdout(); f.format == cli.JSON {
+		err = json.NewEncoder(output).Encode(result)
+	} else {
+		err = writeText(output, result, render.Options{Location: f.location, Color: render.SupportsColor(output)})
+	}
+	if err == nil && status == trace.Partial {
+		return cli.ExitPartial
+	}
+	return err
+}
+
+// indexedFiles is capture files with a search index in a temporary directory.
+type indexedFiles struct {
+	node   *search.FileNode
+	search *search.Service
+	close  func()
+}
+
+func openIndexedFiles(ctx context.Context, flags *fileFlags) (*indexedFiles, error) {
+	source, err := flags.open()
+	if err != nil {
+		return nil, err
+	}
+	node, err := search.NewFileNode(ctx, source.Engine, source.captures)
+	if err != nil {
+		source.captures.Close()
+		return nil, err
+	}
+	service := search.NewService(ctx, node)
+	return &indexedFiles{node, service, func() {
+		service.Close()
+		node.Close()
+		source.captures.Close()
+	}}, nil
+}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/search"
+	"kilntrace/internal/userapi"
+)
+
+func newTimelineCommand() *cobra.Command {
+	var options searchFlags
+	command := &cobra.Command{
+		Use:   "timeline (--server ADDRESS | --model FILE --captures DIR) --around TIME --component NAME --field NAME=VALUE",
+		Short: "List the requests that carried a field value through one component",
+		Long: `List the requests that carried a field value through one component, such as the earlier request
+that took a lock. They are related by that value; no message shows that one caused another.`,
+		Example: "  kilntrace timeline --server 127.0.0.1:7400 --around 03:12:07 --component lock-01 --field route=12",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := fetchResult(command, &options, userapi.TimelinePath, func(ctx context.Context, files *indexedFiles) (*search.Timeline, error) {
+				return files.search.BuildTimeline(ctx, options.request, files.node.Explain)
+			})
+			if err != nil {
+				return err
+			}
+			return printResult(command, &options, result, result.Status, search.WriteTimeline)
+		},
+	}
+	options.register(command, search.DefaultTimelineRadius)
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("component"), command.MarkFlagRequired("field")))
+	return command
+}

@@ -1,0 +1,46 @@
+package search
+
+import (
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/model"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/stitch"
+	"kilntrace/internal/trace"
+	"kilntrace/internal/wire"
+)
+
+// describeFinding replaces the indexes of a finding by the names of m.
+func describeFinding(m *model.Model, finding *index.Finding) Finding {
+	var step trace.Step
+	step.AddFields(getType(m, finding.CallType), finding.CallFields)
+	step.AddFields(getType(m, finding.Type), finding.Fields)
+	fromHost, toHost := finding.Peer, finding.Host
+	if finding.Outbound {
+		fromHost, toHost = toHost, fromHost
+	}
+	described := Finding{
+		Time: trace.Time(finding.Time), Host: m.Deployment.Hosts[finding.Host].Name,
+		Kind: finding.Kind.String(), Type: getType(m, finding.Type).Name,
+		From: getEndpointName(m.Deployment, finding.From, fromHost), To: getEndpointName(m.Deployment, finding.To, toHost),
+		Fields: step.Fields, ValueNames: step.ValueNames, DurationNS: finding.Duration, position: finding.Position(),
+	}
+	if finding.Type != wire.UnknownType {
+		described.Trace = stitch.Locator{Host: finding.Host, Time: finding.Time, Hash: finding.Key}.String()
+	}
+	return described
+}
+
+// getType returns a type without a name or fields for wire.UnknownType.
+func getType(m *model.Model, typeIndex wire.TypeIndex) *wire.Type {
+	if typeIndex == wire.UnknownType {
+		return &wire.Type{}
+	}
+	return &m.Types[typeIndex]
+}
+
+func getEndpointName(site *deployment.Deployment, component deployment.ComponentIndex, host deployment.HostIndex) string {
+	if component == deployment.UnknownComponent {
+		return site.Hosts[host].Name
+	}
+	return site.Components[component].Name
+}

@@ -1,0 +1,101 @@
+package index
+
+import (
+	"cmp"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/placement"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// BlockLength is the length of a block in nanoseconds.
+const BlockLength = 5 * placement.SlotLength
+
+// Block is an index into the time grid on which entries are rolled up.
+type Block int64
+
+// BlockAt returns the block that contains t, which must not be negative.
+func BlockAt(t int64) Block { return Block(t / BlockLength) }
+
+// Range returns the interval that b covers.
+func (b Block) Range() timeline.Range {
+	return timeline.Range{Start: int64(b) * BlockLength, End: int64(b+1) * BlockLength}
+}
+
+// Kind classifies a finding.
+type Kind uint8
+
+const (
+	// Failure is a failure message.
+	Failure Kind = iota
+	// Timeout is a call whose reply came after the caller's timeout. Duration is its latency.
+	Timeout
+	// Unanswered is a call to which no tap holds a reply. Duration is how long a tap kept capturing.
+	Unanswered
+	// Reset is a TCP reset.
+	Reset
+	// Stopped is the last periodic message before a silence. Duration is the period.
+	Stopped
+)
+
+// KindNames holds the name of each Kind.
+var KindNames = [...]string{"failure", "timeout", "unanswered", "reset", "stopped"}
+
+func (k Kind) String() string { return KindNames[k] }
+
+// Finding is one searchable occurrence.
+type Finding struct {
+	Record
+	Kind Kind
+}
+
+// Position is the rank of a finding in the order of results.
+type Position struct {
+	Time int64
+	Key  uint64
+	Kind Kind
+}
+
+// Position returns the rank of f.
+func (f *Finding) Position() Position { return Position{f.Time, f.Key, f.Kind} }
+
+// Compare orders positions by time.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Time, other.Time), cmp.Compare(p.Key, other.Key), cmp.Compare(p.Kind, other.Kind))
+}
+
+// Group is the findings of one kind and type that one component is responsible for: the callee of a call
+// that timed out or was not answered, and otherwise the sender.
+type Group struct {
+	Kind      Kind
+	Type      wire.TypeIndex
+	Component deployment.ComponentIndex
+}
+
+// getRoles returns the responsible component of f, and the other one.
+func (f *Finding) getRoles() (responsible, other *deployment.ComponentIndex) {
+	if f.Kind == Timeout || f.Kind == Unanswered {
+		return &f.To, &f.From
+	}
+	return &f.From, &f.To
+}
+
+func (f *Finding) getGroup() Group {
+	responsible, _ := f.getRoles()
+	return Group{f.Kind, f.Type, *responsible}
+}
+
+// Dependency is absent coverage on which a block's findings depend. The block is stale once it changes.
+type Dependency struct {
+	timeline.Missing
+	CoverageVersion uint64
+}
+
+// Content is what the index holds about one block.
+type Content struct {
+	Block        Block
+	Dependencies []Dependency
+	Traffic      []Traffic // by host
+	Findings     []Finding
+}

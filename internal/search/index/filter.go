@@ -1,0 +1,88 @@
+package index
+
+import (
+	"slices"
+	"strings"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/input"
+	"kilntrace/internal/model"
+	"kilntrace/internal/query"
+	"kilntrace/internal/trace"
+	"kilntrace/internal/wire"
+)
+
+// Filter selects findings by name. An empty member selects all.
+type Filter struct {
+	Kinds     string // names of KindNames, separated by commas
+	Host      string // at either end
+	Component string // the sender or the receiver; for a reset, a component on either host
+	Type      string
+	Fields    []string // NAME=VALUE, as in a query
+}
+
+// Validate returns an input.Error if f has a name or a value that m does not know.
+func (f Filter) Validate(m *model.Model) error {
+	_, err := newMatcher(m, f)
+	return err
+}
+
+// matcher is a Filter with its names resolved. A negative index matches anything.
+type matcher struct {
+	site          *deployment.Deployment
+	excludedKinds [len(KindNames)]bool
+	host          deployment.HostIndex
+	component     deployment.ComponentIndex
+	typeIndex     wire.TypeIndex
+	fields        *query.Filter // nil without field filters
+}
+
+func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
+	fields, err := trace.ParseFields(filter.Fields)
+	if err != nil {
+		return nil, err
+	}
+	result := &matcher{site: m.Deployment}
+	if resolved, err := query.NewFilter(m, trace.Query{Component: filter.Component, Type: filter.Type, Fields: fields}); err != nil {
+		return nil, err
+	} else if len(fields) > 0 {
+		result.fields = resolved
+	}
+	result.component, _ = m.Deployment.FindComponent(filter.Component)
+	result.typeIndex, _ = m.FindType(filter.Type)
+	var found bool
+	if result.host, found = m.Deployment.FindHost(filter.Host); !found && filter.Host != "" {
+		return nil, input.Errorf("host %q is not in the model's deployment", filter.Host)
+	}
+	names := strings.Fields(strings.ToLower(strings.ReplaceAll(filter.Kinds, ",", " ")))
+	for _, name := range names {
+		if !slices.Contains(KindNames[:], name) {
+			return nil, input.Errorf("kind %q is not one of %s", name, strings.Join(KindNames[:], ", "))
+		}
+	}
+	for kind, name := range KindNames {
+		result.excludedKinds[kind] = len(names) > 0 && !slices.Contains(names, name)
+	}
+	return result, nil
+}
+
+// matchGroup reports whether some findings of group may match, and whether all of them do.
+func (m *matcher) matchGroup(group Group) (matchesSome, matchesAll bool) {
+	matchesSome = !m.excludedKinds[group.Kind] && (m.typeIndex < 0 || m.typeIndex == group.Type)
+	return matchesSome, m.host < 0 && m.component < 0 && m.fields == nil
+}
+
+// matchFinding reports whether a finding of a group that may match does.
+func (m *matcher) matchFinding(finding *Finding) bool {
+	involvesHost := func(host deployment.HostIndex) bool { return finding.Host == host || finding.Peer == host }
+	if m.host >= 0 && !involvesHost(m.host) {
+		return false
+	}
+	if m.component >= 0 && finding.From != m.component && finding.To != m.component &&
+		(finding.Kind != Reset || !involvesHost(m.site.GetComponentHost(m.component))) {
+		return false
+	}
+	return m.fields == nil || m.fields.MatchContent(
+		&wire.Message{Type: finding.Type, From: finding.From, To: finding.To, Fields: finding.Fields},
+		&wire.Message{Type: finding.CallType, Fields: finding.CallFields})
+}

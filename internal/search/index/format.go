@@ -1,0 +1,182 @@
+package index
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// A block file has three sections, so that a reader stops after those that it needs. Integers are signed
+// varints, times count from the start of the block, and a string is its length followed by its bytes.
+//
+//	dependencies: {host, reason, start, end, coverage version}...
+//	summary:      host count, {message count, hole count, last message}..., {kind, type, component, row count, byte count}...
+//	rows:         {time, other component, host, peer, outbound, key, duration, fields, call type, call fields}..., in the order of the groups
+const (
+	dependencySection = iota
+	summarySection
+	rowSection
+)
+
+var errCorrupt = errors.New("index file is corrupt")
+
+// The encodings of a field value.
+const (
+	absentValue = iota
+	numberValue
+	textValue
+)
+
+func appendIntegers(buffer []byte, values ...int64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendVarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendString(buffer []byte, text string) []byte {
+	return append(appendIntegers(buffer, int64(len(text))), text...)
+}
+
+// decoder reads a section. After malformed input it returns zeros, and err is set.
+type decoder struct {
+	data []byte
+	err  error
+}
+
+func (d *decoder) fail() { d.data, d.err = nil, errCorrupt }
+
+func (d *decoder) readInteger() int64 {
+	value, size := binary.Varint(d.data)
+	if size <= 0 {
+		d.fail()
+		return 0
+	}
+	d.data = d.data[size:]
+	return value
+}
+
+// readIndex reads an integer in [-1, count), and returns -1 for any other.
+func (d *decoder) readIndex(count int) int32 {
+	value := d.readInteger()
+	if value < -1 || value >= int64(count) || d.err != nil {
+		d.fail()
+		return -1
+	}
+	return int32(value)
+}
+
+// readLength reads a count of elements that take at least one byte each.
+func (d *decoder) readLength() int {
+	length := d.readInteger()
+	if length < 0 || length > int64(len(d.data)) {
+		d.fail()
+		return 0
+	}
+	return int(length)
+}
+
+func (d *decoder) readString() string {
+	length := d.readLength()
+	text := string(d.data[:length])
+	d.data = d.data[length:]
+	return text
+}
+
+// encodeContent returns the sections of a block file. It reorders content.Findings.
+func encodeContent(content *Content) [][]byte {
+	start := content.Block.Range().Start
+	var dependencies, rows []byte
+	for _, dependency := range content.Dependencies {
+		dependencies = appendString(appendString(dependencies, dependency.Host), string(dependency.Reason))
+		dependencies = appendIntegers(dependencies, dependency.Start-start, dependency.End-start, int64(dependency.CoverageVersion))
+	}
+	summary := appendIntegers(nil, int64(len(content.Traffic)))
+	for _, traffic := range content.Traffic {
+		summary = appendIntegers(summary, traffic.MessageCount, traffic.HoleCount, max(-1, traffic.LastMessage-start))
+	}
+	slices.SortFunc(content.Findings, func(a, b Finding) int {
+		first, second := a.getGroup(), b.getGroup()
+		return cmp.Or(cmp.Compare(first.Kind, second.Kind), cmp.Compare(first.Type, second.Type),
+			cmp.Compare(first.Component, second.Component), a.Position().Compare(b.Position()))
+	})
+	for findings := content.Findings; len(findings) > 0; {
+		group, rowCount, offset := findings[0].getGroup(), 0, len(rows)
+		for ; rowCount < len(findings) && findings[rowCount].getGroup() == group; rowCount++ {
+			rows = appendRow(rows, &findings[rowCount], start)
+		}
+		summary = appendIntegers(summary, int64(group.Kind), int64(group.Type), int64(group.Component), int64(rowCount), int64(len(rows)-offset))
+		findings = findings[rowCount:]
+	}
+	return [][]byte{dependencySection: dependencies, summarySection: summary, rowSection: rows}
+}
+
+func decodeDependencies(section []byte, block Block) ([]Dependency, error) {
+	var dependencies []Dependency
+	d, start := decoder{data: section}, block.Range().Start
+	for len(d.data) > 0 {
+		missing := timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString())}
+		missing.Range = timeline.Range{Start: start + d.readInteger(), End: start + d.readInteger()}
+		dependencies = append(dependencies, Dependency{missing, uint64(d.readInteger())})
+	}
+	return dependencies, d.err
+}
+
+func appendRow(rows []byte, finding *Finding, start int64) []byte {
+	_, other := finding.getRoles()
+	var outbound int64
+	if finding.Outbound {
+		outbound = 1
+	}
+	rows = appendIntegers(rows, finding.Time-start, int64(*other), int64(finding.Host), int64(finding.Peer), outbound, int64(finding.Key), finding.Duration)
+	rows = appendIntegers(appendValues(rows, finding.Fields), int64(finding.CallType))
+	return appendValues(rows, finding.CallFields)
+}
+
+// readRow overwrites finding, and reuses its field slices.
+func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *dimensions) {
+	finding.Kind, finding.Type, finding.Time = group.Kind, group.Type, start+d.readInteger()
+	responsible, other := finding.getRoles()
+	*responsible, *other = group.Component, deployment.ComponentIndex(d.readIndex(limits.componentCount))
+	finding.Host = deployment.HostIndex(max(0, d.readIndex(limits.hostCount)))
+	finding.Peer = deployment.HostIndex(max(0, d.readIndex(limits.hostCount)))
+	finding.Outbound, finding.Key, finding.Duration = d.readInteger() == 1, uint64(d.readInteger()), d.readInteger()
+	finding.Fields = d.readValues(finding.Fields[:0])
+	finding.CallType = wire.TypeIndex(d.readIndex(limits.typeCount))
+	finding.CallFields = d.readValues(finding.CallFields[:0])
+}
+
+func appendValues(buffer []byte, values []wire.Value) []byte {
+	buffer = appendIntegers(buffer, int64(len(values)))
+	for _, value := range values {
+		switch {
+		case !value.Present:
+			buffer = appendIntegers(buffer, absentValue)
+		case value.Text == "":
+			buffer = appendIntegers(buffer, numberValue, int64(value.Number))
+		default:
+			buffer = appendString(appendIntegers(buffer, textValue, int64(value.Number)), value.Text)
+		}
+	}
+	return buffer
+}
+
+func (d *decoder) readValues(values []wire.Value) []wire.Value {
+	for range d.readLength() {
+		var value wire.Value
+		encoding := d.readInteger()
+		if value.Present = encoding != absentValue; value.Present {
+			value.Number = uint64(d.readInteger())
+		}
+		if encoding == textValue {
+			value.Text = d.readString()
+		}
+		values = append(values, value)
+	}
+	return values
+}

@@ -1,0 +1,215 @@
+package index
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// Scan describes what to count and list.
+type Scan struct {
+	Filter
+	Span timeline.Range
+	// BucketLength is the length of a histogram bucket. Buckets start at its multiples.
+	BucketLength int64
+	// After and Limit select the findings to list. They do not affect counts.
+	After Position
+	Limit int
+}
+
+// BucketAt returns the index of the histogram bucket that contains t.
+func (s *Scan) BucketAt(t int64) int { return int(t/s.BucketLength - s.Span.Start/s.BucketLength) }
+
+// Tally is the result of scanning some blocks.
+type Tally struct {
+	Buckets      [][len(KindNames)]int64
+	Groups       map[Group]int64
+	Traffic      []Traffic // by host, of the whole blocks
+	Findings     []Finding // the first Scan.Limit after Scan.After, sorted
+	AbsentBlocks []Block   // could not be read
+}
+
+// Add merges other into t, and keeps the first limit findings.
+func (t *Tally) Add(other *Tally, limit int) {
+	for index, counts := range other.Buckets {
+		for kind, count := range counts {
+			t.Buckets[index][kind] += count
+		}
+	}
+	for group, count := range other.Groups {
+		t.Groups[group] += count
+	}
+	for host, traffic := range other.Traffic {
+		t.Traffic[host].Add(traffic)
+	}
+	t.Findings = append(t.Findings, other.Findings...)
+	slices.SortFunc(t.Findings, func(a, b Finding) int { return a.Position().Compare(b.Position()) })
+	t.Findings = t.Findings[:min(limit, len(t.Findings))]
+	t.AbsentBlocks = append(t.AbsentBlocks, other.AbsentBlocks...)
+}
+
+// NewTally returns the tally of no block.
+func (s *Store) NewTally(scan *Scan) *Tally {
+	return &Tally{
+		Buckets: make([][len(KindNames)]int64, scan.BucketAt(scan.Span.End-1)+1),
+		Groups:  map[Group]int64{},
+		Traffic: make([]Traffic, len(s.Model.Deployment.Hosts)),
+	}
+}
+
+// ScanBlocks scans blocks in parallel.
+func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Tally, error) {
+	matcher, err := newMatcher(s.Model, scan.Filter)
+	if err != nil {
+		return nil, err
+	}
+	site := s.Model.Deployment
+	scanners := make([]scanner, min(len(blocks), runtime.GOMAXPROCS(0)))
+	var nextIndex atomic.Int64
+	var group sync.WaitGroup
+	for worker := range scanners {
+		current := &scanners[worker]
+		*current = scanner{Scan: scan, matcher: matcher, tally: s.NewTally(scan), limits: dimensions{len(site.Hosts), len(site.Components), len(s.Model.Types)}}
+		group.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < int64(len(blocks)) && ctx.Err() == nil; index = nextIndex.Add(1) - 1 {
+				current.block = blocks[index]
+				if readSections(s.getBlockPath(current.block), current.scanFile) != nil {
+					current.tally.AbsentBlocks = append(current.tally.AbsentBlocks, current.block)
+				}
+			}
+		})
+	}
+	group.Wait()
+	tally := s.NewTally(scan)
+	for _, current := range scanners {
+		tally.Add(current.tally, scan.Limit)
+	}
+	return tally, ctx.Err()
+}
+
+// dimensions bounds the indexes in a file.
+type dimensions struct{ hostCount, componentCount, typeCount int }
+
+// groupRows locates the rows of one group in the row section.
+type groupRows struct {
+	Group
+	rowCount, start, end int64
+	// countsWhole: every row matches and lies in one bucket, so only listing needs the rows.
+	countsWhole bool
+}
+
+// scanner scans one block at a time, and reuses its buffers.
+type scanner struct {
+	*Scan
+	matcher *matcher
+	limits  dimensions
+	tally   *Tally
+
+	block   Block
+	section []byte
+	traffic []Traffic
+	groups  []groupRows
+	finding Finding
+}
+
+// scanFile changes the tally only after every section that it needs has passed its checksum.
+func (s *scanner) scanFile(file *sectionReader) (err error) {
+	for range summarySection + 1 {
+		if s.section, err = file.readSection(s.section); err != nil {
+			return err
+		}
+	}
+	if err := s.decodeSummary(); err != nil {
+		return err
+	}
+	span := s.block.Range()
+	isListed := span.End > s.After.Time && s.acceptsPosition(Position{Time: span.Start})
+	if slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
+		if s.section, err = file.readSection(s.section); err != nil {
+			return err
+		}
+	}
+	for host, traffic := range s.traffic {
+		s.tally.Traffic[host].Add(traffic)
+	}
+	for _, group := range s.groups {
+		if group.countsWhole && !isListed {
+			s.tally.Buckets[s.BucketAt(span.Start)][group.Kind] += group.rowCount
+			s.tally.Groups[group.Group] += group.rowCount
+		} else if err := s.scanRows(group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decodeSummary fills in s.traffic, and s.groups with the groups that may hold a match.
+func (s *scanner) decodeSummary() error {
+	d, span := decoder{data: s.section}, s.block.Range()
+	s.traffic, s.groups = s.traffic[:0], s.groups[:0]
+	for range d.readIndex(s.limits.hostCount + 1) {
+		traffic := Traffic{MessageCount: d.readInteger(), HoleCount: d.readInteger()}
+		if offset := d.readInteger(); offset >= 0 {
+			traffic.LastMessage = span.Start + offset
+		}
+		s.traffic = append(s.traffic, traffic)
+	}
+	inOneBucket := s.Span.Intersect(span) == span && s.BucketAt(span.Start) == s.BucketAt(span.End-1)
+	for offset := int64(0); len(d.data) > 0; {
+		group := groupRows{start: offset, Group: Group{
+			Kind(max(0, d.readIndex(len(KindNames)))),
+			wire.TypeIndex(d.readIndex(s.limits.typeCount)),
+			deployment.ComponentIndex(d.readIndex(s.limits.componentCount)),
+		}}
+		group.rowCount = d.readInteger()
+		offset += d.readInteger()
+		if matchesSome, matchesAll := s.matcher.matchGroup(group.Group); matchesSome {
+			group.end, group.countsWhole = offset, matchesAll && inOneBucket
+			s.groups = append(s.groups, group)
+		}
+	}
+	return d.err
+}
+
+func (s *scanner) scanRows(group groupRows) error {
+	if group.start < 0 || group.end < group.start || group.end > int64(len(s.section)) {
+		return errCorrupt
+	}
+	d, start, matchCount := decoder{data: s.section[group.start:group.end]}, s.block.Range().Start, int64(0)
+	for len(d.data) > 0 {
+		d.readRow(&s.finding, group.Group, start, &s.limits)
+		if d.err == nil && s.Span.Contains(s.finding.Time) && s.matcher.matchFinding(&s.finding) {
+			matchCount++
+			s.tally.Buckets[s.BucketAt(s.finding.Time)][group.Kind]++
+			s.listFinding()
+		}
+	}
+	if matchCount > 0 {
+		s.tally.Groups[group.Group] += matchCount
+	}
+	return d.err
+}
+
+// acceptsPosition reports whether the page has room, or ends at or after position.
+func (s *scanner) acceptsPosition(position Position) bool {
+	findings := s.tally.Findings
+	return len(findings) < s.Limit || s.Limit > 0 && position.Compare(findings[s.Limit-1].Position()) <= 0
+}
+
+func (s *scanner) listFinding() {
+	position := s.finding.Position()
+	if position.Compare(s.After) <= 0 || !s.acceptsPosition(position) {
+		return
+	}
+	finding := s.finding
+	finding.Fields, finding.CallFields = slices.Clone(finding.Fields), slices.Clone(finding.CallFields)
+	index, _ := slices.BinarySearchFunc(s.tally.Findings, position, func(other Finding, target Position) int { return other.Position().Compare(target) })
+	findings := slices.Insert(s.tally.Findings, index, finding)
+	s.tally.Findings = findings[:min(s.Limit, len(findings))]
+}

@@ -1,0 +1,178 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/placement"
+)
+
+// formatVersion increases when the files or their meaning change. Older files are ignored until they expire.
+const formatVersion = 1
+
+// sectionHeaderSize is the size of the length and the CRC-32C, both little-endian, before each section.
+const sectionHeaderSize = 8
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Store holds the index of one model in files. It keeps nothing in memory and is safe for concurrent use.
+// A file that fails its checksum is removed, and then recomputed like any absent one.
+type Store struct {
+	*Rules
+	directory string
+}
+
+// NewStore returns the store of rules.Model under root, which several models may share.
+func NewStore(root string, rules *Rules) *Store {
+	return &Store{rules, filepath.Join(root, fmt.Sprintf("%s-%d", rules.Model.Version(), formatVersion))}
+}
+
+// getPath groups files into one directory per hour.
+func (s *Store) getPath(start int64, category string) string {
+	return filepath.Join(s.directory, category, strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
+}
+
+func (s *Store) getBlockPath(block Block) string { return s.getPath(block.Range().Start, "blocks") }
+
+// WriteBlock replaces the stored content of a block.
+func (s *Store) WriteBlock(content *Content) error {
+	return writeSections(s.getBlockPath(content.Block), encodeContent(content)...)
+}
+
+// ReadDependencies returns the dependencies of block, or an error if it is not stored.
+func (s *Store) ReadDependencies(block Block) (dependencies []Dependency, err error) {
+	err = readSections(s.getBlockPath(block), func(file *sectionReader) error {
+		section, err := file.readSection(nil)
+		if err == nil {
+			dependencies, err = decodeDependencies(section, block)
+		}
+		return err
+	})
+	return dependencies, err
+}
+
+// ListBlocks yields those of blocks that are stored, with their dependencies. It lists each directory once.
+func (s *Store) ListBlocks(blocks []Block) iter.Seq2[Block, []Dependency] {
+	return func(yield func(Block, []Dependency) bool) {
+		listed := map[string]bool{} // directories and files
+		for _, block := range blocks {
+			path := s.getBlockPath(block)
+			if directory := filepath.Dir(path); !listed[directory] {
+				listed[directory] = true
+				files, _ := os.ReadDir(directory) // an absent directory holds no block
+				for _, file := range files {
+					listed[filepath.Join(directory, file.Name())] = true
+				}
+			}
+			if !listed[path] {
+				continue
+			}
+			if dependencies, err := s.ReadDependencies(block); err == nil && !yield(block, dependencies) {
+				return
+			}
+		}
+	}
+}
+
+// EntrySet holds entries of one slot.
+type EntrySet map[deployment.HostIndex]*Entry
+
+// WriteEntries replaces the stored entries of slot.
+func (s *Store) WriteEntries(slot placement.Slot, entries EntrySet) error {
+	var section bytes.Buffer
+	if err := gob.NewEncoder(&section).Encode(entries); err != nil {
+		return err
+	}
+	return writeSections(s.getPath(slot.Range().Start, "entries"), section.Bytes())
+}
+
+// ReadEntries returns the stored entries of slot. The result is empty if they cannot be read.
+func (s *Store) ReadEntries(slot placement.Slot) (entries EntrySet) {
+	err := readSections(s.getPath(slot.Range().Start, "entries"), func(file *sectionReader) error {
+		section, err := file.readSection(nil)
+		if err == nil {
+			err = gob.NewDecoder(bytes.NewReader(section)).Decode(&entries)
+		}
+		return err
+	})
+	if err != nil {
+		return EntrySet{}
+	}
+	return entries
+}
+
+func writeSections(path string, sections ...[]byte) error {
+	var data []byte
+	for _, section := range sections {
+		data = binary.LittleEndian.AppendUint32(data, uint32(len(section)))
+		data = append(binary.LittleEndian.AppendUint32(data, crc32.Checksum(section, checksumTable)), section...)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+type sectionReader struct{ io.LimitedReader }
+
+// readSections passes the file at path to read, and removes the file if read finds it corrupt.
+func readSections(path string, read func(*sectionReader) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		err = read(&sectionReader{io.LimitedReader{R: file, N: info.Size()}})
+	}
+	if errors.Is(err, errCorrupt) {
+		return errors.Join(fmt.Errorf("%s: %w", path, err), os.Remove(path))
+	}
+	return err
+}
+
+// readSection returns the next section, in buffer if it fits.
+func (r *sectionReader) readSection(buffer []byte) ([]byte, error) {
+	var header [sectionHeaderSize]byte
+	_, err := io.ReadFull(r, header[:])
+	length := binary.LittleEndian.Uint32(header[:])
+	if err != nil || int64(length) > r.N {
+		return nil, errCorrupt
+	}
+	section := slices.Grow(buffer[:0], int(length))[:length]
+	if _, err := io.ReadFull(r, section); err != nil || crc32.Checksum(section, checksumTable) != binary.LittleEndian.Uint32(header[4:]) {
+		return nil, errCorrupt
+	}
+	return section, nil
+}
+
+// RemoveExpired removes the files under root that were written before cutoff, and the emptied directories.
+func RemoveExpired(root string, cutoff time.Time) error {
+	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return nil // a directory that cannot be listed has been removed, or not yet created
+		}
+		if info, err := entry.Info(); err != nil || !info.ModTime().Before(cutoff) {
+			return nil
+		}
+		err = os.Remove(path)
+		_ = os.Remove(filepath.Dir(path)) // fails while the directory holds other files
+		return err
+	})
+}

@@ -1,0 +1,77 @@
+package index
+
+import (
+	"cmp"
+	"context"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/decode"
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/placement"
+	"kilntrace/internal/stitch"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
+)
+
+// BuildEntry decodes what the tap of host captured in slot. It reads no other host's packets.
+func BuildEntry(ctx context.Context, rules *Rules, source capture.Source, host deployment.HostIndex, slot placement.Slot) (*Entry, error) {
+	builder, parsed := newEntryBuilder(rules), map[timeline.Tile]*decode.Packets{}
+	var readErr error
+	readPackets := func(tile timeline.Tile) *decode.Packets {
+		if parsed[tile] == nil {
+			window, err := source.ReadWindow(ctx, rules.Model.Deployment.Hosts[host].Name, tile.Range())
+			parsed[tile], readErr = rules.decoder.ParseWindow(host, window), cmp.Or(readErr, err)
+			builder.entry.Missing = append(builder.entry.Missing, window.Missing...)
+		}
+		return parsed[tile]
+	}
+	for tile := timeline.TileAt(slot.Range().Start); tile.Range().Start < slot.Range().End && readErr == nil; tile++ {
+		builder.addTap(host, rules.decoder.DecodeTile(host, tile, readPackets))
+	}
+	builder.entry.Missing = timeline.NormalizeMissing(builder.entry.Missing)
+	return builder.finishEntry(), readErr
+}
+
+func (b *entryBuilder) addTap(host deployment.HostIndex, tap *decode.Tap) {
+	for index := range tap.Events {
+		if event := &tap.Events[index]; event.Origin == wire.Lost {
+			b.addHole(Hole{timeline.Range{Start: event.Time, End: event.Time + 1}, event.Peer, event.Outbound})
+		} else {
+			b.addMessage(newRecord(host, &event.Message), event.Kind, event.Failure)
+		}
+	}
+	for _, hole := range tap.Holes {
+		b.addHole(Hole{hole.Span, hole.Peer, hole.Outbound})
+	}
+	for _, signal := range tap.Signals {
+		if signal.Kind == decode.Reset || signal.Kind == decode.Disconnect {
+			b.entry.Resets = append(b.entry.Resets, newRecord(host, &wire.Message{
+				ID: wire.ID{Flow: signal.Flow}, Time: signal.Time, Peer: signal.Peer, Outbound: signal.Outbound,
+				Type: wire.UnknownType, From: deployment.UnknownComponent, To: deployment.UnknownComponent,
+			}))
+		}
+	}
+}
+
+func (b *entryBuilder) addHole(hole Hole) {
+	b.entry.HoleCount++
+	b.entry.Holes = append(b.entry.Holes, hole)
+}
+
+func newRecord(host deployment.HostIndex, message *wire.Message) Record {
+	return Record{
+		Key: stitch.NewLocator(host, message).Hash, PairKey: computePairKey(message), Time: message.Time,
+		Host: host, Peer: message.Peer, From: message.From, To: message.To, Outbound: message.Outbound,
+		Type: message.Type, Fields: message.Fields, CallType: wire.UnknownType,
+	}
+}
+
+// computePairKey mixes the caller, the callee and the call id.
+func computePairKey(message *wire.Message) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	caller, callee := message.From, message.To
+	if message.Kind == wire.KindReply {
+		caller, callee = callee, caller
+	}
+	return (uint64(uint32(caller))<<32|uint64(uint32(callee)))*multiplier + message.CallID
+}

@@ -1,0 +1,139 @@
+package search
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/segment"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wait"
+)
+
+const (
+	// settleDelay is how long a block must have received no segment before it is built.
+	settleDelay = 5 * time.Second
+	// sweepInterval is the period of expiry, and of the search for blocks that no collector holds.
+	sweepInterval = 5 * time.Minute
+	pollInterval  = 500 * time.Millisecond
+	// maxQueuedBlocks bounds the queue. A block that does not fit is built when a search needs it.
+	maxQueuedBlocks = 50_000
+	// backgroundCPUShare is the share of the machine's cores that background decoding may use, up to one core.
+	backgroundCPUShare = 0.1
+)
+
+// throttle limits the share of time that one goroutine at a time spends working.
+type throttle struct{ resumeAt time.Time }
+
+// beginWork waits until the previous work has been followed by enough idle time.
+func (t *throttle) beginWork(ctx context.Context) (endWork func()) {
+	wait.Sleep(ctx, time.Until(t.resumeAt))
+	start := time.Now()
+	return func() {
+		dutyCycle := min(1, backgroundCPUShare*float64(runtime.GOMAXPROCS(0)))
+		t.resumeAt = start.Add(time.Duration(float64(time.Since(start)) / dutyCycle))
+	}
+}
+
+// blockQueue holds the blocks that await a background build, with the time at which each is due.
+type blockQueue struct {
+	mutex    sync.Mutex
+	dueTimes map[index.Block]time.Time
+}
+
+func (q *blockQueue) scheduleBlock(block index.Block, delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.dueTimes) < maxQueuedBlocks {
+		q.dueTimes[block] = time.Now().Add(delay)
+	}
+}
+
+// takeLatestDue removes the latest block that is due, so that a backlog never delays live data.
+func (q *blockQueue) takeLatestDue() (latest index.Block, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	latest, now := math.MinInt64, time.Now()
+	for block, due := range q.dueTimes {
+		if block > latest && !due.After(now) {
+			latest, found = block, true
+		}
+	}
+	delete(q.dueTimes, latest)
+	return latest, found
+}
+
+// CountQueuedBlocks returns the number of blocks that await a background build.
+func (s *Service) CountQueuedBlocks() int {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	return len(s.queue.dueTimes)
+}
+
+// NotifyStored schedules the block of a segment that this collector has taken from an agent.
+func (s *Service) NotifyStored(header segment.Header, first bool) {
+	if first {
+		s.queue.scheduleBlock(index.BlockAt(header.Range.Start), settleDelay)
+	}
+}
+
+// RunIndexer builds queued blocks until the service stops. Unless retention is 0, it also removes older
+// files, and rebuilds the blocks that the cluster has lost.
+func (s *Service) RunIndexer(retention time.Duration) {
+	ctx, nextSweep := s.lifetime, time.Now().Add(sweepInterval)
+	for ctx.Err() == nil {
+		if retention > 0 && time.Now().After(nextSweep) {
+			s.sweepIndex(ctx, retention)
+			nextSweep = time.Now().Add(sweepInterval)
+		}
+		if block, found := s.queue.takeLatestDue(); found {
+			s.indexBlock(ctx, block)
+		} else {
+			wait.Sleep(ctx, pollInterval)
+		}
+	}
+}
+
+func (s *Service) indexBlock(ctx context.Context, block index.Block) {
+	store, err := s.findStore("", block.Range().End-1)
+	if err != nil {
+		return // no model applies yet; a later sweep or search builds the block
+	}
+	stored, err := task{s, store, true}.requestBlock(ctx, block)
+	if err != nil {
+		s.logBuildFailure(ctx, block, err)
+	}
+	// A call that is still open is decided only once the longest activation has passed.
+	remaining := time.Until(time.Unix(0, block.Range().End+store.Model.Parameters.MaxActivation))
+	if remaining > 0 && slices.ContainsFunc(stored.Dependencies, func(dependency index.Dependency) bool { return dependency.Reason == timeline.NotFlushed }) {
+		s.queue.scheduleBlock(block, remaining+settleDelay)
+	}
+}
+
+func (s *Service) logBuildFailure(ctx context.Context, block index.Block, err error) {
+	if ctx.Err() == nil {
+		s.node.Logger().Warn("cannot build search index block", "start", time.Unix(0, block.Range().Start), "error", err)
+	}
+}
+
+// sweepIndex removes expired files, and schedules the blocks that this collector owns and none holds.
+func (s *Service) sweepIndex(ctx context.Context, retention time.Duration) {
+	now := time.Now()
+	if err := index.RemoveExpired(s.getDirectory(), now.Add(-retention)); err != nil {
+		s.node.Logger().Warn("cannot remove expired search index files", "error", err)
+	}
+	span := timeline.Range{Start: now.Add(-retention).UnixNano(), End: now.Add(-time.Minute).UnixNano()}
+	parts, _ := s.splitByModel("", listCapturedBlocks(s.node.GetExtents(ctx), span)) // without a model there is no index
+	for _, part := range parts {
+		stored := part.locateBlocks(ctx, part.blocks)
+		for _, block := range part.blocks {
+			if _, found := stored[block]; !found && s.findBlockOwner(block).ID == s.node.Self().ID {
+				s.queue.scheduleBlock(block, 0)
+			}
+		}
+	}
+}

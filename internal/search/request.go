@@ -1,0 +1,142 @@
+package search
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/url"
+	"strconv"
+	"time"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/timespec"
+)
+
+// The limits of a search.
+const (
+	DefaultLimit = 50
+	MaxLimit     = 10_000
+	MaxWindow    = 31 * 24 * time.Hour
+)
+
+const (
+	defaultWindow  = int64(time.Hour)
+	maxBucketCount = 150
+	// edgeTolerance is the difference up to which two captures count as starting, or ending, together.
+	edgeTolerance = int64(time.Second)
+)
+
+// Request is a search as the user typed it.
+type Request struct {
+	timespec.Window // by default, the last hour of the captures
+	index.Filter
+	ModelVersion string // by default, the model that applies at each time
+	Cursor       string // Result.NextCursor of the previous page
+	Limit        int    // 0 is DefaultLimit
+}
+
+func (r *Request) mapParameters() map[string]*string {
+	return map[string]*string{
+		"start": &r.Start, "end": &r.End, "around": &r.Around, "radius": &r.Radius, "since": &r.Since, "timezone": &r.Timezone,
+		"kind": &r.Kinds, "host": &r.Host, "component": &r.Component, "type": &r.Type,
+		"model_version": &r.ModelVersion, "cursor": &r.Cursor,
+	}
+}
+
+// ParseRequest reads a request from URL parameters. An unknown or repeated parameter is an error.
+func ParseRequest(parameters url.Values) (request Request, err error) {
+	targets := request.mapParameters()
+	for name, values := range parameters {
+		switch {
+		case name == "field":
+			request.Fields = values
+		case len(values) != 1:
+			return request, input.Errorf("parameter %q is given %d times", name, len(values))
+		case name == "limit":
+			if request.Limit, err = strconv.Atoi(values[0]); err != nil {
+				return request, input.Errorf("parameter limit: %q is not an integer", values[0])
+			}
+		case targets[name] == nil:
+			return request, input.Errorf("unknown parameter %q", name)
+		default:
+			*targets[name] = values[0]
+		}
+	}
+	return request, nil
+}
+
+// Encode returns the query string that ParseRequest reads.
+func (r Request) Encode() string {
+	parameters := url.Values{"field": r.Fields, "limit": {strconv.Itoa(r.Limit)}}
+	for name, value := range r.mapParameters() {
+		if *value != "" {
+			parameters.Set(name, *value)
+		}
+	}
+	return parameters.Encode()
+}
+
+// buildScan asks for one finding more than the limit, which shows whether another page follows.
+func (r *Request) buildScan(extents map[string]timeline.Range, reference time.Time) (scan *index.Scan, err error) {
+	if r.Limit < 0 || r.Limit > MaxLimit {
+		return nil, input.Errorf("limit %d is outside 1 to %d", r.Limit, MaxLimit)
+	}
+	scan = &index.Scan{Filter: r.Filter, Limit: cmp.Or(r.Limit, DefaultLimit) + 1, Span: chooseDefaultWindow(extents, reference)}
+	if r.IsSet() {
+		if scan.Span, _, err = r.Resolve(reference); err != nil {
+			return nil, err
+		}
+	}
+	scan.Span.Start = max(scan.Span.Start, 0)
+	length := time.Duration(scan.Span.End - scan.Span.Start)
+	if length > MaxWindow {
+		return nil, input.Errorf("a window of %s exceeds the search limit of %s", length, MaxWindow)
+	}
+	scan.BucketLength = chooseBucketLength(length)
+	if r.Cursor != "" {
+		if _, err := fmt.Sscanf(r.Cursor, cursorFormat, &scan.After.Time, &scan.After.Key, &scan.After.Kind); err != nil {
+			return nil, input.Errorf("cursor %q is not one that a search returned", r.Cursor)
+		}
+	}
+	return scan, nil
+}
+
+const cursorFormat = "%x-%x-%d"
+
+func formatCursor(position index.Position) string {
+	return fmt.Sprintf(cursorFormat, position.Time, position.Key, position.Kind)
+}
+
+// chooseDefaultWindow returns the last hour of the captures, without the ragged edges at which only some
+// of them have started or ended.
+func chooseDefaultWindow(extents map[string]timeline.Range, reference time.Time) timeline.Range {
+	if len(extents) == 0 {
+		return timeline.Range{Start: reference.UnixNano() - defaultWindow, End: reference.UnixNano()}
+	}
+	outer := timeline.Range{Start: math.MaxInt64}
+	for _, extent := range extents {
+		outer = timeline.Range{Start: min(outer.Start, extent.Start), End: max(outer.End, extent.End)}
+	}
+	inner, tolerance := outer, min(edgeTolerance, (outer.End-outer.Start)/20)
+	for _, extent := range extents {
+		if extent.Start-outer.Start <= tolerance {
+			inner.Start = max(inner.Start, extent.Start)
+		}
+		if outer.End-extent.End <= tolerance {
+			inner.End = min(inner.End, extent.End)
+		}
+	}
+	return timeline.Range{Start: max(inner.Start, inner.End-defaultWindow), End: inner.End}
+}
+
+// chooseBucketLength returns a round length. From ten seconds up it is a multiple of index.BlockLength.
+func chooseBucketLength(window time.Duration) int64 {
+	for _, milliseconds := range []time.Duration{1, 2, 5, 10, 20, 50, 100, 200, 500, 1e3, 2e3, 5e3, 10e3, 30e3, 60e3, 120e3, 300e3, 600e3, 1800e3} {
+		if length := milliseconds * time.Millisecond; window <= maxBucketCount*length {
+			return int64(length)
+		}
+	}
+	return int64((window/maxBucketCount + time.Hour).Truncate(time.Hour))
+}

@@ -1,0 +1,176 @@
+package search
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/trace"
+)
+
+// maxComponentCounts limits Result.Components.
+const maxComponentCounts = 50
+
+// Result is the outcome of a search. Its counts cover the whole window, and Findings one page of it.
+type Result struct {
+	ModelVersion string           `json:"model_version"` // at the end of the window
+	Status       trace.Status     `json:"status"`
+	Start        trace.Time       `json:"start"`
+	End          trace.Time       `json:"end"`
+	Missing      []trace.Missing  `json:"missing"`
+	Total        int64            `json:"total"`
+	Types        []TypeCount      `json:"types"`      // largest first
+	Components   []ComponentCount `json:"components"` // largest first; see index.Group
+	Findings     []Finding        `json:"findings"`   // earliest first
+	NextCursor   string           `json:"next_cursor,omitempty"`
+	Histogram    Histogram        `json:"histogram"`
+	Hosts        []HostTraffic    `json:"hosts"`
+}
+
+// Finding is one failure, timeout, unanswered call, reset or stopped periodic message.
+type Finding struct {
+	Trace      string            `json:"trace,omitempty"` // opens the message's trace; a reset has none
+	Time       trace.Time        `json:"time"`            // raw, on the clock of Host
+	Host       string            `json:"host"`            // whose tap saw it
+	Kind       string            `json:"kind"`
+	Type       string            `json:"type"`
+	From       string            `json:"from"` // a host, if the wire names no component
+	To         string            `json:"to"`
+	Fields     map[string]any    `json:"fields,omitempty"` // of a reply, including those of its call
+	ValueNames map[string]string `json:"value_names,omitempty"`
+	DurationNS int64             `json:"duration_ns,omitempty"` // see index.Kind
+
+	position index.Position
+}
+
+// TypeCount counts the findings of one kind and message type.
+type TypeCount struct {
+	Kind  string `json:"kind"`
+	Type  string `json:"type"`
+	Count int64  `json:"count"`
+}
+
+// ComponentCount counts the findings that one component is responsible for.
+type ComponentCount struct {
+	Component string `json:"component"`
+	Count     int64  `json:"count"`
+}
+
+// Histogram counts findings over time.
+type Histogram struct {
+	Start    trace.Time         `json:"start"`
+	BucketNS int64              `json:"bucket_ns"`
+	Counts   map[string][]int64 `json:"counts"` // by kind, for the kinds that occur
+}
+
+// HostTraffic is what one tap saw in the blocks that overlap the window, whatever the filters.
+type HostTraffic struct {
+	Host         string     `json:"host"`
+	MessageCount int64      `json:"message_count"`
+	HoleCount    int64      `json:"hole_count"`
+	LastMessage  trace.Time `json:"last_message,omitzero"` // the last that the host sent
+}
+
+// resultBuilder merges the tallies of several models by name.
+type resultBuilder struct {
+	scan       *index.Scan
+	result     Result
+	types      map[TypeCount]int64
+	components map[string]int64
+	traffic    map[string]index.Traffic
+	missing    []timeline.Missing
+	scanned    []timeline.Range
+}
+
+func newResultBuilder(scan *index.Scan, modelVersion string) *resultBuilder {
+	histogramStart := trace.Time(scan.Span.Start - scan.Span.Start%scan.BucketLength)
+	return &resultBuilder{
+		scan: scan, types: map[TypeCount]int64{}, components: map[string]int64{}, traffic: map[string]index.Traffic{},
+		result: Result{
+			ModelVersion: modelVersion, Status: trace.Complete, Start: trace.Time(scan.Span.Start), End: trace.Time(scan.Span.End),
+			Types: []TypeCount{}, Components: []ComponentCount{}, Findings: []Finding{}, Hosts: []HostTraffic{},
+			Histogram: Histogram{histogramStart, scan.BucketLength, map[string][]int64{}},
+		},
+	}
+}
+
+// addPart adds the tally of the scanned blocks. Parts are added in time order.
+func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[index.Block]storedBlock) {
+	for block, stored := range scanned {
+		span := block.Range().Intersect(b.scan.Span)
+		b.scanned = append(b.scanned, span)
+		for _, dependency := range stored.Dependencies {
+			dependency.Range = dependency.Intersect(span)
+			b.missing = append(b.missing, dependency.Missing)
+		}
+	}
+	for group, count := range tally.Groups {
+		b.result.Total += count
+		b.types[TypeCount{Kind: group.Kind.String(), Type: getType(m, group.Type).Name}] += count
+		if group.Component >= 0 {
+			b.components[m.Deployment.Components[group.Component].Name] += count
+		}
+	}
+	for host, traffic := range tally.Traffic {
+		name := m.Deployment.Hosts[host].Name
+		traffic.Add(b.traffic[name])
+		b.traffic[name] = traffic
+	}
+	for position := range tally.Findings {
+		b.result.Findings = append(b.result.Findings, describeFinding(m, &tally.Findings[position]))
+	}
+	b.addBuckets(tally)
+}
+
+func (b *resultBuilder) addBuckets(tally *index.Tally) {
+	series := b.result.Histogram.Counts
+	for bucket, counts := range tally.Buckets {
+		for kind, name := range index.KindNames {
+			if counts[kind] == 0 {
+				continue
+			}
+			if series[name] == nil {
+				series[name] = make([]int64, len(tally.Buckets))
+			}
+			series[name][bucket] += counts[kind]
+		}
+	}
+}
+
+// buildResult names every instant that is neither scanned nor uncaptured as not indexed.
+func (b *resultBuilder) buildResult(uncaptured []timeline.Missing) *Result {
+	result := &b.result
+	for _, missing := range uncaptured {
+		b.missing, b.scanned = append(b.missing, missing), append(b.scanned, missing.Range)
+	}
+	for _, span := range timeline.SubtractRanges([]timeline.Range{b.scan.Span}, b.scanned) {
+		b.missing = append(b.missing, timeline.Missing{Host: AllHosts, Range: span, Reason: NotIndexed})
+	}
+	if result.Missing = trace.ConvertMissing(timeline.NormalizeMissing(b.missing)); len(result.Missing) > 0 {
+		result.Status = trace.Partial
+	}
+	if pageLength := b.scan.Limit - 1; len(result.Findings) > pageLength {
+		result.Findings = result.Findings[:pageLength]
+		result.NextCursor = formatCursor(result.Findings[pageLength-1].position)
+	}
+	for entry, count := range b.types {
+		result.Types = append(result.Types, TypeCount{entry.Kind, entry.Type, count})
+	}
+	slices.SortFunc(result.Types, func(a, b TypeCount) int {
+		return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Kind, b.Kind))
+	})
+	for _, name := range slices.Sorted(maps.Keys(b.components)) {
+		result.Components = append(result.Components, ComponentCount{name, b.components[name]})
+	}
+	slices.SortStableFunc(result.Components, func(a, b ComponentCount) int { return cmp.Compare(b.Count, a.Count) })
+	result.Components = result.Components[:min(len(result.Components), maxComponentCounts)]
+	for _, name := range slices.Sorted(maps.Keys(b.traffic)) {
+		if traffic := b.traffic[name]; traffic != (index.Traffic{}) {
+			result.Hosts = append(result.Hosts, HostTraffic{name, traffic.MessageCount, traffic.HoleCount, trace.Time(traffic.LastMessage)})
+		}
+	}
+	return result
+}

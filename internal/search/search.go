@@ -1,0 +1,116 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/hedge"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/timeline"
+)
+
+// NotIndexed is the reason of a range whose block could not be built or scanned in time.
+const NotIndexed timeline.Reason = "not_indexed"
+
+// AllHosts is the host of a missing range that applies to every host.
+const AllHosts = "*"
+
+// Search runs request. If ctx has a deadline, it builds absent blocks for at most two thirds of the
+// remaining time. progress, which may be nil, receives the number of blocks built.
+func (s *Service) Search(ctx context.Context, request Request, progress func(done, total int)) (*Result, error) {
+	if err := s.searches.Acquire(ctx, 1); err != nil {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "%d other searches are running: %v", maxConcurrentSearches, err)
+	}
+	defer s.searches.Release(1)
+	if err := s.node.SyncCatalog(ctx); err != nil {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog is not current: %v", err)
+	}
+	extents := s.node.GetExtents(ctx)
+	scan, err := request.buildScan(extents, s.GetReferenceTime())
+	if err != nil {
+		return nil, err
+	}
+	latest, err := s.findStore(request.ModelVersion, scan.Span.End-1)
+	if err != nil {
+		return nil, err
+	}
+	blocks := listCapturedBlocks(extents, scan.Span)
+	parts, err := s.splitByModel(request.ModelVersion, blocks)
+	if err := cmp.Or(scan.Filter.Validate(latest.Model), err); err != nil {
+		return nil, err
+	}
+	buildCtx, cancel := shortenDeadline(ctx)
+	defer cancel()
+	builder := newResultBuilder(scan, latest.Model.Version())
+	for _, part := range parts {
+		located, err := part.prepareBlocks(buildCtx, extents, progress)
+		if err != nil {
+			return nil, err
+		}
+		builder.addPart(part.store.Model, part.gatherTally(ctx, scan, located), located)
+	}
+	if ctx.Err() == context.Canceled {
+		return nil, ctx.Err()
+	}
+	return builder.buildResult(s.listUncaptured(ctx, scan.Span, blocks, extents)), nil
+}
+
+func shortenDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, found := ctx.Deadline(); found {
+		return context.WithTimeout(ctx, time.Until(deadline)*2/3)
+	}
+	return context.WithCancel(ctx)
+}
+
+// listUncaptured returns the parts of span outside blocks, in which no host has a capture.
+func (s *Service) listUncaptured(ctx context.Context, span timeline.Range, blocks []index.Block, extents map[string]timeline.Range) []timeline.Missing {
+	var captured []timeline.Range
+	for _, block := range blocks {
+		captured = append(captured, block.Range())
+	}
+	var missing []timeline.Missing
+	for _, uncaptured := range timeline.SubtractRanges([]timeline.Range{span}, captured) {
+		reason := timeline.NotCaptured
+		if hosts := slices.Sorted(maps.Keys(extents)); len(hosts) > 0 {
+			latestHost := slices.MaxFunc(hosts, func(a, b string) int { return cmp.Compare(extents[a].End, extents[b].End) })
+			reason = cmp.Or(s.probeCoverage(ctx, latestHost, uncaptured.End-1), timeline.NotFlushed)
+		}
+		missing = append(missing, timeline.Missing{Host: AllHosts, Range: uncaptured, Reason: reason})
+	}
+	return missing
+}
+
+type scanRequest struct {
+	Scan   *index.Scan
+	Blocks []index.Block
+}
+
+func (t task) scanBlocks(ctx context.Context, request scanRequest) (*index.Tally, error) {
+	return t.store.ScanBlocks(ctx, request.Scan, request.Blocks)
+}
+
+// gatherTally has each block scanned by its holder, and deletes from located those that were not scanned.
+func (t task) gatherTally(ctx context.Context, scan *index.Scan, located map[index.Block]storedBlock) *index.Tally {
+	unscanned := map[api.Member][]index.Block{}
+	for _, block := range slices.Sorted(maps.Keys(located)) {
+		unscanned[located[block].Holder] = append(unscanned[located[block].Holder], block)
+	}
+	tally, assigned := t.store.NewTally(scan), maps.Clone(unscanned)
+	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(assigned)), func(holder api.Member) (*index.Tally, error) {
+		return callMember(ctx, t, holder, scanPath, task.scanBlocks, scanRequest{scan, assigned[holder]})
+	}) {
+		if result.Err == nil {
+			tally.Add(result.Value, scan.Limit)
+			unscanned[result.Target] = result.Value.AbsentBlocks
+		}
+	}
+	for _, block := range slices.Concat(slices.Collect(maps.Values(unscanned))...) {
+		delete(located, block)
+	}
+	return tally
+}

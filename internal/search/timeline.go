@@ -1,0 +1,139 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/input"
+	"kilntrace/internal/render"
+	"kilntrace/internal/trace"
+)
+
+// DefaultTimelineRadius is the half-width of a timeline given by Around alone.
+const DefaultTimelineRadius = "2s"
+
+// Timeline is the requests that carried some field values to one component. One may have changed the state
+// that another met, as by taking a lock, but no message proves it: they are related, not causal.
+type Timeline struct {
+	ModelVersion string           `json:"model_version"`
+	Status       trace.Status     `json:"status"`
+	Start        trace.Time       `json:"start"`
+	End          trace.Time       `json:"end"`
+	Missing      []trace.Missing  `json:"missing"`
+	Component    string           `json:"component"`
+	Relation     string           `json:"relation"` // always "related"
+	Requests     []RelatedRequest `json:"requests"` // earliest first
+}
+
+// RelatedRequest is the steps of one trace that the component sent or received.
+type RelatedRequest struct {
+	Trace string       `json:"trace"`
+	Steps []trace.Step `json:"steps"`
+}
+
+// BuildTimeline uses the window, the component, the fields and the type of request. It selects on the
+// component's host, because the component itself may receive only hidden messages.
+func (s *Service) BuildTimeline(ctx context.Context, request Request, explain api.ExplainFunc) (*Timeline, error) {
+	if request.Component == "" || len(request.Fields) == 0 {
+		return nil, input.Errorf("a timeline needs a component and at least one field")
+	}
+	request.Radius = cmp.Or(request.Radius, DefaultTimelineRadius)
+	span, _, err := request.Resolve(s.GetReferenceTime())
+	if err != nil {
+		return nil, err
+	}
+	m, err := s.node.FindModel(request.ModelVersion, span.Start)
+	if err != nil {
+		return nil, err
+	}
+	component, found := m.Deployment.FindComponent(request.Component)
+	if !found {
+		return nil, input.Errorf("component %q is not in the deployment", request.Component)
+	}
+	query := trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Host: m.Deployment.Components[component].Host, Type: request.Type}
+	if query.Fields, err = trace.ParseFields(request.Fields); err != nil {
+		return nil, err
+	}
+	answer, err := explain(ctx, query, request.ModelVersion)
+	if err != nil {
+		return nil, err
+	}
+	if answer.Status == trace.Refused {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "%s", answer.Reason)
+	}
+	return &Timeline{
+		ModelVersion: answer.ModelVersion, Status: answer.Status, Start: query.Start, End: query.End, Missing: answer.Missing,
+		Component: request.Component, Relation: "related", Requests: listRelatedRequests(answer, request.Component),
+	}, nil
+}
+
+func listRelatedRequests(answer *trace.Answer, component string) []RelatedRequest {
+	compareSendTimes := func(a, b trace.Step) int { return cmp.Compare(a.SendTime, b.SendTime) }
+	requests := []RelatedRequest{}
+	for _, current := range answer.Traces {
+		steps := slices.DeleteFunc(slices.Clone(current.Steps), func(step trace.Step) bool { return step.From != component && step.To != component })
+		if slices.SortStableFunc(steps, compareSendTimes); len(steps) > 0 {
+			requests = append(requests, RelatedRequest{current.ID, steps})
+		}
+	}
+	slices.SortStableFunc(requests, func(a, b RelatedRequest) int { return compareSendTimes(a.Steps[0], b.Steps[0]) })
+	return requests
+}
+
+// WriteTimeline writes one line for each call or event that the component received, with its reply.
+func WriteTimeline(output io.Writer, result *Timeline, options render.Options) error {
+	if err := render.WriteMissing(output, result.Missing, options); err != nil {
+		return err
+	}
+	type line struct {
+		time trace.Time
+		text string
+	}
+	var lines []line
+	for _, request := range result.Requests {
+		for index, step := range request.Steps {
+			if index == 0 || step.To == result.Component && step.Kind != "reply" {
+				lines = append(lines, line{step.SendTime, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", render.FormatTime(step.SendTime, options.Location),
+					render.Escape(request.Trace), render.Escape(step.From), formatStep(step), formatReply(step, request.Steps))})
+			}
+		}
+	}
+	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.time, b.time) })
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "TIME\tTRACE\tFROM\tREQUEST\tRESULT")
+	for _, current := range lines {
+		fmt.Fprintln(table, current.text)
+	}
+	fmt.Fprintf(table, "\n%s through %s (● observed, ○ inferred).\nRelated, not causal: they share a field value, and no message links one to another.\n",
+		render.FormatCount(len(result.Requests), "trace"), render.Escape(result.Component))
+	return table.Flush()
+}
+
+func formatStep(step trace.Step) string {
+	marker := "● "
+	if step.Label == trace.Inferred {
+		marker = "○ "
+	}
+	return strings.TrimSpace(marker + render.Escape(step.Type) + " " + render.FormatFields(step.Fields, step.ValueNames))
+}
+
+func formatReply(call trace.Step, steps []trace.Step) string {
+	for _, reply := range steps {
+		if reply.Kind == "reply" && reply.Parent != nil && *reply.Parent == call.ID {
+			text := fmt.Sprint(formatStep(reply), " after ", time.Duration(reply.SendTime-call.SendTime).Round(10*time.Microsecond))
+			if reply.Failure || call.Failure {
+				text += " ✗ " + render.Escape(cmp.Or(call.Outcome, "failure"))
+			}
+			return text
+		}
+	}
+	return render.Escape(cmp.Or(call.Outcome, "-"))
+}
