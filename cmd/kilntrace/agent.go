@@ -25,7 +25,7 @@ import (
 
 // liveAgentThreadCount bounds the CPU that capturing takes from the application, and saves the runtime
 // from waking a garbage collection worker on every core (journal/agent.md).
-const liveAgentThreadCount = 2
+const liveAgentThreadCount = 1
 
 type agentFlags struct {
 	host, readPath, spoolDirectory    string
@@ -147,7 +147,7 @@ func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) 
 	if err := cmp.Or(spoolError, bufferError, portsError); err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), liveAgentThreadCount))
+	runtime.GOMAXPROCS(liveAgentThreadCount)
 	f.tap.BufferSize, f.tap.Filter.Ports = int(bufferSize), ports
 	directory, err := spool.LockDirectory(f.spoolDirectory)
 	if err != nil {

@@ -24,8 +24,8 @@ const (
 	ringBlockSize = 128 << 10
 	// ringBlockTimeout is the age at which the kernel hands over a partly filled block. At low rates
 	// the ring therefore bridges a pause of this long per block.
-	ringBlockTimeout = 50 * time.Millisecond
-	idleReadTimeout  = 2 * ringBlockTimeout
+	ringBlockTimeout = 100 * time.Millisecond
+	idleReadTimeout  = ringBlockTimeout * 3 / 2
 	minRingBlocks    = 4
 	vlanTagSize      = 4
 	macAddressSize   = 6
