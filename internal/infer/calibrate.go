@@ -22,12 +22,10 @@ const (
 func (p *problem) calibrate() bool {
 	var all []*lattice.Timing
 	byComponent := make([][]*lattice.Timing, len(p.builder.Conditions))
-	for run := range p.roots {
-		for _, edge := range p.assignment.Lattices[run].Path {
-			if label := p.labels[run][edge]; label != nil && label.Timing.IsExact() {
-				component := p.findComponent(label)
-				all, byComponent[component] = append(all, &label.Timing), append(byComponent[component], &label.Timing)
-			}
+	for label := range p.iterateChosenLabels() {
+		if label.Timing.IsExact() {
+			component := p.findComponent(label)
+			all, byComponent[component] = append(all, &label.Timing), append(byComponent[component], &label.Timing)
 		}
 	}
 	if len(all) < minCalibrationSamples {

@@ -36,7 +36,12 @@ func (p *problem) scoreRun(members []*wire.Event) float64 {
 			p.addRoots(int32(index), math.MinInt32)
 		}
 	}
-	p.builder.Preference = func(event int32) logspace.Score { return min(p.assignment.Events[event].Price, 0) }
+	p.builder.Preference = func(event int32) logspace.Score {
+		if p.assignment.Events[event].Price < 0 {
+			return logspace.Impossible
+		}
+		return 0
+	}
 	best := math.Inf(-1)
 	for _, root := range p.roots {
 		built, labels := p.builder.Build(root)

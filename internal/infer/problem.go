@@ -31,7 +31,9 @@ type problem struct {
 	assignment assign.Problem
 	roots      []lattice.Root
 	labels     [][]*lattice.Label
-	moves      []move // scratch
+	// widened holds the triggers and unexplained events for which lattices were rebuilt.
+	widened map[int32]bool
+	moves   []move // scratch
 }
 
 // load indexes the events of a scope and lists the runs that can be active in its contested range.

@@ -160,6 +160,9 @@ func (p *problem) extractDraft(run int, target *draft) {
 				if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil {
 					next.outcome = outcome.Type
 				}
+				if label.Outcome == program.Timeout && (next.reply == nil || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
+					next.outcome = program.Timeout // assumed, since the call outlasts the run's reply
+				}
 			}
 			moves = append(moves, next)
 		}

@@ -28,10 +28,10 @@ func FromNanoseconds(nanoseconds int64) Ticks {
 // Nanoseconds is the inverse of FromNanoseconds.
 func (t Ticks) Nanoseconds() int64 { return int64(t) << tickShift }
 
-// The axis has 8 bins per doubling of |t| + 16 µs, from -0.25 ms to 68 s. Negative delays occur because
+// The axis has 8 bins per doubling of |t| + 16 µs, from -4 ms to 68 s. Negative delays occur because
 // packets of different flows can reach the tap in another order than they were sent.
 const (
-	negativeBins = 32
+	negativeBins = 64
 	binCount     = negativeBins + 176
 	axisOffset   = 64
 )

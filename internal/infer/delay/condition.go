@@ -49,7 +49,8 @@ func (c Condition) Neighbors() []Condition {
 var noiseDistributions = sync.OnceValue(func() (result [noiseLevels]*Distribution) {
 	for level, noise := range noises {
 		var magnitude, jitter, wait Distribution
-		magnitude.addLogLogistic(noise.jitter, 0.6, 1)
+		magnitude.addLogLogistic(noise.jitter, 0.6, 0.998)
+		magnitude.addLogLogistic(100e3, 0.8, 0.002) // held back by TCP
 		jitter.addScaled(&magnitude, -1, 0, 1)
 		wait.addAt(0, float32(1-noise.waitShare))
 		wait.addLogLogistic(noise.waitMedian, 0.8, noise.waitShare)

@@ -53,6 +53,7 @@ type Label struct {
 	// TimingScore is the part of the edge's score that Timing contributes.
 	TimingScore logspace.Score
 	Timing      Timing
+	Association Association
 }
 
 // Beam limits the states that are kept after each instruction.
@@ -75,27 +76,28 @@ type Root struct {
 type Builder struct {
 	Window *Window
 	Trie   *delay.Trie
-	// Preference, if not nil, guides the beam toward or away from an event. It is not part of the scores.
+	// Preference, if not nil, guides the beam toward or away from an event, or excludes it.
+	// It is not part of the scores.
 	Preference func(event int32) logspace.Score
 	// Conditions is indexed like Window.Host.Components.
 	Conditions []delay.Condition
 	Beam       Beam
 
-	trigger, reply int32
-	deadline       delay.Ticks
-	mayFail        bool
-	timerRate      logspace.Score // firings per tick
-	summary        *program.Summary
-	work           int
-	nodeCount      int32
-	edges          []edge
-	labels         []Label
-	callers        []registers
-	forks          []fork
-	freeLists      [][]state
-	ranking        []ranked
-	matches        []match
-	output         output
+	trigger, reply    int32
+	deadline, reorder delay.Ticks
+	mayFail           bool
+	timerRate         logspace.Score // firings per tick
+	summary           *program.Summary
+	work              int
+	nodeCount         int32
+	edges             []edge
+	labels            []Label
+	callers           []registers
+	forks             []fork
+	freeLists         [][]state
+	ranking           []ranked
+	matches           []match
+	output            output
 }
 
 // edge is an edge before compaction.
@@ -129,7 +131,10 @@ type frame struct {
 func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
-	b.nodeCount, b.work = 2, 0
+	b.nodeCount, b.work, b.reorder = 2, 0, reorderLimit
+	if b.Beam.Exhaustive {
+		b.reorder = maxReorder
+	}
 	event := &b.Window.Events[root.Event]
 	b.trigger, b.reply, b.mayFail = root.Event, event.Partner, true
 	if event.Source.Outbound {
@@ -137,7 +142,7 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	}
 	if b.reply != assign.None {
 		reply := &b.Window.Events[b.reply]
-		b.deadline = reply.Time + 2*reply.Uncertainty + reorderLimit
+		b.deadline = reply.Time + 2*reply.Uncertainty + b.reorder
 		b.mayFail = reply.Source.Failure || reply.Source.Origin == wire.Lost
 	}
 	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind {

@@ -24,12 +24,17 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 			return
 		}
 	}
+	w.groupWithin(target, senders, 60*delay.Microsecond+4*senders[0].Spread.Median)
+	w.groupWithin(target, senders, delay.Millisecond)
+}
+
+// groupWithin groups the messages that are in no burst yet and lie within radius of a leader.
+func (w *Window) groupWithin(target *stream, senders []program.Sender, radius delay.Ticks) {
 	peers := senders[0].Remote
-	radius := 80*delay.Microsecond + 4*senders[0].Spread.Median + min(2*target.maxUncertainty, delay.Millisecond/4)
 	var members []int32
 	first := 0
 	for _, leader := range target.candidates {
-		if leader.to != peers[0] {
+		if leader.to != peers[0] || w.Events[leader.event].Next != assign.None {
 			continue
 		}
 		for target.candidates[first].time < leader.time-radius {
@@ -51,10 +56,18 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 			for position, follower := range members[1:] {
 				w.Events[members[position]].Next = follower
 				w.Events[follower].IsFollower, w.Events[follower].Stream = true, -1
+				// The tap can only delay a message, so the earliest captured one gives the time of the send.
+				if best, other := &w.Events[leader.event], &w.Events[follower]; other.Uncertainty == 0 && (other.Time < best.Time || best.Uncertainty > 0) {
+					best.Time, best.Uncertainty = other.Time, 0
+				}
 			}
 		}
 	}
 	target.candidates = slices.DeleteFunc(target.candidates, func(entry candidate) bool { return w.Events[entry.event].IsFollower })
+	for index := range target.candidates {
+		target.candidates[index].time = w.Events[target.candidates[index].event].Time
+	}
+	target.sort()
 }
 
 // minSharedFidelity is how reliable a copy must be for all messages of a burst to have its value.
@@ -105,11 +118,14 @@ func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (
 
 // consumeBurst takes a state, whose clock is the time of the leader, to the end of all calls of the burst.
 // It reports whether that is possible.
-func (b *Builder) consumeBurst(s *state, call *program.Instruction, leader int32) bool {
-	end := s.clock
-	for member := leader; member != assign.None; member = b.Window.Events[member].Next {
+func (b *Builder) consumeBurst(s *state, label *Label) bool {
+	end, call := s.clock, label.Instruction
+	for member := label.Event; member != assign.None; member = b.Window.Events[member].Next {
 		event := &b.Window.Events[member]
 		switch outcome, _ := b.Window.FindOutcome(event, call); {
+		case call.AssumedTimeout != nil && s.bounded && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):
+			b.assumeTimeout(s, call, event)
+			end, label.Outcome = s.clock, program.Timeout
 		case outcome == nil && s.bounded:
 			s.addScore(undetectedLossScore)
 			continue

@@ -5,8 +5,12 @@ import (
 	"kilntrace/internal/infer/logspace"
 )
 
-// reorderLimit is how much earlier than its predecessor a sent message can reach the tap.
-const reorderLimit = 150 * delay.Microsecond
+// reorderLimit is how much earlier than its predecessor a sent message usually can reach the tap, and
+// maxReorder is the limit of an exhaustive search.
+const (
+	reorderLimit = 150 * delay.Microsecond
+	maxReorder   = 3 * delay.Millisecond
+)
 
 // front is an uncertain time: a known instant plus unobserved delays.
 type front struct {
@@ -25,6 +29,20 @@ func (c *clock) wait(duration *delay.Delay) {
 	}
 }
 
+// resembles reports whether timing could hardly tell two clocks apart. Merging such states keeps their
+// number small where many hidden paths lead to the same point.
+func (c *clock) resembles(other *clock) bool {
+	return c[0].resembles(&other[0]) && c[1].resembles(&other[1])
+}
+
+func (f *front) resembles(other *front) bool {
+	if f.anchor != other.anchor || f.chain == other.chain || f.chain == nil || other.chain == nil {
+		return f.anchor == other.anchor && f.chain == other.chain
+	}
+	a, b := f.chain.Typical, other.chain.Typical
+	return max(a-b, b-a) <= a/6
+}
+
 // estimate returns the typical time.
 func (c *clock) estimate() delay.Ticks {
 	typical := c[0].anchor + c[0].chain.Typical
@@ -35,15 +53,15 @@ func (c *clock) estimate() delay.Ticks {
 }
 
 // findEarliest returns the time before which the thread cannot send.
-func (c *clock) findEarliest() delay.Ticks {
+func (c *clock) findEarliest(reorder delay.Ticks) delay.Ticks {
 	if c[0].chain.IsAfterInbound() {
 		return c[0].anchor - 2*c[0].uncertainty
 	}
-	return c[0].anchor - 2*c[0].uncertainty - reorderLimit
+	return c[0].anchor - 2*c[0].uncertainty - reorder
 }
 
-// findRange returns the earliest time that c can have, and the limits of delay.Curve.Limits.
-func (c *clock) findRange(condition delay.Condition) (earliest, usual, latest delay.Ticks) {
+// findLimits returns the times that correspond to delay.Curve.Limits.
+func (c *clock) findLimits(condition delay.Condition) (usual, latest delay.Ticks) {
 	usual, latest = -delay.MaxTicks, -delay.MaxTicks
 	for _, next := range c {
 		if next.chain != nil {
@@ -51,7 +69,7 @@ func (c *clock) findRange(condition delay.Condition) (earliest, usual, latest de
 			usual, latest = max(usual, next.anchor+next.uncertainty+long), max(latest, next.anchor+next.uncertainty+tail)
 		}
 	}
-	return c.findEarliest(), usual, latest
+	return usual, latest
 }
 
 // computeSurvival returns the probability that c is later than time.

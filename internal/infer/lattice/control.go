@@ -93,18 +93,33 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 // fork is the progress of a parallel step or a fanout, whose branches are expanded one after another.
 type fork struct {
 	start, end clock
-	parent     int32
-	previous   wire.TypeIndex
+	forkVariables
+}
+
+type forkVariables struct {
+	parent   int32
+	previous wire.TypeIndex
 	// failedBefore holds at the fork; status and failed are accumulated over the ended branches.
 	failedBefore, failed bool
 	status               status
+}
+
+// saveFork is saveCaller for forks.
+func (b *Builder) saveFork(mark int, saved *fork) int32 {
+	for index := mark; index < len(b.forks); index++ {
+		if other := &b.forks[index]; other.end.resembles(&saved.end) && other.start.resembles(&saved.start) && other.forkVariables == saved.forkVariables {
+			return int32(index)
+		}
+	}
+	b.forks = append(b.forks, *saved)
+	return int32(len(b.forks) - 1)
 }
 
 func (b *Builder) beginFork(states []state) {
 	mark := len(b.forks)
 	for index := range states {
 		s := &states[index]
-		s.fork = intern(&b.forks, mark, &fork{start: s.clock, parent: s.fork, previous: s.previous, failedBefore: s.failed, failed: s.failed})
+		s.fork = b.saveFork(mark, &fork{start: s.clock, forkVariables: forkVariables{s.fork, s.previous, s.failed, s.failed, running}})
 	}
 }
 
@@ -118,7 +133,7 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 		progress.end.join(&s.clock, &progress.start)
 		progress.status, progress.failed = max(progress.status, s.status), progress.failed || s.failed
 		if !isLast {
-			s.fork = intern(&b.forks, mark, &progress)
+			s.fork = b.saveFork(mark, &progress)
 			s.clock, s.status, s.failed, s.previous = progress.start, running, progress.failedBefore, progress.previous
 			continue
 		}

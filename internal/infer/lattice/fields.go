@@ -162,3 +162,27 @@ func (r *registers) assignDestination(binding *program.Binding, to deployment.Co
 		r.slots[binding.Slot] = token(to + 1)
 	}
 }
+
+// Association is an instance of a function from a variable to the receiver or a field of a stream's
+// messages. Key is 0 if there is none, or if it could add no evidence.
+type Association struct {
+	Stream     int32
+	Key, Value token
+}
+
+func (r *registers) findAssociation(at *site, event *wire.Event) Association {
+	associate := func(slot program.Slot, value token) Association {
+		if slot == program.NoSlot || r.slots[slot] <= 0 || value <= 0 || carriesToken(event, r.slots[slot]) {
+			return Association{}
+		}
+		return Association{int32(at.targets.Stream), r.slots[slot], value}
+	}
+	for index := range at.instruction.Bindings {
+		if binding := &at.instruction.Bindings[index]; binding.KeySlot != program.NoSlot && binding.Field < len(event.Fields) {
+			if expected, _ := r.predict(binding); expected <= 0 {
+				return associate(binding.KeySlot, makeToken(event.Fields[binding.Field]))
+			}
+		}
+	}
+	return associate(at.instruction.Destination.KeySlot, token(event.To+1))
+}

@@ -43,7 +43,7 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 
 func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 	call := callee.call
-	entered := registers{clock: s.clock, previous: program.NoMessage, forkFailure: program.NoMessage, failed: call.Failure}
+	entered := registers{s.clock, variables{previous: program.NoMessage, forkFailure: program.NoMessage, failed: call.Failure}}
 	entered.bounded = s.bounded && call.Operation == program.Call && (call.Timeout == 0 || s.clock[0].anchor+call.Timeout > b.deadline)
 	entered.clock.wait(b.Window.Library.Transit)
 	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
@@ -52,7 +52,7 @@ func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 	if call.Operation == program.Call && call.Timeout == 0 {
 		s.clock = clock{} // the reply replaces it, so states that differ only here can merge
 	}
-	entered.caller = intern(&b.callers, mark, &s.registers)
+	entered.caller = b.saveCaller(mark, &s.registers)
 	s.registers = entered
 }
 
@@ -76,7 +76,7 @@ func (b *Builder) executeReply(f *frame, instruction *program.Instruction, state
 		return states
 	}
 	states, repeated := b.extract(states, nil, func(s *state) bool { return s.replied })
-	waitAll(states, instruction.Delay)
+	states = b.beginMessage(instruction, states)
 	if f.call == nil {
 		return b.concatenate(repeated, b.replyOnWire(f, instruction, states))
 	}
@@ -101,7 +101,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 			if lateProbability > minTimeoutProbability {
 				late, expired := *s, resumed
 				expired.expire(f.call, timeout)
-				late.caller = intern(&b.callers, mark, &expired)
+				late.caller = b.saveCaller(mark, &expired)
 				late.addScore(logspace.Log(lateProbability))
 				s.addScore(logspace.Log(1.001 - lateProbability))
 				states = append(states, late)
@@ -113,7 +113,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		if resumed.takeOutcome(outcome, outcome.Failure, resumed.clock.estimate()) {
 			passFields(&s.registers, instruction.Bindings, &resumed, outcome.Bindings)
 		}
-		s.caller = intern(&b.callers, mark, &resumed)
+		s.caller = b.saveCaller(mark, &resumed)
 	}
 	return states
 }

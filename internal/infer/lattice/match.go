@@ -47,7 +47,8 @@ func (b *Builder) findMatches(at *site, states []state) {
 			b.matchAwaited(at, s, int32(index), normalizer)
 			continue
 		}
-		earliest, usual, latest := s.clock.findRange(at.condition)
+		earliest := s.clock.findEarliest(b.reorder)
+		usual, latest := s.clock.findLimits(at.condition)
 		if s.bounded {
 			latest = min(latest, b.deadline)
 		}
@@ -57,7 +58,7 @@ func (b *Builder) findMatches(at *site, states []state) {
 			if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive {
 				break
 			}
-			if at.to != deployment.UnknownComponent && entry.to != at.to {
+			if at.to != deployment.UnknownComponent && entry.to != at.to || !b.prefer(entry.event).IsPossible() {
 				continue
 			}
 			event := &b.Window.Events[entry.event]
@@ -143,7 +144,7 @@ func (b *Builder) endsBeforeDeadline(call *Event, instruction *program.Instructi
 	if instruction.Timeout > 0 && call.Time-call.Uncertainty+instruction.Timeout-findTimeoutSlack(instruction) <= b.deadline {
 		return true
 	}
-	if call.Partner == assign.None {
+	if call.Partner == assign.None || b.Beam.Exhaustive && instruction.AssumedTimeout != nil {
 		return b.Beam.Exhaustive
 	}
 	reply := &b.Window.Events[call.Partner]

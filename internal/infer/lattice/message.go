@@ -13,6 +13,23 @@ func waitAll(states []state, duration *delay.Delay) {
 	}
 }
 
+// beginMessage adds the delay before a message. No decision can depend on the previous message any more,
+// so more states can merge.
+func (b *Builder) beginMessage(instruction *program.Instruction, states []state) []state {
+	differ := false
+	for index := range states {
+		differ = differ || states[index].previous != states[0].previous
+	}
+	if differ {
+		for index := range states {
+			states[index].previous = program.NoMessage
+		}
+		states = b.merge(states)
+	}
+	waitAll(states, instruction.Delay)
+	return states
+}
+
 // executeMessage executes a call with its cases, or a send. A step without receivers does nothing.
 func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, states []state) []state {
 	targets := &f.program.Targets[instruction.Index]
@@ -20,7 +37,7 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	if peerCount == 0 {
 		return states
 	}
-	waitAll(states, instruction.Delay)
+	states = b.beginMessage(instruction, states)
 	switch {
 	case instruction.FanoutAll && peerCount > 1:
 		states = b.sendToAll(f, instruction, states)

@@ -59,7 +59,8 @@ func (b *Builder) suspend(f *frame, instruction *program.Instruction, s *state, 
 		return false
 	}
 	label := f.newLabel(Suspend, instruction, deployment.UnknownComponent)
-	label.Earliest, label.Latest, _ = s.clock.findRange(f.condition)
+	label.Earliest = s.clock[0].anchor
+	label.Latest, _ = s.clock.findLimits(f.condition)
 	s.status = suspended
 	s.addScore(logspace.Log(float64(probability)))
 	b.advance(s, assign.None, b.addLabel(&label))
@@ -74,6 +75,7 @@ func (b *Builder) consume(at *site, s *state, found *match, forkMark int, result
 	if s.awaited == 0 {
 		label.Timing = s.clock.measure(event)
 	}
+	label.Association = s.findAssociation(at, event.Source)
 	s.awaited = 0
 	s.addScore(found.score)
 	s.assignFields(instruction.Bindings, event.Source)
@@ -82,7 +84,7 @@ func (b *Builder) consume(at *site, s *state, found *match, forkMark int, result
 	if at.to == at.targets.Remote[0] {
 		progress := b.forks[s.fork]
 		progress.start = s.clock
-		s.fork = intern(&b.forks, forkMark, &progress)
+		s.fork = b.saveFork(forkMark, &progress)
 	}
 	b.forgetUsed(at.frame, s)
 	s.sentBurst = event.Next != assign.None
@@ -96,7 +98,7 @@ func (b *Builder) consume(at *site, s *state, found *match, forkMark int, result
 	if !s.sentBurst {
 		return b.awaitReply(at, s, &label, result)
 	}
-	if b.consumeBurst(s, instruction, found.event) {
+	if b.consumeBurst(s, &label) {
 		return b.addSuccessor(result, s, label.Event, &label)
 	}
 	return result
@@ -121,6 +123,11 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 			}
 		}
 	}
+	if instruction.AssumedTimeout != nil && s.bounded && reply.Time > b.deadline {
+		b.assumeTimeout(s, instruction, call)
+		label.Outcome = program.Timeout
+		return b.addSuccessor(result, s, label.Event, label)
+	}
 	if reply.Source == nil && !s.bounded && label.Outcome != program.Timeout {
 		s.status = suspended
 		return b.addSuccessor(result, s, label.Event, label)
@@ -135,6 +142,14 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 	}
 	s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
 	return b.takeReply(instruction, s, reply, label, result)
+}
+
+// assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.
+func (b *Builder) assumeTimeout(s *state, instruction *program.Instruction, call *Event) {
+	outcome := instruction.AssumedTimeout
+	s.clock = clock{{b.Trie.AfterOutbound, (call.Time + b.deadline) / 2, max(b.deadline-call.Time, 0) / 2}}
+	s.addScore(outcome.Score)
+	s.takeOutcome(outcome, true, b.deadline)
 }
 
 var undetectedReply = wire.Event{Message: wire.Message{Type: wire.UnknownType}, Origin: wire.Lost}
@@ -192,7 +207,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	label.Event = b.reply
 	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
 	for index := range states {
-		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest() {
+		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
 			timing := s.clock.measure(reply)
 			found := match{state: int32(index), timing: timing.Score(f.condition)}
 			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply.Source)
@@ -222,7 +237,7 @@ func (b *Builder) forgetUsed(f *frame, s *state) {
 		return
 	}
 	var kept [len(s.used)]int32
-	count, earliest := 0, s.clock.findEarliest()
+	count, earliest := 0, s.clock.findEarliest(b.reorder)
 	for _, used := range s.used {
 		if used != 0 && b.Window.Events[used-1].Time+b.Window.Events[used-1].Uncertainty >= earliest {
 			kept[count] = used

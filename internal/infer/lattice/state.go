@@ -22,7 +22,12 @@ const (
 
 // registers is the state of one activation.
 type registers struct {
-	clock    clock
+	clock clock
+	variables
+}
+
+// variables holds the registers that compare exactly.
+type variables struct {
 	slots    [program.SlotCount]token
 	previous wire.TypeIndex
 	// forkFailure is the earliest failure outcome within the outermost fork, or program.NoMessage.
@@ -83,7 +88,12 @@ func (b *Builder) findExcess(states []state) logspace.Score {
 }
 
 func (s *state) hasConfiguration(other *state) bool {
-	return s.clock[0] == other.clock[0] && s.configuration == other.configuration
+	return s.clock[0].anchor == other.clock[0].anchor && s.fork == other.fork && s.caller == other.caller && s.used == other.used &&
+		s.awaited == other.awaited && s.registers.resembles(&other.registers)
+}
+
+func (r *registers) resembles(other *registers) bool {
+	return r.fork == other.fork && r.caller == other.caller && r.clock.resembles(&other.clock) && r.variables == other.variables
 }
 
 // stratumCount is the number of groups of states that the beam prunes separately.
@@ -203,13 +213,13 @@ func (b *Builder) extract(states, extracted []state, predicate func(*state) bool
 	return states[:count], extracted
 }
 
-// intern returns the index of value among the entries of table from mark on, appending it if it is absent.
-func intern[T comparable](table *[]T, mark int, value *T) int32 {
-	for index := mark; index < len(*table); index++ {
-		if (*table)[index] == *value {
+// saveCaller returns the index of saved among the callers from mark on, appending it if it is absent.
+func (b *Builder) saveCaller(mark int, saved *registers) int32 {
+	for index := mark; index < len(b.callers); index++ {
+		if b.callers[index].resembles(saved) {
 			return int32(index)
 		}
 	}
-	*table = append(*table, *value)
-	return int32(len(*table) - 1)
+	b.callers = append(b.callers, *saved)
+	return int32(len(b.callers) - 1)
 }

@@ -43,6 +43,10 @@ type stream struct {
 	rate           logspace.Score // events per tick
 }
 
+func (s *stream) sort() {
+	slices.SortFunc(s.candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.event, b.event)) })
+}
+
 // Window indexes the events that one problem can see.
 type Window struct {
 	Library *program.Library
@@ -132,7 +136,7 @@ func (w *Window) Finish(duration delay.Ticks) {
 	clear(w.valueCounts)
 	for index := range w.streams {
 		target := &w.streams[index]
-		slices.SortFunc(target.candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.event, b.event)) })
+		target.sort()
 		target.rate = logspace.Log(float64(max(len(target.candidates), 1)) / float64(duration))
 		for _, entry := range target.candidates {
 			if call := &w.Events[entry.event]; call.Source.Kind == wire.KindCall && call.Time < 0 {

@@ -108,6 +108,7 @@ func (l *Library) compileRule(rule *model.Rule) *Handler {
 		Trigger:  trigger,
 		Kind:     l.Model.Types[trigger].Kind,
 		Count:    rule.Count,
+		Mined:    rule.Mined,
 		Period:   1000 * delay.Millisecond,
 		Bindings: l.compileBindings(trigger, rule.TriggerFields),
 	}
@@ -186,6 +187,12 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 			Case:     slices.IndexFunc(step.Cases, func(c model.Case) bool { return c.When == outcome.Reply }),
 			Bindings: l.compileBindings(reply, outcome.Fields),
 		})
+	}
+	if handler.Mined && instruction.Operation == Call && step.Timeout == 0 {
+		instruction.AssumedTimeout = &Outcome{Type: Timeout, Score: -logspace.Log(float64(min(total+1, 256))), Failure: true, Case: -1}
+		if failure := slices.IndexFunc(instruction.Outcomes, func(outcome Outcome) bool { return outcome.Failure }); failure >= 0 {
+			instruction.AssumedTimeout.Case = instruction.Outcomes[failure].Case
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ type Handler struct {
 	Trigger  wire.TypeIndex
 	Kind     wire.Kind
 	Count    int
+	Mined    bool
 	Period   delay.Ticks // mean interval of a timer
 	Bindings []Binding
 	Body     []Instruction
@@ -62,6 +63,8 @@ type Instruction struct {
 	Destination Binding
 	Timeout     delay.Ticks
 	Outcomes    []Outcome
+	// AssumedTimeout is set on a mined call for which the profile shows no timeout, though it may have one.
+	AssumedTimeout *Outcome
 	// Branches holds the branches of a Choice or Parallel, the body of a Loop, or the cases of a Call.
 	Branches      [][]Instruction
 	MaxIterations int

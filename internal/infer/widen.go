@@ -1,0 +1,86 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/infer/assign"
+	"kilntrace/internal/infer/delay"
+	"kilntrace/internal/infer/lattice"
+	"kilntrace/internal/infer/logspace"
+)
+
+const (
+	// takingBias makes a wide search prefer the run's own events and unexplained ones.
+	takingBias = 6 * logspace.Bit
+	// maxSuspects is the number of runs that are searched again for one unexplained message.
+	maxSuspects = 4
+)
+
+// rebuildTroubled widens the lattices of the runs that deviate from their rule, and of those that were
+// active shortly before an unexplained message. It reports whether it replaced any.
+func (p *problem) rebuildTroubled() bool {
+	isSuspect := make([]bool, len(p.roots))
+	for index := range p.window.Events {
+		if p.isUnexplained(index) && !p.widened[int32(index)] {
+			p.widened[int32(index)] = true
+			for _, found := range p.listSuspects(&p.window.Events[index]) {
+				isSuspect[found.run] = true
+			}
+		}
+	}
+	p.builder.Beam = wideBeam
+	rebuilt := false
+	inLattice := make([]int, len(p.window.Events)) // 1 + the last run whose old lattice has the event
+	for run, root := range p.roots {
+		deviates := p.deviates(run) && !p.widened[root.Event]
+		if !deviates && !isSuspect[run] {
+			continue
+		}
+		p.widened[root.Event] = p.widened[root.Event] || deviates
+		for _, edge := range p.assignment.Lattices[run].Edges {
+			if edge.Event != assign.None {
+				inLattice[edge.Event] = run + 1
+			}
+		}
+		p.builder.Preference = func(event int32) logspace.Score {
+			switch entry := &p.assignment.Events[event]; {
+			case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
+				return 0
+			case deviates || entry.Owner == assign.None || inLattice[event] == run+1:
+				return -takingBias
+			}
+			return logspace.Impossible
+		}
+		if built, labels := p.builder.Build(root); p.assignment.Replace(run, built) {
+			p.labels[run], rebuilt = labels, true
+		}
+	}
+	return rebuilt
+}
+
+// suspect is a run that could have sent a message, which follows its latest event by distance.
+type suspect struct {
+	run      int
+	distance delay.Ticks
+}
+
+func (p *problem) listSuspects(unexplained *lattice.Event) []suspect {
+	var suspects []suspect
+	latest := unexplained.Time + unexplained.Uncertainty
+	for run, root := range p.roots {
+		start := &p.window.Events[root.Event]
+		if start.Time-start.Uncertainty > latest || root.Programs[0].Summary.Sends[unexplained.Stream] == 0 {
+			continue
+		}
+		previous := start.Time
+		for event := range p.iterateEvents(run) {
+			if time := p.window.Events[event].Time; time <= latest {
+				previous = max(previous, time)
+			}
+		}
+		suspects = append(suspects, suspect{run, latest - previous})
+	}
+	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Or(cmp.Compare(a.distance, b.distance), a.run-b.run) })
+	return suspects[:min(len(suspects), maxSuspects)]
+}
