@@ -15,6 +15,12 @@ being sealed would mark the wrong time and call the real gap covered. The count 
 released, and delivered a whole ring later. With 50 ms blocks at 5,000 packets/s, a 3 s SIGSTOP lost nothing, and a 9 s one gave
 one uncovered range of 2.6 s with 13,457 packets.
 
+That design assumed that the kernel drops only when the ring is full, which the fault tests disproved: one packet in five
+million was lost at a block retirement with room left, and its segment had a drop count of 0. The cause is probably a race
+between the kernel's room check and its block timer (not confirmed). A drop without a full ring now marks all time since the
+previous reading of the counter, and one before an overflow is located by the blocks' `TP_STATUS_LOSING` flag. The same review
+found that a short overflow across a tile boundary marked only its first tile.
+
 ## Sync before upload
 
 Uploading while the spool syncs would save a few milliseconds. After a crash the agent would then declare a range uncovered

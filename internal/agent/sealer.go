@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -28,7 +29,7 @@ type sealer struct {
 	watermark int64            // the greatest of the tap's watermarks
 	packets   []capture.Packet // unsealed; each Time >= sealedEnd
 	size      int              // measurePackets(packets)
-	drops     []capture.Drop   // each goes to the first draft that ends after its Start
+	drops     []capture.Drop   // each counts in the first draft that ends after its Start, and as 1 in the others that it overlaps
 	clock     clockReading     // after the last batch
 	clockStep int64            // goes to the next draft
 	lateCount uint64           // packets that arrived for sealed time; goes to the next draft
@@ -44,6 +45,9 @@ func (s *sealer) addBatch(batch capture.Batch, clock clockReading) {
 	s.copyPackets(batch.Packets)
 	if batch.Drop.Count > 0 {
 		s.drops = append(s.drops, batch.Drop)
+	}
+	if batch.IsolatedDrop.Count > 0 {
+		s.drops = append(s.drops, batch.IsolatedDrop)
 	}
 	unsteppedTime := s.clock.wall + clock.monotonic - s.clock.monotonic
 	step := clock.wall - unsteppedTime
@@ -109,8 +113,8 @@ func (s *sealer) sealUntil(end int64) {
 		if len(s.packets) > 0 {
 			nextEvent = min(nextEvent, s.packets[0].Time)
 		}
-		if len(s.drops) > 0 {
-			nextEvent = min(nextEvent, s.drops[0].Start)
+		for _, drop := range s.drops {
+			nextEvent = min(nextEvent, drop.Start)
 		}
 		idleEnd := timeline.TileAt(nextEvent).Range().Start
 		s.drafts = append(s.drafts, s.cutDraft(min(end, max(idleEnd, timeline.TileAt(s.sealedEnd).Range().End))))
@@ -134,9 +138,12 @@ func (s *sealer) cutDraft(end int64) draft {
 		Header:  segment.Header{Range: timeline.Range{Start: s.sealedEnd, End: end}, DropCount: s.lateCount, ClockStep: s.clockStep},
 		packets: s.packets[:count:count],
 	}
-	for ; len(s.drops) > 0 && s.drops[0].Start < end; s.drops = s.drops[1:] {
-		sealed.DropCount += s.drops[0].Count
+	for index := range s.drops {
+		if drop := &s.drops[index]; drop.Start < end {
+			sealed.DropCount, drop.Count = sealed.DropCount+drop.Count, 1
+		}
 	}
+	s.drops = slices.DeleteFunc(s.drops, func(drop capture.Drop) bool { return drop.Start < end && drop.End <= end })
 	s.packets, s.size = s.packets[count:], s.size-measurePackets(sealed.packets)
 	s.sealedEnd, s.lateCount, s.clockStep = end, 0, 0
 	return sealed

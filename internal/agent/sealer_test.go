@@ -100,6 +100,23 @@ func TestShortOverflowIsCountedInItsOwnTile(t *testing.T) {
 	}
 }
 
+func TestEveryTileThatMayLackAPacketHasADropCount(t *testing.T) {
+	clock, boundary := clockReading{wall: startTime}, (timeline.TileAt(startTime) + 5).Range().Start
+	drop := capture.Drop{Range: timeline.Range{Start: boundary - millisecond, End: boundary + millisecond}, Count: 9}
+	for _, batch := range []capture.Batch{{Drop: drop}, {IsolatedDrop: drop}} {
+		s := newSealer(startTime, clock)
+		batch.Watermark = startTime + 60e9
+		s.addBatch(batch, clock)
+		var counts []uint64
+		for _, sealed := range s.takeDrafts() {
+			counts = append(counts, sealed.DropCount)
+		}
+		if expected := []uint64{0, 9, 1, 0}; !slices.Equal(counts, expected) {
+			t.Errorf("batch %+v gives drop counts %v, expected %v", batch, counts, expected)
+		}
+	}
+}
+
 func TestSealerBoundsUnsealedBytes(t *testing.T) {
 	clock, data := clockReading{wall: startTime}, make([]byte, 1<<20)
 	s := newSealer(startTime, clock)

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	"kilntrace/internal/input"
 	"kilntrace/internal/packet"
+	"kilntrace/internal/timeline"
 )
 
 const (
@@ -26,9 +28,11 @@ const (
 	// the ring therefore bridges a pause of this long per block.
 	ringBlockTimeout = 100 * time.Millisecond
 	idleReadTimeout  = ringBlockTimeout * 3 / 2
-	minRingBlocks    = 4
-	vlanTagSize      = 4
-	macAddressSize   = 6
+	// isolatedDropMargin covers the time from a packet's timestamp to its drop.
+	isolatedDropMargin = 10 * time.Millisecond
+	minRingBlocks      = 4
+	vlanTagSize        = 4
+	macAddressSize     = 6
 )
 
 // ring is a Tap on an AF_PACKET socket with a TPACKET_V3 receive ring.
@@ -47,6 +51,8 @@ type ring struct {
 	blockIndex     int    // the oldest block that the kernel has not got back
 	isBlockLent    bool   // the caller holds the packets of blockIndex
 	drops          []Drop // by block: the overflow that ended when the kernel got that block back
+	isolatedDrop   Drop   // for the next batch
+	collectTime    int64  // of the last collectDrops
 	lastPacketTime int64
 	packets        []Packet
 }
@@ -139,9 +145,9 @@ func (r *ring) Close() (err error) {
 	return err
 }
 
-// getBlock returns the block at blockIndex and its header.
-func (r *ring) getBlock() ([]byte, *unix.TpacketHdrV1) {
-	block := r.memory[r.blockIndex*ringBlockSize:][:ringBlockSize]
+// getBlock returns the block at index and its header.
+func (r *ring) getBlock(index int) ([]byte, *unix.TpacketHdrV1) {
+	block := r.memory[index*ringBlockSize:][:ringBlockSize]
 	return block, (*unix.TpacketHdrV1)(unsafe.Pointer(&block[unsafe.Offsetof(unix.TpacketBlockDesc{}.Hdr)]))
 }
 
@@ -150,14 +156,23 @@ func isRetired(header *unix.TpacketHdrV1) bool {
 }
 
 func (r *ring) ReadBatch() (Batch, error) {
-	if err := r.releaseBlock(); err != nil {
-		return Batch{}, fmt.Errorf("interface %q: read the drop count: %w", r.device.Name, err)
+	batch, err := r.readBlock()
+	if err != nil {
+		return Batch{}, fmt.Errorf("interface %q: %w", r.device.Name, err)
 	}
-	block, header := r.getBlock()
+	batch.IsolatedDrop, r.isolatedDrop = r.isolatedDrop, Drop{}
+	return batch, nil
+}
+
+func (r *ring) readBlock() (Batch, error) {
+	if err := r.releaseBlock(); err != nil {
+		return Batch{}, err
+	}
+	block, header := r.getBlock(r.blockIndex)
 	if !isRetired(header) {
 		boundTime, err := r.waitForBlock(header)
-		if err != nil {
-			return Batch{}, fmt.Errorf("interface %q: %w", r.device.Name, err)
+		if err := cmp.Or(err, r.collectDrops()); err != nil {
+			return Batch{}, err
 		}
 		// The kernel counts the packets of the open block in shared memory. A count of 0 proves that
 		// nothing is waiting, however late the kernel's block timer runs.
@@ -176,23 +191,54 @@ func (r *ring) ReadBatch() (Batch, error) {
 	return batch, nil
 }
 
-// releaseBlock returns the lent block to the kernel. The kernel drops packets only while it waits for
-// the oldest block, so any new drops precede that block's next content, a whole ring later in read order.
+// releaseBlock returns the lent block to the kernel, which ends any overflow.
 func (r *ring) releaseBlock() error {
 	if !r.isBlockLent {
 		return nil
 	}
-	_, header := r.getBlock()
+	_, header := r.getBlock(r.blockIndex)
 	atomic.StoreUint32(&header.Num_pkts, 0)
 	atomic.StoreUint32(&header.Block_status, unix.TP_STATUS_KERNEL)
+	err := r.collectDrops()
+	r.drops[r.blockIndex].End = r.collectTime
+	r.blockIndex, r.isBlockLent = (r.blockIndex+1)%len(r.drops), false
+	return err
+}
+
+// collectDrops reads and resets the kernel's drop count.
+func (r *ring) collectDrops() error {
 	statistics, err := unix.GetsockoptTpacketStatsV3(r.socket, unix.SOL_PACKET, unix.PACKET_STATISTICS)
 	if err != nil {
-		return err
+		return fmt.Errorf("read the drop count: %w", err)
 	}
-	drop := &r.drops[r.blockIndex]
-	drop.End, drop.Count = time.Now().UnixNano(), uint64(statistics.Drops)
-	r.blockIndex, r.isBlockLent = (r.blockIndex+1)%len(r.drops), false
+	span := timeline.Range{Start: r.collectTime, End: time.Now().UnixNano()}
+	if r.collectTime = span.End; statistics.Drops > 0 {
+		r.locateDrops(Drop{span, uint64(statistics.Drops)})
+	}
 	return nil
+}
+
+// locateDrops narrows down when the kernel dropped packets.
+//
+// With a full ring they precede the oldest block's next content, a whole ring later in read order. The
+// kernel also drops single packets while there is room. It flags the blocks that it retires afterwards,
+// which is the only trace of such a drop if an overflow follows.
+func (r *ring) locateDrops(drop Drop) {
+	if _, newest := r.getBlock((r.blockIndex + len(r.drops) - 1) % len(r.drops)); isRetired(newest) {
+		r.drops[r.blockIndex].Count += drop.Count
+		firstFlaggedTime := drop.End
+		for index := range r.drops {
+			if _, header := r.getBlock(index); atomic.LoadUint32(&header.Block_status)&unix.TP_STATUS_LOSING != 0 {
+				// Ts_first_pkt is when the kernel opened the block, and its Usec holds nanoseconds.
+				firstFlaggedTime = min(firstFlaggedTime, int64(header.Ts_first_pkt.Sec)*1e9+int64(header.Ts_first_pkt.Usec))
+			}
+		}
+		if drop.Start, drop.Count = max(drop.Start, firstFlaggedTime), 1; drop.IsEmpty() {
+			return
+		}
+	}
+	drop.Start -= int64(isolatedDropMargin)
+	r.isolatedDrop = Drop{computeHull(r.isolatedDrop.Range, drop.Range), r.isolatedDrop.Count + drop.Count}
 }
 
 // waitForBlock waits briefly for a retired block. It returns a time at which the socket was still bound.

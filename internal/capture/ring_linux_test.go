@@ -19,6 +19,7 @@ import (
 
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/packet"
+	"kilntrace/internal/timeline"
 )
 
 const namespaceVariable = "KILNTRACE_TEST_NAMESPACE"
@@ -127,6 +128,23 @@ func TestTapLocatesRingOverflow(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestIsolatedDropIsReportedAtItsOwnTime(t *testing.T) {
+	const margin = int64(isolatedDropMargin)
+	for retiredCount, expected := range map[int]Drop{3: {timeline.Range{Start: 1e9 - margin, End: 9e9}, 5}, 4: {timeline.Range{Start: 3e9 - margin, End: 9e9}, 1}} {
+		r := &ring{memory: make([]byte, 4*ringBlockSize), drops: make([]Drop, 4)}
+		for index := range retiredCount {
+			_, header := r.getBlock(index)
+			if header.Block_status, header.Ts_first_pkt.Sec = unix.TP_STATUS_USER, uint32(1+index); index >= 2 {
+				header.Block_status |= unix.TP_STATUS_LOSING
+			}
+		}
+		r.locateDrops(Drop{timeline.Range{Start: 1e9, End: 9e9}, 5})
+		if hasOverflow := r.drops[0].Count > 0; r.isolatedDrop != expected || hasOverflow != (retiredCount == 4) {
+			t.Errorf("%d of 4 blocks retired: isolated drop %v and overflow %v, expected %v", retiredCount, r.isolatedDrop, r.drops[0], expected)
+		}
+	}
 }
 
 func TestTapCapturesRawIPInterface(t *testing.T) {

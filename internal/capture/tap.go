@@ -20,6 +20,8 @@ type Batch struct {
 	Watermark int64
 	// Drop, if its Count is not 0, is a buffer overflow that followed Packets.
 	Drop Drop
+	// IsolatedDrop, if its Count is not 0, counts packets lost at unknown times in a range that was otherwise captured.
+	IsolatedDrop Drop
 }
 
 // TapOptions configures OpenTap.
