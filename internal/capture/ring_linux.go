@@ -44,8 +44,7 @@ type ring struct {
 	socketMutex sync.Mutex // orders SetFilter and Close
 	socket      int
 	file        *os.File // owns socket
-	// poller waits in the runtime's network poller. A blocking poll(2) keeps the runtime's monitor thread
-	// spinning, which costs more CPU than the capture itself (journal/agent.md).
+	// poller waits in the runtime's network poller. A blocking poll(2) costs a third more CPU (journal/agent.md).
 	poller syscall.RawConn
 
 	blockIndex     int    // the oldest block that the kernel has not got back
