@@ -10,6 +10,6 @@ func newModelCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newModelPublishCommand(), newModelListCommand())
-	command.AddCommand(newModelBuildCommand(), newModelShowCommand())
+	command.AddCommand(newModelBuildCommand(), newModelShowCommand(), newModelCheckCommand())
 	return command
 }

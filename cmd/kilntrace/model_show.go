@@ -2,7 +2,7 @@ package main
 
 import (
 	"cmp"
-"context"
+	"context"
 
 	"github.com/spf13/cobra"
 

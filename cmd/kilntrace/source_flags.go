@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
 	"kilntrace/internal/query"
+	"kilntrace/internal/timeline"
 )
 
 // sourceFlags choose between a cluster and capture files.
@@ -69,15 +70,23 @@ func (f *fileFlags) open() (*fileSource, error) {
 
 // findEnd returns the end of the latest capture, from which relative times count back.
 func (s *fileSource) findEnd() (time.Time, error) {
-	var end int64
+	extent, err := s.findExtent()
+	return time.Unix(0, extent.End), err
+}
+
+// findExtent returns the range from the start of the earliest capture to the end of the latest.
+func (s *fileSource) findExtent() (extent timeline.Range, err error) {
 	for _, host := range s.captures.Hosts() {
 		recording, err := s.captures.Recording(host)
 		if err != nil {
-			return time.Time{}, err
+			return extent, err
 		}
 		for _, covered := range recording.Coverage() {
-			end = max(end, covered.End)
+			if extent.IsEmpty() {
+				extent = covered
+			}
+			extent = timeline.Range{Start: min(extent.Start, covered.Start), End: max(extent.End, covered.End)}
 		}
 	}
-	return time.Unix(0, end), nil
+	return extent, nil
 }

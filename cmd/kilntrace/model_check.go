@@ -1,0 +1,130 @@
+package main
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/cli"
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/drift"
+	"kilntrace/internal/input"
+	"kilntrace/internal/query"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/timespec"
+)
+
+// maxCheckSample limits --sample.
+const maxCheckSample = time.Hour
+
+type modelCheckFlags struct {
+	source sourceFlags
+	window timespec.Window
+	hosts  []string
+	sample time.Duration
+	strict bool
+	format cli.Format
+}
+
+func newModelCheckCommand() *cobra.Command {
+	var options modelCheckFlags
+	command := &cobra.Command{
+		Use:   "check (--model FILE --captures DIR | --server ADDRESS [--model FILE])",
+		Short: "Report unexplained traffic, unknown components and shifted delays",
+		Long: `Compare a model with production captures, and report unexplained traffic, unknown components and
+shifted delays. The default window is all of the capture files, or the last minute of a cluster.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.sample <= 0 || options.sample > maxCheckSample {
+				return input.Errorf("--sample %v is outside (0s, %v]", options.sample, maxCheckSample)
+			} else if options.source.server.address != "" {
+				return options.checkCluster(command)
+			}
+			return options.checkFiles(command)
+		},
+	}
+	options.source.register(command)
+	options.format.Register(command)
+	options.window.AddFlags(command.Flags(), "30s")
+	command.Flags().StringSliceVar(&options.hosts, "host", nil, "check only the hosts with these `NAMES`")
+	command.Flags().DurationVar(&options.sample, "sample", 5*time.Second, "capture time to check on each host, spread over the window")
+	command.Flags().BoolVar(&options.strict, "strict", false, "exit with status 1 if there is a finding")
+	command.MarkFlagsMutuallyExclusive("server", "captures")
+	command.MarkFlagsMutuallyExclusive("model", "model-version")
+	return command
+}
+
+func (f *modelCheckFlags) checkFiles(command *cobra.Command) error {
+	source, err := f.source.files.open()
+	if err != nil {
+		return err
+	}
+	defer source.captures.Close()
+	span, err := source.findExtent()
+	if err == nil && f.window.IsSet() {
+		span, _, err = f.window.Resolve(time.Unix(0, span.End))
+	}
+	if err != nil {
+		return err
+	}
+	return f.checkModel(command, source.Engine, span)
+}
+
+func (f *modelCheckFlags) checkCluster(command *cobra.Command) error {
+	if !f.window.IsSet() {
+		f.window.Since = "1m"
+	}
+	span, _, err := f.window.Resolve(time.Now())
+	if err != nil {
+		return err
+	}
+	server, name := &f.source.server, f.source.modelVersion
+	if f.source.files.modelPath != "" {
+		server, name = &serverFlags{}, f.source.files.modelPath
+	}
+	checked, err := readModel(command.Context(), server, name)
+	if err != nil {
+		return err
+	}
+	client, err := f.source.server.newClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	engine, err := query.NewEngine(checked, client, query.Options{})
+	if err != nil {
+		return err
+	}
+	return f.checkModel(command, engine, span)
+}
+
+func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engine, span timeline.Range) error {
+	site := engine.Model().Deployment
+	for _, name := range f.hosts {
+		if _, found := site.FindHost(name); !found {
+			return input.Errorf("--host %q is not in the deployment", name)
+		}
+	}
+	var samples []drift.Sample
+	for index, host := range site.Hosts {
+		if host.IsCaptured() && (len(f.hosts) == 0 || slices.Contains(f.hosts, host.Name)) {
+			samples = append(samples, drift.SelectSamples(deployment.HostIndex(index), span, int64(f.sample))...)
+		}
+	}
+	progress := cli.NewProgressBar(command.ErrOrStderr(), "checking", int64(len(samples)))
+	report, err := drift.Check(command.Context(), engine, samples, func() { _ = progress.Add(1) })
+	if err != nil {
+		return err
+	}
+	if f.format == cli.JSON {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+	} else {
+		err = report.WriteText(command.OutOrStdout())
+	}
+	if err == nil && f.strict && report.FindingCount > 0 {
+		return cli.ExitFailure
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+# Learning rules from a profile
+
+## Problem
+
+The solver needs, per handler, a program with counts, delays and field relations. Static structure may be absent, and the
+test environment is small: a few hundred activations a handler, few failures, often one peer where production has several.
+
+## Alignment
+
+A depth-first parser with branch and bound matches an activation's messages to steps. Parallel branches are parsed in
+program order, each with its own clock, so interleavings are never enumerated. Ambiguous activations are parsed twice more with
+the delay and branch statistics of all parses. The same parser validates mined rules and scores repairs.
+
+The first version had only a per-activation work budget. On 20 random profiles of at most 400 actions, single-edit repair then
+took about 9 minutes. Abandoning a parse once it strands an earlier message, together with a work budget for each repair, brought that to
+12 s. The two were not measured apart.
+
+## Mining
+
+A prefix tree accepts only the combinations that it saw, and a state-merged automaton has no parallel step, so
+neither was built. The miner reads all activations from left to right and emits blocks. Optional steps stay independent;
+the solver's decision contexts (previous message, failure state) recover most of their correlation.
+
+The measure is the share of non-trivial production activations that parse. Reading the failures on development seeds (0 to 2
+and 11 to 18) led to these changes:
+
+| failure | change | unparsed before |
+|---|---|---|
+| The test environment had no peer of a class that production lists. | Optional copies of plausible messages to that class. | 150 of 150 in one rule; then 0 |
+| One message type was sent to all peers and later to one; it became a loop bounded by the test environment's peer count. | Fanout is decided per burst where the type as a whole is not one. | 180 and 98 in two rules |
+| The failure reply was never profiled, and an event separated it from its call in the protocol file. | Guess by name prefix too, and skip events. | 3 of 133, 2 of 204 |
+| A call that never failed in the profile was retried. | One unprofiled retry. | 1 to 3 in each of six rules |
+| An event in a parallel branch always came first, so it looked sequential. | Rank correlation between its delay and the next gap. | 6 of 345, 4 of 165 |
+
+The last change did **not** fix the two rules that prompted it. It works on a constructed case in which both delays vary
+alike, and probably fails where the event's delay varies much less than its rival's. docs/model.md has the result on other seeds.
+
+What remained on the development seeds was mostly timeouts and failure events that the profile never had, and rare optional messages.
+
+## Field flow
+
+Equality rates mislead: two independent fields that are 0 in 94% of messages agree in 89%. Each match therefore counts by the
+inverse frequency of its value at that component, which also gives no weight to constants and instance ids. Clusters merge
+only if replaying the profile with one variable predicts as well as with two; that replay also finds values that are fresh in
+each iteration. Fields of failures alone never form a trace-wide variable, because a test trace rarely has two failures and a storm does.
+
+Models from 10,000 test-environment messages were compared with models from 100,000 production messages, on 12 random
+applications (seeds 20 to 31). Of 1,022 sent fields, 1,009 had the same kind of binding, 10 lacked a lookup, 2 had a false
+lookup and 1 lacked a trace-wide variable; none had a false copy. Lookups are since also tested across instances, which needs
+fewer samples: 9 are still missed.
+
+## Checking a model
+
+The first threshold for unexplained traffic, 5% of a flow, gave a finding under a current model (7 of 106 messages, with 0.6%
+unexplained overall), because one run that the solver misses leaves all its messages unexplained. Requiring three separate tiles
+did not remove it. The threshold is now 10%.
+
+## Speed
+
+At 600 hosts, 9 of the first 11 s of a build were spent in the YAML library, which rescans the document for each value with a
+text unmarshaler. Host addresses now decode from the syntax node.
