@@ -2,7 +2,6 @@ package decode
 
 import (
 	"bytes"
-	"slices"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/protocol"
@@ -119,12 +118,7 @@ func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
 }
 
 func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction) {
-	previous, datagrams := c.getSegments(-1, direction), c.getSegments(0, direction)
-	for i := range datagrams {
-		datagram := &datagrams[i]
-		if isDuplicate(datagram, datagrams[max(0, i-duplicateWindow):i]) || isDuplicate(datagram, previous[min(len(previous), max(0, len(previous)+i-duplicateWindow)):]) {
-			continue
-		}
+	for datagram := range c.iterateDatagrams(0, direction) {
 		data := datagram.Payload
 		for size := b.readSize(data); size > 0; size = b.readSize(data) {
 			b.addMessage(c, direction, b.readHeaderField(data, b.Header.Sequence), data, size, describeSegment(datagram))
@@ -132,16 +126,4 @@ func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction)
 		}
 		c.tap.UndecodedByteCount += len(data)
 	}
-}
-
-// duplicateWindow is the number of earlier datagrams of a flow among which a duplicate is recognized.
-const duplicateWindow = 16
-
-func isDuplicate(datagram *Segment, earlier []Segment) bool {
-	for i := range slices.Backward(earlier) {
-		if earlier[i].Sequence == datagram.Sequence && bytes.Equal(earlier[i].Payload, datagram.Payload) {
-			return true
-		}
-	}
-	return false
 }

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"math"
 	"time"
 
 	"kilntrace/internal/timeline"
@@ -32,20 +33,12 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 			}
 		}
 	}
-	if len(s.pieces) == 0 {
-		return
-	}
-	position := s.pieces[0].start
 	for _, message := range c.extents[direction] {
-		if message.start > position {
-			c.countUndecoded(s, extent{position, message.start})
-		}
-		position = message.end
-		if when, _ := s.describeExtent(message); c.span.Contains(when.first) {
+		if when := s.describeExtent(message); c.span.Contains(when.first) {
 			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getBytes(message.start), message.end-message.start, when)
 		}
 	}
-	c.countUndecoded(s, extent{position, s.pieces[len(s.pieces)-1].end})
+	c.countUndecoded(direction)
 }
 
 // frameContinuation frames a tile whose segments are contiguous from lowest on, with only the last
@@ -98,7 +91,7 @@ func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction Direction, 
 // frameStream stores the extents of the messages whose headers s holds.
 func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *stream) {
 	extents := c.extents[direction][:0]
-	for position, found := s.findCaptured(-1 << 31); found; position, found = s.findCaptured(position) {
+	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
 		data := s.getBytes(position)
 		size := b.readSize(data)
 		if size > 0 {

@@ -32,6 +32,14 @@ type datagramCodec interface {
 	getSequenceBits() int
 }
 
+// redundantCodec is a datagram codec that sends each datagram over several flows, and retransmits.
+type redundantCodec interface {
+	// identifyEndpoints returns the numbers that stand for the ports of every one of those flows.
+	identifyEndpoints(payload []byte) (source, destination uint16, valid bool)
+	// isAwaited reports whether the host asked again for the datagrams of an inbound hole.
+	isAwaited(c *connectionDecoder, hole Hole) bool
+}
+
 // Decoder decodes the protocols of one description. It is safe for concurrent use.
 type Decoder struct {
 	description *protocol.Description
@@ -53,7 +61,19 @@ func NewDecoder(description *protocol.Description, site *deployment.Deployment) 
 }
 
 func newCodec(p *protocol.Protocol) codec {
+	switch p.Codec {
+	case protocol.HTTP1:
+		return httpCodec{p}
+	case protocol.RaSTA:
+		return rastaCodec{p, checkCodes[p.CheckCode]}
+	}
 	return newBinaryCodec(p)
+}
+
+// PairsByOrder reports whether a protocol has no call ids, so that a message's CallID depends on the
+// packets of tiles that are not adjacent to its own.
+func (d *Decoder) PairsByOrder() bool {
+	return slices.ContainsFunc(d.description.Protocols, func(p protocol.Protocol) bool { return p.Codec != protocol.Binary })
 }
 
 // PacketReader returns the packets of one host in tile. It never returns nil.

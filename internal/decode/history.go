@@ -1,6 +1,8 @@
 package decode
 
 import (
+	"bytes"
+	"iter"
 	"slices"
 	"time"
 
@@ -65,4 +67,30 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) in
 		}
 	}
 	return earliest
+}
+
+// duplicateWindow is the number of earlier datagrams of a flow among which a duplicate is recognized.
+const duplicateWindow = 32
+
+func isDuplicate(datagram *Segment, earlier []Segment) bool {
+	for i := max(0, len(earlier)-duplicateWindow); i < len(earlier); i++ {
+		if earlier[i].Sequence == datagram.Sequence && bytes.Equal(earlier[i].Payload, datagram.Payload) {
+			return true
+		}
+	}
+	return false
+}
+
+// iterateDatagrams yields the datagrams of the tile at offset that do not repeat one of the tile before.
+// ParseWindow has removed the duplicates within a tile.
+func (h *history) iterateDatagrams(offset int, direction Direction) iter.Seq[*Segment] {
+	return func(yield func(*Segment) bool) {
+		datagrams := h.getSegments(offset, direction)
+		for i := range datagrams {
+			isRepeat := i < duplicateWindow && isDuplicate(&datagrams[i], h.getSegments(offset-1, direction))
+			if !isRepeat && !yield(&datagrams[i]) {
+				return
+			}
+		}
+	}
 }

@@ -123,11 +123,8 @@ func (s *holeScanner) scan(segments, reverse []Segment) {
 // findHoles returns the holes that the current tile reveals and that no tile up to lastOffset fills.
 func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 	connection := h.current
-	if connection.SequenceUnit == 0 {
-		return nil
-	}
 	scanner := holeScanner{maxJump: maxStreamHole, from: h.tile.Range().Start}
-	if connection.Flow.Transport == wire.UDP {
+	if connection.Flow.Transport != wire.TCP {
 		scanner.maxJump = maxDatagramHole * int(connection.SequenceUnit)
 	}
 	for offset := -1; offset <= 0; offset++ {
@@ -139,7 +136,7 @@ func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 		parts := []Hole{hole}
 		for offset := -1; offset <= lastOffset && len(parts) > 0; offset++ {
 			segments := h.getSegments(offset, direction)
-			if connection.Flow.Transport == wire.UDP {
+			if connection.Flow.Transport != wire.TCP {
 				segments = SelectSegments(segments, hole.Span.Widen(maxDatagramReordering))
 			}
 			parts = SubtractSegments(parts, segments)
@@ -156,6 +153,8 @@ func (c *connectionDecoder) addHoles() {
 		if len(holes) > 0 && c.current.Flow.Transport == wire.TCP {
 			holes = slices.DeleteFunc(holes, func(hole Hole) bool { return direction == Inbound && c.isAwaited(hole) })
 			holes = c.alignHoles(holes, direction)
+		} else if redundant, isRedundant := c.codecs[c.current.Protocol].(redundantCodec); isRedundant && direction == Inbound {
+			holes = slices.DeleteFunc(holes, func(hole Hole) bool { return redundant.isAwaited(c, hole) })
 		}
 		c.tap.Holes = append(c.tap.Holes, holes...)
 	}

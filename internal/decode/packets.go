@@ -64,7 +64,7 @@ type Connection struct {
 	Rejections   []Rejection
 	Peer         deployment.HostIndex
 	Protocol     int32  // index into protocol.Description.Protocols
-	SequenceUnit uint32 // see Segment.Sequence; 0 if the datagrams are not numbered within their flow
+	SequenceUnit uint32 // see Segment.Sequence
 }
 
 // GetFlow returns the flow of one direction.

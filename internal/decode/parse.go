@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -31,13 +32,13 @@ type windowParser struct {
 	*Decoder
 	host        deployment.HostIndex
 	counters    Counters
-	routes      map[packet.Flow]route
+	routes      map[wire.Flow]route
 	connections []Connection
 	segments    []routedSegment
 	payloadSize int
 }
 
-var windowParsers = sync.Pool{New: func() any { return &windowParser{routes: map[packet.Flow]route{}} }}
+var windowParsers = sync.Pool{New: func() any { return &windowParser{routes: map[wire.Flow]route{}} }}
 
 // ParseWindow groups the packets that host captured by connection. The result does not alias window.
 func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) *Packets {
@@ -69,11 +70,10 @@ func (w *windowParser) release() {
 }
 
 func (w *windowParser) addPacket(parsed *packet.Packet, time int64) {
-	target, found := w.routes[parsed.Flow]
+	flow := wire.Flow{Source: parsed.Source, Destination: parsed.Destination, Transport: wire.Transport(parsed.Protocol)}
+	target, found := w.routes[flow]
 	if !found {
-		target = w.addRoute(parsed.Flow)
-		w.routes[parsed.Flow.Reverse()] = route{target.connection, target.direction.Reverse()}
-		w.routes[parsed.Flow] = target
+		target = w.findRoute(flow, parsed.Payload)
 	}
 	switch target.connection {
 	case unrelatedFlow:
@@ -110,16 +110,27 @@ func (w *windowParser) addPacket(parsed *packet.Packet, time int64) {
 	w.payloadSize += len(segment.Payload)
 }
 
-// addRoute classifies a flow of which neither direction was seen before.
-func (w *windowParser) addRoute(parsed packet.Flow) route {
-	flow := wire.Flow{Source: parsed.Source, Destination: parsed.Destination, Transport: wire.Transport(parsed.Protocol)}
+// findRoute classifies a packet whose flow is not in w.routes. That of a redundant channel never is,
+// since the payload selects the connection.
+func (w *windowParser) findRoute(flow wire.Flow, payload []byte) route {
 	protocolIndex := w.description.FindProtocol(flow)
 	direction, peer, isOwn := w.orientFlow(flow)
 	if protocolIndex < 0 || !isOwn {
-		return route{connection: unrelatedFlow}
+		return w.addRoute(flow, route{connection: unrelatedFlow})
 	}
 	if w.site != nil && peer == deployment.UnknownHost {
-		return route{connection: unknownPeerFlow}
+		return w.addRoute(flow, route{connection: unknownPeerFlow})
+	}
+	if redundant, isRedundant := w.codecs[protocolIndex].(redundantCodec); isRedundant {
+		source, destination, valid := redundant.identifyEndpoints(payload)
+		if !valid {
+			return route{connection: unrelatedFlow}
+		}
+		flow = wire.Flow{Source: w.nameEndpoint(flow.Source, source), Destination: w.nameEndpoint(flow.Destination, destination), Transport: wire.RedundantUDP}
+		if target, found := w.routes[flow]; found {
+			return target
+		}
+		direction, _, _ = w.orientFlow(flow)
 	}
 	connection := Connection{Flow: flow, Peer: peer, Protocol: int32(protocolIndex)}
 	connection.Flow = connection.GetFlow(direction)
@@ -129,7 +140,23 @@ func (w *windowParser) addRoute(parsed packet.Flow) route {
 		connection.SequenceUnit = 1 << (32 - numberer.getSequenceBits())
 	}
 	w.connections = append(w.connections, connection)
-	return route{int32(len(w.connections) - 1), direction}
+	return w.addRoute(flow, route{int32(len(w.connections) - 1), direction})
+}
+
+// addRoute records the route of both directions of flow, and returns target.
+func (w *windowParser) addRoute(flow wire.Flow, target route) route {
+	w.routes[flow.Reverse()] = route{target.connection, target.direction.Reverse()}
+	w.routes[flow] = target
+	return target
+}
+
+// nameEndpoint returns the endpoint of a wire.RedundantUDP flow, given that of one of its channels.
+func (w *windowParser) nameEndpoint(channel netip.AddrPort, id uint16) netip.AddrPort {
+	if w.site == nil {
+		return netip.AddrPortFrom(netip.IPv4Unspecified(), id)
+	}
+	host, _ := w.site.FindHostByAddress(channel.Addr())
+	return netip.AddrPortFrom(w.site.Hosts[host].Addresses[0].WithZone(""), id)
 }
 
 // orientFlow returns the direction and peer of flow, and whether exactly one of its ends is on w.host.
@@ -164,9 +191,14 @@ func (w *windowParser) groupSegments() []Connection {
 	payloads := make([]byte, 0, w.payloadSize)
 	for i := range w.segments {
 		routed, start := &w.segments[i], len(payloads)
+		connection := &connections[routed.connection]
+		target := &connection.Segments[routed.direction]
+		if connection.Flow.Transport != wire.TCP && isDuplicate(&routed.Segment, *target) {
+			w.counters.DuplicateCount++
+			continue
+		}
 		payloads = append(payloads, routed.Payload...)
 		routed.Payload = payloads[start:len(payloads):len(payloads)]
-		target := &connections[routed.connection].Segments[routed.direction]
 		*target = append(*target, routed.Segment)
 	}
 	return connections

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -140,11 +141,11 @@ func describeSegment(segment *Segment) arrival {
 	return when
 }
 
-// describeExtent returns the arrival of message, whose first byte must be in s, and whether s has a
-// segment for each of its bytes. The origin is Lost unless one tap alone has them all.
-func (s *stream) describeExtent(message extent) (when arrival, isComplete bool) {
+// describeExtent returns the arrival of message, whose first byte must be in s. The origin is Lost
+// unless one tap alone has a segment for each of its bytes.
+func (s *stream) describeExtent(message extent) arrival {
 	index := s.findPiece(message.start)
-	when = describeSegment(s.pieces[index].segment)
+	when := describeSegment(s.pieces[index].segment)
 	position, missedByPeer := message.start, false
 	for ; position < message.end && index < len(s.pieces) && s.pieces[index].start <= position; index++ {
 		p := &s.pieces[index]
@@ -157,7 +158,7 @@ func (s *stream) describeExtent(message extent) (when arrival, isComplete bool) 
 	if position < message.end || missedByPeer && when.origin == wire.Recovered {
 		when.origin = wire.Lost
 	}
-	return when, position >= message.end
+	return when
 }
 
 // findLowestSequence returns the lowest sequence number of the payloads of segments, and whether they
@@ -189,8 +190,19 @@ func (c *connectionDecoder) assembleStream(direction Direction, base uint32, fir
 	return s
 }
 
-// countUndecoded counts the captured bytes of skipped that arrived in the current tile.
-func (c *connectionDecoder) countUndecoded(s *stream, skipped extent) {
+// countUndecoded counts the captured bytes of the current tile that lie outside the framed messages.
+func (c *connectionDecoder) countUndecoded(direction Direction) {
+	position := math.MinInt32
+	for _, message := range c.extents[direction] {
+		if message.start > position {
+			c.countSkipped(&c.streams[direction], extent{position, message.start})
+		}
+		position = message.end
+	}
+	c.countSkipped(&c.streams[direction], extent{position, math.MaxInt})
+}
+
+func (c *connectionDecoder) countSkipped(s *stream, skipped extent) {
 	for index := s.findPiece(skipped.start); index < len(s.pieces) && s.pieces[index].start < skipped.end; index++ {
 		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) {
 			c.tap.UndecodedByteCount += max(0, min(p.end, p.runEnd, skipped.end)-max(p.start, skipped.start))

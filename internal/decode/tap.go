@@ -17,7 +17,16 @@ type Tap struct {
 	Signals []Signal
 	// Missing lists the absent coverage on which the other fields depend. The reader of the packets sets it.
 	Missing []timeline.Missing
+	// UnitCounts counts, by description, the units of the layers below the messages, such as RaSTA PDUs.
+	UnitCounts map[string]int
 	Counters
+}
+
+func (t *Tap) countUnit(description string) {
+	if t.UnitCounts == nil {
+		t.UnitCounts = map[string]int{}
+	}
+	t.UnitCounts[description]++
 }
 
 // Size returns the approximate memory use of t in bytes.
@@ -31,6 +40,7 @@ type Counters struct {
 	UnrelatedPacketCount  int // not TCP or UDP on a described port, or not between this host and another
 	UnknownPeerCount      int // packets on a described port whose other address is not in the deployment
 	CutPacketCount        int // packets on a described port that the snapshot length cut
+	DuplicateCount        int // datagrams that repeat an earlier one, on its flow or on a redundant channel
 	UndecodedByteCount    int // captured payload bytes outside every message
 	UnknownTypeCount      int // messages that the protocol description lacks; they are in Events
 	UnknownComponentCount int // messages whose sender or receiver is not a component of that host; they are not

@@ -110,3 +110,23 @@ func (d *Deployment) HasPeer(sender, receiver ComponentIndex) bool {
 	peers := d.Components[sender].Peers
 	return peers == nil || slices.Contains(peers, d.Components[receiver].Name)
 }
+
+// FindSoleCaller returns the component of host whose peers list callee, or else the one without peers.
+// It returns UnknownComponent if there is none, or more than one.
+func (d *Deployment) FindSoleCaller(host HostIndex, callee ComponentIndex) ComponentIndex {
+	var listing, unrestricted []ComponentIndex
+	for _, component := range d.ListHostComponents(host) {
+		if d.Components[component].Peers == nil {
+			unrestricted = append(unrestricted, component)
+		} else if d.HasPeer(component, callee) {
+			listing = append(listing, component)
+		}
+	}
+	if len(listing) == 0 {
+		listing = unrestricted
+	}
+	if len(listing) != 1 {
+		return UnknownComponent
+	}
+	return listing[0]
+}

@@ -147,7 +147,7 @@ func (r *reader) listUnproved(own *remainder, tile timeline.Tile) (events []wire
 			}
 		}
 	}
-	for index := pairCount; index < own.count && !own.traffic.hasOnlyReplies(); index++ {
+	for index := pairCount; index < own.count && !own.traffic.hasOnlyReplies; index++ {
 		events = append(events, own.newEvent(index, r.narrowSpan(own.Span)))
 	}
 	return events

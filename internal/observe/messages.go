@@ -41,8 +41,8 @@ func (m *messages) Size() int {
 func (r *reader) readMessages(tile timeline.Tile) *messages {
 	return readStage(r, messageStage, tile, func(r *reader, tile timeline.Tile) *messages {
 		tap := r.decoder.DecodeTile(r.host, tile, func(other timeline.Tile) *decode.Packets {
-			if other < tile-1 || other > tile+1 { // searched only for retransmissions, which is not worth a repair
-				return r.readPackets(other)
+			if (other < tile-1 || other > tile+1) && !r.decoder.PairsByOrder() {
+				return r.readPackets(other) // searched only for retransmissions, which is not worth a repair
 			}
 			return &r.readRepaired(other).Packets
 		})

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/decode"
+	"kilntrace/internal/protocol"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -69,7 +70,9 @@ type callSearch struct {
 
 // findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
 func (s *callSearch) findCall(skipCount int) callLink {
-	for distance := 1; distance <= timeline.CountTiles(s.model.Parameters.MaxActivation); distance++ {
+	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec == protocol.HTTP1
+	s.flows, s.upper = []wire.Flow{s.reply.ID.Flow.Reverse()}, s.reply.Time
+	for distance := 1; !isUnpaired && distance <= timeline.CountTiles(s.model.Parameters.MaxActivation); distance++ {
 		tile := s.tile - timeline.Tile(distance)
 		earlier := s.readMessages(tile)
 		open := earlier.openCallsByKey[s.key]
@@ -81,7 +84,6 @@ func (s *callSearch) findCall(skipCount int) callLink {
 			if call := s.findLaterCall(); call != nil {
 				return callLink{call: new(call.Ref())}
 			}
-			s.flows, s.upper = []wire.Flow{s.reply.ID.Flow.Reverse()}, s.reply.Time
 			if link, found := s.scanCalls(s.tile); found {
 				return link
 			}
@@ -131,9 +133,8 @@ func (s *callSearch) findLaterCall() *wire.Event {
 
 // getIDBits returns the width of the reply's call id.
 func (s *callSearch) getIDBits() int {
-	description := s.model.Protocol
-	if index := description.FindProtocol(s.reply.ID.Flow); index >= 0 && description.Protocols[index].Header != nil {
-		return max(8, 8*description.Protocols[index].Header.CallID.Size)
+	if header := s.findProtocol(s.reply.ID.Flow).Header; header != nil {
+		return max(8, 8*header.CallID.Size)
 	}
 	return 64
 }

@@ -163,7 +163,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 // isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
 // host at localTime, can have done so.
 func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64) bool {
-	if sent.connection.Flow.Transport == wire.UDP {
+	if sent.connection.Flow.Transport != wire.TCP {
 		return !slices.ContainsFunc(sent.connection.Rejections, func(rejection decode.Rejection) bool {
 			return rejection.Direction == decode.Outbound && rejection.Time >= sent.Time && rejection.Time < sent.Time+burstRadius
 		})

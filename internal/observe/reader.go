@@ -5,7 +5,9 @@ import (
 
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/protocol"
 	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
 )
 
 // reader reads the stages of one host for one computation, and collects what that depends on.
@@ -95,6 +97,14 @@ func (r *reader) isUncovered(tile timeline.Tile) bool {
 
 func (o *Observer) isCaptured(host deployment.HostIndex) bool {
 	return o.model.Deployment.Hosts[host].IsCaptured()
+}
+
+// findProtocol returns the protocol whose ports match flow, or an empty one.
+func (o *Observer) findProtocol(flow wire.Flow) *protocol.Protocol {
+	if index := o.model.Protocol.FindProtocol(flow); index >= 0 {
+		return &o.model.Protocol.Protocols[index]
+	}
+	return &protocol.Protocol{}
 }
 
 // splitMissing returns the absent coverage that makes a result partial, and the rest: the ranges outside

@@ -202,7 +202,7 @@ func (r *repair) markUnknownDelivery(bursts []timeline.Range) {
 		isIsolated := (i == 0 || segment.Time-r.recovered[i-1].Time > burstRadius) &&
 			(i+1 == len(r.recovered) || r.recovered[i+1].Time-segment.Time > burstRadius) &&
 			!slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(segment.Time) })
-		segment.DeliveryUnknown = isIsolated && segment.source.direction == decode.Inbound && segment.source.connection.Flow.Transport == wire.UDP
+		segment.DeliveryUnknown = isIsolated && segment.source.direction == decode.Inbound && segment.source.connection.Flow.Transport != wire.TCP
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/protocol"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -52,7 +53,7 @@ func (r *reader) searchReply(call *wire.Event) (*wire.Event, timeline.Range) {
 				continue
 			}
 			// A caller that closes first may expect the reply on another connection.
-			isCallerClosed = isCallerClosed || signal.Kind == decode.Close && isFromCaller && !r.isBoundToConnection(call)
+			isCallerClosed = isCallerClosed || signal.Kind == decode.Close && isFromCaller && r.findProtocol(call.ID.Flow).Codec != protocol.HTTP1
 			if signal.Kind == decode.Reset || signal.Kind == decode.Disconnect || signal.Kind == decode.Unreachable && isFromCaller ||
 				signal.Kind == decode.Close && isFromCallee && !isCallerClosed {
 				searched.End = min(searched.End, max(signal.Time, call.Time)+maxClockStep)
@@ -63,12 +64,6 @@ func (r *reader) searchReply(call *wire.Event) (*wire.Event, timeline.Range) {
 		}
 	}
 	return nil, searched
-}
-
-// isBoundToConnection reports whether the protocol of event pairs calls and replies by their connection.
-func (o *Observer) isBoundToConnection(event *wire.Event) bool {
-	index := o.model.Protocol.FindProtocol(event.ID.Flow)
-	return index >= 0 && o.model.Protocol.Protocols[index].Header == nil
 }
 
 func (r *reader) findReplyInTile(call *wire.Event, tile timeline.Tile) *wire.Event {

@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/protocol"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -27,6 +28,7 @@ type flowTraffic struct {
 	meanSize                          int                       // in bytes; 0 if unknown
 	from, to                          deployment.ComponentIndex // of every call and event, or unknown
 	repliers                          []componentPair           // of the replies on the flow
+	hasOnlyReplies                    bool
 }
 
 type componentPair struct{ from, to deployment.ComponentIndex }
@@ -65,6 +67,10 @@ func (r *reader) summarizeFlow(hole decode.Hole, tile timeline.Tile) (traffic fl
 		traffic.meanSize += int(size)
 	}
 	traffic.meanSize /= max(len(sizes), 1)
+	traffic.hasOnlyReplies = traffic.callCount+traffic.eventCount == 0 && traffic.replyCount >= 2
+	if described := r.findProtocol(hole.Flow); described.Codec == protocol.HTTP1 {
+		traffic.hasOnlyReplies = described.PortRanges.Contains(hole.Flow.Source.Port())
+	}
 	traffic.from = r.findSoleComponent(senders, hole.Flow, hole.Flow.Source)
 	traffic.to = r.findSoleComponent(receivers, hole.Flow, hole.Flow.Destination)
 	return traffic
@@ -86,23 +92,19 @@ func (t *flowTraffic) countMessage(pair componentPair, kind wire.Kind) {
 // findSoleComponent returns the only component that uses one endpoint of flow, given those seen there.
 // Components share outgoing connections more often than a listening port.
 func (r *reader) findSoleComponent(seen []deployment.ComponentIndex, flow wire.Flow, endpoint netip.AddrPort) deployment.ComponentIndex {
-	site, description := r.model.Deployment, r.model.Protocol
+	site := r.model.Deployment
 	host, _ := site.FindHostByAddress(endpoint.Addr())
 	if components := site.ListHostComponents(host); len(components) == 1 {
 		return components[0]
 	}
 	requiredCount := minSampleCount
-	if description.Protocols[description.FindProtocol(flow)].PortRanges.Contains(endpoint.Port()) {
+	if r.findProtocol(flow).PortRanges.Contains(endpoint.Port()) {
 		requiredCount = 2
 	}
 	if len(seen) >= requiredCount && len(slices.Compact(seen)) == 1 {
 		return seen[0]
 	}
 	return deployment.UnknownComponent
-}
-
-func (t *flowTraffic) hasOnlyReplies() bool {
-	return t.callCount+t.eventCount == 0 && t.replyCount >= 2
 }
 
 // canCarryReply reports whether the reply to call can be on the flow of hole.
@@ -113,7 +115,7 @@ func (t *flowTraffic) canCarryReply(hole decode.Hole, call *wire.Event) bool {
 
 // getCapacity returns the largest number of messages that hole can hold.
 func (t *flowTraffic) getCapacity(hole decode.Hole) int {
-	if hole.Flow.Transport == wire.UDP {
+	if hole.Flow.Transport != wire.TCP {
 		return hole.GetLength()
 	}
 	return max(1, hole.GetLength()/max(minMessageSize, t.meanSize/2))
@@ -122,7 +124,7 @@ func (t *flowTraffic) getCapacity(hole decode.Hole) int {
 // estimateRemainder returns the most probable number of messages in hole besides provedCount.
 func (t *flowTraffic) estimateRemainder(hole decode.Hole, provedCount int) int {
 	count := 1
-	if hole.Flow.Transport == wire.UDP {
+	if hole.Flow.Transport != wire.TCP {
 		count = hole.GetLength()
 	} else if t.meanSize > 0 {
 		count = max(1, (hole.GetLength()+t.meanSize/2)/t.meanSize)

@@ -7,9 +7,9 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// ParsePathParameter returns the field name of a path segment of the form "{name}" or "{name...}".
+// parsePathParameter returns the field name of a path segment of the form "{name}" or "{name...}".
 // The second form matches the remainder of the path.
-func ParsePathParameter(segment string) (name string, isRemainder, isParameter bool) {
+func parsePathParameter(segment string) (name string, isRemainder, isParameter bool) {
 	if len(segment) < 2 || segment[0] != '{' || segment[len(segment)-1] != '}' {
 		return "", false, false
 	}
@@ -58,7 +58,7 @@ func (r *resolver) resolvePath(message *Message, path string) (parameters []stri
 	r.Require(message.Path == "" || message.Path[0] == '/', path, "path %q does not start with /", message.Path)
 	segments := strings.Split(message.Path, "/")
 	for i, segment := range segments {
-		name, isRemainder, isParameter := ParsePathParameter(segment)
+		name, isRemainder, isParameter := parsePathParameter(segment)
 		if !isParameter {
 			r.Require(!strings.ContainsAny(segment, "{}?"), path, "segment %q of path %q is neither a literal nor a whole {parameter}", segment, message.Path)
 			continue

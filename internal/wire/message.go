@@ -59,6 +59,9 @@ type Transport uint8
 const (
 	TCP Transport = 6
 	UDP Transport = 17
+	// RedundantUDP stands for the UDP flows of every channel of a RaSTA connection. Its endpoints are the
+	// first address of each host, with the RaSTA id as the port.
+	RedundantUDP Transport = 253
 )
 
 // Flow is one direction of a 5-tuple.

@@ -32,7 +32,7 @@ func (t Transport) String() string {
 	switch t {
 	case TCP:
 		return "tcp"
-	case UDP:
+	case UDP, RedundantUDP:
 		return "udp"
 	}
 	return fmt.Sprintf("protocol %d", uint8(t))

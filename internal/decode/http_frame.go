@@ -1,0 +1,172 @@
+package decode
+
+import (
+	"bytes"
+	"math"
+	"regexp"
+	"strconv"
+)
+
+// MaxHTTPHeadSize is the size limit of an HTTP start line with its header fields, in bytes.
+const MaxHTTPHeadSize = 1 << 16
+
+// httpMessage is a request or a response in a stream.
+type httpMessage struct {
+	extent // reaches as far as the message is known to
+	method []byte
+	target []byte
+	status uint16 // 0 for a request
+	header []byte // the captured lines after the start line
+	// headEnd is the position after the empty line that ends the header, or after its last captured line.
+	headEnd int
+	hasEnd  bool // the message is known to end at extent.end
+}
+
+func (m *httpMessage) isInterim() bool { return m.status/100 == 1 }
+
+// findHeader returns the value of the first header field with name.
+func (m *httpMessage) findHeader(name string) (value []byte, found bool) {
+	for line := range bytes.Lines(m.header) {
+		if len(line) > len(name) && line[len(name)] == ':' && bytes.EqualFold(line[:len(name)], []byte(name)) {
+			return bytes.TrimSpace(line[len(name)+1:]), true
+		}
+	}
+	return nil, false
+}
+
+var (
+	httpVersion = []byte("HTTP/1.")
+	// A request that follows no framed message is recognized only by a standard method.
+	standardMethod = regexp.MustCompile(`(GET|HEAD|POST|PUT|PATCH|DELETE|OPTIONS|TRACE|CONNECT) `)
+)
+
+// cutLine returns the first line of data without its terminator, and the size with it, which is 0 if data
+// holds no whole line.
+func cutLine(data []byte) (line []byte, size int) {
+	size = bytes.IndexByte(data[:min(len(data), MaxHTTPHeadSize)], '\n') + 1
+	return bytes.TrimRight(data[:size], "\r\n"), size
+}
+
+func (m *httpMessage) parseStatusLine(line []byte) bool {
+	const statusStart, statusEnd = len("HTTP/1.1 "), len("HTTP/1.1 200")
+	if len(line) < statusEnd || !bytes.HasPrefix(line, httpVersion) || line[statusStart-1] != ' ' || len(line) > statusEnd && line[statusEnd] != ' ' {
+		return false
+	}
+	status, err := strconv.ParseUint(string(line[statusStart:statusEnd]), 10, 16)
+	m.status = uint16(status)
+	return err == nil && status >= 100
+}
+
+func (m *httpMessage) parseRequestLine(line []byte) bool {
+	methodEnd, targetEnd := bytes.IndexByte(line, ' '), bytes.LastIndexByte(line, ' ')
+	if methodEnd <= 0 || targetEnd <= methodEnd+1 || len(line)-targetEnd != len(" HTTP/1.1") || !bytes.HasPrefix(line[targetEnd+1:], httpVersion) {
+		return false
+	}
+	m.method, m.target = line[:methodEnd], line[methodEnd+1:targetEnd]
+	return !bytes.ContainsFunc(m.method, func(r rune) bool { return (r < 'A' || r > 'Z') && r != '-' && r != '_' })
+}
+
+// parseHTTPHead parses the start line and the header of a message at position.
+func parseHTTPHead(s *stream, position int, isRequest bool) (m httpMessage, found bool) {
+	data := s.getBytes(position)
+	data = data[:min(len(data), MaxHTTPHeadSize)]
+	line, headerStart := cutLine(data)
+	if !(isRequest && m.parseRequestLine(line) || !isRequest && m.parseStatusLine(line)) {
+		return m, false
+	}
+	headSize := headerStart
+	for size := headerStart; size > 0 && !m.hasEnd; headSize += size {
+		line, size = cutLine(data[headSize:])
+		m.hasEnd = size > 0 && len(line) == 0
+	}
+	m.header, m.headEnd, m.extent = data[headerStart:headSize], position+headSize, extent{position, position + headSize}
+	return m, true
+}
+
+// skipBody extends m, whose header is whole, over its body.
+//
+// A response to HEAD announces a body that it lacks. Responses are paired only after framing, so a status
+// line in place of the body marks one, if the connection has such a request at all.
+func (m *httpMessage) skipBody(s *stream, hasHeadRequest bool) {
+	if m.isInterim() || m.status == 204 || m.status == 304 {
+		return
+	}
+	if hasHeadRequest {
+		if _, isFollowed := parseHTTPHead(s, m.end, false); isFollowed || len(s.getBytes(m.end)) == 0 {
+			m.hasEnd = isFollowed
+			return
+		}
+	}
+	encoding, _ := m.findHeader("Transfer-Encoding")
+	lengthText, hasLength := m.findHeader("Content-Length")
+	switch {
+	case bytes.HasSuffix(bytes.ToLower(encoding), []byte("chunked")):
+		m.hasEnd = m.skipChunks(s)
+	case hasLength:
+		length, err := strconv.ParseUint(string(lengthText), 10, 48)
+		if m.hasEnd = err == nil; m.hasEnd {
+			m.end += int(length)
+		}
+	case m.status != 0: // the body ends with the connection
+		m.end = s.pieces[len(s.pieces)-1].end
+	}
+}
+
+// skipChunks extends m over its chunks and trailer, and reports whether it reached their end.
+func (m *httpMessage) skipChunks(s *stream) bool {
+	for isTrailer := false; ; {
+		line, lineSize := cutLine(s.getBytes(m.end))
+		if lineSize == 0 {
+			return false
+		}
+		if isTrailer {
+			if m.end += lineSize; len(line) == 0 {
+				return true
+			}
+			continue
+		}
+		digits, _, _ := bytes.Cut(line, []byte(";"))
+		size, err := strconv.ParseUint(string(bytes.TrimSpace(digits)), 16, 48)
+		if err != nil {
+			return false
+		}
+		if m.end, isTrailer = m.end+lineSize, size == 0; !isTrailer {
+			m.end += int(size) + len("\r\n")
+		}
+	}
+}
+
+// findHTTPStart returns the next offset in data, above 0, at which a message can start, or len(data).
+func findHTTPStart(data []byte, isRequest bool) int {
+	for from := 1; from < len(data); {
+		index := bytes.Index(data[from:], httpVersion)
+		if index < 0 {
+			break
+		}
+		if !isRequest {
+			return from + index
+		}
+		lineStart := from + bytes.LastIndexByte(data[from:from+index], '\n') + 1
+		if match := standardMethod.FindIndex(data[lineStart : from+index]); match != nil {
+			return lineStart + match[0]
+		}
+		from += index + len(httpVersion)
+	}
+	return len(data)
+}
+
+// frameHTTP returns the requests or the responses whose start lines s holds.
+func frameHTTP(s *stream, isRequest, hasHeadRequest bool) (messages []httpMessage) {
+	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
+		message, isMessage := parseHTTPHead(s, position, isRequest)
+		if !isMessage {
+			position += findHTTPStart(s.getBytes(position), isRequest)
+			continue
+		}
+		if message.hasEnd {
+			message.skipBody(s, hasHeadRequest)
+		}
+		messages, position = append(messages, message), message.end
+	}
+	return messages
+}

@@ -1,0 +1,82 @@
+package decode
+
+import (
+	"math"
+	"slices"
+	"sort"
+)
+
+// requestSlot is a request, or a range of the stream that holds an unknown number of requests.
+type requestSlot struct {
+	start   int
+	request *httpMessage // nil for a range
+}
+
+// httpExchanges is a reassembled part of an HTTP connection.
+type httpExchanges struct {
+	requestStream, responseStream *stream
+	requests, responses           []httpMessage
+	slots                         []requestSlot // slots[0] stands for everything before requestStream
+	slotOfResponse                []int         // unused for an interim response
+}
+
+func newHTTPExchanges(requestStream, responseStream *stream) *httpExchanges {
+	x := &httpExchanges{requestStream: requestStream, responseStream: responseStream, requests: frameHTTP(requestStream, true, false)}
+	hasHeadRequest := slices.ContainsFunc(x.requests, func(m httpMessage) bool { return string(m.method) == "HEAD" })
+	x.responses = frameHTTP(responseStream, false, hasHeadRequest)
+	x.listSlots()
+	x.pairResponses()
+	return x
+}
+
+// getAcknowledged returns the position in other up to which the sender of position in s had received.
+func (s *stream) getAcknowledged(position int, other *stream) int {
+	return Subtract(s.pieces[s.findPiece(position)].segment.Acknowledgement, other.base)
+}
+
+func (x *httpExchanges) listSlots() {
+	x.slots = []requestSlot{{start: math.MinInt}}
+	for i := range x.requests {
+		request := &x.requests[i]
+		x.slots = append(x.slots, requestSlot{request.start, request})
+		// A FIN or an empty line after a request is too short to be another one.
+		if next := request.end + len("\r\n"); request.hasEnd && (i+1 == len(x.requests) || x.requests[i+1].start > next) {
+			x.slots = append(x.slots, requestSlot{start: next})
+		}
+	}
+}
+
+// pairResponses gives each final response the latest slot that it can answer. Counting from the start of
+// the connection would fail after a hole and in a capture that starts mid-stream. These bounds hold
+// anywhere, and are tight around every moment at which no request is outstanding:
+//
+//   - a response answers a request that its segment acknowledges;
+//   - it answers an earlier request than the next response does;
+//   - if no response is missing before it, it answers at most the request after that of the previous one,
+//     or the first request if it is the first response that the client had not received by then.
+func (x *httpExchanges) pairResponses() {
+	x.slotOfResponse = make([]int, len(x.responses))
+	limit := len(x.slots)
+	for i, response := range slices.Backward(x.responses) {
+		if response.isInterim() {
+			continue
+		}
+		acknowledged := x.responseStream.getAcknowledged(response.start, x.requestStream)
+		limit = min(limit, sort.Search(len(x.slots), func(slot int) bool { return x.slots[slot].start >= acknowledged })-1)
+		if x.slotOfResponse[i] = limit; x.slots[limit].request != nil {
+			limit--
+		}
+	}
+	for i, response := range x.responses {
+		if i == 0 || !x.responses[i-1].hasEnd || x.responses[i-1].end != response.start {
+			limit = len(x.slots)
+		}
+		if len(x.requests) > 0 && response.start <= x.requestStream.getAcknowledged(x.requests[0].start, x.responseStream) {
+			limit = min(limit, 1)
+		}
+		if !response.isInterim() {
+			x.slotOfResponse[i] = min(x.slotOfResponse[i], limit)
+			limit = x.slotOfResponse[i] + 1
+		}
+	}
+}

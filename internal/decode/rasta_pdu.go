@@ -1,0 +1,110 @@
+package decode
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// The types of a PDU of the safety and retransmission layer.
+const (
+	retransmissionRequestPDU  = 6212
+	retransmissionResponsePDU = 6213
+	disconnectionPDU          = 6216
+	heartbeatPDU              = 6220
+	dataPDU                   = 6240
+	retransmittedDataPDU      = 6241
+)
+
+const (
+	redundancyHeaderSize = 8
+	safetyHeaderSize     = 28
+	sciNameSize          = 20
+	sciHeaderSize        = 3 + 2*sciNameSize
+)
+
+// checkCode is an option for the check code of the redundancy layer.
+type checkCode struct {
+	size    int
+	compute func(data []byte) uint32
+}
+
+var checkCodes = map[string]checkCode{
+	"A": {0, func([]byte) uint32 { return 0 }},
+	"B": {4, computeCheckCodeB},
+	"C": {4, func(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }},
+	"D": {2, newReflectedCRC16(0x8408)},
+	"E": {2, newReflectedCRC16(0xA001)},
+}
+
+// computeCheckCodeB returns a CRC that is not reflected, which package crc32 does not offer.
+func computeCheckCodeB(data []byte) (crc uint32) {
+	const polynomial = 0xEE5B42FD
+	for _, value := range data {
+		crc ^= uint32(value) << 24
+		for range 8 {
+			crc = crc<<1 ^ crc>>31*polynomial
+		}
+	}
+	return crc
+}
+
+// newReflectedCRC16 returns a CRC without initial value and final XOR. The reflected algorithm is the same
+// for every width, so package crc32 computes it once its two inversions are undone.
+func newReflectedCRC16(reversedPolynomial uint32) func([]byte) uint32 {
+	table := crc32.MakeTable(reversedPolynomial)
+	return func(data []byte) uint32 { return ^crc32.Update(^uint32(0), table, data) }
+}
+
+// rastaPDU is a PDU of the safety and retransmission layer.
+type rastaPDU struct {
+	kind                uint16
+	receiver, sender    uint32
+	sequence, confirmed uint32
+	body                []byte
+}
+
+// parseRaSTAHeader parses the two headers of a datagram, of which the rest may be absent.
+func parseRaSTAHeader(datagram []byte) (pdu rastaPDU, valid bool) {
+	if len(datagram) < redundancyHeaderSize+safetyHeaderSize {
+		return pdu, false
+	}
+	header, order := datagram[redundancyHeaderSize:], binary.LittleEndian
+	return rastaPDU{
+		kind: order.Uint16(header[2:]), receiver: order.Uint32(header[4:]), sender: order.Uint32(header[8:]),
+		sequence: order.Uint32(header[12:]), confirmed: order.Uint32(header[16:]),
+	}, true
+}
+
+// isIntact reports whether the two length fields and the check code of datagram are right.
+func (code checkCode) isIntact(datagram []byte) bool {
+	end := len(datagram) - code.size
+	return end >= redundancyHeaderSize+safetyHeaderSize &&
+		int(binary.LittleEndian.Uint16(datagram)) == len(datagram) &&
+		int(binary.LittleEndian.Uint16(datagram[redundancyHeaderSize:])) == end-redundancyHeaderSize &&
+		uint64(code.compute(datagram[:end])) == readInteger(datagram[end:], true)
+}
+
+func (p *rastaPDU) isData() bool { return p.kind == dataPDU || p.kind == retransmittedDataPDU }
+
+// telegram is an SCI telegram of at least sciHeaderSize bytes.
+type telegram []byte
+
+// splitTelegrams returns the telegrams of a data PDU, and the number of bytes after the last one.
+func (p *rastaPDU) splitTelegrams() (telegrams []telegram, undecodedCount int) {
+	const lengthSize = 2
+	body := p.body
+	for len(body) >= lengthSize {
+		size := int(binary.LittleEndian.Uint16(body))
+		if size < sciHeaderSize || size > len(body)-lengthSize {
+			break
+		}
+		telegrams, body = append(telegrams, body[lengthSize:][:size]), body[lengthSize+size:]
+	}
+	return telegrams, len(body)
+}
+
+func (t telegram) getSender() string   { return trimName(t[3:][:sciNameSize]) }
+func (t telegram) getReceiver() string { return trimName(t[3+sciNameSize:][:sciNameSize]) }
+
+func trimName(padded []byte) string { return string(bytes.TrimRight(padded, "_")) }
