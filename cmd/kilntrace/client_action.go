@@ -29,8 +29,8 @@ func setClientAction(command *cobra.Command, action func(client *api.Client, arg
 func setReportAction[Report any](command *cobra.Command, fetch func(*api.Client, context.Context) (Report, error), writeText func(io.Writer, Report) error) {
 	format := command.Flags().String("format", "text", "output `FORMAT`: text or json")
 	setClientAction(command, func(client *api.Client, _ []string) error {
-		if *format != "text" && *format != "json" {
-			return input.Errorf("--format %q is not text or json", *format)
+		if err := checkReportFormat(*format); err != nil {
+			return err
 		}
 		report, err := fetch(client, command.Context())
 		if err != nil {
@@ -41,4 +41,11 @@ func setReportAction[Report any](command *cobra.Command, fetch func(*api.Client,
 		}
 		return writeText(command.OutOrStdout(), report)
 	})
+}
+
+func checkReportFormat(format string) error {
+	if format != "text" && format != "json" {
+		return input.Errorf("--format %q is not text or json", format)
+	}
+	return nil
 }

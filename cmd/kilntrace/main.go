@@ -15,7 +15,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilntrace", Short: "Explain failures from passive captures"}
 	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newDecommissionCommand())
 	root.AddCommand(newModelCommand())
-	root.AddCommand(newAgentCommand())
+	root.AddCommand(newAgentCommand(), newCaptureCommand())
 	root.AddCommand(newExplainCommand())
 	root.AddCommand(newSearchCommand(), newTimelineCommand(), newExportCommand(), newVerifyCommand(), newServeCommand())
 	registerCompletions(root)

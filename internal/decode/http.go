@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unicode"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/packet"
@@ -19,6 +20,8 @@ const UnpairedCallID = math.MaxUint64
 const (
 	// maxResponseDelay is how far back the request of a response is searched.
 	maxResponseDelay = int64(64 * time.Second)
+	// maxRequestHeadDuration is how long a client may take to send the header of a request.
+	maxRequestHeadDuration = int64(16 * time.Second)
 	// maxBodyDuration is how far back the header of a body is searched. Later bytes count as undecoded.
 	maxBodyDuration = int64(4 * time.Second)
 )
@@ -51,7 +54,7 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 		c.assemble(first, last)
 		if c.needsEarlierTiles(first) {
 			first *= 2
-		} else if last < timeline.CountTiles(maxLookahead) && c.needsLaterTile(last) {
+		} else if c.needsLaterTile(last) {
 			last++
 		} else {
 			break
@@ -148,7 +151,11 @@ func (c *httpConnection) needsLaterTile(last int) bool {
 				unframed = message.start
 			}
 		}
-		if unframed < final.end && c.span.Contains(s.pieces[s.findPiece(unframed)].segment.Time) {
+		limit := maxLookahead
+		if head := s.getBytes(unframed); direction == c.toServer && len(head) > 0 && unicode.IsUpper(rune(head[0])) {
+			limit = maxRequestHeadDuration
+		}
+		if unframed < final.end && c.span.Contains(s.pieces[s.findPiece(unframed)].segment.Time) && last < timeline.CountTiles(limit) {
 			return true
 		}
 	}

@@ -132,7 +132,7 @@ func (d *streamDecoder) getTypeName(event *wire.Event) string {
 
 func (d *streamDecoder) describeEvent(event *wire.Event) Message {
 	message := Message{
-		Time: trace.Time(event.Time), Wire: trace.NewWire(event.ID), Kind: event.Kind.String(), Type: d.getTypeName(event),
+		Time: trace.Time(event.Time), Wire: *trace.NewWire(event.ID), Kind: event.Kind.String(), Type: d.getTypeName(event),
 		CallID: event.CallID, Size: event.Size, Fields: map[string]any{},
 	}
 	for i, value := range event.Fields {

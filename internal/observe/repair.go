@@ -22,10 +22,8 @@ const (
 	// maxNeighbourCount is the largest number of neighbours that are all consulted after a burst. A host
 	// with more consults those with which it has traffic.
 	maxNeighbourCount = 128
-	// Below quietPacketRate packets per second a burst may leave no sign. Such a host always consults its
-	// neighbours, if it has at most maxQuietNeighbourCount.
-	quietPacketRate        = 1500
-	maxQuietNeighbourCount = 16
+	// Below quietPacketRate packets per second a burst may leave no sign, so the host always consults them.
+	quietPacketRate = 1000
 )
 
 // repairedPackets holds the packets of the host's tap and those that only a peer's tap captured.
@@ -119,7 +117,7 @@ func findFirstSegment(connection *decode.Connection) (first *decode.Segment) {
 func (r *repair) spreadSuspicions(spans []timeline.Range) suspicions {
 	neighbours, own := r.getNeighbours()[r.host], r.readPackets(r.tile)
 	packetRate := int64(own.PacketCount-own.UnrelatedPacketCount) * int64(time.Second) / timeline.TileLength
-	if packetRate < quietPacketRate && len(neighbours) <= maxQuietNeighbourCount {
+	if packetRate < quietPacketRate {
 		spans = append(spans, r.span)
 	}
 	for i := range spans {

@@ -22,7 +22,9 @@ func (r *resolver) resolveRaSTA(p *Protocol, path string) messageResolver {
 			return
 		}
 		for _, other := range messagesByID[*message.ID] {
-			r.Require(message.SCIProtocol != nil && other.SCIProtocol != nil && *message.SCIProtocol != *other.SCIProtocol,
+			isOtherProtocol := message.SCIProtocol != nil && other.SCIProtocol != nil && *message.SCIProtocol != *other.SCIProtocol
+			// A status has two entries: a reply for when it answers a command, and an event otherwise.
+			r.Require(isOtherProtocol || (message.Kind == wire.KindReply) != (other.Kind == wire.KindReply),
 				path, "id %d of message %q also belongs to message %q of the same sci_protocol", *message.ID, message.Name, other.Name)
 		}
 		messagesByID[*message.ID] = append(messagesByID[*message.ID], message)

@@ -65,7 +65,7 @@ func (t *tree) formatStep(n *node) trace.Step {
 		return step
 	}
 	t.addFields(&step, n.primary.Type, n.primary.Event.Fields)
-	step.Label, step.Wire, step.Evidence = trace.Observed, formatWire(n.primary.Event.ID), t.formatEvidence(n)
+	step.Label, step.Wire, step.Evidence = trace.Observed, trace.NewWire(n.primary.Event.ID), t.formatEvidence(n)
 	if step.Delivery = t.getDelivery(n); step.Delivery == notDelivered {
 		step.ReceiveTime = 0
 	}
@@ -78,17 +78,10 @@ func (s *Site) addFields(step *trace.Step, messageType wire.TypeIndex, values []
 	}
 }
 
-func formatWire(id wire.ID) *trace.Wire {
-	return &trace.Wire{
-		Transport: id.Flow.Transport.String(), Source: id.Flow.Source.String(), Destination: id.Flow.Destination.String(),
-		Sequence: id.Sequence, Ordinal: id.Ordinal,
-	}
-}
-
 func (s *Site) formatAlternative(alternative infer.Alternative) trace.Alternative {
 	result := trace.Alternative{Rule: alternative.Rule, Confidence: roundDown(alternative.Probability)}
 	if trigger := alternative.Trigger; trigger != nil && trigger.Origin != wire.Lost {
-		result.Type, result.Wire = s.getTypeName(trigger.Type), formatWire(trigger.ID)
+		result.Type, result.Wire = s.getTypeName(trigger.Type), trace.NewWire(trigger.ID)
 		result.From = s.getComponentName(party{trigger.From, trigger.Peer, trigger.ID.Flow.Source.Addr()})
 	}
 	return result
@@ -123,7 +116,9 @@ func newEvidence(host, direction string, time int64, id wire.ID) trace.Evidence 
 	point := len(filter)
 	filter = strconv.AppendInt(filter, 1e9+time%1e9, 10) // the leading 1 keeps the zeros, and becomes the point
 	filter[point] = '.'
-	filter = append(append(append(filter, " and "...), id.Flow.Transport.String()...), ".srcport == "...)
-	filter = strconv.AppendUint(filter, uint64(id.Flow.Source.Port()), 10)
+	filter = append(append(filter, " and "...), id.Flow.Transport.String()...)
+	if id.Flow.Transport != wire.RedundantUDP {
+		filter = strconv.AppendUint(append(filter, ".srcport == "...), uint64(id.Flow.Source.Port()), 10)
+	}
 	return trace.Evidence{Host: host, Direction: direction, CaptureTime: trace.Time(time), Filter: string(filter)}
 }

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/inspect"
+	"kilntrace/internal/protocol"
+)
+
+func newCaptureCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "capture",
+		Short: "Examine capture files",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newCaptureInspectCommand())
+	return command
+}
+
+func newCaptureInspectCommand() *cobra.Command {
+	var protocolPath, format string
+	var options inspect.Options
+	command := &cobra.Command{
+		Use:     "inspect (FILE | DIRECTORY)",
+		Short:   "Show what one host's capture holds, and how much of it a protocol description decodes",
+		Example: "  kilntrace capture inspect captures/ctl-001.pcap --protocol protocol.yaml",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			if err := checkReportFormat(format); err != nil {
+				return err
+			}
+			if protocolPath != "" {
+				if options.Description, err = protocol.Load(protocolPath); err != nil {
+					return err
+				}
+			} else if options.ListMessages {
+				return input.Errorf("--messages requires --protocol")
+			}
+			report, err := inspect.InspectCapture(args[0], options)
+			if err != nil && report.PacketCount == 0 {
+				return err
+			}
+			if format == "json" {
+				return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
+			}
+			return errors.Join(err, inspect.WriteReport(command.OutOrStdout(), report))
+		},
+	}
+	command.Flags().StringVar(&protocolPath, "protocol", "", "protocol description `FILE` with which to decode")
+	command.Flags().BoolVar(&options.ListMessages, "messages", false, "list every decoded message")
+	command.Flags().StringVar(&format, "format", "text", "output `FORMAT`: text or json")
+	return command
+}
