@@ -97,6 +97,19 @@ func (f *Filter) MatchContent(message, call *wire.Message) bool {
 	return true
 }
 
+// canMatchContent reports whether MatchContent holds for message and some call.
+func (f *Filter) canMatchContent(message *wire.Message) bool {
+	return f.matchHeader(message) && !slices.ContainsFunc(f.fields, func(conditions fieldFilter) bool {
+		present, equal := conditions.compare(message)
+		return !equal && (present || message.Kind != wire.KindReply)
+	})
+}
+
+// acceptsAll reports whether every message matches.
+func (f *Filter) acceptsAll() bool {
+	return f.component == deployment.UnknownComponent && f.messageType == wire.UnknownType && len(f.fields) == 0 && !f.failures
+}
+
 func (f *Filter) matchHeader(message *wire.Message) bool {
 	return (f.messageType == wire.UnknownType || message.Type == f.messageType) &&
 		(f.component == deployment.UnknownComponent || message.From == f.component || message.To == f.component)

@@ -27,6 +27,11 @@ func (s *Session) SelectMessages(ctx context.Context, request SelectRequest) (Se
 	reader := &hostReader{store: store{s, ctx}, host: request.Host}
 	var probes []stitch.Probe
 	for tile := timeline.TileAt(request.Range.Start); tile.Range().Start < request.Range.End; tile++ {
+		if possible, err := reader.screenTile(request, tile); err != nil {
+			return Selection{}, err
+		} else if !possible {
+			continue
+		}
 		observation, err := reader.ReadObservation(tile, false)
 		if err != nil {
 			return Selection{}, err
@@ -43,12 +48,39 @@ func (s *Session) SelectMessages(ctx context.Context, request SelectRequest) (Se
 	return Selection{probes, timeline.NormalizeMissing(reader.missing)}, nil
 }
 
+// screenTile reports whether tile can hold a selected message, by the host's own tap. Most hosts hold none,
+// and their observations, which read the taps of all their peers, are then never computed.
+func (r *hostReader) screenTile(request SelectRequest, tile timeline.Tile) (possible bool, err error) {
+	filter := request.Plan.filter
+	if filter.acceptsAll() {
+		return true, nil
+	}
+	tap, err := r.engine.observer.ReadTap(r.store, r.host, tile)
+	if err != nil || tap.UndecodedByteCount > 0 { // a peer's packets may make those bytes decodable
+		return true, err
+	}
+	r.addMissing(tap.Missing, false)
+	var calls []*wire.Event // those that are selected if they have no reply
+	events := sliceEvents(tap.Events, request.Range)
+	for index := range events {
+		switch event := &events[index]; {
+		case !filter.canMatchContent(&event.Message):
+		case event.Failure || !filter.failures:
+			return true, nil
+		case event.Kind == wire.KindCall:
+			calls = append(calls, event)
+		}
+	}
+	answered, err := r.engine.observer.HasPromptReplies(r.store, r.host, calls)
+	return !answered, err
+}
+
 func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 	filter := plan.filter
 	switch {
 	case plan.locator != nil:
 		return event.Origin != wire.Lost && stitch.NewLocator(r.host, &event.Message) == *plan.locator, nil
-	case event.Origin != wire.Captured || !filter.matchHeader(&event.Message):
+	case event.Origin != wire.Captured || !filter.canMatchContent(&event.Message):
 		return false, nil
 	case filter.failures && !event.Failure:
 		if event.Kind != wire.KindCall || !filter.MatchContent(&event.Message, nil) {
