@@ -85,7 +85,7 @@ func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, fin
 	}
 	output := command.OutOrStdout()
 	f.text.Location, f.text.Color = location, render.SupportsColor(output)
-	statuses, err := query.WriteAnswers(command.Context(), output, len(queries), concurrency, func(ctx context.Context, index int) ([]byte, trace.Status, error) {
+	statuses, err := query.WriteAnswers(command.Context(), output, queries, concurrency, func(ctx context.Context, index int) ([]byte, trace.Status, error) {
 		text, status, err := explain(ctx, queries[index])
 		return text, status, f.queries.locateError(index, err)
 	})

@@ -13,10 +13,12 @@ import (
 	"kilntrace/internal/trace"
 )
 
+var shuffledQueries = []trace.Query{{Start: 7}, {Start: 3}, {Start: 9}, {}, {Start: 3}, {Start: 8}, {Start: 1}, {Start: 5}, {Start: 2}, {}}
+
 func TestWriteAnswersKeepsOrderAndRetriesRefusalsAlone(t *testing.T) {
 	var output strings.Builder
 	var activeCount atomic.Int32
-	statuses, err := WriteAnswers(t.Context(), &output, 10, 4, func(_ context.Context, index int) ([]byte, trace.Status, error) {
+	statuses, err := WriteAnswers(t.Context(), &output, shuffledQueries, 4, func(_ context.Context, index int) ([]byte, trace.Status, error) {
 		defer activeCount.Add(-1)
 		if activeCount.Add(1) > 2 {
 			return []byte("refused"), trace.Refused, nil
@@ -33,8 +35,9 @@ func TestWriteAnswersCancelsAfterAnError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder
 		errInvalid := errors.New("invalid")
-		_, err := WriteAnswers(t.Context(), &output, 10, 4, func(ctx context.Context, index int) ([]byte, trace.Status, error) {
+		_, err := WriteAnswers(t.Context(), &output, make([]trace.Query, 10), 4, func(ctx context.Context, index int) ([]byte, trace.Status, error) {
 			if index == 2 {
+				time.Sleep(time.Second)
 				return nil, "", errInvalid
 			} else if index > 2 {
 				<-ctx.Done()
