@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/sim/faults"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/sim/faults/probe"
@@ -23,6 +24,7 @@ func markRequired(command *cobra.Command, names ...string) {
 
 func newFaultsPrepareCommand() *cobra.Command {
 	var options scenario.Options
+	var mutant string
 	command := &cobra.Command{
 		Use:   "prepare FIXTURE",
 		Short: "Write a fixture directory: a workload, two models and credentials",
@@ -32,7 +34,11 @@ func newFaultsPrepareCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return fixture.Write(command.Context(), kilntrace, options, args[0])
+			if err := fixture.Write(command.Context(), kilntrace, options, args[0]); err != nil || mutant == "" {
+				return err
+			}
+			_, err = faults.BuildMutant(command.Context(), mutant, args[0])
+			return err
 		},
 	}
 	flags := command.Flags()
@@ -41,6 +47,7 @@ func newFaultsPrepareCommand() *cobra.Command {
 	flags.Float64Var(&options.HostRate, "host-rate", scenario.MinHostRate, "mean messages per second and host")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the captures")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the workload")
+	flags.StringVar(&mutant, "mutant", "", "also build FIXTURE/`NAME`/kilntrace, which has that defect")
 	return command
 }
 

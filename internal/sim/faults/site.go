@@ -20,7 +20,7 @@ import (
 const (
 	collectorPort = 7400
 	// agentRingSize bridges a pause of about 1.6 s, so that some pauses overflow the ring and some do not.
-	agentRingSize = "4MiB"
+	agentRingSize = "2MiB"
 )
 
 // site is the collectors and hosts of one schedule.

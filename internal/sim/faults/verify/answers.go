@@ -141,7 +141,7 @@ func (a *answerChecker) compareWithOracle(ctx context.Context, o *oracle, event 
 	if err != nil || answer.Status == trace.Partial && !slices.Equal(answer.Missing, expected.Missing) {
 		return err
 	}
-	a.report.Counts["traces compared with the oracle"] += len(answer.Traces)
+	a.report.Counts[ComparedTraces] += len(answer.Traces)
 	if expectedBytes := expected.AppendJSON(nil); !bytes.Equal(encoded, expectedBytes) {
 		a.report.AddViolation(WrongAnswer, "%s: %s", describeQuery(event), describeDifference(encoded, expectedBytes))
 	}

@@ -52,8 +52,12 @@ func (c *checker) checkNamedRanges(event history.Query, list []trace.Missing) {
 	for _, missing := range list {
 		flushed := c.listRanges(missing.Host, func(e *entry) bool { return !e.Uncovered && e.storedAt < event.Interval.Start })
 		wrong := intersectRanges(getMissingRange(missing), flushed)
-		if len(wrong) > 0 && (mustReachData || missing.Reason == string(timeline.NotCaptured)) {
-			c.report.AddViolation(WrongMissing, "%s names %s of host %s as %s, but it was acknowledged before",
+		rule := Availability
+		if missing.Reason == string(timeline.NotCaptured) {
+			rule = WrongMissing // no fault excuses this
+		}
+		if len(wrong) > 0 && (mustReachData || rule == WrongMissing) {
+			c.report.AddViolation(rule, "%s names %s of host %s as %s, but it was acknowledged before",
 				describeQuery(event), formatRange(wrong[0]), missing.Host, missing.Reason)
 		}
 	}

@@ -31,6 +31,9 @@ const (
 	Incomplete     Rule = "incomplete" // the run could not be finished, or recorded too little
 )
 
+// ComparedTraces is the key in Report.Counts of the traces whose bytes were compared.
+const ComparedTraces = "traces compared with the oracle"
+
 // The names of the samples.
 const (
 	queryDuration       = "query (s)"

@@ -141,7 +141,7 @@ func TestNamedRangesDependOnFaults(t *testing.T) {
 		expected Rule
 	}{
 		"not acknowledged":        {nil, makeRange(3, 4), timeline.NotFlushed, ""},
-		"one other impaired":      {[]string{"b"}, makeRange(2, 4), timeline.Unavailable, WrongMissing},
+		"one other impaired":      {[]string{"b"}, makeRange(2, 4), timeline.Unavailable, Availability},
 		"two impaired":            {[]string{"b", "c"}, makeRange(2, 4), timeline.Unavailable, ""},
 		"coordinator impaired":    {[]string{"a"}, makeRange(2, 4), timeline.Unavailable, ""},
 		"said to be not captured": {[]string{"b", "c"}, makeRange(2, 4), timeline.NotCaptured, WrongMissing},

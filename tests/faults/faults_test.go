@@ -1,0 +1,69 @@
+package faults_test
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"kilntrace/internal/sim/faults"
+	"kilntrace/internal/sim/faults/fixture"
+	"kilntrace/internal/sim/faults/verify"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/testbed"
+)
+
+// timingRules hold only on a machine with spare capacity, so `kilnsim faults` alone enforces them.
+var timingRules = []verify.Rule{verify.QueryTime, verify.RecoveryTime, verify.RefusalTime, verify.Availability}
+
+func prepareCampaign(t *testing.T) faults.Campaign {
+	if err := faults.CheckSupport(); err != nil || testing.Short() {
+		t.Skipf("skipped with -short or without support: %v", err)
+	}
+	campaign := faults.Campaign{Fixtures: []string{t.TempDir()}, ScheduleCount: 1, Parallelism: 1}
+	var simulatorErr, productErr error
+	campaign.Kilnsim, simulatorErr = testbed.BuildProgram(t.Context(), "kilnsim", t.TempDir())
+	campaign.Kilntrace, productErr = testbed.BuildProgram(t.Context(), "kilntrace", t.TempDir())
+	options := scenario.Options{Seed: 1, HostCount: 6, HostRate: 150, ProfileMessages: 10_000}
+	if err := errors.Join(simulatorErr, productErr, fixture.Write(t.Context(), campaign.Kilntrace, options, campaign.Fixtures[0])); err != nil {
+		t.Fatal(err)
+	}
+	return campaign
+}
+
+func runSchedule(t *testing.T, campaign faults.Campaign, seed uint64, kinds ...string) *verify.Report {
+	campaign.FirstSeed, campaign.Directory, campaign.Progress = seed, t.TempDir(), t.Output()
+	campaign.ScheduleOptions = faults.ScheduleOptions{CollectorCount: 3, Kinds: kinds}
+	report, err := campaign.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	maps.DeleteFunc(report.Violations, func(rule verify.Rule, _ int) bool { return slices.Contains(timingRules, rule) })
+	return report
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	campaign := prepareCampaign(t)
+	for index, kinds := range [][]string{
+		{"power-loss-all", "agent-kill", "model-publication"},
+		{"isolated-disk-loss", "agent-pause", "bad-input"},
+		{"old-disk", "leader-partition", "lost-acknowledgements"}, // the agents of seed 3 import files
+	} {
+		t.Run(strings.Join(kinds, ","), func(t *testing.T) {
+			report := runSchedule(t, campaign, uint64(index+1), kinds...)
+			if report.CountViolations() > 0 || report.Counts[verify.ComparedTraces] == 0 {
+				t.Errorf("expected compared traces and no violation:\n%v", report)
+			}
+		})
+	}
+	t.Run("skipped fsync is detected", func(t *testing.T) {
+		var err error
+		if campaign.Kilntrace, err = faults.BuildMutant(t.Context(), "skip-fsync", t.TempDir()); err != nil {
+			t.Fatal(err)
+		}
+		if report := runSchedule(t, campaign, 1, "power-loss-all"); report.Violations[verify.LostSegment] == 0 {
+			t.Errorf("expected lost segments:\n%v", report)
+		}
+	})
+}
