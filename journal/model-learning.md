@@ -37,6 +37,11 @@ alike, and probably fails where the event's delay varies much less than its riva
 
 What remained on the development seeds was mostly timeouts and failure events that the profile never had, and rare optional messages.
 
+**Rejected: even odds for the copies to unprofiled peer classes.** The profile could not take those steps, so its zero counts
+are no evidence. Without the counts, in the `no-structure` scenario (18 hosts, seeds 3 to 6), `exact` went from 53, 49, 36 and 29% to 64,
+49, 37 and 46%, but `root-cause` fell from 100, 99, 100 and 100% to 90, 87, 84 and 89%. The likely reason is that the many equally
+probable paths push rare hidden failures out of the solver's beam. The counts stay.
+
 ## Field flow
 
 Equality rates mislead: two independent fields that are 0 in 94% of messages agree in 89%. Each match therefore counts by the
