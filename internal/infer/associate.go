@@ -8,14 +8,19 @@ import (
 // associationPrior is the weight, in messages, of the hypothesis that a key says nothing about a value.
 const associationPrior = 0.15
 
-// learnAssociations learns from the chosen paths which receiver or field value each key maps to, where the
+// learnAssociations learns from the probable edges which receiver or field value each key maps to, where the
 // model knows only that it is a function, and adds that evidence to the edges. The function is particular
 // to the site, so the profile cannot supply it. An event's own assignment is left out of its evidence.
 func (p *problem) learnAssociations() {
 	counts := map[lattice.Association]float64{}
 	chosen := map[int32]lattice.Association{}
-	for label := range p.iterateChosenLabels() {
-		if pair := label.Association; pair.Key != 0 {
+	for run, labels := range p.labels {
+		for edge, posterior := range p.assignment.Lattices[run].Posterior {
+			label := labels[edge]
+			if posterior <= 0.6 || label == nil || label.Association.Key == 0 {
+				continue
+			}
+			pair := label.Association
 			chosen[label.Event] = pair
 			counts[pair]++
 			counts[lattice.Association{Stream: pair.Stream, Key: pair.Key}]++

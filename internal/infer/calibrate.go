@@ -17,33 +17,57 @@ const (
 	calibrationStepCost = 2 * logspace.Bit
 )
 
-// calibrate fits each component's condition to the delays on the chosen paths. It reports whether they are
-// so much longer than assumed that the lattices lack candidates.
+// delayClass groups the edges whose delays have one distribution.
+type delayClass struct {
+	component int
+	chain     *delay.Chain
+}
+
+func (p *problem) classify(label *lattice.Label) delayClass {
+	return delayClass{slices.Index(p.window.Host.Components, label.Program.Component), label.Timing.Chain()}
+}
+
+// calibrate fits a condition to the host, from there one to each component, and from there one to each
+// frequent class of delays. It reports whether delays are so much longer than assumed that the lattices
+// lack candidates. Edges are sampled by their posterior: the best paths alone would understate the spread.
 func (p *problem) calibrate() bool {
 	var all []*lattice.Timing
 	byComponent := make([][]*lattice.Timing, len(p.builder.Conditions))
-	for label := range p.iterateChosenLabels() {
-		if label.Timing.IsExact() {
-			component := p.findComponent(label)
-			all, byComponent[component] = append(all, &label.Timing), append(byComponent[component], &label.Timing)
+	byClass := map[delayClass][]*lattice.Timing{}
+	mass := float32(0.5)
+	for run, labels := range p.labels {
+		for edge, posterior := range p.assignment.Lattices[run].Posterior {
+			if label := labels[edge]; posterior > 0.01 && label != nil && label.Timing.IsExact() {
+				if mass += posterior; mass >= 1 {
+					mass--
+					class := p.classify(label)
+					all, byClass[class] = append(all, &label.Timing), append(byClass[class], &label.Timing)
+					byComponent[class.component] = append(byComponent[class.component], &label.Timing)
+				}
+			}
 		}
 	}
 	if len(all) < minCalibrationSamples {
 		return false
 	}
-	shared := fitCondition(all, delay.Condition{Noise: 2, Overhead: 24 * delay.Microsecond})
+	shared := fitCondition(all, delay.Condition{Noise: 3, Overhead: 36 * delay.Microsecond})
 	exceeded := false
 	for component, samples := range byComponent {
 		fitted := fitCondition(samples, shared)
 		exceeded = exceeded || fitted.Exceeds(p.builder.Conditions[component])
 		p.builder.Conditions[component] = fitted
 	}
+	conditions := map[delayClass]delay.Condition{}
+	for class, samples := range byClass {
+		if len(samples) >= int(classSamples) {
+			conditions[class] = fitCondition(samples, p.builder.Conditions[class.component])
+		}
+	}
+	p.rescoreTimings(conditions)
 	return exceeded
 }
 
-func (p *problem) findComponent(label *lattice.Label) int {
-	return slices.Index(p.window.Host.Components, label.Program.Component)
-}
+var classSamples = tune("CS", 24)
 
 // fitCondition maximizes the likelihood of samples by hill climbing from best.
 func fitCondition(samples []*lattice.Timing, best delay.Condition) delay.Condition {
@@ -73,13 +97,18 @@ func fitCondition(samples []*lattice.Timing, best delay.Condition) delay.Conditi
 	}
 }
 
-// rescoreTimings updates the edges for the current conditions.
-func (p *problem) rescoreTimings() {
+// rescoreTimings updates the edges for the conditions of their class or component.
+func (p *problem) rescoreTimings(conditions map[delayClass]delay.Condition) {
 	for run, labels := range p.labels {
 		edges := p.assignment.Lattices[run].Edges
 		for edge, label := range labels {
-			if label != nil && label.Timing != (lattice.Timing{}) {
-				score := label.Timing.Score(p.builder.Conditions[p.findComponent(label)])
+			if label != nil && label.Timing.Chain() != nil {
+				class := p.classify(label)
+				condition, found := conditions[class]
+				if !found {
+					condition = p.builder.Conditions[class.component]
+				}
+				score := label.Timing.Score(condition)
 				edges[edge].Score += score - label.TimingScore
 				label.TimingScore = score
 			}

@@ -158,7 +158,8 @@ func (r *replayer) linkPredecessors(step *Step, more *detail) {
 	step.After = slices.Compact(step.After)
 }
 
-// linkCauses attributes each failure that was sent here to the first one that its activation took in.
+// linkCauses attributes each failure that was sent here to the first one that its activation took in
+// or sent.
 func (r *replayer) linkCauses() {
 	for index := range r.steps {
 		step := &r.steps[index]
@@ -174,6 +175,8 @@ func (r *replayer) linkCauses() {
 			call := &r.details[earlier]
 			switch {
 			case r.steps[earlier].Parent != step.Parent || call.isConcurrentWith(&r.details[index]):
+			case r.steps[earlier].Failure:
+				failures = append(failures, instant{step: earlier})
 			case r.steps[earlier].TimedOut:
 				failures = append(failures, instant{step: earlier, offset: call.instruction.Timeout.Nanoseconds()})
 			case call.reply != NoStep && r.steps[call.reply].Failure:

@@ -28,14 +28,9 @@ func (p *problem) solve() {
 		p.assignment.Decode()
 		return
 	}
-	for range maxCalibrations {
-		if p.solver.library.Disabled[program.LoadCondition] {
-			break
-		}
+	for round := 1; ; round++ {
 		p.assignment.BalancePrices(priceIterations / 2)
-		p.assignment.Decode()
-		if !p.calibrate() {
-			p.rescoreTimings()
+		if p.solver.library.Disabled[program.LoadCondition] || !p.calibrate() || round == maxCalibrations {
 			break
 		}
 		p.buildAll(narrowBeam)
@@ -75,19 +70,6 @@ func (p *problem) deviates(run int) bool {
 	path := p.assignment.Lattices[run].Path
 	last := p.labels[run][path[len(path)-1]]
 	return last != nil && last.Action == lattice.Deviate
-}
-
-// iterateChosenLabels yields the labels on all chosen paths.
-func (p *problem) iterateChosenLabels() iter.Seq[*lattice.Label] {
-	return func(yield func(*lattice.Label) bool) {
-		for run, labels := range p.labels {
-			for _, edge := range p.assignment.Lattices[run].Path {
-				if labels[edge] != nil && !yield(labels[edge]) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // iterateEvents yields the wire events on the chosen path of a run, with their replies.

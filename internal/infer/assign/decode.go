@@ -19,7 +19,7 @@ func (p *Problem) Decode() {
 		lattice := &p.Lattices[index]
 		p.Budget += exchangeBudget * len(lattice.Edges)
 		var variance float32
-		for edge, posterior := range lattice.posterior {
+		for edge, posterior := range lattice.Posterior {
 			if lattice.Edges[edge].Event != None {
 				variance += float32(posterior * (1 - posterior))
 			}
@@ -44,7 +44,7 @@ func (p *Problem) collectBids() {
 		p.Events[index].bidders = [3]bid{}
 	}
 	for index := range p.Lattices {
-		for edge, posterior := range p.Lattices[index].posterior {
+		for edge, posterior := range p.Lattices[index].Posterior {
 			if event := p.Lattices[index].Edges[edge].Event; event != None {
 				p.Events[event].addBid(bid{int32(index), int32(edge), max(posterior, 1e-30)})
 			}

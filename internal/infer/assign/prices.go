@@ -48,7 +48,7 @@ func (p *Problem) BalancePrices(iterationLimit int32) {
 	remaining := p.posteriors
 	for index := range p.Lattices {
 		lattice := &p.Lattices[index]
-		lattice.posterior, remaining = remaining[:len(lattice.Edges)], remaining[len(lattice.Edges):]
+		lattice.Posterior, remaining = remaining[:len(lattice.Edges)], remaining[len(lattice.Edges):]
 		p.updatePosterior(lattice)
 	}
 	for iteration := range iterationLimit {
@@ -104,8 +104,8 @@ func (p *Problem) updatePosterior(lattice *Lattice) {
 	for index, probability := range p.computeMarginals(lattice, scores) {
 		posterior := float32(probability)
 		if event := lattice.Edges[index].Event; event != None {
-			p.Events[event].usage += posterior - lattice.posterior[index]
+			p.Events[event].usage += posterior - lattice.Posterior[index]
 		}
-		lattice.posterior[index] = posterior
+		lattice.Posterior[index] = posterior
 	}
 }

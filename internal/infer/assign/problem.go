@@ -34,7 +34,8 @@ type Lattice struct {
 	Rivals   []Rival
 	Examined bool
 
-	posterior []float32 // per edge, under the prices
+	// Posterior is the probability of each edge under the prices.
+	Posterior []float32
 }
 
 // Event is a message for which lattices compete.

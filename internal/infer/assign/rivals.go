@@ -77,12 +77,12 @@ func (p *Problem) listRivalEdges(lattice *Lattice, owner int32) []int32 {
 		}
 		event := &p.Events[edge.Event]
 		isUnexplained := event.Owner == None && event.Unexplained < 0
-		if event.Owner != owner && (lattice.posterior[index] >= minRivalPosterior || isUnexplained) {
+		if event.Owner != owner && (lattice.Posterior[index] >= minRivalPosterior || isUnexplained) {
 			p.candidates = append(p.candidates, int32(index))
 		}
 	}
 	slices.SortFunc(p.candidates, func(a, b int32) int {
-		return cmp.Or(cmp.Compare(lattice.posterior[b], lattice.posterior[a]), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(lattice.Posterior[b], lattice.Posterior[a]), cmp.Compare(a, b))
 	})
 	return p.candidates
 }

@@ -17,17 +17,22 @@ type Condition struct {
 	Overhead Ticks
 }
 
-// noises lists the tap jitter, and the probability and median of a wait in a queue, in nanoseconds.
-var noises = [...]struct{ jitter, waitShare, waitMedian float64 }{
-	{3e3, 0.005, 100e3},
-	{10e3, 0.01, 100e3},
-	{15e3, 0.2, 80e3},
-	{15e3, 0.45, 150e3},
-	{15e3, 0.65, 350e3},
-	{15e3, 0.8, 900e3},
-	{15e3, 0.9, 2500e3},
-	{15e3, 0.9, 8000e3},
+// noises lists the median jitter of the tap, the share of sent messages that the network stack holds back,
+// and the share and median of waits in a queue. Times are nanoseconds.
+var noises = [...]struct{ jitter, heldShare, waitShare, waitMedian float64 }{
+	{3e3, 0.002, 0.005, 100e3},
+	{8e3, 0.01, 0.02, 100e3},
+	{8e3, 0.04, 0.05, 80e3},
+	{10e3, 0.03, 0.25, 100e3},
+	{10e3, 0.02, 0.45, 180e3},
+	{10e3, 0.02, 0.65, 380e3},
+	{10e3, 0.02, 0.8, 900e3},
+	{10e3, 0.02, 0.9, 2500e3},
+	{10e3, 0.02, 0.9, 8000e3},
 }
+
+// heldMedian is the median time, in nanoseconds, for which a message is held back.
+const heldMedian = 180e3
 
 const noiseLevels = len(noises)
 
@@ -46,18 +51,31 @@ func (c Condition) Neighbors() []Condition {
 	return neighbors
 }
 
-var noiseDistributions = sync.OnceValue(func() (result [noiseLevels]*Distribution) {
+// noiseDistribution is the noise between a wire event and the next sent message. After a sent message it can
+// be negative, since the tap may have seen that one late.
+type noiseDistribution struct{ afterInbound, afterOutbound *Distribution }
+
+var noiseDistributions = sync.OnceValue(func() (result [noiseLevels]noiseDistribution) {
 	for level, noise := range noises {
-		var magnitude, jitter, wait Distribution
-		magnitude.addLogLogistic(noise.jitter, 0.6, 0.998)
-		magnitude.addLogLogistic(100e3, 0.8, 0.002) // held back by TCP
-		jitter.addScaled(&magnitude, -1, 0, 1)
+		var late, early, wait, centered Distribution
+		late.addLogLogistic(noise.jitter, 0.5, 1-noise.heldShare)
+		late.addLogLogistic(heldMedian, 0.55, noise.heldShare)
+		early.addScaled(&late, -1, 0, 1)
 		wait.addAt(0, float32(1-noise.waitShare))
 		wait.addLogLogistic(noise.waitMedian, 0.8, noise.waitShare)
-		result[level] = convolve(convolve(&magnitude, &jitter), &wait)
+		sent := convolve(&late, &wait)
+		centered.addScaled(sent, 1, -FromNanoseconds(int64(noise.jitter)), 1)
+		result[level] = noiseDistribution{&centered, convolve(sent, &early)}
 	}
 	return result
 })
+
+func (c *Chain) addNoise(level int8) *Distribution {
+	if c.inbound {
+		return convolve(c.computeSum(), noiseDistributions()[level-1].afterInbound)
+	}
+	return convolve(c.computeSum(), noiseDistributions()[level-1].afterOutbound)
+}
 
 // table is a distribution prepared for lookups.
 type table struct {
@@ -68,13 +86,12 @@ type table struct {
 
 func (c *Chain) buildTable(noise int8) *table {
 	var mass Distribution
-	sum := c.computeSum()
 	if noise == 0 {
 		var overhead Ticks
 		if c.inbound {
 			overhead = 50 * Microsecond
 		}
-		idle, busy := convolve(sum, noiseDistributions()[1]), convolve(sum, noiseDistributions()[4])
+		idle, busy := c.addNoise(3), c.addNoise(6)
 		mass.addScaled(idle, 0.5, 0, 0.05)
 		mass.addScaled(idle, 1, 0, 0.3)
 		mass.addScaled(idle, 1, overhead, 0.4)
@@ -82,7 +99,7 @@ func (c *Chain) buildTable(noise int8) *table {
 		mass.addScaled(busy, 1, overhead, 0.07)
 		mass.addScaled(busy, 4, overhead, 0.03)
 	} else {
-		mass = *convolve(sum, noiseDistributions()[noise-1])
+		mass = *c.addNoise(noise)
 	}
 	result := &table{long: mass.Quantile(0.997), tail: mass.Quantile(0.99998)}
 	for bin := binCount - 1; bin >= 0; bin-- {
@@ -151,7 +168,7 @@ func (c Curve) Survival(t Ticks) float32 {
 // Exceeds reports whether the delays under c are often beyond Curve.Limits under assumed.
 func (c Condition) Exceeds(assumed Condition) bool {
 	if assumed.Noise == 0 {
-		assumed = Condition{Noise: 4, Slowdown: 3}
+		assumed = Condition{Noise: 5, Slowdown: 3}
 	}
-	return 5*max(c.Noise, 3)+c.Slowdown > 5*max(assumed.Noise, 3)+assumed.Slowdown+2
+	return 5*max(c.Noise, 4)+c.Slowdown > 5*max(assumed.Noise, 4)+assumed.Slowdown+2
 }

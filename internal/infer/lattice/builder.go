@@ -15,8 +15,8 @@ const (
 	// deviationScore is the prior of a run that stops following its rule: the model is stale, or the
 	// component has died.
 	deviationScore = -15 * logspace.Bit
-	// lostTriggerScore is the log odds that a lost message of unknown kind starts an activation.
-	lostTriggerScore = 2 * logspace.Bit
+	// doubtfulTriggerScore is the log odds that a message of unknown kind or delivery starts an activation.
+	doubtfulTriggerScore = 2 * logspace.Bit
 	// maxWork bounds the instructions times states that one lattice may execute.
 	maxWork = 400_000
 )
@@ -145,7 +145,7 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 		b.deadline = reply.Time + 2*reply.Uncertainty + b.reorder
 		b.mayFail = reply.Source.Failure || reply.Source.Origin == wire.Lost
 	}
-	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind {
+	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown {
 		b.connect(&state{}, assign.EndNode, assign.None, noLabel)
 	} else {
 		b.addDeviation(&state{})
@@ -199,9 +199,9 @@ func (b *Builder) startRun(activation *frame, root Root) state {
 			total += rival.Count + 1
 		}
 		s.addScore(logspace.Log(float64(handler.Count+1) / float64(total)))
-		if event.Source.Kind == wire.UnknownKind {
-			s.addScore(lostTriggerScore)
-		}
+	}
+	if !event.Source.Outbound && (event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown) {
+		s.addScore(doubtfulTriggerScore)
 	}
 	b.advance(&s, assign.None, b.addLabel(&Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature}))
 	return s

@@ -24,8 +24,8 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 			return
 		}
 	}
-	w.groupWithin(target, senders, 60*delay.Microsecond+4*senders[0].Spread.Median)
-	w.groupWithin(target, senders, delay.Millisecond)
+	w.groupWithin(target, senders, reorderLimit)
+	w.groupWithin(target, senders, maxReorder)
 }
 
 // groupWithin groups the messages that are in no burst yet and lie within radius of a leader.
@@ -113,7 +113,7 @@ func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (
 	case reply.Time > expiry+slack:
 		outcome = instruction.FindOutcome(program.Timeout)
 	}
-	return outcome, outcome != nil && reply.Source.Origin != wire.Lost
+	return outcome, outcome != nil && reply.Source.Origin != wire.Lost && !reply.Source.DeliveryUnknown
 }
 
 // consumeBurst takes a state, whose clock is the time of the leader, to the end of all calls of the burst.

@@ -8,7 +8,7 @@ import (
 // reorderLimit is how much earlier than its predecessor a sent message usually can reach the tap, and
 // maxReorder is the limit of an exhaustive search.
 const (
-	reorderLimit = 150 * delay.Microsecond
+	reorderLimit = 600 * delay.Microsecond
 	maxReorder   = 3 * delay.Millisecond
 )
 
@@ -138,6 +138,9 @@ func (c *clock) measure(event *Event) Timing {
 
 // IsExact reports whether both ends of the delay were captured on this host.
 func (t *Timing) IsExact() bool { return t[0].chain != nil && t[0].uncertainty == 0 }
+
+// Chain returns the delays since the latest wire event, or nil for an edge without a timing.
+func (t *Timing) Chain() *delay.Chain { return t[0].chain }
 
 // minDensity, per tick, allows for a stall that no delay distribution explains.
 const minDensity = 1e-11

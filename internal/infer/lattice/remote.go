@@ -113,7 +113,7 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 	}
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
-		if reply.Time >= expiry-slack && expiry-slack < b.Window.Horizon {
+		if (reply.Time >= expiry-slack || reply.Source != nil && reply.Source.DeliveryUnknown) && expiry-slack < b.Window.Horizon {
 			expired := *s
 			expired.expire(instruction, timeout)
 			label.Outcome = program.Timeout

@@ -52,6 +52,10 @@ func Compile(source *model.Model) (*Library, error) {
 		library.types[messageType.Name] = wire.TypeIndex(index)
 	}
 	library.Transit = compileShortDelay(source.LocalTransit)
+	if len(source.LocalTransit) == 0 && len(source.RemoteTransit) > 0 {
+		// The profile had no hidden message. One may be a function call, or pass the same stack as a remote one.
+		library.Transit = delay.Mix(library.Transit, compileShortDelay(source.RemoteTransit))
+	}
 	pooled := model.Histogram{}
 	for _, rule := range source.Rules {
 		poolDelays(rule.Steps, pooled)
