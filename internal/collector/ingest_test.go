@@ -1,10 +1,14 @@
 package collector_test
 
 import (
+	"bytes"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/collector"
@@ -136,6 +140,7 @@ func TestBadUploadsAreRefusedAndRegisterNothing(t *testing.T) {
 		expectedMessage string
 	}{
 		{epoch, api.EncodeFrames([][]byte{corrupt}), "segment 0"},
+		{epoch, api.EncodeFrames([][]byte{valid, truncateBody(t, valid)}), "segment 1"},
 		{epoch, api.EncodeFrames([][]byte{valid})[:20], "truncated"},
 		{epoch, make([]byte, 4*api.MaxUploadSegments+4), "limit of 1024 frames"},
 		{makeLiveEpoch(2, 0), api.EncodeFrames([][]byte{valid}), "but the upload is of"},
@@ -188,4 +193,28 @@ func TestStatusReportsCoverageAndBacklog(t *testing.T) {
 			t.Errorf("collector status = %+v", collector)
 		}
 	}
+}
+
+func TestUnresponsiveCollectorBlocksNeitherWritesNorReads(t *testing.T) {
+	f, epoch := startFixture(t, 4, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, 40)
+	f.Stop(0)
+	listener, err := net.Listen("tcp", f.Addresses[0]) // like a paused process, it never accepts
+	requireSuccess(t, err)
+	defer listener.Close()
+	f.uploadTiles(epoch, 40, 120)
+	f.checkWindow(makeRange(0, 121), makePackets(epoch, 0, 120), makeMissing(120, 121, timeline.NotFlushed))
+	f.waitForCopies(0, 120, 3)
+}
+
+// truncateBody cuts the compressed packets of a segment, and gives the result a matching hash.
+func truncateBody(t *testing.T, valid []byte) []byte {
+	header, err := segment.ParseHeader(valid)
+	requireSuccess(t, err)
+	prefix, content, _ := bytes.Cut(valid[:len(valid)-1], header.Hash[:])
+	hash := xxh3.Hash128(content).Bytes()
+	truncated := slices.Concat(prefix, hash[:], content)
+	_, err = segment.ParseHeader(truncated)
+	requireSuccess(t, err)
+	return truncated
 }

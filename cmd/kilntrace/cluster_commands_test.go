@@ -1,0 +1,38 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"kilntrace/internal/cli"
+	"kilntrace/internal/collector/collectortest"
+)
+
+func TestClusterCommands(t *testing.T) {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	checkCommand := func(line string, expectedStatus int, expectedText string) string {
+		t.Helper()
+		var output strings.Builder
+		root := newRootCommand()
+		root.SetOut(&output)
+		root.SetErr(&output)
+		root.SetArgs(strings.Fields(strings.NewReplacer("ADDRESS", cluster.Addresses[0], "DIR", t.TempDir()).Replace(line)))
+		if status := cli.Execute(root); status != expectedStatus || !strings.Contains(output.String(), expectedText) {
+			t.Fatalf("%s: status %d and output %q, expected %d and %q", line, status, output.String(), expectedStatus, expectedText)
+		}
+		return strings.TrimSpace(output.String())
+	}
+	version := checkCommand("model publish ../../internal/model/testdata/site.model --server ADDRESS", 0, "")
+	checkCommand("model list --server ADDRESS --format json", 0, `"version":"`+version+`"`)
+	checkCommand("status --server ADDRESS", 0, "never_seen")
+	checkCommand("status --server ADDRESS --since 2d", 2, "exceeds the limit")
+	id := checkCommand("hold --server ADDRESS --start 2027-01-08T03:00:00Z --end 2027-01-08T03:30:00Z", 0, "")
+	checkCommand("hold list --server ADDRESS", 0, id+"  2027-01-08T02:59:00.000Z  2027-01-08T03:31:00.000Z")
+	checkCommand("hold release "+id+" --server ADDRESS", 0, "")
+	checkCommand("hold release "+id+" --server ADDRESS", 2, "no hold has the id")
+	checkCommand("hold --server ADDRESS --since 1h --host misspelt", 2, `unknown host "misspelt"`)
+	checkCommand("decommission ADDRESS --server ADDRESS", 2, "an acknowledgement requires 2")
+	checkCommand("init --output DIR --agent ctl-001", 0, "agents/ctl-001.pem")
+	checkCommand("collector --listen 127.0.0.1:0 --data-dir DIR", 2, "bootstrap")
+	checkCommand("collector --listen 127.0.0.1:0 --data-dir DIR --bootstrap --max-disk large", 2, "--max-disk")
+}

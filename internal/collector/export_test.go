@@ -1,0 +1,16 @@
+package collector
+
+import "time"
+
+// SimulateSlowDisk makes n report a slow disk for the rest of a test.
+func (n *Node) SimulateSlowDisk() {
+	n.ingest.mutex.Lock()
+	defer n.ingest.mutex.Unlock()
+	n.ingest.slowUntil = time.Now().Add(time.Hour)
+}
+
+// RankWriteTargets is rankWriteTargets.
+var RankWriteTargets = (*Node).rankWriteTargets
+
+// OccupyBacklogBudget charges as many bytes to the uploads in progress as backlog may use.
+func (n *Node) OccupyBacklogBudget() { n.ingest.uploads.used.Add(maxUploadBytes / 2) }

@@ -1,0 +1,43 @@
+# The catalog
+
+The catalog uses hashicorp/raft. Four parts around it are our own.
+
+## Old disks
+
+Raft assumes that a voter forgets nothing. If A and C commit a model while B is down, and A then returns with an older disk, A and
+B form a majority without that model. A cannot know that its disk is old, so after every restart it keeps Raft stopped until it
+has an upper bound on what it may have forgotten (`guard.go`; `TestOldDiskAndStaleVoterFormNoMajority`).
+
+The price: if one of three voters is down and a second restarts, queries are refused until the third answers. We considered two
+ways around that and built neither.
+
+- Trusting a voter that has been running throughout. It may have been cut off while the other two committed.
+- Demoting the dead voter, so that two remain. Losing one of those two disks would then lose the majority for good.
+
+## Showing that a replica is current
+
+The library's `VerifyLeader` counts heartbeat responses that were in flight before the call, which is unsafe for a leader that
+resumes from a pause. `Barrier` costs an fsync per query and fails on a full disk. Both fail during an election. We ask a majority
+of voters where their logs end instead. That needs no leader, so losing the leader refuses no query.
+
+## Storage
+
+We first meant to use the library's Bolt store. It has no checksums on values, so a flipped bit could give one replica another
+epoch owner. Our log is checksummed, and stopping at the first bad record turns corruption into the old-disk case. It has no
+snapshots, since the state keeps nearly all that the log holds.
+
+## Transport
+
+Raft runs over the collector's HTTP port, which gives it TLS, roles and the identity check. The library backs off for up to 10 s
+from a follower that was down, so our transport retries every 50 ms without reporting the failure.
+
+Followers first learned of commits from Raft's messages every 30 ms. An idle leader of three then used 14% of a core (57, 58 and 55
+ticks in 4 s). They now learn commits from the probes that they send anyway, and the interval is 200 ms: 9% (36, 37, 35). That is
+less gain than we expected from halving the messages; the rest was not investigated.
+
+## Results
+
+165 faults (kill, pause, empty disk, old disk, restart of all) were applied to clusters of 3 to 7 processes under 30 uploaders and
+continuous reads. No read of acknowledged data was partial, refused or wrong. Collectors were ready within 2 s. The longest wait
+for an acknowledgement was typically 410 ms after a pause and under 120 ms after a kill. One wait exceeded 1 s: 1.19 s, with a load
+average of 57 on 32 cores.

@@ -1,0 +1,48 @@
+# Slot length and the number of copies
+
+## Slot length
+
+A host's segments go to the same three collectors for one slot. Long slots keep a query's neighbouring tiles on one disk;
+short slots spread a hot host. The target is that the busiest collector takes at most 1.3 times the mean over a minute while
+one host has 20 times the traffic.
+
+`BenchmarkImbalance` computes that ratio from the ranking for 200 minutes (median / p99):
+
+| slot | 6 collectors, 20 hosts | 12 collectors, 60 hosts | 12 collectors, 600 hosts |
+|---|---|---|---|
+| 1 s | 1.09 / 1.18 | 1.10 / 1.18 | 1.02 / 1.04 |
+| **2 s** | 1.13 / 1.26 | 1.15 / 1.25 | 1.03 / 1.05 |
+| 4 s | 1.18 / 1.33 | 1.21 / 1.38 | 1.04 / 1.07 |
+| 10 s | 1.28 / 1.53 | 1.33 / 1.65 | 1.06 / 1.11 |
+| 60 s | 1.59 / 1.80 | 1.92 / 2.18 | 1.16 / 1.25 |
+
+At 600 hosts any length would do; small sites decide. 2 s is the longest that meets the target at all three sizes. One run of 12
+collector processes and 60 uploaders for a minute gave 1.12 in stored bytes. The cost of short slots for queries, a peer read for
+a neighbouring tile across a slot boundary, was not measured here.
+
+Rotating through a fixed order of the collectors would balance better than hashing, but one added or dead collector would then
+change nearly every slot's ranking, and reads of old data would have to ask everyone. It was not built.
+
+## Two copies against three
+
+`BenchmarkIngest` with two collectors stores two copies, and with three collectors three, at the same load per collector.
+Three alternating runs, in packets/s per core:
+
+| segment format | two copies | three copies |
+|---|---|---|
+| 37 bytes per packet | 613,000, 645,000, 726,000 | 457,000, 480,000, 410,000 |
+| 16 bytes per packet | 736,000, 754,000, 727,000 | 623,000, 625,000, 647,000 |
+
+The third copy costs 18% more CPU time with the present format, and 50% more disk. We keep it. An acknowledgement needs two
+copies, so with only two writes every slow or paused collector would delay it by the 250 ms hedge. And at full load, replacing a
+collector's 5.8 TB takes hours, during which one bad sector would lose acknowledged data.
+
+## Repair
+
+Repair counts copies wherever they are, instead of making the top three ranks hold each segment. The latter would copy a share
+of all old data to each new collector, and append-only files cannot give the space back. The first design had the collector that
+took an upload report a missing third copy; that fails when the same collector dies. So every holder counts the copies of each new
+segment after 2 s, at 32 bytes per segment and peer, and of all its segments when a peer dies, restarts or finds corruption.
+
+Repair and retention conflict: a collector whose copy is younger would send it back to each one that deletes it. Records
+therefore carry the cluster's first time of receipt, and repair skips expired ones.

@@ -1,0 +1,36 @@
+# The segment store
+
+## Index
+
+72 h at full load leaves 156 million segments on each of 12 collectors. At 60 bytes each, an index in memory would take 9 GB.
+
+Each partition gets a sorted index file when it is sealed. The question is how a lookup finds its few partitions among 23,600.
+
+- A minimum and maximum time per partition fails as soon as one host uploads backlog or has a wrong clock, since every partition
+  then spans days. Not built.
+- An embedded key-value store would hide its files from the simulated power loss in our tests. Not built.
+- Chosen: per partition, a bit mask of the 2 s buckets that it touches. That is exact for any mix of times.
+
+`BenchmarkFullRetention`: start-up 87 ms, 3.3 MB of heap, 42 µs per lookup. Memory does still grow with retention, by 140 bytes
+per 256 MiB stored. The benchmark has every file name and the whole manifest, but fills only every 24th index, and the page cache
+is warm. A cold lookup needs about eight dependent reads; it was not measured.
+
+## CPU time of ingest
+
+The first measurement, 32 uploaders in a closed loop on 12 collectors, gave 302,000 packets/s per core against a target of 400,000.
+It included the first TLS handshakes and had few writers per collector, so `BenchmarkIngest` now paces 50 agents per collector. All
+rows below use 6 collectors, in thousands of packets/s per core; before and after alternate unless stated. The machine was shared:
+two series of one binary gave 452, 467, 406 and 442, 420, 396.
+
+| change | before | after |
+|---|---|---|
+| At least 10 ms between fsyncs, so that commit groups are larger | 395, 431, 335 | 478, 441, 414 |
+| A 64 KiB write buffer per connection | 375, 429, 445 | 336, 452, 707 |
+| Columnar segments (16 instead of 37 bytes per packet) with XXH3 instead of SHA-256; not alternated | the row above | 550, 538, 595 |
+
+The write buffer shows no gain above the noise; it stays because it removes a 32 KiB allocation per request. Keeping 1,024 idle
+connections per peer instead of 64 showed none at this size either. It is there for bursts of more than 64 uploads.
+
+We expected the decoding of each upload, which keeps unreadable segments from being acknowledged, to dominate. It was 9% of the
+profile before the columnar format. The profile is flat: system calls 25%, allocation 12%. One HTTP request per segment and copy
+is the remaining cost; coalescing the replicas for one peer into one request is the next thing to try.
