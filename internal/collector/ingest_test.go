@@ -218,3 +218,10 @@ func truncateBody(t *testing.T, valid []byte) []byte {
 	requireSuccess(t, err)
 	return truncated
 }
+
+func TestDowntimeFromAnOldSpoolHidesNoStoredPackets(t *testing.T) {
+	f, epoch := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, 80)
+	f.uploadSegments(epoch, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, 90), Uncovered: true}, nil))
+	f.checkWindow(makeRange(0, 90), makePackets(epoch, 0, 80), makeMissing(80, 90, timeline.NotCaptured))
+}

@@ -14,12 +14,16 @@ import (
 
 // windowBuilder assembles a window from the responses of collectors. Each instant is taken from
 // one segment of the epoch that owns it, so copies and resent segments never duplicate a packet.
+//
+// An uncovered segment does not end the search: an agent that restarts from an old spool records
+// as downtime what its epoch has already stored.
 type windowBuilder struct {
 	host        string
 	owners      []catalog.Span
 	remaining   [][]timeline.Range // by owner: what no response has covered yet
 	progress    []epochProgress    // by owner
-	silentCount int                // collectors that have not responded
+	uncovered   []timeline.Range
+	silentCount int // collectors that have not responded
 	size        int
 	window      api.EncodedWindow
 }
@@ -72,12 +76,14 @@ func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
 			switch part := needed.Intersect(header.Range); {
 			case part.IsEmpty():
 			case header.Uncovered:
-				b.window.Missing = append(b.window.Missing, timeline.Missing{Host: b.host, Range: part, Reason: timeline.NotCaptured})
+				b.uncovered = timeline.MergeRanges(append(b.uncovered, part))
 			default:
 				b.window.Pieces = append(b.window.Pieces, api.Piece{Range: part, Segment: len(b.window.Segments)})
 			}
 		}
-		b.remaining[i] = timeline.SubtractRanges(b.remaining[i], []timeline.Range{header.Range})
+		if !header.Uncovered {
+			b.remaining[i] = timeline.SubtractRanges(b.remaining[i], []timeline.Range{header.Range})
+		}
 	}
 	if len(b.window.Pieces) > pieceCount {
 		b.window.Segments, b.size = append(b.window.Segments, data), b.size+len(data)
@@ -87,8 +93,15 @@ func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
 func (b *windowBuilder) listMissing() []timeline.Missing {
 	missing := slices.Clone(b.window.Missing)
 	for i, ranges := range b.remaining {
-		for _, absent := range ranges {
+		unexplained := ranges
+		if b.silentCount < placement.AcknowledgeCount {
+			unexplained = timeline.SubtractRanges(ranges, b.uncovered)
+		}
+		for _, absent := range unexplained {
 			missing = append(missing, explainAbsence(b.host, absent, b.progress[i], b.silentCount)...)
+		}
+		for _, downtime := range timeline.SubtractRanges(ranges, unexplained) {
+			missing = append(missing, timeline.Missing{Host: b.host, Range: downtime, Reason: timeline.NotCaptured})
 		}
 	}
 	return timeline.NormalizeMissing(missing)
