@@ -17,7 +17,7 @@ import (
 
 const (
 	// decodingDelay is how far the capture is read beyond a tile before that is decoded.
-	decodingDelay = int64(4 * time.Second)
+	decodingDelay = int64(17 * time.Second)
 	// retention is how long decoded tiles remain available as the history of later ones.
 	retention = int64(70 * time.Second)
 )

@@ -166,7 +166,7 @@ func (f *fixture) stitchAll(t *testing.T) []trace.Trace {
 	for _, probe := range probes {
 		alone := f.stitchProbes(t, probe)
 		if len(alone) != 1 || !slices.ContainsFunc(all, func(other trace.Trace) bool { return reflect.DeepEqual(other, alone[0]) }) ||
-			!slices.ContainsFunc(alone[0].Steps, func(step trace.Step) bool { return reflect.DeepEqual(step.Wire, formatWire(probe.ID)) }) {
+			!slices.ContainsFunc(alone[0].Steps, func(step trace.Step) bool { return reflect.DeepEqual(step.Wire, trace.NewWire(probe.ID)) }) {
 			t.Fatalf("message %v alone selects %s\nall messages select %s", probe.ID, describeTraces(alone), describeTraces(all))
 		}
 	}
