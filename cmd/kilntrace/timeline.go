@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +12,7 @@ import (
 func newTimelineCommand() *cobra.Command {
 	var options searchFlags
 	command := &cobra.Command{
-		Use:   "timeline (--server ADDRESS | --model FILE --captures DIR) --around TIME --component NAME --field NAME=VALUE",
+		Use:   "timeline (--server ADDRESS | --model FILE --captures DIR) --around TIME --component NAME [--field NAME=VALUE] [--type NAME]",
 		Short: "List the requests that carried a field value through one component",
 		Long: `List the requests that carried a field value through one component, such as the earlier request
 that took a lock. They are related by that value; no message shows that one caused another.`,
@@ -30,6 +29,6 @@ that took a lock. They are related by that value; no message shows that one caus
 		},
 	}
 	options.register(command, search.DefaultTimelineRadius)
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("component"), command.MarkFlagRequired("field")))
+	cobra.CheckErr(command.MarkFlagRequired("component"))
 	return command
 }

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/agent"
-	"kilntrace/internal/api"
 	"kilntrace/internal/collector"
 	"kilntrace/internal/collector/collectortest"
 	"kilntrace/internal/input"
@@ -19,24 +17,6 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 	"kilntrace/internal/trace"
 )
-
-func importHosts(t *testing.T, cluster *collectortest.Cluster, w *workloadtest.Workload, hosts []string) {
-	t.Helper()
-	uploader, err := api.NewUploader(cluster.Addresses, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer uploader.Close()
-	for _, host := range hosts {
-		recording, err := w.Captures.Recording(host)
-		if err == nil {
-			err = agent.Import(t.Context(), recording, agent.ImportConfig{Config: agent.Config{Host: host, Uploader: uploader}})
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-}
 
 // TestClusterLifecycle follows one cluster from empty, through a late import and a stopped collector, to
 // the loss of its catalog majority.
@@ -77,12 +57,12 @@ func TestClusterLifecycle(t *testing.T) {
 		t.Errorf("with an unknown model version: error %v, expected an input error", err)
 	}
 
-	importHosts(t, cluster, w, hosts[1:])
+	w.ImportHosts(t, cluster.Addresses, hosts[1:])
 	answer, err := client.Explain(t.Context(), window, w.Model.Version())
 	if err != nil || !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == hosts[0] }) {
 		t.Fatalf("the answer does not name %s as missing; error %v", hosts[0], err)
 	}
-	importHosts(t, cluster, w, hosts[:1])
+	w.ImportHosts(t, cluster.Addresses, hosts[:1])
 	expectOfflineAnswers(0, 1, 2, 3)
 
 	cluster.Stop(3)

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/klauspost/compress/flate"
+
 	"kilntrace/internal/capture"
 	"kilntrace/internal/model"
 	"kilntrace/internal/query"
@@ -194,6 +196,9 @@ type archiveWriter struct {
 func newArchiveWriter() *archiveWriter {
 	archive := &archiveWriter{hashes: map[string]string{}}
 	archive.writer = zip.NewWriter(&archive.buffer)
+	archive.writer.RegisterCompressor(zip.Deflate, func(output io.Writer) (io.WriteCloser, error) {
+		return flate.NewWriter(output, flate.BestSpeed)
+	})
 	return archive
 }
 

@@ -20,7 +20,7 @@ import (
 // DefaultTimelineRadius is the half-width of a timeline given by Around alone.
 const DefaultTimelineRadius = "2s"
 
-// Timeline is the requests that carried some field values to one component. One may have changed the state
+// Timeline is the requests that reached one component, optionally with some field values. One may have changed the state
 // that another met, as by taking a lock, but no message proves it: they are related, not causal.
 type Timeline struct {
 	ModelVersion string           `json:"model_version"`
@@ -42,8 +42,8 @@ type RelatedRequest struct {
 // BuildTimeline uses the window, the component, the fields and the type of request. It selects on the
 // component's host, because the component itself may receive only hidden messages.
 func (s *Service) BuildTimeline(ctx context.Context, request Request, explain api.ExplainFunc) (*Timeline, error) {
-	if request.Component == "" || len(request.Fields) == 0 {
-		return nil, input.Errorf("a timeline needs a component and at least one field")
+	if request.Component == "" {
+		return nil, input.Errorf("a timeline needs a component")
 	}
 	request.Radius = cmp.Or(request.Radius, DefaultTimelineRadius)
 	span, _, err := request.Resolve(s.GetReferenceTime())
@@ -112,7 +112,7 @@ func WriteTimeline(output io.Writer, result *Timeline, options render.Options) e
 	for _, current := range lines {
 		fmt.Fprintln(table, current.text)
 	}
-	fmt.Fprintf(table, "\n%s through %s (● observed, ○ inferred).\nRelated, not causal: they share a field value, and no message links one to another.\n",
+	fmt.Fprintf(table, "\n%s through %s (● observed, ○ inferred).\nRelated, not causal: no message links one to another.\n",
 		render.FormatCount(len(result.Requests), "trace"), render.Escape(result.Component))
 	return table.Flush()
 }

@@ -165,8 +165,8 @@ export interface TraceViewOptions {
   /** Initial state: step, scope, order and observed; or at, a capture time whose step to select. */
   parameters: URLSearchParams;
   onStateChange?: (state: Record<string, string>) => void;
-  /** Returns the link to the receiver's timeline for one field of a step. */
-  buildTimelineLink?: (step: Step, field: string) => string;
+  /** Returns the link to the timeline around a step, optionally for one of its fields. */
+  buildTimelineLink?: (step: Step, field?: string) => string;
 }
 
 /** A page's content, and the parameters that pin a shared link to what it shows. */

@@ -107,7 +107,7 @@ func (b *Browser) WaitUntil(expression string) {
 	deadline := time.Now().Add(waitTimeout)
 	for b.Evaluate(`!document.querySelector("[aria-busy=true]") && Boolean(`+expression+")") != "true" {
 		if time.Now().After(deadline) {
-			b.t.Fatalf("timeout: %s is false on a page that reads:\n%.1500s", expression, b.Evaluate("document.body.innerText"))
+			b.t.Fatalf("timeout: %s is false on a page that reads:\n%.1500s", expression, b.Evaluate(`document.querySelector("main")?.innerText`))
 		}
 		time.Sleep(20 * time.Millisecond)
 	}

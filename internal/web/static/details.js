@@ -46,6 +46,10 @@ export function createDetails(tree, node, options, onSelect) {
       Confidence: step && formatConfidence(step.confidence),
       Parent: createNodeLink(node.parent?.id),
       After: after.length > 0 && createBlock("scroll", ...after.map(createNodeLink)),
+      Timeline:
+        step &&
+        options.buildTimelineLink &&
+        createElement("a", { href: options.buildTimelineLink(step), class: "related" }, "other requests at this time"),
       "Caused by": step?.cause !== node.id && createNodeLink(step?.cause),
     }),
     ...(step ? createStepSections(tree, step, options) : []),

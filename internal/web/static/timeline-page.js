@@ -12,7 +12,8 @@ export async function loadTimelinePage(signal) {
   const site = await fetchSite(signal);
   const filters = [
     createInput("component", "Component", { suggestions: site.components, required: true }),
-    createInput("field", "Fields", { placeholder: "name=value", required: true }),
+    createInput("field", "Fields", { placeholder: "name=value" }),
+    createInput("type", "Message type on its host", { suggestions: site.types }),
   ];
   const form = createWindowForm(filters, "2s");
   if (!getRoute().parameters.has("component")) {
@@ -44,7 +45,7 @@ function createTimeline({ requests, model_version }) {
     return details;
   });
   const caveat =
-    "Related, not causal: these requests share a component and a field value. No captured message links one to another.";
+    "Related, not causal: these requests passed through the same component, and no message links one to another.";
   return [
     createBlock("notice", caveat),
     createBlock("card", createElement("h1", {}, formatCount(requests.length, "related request")), ...cards),

@@ -7,6 +7,7 @@ import { createMissingNotice } from "./missing.js";
 import { buildLink, getRoute, getTimeZone, mergeParameters } from "./route.js";
 import { TraceView } from "./trace-view.js";
 
+const unfilteredRadius = "200ms";
 const downloadLabels = { bundle: "Evidence bundle", html: "HTML report", pcapng: "pcapng", otlp: "OTLP", json: "JSON" };
 
 /**
@@ -52,9 +53,10 @@ export async function loadTracePage(signal) {
 /**
  * The component is the one that handles the request: the receiver of a call, the sender of a reply.
  * @param {Step} step
- * @param {string} field
+ * @param {string} [field]
  */
 function buildTimelineLink(step, field) {
   const component = step.kind === "reply" ? step.from : step.to;
-  return buildLink("timeline", { component, field: `${field}=${step.fields?.[field]}`, around: step.send_time }, []);
+  const filter = { field: field ? `${field}=${step.fields?.[field]}` : "", radius: field ? "" : unfilteredRadius };
+  return buildLink("timeline", { component, around: step.send_time, ...filter }, []);
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/agent"
+	"kilntrace/internal/api"
 	"kilntrace/internal/capture"
 	"kilntrace/internal/learn"
 	"kilntrace/internal/model"
@@ -74,6 +76,19 @@ func (w *Workload) ReadQueries(t testing.TB, fileName string) []trace.Query {
 		t.Fatalf("%s holds %d queries; error: %v", fileName, len(queries), err)
 	}
 	return queries
+}
+
+// ImportHosts uploads the captures of hosts to the collectors at addresses.
+func (w *Workload) ImportHosts(t testing.TB, addresses, hosts []string) {
+	t.Helper()
+	uploader, err := api.NewUploader(addresses, nil)
+	failOnError(t, err)
+	defer uploader.Close()
+	for _, host := range hosts {
+		recording, err := w.Captures.Recording(host)
+		failOnError(t, err)
+		failOnError(t, agent.Import(t.Context(), recording, agent.ImportConfig{Config: agent.Config{Host: host, Uploader: uploader}}))
+	}
 }
 
 // NewEngine returns an engine with the workload's model that reads source.

@@ -1,0 +1,120 @@
+package search
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kilntrace/internal/query"
+	"kilntrace/internal/render"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/sim/workload/workloadtest"
+	"kilntrace/internal/trace"
+)
+
+func openScenario(t *testing.T, name string) (*workloadtest.Workload, *FileNode, *Service) {
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: name, HostCount: 8, HostRate: 1000, Seed: 4, ProfileMessages: 20_000})
+	node, err := NewFileNode(t.Context(), w.NewEngine(t, w.Captures, query.Options{}), w.Captures)
+	if err != nil {
+		t.Fatal(err)
+	}
+	service := NewService(t.Context(), node)
+	t.Cleanup(func() { service.Close(); node.Close() })
+	return w, node, service
+}
+
+// searchAllPages returns the last page's result, with the findings of all pages.
+func searchAllPages(t *testing.T, service *Service, request Request) *Result {
+	t.Helper()
+	var findings []Finding
+	for {
+		result, err := service.Search(t.Context(), request, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if findings, request.Cursor = append(findings, result.Findings...), result.NextCursor; request.Cursor == "" {
+			result.Findings = findings
+			return result
+		}
+	}
+}
+
+func TestSearchListsEachTrueFailureOnce(t *testing.T) {
+	w, _, service := openScenario(t, "full")
+	result := searchAllPages(t, service, Request{Limit: 7})
+	if result.Status != trace.Complete || int(result.Total) != len(result.Findings) {
+		t.Fatalf("status is %s, and the pages hold %d of %d findings", result.Status, len(result.Findings), result.Total)
+	}
+	for _, entry := range result.Types {
+		if entry.Kind != "failure" && entry.Kind != "timeout" {
+			t.Errorf("tap loss alone produced %+v", entry)
+		}
+	}
+	truthFile, err := truth.Load(filepath.Join(w.Directory, workload.TruthFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkedCount := 0
+	for _, expected := range truthFile.Traces {
+		for _, step := range expected.Steps {
+			if step.Cause == nil || len(step.Evidence) == 0 {
+				continue
+			}
+			matches := slices.DeleteFunc(slices.Clone(result.Findings), func(finding Finding) bool {
+				return finding.Type != step.Type || !slices.ContainsFunc(step.Evidence, func(tap truth.Evidence) bool {
+					return tap.Host == finding.Host && tap.CaptureTime == int64(finding.Time)
+				})
+			})
+			if checkedCount++; len(matches) != 1 {
+				t.Errorf("%s with evidence %v has %d findings", step.Type, step.Evidence, len(matches))
+			}
+		}
+	}
+	if checkedCount < 10 {
+		t.Errorf("the truth holds only %d observed failures", checkedCount)
+	}
+}
+
+func TestEachFindingOpensItsTrace(t *testing.T) {
+	_, node, service := openScenario(t, "controller-death")
+	result := searchAllPages(t, service, Request{})
+	var text strings.Builder
+	if err := WriteResult(&text, result, render.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{" failure ", " unanswered ", " reset ", "(no reply in ", "By component: "} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("the text form lacks %q", expected)
+		}
+	}
+	for _, finding := range slices.DeleteFunc(result.Findings, func(finding Finding) bool { return finding.Kind == "reset" }) {
+		answer, err := node.Explain(t.Context(), trace.Query{Trace: finding.Trace}, "")
+		if err != nil || len(answer.Traces) != 1 {
+			t.Fatalf("%+v opens no trace: %v", finding, err)
+		}
+		nodes := trace.NewTree(&answer.Traces[0]).Nodes
+		position := slices.IndexFunc(nodes, func(node *trace.Node) bool {
+			return node.Step != nil && node.Step.Type == finding.Type &&
+				slices.ContainsFunc(node.Step.Evidence, func(tap trace.Evidence) bool { return tap.CaptureTime == finding.Time })
+		})
+		isReply := func(child *trace.Node) bool { return child.Step != nil && child.Step.Kind == "reply" }
+		if position < 0 || finding.Kind == "unanswered" && slices.ContainsFunc(nodes[position].Children, isReply) {
+			t.Errorf("the trace of %+v lacks the message, or holds a reply to it", finding)
+		}
+	}
+}
+
+func TestUnbuiltBlockIsMissingRatherThanEmpty(t *testing.T) {
+	_, node, _ := openScenario(t, "full")
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	result := searchAllPages(t, NewService(stopped, node), Request{})
+	expected := []trace.Missing{{Host: AllHosts, Start: result.Start, End: result.End, Reason: string(NotIndexed)}}
+	if result.Status != trace.Partial || !slices.Equal(result.Missing, expected) {
+		t.Errorf("status is %s with missing %v, expected %v", result.Status, result.Missing, expected)
+	}
+}
