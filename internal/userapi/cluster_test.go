@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -30,13 +32,31 @@ func fetchResult(t *testing.T, url string) (result search.Result) {
 	return result
 }
 
+// checkAlertMetrics fails if the example alerts use a metric that no running collector serves.
+func checkAlertMetrics(t *testing.T, cluster *collectortest.Cluster) {
+	var served []byte
+	for position, address := range cluster.Addresses {
+		if cluster.Nodes[position] != nil {
+			_, metrics := fetchURL(t, "http://"+address+"/metrics")
+			served = append(served, metrics...)
+		}
+	}
+	alerts, err := os.ReadFile("../../deploy/prometheus/alerts.yaml")
+	failOnError(t, err)
+	for _, name := range regexp.MustCompile(`kilntrace_\w+`).FindAllString(string(alerts), -1) {
+		if !bytes.Contains(served, []byte("# TYPE "+name+" ")) {
+			t.Errorf("no collector serves the metric %s", name)
+		}
+	}
+}
+
 // TestClusterMatchesFiles searches a cluster before and after a late import, and after the loss of the
 // collector that held the block.
 func TestClusterMatchesFiles(t *testing.T) {
 	const searchURL = SearchPath + "?start=2027-01-08T00:00:01.5Z&end=2027-01-08T00:00:04.5Z"
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "controller-death", HostCount: 8, HostRate: 500, Seed: 5, QueryCount: 1, ProfileMessages: 10_000})
 	cluster := collectortest.Start(t, 3, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
-		Attach(ctx, node, coordinator.Attach(node, coordinator.Options{}).Explain)
+		Attach(ctx, node, coordinator.Attach(node, coordinator.Options{CacheSize: 64 << 20}).Explain)
 		return nil
 	}})
 	modelData, err := w.Model.Marshal()
@@ -88,6 +108,8 @@ func TestClusterMatchesFiles(t *testing.T) {
 	_, bundle := fetchURL(t, proxyURL+tracePath+"?format=bundle")
 	_, err = export.Verify(t.Context(), bundle, "")
 	failOnError(t, err)
+
+	checkAlertMetrics(t, cluster)
 
 	for path, expectedStatus := range map[string]int{
 		SearchPath + "?componnet=x": 400, SearchPath + "?kind=crash": 400, SearchPath + "?since=40d": 400, SearchPath + "?limit=-1": 400,

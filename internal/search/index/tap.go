@@ -60,18 +60,21 @@ func (b *entryBuilder) addHole(hole Hole) {
 
 func newRecord(host deployment.HostIndex, message *wire.Message) Record {
 	return Record{
-		Key: stitch.NewLocator(host, message).Hash, PairKey: computePairKey(message), Time: message.Time,
+		Key: stitch.NewLocator(host, message).Hash, PairKey: computePairKey(host, message), Time: message.Time,
 		Host: host, Peer: message.Peer, From: message.From, To: message.To, Outbound: message.Outbound,
 		Type: message.Type, Fields: message.Fields, CallType: wire.UnknownType,
 	}
 }
 
-// computePairKey mixes the caller, the callee and the call id.
-func computePairKey(message *wire.Message) uint64 {
+// computePairKey mixes the call id, the callee, the caller, and the caller's host, since HTTP names no caller.
+func computePairKey(host deployment.HostIndex, message *wire.Message) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15
 	caller, callee := message.From, message.To
 	if message.Kind == wire.KindReply {
 		caller, callee = callee, caller
 	}
-	return (uint64(uint32(caller))<<32|uint64(uint32(callee)))*multiplier + message.CallID
+	if message.Outbound == (message.Kind == wire.KindReply) {
+		host = message.Peer
+	}
+	return ((uint64(caller)*multiplier+uint64(callee))*multiplier+uint64(host))*multiplier + message.CallID
 }

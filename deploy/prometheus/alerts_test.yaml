@@ -1,0 +1,19 @@
+# Run with: promtool test rules alerts_test.yaml
+# Each series is healthy for 20 minutes, and then faulty.
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'kilntrace_agent_last_upload_timestamp_seconds{host="a"}', values: 0+60x20 stale}
+      - {series: 'kilntrace_agent_pending_bytes{host="a"}', values: 0+0x20 1e9+0x20}
+      - {series: 'kilntrace_agent_dropped_packets{host="a"}', values: 500+0x20 500+50x20}
+      - {series: 'kilntrace_query_steps_total{kind="observed"}', values: 0+1000x41}
+      - {series: 'kilntrace_query_steps_total{kind="gap"}', values: 0+10x20 200+200x20}
+      - {series: 'kilntrace_query_steps_total{kind="unmodeled"}', values: 0+1x20 20+100x20}
+      - {series: kilntrace_under_replicated_partitions, values: 0+0x20 3+0x20}
+      - {series: 'up{job="kilntrace"}', values: 1+0x20 0+0x20}
+      - {series: kilntrace_free_bytes, values: 500+0x20 5+0x20}
+      - {series: kilntrace_stored_bytes, values: 500+0x20 995+0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 8}]}

@@ -1,0 +1,44 @@
+package index
+
+import (
+	"testing"
+
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/placement"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// BenchmarkIndexing indexes six seconds of 60 simulated hosts from capture files, on one goroutine.
+func BenchmarkIndexing(b *testing.B) {
+	w := workloadtest.Simulate(b, scenario.Options{HostCount: 60, Seed: 1, QueryCount: 1})
+	rules, entries := NewRules(w.Model), map[placement.Slot]EntrySet{}
+	rollUp := func(b *testing.B) {
+		content, err := Rollup(rules, testBlock, func(slot placement.Slot, hosts []deployment.HostIndex) (_ EntrySet, err error) {
+			if entries[slot] == nil {
+				entries[slot] = EntrySet{}
+			}
+			for _, host := range hosts {
+				if entries[slot][host] == nil && err == nil {
+					entries[slot][host], err = BuildEntry(b.Context(), rules, w.Captures, host, slot)
+				}
+			}
+			return entries[slot], err
+		})
+		if err != nil || len(content.Findings) == 0 {
+			b.Fatalf("the block has no finding: %v", err)
+		}
+	}
+	rollUp(b)
+	b.Run("rollup", func(b *testing.B) {
+		for b.Loop() {
+			rollUp(b)
+		}
+	})
+	b.Run("entries and rollup", func(b *testing.B) {
+		for b.Loop() {
+			clear(entries)
+			rollUp(b)
+		}
+	})
+}
