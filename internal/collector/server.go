@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -100,14 +99,13 @@ func (n *Node) serve(ctx context.Context) error {
 		WriteTimeout:      5 * time.Minute,
 		IdleTimeout:       10 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
 	listener := n.listener
 	if n.config.Identity != nil {
 		listener = tls.NewListener(listener, n.config.Identity.ServerConfig())
 	}
-	// Clients retry on other collectors, so requests in progress are not awaited.
+	// Requests in progress end with their connections, not with an error response, so clients retry elsewhere.
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve %s: %w", n.config.Listen, err)
