@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"kilntrace/internal/infer/delay"
@@ -67,16 +68,22 @@ func (p *problem) calibrate() bool {
 	return exceeded
 }
 
-var classSamples = tune("CS", 24)
+var classSamples = tune("CS", 64)
 
 // fitCondition maximizes the likelihood of samples by hill climbing from best.
 func fitCondition(samples []*lattice.Timing, best delay.Condition) delay.Condition {
-	stride := len(samples)/maxCalibrationSamples + 1
+	// A fixed stride could select the same step of every run.
+	random := rand.NewPCG(1, 1)
+	for index := range min(len(samples), maxCalibrationSamples) {
+		other := index + int(random.Uint64()%uint64(len(samples)-index))
+		samples[index], samples[other] = samples[other], samples[index]
+	}
+	samples = samples[:min(len(samples), maxCalibrationSamples)]
 	var tried []delay.Condition
 	computeScore := func(condition delay.Condition) (total logspace.Score) {
 		tried = append(tried, condition)
-		for index := 0; index < len(samples); index += stride {
-			total += samples[index].Score(condition)
+		for _, sample := range samples {
+			total += sample.Score(condition)
 		}
 		return total
 	}

@@ -17,6 +17,24 @@ func tune(name string, value float64) float64 {
 var debugSequence = uint64(tune("SEQ", 0))
 
 func (p *problem) dump(stage string) {
+	if tune("V", 0) > 0 {
+		d, u, x, n := 0, 0, 0, 0
+		for run := range p.roots {
+			if p.deviates(run) {
+				d++
+			}
+			if !p.assignment.Lattices[run].Examined {
+				x++
+			}
+			n += len(p.assignment.Lattices[run].Edges)
+		}
+		for e := range p.window.Events {
+			if p.isUnexplained(e) {
+				u++
+			}
+		}
+		println(fmt.Sprintln(p.window.Host.Components[0], p.core.Start/1e6%1e4, stage, "roots", len(p.roots), "edges", n, "dev", d, "unexpl", u, "unexam", x, "budget", p.assignment.Budget, p.builder.Conditions))
+	}
 	for run, root := range p.roots {
 		if e := p.window.Events[root.Event].Source; debugSequence != 0 && e.ID.Sequence == debugSequence && e.ID.Ordinal == uint32(tune("ORD", 0)) {
 			l := p.assignment.Lattices[run]

@@ -79,9 +79,11 @@ func (c *Chain) addNoise(level int8) *Distribution {
 
 // table is a distribution prepared for lookups.
 type table struct {
-	density    [binCount]float32 // per tick, at bin centers
-	survival   [binCount + 1]float32
-	long, tail Ticks
+	density            [binCount]float32 // per tick, at bin centers
+	survival           [binCount + 1]float32
+	median, long, tail Ticks
+	// floor is the least density of a delay below the median: a fitted condition must not rule one out.
+	floor float32
 }
 
 func (c *Chain) buildTable(noise int8) *table {
@@ -101,7 +103,8 @@ func (c *Chain) buildTable(noise int8) *table {
 	} else {
 		mass = *c.addNoise(noise)
 	}
-	result := &table{long: mass.Quantile(0.997), tail: mass.Quantile(0.99998)}
+	result := &table{long: mass.Quantile(0.997), tail: mass.Quantile(0.99998), median: mass.Quantile(0.5)}
+	result.floor = 0.001 / float32(max(result.median, 50*Microsecond))
 	for bin := binCount - 1; bin >= 0; bin-- {
 		result.density[bin] = mass[bin] / float32(binEdges[bin+1]-binEdges[bin])
 		result.survival[bin] = result.survival[bin+1] + mass[bin]
@@ -146,12 +149,13 @@ func (c Curve) Density(t, uncertainty Ticks) float32 {
 		// The wider window allows for an uncertainty that is understated.
 		return float32(0.9*c.averageDensity(t, uncertainty)) + float32(0.1*c.averageDensity(t, uncertainty+min(2*uncertainty, Millisecond/2)))
 	}
-	t = c.normalize(t)
-	if t < binEdges[0] {
-		return 0
+	normalized := c.normalize(t)
+	bin, fraction := locate(normalized)
+	density := c.table.density[bin] + float32(fraction*(c.table.density[bin+1]-c.table.density[bin]))
+	if t >= 0 && normalized < c.table.median {
+		density = max(density, c.table.floor)
 	}
-	bin, fraction := locate(t)
-	return float32(c.speed * (c.table.density[bin] + float32(fraction*(c.table.density[bin+1]-c.table.density[bin]))))
+	return float32(c.speed * density)
 }
 
 func (c Curve) averageDensity(t, radius Ticks) float32 {
