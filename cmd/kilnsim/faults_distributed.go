@@ -42,7 +42,7 @@ func newFaultsPrepareCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Scenario, "scenario", "hot20", "as for 'simulate'")
+	flags.StringVar(&options.Scenario, "scenario", "full", "as for 'simulate'")
 	flags.IntVar(&options.HostCount, "hosts", 14, "number of captured hosts")
 	flags.Float64Var(&options.HostRate, "host-rate", scenario.MinHostRate, "mean messages per second and host")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the captures")

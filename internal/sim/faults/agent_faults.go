@@ -68,6 +68,17 @@ func (i *injection) interruptImport(h *host) error {
 	return h.startAgent()
 }
 
+func (i *injection) restartAgent() error {
+	h := i.stopCapture()
+	h.agent.Flush(i.ctx)
+	return i.resumeCapture(h)
+}
+
+// floodHost gives one host twenty times the mean traffic for the rest of the run.
+func (i *injection) floodHost() error {
+	return i.hosts[i.random.IntN(len(i.hosts))].Flood(i.ctx, i.user.Span.Start, 20)
+}
+
 func (i *injection) pauseAgent() error { return i.pauseCapture(i.stopCapture(), i.duration) }
 
 func (i *injection) pauseCapture(h *host, duration time.Duration) error {

@@ -2,10 +2,12 @@ package probe
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"kilntrace/internal/capture"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/wait"
 )
@@ -17,12 +19,41 @@ const replayRecordInterval = int64(40 * time.Millisecond)
 // Replay writes the host's capture to its interface in real time, so that the fixture's span starts at
 // the time start. It omits the packets whose time passed before the call.
 func (h *Host) Replay(ctx context.Context, start int64) error {
-	remaining, shift := h.config.Fixture.Span, start-h.config.Fixture.Span.Start
-	window, err := h.config.Fixture.Captures.ReadWindow(ctx, h.Name, remaining)
+	window, err := h.config.Fixture.Captures.ReadWindow(ctx, h.Name, h.config.Fixture.Span)
 	if err != nil {
 		return err
 	}
-	remaining.Start = history.Now() - shift
+	return h.writeFrames(ctx, window.Packets, start)
+}
+
+// Flood is like Replay with frames that no protocol decodes, factor times as many as a mean host has.
+// A frame takes about as much of a segment as a packet of the workload.
+func (h *Host) Flood(ctx context.Context, start int64, factor int) error {
+	const (
+		header    = "\x02\x00\x00\x00\x00\x01\x02\x00\x00\x00\x00\x02\x88\xb5" // the EtherType for local experiments
+		frameSize = len(header) + 24
+	)
+	workload, packetCount := h.config.Fixture, 0
+	for _, host := range workload.Hosts {
+		recording, err := workload.Captures.Recording(host)
+		if err != nil {
+			return err
+		}
+		packetCount += recording.PacketCount()
+	}
+	frames, random := make([]capture.Packet, factor*packetCount/len(workload.Hosts)), rand.NewChaCha8([32]byte{})
+	for index := range frames {
+		data := make([]byte, frameSize)
+		_, _ = random.Read(data[copy(data, header):]) // never fails
+		offset := (workload.Span.End - workload.Span.Start) / int64(len(frames)) * int64(index)
+		frames[index] = capture.Packet{Time: workload.Span.Start + offset, Data: data}
+	}
+	return h.writeFrames(ctx, frames, start)
+}
+
+func (h *Host) writeFrames(ctx context.Context, frames []capture.Packet, start int64) error {
+	shift := start - h.config.Fixture.Span.Start
+	firstTime := history.Now() - shift
 	var written []history.Packet
 	var recordTime int64
 	recordWritten := func() {
@@ -30,8 +61,8 @@ func (h *Host) Replay(ctx context.Context, start int64) error {
 		written = written[:0]
 	}
 	defer recordWritten()
-	for _, frame := range window.Packets {
-		if frame.Time < remaining.Start {
+	for _, frame := range frames {
+		if frame.Time < firstTime {
 			continue
 		}
 		if frame.Time > recordTime {

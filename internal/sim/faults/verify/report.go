@@ -41,6 +41,7 @@ const (
 	repairDuration      = "death to three copies (s)"
 	refusalDuration     = "refusal of bad input (s)"
 	collectorMemory     = "collector peak memory (MiB)"
+	hostSkew            = "busiest host over the mean"
 	imbalance           = "busiest collector over the mean"
 )
 

@@ -114,22 +114,34 @@ func (c *checker) findLongestWait(interval timeline.Range) (longest time.Duratio
 	return longest, slowest
 }
 
-// checkBalance compares the stored bytes of the collectors, after a long run without faults.
+// checkBalance compares the stored bytes of the collectors, after a long run in which none was impaired.
 func (c *checker) checkBalance() {
-	sizes, totalSize, span := map[string]int{}, 0, timeline.Range{Start: never}
-	for id, holders := range history.CountCopies(c.Audits) {
-		for _, holder := range holders {
+	collectorSizes, hostSizes, span := map[string]int{}, map[string]int{}, timeline.Range{Start: never}
+	for _, audit := range c.Audits {
+		size := 0
+		for _, id := range audit.Copies {
 			if e := c.byID[id]; e != nil {
-				sizes[holder], totalSize = sizes[holder]+e.size, totalSize+e.size
-				span = timeline.Range{Start: min(span.Start, e.Range.Start), End: max(span.End, e.Range.End)}
+				size, span = size+e.size, timeline.Range{Start: min(span.Start, e.Range.Start), End: max(span.End, e.Range.End)}
 			}
 		}
+		collectorSizes[audit.Collector] += size
+		hostSizes[audit.Host] += size
 	}
-	if len(c.Faults) > 0 || getDuration(span) < MinBalanceDuration {
+	if getDuration(span) < MinBalanceDuration || len(c.listImpaired(timeline.Range{End: never})) > 0 {
 		return
 	}
-	ratio := float64(slices.Max(slices.Collect(maps.Values(sizes)))*len(sizes)) / float64(totalSize)
+	c.report.addSample(hostSkew, computePeakRatio(hostSizes))
+	ratio := computePeakRatio(collectorSizes)
 	if c.report.addSample(imbalance, ratio); ratio > MaxImbalance {
-		c.report.AddViolation(Balance, "the busiest collector stores %.2f times the mean: %v", ratio, sizes)
+		c.report.AddViolation(Balance, "the busiest collector stores %.2f times the mean: %v", ratio, collectorSizes)
 	}
+}
+
+// computePeakRatio returns the largest of sizes over their mean.
+func computePeakRatio(sizes map[string]int) float64 {
+	largest, total := 0, 0
+	for _, size := range sizes {
+		largest, total = max(largest, size), total+size
+	}
+	return float64(largest*len(sizes)) / float64(total)
 }
