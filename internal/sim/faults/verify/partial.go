@@ -33,17 +33,17 @@ func groupMissing(list []trace.Missing) hostRanges {
 // checkPartial checks that a partial answer names neither too much nor too little.
 func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing) error {
 	c.checkNamedRanges(event, missing)
-	named, unnamed := groupMissing(missing), hostRanges{}
+	named, unsent := groupMissing(missing), hostRanges{}
 	for host := range c.byHost {
 		sent := c.listRanges(host, func(e *entry) bool { return e.seenAt <= event.Interval.End })
-		unnamed[host] = subtractFrom(timeline.Range{End: never}, append(sent, named[host]...))
+		unsent[host] = subtractFrom(timeline.Range{End: never}, sent)
 	}
-	c.checkWindowNamed(event, unnamed)
+	c.checkWindowNamed(event, subtractByHost(unsent, named))
 	// Before a host's first upload the cluster cannot tell unsent from uncaptured time, and reads less.
 	if getDuration(event.Query.Range()) > maxOrdinaryWindow || !c.areEpochsRegistered(event.Interval.Start) {
 		return nil
 	}
-	return c.checkDependenciesNamed(ctx, o, event, named, unnamed)
+	return c.checkDependenciesNamed(ctx, o, event, named, unsent)
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
@@ -84,28 +84,44 @@ func (c *checker) areEpochsRegistered(deadline int64) bool {
 	return !slices.Contains(slices.Collect(maps.Values(isRegistered)), false)
 }
 
-// checkDependenciesNamed recomputes the answer without the ranges that it named or that were not sent
-// yet. If that computation needs an unsent range, the answer had to name it too.
-func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, named, unnamed hostRanges) error {
-	masks := hostRanges{}
-	for host := range unnamed {
-		masks[host] = slices.Concat(named[host], unnamed[host])
-	}
-	engine, err := query.NewEngine(o.model, maskedSource{o.source, masks}, query.Options{})
-	if err != nil {
-		return err
-	}
-	expected, err := engine.Explain(ctx, event.Query)
-	if err != nil {
-		return err
-	}
+// checkDependenciesNamed checks that the answer names each unsent range that it needs. A named range may
+// have arrived during the query, so a range counts as needed if the oracle needs it both without the
+// named ranges and with those of them that were sent.
+func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, named, unsent hostRanges) error {
 	c.report.Counts["partial answers recomputed"]++
-	for _, missing := range expected.Missing {
-		omitted := intersectRanges(getMissingRange(missing), unnamed[missing.Host])
-		if len(omitted) > 0 && missing.Reason != string(timeline.NotCaptured) {
-			c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
-				describeQuery(event), formatRange(omitted[0]), missing.Host)
+	sentSource, omitted := maskedSource{o.source, unsent}, subtractByHost(unsent, named)
+	for _, source := range []maskedSource{{sentSource, named}, sentSource} {
+		needed, err := o.findUnavailable(ctx, source, event.Query)
+		if omitted = subtractByHost(omitted, subtractByHost(omitted, needed)); err != nil || len(omitted) == 0 {
+			return err
 		}
 	}
+	host := slices.Min(slices.Collect(maps.Keys(omitted)))
+	c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
+		describeQuery(event), formatRange(omitted[host][0]), host)
 	return nil
+}
+
+// findUnavailable returns the captured ranges that request needs and source lacks.
+func (o *oracle) findUnavailable(ctx context.Context, source maskedSource, request trace.Query) (hostRanges, error) {
+	engine, err := query.NewEngine(o.model, source, query.Options{})
+	if err != nil {
+		return nil, err
+	}
+	answer, err := engine.Explain(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return groupMissing(slices.DeleteFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Reason == string(timeline.NotCaptured) })), nil
+}
+
+// subtractByHost returns the parts of from outside removed, for the hosts that have any.
+func subtractByHost(from, removed hostRanges) hostRanges {
+	remaining := hostRanges{}
+	for host, ranges := range from {
+		if parts := timeline.SubtractRanges(ranges, timeline.MergeRanges(slices.Clone(removed[host]))); len(parts) > 0 {
+			remaining[host] = parts
+		}
+	}
+	return remaining
 }
