@@ -13,6 +13,8 @@ const (
 	// unknownConfidence is the most that is stated where the alternatives were not weighed: the work budget
 	// ran out, the run deviates from its rule, or tiles disagree.
 	unknownConfidence = 0.5
+	// strainedConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
+	strainedConfidence = 0.9
 	// minAlternativeProbability and maxAlternatives select the rivals that a step lists.
 	minAlternativeProbability = 0.02
 	maxAlternatives           = 3
@@ -38,6 +40,8 @@ func (p *problem) estimateConfidence(run int) estimate {
 	}
 	if !chosen.Examined || p.deviates(run) {
 		result.ceiling = unknownConfidence
+	} else if p.isStrained(run) {
+		result.ceiling = strainedConfidence
 	}
 	return result
 }

@@ -60,6 +60,7 @@ func (p *problem) load(host deployment.HostIndex, extent *scope) {
 // prepare resets the problem for the events in the window.
 func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	p.window.Finish(delay.FromNanoseconds(duration))
+	p.window.FocusStart, p.window.FocusEnd = p.window.ToTicks(contested.Start), p.window.ToTicks(contested.End)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset()
 	for _, event := range p.window.Events {
@@ -132,12 +133,19 @@ func (p *problem) findLatestActivity(event *lattice.Event, summary *program.Summ
 	return event.Time + p.window.BoundDuration(summary)
 }
 
-// listUnexplained returns the captured messages in span that a rule could have sent but no run did.
+// listUnexplained returns the captured messages in span that a rule could have sent but no run did,
+// and the replies of long runs that could not be followed.
 func (p *problem) listUnexplained(span timeline.Range) []*wire.Event {
 	var unexplained []*wire.Event
 	for index, event := range p.window.Events {
 		if p.isUnexplained(index) && span.Contains(event.Source.Time) {
 			unexplained = append(unexplained, event.Source)
+		}
+	}
+	for run, root := range p.roots {
+		trigger := &p.window.Events[root.Event]
+		if p.deviates(run) && trigger.Source.Time < span.Start-visibility && trigger.Partner != assign.None && p.isInCore(trigger.Partner) {
+			unexplained = append(unexplained, p.window.Events[trigger.Partner].Source)
 		}
 	}
 	return unexplained

@@ -33,6 +33,8 @@ type scope struct {
 	// distant holds events before visible that may start a run which is still active.
 	distant map[*wire.Event]bool
 	traced  map[*wire.Event]bool
+	// explained holds the events of the runs that a first solution has found.
+	explained map[*wire.Event]bool
 }
 
 // ListVisibleTiles returns the tiles that SolveTile always reads for tile.
@@ -67,7 +69,7 @@ func readScope(host *program.Host, tile timeline.Tile, observations Observations
 			}
 		}
 	}
-	_, err := s.addCauses(lateReplies)
+	_, err := s.addCauses(lateReplies, false)
 	return s, err
 }
 
@@ -87,11 +89,12 @@ func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
 
 // addCauses follows events backward, from a reply to its call and from a sent message to the received
 // ones that can have caused it, and adds what it reaches to the scope. It reports whether the scope grew.
-func (s *scope) addCauses(queue []*wire.Event) (bool, error) {
-	before := len(s.distant)
-	for ; len(queue) > 0 && len(s.traced) < maxTraces; queue = queue[1:] {
-		event := queue[0]
-		if s.traced[event] {
+func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (bool, error) {
+	before, seedCount := len(s.distant), len(queue)
+	clear(s.traced)
+	for position := 0; position < len(queue) && len(s.traced) < maxTraces; position++ {
+		event := queue[position]
+		if s.traced[event] || s.explained[event] && position >= seedCount {
 			continue
 		}
 		s.traced[event] = true
@@ -108,7 +111,7 @@ func (s *scope) addCauses(queue []*wire.Event) (bool, error) {
 			}
 		}
 		if event.Outbound {
-			causes, err := s.findCauses(event)
+			causes, err := s.findCauses(event, afterTimeout && (position < seedCount || event.Failure))
 			if err != nil {
 				return false, err
 			}
@@ -119,26 +122,36 @@ func (s *scope) addCauses(queue []*wire.Event) (bool, error) {
 }
 
 // findCauses returns the latest events after which some program can send event: its trigger, the reply
-// to one of its calls, or a call that then timed out.
-func (s *scope) findCauses(event *wire.Event) ([]*wire.Event, error) {
-	const maxCauses = 3
+// to one of its calls, or with afterTimeout a call that then timed out.
+func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event, error) {
+	const maxCauses = 2
+	sources := s.host.FindCauses(event.From, event.Type)
+	timeouts := []int64{0}
+	if afterTimeout {
+		timeouts = append(timeouts, sources.Timeouts...)
+	}
 	var causes []*wire.Event
-	for _, sender := range s.host.Programs {
-		if !s.host.CanSend(sender, event.From, event.Type) {
-			continue
+	for _, timeout := range timeouts {
+		span := timeline.Range{Start: event.Time - timeout - timeout/32 - sources.Reach.Nanoseconds(), End: event.Time - timeout + 1}
+		if timeout > 0 && (span.Start >= s.visible.Start || !event.Failure && event.Kind != wire.KindCall) {
+			continue // what follows a timeout is a failure or a retry
 		}
-		reach := sender.Summary.Reach.Nanoseconds()
-		for _, timeout := range append([]int64{0}, sender.Summary.Timeouts...) {
-			span := timeline.Range{Start: event.Time - timeout - timeout/32 - reach, End: event.Time - timeout + 1}
-			limit := len(causes) + maxCauses
-			for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start) && len(causes) < limit; tile-- {
-				events, err := s.readTile(tile)
-				if err != nil {
-					return nil, err
-				}
-				for index := findFirstEvent(events, span.End) - 1; index >= 0 && events[index].Time >= span.Start && len(causes) < limit; index-- {
-					if cause := &events[index]; s.canPrecede(sender, cause, timeout) {
-						causes = append(causes, cause)
+		var counts [wire.KindTimer]int
+		for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start); tile-- {
+			events, err := s.readTile(tile)
+			if err != nil {
+				return nil, err
+			}
+			for index := findFirstEvent(events, span.End) - 1; index >= 0 && events[index].Time >= span.Start; index-- {
+				if cause := &events[index]; cause.Outbound == (timeout > 0) && counts[cause.Kind] < maxCauses && sources.Includes(cause) {
+					if timeout > 0 && s.isAnswered(cause, timeout) {
+						continue
+					}
+					counts[cause.Kind]++
+					causes = append(causes, cause)
+					if !afterTimeout {
+						// What is much earlier than a possible cause is improbable.
+						span.Start = max(span.Start, cause.Time-3*(span.End-cause.Time)-int64(2*time.Millisecond))
 					}
 				}
 			}
@@ -147,16 +160,17 @@ func (s *scope) findCauses(event *wire.Event) ([]*wire.Event, error) {
 	return causes, nil
 }
 
-func (s *scope) canPrecede(sender *program.Program, cause *wire.Event, timeout int64) bool {
-	switch {
-	case timeout > 0:
-		return timeout > halo && cause.Outbound && cause.Kind == wire.KindCall && s.host.CanSend(sender, cause.From, cause.Type)
-	case cause.Outbound:
-		return false
-	case cause.Kind == wire.KindReply:
-		return s.host.CanReceiveReply(sender, cause.From, cause.To)
+// isAnswered reports whether the tiles of the scope show a reply to call within timeout.
+func (s *scope) isAnswered(call *wire.Event, timeout int64) bool {
+	for tile := timeline.TileAt(call.Time); tile <= timeline.TileAt(call.Time+timeout) && s.tiles[tile] != nil; tile++ {
+		events := s.tiles[tile].Events
+		for index := findFirstEvent(events, call.Time); index < len(events) && events[index].Time < call.Time+timeout; index++ {
+			if answered := events[index].Call; answered != nil && answered.Time == call.Time && answered.ID == call.ID {
+				return true
+			}
+		}
 	}
-	return cause.To == sender.Component && cause.Type == sender.Trigger
+	return false
 }
 
 // findFirstEvent returns the index of the first event at or after time.

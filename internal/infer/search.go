@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	narrowBeam      = lattice.Beam{Width: int(tune("W", 40)), Margin: logspace.Score(tune("M", 13)) * logspace.Bit}
-	wideBeam        = lattice.Beam{Width: int(tune("WW", 64)), Margin: logspace.Score(tune("WM", 22)) * logspace.Bit, Exhaustive: true}
+	narrowBeam      = lattice.Beam{Width: int(tune("W", 40)), OuterWidth: int(tune("OW", 8)), Margin: logspace.Score(tune("M", 13)) * logspace.Bit}
+	wideBeam        = lattice.Beam{Width: int(tune("WW", 64)), Margin: logspace.Score(tune("WM", 22)) * logspace.Bit, OuterWidth: 16, Exhaustive: true}
 	priceIterations = int32(tune("IT", 16))
 )
 

@@ -75,10 +75,20 @@ func (p *problem) extractSolution(tile timeline.Tile, observation *wire.Observat
 		}
 		runs = append(runs, run)
 	}
+	// An unexplained message probably belongs to one of the runs that were active just before it.
+	doubts := map[int]float32{}
+	for index := range p.window.Events {
+		if p.isUnexplained(index) && p.isInCore(int32(index)) {
+			for rank, found := range p.listSuspects(&p.window.Events[index]) {
+				doubts[found.run] = max(doubts[found.run], 0.4/float32(1+4*rank))
+			}
+		}
+	}
 	solution.drafts = make([]draft, len(runs))
 	for index, run := range runs {
 		extracted := &solution.drafts[index]
 		p.extractDraft(run, extracted)
+		extracted.eventConfidence *= 1 - doubts[run]
 		solution.moveCount += len(extracted.moves)
 		if extracted.link = p.findLink(run); extracted.link != nil {
 			solution.continuations = append(solution.continuations, int32(index))

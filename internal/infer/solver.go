@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
 	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
 )
 
 // GreedySolver is the model.Parameters.Solver of the baseline, in which each run takes its likeliest free
@@ -63,7 +64,18 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	}
 	p.load(host, extent)
 	p.solve()
-	grown, err := extent.addCauses(p.listUnexplained(tile.Range()))
+	unexplained := p.listUnexplained(tile.Range())
+	if len(unexplained) == 0 {
+		return extent, nil
+	}
+	extent.explained = map[*wire.Event]bool{}
+	for run := range p.roots {
+		isSound := !p.isStrained(run)
+		for event := range p.iterateEvents(run) {
+			extent.explained[p.window.Events[event].Source] = isSound
+		}
+	}
+	grown, err := extent.addCauses(unexplained, true)
 	if grown {
 		p.load(host, extent)
 		p.solve()

@@ -15,9 +15,11 @@ const (
 	takingBias = 6 * logspace.Bit
 	// maxSuspects is the number of runs that are searched again for one unexplained message.
 	maxSuspects = 4
+	// strainedTiming is the log density per tick of an extreme delay: once in 10,000 per millisecond.
+	strainedTiming = -25 * logspace.Bit
 )
 
-// rebuildTroubled widens the lattices of the runs that deviate from their rule, and of those that were
+// rebuildTroubled widens the lattices of the runs without a sound path, and of those that were
 // active shortly before an unexplained message. It reports whether it replaced any.
 func (p *problem) rebuildTroubled() bool {
 	isSuspect := make([]bool, len(p.roots))
@@ -33,11 +35,11 @@ func (p *problem) rebuildTroubled() bool {
 	rebuilt := false
 	inLattice := make([]int, len(p.window.Events)) // 1 + the last run whose old lattice has the event
 	for run, root := range p.roots {
-		deviates := p.deviates(run) && !p.widened[root.Event]
-		if !deviates && !isSuspect[run] {
+		strained := p.isStrained(run) && !p.widened[root.Event]
+		if !strained && !isSuspect[run] {
 			continue
 		}
-		p.widened[root.Event] = p.widened[root.Event] || deviates
+		p.widened[root.Event] = p.widened[root.Event] || strained
 		for _, edge := range p.assignment.Lattices[run].Edges {
 			if edge.Event != assign.None {
 				inLattice[edge.Event] = run + 1
@@ -47,7 +49,7 @@ func (p *problem) rebuildTroubled() bool {
 			switch entry := &p.assignment.Events[event]; {
 			case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
 				return 0
-			case deviates || entry.Owner == assign.None || inLattice[event] == run+1:
+			case strained || entry.Owner == assign.None || inLattice[event] == run+1:
 				return -takingBias
 			}
 			return logspace.Impossible
@@ -57,6 +59,13 @@ func (p *problem) rebuildTroubled() bool {
 		}
 	}
 	return rebuilt
+}
+
+// isStrained reports whether the chosen path of a run deviates from its rule or needs an extreme delay.
+func (p *problem) isStrained(run int) bool {
+	return p.deviates(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		return p.labels[run][edge] != nil && p.labels[run][edge].TimingScore < strainedTiming
+	})
 }
 
 // suspect is a run that could have sent a message, which follows its latest event by distance.

@@ -58,8 +58,10 @@ type Label struct {
 
 // Beam limits the states that are kept after each instruction.
 type Beam struct {
-	Width  int
-	Margin logspace.Score
+	Width int
+	// OuterWidth applies to messages outside the window's focus.
+	OuterWidth int
+	Margin     logspace.Score
 	// Exhaustive also tries delays in the far tail, and messages that were lost without evidence.
 	Exhaustive bool
 }
@@ -96,6 +98,8 @@ type Builder struct {
 	forks             []fork
 	freeLists         [][]state
 	ranking           []ranked
+	hashes            []uint32
+	bestMatches       [stratumCount]logspace.Score
 	matches           []match
 	output            output
 }
@@ -136,14 +140,15 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 		b.reorder = maxReorder
 	}
 	event := &b.Window.Events[root.Event]
-	b.trigger, b.reply, b.mayFail = root.Event, event.Partner, true
+	b.trigger, b.reply = root.Event, event.Partner
+	b.mayFail = b.Beam.Exhaustive || b.Window.hasFailureAfter(event.Time, root.Programs)
 	if event.Source.Outbound {
 		b.trigger, b.reply = assign.None, assign.None
 	}
 	if b.reply != assign.None {
 		reply := &b.Window.Events[b.reply]
 		b.deadline = reply.Time + 2*reply.Uncertainty + b.reorder
-		b.mayFail = reply.Source.Failure || reply.Source.Origin == wire.Lost
+		b.mayFail = b.mayFail || reply.Source.Failure || reply.Source.Origin == wire.Lost
 	}
 	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown {
 		b.connect(&state{}, assign.EndNode, assign.None, noLabel)

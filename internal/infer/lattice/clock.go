@@ -145,14 +145,26 @@ func (t *Timing) Chain() *delay.Chain { return t[0].chain }
 // minDensity, per tick, allows for a stall that no delay distribution explains.
 const minDensity = 1e-11
 
+// curves holds the distributions of a clock's fronts.
+type curves [2]delay.Curve
+
+func (c *clock) findCurves(condition delay.Condition) curves {
+	if c[1].chain == nil {
+		return curves{c[0].chain.Curve(condition)}
+	}
+	return curves{c[0].chain.Curve(condition), c[1].chain.Curve(condition)}
+}
+
 // Score returns the log density of the timing under condition.
 func (t *Timing) Score(condition delay.Condition) logspace.Score {
-	first := t[0].chain.Curve(condition)
-	density := first.Density(t[0].anchor, t[0].uncertainty)
+	return t.score(new((*clock)(t).findCurves(condition)))
+}
+
+func (t *Timing) score(under *curves) logspace.Score {
+	density := under[0].Density(t[0].anchor, t[0].uncertainty)
 	if t[1].chain != nil {
-		second := t[1].chain.Curve(condition)
-		density = float32(density*(1-second.Survival(t[1].anchor+t[1].uncertainty))) +
-			float32(second.Density(t[1].anchor, t[1].uncertainty)*(1-first.Survival(t[0].anchor+t[0].uncertainty)))
+		density = float32(density*(1-under[1].Survival(t[1].anchor+t[1].uncertainty))) +
+			float32(under[1].Density(t[1].anchor, t[1].uncertainty)*(1-under[0].Survival(t[0].anchor+t[0].uncertainty)))
 	}
 	return logspace.Log(float64(density) + minDensity)
 }

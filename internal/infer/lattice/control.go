@@ -55,23 +55,29 @@ func (b *Builder) copyStates(states []state, score logspace.Score) []state {
 	return copied
 }
 
-func takeBranch(instruction *program.Instruction, states []state, branch, iteration int) []state {
+// takeBranch returns copies of the states that take a branch and stay within the beam. It keeps states.
+func (b *Builder) takeBranch(instruction *program.Instruction, states []state, branch, iteration int) []state {
+	taken, best := b.allocate(), b.findStratumBests(states)
+	margin := b.Beam.Margin
+	if b.mayFail {
+		margin += failureMargin
+	}
 	for index := range states {
 		s := &states[index]
-		s.addScore(instruction.ScoreBranches(s.failed, s.previous, iteration)[branch])
+		if score := instruction.ScoreBranches(s.failed, s.previous, iteration)[branch]; s.score+score >= best[b.findStratum(s)]-margin {
+			taken = append(taken, *s)
+			taken[len(taken)-1].addScore(score)
+		}
 	}
-	return states
+	return taken
 }
 
 func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, states []state) []state {
 	var result []state
 	for branch, block := range instruction.Branches {
-		taken := states
-		if branch < len(instruction.Branches)-1 {
-			taken = b.copyStates(states, 0)
-		}
-		result = b.concatenate(result, b.executeBlock(f, block, takeBranch(instruction, taken, branch, 0)))
+		result = b.concatenate(result, b.executeBlock(f, block, b.takeBranch(instruction, states, branch, 0)))
 	}
+	b.release(states)
 	return b.merge(result)
 }
 
@@ -84,8 +90,10 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 		if iteration >= instruction.MaxIterations {
 			break
 		}
-		result = b.concatenate(result, takeBranch(instruction, b.copyStates(states, 0), 0, iteration))
-		takeBranch(instruction, states, 1, iteration)
+		result = b.concatenate(result, b.takeBranch(instruction, states, 0, iteration))
+		repeating := b.takeBranch(instruction, states, 1, iteration)
+		b.release(states)
+		states = repeating
 	}
 	return b.merge(b.concatenate(result, states))
 }

@@ -10,8 +10,9 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// minTimeoutProbability is the probability below which the timeout of a hidden call is not considered.
-const minTimeoutProbability = 1e-7
+// recoveryBias anticipates that a hidden failure rarely stays without an observed one. It takes most such
+// states out of the beam before they are expanded.
+const recoveryBias = -5 * logspace.Bit
 
 // sendHidden sends a message within the host and executes the receiver's activation in full.
 func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receiver *program.Program, states []state) []state {
@@ -91,14 +92,21 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 	}
 	label := f.newLabel(Transmit, instruction, deployment.UnknownComponent)
 	mark, labelIndex := len(b.callers), b.addLabel(&label)
+	timeoutMargin := b.Beam.Margin + recoveryBias
+	if b.mayFail {
+		timeoutMargin = b.Beam.Margin + failureMargin
+	}
 	for index := range len(states) {
 		s := &states[index]
+		if outcome.Failure && !s.failed && b.callers[s.caller].bounded && !b.mayFail {
+			s.addBias(recoveryBias)
+		}
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
 		b.advance(s, assign.None, labelIndex)
 		resumed := b.callers[s.caller]
 		if timeout != nil && f.call.Timeout > 0 {
 			lateProbability := float64(s.clock.computeSurvival(f.condition, resumed.clock.estimate()+f.call.Timeout))
-			if lateProbability > minTimeoutProbability {
+			if logspace.Log(lateProbability) > -timeoutMargin {
 				late, expired := *s, resumed
 				expired.expire(f.call, timeout)
 				late.caller = b.saveCaller(mark, &expired)

@@ -14,6 +14,9 @@ import (
 // maxScan bounds the events that one state examines at one instruction.
 const maxScan = 256
 
+// maxFieldScore is about the most that equal fields add to a match.
+const maxFieldScore = 12 * logspace.Bit
+
 // plausibleScore is the score of a match that makes a search of the far tail unnecessary.
 const plausibleScore = -4 * logspace.Bit
 
@@ -34,7 +37,7 @@ type match struct {
 
 // findMatches fills b.matches and b.ranking with the events that each state can send at a site.
 func (b *Builder) findMatches(at *site, states []state) {
-	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
+	b.matches, b.ranking, b.bestMatches = b.matches[:0], b.ranking[:0], noScores
 	stream := &b.Window.streams[at.targets.Stream]
 	// Scores are relative to the density of the event in its stream.
 	normalizer := -stream.rate
@@ -47,30 +50,44 @@ func (b *Builder) findMatches(at *site, states []state) {
 			b.matchAwaited(at, s, int32(index), normalizer)
 			continue
 		}
-		earliest := s.clock.findEarliest(b.reorder)
-		usual, latest := s.clock.findLimits(at.condition)
-		if s.bounded {
-			latest = min(latest, b.deadline)
+		b.matchState(at, s, int32(index), normalizer)
+	}
+}
+
+func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspace.Score) {
+	stream := &b.Window.streams[at.targets.Stream]
+	earliest, typical, under := s.clock.findEarliest(b.reorder), s.clock.estimate(), s.clock.findCurves(at.condition)
+	usual, latest := s.clock.findLimits(at.condition)
+	if s.bounded {
+		latest = min(latest, b.deadline)
+	}
+	// hopeless, added to the best score in the stratum, is the timing score that no fields can make up for.
+	hopeless, stratum := -b.Beam.Margin-s.score-normalizer, b.findStratum(s)
+	if len(at.instruction.Bindings) > 0 {
+		hopeless -= maxFieldScore
+	}
+	best := logspace.Impossible
+	first := findFirstCandidate(stream.candidates, earliest-2*stream.maxUncertainty)
+	for _, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
+		if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive {
+			break
 		}
-		best := logspace.Impossible
-		first := findFirstCandidate(stream.candidates, earliest-2*stream.maxUncertainty)
-		for _, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
-			if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive {
-				break
-			}
-			if at.to != deployment.UnknownComponent && entry.to != at.to || !b.prefer(entry.event).IsPossible() {
-				continue
-			}
-			event := &b.Window.Events[entry.event]
-			if entry.time+2*event.Uncertainty >= earliest && entry.time-event.Uncertainty <= latest {
-				timing := s.clock.measure(event)
-				best = max(best, b.addMatch(at, s, match{int32(index), entry.event, entry.to, normalizer, timing.Score(at.condition)}))
-			}
+		event := &b.Window.Events[entry.event]
+		if at.to != deployment.UnknownComponent && entry.to != at.to || !b.prefer(entry.event).IsPossible() ||
+			entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
+			continue
 		}
-		for _, lost := range b.Window.lost {
-			if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest {
-				b.matchLost(at, s, int32(index), lost)
-			}
+		timing := s.clock.measure(event)
+		score := timing.score(&under)
+		if score >= b.bestMatches[stratum]+hopeless {
+			best = max(best, b.addMatch(at, s, match{index, entry.event, entry.to, normalizer, score}))
+		} else if entry.time > typical+b.reorder {
+			break
+		}
+	}
+	for _, lost := range b.Window.lost {
+		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.prefer(lost).IsPossible() {
+			b.matchLost(at, s, index, lost)
 		}
 	}
 }
@@ -134,8 +151,10 @@ func (b *Builder) addMatch(at *site, s *state, candidate match) logspace.Score {
 	if len(instruction.Bindings) > 0 {
 		candidate.score += b.scoreFields(&s.registers, instruction.Bindings, event.Source)
 	}
-	b.ranking = append(b.ranking, ranked{s.score + candidate.score + b.prefer(candidate.event), int32(len(b.matches)), int32(b.findStratum(s))})
-	b.matches = append(b.matches, candidate)
+	entry := ranked{s.score + candidate.score + b.prefer(candidate.event), int32(len(b.matches)), int32(b.findStratum(s))}
+	if best := &b.bestMatches[entry.stratum]; entry.score >= *best-b.Beam.Margin {
+		*best, b.ranking, b.matches = max(*best, entry.score), append(b.ranking, entry), append(b.matches, candidate)
+	}
 	return candidate.score
 }
 

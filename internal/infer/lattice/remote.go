@@ -1,6 +1,8 @@
 package lattice
 
 import (
+	"slices"
+
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer/assign"
 	"kilntrace/internal/infer/delay"
@@ -23,7 +25,11 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	b.findMatches(at, states)
 	b.work += len(b.matches) / 4
 	result, forkMark, excess := b.allocate(), len(b.forks), b.findExcess(states)
-	for _, entry := range b.applyBeam(b.Beam.Width) {
+	width := b.Beam.Width
+	if !slices.ContainsFunc(b.matches, b.isInFocus) {
+		width = b.Beam.OuterWidth
+	}
+	for _, entry := range b.applyBeam(width) {
 		found := &b.matches[entry.index]
 		s := states[found.state]
 		s.addBias(b.prefer(found.event) - excess)
@@ -50,6 +56,11 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	}
 	b.release(states)
 	return result
+}
+
+func (b *Builder) isInFocus(found match) bool {
+	time := b.Window.Events[found.event].Time
+	return time >= b.Window.FocusStart && time <= b.Window.FocusEnd
 }
 
 // suspend stops a thread whose next message may lie beyond the horizon, and reports whether it may.
@@ -182,7 +193,7 @@ func (b *Builder) takeKnownReply(s *state, outcome *program.Outcome, call, reply
 
 // addSuccessor adds the edge that consumes event, to the node of an equal state if result has one.
 func (b *Builder) addSuccessor(result []state, s *state, event int32, label *Label) []state {
-	if twin := findTwin(result, s); twin != nil {
+	if twin := b.findTwin(result, s); twin != nil {
 		b.connect(s, twin.node, event, b.addLabel(label))
 		twin.score = max(twin.score, s.score)
 		return result

@@ -88,8 +88,7 @@ func (b *Builder) findExcess(states []state) logspace.Score {
 }
 
 func (s *state) hasConfiguration(other *state) bool {
-	return s.clock[0].anchor == other.clock[0].anchor && s.fork == other.fork && s.caller == other.caller && s.used == other.used &&
-		s.awaited == other.awaited && s.registers.resembles(&other.registers)
+	return s.used == other.used && s.awaited == other.awaited && s.registers.resembles(&other.registers)
 }
 
 func (r *registers) resembles(other *registers) bool {
@@ -108,6 +107,20 @@ func (b *Builder) findStratum(s *state) int {
 	return int(s.status)
 }
 
+// failureMargin is added to the beam's margin where a rare branch may lead to an observed failure.
+const failureMargin = 12 * logspace.Bit
+
+var noScores = [stratumCount]logspace.Score{logspace.Impossible, logspace.Impossible, logspace.Impossible, logspace.Impossible, logspace.Impossible, logspace.Impossible}
+
+func (b *Builder) findStratumBests(states []state) [stratumCount]logspace.Score {
+	best := noScores
+	for index := range states {
+		stratum := b.findStratum(&states[index])
+		best[stratum] = max(best[stratum], states[index].score)
+	}
+	return best
+}
+
 // ranked is the score of the item at an index.
 type ranked struct {
 	score   logspace.Score
@@ -117,11 +130,8 @@ type ranked struct {
 
 // applyBeam keeps the best entries of b.ranking in each stratum, at most width, best first.
 func (b *Builder) applyBeam(width int) []ranked {
-	var best [stratumCount]logspace.Score
+	best := noScores
 	var counts [stratumCount]int
-	for stratum := range best {
-		best[stratum] = logspace.Impossible
-	}
 	for _, entry := range b.ranking {
 		best[entry.stratum] = max(best[entry.stratum], entry.score)
 	}
@@ -148,7 +158,7 @@ func (b *Builder) merge(states []state) []state {
 	merged, firstNewNode := b.allocate(), b.nodeCount
 	for _, entry := range b.applyBeam(b.Beam.Width) {
 		s := &states[entry.index]
-		twin := findTwin(merged, s)
+		twin := b.findTwin(merged, s)
 		if twin == nil {
 			merged = append(merged, *s)
 			continue
@@ -163,12 +173,17 @@ func (b *Builder) merge(states []state) []state {
 	return merged
 }
 
-func findTwin(states []state, s *state) *state {
-	for index := range states {
-		if states[index].hasConfiguration(s) {
+// findTwin returns the state with the configuration of s, or nil, in which case the caller must append s.
+// b.hashes is parallel to states.
+func (b *Builder) findTwin(states []state, s *state) *state {
+	hash := uint32(s.clock[0].anchor)*0x9e3779b1 + uint32(s.clock[1].anchor)*0x85ebca6b + uint32(s.fork)<<20 + uint32(s.caller)<<10 +
+		uint32(s.used[0])*0xc2b2ae35 + uint32(s.used[1])*0x27d4eb2f + uint32(s.used[2])*0x165667b1 + uint32(s.previous)
+	for index, other := range b.hashes[:len(states)] {
+		if other == hash && states[index].hasConfiguration(s) {
 			return &states[index]
 		}
 	}
+	b.hashes = append(b.hashes[:len(states)], hash)
 	return nil
 }
 
@@ -188,6 +203,9 @@ func (b *Builder) release(list []state) { b.freeLists = append(b.freeLists, list
 func (b *Builder) concatenate(states, more []state) []state {
 	if states == nil {
 		return more
+	}
+	if len(states) == 0 {
+		states, more = more, states
 	}
 	states = append(states, more...)
 	b.release(more)

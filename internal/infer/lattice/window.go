@@ -39,6 +39,7 @@ type candidate struct {
 type stream struct {
 	candidates     []candidate // sorted by time
 	maxUncertainty delay.Ticks
+	lastFailure    delay.Ticks
 	longestCall    delay.Ticks    // among those sent before the origin
 	rate           logspace.Score // events per tick
 }
@@ -54,7 +55,10 @@ type Window struct {
 	Origin  int64
 	// Horizon is the time from which events are not visible.
 	Horizon delay.Ticks
-	Events  []Event
+	// FocusStart and FocusEnd bound the events that are being decided. Others only serve as evidence, so the
+	// beam is narrower there.
+	FocusStart, FocusEnd delay.Ticks
+	Events               []Event
 
 	streams     []stream
 	times       []int64  // wire.Message.Time of each event
@@ -70,7 +74,7 @@ func (w *Window) Reset(library *program.Library, host deployment.HostIndex, orig
 	w.Events, w.lost = w.Events[:0], w.lost[:0]
 	w.streams = slices.Grow(w.streams[:0], len(w.Host.Streams))[:len(w.Host.Streams)]
 	for index := range w.streams {
-		w.streams[index] = stream{candidates: w.streams[index].candidates[:0]}
+		w.streams[index] = stream{lastFailure: -delay.MaxTicks, candidates: w.streams[index].candidates[:0]}
 	}
 }
 
@@ -100,6 +104,9 @@ func (w *Window) Add(source *wire.Event) {
 				target.candidates = append(target.candidates, candidate{event.Time, index, source.To})
 				target.maxUncertainty = max(target.maxUncertainty, event.Uncertainty)
 				event.Stream = int32(streamIndex)
+				if source.Failure {
+					target.lastFailure = event.Time
+				}
 			}
 		}
 	}
@@ -159,6 +166,16 @@ func (w *Window) Finish(duration delay.Ticks) {
 			}
 		}
 	}
+}
+
+// hasFailureAfter reports whether a failure message that one of the programs can send follows time.
+func (w *Window) hasFailureAfter(time delay.Ticks, programs []*program.Program) bool {
+	for index := range w.streams {
+		if w.streams[index].lastFailure >= time && slices.ContainsFunc(programs, func(p *program.Program) bool { return p.Summary.Sends[index] > 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 // BoundDuration estimates how long a run that starts before the origin can last at most.

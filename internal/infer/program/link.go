@@ -81,6 +81,7 @@ func (l *Library) linkHost(hostIndex deployment.HostIndex) *Host {
 		}
 	}
 	summarize(host, l.Transit)
+	host.indexCauses()
 	return host
 }
 

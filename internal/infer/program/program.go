@@ -174,4 +174,5 @@ type Host struct {
 	Receivers [][]deployment.ComponentIndex
 	// Senders holds the instructions that send on each stream.
 	Senders [][]Sender
+	causes  map[endpoint]*Causes
 }

@@ -3,9 +3,7 @@ package program
 import (
 	"slices"
 
-	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer/delay"
-	"kilntrace/internal/wire"
 )
 
 // Summary is what static analysis can say about a program and the hidden activations under it.
@@ -33,26 +31,6 @@ func (s *Summary) addTimeouts(timeouts ...int64) {
 			s.Timeouts = append(s.Timeouts, timeout)
 		}
 	}
-}
-
-// CanSend reports whether a run of root can put a message of the given sender and type on the wire.
-func (h *Host) CanSend(root *Program, from deployment.ComponentIndex, messageType wire.TypeIndex) bool {
-	for index, stream := range h.Streams {
-		if root.Summary.Sends[index] > 0 && stream.Type == messageType && (stream.From == from || from == deployment.UnknownComponent) {
-			return true
-		}
-	}
-	return root.Component == from && slices.ContainsFunc(root.Messages, func(message *Instruction) bool { return message.Type == messageType })
-}
-
-// CanReceiveReply reports whether a run of root can make a wire call from caller to callee.
-func (h *Host) CanReceiveReply(root *Program, callee, caller deployment.ComponentIndex) bool {
-	for index, stream := range h.Streams {
-		if root.Summary.Sends[index] > 0 && (stream.From == caller || caller == deployment.UnknownComponent) && slices.Contains(h.Receivers[index], callee) {
-			return true
-		}
-	}
-	return false
 }
 
 // summarize computes the summaries of a host's programs, hidden receivers first. A recursive reference
