@@ -69,14 +69,14 @@ func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Ta
 	if err != nil {
 		return nil, err
 	}
-	site := s.Model.Deployment
-	scanners := make([]scanner, min(len(blocks), runtime.GOMAXPROCS(0)))
+	limits := dimensions{len(s.Model.Deployment.Hosts), len(s.Model.Deployment.Components), len(s.Model.Types)}
+	tallies := make([]*Tally, min(len(blocks), runtime.GOMAXPROCS(0)))
 	var nextIndex atomic.Int64
 	var group sync.WaitGroup
-	for worker := range scanners {
-		current := &scanners[worker]
-		*current = scanner{Scan: scan, matcher: matcher, tally: s.NewTally(scan), limits: dimensions{len(site.Hosts), len(site.Components), len(s.Model.Types)}}
+	for worker := range tallies {
 		group.Go(func() {
+			tallies[worker] = s.NewTally(scan)
+			current := &scanner{Scan: scan, matcher: matcher, tally: tallies[worker], limits: limits}
 			for index := nextIndex.Add(1) - 1; index < int64(len(blocks)) && ctx.Err() == nil; index = nextIndex.Add(1) - 1 {
 				current.block = blocks[index]
 				if readSections(s.getBlockPath(current.block), current.scanFile) != nil {
@@ -87,8 +87,8 @@ func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Ta
 	}
 	group.Wait()
 	tally := s.NewTally(scan)
-	for _, current := range scanners {
-		tally.Add(current.tally, scan.Limit)
+	for _, partial := range tallies {
+		tally.Add(partial, scan.Limit)
 	}
 	return tally, ctx.Err()
 }
