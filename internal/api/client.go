@@ -87,6 +87,22 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 	return client, nil
 }
 
+// NewPool returns a client like c with connections of its own. With TLS it sends all requests to
+// one collector over one HTTP/2 connection. HTTP/1.1 needs a handshake for each concurrent or
+// cancelled request, and under overload those handshakes cause more overload.
+func (c *Client) NewPool() *Client {
+	pool, httpClient, transport := *c, *c.http, c.http.Transport.(*http.Transport).Clone()
+	if c.scheme == "https" {
+		transport.Protocols = new(http.Protocols)
+		transport.Protocols.SetHTTP2(true)
+		transport.MaxConnsPerHost = 1
+		// A connection that a partition has stalled is replaced, instead of waiting for TCP's backoff.
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
+	}
+	pool.http, httpClient.Transport = &httpClient, transport
+	return &pool
+}
+
 // ForMember returns a client of member that shares c's credentials and connection pool.
 func (c *Client) ForMember(member Member) *Client {
 	return &Client{address: member.Address, nodeID: member.ID, scheme: c.scheme, http: c.http}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"kilntrace/internal/credentials"
 	"kilntrace/internal/hedge"
@@ -28,6 +29,8 @@ const (
 	// byte in flight. minHedgeDelay exceeds the first collector's own delay for a slow replica.
 	minHedgeDelay     = 400 * time.Millisecond
 	hedgeDelayPerByte = 250 * time.Nanosecond
+	// maxHedgedRequests bounds the collectors that work on one batch at a time.
+	maxHedgedRequests = 3
 	// suspectDuration is how long a collector that failed or was slow ranks last.
 	suspectDuration = 2 * time.Second
 )
@@ -35,8 +38,9 @@ const (
 // Uploader sends segments to the collectors that placement selects, and fails over to the others.
 // It is safe for concurrent use, also for several hosts.
 type Uploader struct {
-	client *Client
-	seeds  []Member // the configured addresses, without ids
+	client  *Client
+	seeds   []Member // the configured addresses, without ids
+	latency hedge.Latency
 
 	mutex         sync.Mutex
 	roster        Roster
@@ -120,12 +124,17 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot placement.
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	body := EncodeFrames(segments)
-	delay := minHedgeDelay + time.Duration(u.addInFlight(len(body)))*hedgeDelayPerByte
+	delay := u.latency.GetDelay(minHedgeDelay) + time.Duration(u.addInFlight(len(body)))*hedgeDelayPerByte
 	defer u.addInFlight(-len(body))
 	targets := u.rankTargets(upload.Epoch.Host, slot)
 	var failure error
+	slots := semaphore.NewWeighted(maxHedgedRequests)
 	for result := range hedge.Run(ctx, targets, 1, delay, func(target Member) (UploadResult, error) {
-		return u.client.ForMember(target).PostSegments(ctx, SegmentsPath, upload, body)
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return UploadResult{}, err
+		}
+		defer slots.Release(1)
+		return u.postBatch(ctx, target, upload, body, 2*maxHedgedRequests*delay)
 	}) {
 		switch {
 		case result.Err == nil && len(result.Value.Outcomes) != len(segments):
@@ -135,9 +144,6 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot placement.
 			return result.Value.Outcomes, nil
 		case IsPermanent(result.Err) && GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict:
 			return nil, result.Err
-		case failure == nil:
-			// A silent collector must not delay the retry of those that refused and may have recovered.
-			defer time.AfterFunc(delay*time.Duration(len(targets)+1), cancel).Stop()
 		}
 		failure = selectError(failure, result.Err)
 	}
@@ -146,6 +152,19 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot placement.
 		failure = permanent.Err // one collector with wrong credentials must not stop the agent
 	}
 	return nil, selectError(failure, ctx.Err())
+}
+
+// postBatch sends one request. A collector finishes its writes after a timeout too, so even on very
+// slow disks a later attempt finds them done.
+func (u *Uploader) postBatch(ctx context.Context, target Member, upload Upload, body []byte, timeout time.Duration) (UploadResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := time.Now()
+	result, err := u.client.ForMember(target).PostSegments(ctx, SegmentsPath, upload, body)
+	if err == nil || errors.Is(err, context.DeadlineExceeded) { // timeouts lengthen the next timeout
+		u.latency.Observe(time.Since(start))
+	}
+	return result, err
 }
 
 // selectError returns the more informative error: a collector's refusal before a network error.

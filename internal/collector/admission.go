@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kilntrace/internal/api"
+	"kilntrace/internal/hedge"
 	"kilntrace/internal/store"
 	"kilntrace/internal/timeline"
 )
@@ -50,7 +51,8 @@ type ingestState struct {
 	uploads, replicas  byteBudget
 	decodeSlots        chan struct{}
 	claims             singleflight.Group
-	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no room
+	freeBytesAtRefusal atomic.Int64  // the free space when an append last found no room
+	latency            hedge.Latency // of the remote writes that acknowledgements waited for
 	// hostLocks are held shared from the ownership check of a write to its fsync. A takeover
 	// acquires the host's lock exclusively before it reads a watermark.
 	hostLocks [256]sync.RWMutex

@@ -66,7 +66,7 @@ type Node struct {
 	listener    net.Listener
 	lockFile    *os.File
 	mux         *http.ServeMux
-	client      *api.Client
+	clients     peerClients
 	store       *store.Store
 	catalog     *catalog.Catalog
 	metrics     *metrics
@@ -76,6 +76,9 @@ type Node struct {
 	models      modelCache
 	observers   []func(segment.Header, bool)
 }
+
+// peerClients have separate connections, so that queries delay neither heartbeats nor replication.
+type peerClients struct{ control, replication, query *api.Client }
 
 // Open binds the listener and recovers the data directory. The caller may then attach services,
 // and must call Run.
@@ -96,9 +99,11 @@ func Open(config Config) (_ *Node, err error) {
 	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().IsUnspecified() {
 		return nil, input.Errorf("--listen %s is a wildcard address, so --advertise must name one that other machines can reach", config.Listen)
 	}
-	if n.client, err = api.NewClient(address, config.Identity); err != nil {
+	client, err := api.NewClient(address, config.Identity)
+	if err != nil {
 		return nil, err
 	}
+	n.clients = peerClients{client.NewPool(), client.NewPool(), client.NewPool()}
 	if err := n.openStorage(address); err != nil {
 		return nil, err
 	}
@@ -151,7 +156,7 @@ func (n *Node) openStorage(address string) error {
 	n.catalog, err = catalog.Open(catalog.Config{
 		Directory: directory, Address: address, Zone: n.config.Zone,
 		Bootstrap: n.config.Bootstrap, Recover: n.config.RecoverCatalog, Join: n.config.Join,
-		Client: n.client, GetDowntime: func(id string) time.Duration { return n.peers.get(id).getDowntime() }, Logger: n.logger,
+		Client: n.clients.control, GetDowntime: func(id string) time.Duration { return n.peers.get(id).getDowntime() }, Logger: n.logger,
 	})
 	return err
 }
@@ -160,8 +165,10 @@ func (n *Node) releaseResources() {
 	if n.listener != nil {
 		n.listener.Close()
 	}
-	if n.client != nil {
-		n.client.Close()
+	if n.clients.control != nil {
+		n.clients.control.Close()
+		n.clients.replication.Close()
+		n.clients.query.Close()
 	}
 	n.lockFile.Close() // a nil *os.File only returns an error
 }
@@ -192,7 +199,7 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) Self() api.Member { return n.catalog.Self() }
 
 // PeerClient returns a client of member with this collector's credentials.
-func (n *Node) PeerClient(member api.Member) *api.Client { return n.client.ForMember(member) }
+func (n *Node) PeerClient(member api.Member) *api.Client { return n.clients.query.ForMember(member) }
 
 // OnStored registers a function that is called, and must not block, whenever a new segment is
 // durable on this collector. first says that this collector took it from the agent. Call it before Run.

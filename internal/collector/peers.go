@@ -105,9 +105,13 @@ func (n *Node) fetchHeartbeat(ctx context.Context, member api.Member) (report he
 	if member.ID == n.Self().ID {
 		return n.describeSelf(), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	timeout := heartbeatTimeout
+	if n.peers.isDown(member) { // a collector that is only slow must not stay down until its copies are replaced
+		timeout *= 2
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = n.PeerClient(member).CallJSON(ctx, http.MethodGet, heartbeatPath, nil, &report)
+	err = n.clients.control.ForMember(member).CallJSON(ctx, http.MethodGet, heartbeatPath, nil, &report)
 	return report, err
 }
 

@@ -28,6 +28,9 @@ func (n *Node) runRepair(ctx context.Context) {
 	var lastTargets []api.Member
 	for delay := repairInterval; wait.Sleep(ctx, delay); {
 		state := n.catalog.GetState()
+		if delay = repairInterval; slices.ContainsFunc(state.Roster.Members, n.isInGracePeriod) {
+			continue // its copies cannot be counted, and are probably intact
+		}
 		if losses := n.describeLosses(state); losses != lastLosses {
 			lastLosses = losses
 			n.repair.addPending(n.store.ListPartitions()...)
@@ -36,7 +39,7 @@ func (n *Node) runRepair(ctx context.Context) {
 			lastTargets = targets
 			n.repair.retryUnderReplicated()
 		}
-		if delay = repairInterval; n.repairNext(ctx, state) {
+		if n.repairNext(ctx, state) {
 			delay = 0
 		} else if state.IsDraining(n.Self().ID) {
 			n.retireIfDrained(ctx)
@@ -53,6 +56,11 @@ func (n *Node) describeLosses(state *catalog.State) string {
 		}
 	}
 	return text.String()
+}
+
+func (n *Node) isInGracePeriod(member api.Member) bool {
+	peer := n.peers.get(member.ID)
+	return peer.isDown() && peer.getDowntime() < repairGracePeriod
 }
 
 func (n *Node) refusesWrites(member api.Member) bool {

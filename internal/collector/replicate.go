@@ -62,7 +62,8 @@ func (n *Node) writeCopies(ctx context.Context, upload api.Upload, segments []pa
 	var copyCount atomic.Int32
 	var failures []string
 	outcomes := slices.Repeat([]api.Outcome{api.Stored}, len(segments))
-	delay := spareDelay + time.Duration(n.ingest.uploads.used.Load())*spareDelayPerByte
+	start := time.Now()
+	delay := n.ingest.latency.GetDelay(spareDelay) + time.Duration(n.ingest.uploads.used.Load())*spareDelayPerByte
 	for result := range hedge.Run(ctx, targets, initialCount, delay, func(target api.Member) ([]api.Outcome, error) {
 		if copyCount.Load() >= placement.AcknowledgeCount && n.peers.isDown(target) {
 			return nil, errSkipped
@@ -77,6 +78,9 @@ func (n *Node) writeCopies(ctx context.Context, upload api.Upload, segments []pa
 			if outcome != api.Stored {
 				outcomes[i] = outcome
 			}
+		}
+		if result.Target.ID != n.Self().ID && slices.Index(targets, result.Target) < initialCount && copyCount.Load() < placement.AcknowledgeCount {
+			n.ingest.latency.Observe(time.Since(start))
 		}
 		switch copyCount.Add(1) {
 		case placement.AcknowledgeCount:
@@ -108,7 +112,7 @@ func (n *Node) writeCopy(ctx context.Context, target api.Member, upload api.Uplo
 	if target.ID == n.Self().ID {
 		return n.storeUpload(upload, segments, true)
 	}
-	result, err := n.PeerClient(target).PostSegments(ctx, replicatePath, upload, body)
+	result, err := n.clients.replication.ForMember(target).PostSegments(ctx, replicatePath, upload, body)
 	if err == nil && len(result.Outcomes) != len(segments) {
 		err = fmt.Errorf("%d outcomes for %d segments", len(result.Outcomes), len(segments))
 	}

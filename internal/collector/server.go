@@ -99,11 +99,14 @@ func (n *Node) serve(ctx context.Context) error {
 		WriteTimeout:      5 * time.Minute,
 		IdleTimeout:       10 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 4096},
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}
 	listener := n.listener
 	if n.config.Identity != nil {
-		listener = tls.NewListener(listener, n.config.Identity.ServerConfig())
+		config := n.config.Identity.ServerConfig()
+		config.NextProtos = []string{"h2", "http/1.1"}
+		listener = tls.NewListener(listener, config)
 	}
 	// Requests in progress end with their connections, not with an error response, so clients retry elsewhere.
 	context.AfterFunc(ctx, func() { server.Close() })

@@ -28,3 +28,15 @@ func TestRunAddsTargetsAfterDelaysAndErrors(t *testing.T) {
 		}
 	})
 }
+
+func TestDelayFollowsLatency(t *testing.T) {
+	var latency Latency
+	for _, test := range []struct{ observed, expected time.Duration }{{time.Minute, 10 * time.Second}, {time.Millisecond, time.Second}} {
+		for range 50 {
+			latency.Observe(test.observed)
+		}
+		if delay := latency.GetDelay(time.Second); delay != test.expected {
+			t.Errorf("after calls of %s the delay is %s, expected %s", test.observed, delay, test.expected)
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package hedge
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Latency is a moving average of how long successful calls take. Its zero value is ready for
+// concurrent use; a concurrent update may be lost.
+type Latency struct{ average atomic.Int64 }
+
+// Observe adds the duration of one call, without the time that it waited to be started.
+func (l *Latency) Observe(duration time.Duration) {
+	average := l.average.Load()
+	l.average.Store(average + (int64(duration)-average)/4)
+}
+
+// GetDelay returns the delay for Run. It exceeds minimum when every target is slow, since more
+// calls would then only add to the overload.
+func (l *Latency) GetDelay(minimum time.Duration) time.Duration {
+	return min(max(minimum, 3*time.Duration(l.average.Load())), 10*minimum)
+}
