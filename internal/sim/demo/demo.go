@@ -32,8 +32,8 @@ type Config struct {
 
 // feed is a source of traffic for the cluster.
 type feed interface {
-	// writeInputs writes the model inputs into the demonstration's directory.
-	writeInputs(ctx context.Context, d *demonstration) error
+	// prepareSite writes the model inputs into the demonstration's directory, and sets up any network.
+	prepareSite(ctx context.Context, d *demonstration) error
 	// provokeRefusal makes agents upload a refusal, and returns a query window around it.
 	provokeRefusal(ctx context.Context, d *demonstration) (*workload.Query, error)
 }
@@ -80,7 +80,7 @@ func runCluster(ctx context.Context, config Config, traffic feed) (err error) {
 		return err
 	}
 	fmt.Fprintln(d.Progress, "Building a model from the static structure and a test-environment profile...")
-	if err := traffic.writeInputs(ctx, d); err != nil {
+	if err := traffic.prepareSite(ctx, d); err != nil {
 		return err
 	}
 	modelPath := filepath.Join(d.Directory, "model")

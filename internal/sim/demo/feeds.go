@@ -28,7 +28,7 @@ const (
 // simulatedFeed uploads the capture files of a simulation.
 type simulatedFeed struct{}
 
-func (simulatedFeed) writeInputs(ctx context.Context, d *demonstration) error {
+func (simulatedFeed) prepareSite(ctx context.Context, d *demonstration) error {
 	_, err := workload.Write(ctx, d.plan, d.Directory)
 	return err
 }
@@ -50,18 +50,15 @@ func (simulatedFeed) provokeRefusal(ctx context.Context, d *demonstration) (*wor
 // liveFeed runs a process and an agent for each host.
 type liveFeed struct{ site *live.Site }
 
-func (f *liveFeed) writeInputs(_ context.Context, d *demonstration) (err error) {
+func (f *liveFeed) prepareSite(_ context.Context, d *demonstration) (err error) {
 	if f.site, err = live.NewSite(d.plan); err != nil {
 		return err
 	}
-	return f.site.Write(d.plan, d.Directory)
+	return errors.Join(live.CreateBridge(f.site, bridgeName), f.site.Write(d.plan, d.Directory))
 }
 
 func (f *liveFeed) provokeRefusal(ctx context.Context, d *demonstration) (*workload.Query, error) {
 	fmt.Fprintf(d.Progress, "Starting the signalling application and an agent on each of %d hosts...\n", d.plan.HostCount)
-	if err := live.CreateBridge(f.site, bridgeName); err != nil {
-		return nil, err
-	}
 	logs := hostlog.NewClient(f.site.System, f.site.LogPort)
 	defer logs.Close()
 	if err := f.startHosts(ctx, d, logs, true); err != nil {

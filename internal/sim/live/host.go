@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"kilntrace/internal/packet"
 	"kilntrace/internal/sim/app"
@@ -29,8 +28,6 @@ type Options struct {
 	StartDelay, Duration time.Duration
 	// ProvokeInterval, if not 0, is the period of the system's provocation.
 	ProvokeInterval time.Duration
-	// Realtime runs the components under SCHED_FIFO, so that other processes do not delay them.
-	Realtime bool
 }
 
 // host is the app.Runtime of one host.
@@ -104,10 +101,6 @@ func runHost(ctx context.Context, group *errgroup.Group, site *Site, index int, 
 	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: hostlog.NewHandler(h.log, func() int64 { return clock.convertTime(h.Now()) })}
 	defer server.Close()
 	go server.Serve(listener)
-	if options.Realtime {
-		attributes := &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}
-		h.checkError("set real-time priority", unix.SchedSetAttr(0, attributes, 0))
-	}
 	h.scheduleLoad(options)
 	return h.runUntilDone(ctx)
 }

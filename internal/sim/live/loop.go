@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -86,13 +87,12 @@ func (l *eventLoop) checkError(operation string, err error) {
 // runUntilDone must run on a locked thread.
 func (l *eventLoop) runUntilDone(ctx context.Context) error {
 	l.checkError("set the timer slack", unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0))
-	events, poller := make([]unix.EpollEvent, 64), []unix.PollFd{{Fd: int32(l.poller), Events: unix.POLLIN}}
+	events := make([]unix.EpollEvent, 64)
 	for l.err == nil && ctx.Err() == nil {
-		timeout := unix.NsecToTimespec(int64(l.runDueTasks()))
-		count, err := unix.Ppoll(poller, &timeout, nil)
-		if count > 0 {
-			count, err = unix.EpollWait(l.poller, events, 0)
+		if !l.waitForEvents(l.runDueTasks()) {
+			continue
 		}
+		count, err := unix.EpollWait(l.poller, events, 0)
 		if err != unix.EINTR {
 			l.checkError("poll", err)
 		}
@@ -103,6 +103,15 @@ func (l *eventLoop) runUntilDone(ctx context.Context) error {
 		}
 	}
 	return l.err
+}
+
+// waitForEvents reports whether a socket became ready before the timeout or a signal. The Go scheduler is
+// not told of the sleep, or its monitor thread would poll every 20 µs, at a tenth of a core. It can still
+// preempt the loop, with a signal.
+func (l *eventLoop) waitForEvents(timeout time.Duration) bool {
+	poller, timespec := unix.PollFd{Fd: int32(l.poller), Events: unix.POLLIN}, unix.NsecToTimespec(int64(timeout))
+	count, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poller)), 1, uintptr(unsafe.Pointer(&timespec)), 0, 0, 0)
+	return count == 1
 }
 
 // runDueTasks returns the time for which the loop may then sleep.

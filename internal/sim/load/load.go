@@ -57,7 +57,7 @@ type Config struct {
 	Schedule
 	Site       *live.Site
 	Collectors []*api.Client
-	Directory  string    // receives answers.jsonl, samples.jsonl and details.txt
+	Directory  string    // receives answers, samples, wrong links, and the truth of the first failure queries
 	Progress   io.Writer // receives a line every progressInterval
 }
 

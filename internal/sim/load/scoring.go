@@ -67,6 +67,9 @@ func (r *runner) scoreBatch(ctx context.Context, scorer *score.Scorer, samples [
 	r.selectSteps(joined.Traces, queries, samples[0].Kind)
 	file := workload.BuildTruth(&scenario.Plan{Options: r.Site.Options, Production: r.Site.System}, joined, queries, nil)
 	oracle, err := score.NewOracle(file)
+	if err == nil && samples[0].Kind == Failure && firstIndex == 0 {
+		err = workload.WriteQueries(r.Directory, file, queries, nil)
+	}
 	if err != nil {
 		return err
 	}

@@ -63,10 +63,15 @@ func Write(ctx context.Context, plan *scenario.Plan, directory string) (*Summary
 	}
 	generator := newQueryGenerator(plan, result, config.Span)
 	failures, windows := generator.generateFailureQueries(), generator.generateWindowQueries(config.KeepWindows)
-	return &Summary{result.Properties, len(failures), len(windows)}, errors.Join(
+	return &Summary{result.Properties, len(failures), len(windows)}, WriteQueries(directory, BuildTruth(plan, result, failures, windows), failures, windows)
+}
+
+// WriteQueries writes both query files and their truth.
+func WriteQueries(directory string, file *truth.File, failures, windows []*Query) error {
+	return errors.Join(
 		writeLinesFile(filepath.Join(directory, QueriesFile), failures),
 		writeLinesFile(filepath.Join(directory, WindowQueriesFile), windows),
-		writeFile(filepath.Join(directory, TruthFile), BuildTruth(plan, result, failures, windows).Write))
+		writeFile(filepath.Join(directory, TruthFile), file.Write))
 }
 
 // WriteModelInputs writes the protocol, the deployment, the structure (if the plan has one) and the profile.
