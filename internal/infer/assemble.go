@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/deployment"
-	"kilntrace/internal/infer/lattice"
-	"kilntrace/internal/infer/program"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -148,7 +146,7 @@ func (a *assembly) addPart(next part) error {
 		if timeline.TileAt(member.event.Time) != next.tile {
 			continue
 		}
-		if member.reply == nil && member.event.Kind == wire.KindCall {
+		if (member.reply == nil || member.reply.Origin == wire.Lost) && member.event.Kind == wire.KindCall {
 			var err error
 			if member.reply, err = a.solutions.FindReply(member.event); err != nil {
 				return err
@@ -172,28 +170,8 @@ func (a *assembly) addTimeoutTiles(call *move) {
 	}
 }
 
-// isComplete reports whether a draft has exactly the members, and saw all their replies.
-func (a *assembly) isComplete(candidate part) bool {
-	count := 0
-	for index := range candidate.moves {
-		if next := &candidate.moves[index]; isRequest(next) {
-			member := a.findMember(next.event)
-			if member == nil || !isSameEvent(member.reply, next.reply) && next.outcome != program.Timeout {
-				return false
-			}
-			count++
-		}
-	}
-	return count == len(a.members)
-}
-
 func (a *assembly) buildRun() *Run {
-	var whole draft
-	if index := slices.IndexFunc(a.parts, a.isComplete); index >= 0 {
-		whole = *a.parts[index].draft
-	} else {
-		whole = a.solver.parseAgain(a.host, a.members, a.parts[0].moves[0].program)
-	}
+	whole := a.reconcile()
 	confidence := whole.pathConfidence
 	for _, next := range a.parts {
 		confidence *= next.eventConfidence
@@ -220,47 +198,6 @@ func (a *assembly) buildRun() *Run {
 	}
 	run.Confidence = float64(confidence)
 	return run
-}
-
-// parseAgain finds the best path of root through exactly the given messages, for a run that no single
-// tile saw whole or about which tiles disagree.
-func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *program.Program) draft {
-	var events []*wire.Event
-	lowestConfidence := float32(1)
-	for _, member := range members {
-		events, lowestConfidence = append(events, member.event), min(lowestConfidence, member.confidence)
-		if member.reply != nil {
-			events = append(events, member.reply)
-		}
-	}
-	slices.SortStableFunc(events, func(a, b *wire.Event) int { return cmp.Compare(a.Time, b.Time) })
-	span := timeline.Range{Start: events[0].Time, End: events[len(events)-1].Time + 1}
-	p := s.problems.Get().(*problem)
-	defer s.problems.Put(p)
-	p.window.Reset(s.library, host, span.Start, span.End+s.library.Model.Parameters.MaxActivation)
-	for _, event := range events {
-		p.window.Add(event)
-	}
-	p.prepare(span, span, visibility)
-	for index, event := range p.window.Events {
-		isTrigger := !event.Source.Outbound && event.Source.Kind != wire.KindReply
-		if isTrigger || root.Kind == wire.KindTimer && event.Stream >= 0 && root.Summary.StartDelay[event.Stream] > 0 {
-			p.roots = append(p.roots, lattice.Root{Event: int32(index), Programs: []*program.Program{root}})
-		}
-	}
-	p.buildAll(wideBeam)
-	p.assign()
-	var best draft
-	for run := range p.roots {
-		var next draft
-		if p.extractDraft(run, &next); len(next.moves) > len(best.moves) {
-			best = next
-		}
-	}
-	for index := range best.moves {
-		best.moves[index].confidence *= lowestConfidence
-	}
-	return best
 }
 
 func (r *Run) findStep(event *wire.Event) int {

@@ -7,6 +7,7 @@ import (
 	"kilntrace/internal/infer/delay"
 	"kilntrace/internal/infer/lattice"
 	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
 )
 
 const (
@@ -18,72 +19,113 @@ const (
 	calibrationStepCost = 2 * logspace.Bit
 )
 
-// delayClass groups the edges whose delays have one distribution.
+// delayClass groups the edges of one component that have the same chain of delays.
 type delayClass struct {
 	component int
 	chain     *delay.Chain
 }
 
-func (p *problem) classify(label *lattice.Label) delayClass {
-	return delayClass{slices.Index(p.window.Host.Components, label.Program.Component), label.Timing.Chain()}
+// sample is a delay on a probable edge.
+type sample struct {
+	timing *lattice.Timing
+	delayClass
+	interval int
 }
 
-// calibrate fits a condition to the host, from there one to each component, and from there one to each
-// frequent class of delays. It reports whether delays are so much longer than assumed that the lattices
-// lack candidates. Edges are sampled by their posterior: the best paths alone would understate the spread.
-func (p *problem) calibrate() bool {
-	var all []*lattice.Timing
-	byComponent := make([][]*lattice.Timing, len(p.builder.Conditions))
-	byClass := map[delayClass][]*lattice.Timing{}
+func (p *problem) classify(label *lattice.Label) sample {
+	class := delayClass{slices.Index(p.window.Host.Components, label.Program.Component), label.Timing.Chain()}
+	return sample{&label.Timing, class, lattice.FindInterval(p.window.Events[label.Event].Time - label.Timing.Delay())}
+}
+
+// drawSamples selects edges in proportion to their posterior: the best paths alone would understate the spread.
+func (p *problem) drawSamples() []sample {
+	var samples []sample
 	mass := float32(0.5)
 	for run, labels := range p.labels {
 		for edge, posterior := range p.assignment.Lattices[run].Posterior {
 			if label := labels[edge]; posterior > 0.01 && label != nil && label.Timing.IsExact() {
 				if mass += posterior; mass >= 1 {
 					mass--
-					class := p.classify(label)
-					all, byClass[class] = append(all, &label.Timing), append(byClass[class], &label.Timing)
-					byComponent[class.component] = append(byComponent[class.component], &label.Timing)
+					samples = append(samples, p.classify(label))
 				}
 			}
 		}
 	}
-	if len(all) < minCalibrationSamples {
+	// Any prefix of a group is then a fair sample of it.
+	random := rand.NewPCG(1, 1)
+	for index := range samples {
+		other := random.Uint64() % uint64(index+1)
+		samples[index], samples[other] = samples[other], samples[index]
+	}
+	return samples
+}
+
+func groupSamples[K comparable](samples []sample, key func(sample) K) map[K][]sample {
+	groups := map[K][]sample{}
+	for _, next := range samples {
+		groups[key(next)] = append(groups[key(next)], next)
+	}
+	return groups
+}
+
+// calibrate fits a condition to the host, from there one to each component, and from there one to each
+// congested interval and each frequent class of delays. It reports whether a component's delays are so much
+// longer than assumed that the lattices lack candidates.
+func (p *problem) calibrate() bool {
+	samples := p.drawSamples()
+	if len(samples) < minCalibrationSamples {
 		return false
 	}
-	shared := fitCondition(all, delay.Condition{Noise: 3, Overhead: 36 * delay.Microsecond})
-	exceeded := false
-	for component, samples := range byComponent {
-		fitted := fitCondition(samples, shared)
-		exceeded = exceeded || fitted.Exceeds(p.builder.Conditions[component])
-		p.builder.Conditions[component] = fitted
-	}
-	conditions := map[delayClass]delay.Condition{}
-	for class, samples := range byClass {
-		if len(samples) >= int(classSamples) {
-			conditions[class] = fitCondition(samples, p.builder.Conditions[class.component])
+	conditions, exceeded := p.builder.Conditions, false
+	shared := fitCondition(samples, delay.Condition{Noise: 3, Overhead: 36 * delay.Microsecond})
+	usual, byClass := make([]delay.Condition, len(conditions)), map[delayClass]delay.Condition{}
+	byComponent := groupSamples(samples, func(s sample) int { return s.component })
+	for component := range conditions {
+		usual[component] = fitCondition(byComponent[component], shared)
+		exceeded = exceeded || usual[component].Exceeds(conditions[component][lattice.IntervalCount-1])
+		conditions[component : component+1].Fill(usual[component])
+		for interval, group := range groupSamples(byComponent[component], func(s sample) int { return s.interval }) {
+			if !p.solver.library.Disabled[program.Queueing] && isCongested(group, usual[component]) {
+				conditions[component][interval] = fitCondition(group, usual[component])
+			}
 		}
 	}
-	p.rescoreTimings(conditions)
+	for class, group := range groupSamples(samples, func(s sample) delayClass { return s.delayClass }) {
+		if len(group) >= int(classSamples) {
+			byClass[class] = fitCondition(group, usual[class.component])
+		}
+	}
+	p.rescoreTimings(func(at sample) delay.Condition {
+		local := conditions[at.component][at.interval]
+		if fitted, found := byClass[at.delayClass]; found && local == usual[at.component] {
+			return fitted
+		}
+		return local
+	})
 	return exceeded
+}
+
+// isCongested reports whether a third of the samples, and at least 3, are among the longest tenth.
+func isCongested(samples []sample, usual delay.Condition) bool {
+	count := 0
+	for _, next := range samples {
+		if next.chain.Curve(usual).Survival(next.timing.Delay()) < 0.1 {
+			count++
+		}
+	}
+	return count >= max(3, len(samples)/3)
 }
 
 var classSamples = tune("CS", 64)
 
 // fitCondition maximizes the likelihood of samples by hill climbing from best.
-func fitCondition(samples []*lattice.Timing, best delay.Condition) delay.Condition {
-	// A fixed stride could select the same step of every run.
-	random := rand.NewPCG(1, 1)
-	for index := range min(len(samples), maxCalibrationSamples) {
-		other := index + int(random.Uint64()%uint64(len(samples)-index))
-		samples[index], samples[other] = samples[other], samples[index]
-	}
+func fitCondition(samples []sample, best delay.Condition) delay.Condition {
 	samples = samples[:min(len(samples), maxCalibrationSamples)]
 	var tried []delay.Condition
 	computeScore := func(condition delay.Condition) (total logspace.Score) {
 		tried = append(tried, condition)
-		for _, sample := range samples {
-			total += sample.Score(condition)
+		for _, next := range samples {
+			total += next.timing.Score(condition)
 		}
 		return total
 	}
@@ -104,18 +146,13 @@ func fitCondition(samples []*lattice.Timing, best delay.Condition) delay.Conditi
 	}
 }
 
-// rescoreTimings updates the edges for the conditions of their class or component.
-func (p *problem) rescoreTimings(conditions map[delayClass]delay.Condition) {
+// rescoreTimings updates the edges for new conditions.
+func (p *problem) rescoreTimings(findCondition func(sample) delay.Condition) {
 	for run, labels := range p.labels {
 		edges := p.assignment.Lattices[run].Edges
 		for edge, label := range labels {
 			if label != nil && label.Timing.Chain() != nil {
-				class := p.classify(label)
-				condition, found := conditions[class]
-				if !found {
-					condition = p.builder.Conditions[class.component]
-				}
-				score := label.Timing.Score(condition)
+				score := label.Timing.Score(findCondition(p.classify(label)))
 				edges[edge].Score += score - label.TimingScore
 				label.TimingScore = score
 			}

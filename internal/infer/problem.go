@@ -75,7 +75,7 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	}
 	p.builder.Reset()
 	p.builder.Window, p.builder.Trie = &p.window, p.solver.loadTrie()
-	p.builder.Conditions = make([]delay.Condition, len(p.window.Host.Components))
+	p.builder.Conditions = make(lattice.Conditions, len(p.window.Host.Components))
 }
 
 // addRoots adds the runs that an event can start and that can last until activeAt.

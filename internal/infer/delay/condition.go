@@ -17,6 +17,9 @@ type Condition struct {
 	Overhead Ticks
 }
 
+// Congested is a condition under which both short delays and long waits are plausible.
+var Congested = Condition{Noise: 6, Overhead: 24 * Microsecond}
+
 // noises lists the median jitter of the tap, the share of sent messages that the network stack holds back,
 // and the share and median of waits in a queue. Times are nanoseconds.
 var noises = [...]struct{ jitter, heldShare, waitShare, waitMedian float64 }{

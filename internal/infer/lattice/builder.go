@@ -14,9 +14,16 @@ import (
 const (
 	// deviationScore is the prior of a run that stops following its rule: the model is stale, or the
 	// component has died.
-	deviationScore = -15 * logspace.Bit
+	deviationScore = -20 * logspace.Bit
+	// failureDeviationScore is added if that leaves a failure reply unexplained, which is rare on any path.
+	failureDeviationScore = -10 * logspace.Bit
+	// startResolution and maxStartTimes divide the range in which a lost trigger can lie.
+	startResolution = 250 * delay.Microsecond
+	maxStartTimes   = 32
 	// doubtfulTriggerScore is the log odds that a message of unknown kind or delivery starts an activation.
 	doubtfulTriggerScore = 2 * logspace.Bit
+	// wrongGuessScore is the log odds that a call with a lost reply is in fact still open.
+	wrongGuessScore = -5 * logspace.Bit
 	// maxWork bounds the instructions times states that one lattice may execute.
 	maxWork = 400_000
 )
@@ -81,8 +88,7 @@ type Builder struct {
 	// Preference, if not nil, guides the beam toward or away from an event, or excludes it.
 	// It is not part of the scores.
 	Preference func(event int32) logspace.Score
-	// Conditions is indexed like Window.Host.Components.
-	Conditions []delay.Condition
+	Conditions Conditions
 	Beam       Beam
 
 	trigger, reply    int32
@@ -120,12 +126,12 @@ const (
 
 // frame is what all states of one activation share.
 type frame struct {
-	program   *program.Program
-	call      *program.Instruction // that started the activation, if it is hidden
-	condition delay.Condition
-	signature uint32
-	depth     uint8
-	iteration uint8
+	program    *program.Program
+	call       *program.Instruction // that started the activation, if it is hidden
+	conditions *ComponentConditions
+	signature  uint32
+	depth      uint8
+	iteration  uint8
 	// detached: steps that come later in program order need not wait for this activation.
 	detached bool
 }
@@ -158,14 +164,17 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	for _, rootProgram := range root.Programs {
 		b.summary = &rootProgram.Summary
 		activation := b.newFrame(rootProgram, mixSignature(0, rootProgram.Trigger, rootProgram.Component))
-		states := append(b.allocate(), b.startRun(&activation, root))
+		states := b.startRun(&activation, root)
 		states = b.executeBlock(&activation, rootProgram.Body, states)
 		for index := range states {
 			s := &states[index]
 			if s.awaited != 0 {
 				continue
 			}
-			if b.reply != assign.None && !s.replied {
+			if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Origin == wire.Lost {
+				s.addScore(wrongGuessScore)
+				b.connect(s, assign.EndNode, assign.None, noLabel)
+			} else if b.reply != assign.None && !s.replied {
 				b.addDeviation(s)
 			} else {
 				b.connect(s, assign.EndNode, assign.None, noLabel)
@@ -177,17 +186,19 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 }
 
 func (b *Builder) newFrame(handler *program.Program, signature uint32) frame {
-	return frame{program: handler, signature: signature, condition: b.Conditions[slices.Index(b.Window.Host.Components, handler.Component)]}
+	return frame{program: handler, signature: signature, conditions: &b.Conditions[slices.Index(b.Window.Host.Components, handler.Component)]}
 }
 
 func mixSignature(parent uint32, messageType wire.TypeIndex, to deployment.ComponentIndex) uint32 {
 	return uint32((uint64(parent)<<32 | uint64(uint16(messageType))<<16 | uint64(uint16(to))) * 0x9e3779b97f4a7c15 >> 32)
 }
 
-func (b *Builder) startRun(activation *frame, root Root) state {
+func (b *Builder) startRun(activation *frame, root Root) []state {
 	event, handler := &b.Window.Events[root.Event], activation.program
 	var s state
-	s.previous, s.forkFailure, s.bounded = program.NoMessage, program.NoMessage, b.reply != assign.None
+	s.previous, s.forkFailure = program.NoMessage, program.NoMessage
+	// A lost reply is a guess: the call may still be open.
+	s.bounded = b.reply != assign.None && b.Window.Events[b.reply].Source.Origin != wire.Lost
 	if b.trigger == assign.None {
 		startDelay := handler.Summary.StartDelay[event.Stream]
 		s.clock[0] = front{b.Trie.AfterOutbound, event.Time - startDelay, startDelay / 2}
@@ -209,7 +220,19 @@ func (b *Builder) startRun(activation *frame, root Root) state {
 		s.addScore(doubtfulTriggerScore)
 	}
 	b.advance(&s, assign.None, b.addLabel(&Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature}))
-	return s
+	// All threads of the run share its start time, so an uncertain one is split into alternatives.
+	start, count := s.clock[0], delay.Ticks(1)
+	if b.trigger != assign.None {
+		count = min(start.uncertainty/startResolution+1, maxStartTimes)
+	}
+	s.addScore(-logspace.Log(float64(count)))
+	states := b.allocate()
+	for index := range count {
+		s.clock[0].uncertainty = start.uncertainty / count
+		s.clock[0].anchor = start.anchor + (2*index+1-count)*s.clock[0].uncertainty
+		states = append(states, s)
+	}
+	return states
 }
 
 // connect adds an edge from the state's node that carries its pending score.
@@ -232,6 +255,9 @@ func (b *Builder) advance(s *state, event, label int32) {
 func (b *Builder) addDeviation(s *state) {
 	b.connect(s, assign.EndNode, assign.None, deviationLabel)
 	b.edges[len(b.edges)-1].Score += deviationScore
+	if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Failure {
+		b.edges[len(b.edges)-1].Score += failureDeviationScore
+	}
 }
 
 func (f *frame) newLabel(action Action, instruction *program.Instruction, to deployment.ComponentIndex) Label {

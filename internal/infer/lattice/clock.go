@@ -142,6 +142,9 @@ func (t *Timing) IsExact() bool { return t[0].chain != nil && t[0].uncertainty =
 // Chain returns the delays since the latest wire event, or nil for an edge without a timing.
 func (t *Timing) Chain() *delay.Chain { return t[0].chain }
 
+// Delay returns the time since the latest wire event.
+func (t *Timing) Delay() delay.Ticks { return t[0].anchor }
+
 // minDensity, per tick, allows for a stall that no delay distribution explains.
 const minDensity = 1e-11
 

@@ -38,6 +38,9 @@ func (b *Builder) compact() (assign.Lattice, []*Label) {
 	out.nodes[assign.StartNode], out.nodes[assign.EndNode] = assign.StartNode, assign.EndNode
 	for index := len(b.edges) - 1; index >= 0; index-- {
 		edge := &b.edges[index]
+		if edge.label == deviationLabel && b.Beam.Exhaustive {
+			edge.bias -= b.Beam.Margin // so that it does not displace an improbable complete path
+		}
 		out.backward[edge.From] = max(out.backward[edge.From], out.backward[edge.To]+edge.Score+edge.bias)
 	}
 	threshold := out.backward[assign.StartNode] - b.Beam.Margin

@@ -56,8 +56,8 @@ func (b *Builder) findMatches(at *site, states []state) {
 
 func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspace.Score) {
 	stream := &b.Window.streams[at.targets.Stream]
-	earliest, typical, under := s.clock.findEarliest(b.reorder), s.clock.estimate(), s.clock.findCurves(at.condition)
-	usual, latest := s.clock.findLimits(at.condition)
+	earliest, typical, under := s.clock.findEarliest(b.reorder), s.clock.estimate(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
+	usual, latest := s.clock.findLimits(at.conditions.At(s.clock[0].anchor))
 	if s.bounded {
 		latest = min(latest, b.deadline)
 	}
@@ -130,7 +130,7 @@ func (b *Builder) matchLost(at *site, s *state, index, lost int32) {
 		if b.Window.Library.ComponentHosts[to] == event.Source.Peer &&
 			(at.to == deployment.UnknownComponent || at.to == to) &&
 			(event.Source.To == deployment.UnknownComponent || event.Source.To == to) {
-			b.addMatch(at, s, match{index, lost, to, score, timing.Score(at.condition)})
+			b.addMatch(at, s, match{index, lost, to, score, timing.Score(at.conditions.At(s.clock[0].anchor))})
 		}
 	}
 }

@@ -65,13 +65,13 @@ func (b *Builder) isInFocus(found match) bool {
 
 // suspend stops a thread whose next message may lie beyond the horizon, and reports whether it may.
 func (b *Builder) suspend(f *frame, instruction *program.Instruction, s *state, minProbability float32) bool {
-	probability := max(s.clock.computeSurvival(f.condition, b.Window.Horizon-s.clock[0].uncertainty), minProbability)
+	probability := max(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), b.Window.Horizon-s.clock[0].uncertainty), minProbability)
 	if probability < 1e-3 && minProbability == 0 {
 		return false
 	}
 	label := f.newLabel(Suspend, instruction, deployment.UnknownComponent)
 	label.Earliest = s.clock[0].anchor
-	label.Latest, _ = s.clock.findLimits(f.condition)
+	label.Latest, _ = s.clock.findLimits(f.conditions.At(s.clock[0].anchor))
 	s.status = suspended
 	s.addScore(logspace.Log(float64(probability)))
 	b.advance(s, assign.None, b.addLabel(&label))
@@ -117,11 +117,21 @@ func (b *Builder) consume(at *site, s *state, found *match, forkMark int, result
 
 // awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
 func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) []state {
-	call, instruction := &b.Window.Events[label.Event], at.instruction
-	reply := &Event{Time: delay.MaxTicks}
+	call, reply := &b.Window.Events[label.Event], &noReply
 	if call.Partner != assign.None {
 		reply = &b.Window.Events[call.Partner]
+		if reply.Source.Origin == wire.Lost {
+			open := *s
+			open.addScore(wrongGuessScore)
+			result = b.endCall(at, &open, &noReply, new(*label), result)
+		}
 	}
+	return b.endCall(at, s, reply, label, result)
+}
+
+// endCall is awaitReply for a given reply, whose Source is nil if there is none.
+func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result []state) []state {
+	call, instruction := &b.Window.Events[label.Event], at.instruction
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
 		if (reply.Time >= expiry-slack || reply.Source != nil && reply.Source.DeliveryUnknown) && expiry-slack < b.Window.Horizon {
@@ -162,6 +172,8 @@ func (b *Builder) assumeTimeout(s *state, instruction *program.Instruction, call
 	s.addScore(outcome.Score)
 	s.takeOutcome(outcome, true, b.deadline)
 }
+
+var noReply = Event{Time: delay.MaxTicks}
 
 var undetectedReply = wire.Event{Message: wire.Message{Type: wire.UnknownType}, Origin: wire.Lost}
 
@@ -220,7 +232,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	for index := range states {
 		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
 			timing := s.clock.measure(reply)
-			found := match{state: int32(index), timing: timing.Score(f.condition)}
+			found := match{state: int32(index), timing: timing.Score(f.conditions.At(s.clock[0].anchor))}
 			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply.Source)
 			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
 		}

@@ -9,6 +9,10 @@ import (
 // anyMessage is the context of a decision that applies whatever the previous message was.
 const anyMessage wire.TypeIndex = -4
 
+// minFailureProbability applies however long the profile went without a failure: a test environment lacks
+// many of the faults of production.
+const minFailureProbability = 3e-4
+
 // decision holds the branch scores of a choice or loop in one context.
 type decision struct {
 	failed    bool
@@ -43,13 +47,20 @@ func (l *Library) compileDecisions(step *model.Step, instruction *Instruction) {
 			}
 		}
 		shared := smoothCounts(pooled, prior, 1)
+		floors := make([]float64, len(prior))
+		for branch := range floors {
+			floors[branch] = shared[branch] / float64(pooled[branch]+1)
+			if instruction.Operation == Choice && sendsFailure(instruction.Branches[branch]) {
+				floors[branch] = max(floors[branch], minFailureProbability)
+			}
+		}
 		for _, counted := range step.Decisions {
 			if counted.Failed == failed && !l.Disabled[BranchContext] {
-				scores := convertToScores(smoothCounts(counted.Counts, shared, 3))
+				scores := convertToScores(smoothCounts(counted.Counts, shared, 3), floors)
 				instruction.decisions = append(instruction.decisions, decision{failed, l.findType(counted.Previous), counted.Iteration, scores})
 			}
 		}
-		instruction.decisions = append(instruction.decisions, decision{failed, anyMessage, 0, convertToScores(shared)})
+		instruction.decisions = append(instruction.decisions, decision{failed, anyMessage, 0, convertToScores(shared, floors)})
 	}
 }
 
@@ -93,10 +104,10 @@ func smoothCounts(counts []int, prior []float64, strength float64) []float64 {
 	return probabilities
 }
 
-func convertToScores(probabilities []float64) []logspace.Score {
+func convertToScores(probabilities, floors []float64) []logspace.Score {
 	scores := make([]logspace.Score, len(probabilities))
 	for index, probability := range probabilities {
-		scores[index] = logspace.Log(probability)
+		scores[index] = logspace.Log(max(probability, floors[index]))
 	}
 	return scores
 }

@@ -17,9 +17,10 @@ const (
 	Lookups       Evidence = "lookups"
 	BranchContext Evidence = "branch-context"
 	LoadCondition Evidence = "load"
+	Queueing      Evidence = "queueing"
 )
 
-var evidenceKinds = []Evidence{FieldCopies, ValueOrigins, Lookups, BranchContext, LoadCondition}
+var evidenceKinds = []Evidence{FieldCopies, ValueOrigins, Lookups, BranchContext, LoadCondition, Queueing}
 
 func parseEvidence(names []string) (map[Evidence]bool, error) {
 	kinds := map[Evidence]bool{}

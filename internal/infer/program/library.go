@@ -228,13 +228,16 @@ func (l *Library) compileBinding(source *model.Binding) Binding {
 	return binding
 }
 
-// estimateValues applies Witten-Bell smoothing, and reserves more for values that only production has.
+// estimateValues reserves the Good-Turing share, and a little more, for values that only production has.
 func estimateValues(counts map[uint64]int) ValueDistribution {
-	total := 0
+	total, singletonCount := 0, 0
 	for _, count := range counts {
 		total += count
+		if count == 1 {
+			singletonCount++
+		}
 	}
-	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: 0.02 + float32(len(counts))/float32(2*(total+len(counts)))}
+	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: 0.003 + (float32(singletonCount)+0.1)/float32(total+singletonCount+1)}
 	for value, count := range counts {
 		distribution.Shares[value] = (1 - distribution.Unseen) * float32(count) / float32(max(total, 1))
 	}
