@@ -13,6 +13,8 @@ import (
 const (
 	// minCalibrationSamples is the number of delays below which a host's condition stays unknown.
 	minCalibrationSamples = 24
+	// minClassSamples is the number of delays from which a class gets a condition of its own.
+	minClassSamples = 64
 	// maxCalibrationSamples bounds the delays to which one condition is fitted.
 	maxCalibrationSamples = 128
 	// calibrationStepCost is the gain in likelihood that justifies one increment of a condition.
@@ -91,7 +93,7 @@ func (p *problem) calibrate() bool {
 		}
 	}
 	for class, group := range groupSamples(samples, func(s sample) delayClass { return s.delayClass }) {
-		if len(group) >= int(classSamples) {
+		if len(group) >= minClassSamples {
 			byClass[class] = fitCondition(group, usual[class.component])
 		}
 	}
@@ -115,8 +117,6 @@ func isCongested(samples []sample, usual delay.Condition) bool {
 	}
 	return count >= max(3, len(samples)/3)
 }
-
-var classSamples = tune("CS", 64)
 
 // fitCondition maximizes the likelihood of samples by hill climbing from best.
 func fitCondition(samples []sample, best delay.Condition) delay.Condition {

@@ -12,15 +12,14 @@ import (
 const (
 	// visibility is how far on both sides of a tile the solver always reads.
 	visibility = int64(250 * time.Millisecond)
+	// halo is how far on both sides of a tile every outbound message must be explained.
+	halo = int64(30 * time.Millisecond)
 	// maxLookback bounds the search for the start of a long run.
 	maxLookback = int64(120 * time.Second)
 	// maxTraces bounds the events from which that search continues, and maxTiles the tiles that it reads.
 	maxTraces = 4096
 	maxTiles  = 48
 )
-
-// halo is how far on both sides of a tile every outbound message must be explained.
-var halo = int64(tune("HALO", 30) * float64(time.Millisecond))
 
 // scope is the part of a host's timeline that the problem of one tile covers.
 type scope struct {

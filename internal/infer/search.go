@@ -10,14 +10,16 @@ import (
 )
 
 var (
-	narrowBeam      = lattice.Beam{Width: int(tune("W", 40)), OuterWidth: int(tune("OW", 8)), Margin: logspace.Score(tune("M", 13)) * logspace.Bit}
-	wideBeam        = lattice.Beam{Width: int(tune("WW", 64)), Margin: logspace.Score(tune("WM", 22)) * logspace.Bit, OuterWidth: 16, Exhaustive: true}
-	priceIterations = int32(tune("IT", 16))
+	narrowBeam = lattice.Beam{Width: 40, OuterWidth: 8, Margin: 13 * logspace.Bit}
+	wideBeam   = lattice.Beam{Width: 64, OuterWidth: 16, Margin: 22 * logspace.Bit, Exhaustive: true}
 )
 
 const (
 	// maxCalibrations bounds how often the lattices are rebuilt because delays are longer than assumed.
 	maxCalibrations = 3
+	// maxWidenings bounds the rounds of wider searches.
+	maxWidenings    = 2
+	priceIterations = 16
 )
 
 // solve assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
@@ -38,13 +40,12 @@ func (p *problem) solve() {
 	p.learnAssociations()
 	p.assign()
 	p.widened = map[int32]bool{}
-	for range int(tune("R", 2)) {
+	for range maxWidenings {
 		if !p.rebuildTroubled() {
 			break
 		}
 		p.assignment.BalancePrices(priceIterations / 2)
 		p.assignment.Improve()
-		p.dump("rebuilt")
 	}
 }
 
@@ -63,7 +64,6 @@ func (p *problem) assign() {
 	p.assignment.BalancePrices(priceIterations)
 	p.assignment.Decode()
 	p.assignment.Improve()
-	p.dump("assign")
 }
 
 func (p *problem) deviates(run int) bool {
