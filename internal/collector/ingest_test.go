@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -224,4 +225,14 @@ func TestDowntimeFromAnOldSpoolHidesNoStoredPackets(t *testing.T) {
 	f.uploadTiles(epoch, 0, 80)
 	f.uploadSegments(epoch, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, 90), Uncovered: true}, nil))
 	f.checkWindow(makeRange(0, 90), makePackets(epoch, 0, 80), makeMissing(80, 90, timeline.NotCaptured))
+}
+
+func TestReadsAtTheLiveEdgeSeeEachAcknowledgedSegment(t *testing.T) {
+	f, epoch := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
+	start := int((time.Now().Add(time.Hour).UnixNano() - baseTime) / timeline.TileLength)
+	for end := start + 1; end < start+4; end++ {
+		f.uploadTiles(epoch, end-1, end)
+		f.checkWindow(makeRange(end-1, end), makePackets(epoch, end-1, end))
+		f.checkWindow(makeRange(end, end+1), nil, makeMissing(end, end+1, timeline.NotFlushed))
+	}
 }

@@ -73,6 +73,7 @@ type Node struct {
 	peers       peerTable
 	ingest      ingestState
 	repair      repairQueue
+	poller      watermarkPoller
 	models      modelCache
 	observers   []func(segment.Header, bool)
 }
@@ -109,6 +110,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.ingest.initialize()
 	n.repair.initialize()
+	n.poller.initialize()
 	n.metrics = newMetrics(n)
 	n.registerRoutes()
 	return n, nil
@@ -181,7 +183,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error { return n.catalog.Run(ctx) })
-	for _, task := range []func(context.Context){n.monitorPeers, n.runRepair, n.runScrubber, n.runRetention} {
+	for _, task := range []func(context.Context){n.monitorPeers, n.pollWatermarks, n.runRepair, n.runScrubber, n.runRetention} {
 		group.Go(func() error { task(ctx); return nil })
 	}
 	err := group.Wait()

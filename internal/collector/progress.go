@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kilntrace/internal/api"
-	"kilntrace/internal/catalog"
 	"kilntrace/internal/store"
 )
 
@@ -86,9 +85,9 @@ func (n *Node) serveProgress(w http.ResponseWriter, r *http.Request) error {
 }
 
 // gatherProgress returns the merged progress of request.Epochs, and how many collectors responded.
-func (n *Node) gatherProgress(ctx context.Context, state *catalog.State, request progressRequest) ([]epochProgress, int) {
+func (n *Node) gatherProgress(ctx context.Context, members []api.Member, request progressRequest) ([]epochProgress, int) {
 	merged := make([]epochProgress, len(request.Epochs))
-	responses := gather(ctx, n, state.Roster.Members, progressPath, request, n.getLocalProgress)
+	responses := gather(ctx, n, members, progressPath, request, n.getLocalProgress)
 	for _, response := range responses {
 		mergeProgress(merged, response)
 	}

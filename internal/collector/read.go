@@ -52,7 +52,7 @@ func (n *Node) readEncodedWindow(ctx context.Context, host string, span timeline
 			return api.EncodedWindow{}, err
 		}
 	}
-	if builder.isComplete() {
+	if builder.isComplete() || n.concludeNotFlushed(ctx, builder) {
 		return builder.build(), nil
 	}
 	var up, down []api.Member

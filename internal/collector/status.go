@@ -51,7 +51,7 @@ func (n *Node) gatherHostProgress(ctx context.Context, state *catalog.State) []h
 		hosts = append(hosts, hostProgress{name: name, spans: state.Hosts[name].Spans})
 		request.Epochs = append(request.Epochs, listEpochKeys(name, state.Hosts[name].Spans)...)
 	}
-	progress, _ := n.gatherProgress(ctx, state, request)
+	progress, _ := n.gatherProgress(ctx, state.Roster.Members, request)
 	for i, host := range hosts {
 		hosts[i].progress, progress = progress[:len(host.spans)], progress[len(host.spans):]
 	}

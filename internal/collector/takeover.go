@@ -83,7 +83,7 @@ func (n *Node) prepareClaim(ctx context.Context, state *catalog.State, epoch api
 	if host.Fenced {
 		request.FenceIndex = host.Version
 	}
-	progress, responseCount := n.gatherProgress(ctx, state, request)
+	progress, responseCount := n.gatherProgress(ctx, state.Roster.Members, request)
 	for i, span := range contested {
 		claim.Watermarks[span.Epoch] = progress[i].End
 		if progress[i].End >= span.End {

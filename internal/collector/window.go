@@ -23,13 +23,14 @@ type windowBuilder struct {
 	remaining   [][]timeline.Range // by owner: what no response has covered yet
 	progress    []epochProgress    // by owner
 	uncovered   []timeline.Range
+	memberCount int
 	silentCount int // collectors that have not responded
 	size        int
 	window      api.EncodedWindow
 }
 
 func newWindowBuilder(host string, span timeline.Range, owners []catalog.Span, collectorCount int) *windowBuilder {
-	b := &windowBuilder{host: host, owners: owners, progress: make([]epochProgress, len(owners)), silentCount: collectorCount}
+	b := &windowBuilder{host: host, owners: owners, progress: make([]epochProgress, len(owners)), memberCount: collectorCount, silentCount: collectorCount}
 	for _, owner := range owners {
 		b.remaining = append(b.remaining, []timeline.Range{owner.Range})
 	}
@@ -64,6 +65,17 @@ func (b *windowBuilder) add(response readResponse, readErr error) error {
 		}
 	}
 	return checkReadSize(b.size)
+}
+
+// acceptWatermark takes the merged progress of the only owner from responseCount collectors, if it
+// shows that nothing which remains has been acknowledged.
+func (b *windowBuilder) acceptWatermark(progress epochProgress, responseCount int) bool {
+	silentCount := b.memberCount - responseCount
+	if progress.End > b.getRequest().span.Start || silentCount >= placement.AcknowledgeCount {
+		return false
+	}
+	b.progress[0], b.silentCount = progress, silentCount
+	return true
 }
 
 func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
