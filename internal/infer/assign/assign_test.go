@@ -73,7 +73,8 @@ func TestSolutionsAndOddsAgreeWithEnumeration(t *testing.T) {
 		}
 		totalError += math.Abs(1/odds - first.Score.Exp()*rest/total)
 	}
-	if optimalCount < problemCount*97/100 || totalError/problemCount > 0.04 {
+	// Exchange odds count one completion of each alternative, so in dense problems they are approximate.
+	if optimalCount < problemCount*97/100 || totalError/problemCount > 0.06 {
 		t.Fatalf("%d of %d solutions are optimal; mean error of confidence %.3f", optimalCount, problemCount, totalError/problemCount)
 	}
 }

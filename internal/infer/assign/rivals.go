@@ -90,21 +90,22 @@ func (p *Problem) listRivalEdges(lattice *Lattice, owner int32) []int32 {
 // recordRivals adds the undone exchange to the lattices that it changed. It reports whether any of them
 // did not have it yet.
 func (p *Problem) recordRivals(gain logspace.Score) bool {
+	var hash uint64
+	p.changes = slices.DeleteFunc(p.changes, func(changed change) bool {
+		lattice := &p.Lattices[changed.lattice]
+		difference := hashEvents(lattice, changed.oldPath) - hashEvents(lattice, lattice.Path)
+		hash += difference * uint64(2*changed.lattice+1)
+		return difference == 0
+	})
 	recorded := false
 	for position, changed := range p.changes {
 		lattice := &p.Lattices[changed.lattice]
-		rival := Rival{Path: changed.oldPath, Odds: float32(gain.Exp()), Partner: None, hash: hashEvents(lattice, changed.oldPath)}
-		if rival.hash == hashEvents(lattice, lattice.Path) {
-			continue
-		}
+		rival := Rival{Path: changed.oldPath, Odds: float32(gain.Exp()), Partner: None, hash: hash}
 		if len(p.changes) > 1 {
 			rival.Partner = p.changes[(position+len(p.changes)-1)%len(p.changes)].lattice
 		}
-		existing := slices.IndexFunc(lattice.Rivals, func(other Rival) bool { return other.hash == rival.hash })
-		if existing < 0 {
+		if !slices.ContainsFunc(lattice.Rivals, func(other Rival) bool { return other.hash == hash }) {
 			lattice.Rivals, recorded = append(lattice.Rivals, rival), true
-		} else if lattice.Rivals[existing].Odds < rival.Odds {
-			lattice.Rivals[existing], recorded = rival, true
 		}
 	}
 	return recorded
