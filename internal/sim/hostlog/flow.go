@@ -49,6 +49,14 @@ func (l *Log) AddPacket(offered *packet.Packet, rawTime int64, dropped bool) {
 	}
 }
 
+// CountKernelDrops counts packets that the tap itself failed to read. They are tap loss like any other.
+func (l *Log) CountKernelDrops(count int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.counters.TapPackets += count
+	l.counters.TapDrops += count
+}
+
 func (f *flowLog) findSighting(message *entry) Sighting {
 	start, end := message.position, message.position+uint32(message.size)
 	first := sort.Search(len(f.packets), func(i int) bool { return f.packets[i].position+f.maxPacketSize > start })

@@ -94,6 +94,7 @@ func (t *tap) openInput() error {
 func (t *tap) copyPackets(ctx context.Context) error {
 	for ctx.Err() == nil {
 		batch, err := t.input.ReadBatch()
+		t.log.CountKernelDrops(int64(batch.Drop.Count + batch.IsolatedDrop.Count))
 		for i := 0; err == nil && i < len(batch.Packets); i++ {
 			err = t.copyPacket(&batch.Packets[i])
 		}
