@@ -33,7 +33,7 @@ Three alternating runs, in packets/s per core:
 | 37 bytes per packet | 613,000, 645,000, 726,000 | 457,000, 480,000, 410,000 |
 | 16 bytes per packet | 736,000, 754,000, 727,000 | 623,000, 625,000, 647,000 |
 
-The third copy costs 18% more CPU time with the present format, and 50% more disk. We keep it. An acknowledgement needs two
+Both rows predate HTTP/2 between collectors. The third copy costs 18% more CPU time with the present format, and 50% more disk. We keep it. An acknowledgement needs two
 copies, so with only two writes every slow or paused collector would delay it by the 250 ms hedge. And at full load, replacing a
 collector's 5.8 TB takes hours, during which one bad sector would lose acknowledged data.
 
