@@ -65,7 +65,7 @@ var noiseDistributions = sync.OnceValue(func() (result [noiseLevels]noiseDistrib
 		late.addLogLogistic(heldMedian, 0.55, noise.heldShare)
 		early.addScaled(&late, -1, 0, 1)
 		wait.addAt(0, float32(1-noise.waitShare))
-		wait.addLogLogistic(noise.waitMedian, 0.8, noise.waitShare)
+		wait.addLogLogistic(noise.waitMedian, 0.55, noise.waitShare)
 		sent := convolve(&late, &wait)
 		centered.addScaled(sent, 1, -FromNanoseconds(int64(noise.jitter)), 1)
 		result[level] = noiseDistribution{&centered, convolve(sent, &early)}
