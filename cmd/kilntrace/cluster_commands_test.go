@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/cli"
 	"kilntrace/internal/collector/collectortest"
 )
 
@@ -12,15 +11,7 @@ func TestClusterCommands(t *testing.T) {
 	cluster := collectortest.Start(t, 2, collectortest.Options{})
 	checkCommand := func(line string, expectedStatus int, expectedText string) string {
 		t.Helper()
-		var output strings.Builder
-		root := newRootCommand()
-		root.SetOut(&output)
-		root.SetErr(&output)
-		root.SetArgs(strings.Fields(strings.NewReplacer("ADDRESS", cluster.Addresses[0], "DIR", t.TempDir()).Replace(line)))
-		if status := cli.Execute(root); status != expectedStatus || !strings.Contains(output.String(), expectedText) {
-			t.Fatalf("%s: status %d and output %q, expected %d and %q", line, status, output.String(), expectedStatus, expectedText)
-		}
-		return strings.TrimSpace(output.String())
+		return runCommand(t, strings.NewReplacer("ADDRESS", cluster.Addresses[0], "DIR", t.TempDir()).Replace(line), expectedStatus, expectedText)
 	}
 	version := checkCommand("model publish ../../internal/model/testdata/site.model --server ADDRESS", 0, "")
 	checkCommand("model list --server ADDRESS --format json", 0, `"version":"`+version+`"`)

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"kilntrace/internal/cli"
+	"kilntrace/internal/collector"
+	"kilntrace/internal/collector/collectortest"
+	"kilntrace/internal/coordinator"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// runCommand runs a command line in this process, and returns its output.
+func runCommand(t *testing.T, line string, expectedStatus int, expectedText string) string {
+	t.Helper()
+	var output strings.Builder
+	root := newRootCommand()
+	root.SetOut(&output)
+	root.SetErr(&output)
+	root.SetArgs(strings.Fields(line))
+	if status := cli.Execute(root); status != expectedStatus || !strings.Contains(output.String(), expectedText) {
+		t.Fatalf("%s: status %d and output %.2000q, expected %d and %q", line, status, output.String(), expectedStatus, expectedText)
+	}
+	return strings.TrimSpace(output.String())
+}
+
+// TestInvestigation goes from a local time to a verified bundle, from capture files and from a cluster.
+func TestInvestigation(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 400, Seed: 2, QueryCount: 1, ProfileMessages: 20_000, Provoke: true})
+	t.Chdir(w.Directory)
+	modelData, err := w.Model.Marshal()
+	if err == nil {
+		err = os.WriteFile(filepath.Join(w.Directory, "model"), modelData, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := collectortest.Start(t, 2, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
+		return attachServices(ctx, node, coordinator.Options{CacheSize: 64 << 20})
+	}})
+	server := " --server " + cluster.Addresses[0]
+	runCommand(t, "search"+server, 2, "kilntrace model publish")
+	runCommand(t, "model publish model"+server, 0, "")
+	w.ImportHosts(t, cluster.Addresses, w.Captures.Hosts())
+
+	const window = " --around 2027-01-08T01:00:01.6 --radius 300ms --timezone Europe/Berlin"
+	for _, source := range []string{" --model model --captures captures", server} {
+		found := runCommand(t, "search --type RouteRefused --field route=501"+window+source, 0, "1 of 1 finding from 2027-01-08T01:00:01.300000+01:00")
+		selection := " --trace " + regexp.MustCompile(`[0-9a-f]{32}`).FindString(found) + source
+		runCommand(t, "explain"+selection, 0, "Path to the cause")
+		runCommand(t, "timeline --component lock-table-01"+window+source, 0, "ReserveRoute route=401")
+		runCommand(t, "export --output report.html"+selection, 0, "(html): 1 trace") // the second has the same bytes
+		exported := strings.Fields(runCommand(t, "export --force --output incident"+selection, 0, "(bundle): 1 trace, status complete"))
+		runCommand(t, "verify incident --sha256 "+exported[len(exported)-1], 0, "Recomputed byte for byte")
+
+		runCommand(t, "search --around 2027-01-08T00:00Z"+source, 3, "not_captured")
+		runCommand(t, "search --around 2026-10-25T02:30 --timezone Europe/Berlin"+source, 2, "occurred twice")
+		runCommand(t, "search --field reason=Misspelt"+source, 2, "OpposingRouteLocked")
+		runCommand(t, "__complete search"+source+" --component l", 0, "lock-table-01")
+	}
+	runCommand(t, "verify incident --sha256 00", 1, "verification failed")
+	runCommand(t, "verify report.html", 2, "not a bundle")
+	runCommand(t, "verify absent", 2, "no such file")
+	runCommand(t, "serve --listen 0.0.0.0:0"+server, 2, "not a loopback address")
+}
