@@ -68,8 +68,7 @@ export function createDetails(tree, node, options, onSelect) {
 function createStepSections(tree, step, { timeZone, buildTimelineLink }) {
   const fields = Object.keys(step.fields ?? {}).map((field) => {
     const link =
-      buildTimelineLink &&
-      createElement("a", { href: buildTimelineLink(step, field), class: "related" }, "related");
+      buildTimelineLink && createElement("a", { href: buildTimelineLink(step, field), class: "related" }, "related");
     return createList({ [field]: createSpan("", createElement("code", {}, formatValue(step, field)), " ", link) });
   });
   const alternatives = (step.alternatives ?? []).map((rival) => {

@@ -1,0 +1,45 @@
+# Search index
+
+## Problem
+
+A search must list an hour of failures at 600 hosts in under a second. Decoding that hour on demand would take two to three
+core-hours, so something has to be derived at ingest, and cheaply: it competes with ingest and queries.
+
+Two things make a plain per-host list wrong. Both taps see each failure, and either may miss it. And with 0.5% tap loss, about one
+call in 200 has no reply at one tap, which is more than the real failures of the stand-in application.
+
+## Options
+
+Only the last was built. The costs of the others are estimates from the measured decoding rate, not measurements.
+
+| Option | Why not |
+|---|---|
+| Index the observations that queries use, with recovery from the peer's tap. | Exact, but nearly every tile has a hole, and each hole reads peers' tiles from other collectors: an estimated three to ten times the decoding. |
+| Index each tap alone, count a message at its sender, and excuse an open call if the flow has a hole. | Counts fall short by the tap loss, a host whose agent is down has no failures, and a lost UDP reply on a quiet flow reveals no hole. |
+| Keep per-host entries, and join them when searching. | An hour is a million entries. |
+| Per-host entries, joined once into a site-wide block of 10 s. | Chosen. |
+
+An entry is computed where its slot is stored, from the host's own tap. Beside failures and unpaired calls and replies, it holds
+four bytes per answered call. That set separates "the other tap saw the call and its reply" from "the other tap saw
+neither", which look alike in a list of open calls. The rollup reads further slots only for the hosts with an undecided call.
+
+A block records the missing coverage that it depends on, in place of a final flag. With a flag, one dead agent would make every later
+block provisional, and every search would rebuild them all.
+
+## Results
+
+On `kilnsim simulate --provoke` (60 hosts, 0.7% of packets lost by taps), the index has 1,054 findings and no unanswered call.
+With `--scenario controller-death` it has 536 unanswered calls and 44 resets. The processes there restart after 200 ms, below the
+threshold of a stopped periodic message, so that kind is tested on constructed taps. Pausing a host's process during `kilnsim demo`
+gave one stopped heartbeat, and pausing another host's agent gave a missing range and no stopped message. docs/investigating.md has the times.
+
+- Decoding is 86% of the time to build entries, and the rollup under 2% of the total.
+- Rows are grouped by kind, type and component, with the counts ahead of them, so an unfiltered search reads rows only for the
+  page that it lists. On an hour that is about a tenth of the time of a search that reads every row.
+- A wrong guess: the row scan looked bound by varint decoding. Two fifths of its time came from the workers' state lying side by side in one slice.
+  Allocating it per goroutine, and nothing else, took a field search of one hour from 405 ms to 240 ms (one run each, on a loaded machine).
+
+## Left out
+
+Blocks are not replicated: after the loss of a collector its twelfth of the index is rebuilt, newest first, and is `not_indexed`
+until then. There is no column per field, so a field search of all 72 hours takes seconds.
