@@ -177,6 +177,13 @@ func (a *assembly) buildRun() *Run {
 		confidence *= next.eventConfidence
 	}
 	moves := slices.Clone(whole.moves)
+	if trigger := a.members[0]; !trigger.event.Outbound && trigger.event.Kind == wire.KindCall && trigger.reply == nil {
+		// The component may have died, so nothing supports the hidden steps after its last message.
+		for len(moves) > 1 && moves[len(moves)-1].event == nil {
+			moves = moves[:len(moves)-1]
+		}
+		confidence = min(confidence, unknownConfidence)
+	}
 	for index := range moves {
 		if next := &moves[index]; isRequest(next) {
 			member := a.findMember(next.event)

@@ -16,7 +16,7 @@ const (
 	// minClassSamples is the number of delays from which a class gets a condition of its own.
 	minClassSamples = 64
 	// maxCalibrationSamples bounds the delays to which one condition is fitted.
-	maxCalibrationSamples = 128
+	maxCalibrationSamples = 96
 	// calibrationStepCost is the gain in likelihood that justifies one increment of a condition.
 	calibrationStepCost = 2 * logspace.Bit
 )

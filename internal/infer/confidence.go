@@ -5,8 +5,11 @@ import (
 	"math"
 	"slices"
 
+	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer/assign"
 	"kilntrace/internal/infer/lattice"
+	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/wire"
 )
 
 const (
@@ -40,7 +43,7 @@ func (p *problem) estimateConfidence(run int) estimate {
 	}
 	if !chosen.Examined || p.deviates(run) {
 		result.ceiling = unknownConfidence
-	} else if p.isStrained(run) {
+	} else if p.hasTimingBelow(run, strainedTiming-5*logspace.Bit) {
 		result.ceiling = strainedConfidence
 	}
 	return result
@@ -146,4 +149,33 @@ func (e *estimate) findRivalRule() string {
 		}
 	}
 	return rule
+}
+
+// estimateDoubts returns, for the runs of the tile, the probability that they lack an unexplained message.
+// If a rule can send the message, it probably belongs to a run that was active just before it. Otherwise
+// the model is stale, and any run through the sender may have sent it.
+func (p *problem) estimateDoubts(runs []int) map[int]float32 {
+	doubts, unmodeledCounts := map[int]float32{}, map[deployment.ComponentIndex]int{}
+	for index := range p.window.Events {
+		switch event := &p.window.Events[index]; {
+		case p.assignment.Events[index].Owner != assign.None || p.assignment.Events[index].Unexplained == 0 || !p.isInCore(int32(index)):
+		case event.Stream >= 0:
+			for rank, found := range p.listSuspects(event) {
+				doubts[found.run] = max(doubts[found.run], 0.4/float32(1+4*rank))
+			}
+		case event.Source.Kind != wire.UnknownKind:
+			unmodeledCounts[event.Source.From]++
+		}
+	}
+	for sender, count := range unmodeledCounts {
+		suspects := slices.DeleteFunc(slices.Clone(runs), func(run int) bool {
+			return !slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+				return p.labels[run][edge] != nil && p.labels[run][edge].To == sender
+			})
+		})
+		for _, run := range suspects {
+			doubts[run] = max(doubts[run], min(float32(count)/float32(len(suspects)), unknownConfidence))
+		}
+	}
+	return doubts
 }

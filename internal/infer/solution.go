@@ -75,15 +75,7 @@ func (p *problem) extractSolution(tile timeline.Tile, observation *wire.Observat
 		}
 		runs = append(runs, run)
 	}
-	// An unexplained message probably belongs to one of the runs that were active just before it.
-	doubts := map[int]float32{}
-	for index := range p.window.Events {
-		if p.isUnexplained(index) && p.isInCore(int32(index)) {
-			for rank, found := range p.listSuspects(&p.window.Events[index]) {
-				doubts[found.run] = max(doubts[found.run], 0.4/float32(1+4*rank))
-			}
-		}
-	}
+	doubts := p.estimateDoubts(runs)
 	solution.drafts = make([]draft, len(runs))
 	for index, run := range runs {
 		extracted := &solution.drafts[index]
@@ -167,7 +159,7 @@ func (p *problem) extractDraft(run int, target *draft) {
 			}
 			if event.IsFollower || event.Next != assign.None {
 				next.to, next.outcome = event.Source.To, program.NoMessage
-				if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil {
+				if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil && (next.reply != nil || label.Outcome != wire.UnknownType) {
 					next.outcome = outcome.Type
 				}
 				if label.Outcome == program.Timeout && (next.reply == nil || event.Partner > p.window.Events[p.roots[run].Event].Partner) {

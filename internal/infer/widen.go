@@ -63,8 +63,12 @@ func (p *problem) rebuildTroubled() bool {
 
 // isStrained reports whether the chosen path of a run deviates from its rule or needs an extreme delay.
 func (p *problem) isStrained(run int) bool {
-	return p.deviates(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
-		return p.labels[run][edge] != nil && p.labels[run][edge].TimingScore < strainedTiming
+	return p.deviates(run) || p.hasTimingBelow(run, strainedTiming)
+}
+
+func (p *problem) hasTimingBelow(run int, limit logspace.Score) bool {
+	return slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		return p.labels[run][edge] != nil && p.labels[run][edge].TimingScore < limit
 	})
 }
 

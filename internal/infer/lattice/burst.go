@@ -104,7 +104,11 @@ func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (
 	}
 	expiry, slack := message.Time+instruction.Timeout, findTimeoutSlack(instruction)
 	if message.Partner == assign.None {
-		return nil, instruction.Timeout == 0 || expiry-slack >= w.Horizon
+		if instruction.Timeout == 0 || expiry-slack >= w.Horizon {
+			return nil, true
+		}
+		outcome = instruction.FindOutcome(program.Timeout)
+		return outcome, outcome != nil
 	}
 	reply := &w.Events[message.Partner]
 	switch {
@@ -126,8 +130,10 @@ func (b *Builder) consumeBurst(s *state, label *Label) bool {
 		case call.AssumedTimeout != nil && s.bounded && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):
 			b.assumeTimeout(s, call, event)
 			end, label.Outcome = s.clock, program.Timeout
-		case outcome == nil && s.bounded:
+		case event.Partner == assign.None && s.bounded && (outcome == nil || event.Time+call.Timeout-findTimeoutSlack(call) > b.deadline):
+			// The run went on, so the reply arrived and no tap shows it.
 			s.addScore(undetectedLossScore)
+			label.Outcome = wire.UnknownType
 			continue
 		case outcome == nil:
 			s.status = suspended

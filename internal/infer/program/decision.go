@@ -9,7 +9,7 @@ import (
 // anyMessage is the context of a decision that applies whatever the previous message was.
 const anyMessage wire.TypeIndex = -4
 
-// minFailureProbability applies however long the profile went without a failure: a test environment lacks
+// minFailureProbability applies to static branches however long the profile went without a failure: a test environment lacks
 // many of the faults of production.
 const minFailureProbability = 3e-4
 
@@ -35,7 +35,7 @@ func (i *Instruction) ScoreBranches(failed bool, previous wire.TypeIndex, iterat
 
 // compileDecisions smooths the counts of each context toward those of all contexts with the same failure
 // state, and these toward a prior in which failures propagate and rarely originate.
-func (l *Library) compileDecisions(step *model.Step, instruction *Instruction) {
+func (l *Library) compileDecisions(handler *Handler, step *model.Step, instruction *Instruction) {
 	for _, failed := range []bool{false, true} {
 		prior := computePrior(instruction, failed)
 		pooled := make([]int, len(prior))
@@ -50,7 +50,7 @@ func (l *Library) compileDecisions(step *model.Step, instruction *Instruction) {
 		floors := make([]float64, len(prior))
 		for branch := range floors {
 			floors[branch] = shared[branch] / float64(pooled[branch]+1)
-			if instruction.Operation == Choice && sendsFailure(instruction.Branches[branch]) {
+			if !handler.Mined && instruction.Operation == Choice && sendsFailure(instruction.Branches[branch]) {
 				floors[branch] = max(floors[branch], minFailureProbability)
 			}
 		}

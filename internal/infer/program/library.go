@@ -150,7 +150,7 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 			return slices.ContainsFunc(branch, func(inner Instruction) bool { return inner.Replies })
 		})
 		if instruction.Operation == Choice || instruction.Operation == Loop {
-			l.compileDecisions(step, instruction)
+			l.compileDecisions(handler, step, instruction)
 		}
 	}
 	return block
