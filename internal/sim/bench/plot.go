@@ -59,7 +59,8 @@ func drawSeries(svg *bytes.Buffer, name, color string, legendY float64, calibrat
 	points := ""
 	for _, bin := range calibration {
 		if bin.Right.Total >= minPlottedCount {
-			x, y := locatePoint(bin.MeanConfidence(), bin.Right.Share())
+			// A bin without errors has no position on the axis, and is drawn as if it had half an error.
+			x, y := locatePoint(bin.MeanConfidence(), min(bin.Right.Share(), 1-0.5/float64(bin.Right.Total)))
 			points += fmt.Sprintf("%.1f,%.1f ", x, y)
 			fmt.Fprintf(svg, `<circle cx="%.1f" cy="%.1f" r="4" fill="%s"><title>%s: stated %.5f, right %v</title></circle>`+"\n",
 				x, y, color, name, bin.MeanConfidence(), bin.Right)

@@ -22,6 +22,7 @@ const (
 	fragmentsPath = "/fragments"
 
 	maxRequestSize = 64 << 20
+	maxAttempts    = 3
 	requestTimeout = 30 * time.Second
 	// hostConcurrency is the number of hosts that a Client asks at once.
 	hostConcurrency = 128
@@ -80,7 +81,16 @@ func NewClient(system *app.System, port uint16) *Client {
 // Close closes the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-func (c *Client) callHost(ctx context.Context, host int, path string, request, response any) error {
+func (c *Client) callHost(ctx context.Context, host int, path string, request, response any) (err error) {
+	for range maxAttempts {
+		if err = c.postRequest(ctx, host, path, request, response); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) postRequest(ctx context.Context, host int, path string, request, response any) error {
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(request); err != nil {
 		return err

@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	defer r.logs.Close()
 	report := &Report{}
 	if report.Traffic, err = r.sendQueries(ctx); err != nil {
-		return nil, err
+		return nil, errors.Join(err, recorder.writeSamples())
 	}
 	fmt.Fprintf(r.Progress, "offered %v\nscoring %d answers\n", report.Traffic, len(recorder.samples))
 	err = r.scoreSamples(ctx, report)
