@@ -38,6 +38,8 @@ gave one stopped heartbeat, and pausing another host's agent gave a missing rang
   page that it lists. On an hour that is about a tenth of the time of a search that reads every row.
 - A wrong guess: the row scan looked bound by varint decoding. Two fifths of its time came from the workers' state lying side by side in one slice.
   Allocating it per goroutine, and nothing else, took a field search of one hour from 405 ms to 240 ms (one run each, on a loaded machine).
+- A search up to the present builds its last block on demand. On the six-host demo that took 0.4 to 2 s, because each read of an
+  unflushed tile asks every collector. Reading a whole slot in one call took it to 0.09 to 0.37 s. It was not measured with more hosts.
 
 ## Left out
 

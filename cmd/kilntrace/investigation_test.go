@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -28,6 +30,14 @@ func runCommand(t *testing.T, line string, expectedStatus int, expectedText stri
 		t.Fatalf("%s: status %d and output %.2000q, expected %d and %q", line, status, output.String(), expectedStatus, expectedText)
 	}
 	return strings.TrimSpace(output.String())
+}
+
+func TestSearchKeepsEveryDigitOfAField(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Write([]byte(`{"findings": [{"fields": {"train": 18446744073709551615}}]}`))
+	}))
+	defer server.Close()
+	runCommand(t, "search --server "+server.URL, 0, "train=18446744073709551615")
 }
 
 // TestInvestigation goes from a local time to a verified bundle, from capture files and from a cluster.

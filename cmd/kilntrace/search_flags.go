@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -70,11 +71,15 @@ func (f *searchFlags) callCluster(command *cobra.Command, path string, result an
 		}
 		f.request.Window = timespec.Window{Start: trace.Time(span.Start).String(), End: trace.Time(span.End).String()}
 	}
-	err = client.CallJSON(command.Context(), http.MethodGet, path+"?"+f.request.Encode(), nil, result)
+	body, err := client.Call(command.Context(), http.MethodGet, path+"?"+f.request.Encode(), nil)
 	if api.GetStatusCode(err) == http.StatusServiceUnavailable {
 		return reportRefusal(command, err.Error())
+	} else if err != nil {
+		return err
 	}
-	return err
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber() // field values have 64 bits
+	return decoder.Decode(result)
 }
 
 func printResult[Result any](command *cobra.Command, f *searchFlags, result Result, status trace.Status,

@@ -132,20 +132,7 @@ func (h *hostCapture) normalize() {
 
 // clipWindow returns the part of h in span. Time outside h.ranges is unavailable.
 func (h *hostCapture) clipWindow(host string, span timeline.Range) capture.Window {
-	compareTime := func(packet capture.Packet, t int64) int { return cmp.Compare(packet.Time, t) }
-	first, _ := slices.BinarySearchFunc(h.Packets, span.Start, compareTime)
-	count, _ := slices.BinarySearchFunc(h.Packets[first:], span.End, compareTime)
-	window := capture.Window{Packets: h.Packets[first : first+count]}
-	for _, drop := range h.Drops {
-		if drop.Overlaps(span) {
-			window.Drops = append(window.Drops, drop)
-		}
-	}
-	for _, missing := range h.Missing {
-		if missing.Range = missing.Intersect(span); !missing.IsEmpty() {
-			window.Missing = append(window.Missing, missing)
-		}
-	}
+	window := h.Clip(span)
 	for _, absent := range timeline.SubtractRanges([]timeline.Range{span}, h.ranges) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.Unavailable})
 	}

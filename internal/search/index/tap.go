@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"context"
 
 	"kilntrace/internal/capture"
@@ -16,11 +15,15 @@ import (
 // BuildEntry decodes what the tap of host captured in slot. It reads no other host's packets.
 func BuildEntry(ctx context.Context, rules *Rules, source capture.Source, host deployment.HostIndex, slot placement.Slot) (*Entry, error) {
 	builder, parsed := newEntryBuilder(rules), map[timeline.Tile]*decode.Packets{}
-	var readErr error
+	name := rules.Model.Deployment.Hosts[host].Name
+	slotWindow, readErr := source.ReadWindow(ctx, name, slot.Range()) // each read of an unflushed range asks every collector
 	readPackets := func(tile timeline.Tile) *decode.Packets {
 		if parsed[tile] == nil {
-			window, err := source.ReadWindow(ctx, rules.Model.Deployment.Hosts[host].Name, tile.Range())
-			parsed[tile], readErr = rules.decoder.ParseWindow(host, window), cmp.Or(readErr, err)
+			window := slotWindow.Clip(tile.Range())
+			if readErr == nil && !slot.Range().Overlaps(tile.Range()) {
+				window, readErr = source.ReadWindow(ctx, name, tile.Range())
+			}
+			parsed[tile] = rules.decoder.ParseWindow(host, window)
 			builder.entry.Missing = append(builder.entry.Missing, window.Missing...)
 		}
 		return parsed[tile]
