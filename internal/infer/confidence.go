@@ -36,7 +36,7 @@ type estimate struct {
 
 func (p *problem) estimateConfidence(run int) estimate {
 	marginals, path := p.assignment.ComputeOwnMarginals(run)
-	result := estimate{problem: p, run: run, marginals: marginals, path: float32(path), totalOdds: 1, ceiling: 1}
+	result := estimate{problem: p, run: run, marginals: marginals, path: float32(path), totalOdds: 1, ceiling: p.ceilings[run]}
 	chosen := &p.assignment.Lattices[run]
 	for _, rival := range chosen.Rivals {
 		result.totalOdds += rival.Odds
@@ -44,7 +44,7 @@ func (p *problem) estimateConfidence(run int) estimate {
 	if !chosen.Examined || p.deviates(run) {
 		result.ceiling = unknownConfidence
 	} else if p.hasTimingBelow(run, strainedTiming-5*logspace.Bit) {
-		result.ceiling = strainedConfidence
+		result.ceiling = min(result.ceiling, strainedConfidence)
 	}
 	return result
 }

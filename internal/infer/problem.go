@@ -33,7 +33,10 @@ type problem struct {
 	labels     [][]*lattice.Label
 	// widened holds the triggers and unexplained events for which lattices were rebuilt.
 	widened map[int32]bool
-	moves   []move // scratch
+	// ceilings holds the highest confidence that the search for each run justifies.
+	ceilings []float32
+	budget   int
+	moves    []move // scratch
 }
 
 // load indexes the events of a scope and lists the runs that can be active in its contested range.

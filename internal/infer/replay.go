@@ -110,6 +110,9 @@ func (r *replayer) transmit(m *move) {
 		step.To, r.details[parent].reply = r.steps[parent].From, len(r.steps)
 	}
 	if m.event == nil || !isReply {
+		if m.alternatives != nil {
+			step.Alternatives = *m.alternatives
+		}
 		step.Confidence = float64(m.confidence)
 	}
 	more := detail{instruction: m.instruction, iteration: m.iteration}

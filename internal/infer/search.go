@@ -11,7 +11,9 @@ import (
 
 var (
 	narrowBeam = lattice.Beam{Width: 40, OuterWidth: 8, Margin: 13 * logspace.Bit}
-	wideBeam   = lattice.Beam{Width: 64, OuterWidth: 16, Margin: 22 * logspace.Bit, Exhaustive: true}
+	// minimalBeam takes over when the work budget is spent.
+	minimalBeam = lattice.Beam{Width: 8, OuterWidth: 4, Margin: 10 * logspace.Bit}
+	wideBeam    = lattice.Beam{Width: 64, OuterWidth: 16, Margin: 22 * logspace.Bit, Exhaustive: true}
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	// maxWidenings bounds the rounds of wider searches.
 	maxWidenings    = 2
 	priceIterations = 16
+	// baseBudget and budgetPerRun bound the work of building lattices, in executed states.
+	baseBudget   = 500_000
+	budgetPerRun = 400
 )
 
 // solve assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
@@ -51,10 +56,20 @@ func (p *problem) solve() {
 
 func (p *problem) buildAll(beam lattice.Beam) {
 	p.builder.Reset()
-	p.builder.Beam, p.builder.Preference = beam, nil
+	p.builder.Preference = nil
 	p.assignment.Lattices, p.labels = p.assignment.Lattices[:0], p.labels[:0]
+	p.ceilings, p.budget = p.ceilings[:0], baseBudget
 	for _, root := range p.roots {
+		ceiling := float32(1)
+		if p.builder.Beam = beam; p.budget < 0 {
+			p.builder.Beam, ceiling = minimalBeam, strainedConfidence
+		}
 		built, labels := p.builder.Build(root)
+		work, isExhausted := p.builder.Work()
+		if isExhausted {
+			ceiling = unknownConfidence
+		}
+		p.ceilings, p.budget = append(p.ceilings, ceiling), p.budget+budgetPerRun-work
 		p.assignment.Lattices, p.labels = append(p.assignment.Lattices, built), append(p.labels, labels)
 	}
 	p.assignment.ResetPrices()

@@ -39,6 +39,10 @@ func (p *problem) rebuildTroubled() bool {
 		if !strained && !isSuspect[run] {
 			continue
 		}
+		if p.budget < 0 {
+			p.ceilings[run] = min(p.ceilings[run], strainedConfidence)
+			continue
+		}
 		p.widened[root.Event] = p.widened[root.Event] || strained
 		for _, edge := range p.assignment.Lattices[run].Edges {
 			if edge.Event != assign.None {
@@ -54,7 +58,9 @@ func (p *problem) rebuildTroubled() bool {
 			}
 			return logspace.Impossible
 		}
-		if built, labels := p.builder.Build(root); p.assignment.Replace(run, built) {
+		built, labels := p.builder.Build(root)
+		work, _ := p.builder.Work()
+		if p.budget -= work; p.assignment.Replace(run, built) {
 			p.labels[run], rebuilt = labels, true
 		}
 	}

@@ -185,6 +185,9 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	return b.compact()
 }
 
+// Work returns the work of the last Build, and whether it was cut short for that.
+func (b *Builder) Work() (work int, isExhausted bool) { return b.work, b.work > maxWork }
+
 func (b *Builder) newFrame(handler *program.Program, signature uint32) frame {
 	return frame{program: handler, signature: signature, conditions: &b.Conditions[slices.Index(b.Window.Host.Components, handler.Component)]}
 }

@@ -101,6 +101,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		if outcome.Failure && !s.failed && b.callers[s.caller].bounded && !b.mayFail {
 			s.addBias(recoveryBias)
 		}
+		s.hasHiddenFailure = s.hasHiddenFailure || outcome.Failure && !s.failed
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
 		b.advance(s, assign.None, labelIndex)
 		resumed := b.callers[s.caller]
@@ -110,6 +111,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 				late, expired := *s, resumed
 				expired.expire(f.call, timeout)
 				late.caller = b.saveCaller(mark, &expired)
+				late.hasHiddenFailure = true
 				late.addScore(logspace.Log(lateProbability))
 				s.addScore(logspace.Log(1.001 - lateProbability))
 				states = append(states, late)

@@ -207,7 +207,7 @@ func (b *Builder) takeKnownReply(s *state, outcome *program.Outcome, call, reply
 func (b *Builder) addSuccessor(result []state, s *state, event int32, label *Label) []state {
 	if twin := b.findTwin(result, s); twin != nil {
 		b.connect(s, twin.node, event, b.addLabel(label))
-		twin.score = max(twin.score, s.score)
+		twin.absorb(s)
 		return result
 	}
 	b.advance(s, event, b.addLabel(label))

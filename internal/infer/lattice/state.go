@@ -56,6 +56,8 @@ type configuration struct {
 type state struct {
 	configuration
 	node int32
+	// hasHiddenFailure: the best path to the state has a hidden failure or timeout.
+	hasHiddenFailure bool
 	// pending and bias accumulate since node, for the next edge.
 	pending, bias logspace.Score
 	// score is that of the best path to the state, with biases.
@@ -87,6 +89,13 @@ func (b *Builder) findExcess(states []state) logspace.Score {
 	return max(after-before, 0)
 }
 
+// absorb accounts for the path of other, which has merged into s.
+func (s *state) absorb(other *state) {
+	if other.score > s.score {
+		s.score, s.hasHiddenFailure = other.score, other.hasHiddenFailure
+	}
+}
+
 func (s *state) hasConfiguration(other *state) bool {
 	return s.used == other.used && s.awaited == other.awaited && s.registers.resembles(&other.registers)
 }
@@ -96,12 +105,16 @@ func (r *registers) resembles(other *registers) bool {
 }
 
 // stratumCount is the number of groups of states that the beam prunes separately.
-const stratumCount = 6
+const stratumCount = 9
 
 // findStratum separates states whose scores are not comparable: those that have ended from those that
 // still collect events, and failed ones, which the run's reply may yet confirm, from the rest.
 func (b *Builder) findStratum(s *state) int {
-	if s.failed && b.mayFail {
+	switch {
+	case !b.mayFail:
+	case s.hasHiddenFailure:
+		return 6 + int(s.status)
+	case s.failed || s.forkFailure != program.NoMessage:
 		return 3 + int(s.status)
 	}
 	return int(s.status)
@@ -110,7 +123,7 @@ func (b *Builder) findStratum(s *state) int {
 // failureMargin is added to the beam's margin where a rare branch may lead to an observed failure.
 const failureMargin = 12 * logspace.Bit
 
-var noScores = [stratumCount]logspace.Score{logspace.Impossible, logspace.Impossible, logspace.Impossible, logspace.Impossible, logspace.Impossible, logspace.Impossible}
+var noScores = [stratumCount]logspace.Score(slices.Repeat([]logspace.Score{logspace.Impossible}, stratumCount))
 
 func (b *Builder) findStratumBests(states []state) [stratumCount]logspace.Score {
 	best := noScores
@@ -167,7 +180,7 @@ func (b *Builder) merge(states []state) []state {
 			b.advance(twin, assign.None, noLabel)
 		}
 		b.connect(s, twin.node, assign.None, noLabel)
-		twin.score = max(twin.score, s.score)
+		twin.absorb(s)
 	}
 	b.release(states)
 	return merged
