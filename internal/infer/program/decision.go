@@ -1,6 +1,8 @@
 package program
 
 import (
+	"slices"
+
 	"kilntrace/internal/infer/logspace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/wire"
@@ -49,8 +51,13 @@ func (l *Library) compileDecisions(handler *Handler, step *model.Step, instructi
 		shared := smoothCounts(pooled, prior, 1)
 		floors := make([]float64, len(prior))
 		for branch := range floors {
+			canOriginate := instruction.Operation == Choice && sendsFailure(instruction.Branches[branch])
+			if canOriginate && !failed && pooled[branch] == 0 && slices.ContainsFunc(step.Decisions, func(d model.Decision) bool { return d.Counts[branch] > 0 }) {
+				// The profile took the branch only after a failure, so that is probably its condition.
+				shared[branch], canOriginate = shared[branch]/50, false
+			}
 			floors[branch] = shared[branch] / float64(pooled[branch]+1)
-			if !handler.Mined && instruction.Operation == Choice && sendsFailure(instruction.Branches[branch]) {
+			if canOriginate && !handler.Mined {
 				floors[branch] = max(floors[branch], minFailureProbability)
 			}
 		}
