@@ -28,11 +28,12 @@ type Cache[Key comparable, Value Sized] struct {
 	statistics Statistics
 }
 
-// flight is a computation in progress. value and shared may be read once done is closed.
+// flight is a computation in progress. Its other fields may be read once done is closed.
 type flight[Value any] struct {
-	done   chan struct{}
-	value  Value
-	shared bool
+	done  chan struct{}
+	value Value
+	// Neither is set after an error.
+	shared, private bool
 }
 
 // New returns a Cache that holds at most capacity bytes.
@@ -43,10 +44,37 @@ func New[Key comparable, Value Sized](capacity int64) *Cache[Key, Value] {
 	return c
 }
 
+// Get returns the cached value of key, if isValid accepts it.
+func (c *Cache[Key, Value]) Get(key Key, isValid func(Value) bool) (value Value, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.findValue(key, isValid)
+}
+
+func (c *Cache[Key, Value]) findValue(key Key, isValid func(Value) bool) (value Value, found bool) {
+	cached, found := c.values.Get(key)
+	if !found || !isValid(cached) {
+		return value, false
+	}
+	c.statistics.HitCount++
+	return cached, true
+}
+
+// Compute is Load for a caller that must not wait for another: it always calls compute.
+func (c *Cache[Key, Value]) Compute(key Key, compute func() (value Value, shared bool, err error)) (Value, error) {
+	value, shared, err := compute()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.statistics.MissCount++; shared && err == nil {
+		c.addValue(key, value)
+	}
+	return value, err
+}
+
 // Load returns the cached value of key if isValid accepts it, and otherwise the result of compute.
 //
-// One caller at a time computes a key. Its value is cached, and given to the callers that wait, only if
-// compute returns shared. Errors are never shared: each waiting caller then computes in turn.
+// Callers wait for a computation of key that is in progress. Its value is cached and given to them only if
+// compute returns shared; otherwise they compute their own, in parallel. After an error, one of them takes over.
 func (c *Cache[Key, Value]) Load(ctx context.Context, key Key, isValid func(Value) bool,
 	compute func() (value Value, shared bool, err error)) (Value, error) {
 	for {
@@ -61,6 +89,8 @@ func (c *Cache[Key, Value]) Load(ctx context.Context, key Key, isValid func(Valu
 		case <-current.done:
 			if current.shared && isValid(current.value) {
 				return current.value, nil
+			} else if current.private {
+				return c.Compute(key, compute)
 			}
 		case <-ctx.Done():
 			return value, context.Cause(ctx)
@@ -72,8 +102,7 @@ func (c *Cache[Key, Value]) Load(ctx context.Context, key Key, isValid func(Valu
 func (c *Cache[Key, Value]) findOrStart(key Key, isValid func(Value) bool) (value Value, current *flight[Value], isOwner bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if cached, found := c.values.Get(key); found && isValid(cached) {
-		c.statistics.HitCount++
+	if cached, found := c.findValue(key, isValid); found {
 		return cached, nil, false
 	}
 	if current = c.flights[key]; current != nil {
@@ -87,7 +116,7 @@ func (c *Cache[Key, Value]) findOrStart(key Key, isValid func(Value) bool) (valu
 func (c *Cache[Key, Value]) runFlight(key Key, current *flight[Value], compute func() (Value, bool, error)) (Value, error) {
 	defer c.finishFlight(key, current)
 	value, shared, err := compute()
-	current.value, current.shared = value, shared && err == nil
+	current.value, current.shared, current.private = value, shared && err == nil, !shared && err == nil
 	return value, err
 }
 
@@ -96,12 +125,15 @@ func (c *Cache[Key, Value]) finishFlight(key Key, current *flight[Value]) {
 	defer c.mutex.Unlock()
 	delete(c.flights, key)
 	close(current.done)
-	if !current.shared {
-		return
+	if current.shared {
+		c.addValue(key, current.value)
 	}
+}
+
+func (c *Cache[Key, Value]) addValue(key Key, value Value) {
 	c.values.Remove(key)
-	c.values.Add(key, current.value)
-	for c.statistics.Size += int64(current.value.Size()); c.statistics.Size > c.capacity; {
+	c.values.Add(key, value)
+	for c.statistics.Size += int64(value.Size()); c.statistics.Size > c.capacity; {
 		c.values.RemoveOldest()
 	}
 }

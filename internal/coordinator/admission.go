@@ -18,13 +18,15 @@ const (
 	// admittedTilesPerCore is the work in progress that one collector admits for each of its cores.
 	admittedTilesPerCore = 256
 	// traceTiles stands for the work of a query's traces, which is unknown before its selection.
-	traceTiles = 64
+	traceTiles = 32
 	// minConcurrency is the number of queries that run at once however large they are.
 	minConcurrency = 4
 
 	maxQueueLength = 256
 	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
 	maxQueueTime = 4 * time.Second
+	// sheddingDuration is how long after a timeout in the queue new queries are refused rather than queued.
+	sheddingDuration = 2 * time.Second
 )
 
 func getTileLimit(collectorCount int) int64 {
@@ -36,6 +38,7 @@ type admission struct {
 	capacity    int64
 	tiles       *semaphore.Weighted
 	queueLength atomic.Int64
+	lastTimeout atomic.Pointer[time.Time]
 }
 
 func newAdmission() *admission {
@@ -45,6 +48,14 @@ func newAdmission() *admission {
 
 // admitQuery waits for room for a query that scans tileCount tiles, or returns a query.Refusal.
 func (a *admission) admitQuery(ctx context.Context, tileCount int64, collectorCount int) (release func(), err error) {
+	weight := min(traceTiles+tileCount/int64(collectorCount), a.capacity/minConcurrency)
+	release = func() { a.tiles.Release(weight) }
+	if a.tiles.TryAcquire(weight) {
+		return release, nil
+	}
+	if last := a.lastTimeout.Load(); last != nil && time.Since(*last) < sheddingDuration {
+		return nil, query.Refusef("the collector is overloaded: queries wait more than %s to start; repeat the query later", maxQueueTime)
+	}
 	defer a.queueLength.Add(-1)
 	if a.queueLength.Add(1) > maxQueueLength {
 		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later", maxQueueLength)
@@ -52,9 +63,11 @@ func (a *admission) admitQuery(ctx context.Context, tileCount int64, collectorCo
 	ctx, cancel := context.WithTimeoutCause(ctx, maxQueueTime,
 		query.Refusef("the collector is overloaded: the query waited %s to start; repeat it later", maxQueueTime))
 	defer cancel()
-	weight := min(traceTiles+tileCount/int64(collectorCount), a.capacity/minConcurrency)
 	if a.tiles.Acquire(ctx, weight) != nil {
+		if ctx.Err() == context.DeadlineExceeded {
+			a.lastTimeout.Store(new(time.Now()))
+		}
 		return nil, context.Cause(ctx)
 	}
-	return func() { a.tiles.Release(weight) }, nil
+	return release, nil
 }

@@ -5,7 +5,9 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"kilntrace/internal/dispatch"
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
+	"kilntrace/internal/panics"
 	"kilntrace/internal/query"
 	"kilntrace/internal/stitch"
 	"kilntrace/internal/trace"
@@ -31,6 +34,8 @@ const (
 	maxSteps = 500_000
 	// maxEngines limits the models that are kept compiled.
 	maxEngines = 4
+	// maxAttempts limits the executions of a query whose coverage changes while it runs.
+	maxAttempts = 3
 )
 
 // Node is what a Coordinator needs from its collector.
@@ -56,6 +61,7 @@ type Coordinator struct {
 	dispatcher *dispatch.Dispatcher
 	admission  *admission
 	metrics    *metrics
+	snapshots  sync.Map // from attempt id to *query.Snapshot
 }
 
 // Options configures a Coordinator.
@@ -133,16 +139,25 @@ func (c *Coordinator) FindEngine(modelVersion string, at int64) (*query.Engine, 
 }
 
 func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, request trace.Query) (*trace.Answer, error) {
-	ctx = withFlushDeadline(ctx, time.Now().Add(maxFlushWait))
 	collectorCount := len(c.node.LiveMembers())
 	plan, err := engine.PlanQuery(request, getTileLimit(collectorCount))
 	if err != nil {
 		return nil, err
 	}
+	ctx = withFlushLimits(ctx, newFlushLimits(time.Now(), plan.Window()))
 	release, err := c.admission.admitQuery(ctx, plan.CountTiles(), collectorCount)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	return engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, request))
+	for attempt := 1; ; attempt++ {
+		answer, err := engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, request, rand.Uint64()))
+		if api.GetStatusCode(err) == http.StatusServiceUnavailable {
+			return nil, query.Refusef("this collector cannot answer now: %v", err)
+		}
+		if _, panicked := errors.AsType[*panics.Error](err); attempt == maxAttempts || !panicked && !errors.Is(err, query.ErrCoverageChanged) {
+			return answer, err
+		}
+		c.node.Logger().Warn("repeating a query", "query", request, "error", err)
+	}
 }

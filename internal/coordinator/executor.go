@@ -19,6 +19,8 @@ const tasksPath = "/peer/v1/query-tasks"
 
 // batchHeader is what the tasks of one query share.
 type batchHeader struct {
+	AttemptID    uint64        `json:"attempt_id"` // the batches of one attempt share a query.Snapshot on each collector
+	FlushHorizon int64         `json:"flush_horizon"`
 	ModelVersion string        `json:"model_version"`
 	CatalogIndex uint64        `json:"catalog_index"` // the worker's catalog must be at least this recent
 	FlushWait    time.Duration `json:"flush_wait"`
@@ -32,15 +34,26 @@ type executor struct {
 	router  *dispatch.Router
 }
 
-func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, request trace.Query) *executor {
-	e := &executor{site: engine.Model().Deployment}
-	e.session = engine.NewSession(query.SessionOptions{CoverageGeneration: c.node.CoverageGeneration(), Peers: e})
+func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, request trace.Query, attemptID uint64) *executor {
+	e, limits := &executor{site: engine.Model().Deployment}, getFlushLimits(ctx)
+	e.session = engine.NewSession(query.SessionOptions{Snapshot: c.findSnapshot(attemptID), Peers: e, AvoidsWaiting: limits.avoidsWaiting})
 	e.router = c.dispatcher.NewRouter(ctx, func() []byte {
-		flushWait := max(time.Until(getFlushDeadline(ctx)), 0)
-		header, _ := json.Marshal(batchHeader{engine.ModelVersion(), c.node.CatalogIndex(), flushWait, request}) // cannot fail
+		header, _ := json.Marshal(batchHeader{ // cannot fail
+			AttemptID: attemptID, ModelVersion: engine.ModelVersion(), CatalogIndex: c.node.CatalogIndex(),
+			FlushWait: max(time.Until(limits.deadline), 0), FlushHorizon: limits.horizon, Query: request,
+		})
 		return header
 	})
 	return e
+}
+
+// findSnapshot returns the Snapshot of one attempt at a query. It lives for as long as a query can.
+func (c *Coordinator) findSnapshot(attemptID uint64) *query.Snapshot {
+	snapshot, found := c.snapshots.LoadOrStore(attemptID, query.NewSnapshot(c.node.CoverageGeneration()))
+	if !found {
+		time.AfterFunc(queryTimeout, func() { c.snapshots.Delete(attemptID) })
+	}
+	return snapshot.(*query.Snapshot)
 }
 
 func (e *executor) SelectMessages(ctx context.Context, request query.SelectRequest) (query.Selection, error) {

@@ -18,17 +18,37 @@ const (
 	minPollInterval = 40 * time.Millisecond
 )
 
-type flushDeadlineKey struct{}
-
-// withFlushDeadline returns a context under which a waitingSource waits until deadline at the latest.
-func withFlushDeadline(ctx context.Context, deadline time.Time) context.Context {
-	return context.WithValue(ctx, flushDeadlineKey{}, deadline)
+// flushLimits says for which unflushed ranges a query waits. With the zero value it waits for none.
+type flushLimits struct {
+	deadline time.Time
+	// horizon is the time from which no range is awaited. Without it, the search for the reply to an
+	// unanswered call would follow the agent's flushes until the deadline.
+	horizon int64
 }
 
-// getFlushDeadline returns the zero time if ctx has no flush deadline.
-func getFlushDeadline(ctx context.Context) time.Time {
-	deadline, _ := ctx.Value(flushDeadlineKey{}).(time.Time)
-	return deadline
+func newFlushLimits(start time.Time, window timeline.Range) flushLimits {
+	return flushLimits{start.Add(maxFlushWait), window.End + int64(maxFlushWait)}
+}
+
+type flushLimitsKey struct{}
+
+// withFlushLimits returns a context under which a waitingSource waits within limits.
+func withFlushLimits(ctx context.Context, limits flushLimits) context.Context {
+	return context.WithValue(ctx, flushLimitsKey{}, limits)
+}
+
+func getFlushLimits(ctx context.Context) flushLimits {
+	limits, _ := ctx.Value(flushLimitsKey{}).(flushLimits)
+	return limits
+}
+
+func (l flushLimits) allowsWait(span timeline.Range, delay time.Duration) bool {
+	return span.Start < l.horizon && delay <= time.Until(l.deadline)
+}
+
+// avoidsWaiting is the AvoidsWaiting of query.SessionOptions.
+func (l flushLimits) avoidsWaiting(tile timeline.Tile) bool {
+	return time.Since(time.Unix(0, tile.Range().End)).Abs() < maxFlushLag && !l.allowsWait(tile.Range(), 0)
 }
 
 // waitingSource waits for a range that is so recent that its agent is about to flush it. Waiting in the
@@ -44,7 +64,7 @@ func (s waitingSource) ReadWindow(ctx context.Context, host string, span timelin
 		}
 		age := time.Since(end)
 		delay := minPollInterval + max(-age, age/8)
-		if age+delay > maxFlushLag || delay > time.Until(getFlushDeadline(ctx)) {
+		if age+delay > maxFlushLag || !getFlushLimits(ctx).allowsWait(span, delay) {
 			return window, nil
 		}
 		if !wait.Sleep(ctx, delay) {

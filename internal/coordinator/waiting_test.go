@@ -40,7 +40,7 @@ func TestReadWaitsOnlyForAnImminentFlush(t *testing.T) {
 			start := time.Now()
 			source := waitingSource{lateSource{start.Add(test.flushTime)}}
 			span := timeline.Range{End: start.Add(test.rangeEnd).UnixNano()}
-			window, err := source.ReadWindow(withFlushDeadline(t.Context(), start.Add(maxFlushWait)), "host", span)
+			window, err := source.ReadWindow(withFlushLimits(t.Context(), newFlushLimits(start, span)), "host", span)
 			if err != nil || (len(window.Missing) == 0) != test.expectsData || time.Since(start) > test.maxWait {
 				t.Errorf("%s: missing %v and error %v after %s", name, window.Missing, err, time.Since(start))
 			}
@@ -72,6 +72,8 @@ func TestAdmissionQueuesThenRefuses(t *testing.T) {
 		synctest.Wait()
 		expectRefusal(0)
 		queued.Wait()
+		expectRefusal(0)
+		time.Sleep(sheddingDuration)
 		time.AfterFunc(time.Second, release)
 		if _, err := gate.admitQuery(t.Context(), 1e9, 1); err != nil {
 			t.Errorf("after a release: %v", err)

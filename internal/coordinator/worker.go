@@ -57,7 +57,7 @@ func (c *Coordinator) newWorker(ctx context.Context, encodedHeader []byte) (disp
 	if err := json.Unmarshal(encodedHeader, &header); err != nil {
 		return nil, fmt.Errorf("decode batch header: %w", err)
 	}
-	ctx = withFlushDeadline(ctx, time.Now().Add(min(header.FlushWait, maxFlushWait)))
+	ctx = withFlushLimits(ctx, flushLimits{time.Now().Add(min(header.FlushWait, maxFlushWait)), header.FlushHorizon})
 	if err := c.node.WaitForCatalog(ctx, header.CatalogIndex); err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (c *Coordinator) newWorker(ctx context.Context, encodedHeader []byte) (disp
 		return nil, fmt.Errorf("this collector computes model version %s, not %q", engine.ModelVersion(), header.ModelVersion)
 	}
 	getPlan := sync.OnceValues(func() (*query.Plan, error) { return engine.CompileQuery(header.Query) })
-	return (&worker{c.newExecutor(ctx, engine, header.Query), ctx, getPlan}).runTask, nil
+	return (&worker{c.newExecutor(ctx, engine, header.Query, header.AttemptID), ctx, getPlan}).runTask, nil
 }
 
 func (w *worker) runTask(request []byte) ([]byte, error) {

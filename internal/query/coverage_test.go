@@ -69,7 +69,7 @@ func explainInGeneration(t *testing.T, engine *query.Engine, request trace.Query
 	if err != nil {
 		t.Fatal(err)
 	}
-	answer, err := engine.ExecutePlan(t.Context(), plan, engine.NewSession(query.SessionOptions{CoverageGeneration: generation}))
+	answer, err := engine.ExecutePlan(t.Context(), plan, engine.NewSession(query.SessionOptions{Snapshot: query.NewSnapshot(generation)}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"kilntrace/internal/capture"
@@ -82,6 +83,9 @@ func (e *Engine) Explain(ctx context.Context, query trace.Query) (*trace.Answer,
 	return answer, nil
 }
 
+// ErrCoverageChanged says that the hosts of a partial answer were read at different times, and disagree.
+var ErrCoverageChanged = Refusef("coverage changed during the query; repeat it")
+
 // ConvertRefusal returns a refused answer if err is a Refusal, and otherwise err.
 func ConvertRefusal(modelVersion string, err error) (*trace.Answer, error) {
 	refusal, found := errors.AsType[*Refusal](err)
@@ -118,7 +122,7 @@ func (e *Engine) ExecutePlan(ctx context.Context, plan *Plan, executor Executor)
 	answer := newAnswer(e.version, traces, missing)
 	if err := e.checker.CheckAnswer(answer); err != nil {
 		if slices.ContainsFunc(missing, isTransient) {
-			return nil, Refusef("coverage changed during the query; repeat it (%v)", err)
+			return nil, fmt.Errorf("%w: %w", ErrCoverageChanged, err)
 		}
 		return nil, err
 	}

@@ -68,6 +68,9 @@ func (e *Engine) PlanQuery(query trace.Query, maxTileCount int64) (*Plan, error)
 	return plan, nil
 }
 
+// Window returns the range in which the plan selects messages.
+func (p *Plan) Window() timeline.Range { return p.window }
+
 // CountTiles returns the number of tiles that the plan scans, over all its hosts.
 func (p *Plan) CountTiles() int64 {
 	return int64(len(p.hosts)) * int64(timeline.TileAt(p.window.End-1)-timeline.TileAt(p.window.Start)+1)

@@ -61,11 +61,11 @@ func (t *solvedTile) ListMissing() []timeline.Missing {
 
 func (r *hostReader) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
 	key := resultKey{r.engine, observe.Key{Host: r.host, Tile: tile}, true}
-	result, err := r.loadResult(key, func(observe.Store) (observe.Result, error) { return r.solveTile(r.host, tile) })
+	result, err := r.loadResult(key, func(inner observe.Store) (observe.Result, error) { return inner.(store).solveTile(r.host, tile) })
 	if err != nil {
 		return nil, err
 	}
-	solved := result.(*solvedTile)
+	solved := result.value.(*solvedTile)
 	r.addMissing(solved.missing, false)
 	r.addMissing(solved.optionalMissing, true)
 	return solved.Solution, nil

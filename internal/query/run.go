@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/infer"
+	"kilntrace/internal/panics"
 	"kilntrace/internal/stitch"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
@@ -16,8 +17,9 @@ import (
 const lossRadius = int64(10 * time.Millisecond)
 
 // FindRun implements Executor.
-func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
-	reader := &hostReader{store: store{s, ctx}, host: probe.Host}
+func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Match, err error) {
+	defer panics.Recover(&err)
+	reader := &hostReader{store: s.bindContext(ctx), host: probe.Host}
 	event, err := reader.findEvent(probe, false)
 	if err != nil {
 		return stitch.Match{}, err

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/panics"
 	"kilntrace/internal/stitch"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
@@ -23,8 +24,9 @@ type Selection struct {
 }
 
 // SelectMessages implements Executor.
-func (s *Session) SelectMessages(ctx context.Context, request SelectRequest) (Selection, error) {
-	reader := &hostReader{store: store{s, ctx}, host: request.Host}
+func (s *Session) SelectMessages(ctx context.Context, request SelectRequest) (_ Selection, err error) {
+	defer panics.Recover(&err)
+	reader := &hostReader{store: s.bindContext(ctx), host: request.Host}
 	var probes []stitch.Probe
 	for tile := timeline.TileAt(request.Range.Start); tile.Range().Start < request.Range.End; tile++ {
 		if possible, err := reader.screenTile(request, tile); err != nil {

@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,6 +10,7 @@ import (
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/observe"
+	"kilntrace/internal/panics"
 	"kilntrace/internal/timeline"
 )
 
@@ -24,12 +24,15 @@ type resultKey struct {
 	solved bool // a solvedTile, rather than a stage of package observe
 }
 
-// cachedResult is a derived tile that depends on no transient absence of coverage.
+// cachedResult is a derived tile.
 type cachedResult struct {
-	value observe.Result
-	size  int
+	value  observe.Result
+	size   int
+	inputs inputTiles
 	// complete says that value depends on no absent coverage. Otherwise it is valid only in generation.
-	complete   bool
+	complete bool
+	// transient says that some of that coverage can still arrive, so value is valid only in one Snapshot.
+	transient  bool
 	generation uint64
 }
 
@@ -37,18 +40,19 @@ func (r cachedResult) Size() int { return r.size }
 
 // SessionOptions configures a Session. The zero value suits capture files.
 type SessionOptions struct {
-	// CoverageGeneration must change whenever a timeline.NotCaptured range may have gained data.
-	CoverageGeneration uint64
+	// Snapshot is shared by the Sessions that work for one query in this process. The default is a new one.
+	Snapshot *Snapshot
 	// Peers reads the packets of other hosts, for recovery. If it is nil, the Session reads them itself.
 	Peers Executor
+	// AvoidsWaiting reports whether another query's computation of tile may wait for coverage for which this
+	// query must not. The Session then computes the tile itself. If it is nil, the Session always waits.
+	AvoidsWaiting func(tile timeline.Tile) bool
 }
 
-// Session is the Executor that runs in this process, for one query. A result that depends on coverage
-// which can still arrive stays in the Session, and never enters the shared cache.
+// Session is the Executor that runs in this process, for one query.
 type Session struct {
 	engine *Engine
 	SessionOptions
-	transient sync.Map // from resultKey to cachedResult
 }
 
 // NewSession returns a Session of e.
@@ -57,22 +61,28 @@ func (e *Engine) NewSession(options SessionOptions) *Session {
 	if session.Peers == nil {
 		session.Peers = session
 	}
+	if session.Snapshot == nil {
+		session.Snapshot = NewSnapshot(0)
+	}
 	return session
 }
 
 // ReadExchange implements Executor.
 func (s *Session) ReadExchange(ctx context.Context, request observe.ExchangeRequest) (*decode.Packets, error) {
-	return s.engine.observer.ReadExchange(store{s, ctx}, request)
+	return s.engine.observer.ReadExchange(s.bindContext(ctx), request)
 }
 
 // NewStore returns the session's cached tiles, for the functions of package observe.
-func (s *Session) NewStore(ctx context.Context) observe.Store { return store{s, ctx} }
+func (s *Session) NewStore(ctx context.Context) observe.Store { return s.bindContext(ctx) }
 
 // store is a Session bound to a context. It implements observe.Store.
 type store struct {
 	*Session
-	ctx context.Context
+	ctx    context.Context
+	inputs *inputRecorder // nil outside the computation of a cached result
 }
+
+func (s *Session) bindContext(ctx context.Context) store { return store{Session: s, ctx: ctx} }
 
 func (s store) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (capture.Window, error) {
 	return s.engine.source.ReadWindow(s.ctx, s.engine.model.Deployment.Hosts[host].Name, tile.Range())
@@ -84,32 +94,65 @@ func (s store) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Pack
 	})
 }
 
-func (s store) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
-	return s.loadResult(resultKey{engine: s.engine, Key: key}, compute)
+func (s store) Memoize(key observe.Key, compute computeFunc) (observe.Result, error) {
+	result, err := s.loadResult(resultKey{engine: s.engine, Key: key}, compute)
+	if s.inputs != nil {
+		s.inputs.addInput(key, result.inputs)
+	}
+	return result.value, err
 }
 
-func (s store) loadResult(key resultKey, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
-	isValid := func(result cachedResult) bool { return result.complete || result.generation == s.CoverageGeneration }
-	result, err := s.engine.resources.cache.Load(s.ctx, key, isValid, func() (cachedResult, bool, error) {
-		if result, found := s.transient.Load(key); found {
-			return result.(cachedResult), false, nil
-		}
-		if err := context.Cause(s.ctx); err != nil {
-			return cachedResult{}, false, err
-		}
-		value, err := compute(s)
-		if err != nil {
-			return cachedResult{}, false, err
-		}
-		missing := value.ListMissing()
-		result := cachedResult{value, value.Size() + resultOverhead, len(missing) == 0, s.CoverageGeneration}
-		if slices.ContainsFunc(missing, isTransient) {
-			s.transient.Store(key, result)
-			return result, false, nil
-		}
-		return result, true, nil
-	})
-	return result.value, err
+type computeFunc = func(observe.Store) (observe.Result, error)
+
+// loadResult returns the version of key that belongs to the session's Snapshot.
+func (s store) loadResult(key resultKey, compute computeFunc) (result cachedResult, err error) {
+	if result, found := s.Snapshot.findPinned(key); found {
+		return result, nil
+	}
+	shared := s.engine.resources.cache
+	isValid := func(result cachedResult) bool { return s.Snapshot.acceptsResult(key.Host, result) }
+	if result, found := shared.Get(key, isValid); found {
+		s.Snapshot.recordResult(key, result)
+		return result, nil
+	}
+	unlock, err := s.Snapshot.lockKey(s.ctx, key)
+	if err != nil {
+		return result, err
+	}
+	defer unlock()
+	if result, found := s.Snapshot.findPinned(key); found {
+		return result, nil
+	}
+	computeShared := func() (cachedResult, bool, error) {
+		result, err := s.computeResult(compute)
+		return result, !result.transient, err
+	}
+	if _, found := shared.Get(key, isValid); !found && s.AvoidsWaiting != nil && s.AvoidsWaiting(key.Tile) {
+		result, err = shared.Compute(key, computeShared)
+	} else {
+		result, err = shared.Load(s.ctx, key, isValid, computeShared)
+	}
+	if err == nil {
+		s.Snapshot.recordResult(key, result)
+	}
+	return result, err
+}
+
+func (s store) computeResult(compute computeFunc) (_ cachedResult, err error) {
+	defer panics.Recover(&err)
+	if err := context.Cause(s.ctx); err != nil {
+		return cachedResult{}, err
+	}
+	s.inputs = &inputRecorder{}
+	value, err := compute(s)
+	if err != nil {
+		return cachedResult{}, err
+	}
+	missing := value.ListMissing()
+	return cachedResult{
+		value: value, size: value.Size() + resultOverhead, inputs: s.inputs.tiles,
+		complete: len(missing) == 0, transient: slices.ContainsFunc(missing, isTransient), generation: s.Snapshot.generation,
+	}, nil
 }
 
 // mapConcurrently returns the results of transform for all inputs, or one of its errors.

@@ -43,11 +43,14 @@ func (n *node) getPropagated(root *vertex) *node {
 	return n.sender.vertex.ends[n.sender.Cause].node
 }
 
-// listPropagation returns the failures from n back to the one in which it originates.
+// listPropagation returns the failures from n, which is one, back to the one in which it originates.
 func (t *tree) listPropagation(n *node) []*node {
 	var chain []*node
 	for ; n != nil && len(chain) < len(t.nodes); n = n.getPropagated(t.root) {
 		chain = append(chain, n)
+	}
+	for !chain[len(chain)-1].isFailure() { // absent coverage can leave a call's outcome unknown
+		chain = chain[:len(chain)-1]
 	}
 	return chain
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kilntrace/internal/panics"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/trace"
 	"kilntrace/internal/wire"
@@ -57,15 +58,19 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	roots := s.listRoots()
 	traces, missing := make([]trace.Trace, len(roots)), make([][]timeline.Missing, len(roots))
 	workerCount := min(len(roots), runtime.GOMAXPROCS(0))
-	var workers sync.WaitGroup
+	var workers errgroup.Group
 	for worker := range workerCount {
-		workers.Go(func() {
+		workers.Go(func() (err error) {
+			defer panics.Recover(&err)
 			for index := worker; index < len(roots); index += workerCount {
 				traces[index], missing[index] = buildTrace(s.site, roots[index])
 			}
+			return nil
 		})
 	}
-	workers.Wait()
+	if err := workers.Wait(); err != nil {
+		return nil, nil, err
+	}
 	traces = slices.DeleteFunc(traces, func(built trace.Trace) bool { return built.ID == "" })
 	return traces, timeline.NormalizeMissing(slices.Concat(append(missing, s.missing)...)), nil
 }
@@ -90,7 +95,8 @@ func (s *Stitcher) listRoots() []*vertex {
 
 // startLookup finds the opposite end of origin in the background. origin is nil for a selected message.
 func (s *Stitcher) startLookup(probe Probe, origin *end) {
-	s.lookups.Go(func() error {
+	s.lookups.Go(func() (err error) {
+		defer panics.Recover(&err)
 		if err := s.ctx.Err(); err != nil {
 			return err
 		}

@@ -1,0 +1,22 @@
+// Package panics turns a panic into an error, so that a defect which one request meets ends only that request.
+package panics
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// Error is a recovered panic.
+type Error struct {
+	Value any
+	Stack string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("internal error: %v\n%s", e.Value, e.Stack) }
+
+// Recover sets *err to an *Error if the function that defers it panics.
+func Recover(err *error) {
+	if value := recover(); value != nil {
+		*err = &Error{value, string(debug.Stack())}
+	}
+}
