@@ -59,7 +59,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.bufferSize, "buffer-size", "16MiB", "`SIZE` of the kernel's packet ring")
 	flags.StringVar(&options.uploadRate, "upload-rate", "", "limit of the uploaded `SIZE` per second; 0 is unlimited (default: 10MB, or 0 with --read)")
 	flags.DurationVar(&options.flushTimeout, "flush-timeout", 3*time.Second, "how long to continue uploading after SIGINT or SIGTERM")
-	flags.DurationVar(&options.connectTimeout, "connect-timeout", time.Minute, "with --read, fail if no collector has ever responded after this long; 0 waits forever")
+	flags.DurationVar(&options.connectTimeout, "connect-timeout", 0, "with --read, fail if no collector has ever responded after this long (default: no limit)")
 	flags.StringVar(&options.metricsAddress, "metrics-listen", "", "loopback `ADDRESS` at which to serve Prometheus metrics")
 	options.log.register(command)
 	addCredentialsFlag(command, &options.credentialsPath)

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -177,7 +178,7 @@ func (i *importer) attemptUpload(ctx context.Context, segments [][]byte) (pendin
 		i.hasResponse.Store(true)
 	}
 	if !i.hasResponse.Load() && i.ConnectTimeout > 0 && time.Since(i.startTime) > i.ConnectTimeout {
-		return nil, input.Errorf("no collector responded within %s: %w", i.ConnectTimeout, err)
+		return nil, fmt.Errorf("no collector responded within %s: %w", i.ConnectTimeout, err)
 	}
 	return pending, nil
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -64,7 +65,7 @@ func TestImportFailsIfNoCollectorEverResponds(t *testing.T) {
 	uploader := &fakeUploader{}
 	uploader.isDown.Store(true)
 	err := Import(t.Context(), openRecording(t, 30), ImportConfig{Config: Config{Host: "a", Uploader: uploader}, ConnectTimeout: time.Millisecond})
-	if !input.IsError(err) || !strings.Contains(err.Error(), errUnreachable.Error()) {
-		t.Errorf("error is %v, expected an input error with the cause", err)
+	if input.IsError(err) || !errors.Is(err, errUnreachable) {
+		t.Errorf("error is %v, expected the cause and no input error", err)
 	}
 }

@@ -130,14 +130,14 @@ func (c *Catalog) Run(ctx context.Context) error {
 	if node := c.raft.Load(); node != nil {
 		err = errors.Join(err, node.Shutdown().Error())
 	}
-	c.log.markCommitted(c.GetState().Index)
+	_ = c.log.markCommitted(c.GetState().Index) // without the mark, the next start learns the index from the others
 	return errors.Join(err, c.log.file.Close())
 }
 
 func (c *Catalog) runRaft(ctx context.Context) error {
 	err := c.runVoteGuard(ctx)
 	for err == nil && wait.Sleep(ctx, idleInterval) {
-		c.log.markCommitted(c.GetState().Index)
+		_ = c.log.markCommitted(c.GetState().Index) // after an error, the next iteration tries again
 		if c.isOnlyPeerReplaced(ctx) {
 			err = c.restartAsOnlyVoter()
 		}
@@ -175,6 +175,11 @@ func (c *Catalog) GetState() *State {
 		return c.machine.advance(node.AppliedIndex()) // Raft does not pass its own entries to the state machine
 	}
 	return c.machine.state.Load()
+}
+
+// PersistState returns nil once a restart from this disk begins with the local state or a later one.
+func (c *Catalog) PersistState() error {
+	return errors.Join(c.log.markCommitted(c.GetState().Index), c.log.file.Sync())
 }
 
 // IsLeader reports whether this replica believes that it is the Raft leader.

@@ -101,7 +101,7 @@ func (s *logStore) apply(record logRecord) error {
 	return nil
 }
 
-// write appends record and applies it. Only a commit mark, whose loss is harmless, skips the fsync.
+// write appends record and applies it. Only a commit mark skips the fsync.
 func (s *logStore) write(record logRecord) error {
 	payload, err := json.Marshal(record)
 	if err != nil {
@@ -130,13 +130,14 @@ func (s *logStore) write(record logRecord) error {
 
 // markCommitted records that index is committed. After a restart without a majority, the replica
 // then still knows the roster and the registered epochs, so that ingest continues.
-func (s *logStore) markCommitted(index uint64) {
+func (s *logStore) markCommitted(index uint64) error {
 	s.mutex.Lock()
 	isMarked := index <= s.committed
 	s.mutex.Unlock()
-	if !isMarked {
-		_ = s.write(logRecord{Committed: index}) // after an error, the next call tries again
+	if isMarked {
+		return nil
 	}
+	return s.write(logRecord{Committed: index})
 }
 
 func (s *logStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }

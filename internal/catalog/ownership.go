@@ -11,9 +11,10 @@ import (
 
 // Host says which epoch owns each instant of one host. Readers use only the owner's segments.
 //
-// An instant changes owner only if its owner has stored nothing that ends after it, so no reader
-// has seen data for it. A takeover establishes that in three steps: Fence stops the host's uploads,
-// the claimant collects the watermarks of the current owners, and Claim takes what lies above them.
+// An instant changes owner only if at most one collector holds a segment of its owner that ends after
+// it. Readers require two, so none has seen data for it. A takeover establishes that in three steps:
+// Fence stops the host's uploads, the claimant collects the watermarks of the current owners, and
+// Claim takes what lies above them.
 type Host struct {
 	Version uint64 // the index of the last change
 	Fenced  bool   // a takeover is in progress; any claim ends it

@@ -14,3 +14,12 @@ var RankWriteTargets = (*Node).rankWriteTargets
 
 // OccupyBacklogBudget charges as many bytes to the uploads in progress as backlog may use.
 func (n *Node) OccupyBacklogBudget() { n.ingest.uploads.used.Add(maxUploadBytes / 2) }
+
+// StoreOnlyCopy stores a segment on n alone, like an upload whose other writes failed.
+func (n *Node) StoreOnlyCopy(data []byte) error {
+	parsed, err := parseSegment(data, n.getReceiptTime())
+	if err == nil {
+		_, err = n.storeSegments([]parsedSegment{parsed}, true)
+	}
+	return err
+}

@@ -60,22 +60,23 @@ type Config struct {
 
 // Node is a collector. Its methods are safe for concurrent use.
 type Node struct {
-	config      Config
-	logger      *slog.Logger
-	incarnation string // differs after every start, since the disk may have been replaced
-	listener    net.Listener
-	lockFile    *os.File
-	mux         *http.ServeMux
-	clients     peerClients
-	store       *store.Store
-	catalog     *catalog.Catalog
-	metrics     *metrics
-	peers       peerTable
-	ingest      ingestState
-	repair      repairQueue
-	poller      watermarkPoller
-	models      modelCache
-	observers   []func(segment.Header, bool)
+	config        Config
+	logger        *slog.Logger
+	incarnation   string // differs after every start, since the disk may have been replaced
+	listener      net.Listener
+	lockFile      *os.File
+	mux           *http.ServeMux
+	clients       peerClients
+	store         *store.Store
+	catalog       *catalog.Catalog
+	metrics       *metrics
+	peers         peerTable
+	ingest        ingestState
+	repair        repairQueue
+	poller        watermarkPoller
+	confirmations confirmationState
+	models        modelCache
+	observers     []func(segment.Header, bool)
 }
 
 // peerClients have separate connections, so that queries delay neither heartbeats nor replication.

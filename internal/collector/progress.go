@@ -61,10 +61,14 @@ func (n *Node) getLocalProgress(ctx context.Context, request progressRequest) ([
 		if err := n.WaitForCatalog(ctx, request.FenceIndex); err != nil {
 			return nil, err
 		}
+		// A restart must not lift the fence, or the previous epoch could be acknowledged above its watermark.
+		if err := n.catalog.PersistState(); err != nil {
+			return nil, err
+		}
 	}
 	progress := make([]epochProgress, len(request.Epochs))
 	for i, key := range request.Epochs {
-		progress[i].Watermark = n.readWatermark(key, request.FenceIndex != 0)
+		progress[i].Watermark = n.readWatermark(key, request.FenceIndex)
 		if report, found := n.ingest.getReport(key); found {
 			progress[i].Report, progress[i].ReportAge = &report.AgentReport, time.Since(report.receivedAt)
 		}
@@ -72,10 +76,11 @@ func (n *Node) getLocalProgress(ctx context.Context, request progressRequest) ([
 	return progress, nil
 }
 
-func (n *Node) readWatermark(key store.EpochKey, waitForWrites bool) store.Watermark {
-	if lock := n.ingest.getHostLock(key.Host); waitForWrites {
-		lock.Lock()
+func (n *Node) readWatermark(key store.EpochKey, fenceIndex uint64) store.Watermark {
+	if lock := n.ingest.getHostLock(key.Host); fenceIndex != 0 {
+		lock.Lock() // waits for the writes in progress
 		defer lock.Unlock()
+		n.confirmations.recordFencedEnd(key, fenceIndex, n.store.GetWatermark(key).End)
 	}
 	return n.store.GetWatermark(key)
 }

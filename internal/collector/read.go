@@ -9,6 +9,7 @@ import (
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/capture"
+	"kilntrace/internal/catalog"
 	"kilntrace/internal/hedge"
 	"kilntrace/internal/input"
 	"kilntrace/internal/placement"
@@ -35,8 +36,7 @@ func (n *Node) ReadWindow(ctx context.Context, host string, span timeline.Range)
 	return window.Decode()
 }
 
-// readEncodedWindow reads from this collector, then from those that are up. It tries those that
-// seem down only before it would report a range as unavailable.
+// readEncodedWindow returns only confirmed ranges, whose content no takeover can change.
 func (n *Node) readEncodedWindow(ctx context.Context, host string, span timeline.Range) (api.EncodedWindow, error) {
 	if !n.catalog.HasJoined() {
 		return api.EncodedWindow{}, errNotJoined
@@ -44,19 +44,32 @@ func (n *Node) readEncodedWindow(ctx context.Context, host string, span timeline
 	if err := checkReadLength(span); err != nil {
 		return api.EncodedWindow{}, err
 	}
-	state := n.catalog.GetState()
-	builder := newWindowBuilder(host, span, state.Hosts[host].ClipSpans(span), len(state.Roster.Members))
-	if !builder.isComplete() {
-		response, err := n.readLocalSegments(ctx, builder.getRequest())
-		if err := builder.add(response, err); err != nil {
+	for {
+		state := n.catalog.GetState()
+		builder := newWindowBuilder(host, span, state.Hosts[host].ClipSpans(span), len(state.Roster.Members))
+		if err := n.collectSegments(ctx, state, builder); err != nil {
 			return api.EncodedWindow{}, err
+		}
+		laterVersion := n.confirmWindow(ctx, state, builder)
+		if laterVersion == 0 || n.WaitForCatalog(ctx, laterVersion) != nil {
+			return builder.build(), ctx.Err()
+		}
+	}
+}
+
+// collectSegments reads from this collector, then from those that are up. It tries those that
+// seem down only before it would report a range as unavailable.
+func (n *Node) collectSegments(ctx context.Context, state *catalog.State, builder *windowBuilder) error {
+	if !builder.isComplete() {
+		if err := builder.add(n.readLocalSegments(ctx, builder.getRequest())); err != nil {
+			return err
 		}
 	}
 	if builder.isComplete() || n.concludeNotFlushed(ctx, builder) {
-		return builder.build(), nil
+		return nil
 	}
 	var up, down []api.Member
-	for _, member := range placement.Rank(state.Roster.Members, host, placement.SlotAt(builder.getRequest().span.Start)) {
+	for _, member := range placement.Rank(state.Roster.Members, builder.host, placement.SlotAt(builder.getRequest().span.Start)) {
 		switch peer := n.peers.get(member.ID); {
 		case member.ID == n.Self().ID:
 		case !peer.isDown():
@@ -69,7 +82,7 @@ func (n *Node) readEncodedWindow(ctx context.Context, host string, span timeline
 	if err == nil && slices.ContainsFunc(builder.listMissing(), func(missing timeline.Missing) bool { return missing.Reason == timeline.Unavailable }) {
 		err = n.readFromPeers(ctx, down, builder)
 	}
-	return builder.build(), err
+	return err
 }
 
 // readFromPeers asks the first of members, and all the others if it is slow or lacks a part.

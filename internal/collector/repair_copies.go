@@ -146,19 +146,22 @@ func (n *Node) sendCopies(ctx context.Context, member api.Member, keys []store.K
 			entries = append(entries, entry)
 		}
 	}
-	return n.readBatches(entries, func(records []store.Record) error {
-		frames := make([][]byte, len(records))
-		for i, record := range records {
-			frames[i] = append(binary.LittleEndian.AppendUint32(nil, record.ReceivedAt), record.Data...)
-		}
-		ctx, cancel := n.bindToPeer(ctx, member, repairTimeout)
-		defer cancel()
-		_, err := n.PeerClient(member).Call(ctx, http.MethodPost, repairPath, api.EncodeFrames(frames))
-		if err == nil {
-			n.metrics.repairedSegments.Add(float64(len(records)))
-		}
-		return err
-	})
+	return n.readBatches(entries, func(records []store.Record) error { return n.sendRecords(ctx, member, records) })
+}
+
+// sendRecords stores the Data of records on member, with their times of receipt.
+func (n *Node) sendRecords(ctx context.Context, member api.Member, records []store.Record) error {
+	frames := make([][]byte, len(records))
+	for i, record := range records {
+		frames[i] = append(binary.LittleEndian.AppendUint32(nil, record.ReceivedAt), record.Data...)
+	}
+	ctx, cancel := n.bindToPeer(ctx, member, repairTimeout)
+	defer cancel()
+	_, err := n.PeerClient(member).Call(ctx, http.MethodPost, repairPath, api.EncodeFrames(frames))
+	if err == nil {
+		n.metrics.repairedSegments.Add(float64(len(records)))
+	}
+	return err
 }
 
 func (n *Node) serveRepair(w http.ResponseWriter, r *http.Request) error {

@@ -147,7 +147,7 @@ func (n *Node) storeUpload(upload api.Upload, segments []parsedSegment, isFirst 
 	defer lock.RUnlock()
 	if host := n.catalog.GetState().Hosts[upload.Epoch.Host]; host.Version > upload.HostVersion {
 		for _, parsed := range segments {
-			if host.Fenced || host.GetOwnership(key.Epoch, parsed.Range).Contested {
+			if ownership := host.GetOwnership(key.Epoch, parsed.Range); host.Fenced || ownership.Contested || !ownership.Owned {
 				return nil, api.Errorf(http.StatusServiceUnavailable, "another epoch is taking over host %q", upload.Epoch.Host)
 			}
 		}

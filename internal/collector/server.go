@@ -21,6 +21,7 @@ const (
 	heartbeatPath = "/peer/v1/heartbeat"
 	replicatePath = "/peer/v1/replicate"
 	progressPath  = "/peer/v1/progress"
+	confirmPath   = "/peer/v1/confirm"
 	coveragePath  = "/peer/v1/coverage"
 	findPath      = "/peer/v1/find"
 	repairPath    = "/peer/v1/repair"
@@ -55,6 +56,7 @@ func (n *Node) registerRoutes() {
 			"GET " + heartbeatPath:  n.serveHeartbeat,
 			"POST " + replicatePath: n.serveReplica,
 			"POST " + progressPath:  n.serveProgress,
+			"POST " + confirmPath:   n.serveConfirm,
 			"POST " + coveragePath:  n.serveCoverage,
 			"POST " + findPath:      n.serveFind,
 			"POST " + repairPath:    n.serveRepair,

@@ -71,8 +71,7 @@ func (n *Node) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 	if holder, found := getHolder(r); found && holder.Name != upload.Epoch.Host {
 		return api.Errorf(http.StatusForbidden, "the credentials of agent %q may not upload as host %q", holder.Name, upload.Epoch.Host)
 	}
-	_, now := findMedians(n.listClocks())
-	upload.ReceivedAt = now.Unix() + 1
+	upload.ReceivedAt = n.getReceiptTime()
 	return admitFrames(w, r, &n.ingest.uploads, upload.Report.Backlog, func(body []byte, frames [][]byte) error {
 		segments, err := parseSegments(upload, frames)
 		if err != nil {
@@ -87,6 +86,12 @@ func (n *Node) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 		}
 		return err
 	})
+}
+
+// getReceiptTime returns the Unix second from which the retention of a new segment counts.
+func (n *Node) getReceiptTime() int64 {
+	_, now := findMedians(n.listClocks())
+	return now.Unix() + 1
 }
 
 // checkContent decodes each segment, so that nothing is acknowledged that a query could not read.
@@ -138,6 +143,7 @@ func (n *Node) ingestSegments(ctx context.Context, upload api.Upload, segments [
 	}
 	for i, outcome := range replicated {
 		outcomes[acceptedIndexes[i]] = outcome
+		n.confirmations.raiseConfirmedEnd(store.EpochKey{Host: accepted[i].Host, Epoch: accepted[i].Epoch}, accepted[i].End)
 	}
 	n.metrics.countOutcomes(segments, outcomes)
 	return outcomes, n.endEpoch(ctx, upload.Epoch, host, segments)

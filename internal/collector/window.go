@@ -22,6 +22,7 @@ type windowBuilder struct {
 	owners      []catalog.Span
 	remaining   [][]timeline.Range // by owner: what no response has covered yet
 	progress    []epochProgress    // by owner
+	lastPieces  []api.Piece        // by owner: the piece that ends last, if any
 	uncovered   []timeline.Range
 	memberCount int
 	silentCount int // collectors that have not responded
@@ -31,6 +32,7 @@ type windowBuilder struct {
 
 func newWindowBuilder(host string, span timeline.Range, owners []catalog.Span, collectorCount int) *windowBuilder {
 	b := &windowBuilder{host: host, owners: owners, progress: make([]epochProgress, len(owners)), memberCount: collectorCount, silentCount: collectorCount}
+	b.lastPieces = make([]api.Piece, len(owners))
 	for _, owner := range owners {
 		b.remaining = append(b.remaining, []timeline.Range{owner.Range})
 	}
@@ -90,7 +92,7 @@ func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
 			case header.Uncovered:
 				b.uncovered = timeline.MergeRanges(append(b.uncovered, part))
 			default:
-				b.window.Pieces = append(b.window.Pieces, api.Piece{Range: part, Segment: len(b.window.Segments)})
+				b.addPiece(i, api.Piece{Range: part, Segment: len(b.window.Segments)})
 			}
 		}
 		if !header.Uncovered {
@@ -100,6 +102,24 @@ func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
 	if len(b.window.Pieces) > pieceCount {
 		b.window.Segments, b.size = append(b.window.Segments, data), b.size+len(data)
 	}
+}
+
+func (b *windowBuilder) addPiece(ownerIndex int, piece api.Piece) {
+	b.window.Pieces = append(b.window.Pieces, piece)
+	if piece.End > b.lastPieces[ownerIndex].End {
+		b.lastPieces[ownerIndex] = piece
+	}
+}
+
+// withholdPieces reports an owner's pieces that end after confirmedEnd as unavailable.
+func (b *windowBuilder) withholdPieces(ownerIndex int, confirmedEnd int64) {
+	b.window.Pieces = slices.DeleteFunc(b.window.Pieces, func(piece api.Piece) bool {
+		isWithheld := piece.End > confirmedEnd && piece.Overlaps(b.owners[ownerIndex].Range)
+		if isWithheld {
+			b.window.Missing = append(b.window.Missing, timeline.Missing{Host: b.host, Range: piece.Range, Reason: timeline.Unavailable})
+		}
+		return isWithheld
+	})
 }
 
 func (b *windowBuilder) listMissing() []timeline.Missing {
