@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/capture"
+	"kilntrace/internal/heap"
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
 	"kilntrace/internal/query"
@@ -49,6 +50,7 @@ type fileSource struct {
 }
 
 func (f *fileFlags) open() (*fileSource, error) {
+	heap.Tune(heap.Budget{Minimum: 256 << 20, Maximum: query.DefaultCacheSize * 3 / 2})
 	if f.modelPath == "" || f.capturesPath == "" {
 		return nil, input.Errorf("--model and --captures are both required")
 	}

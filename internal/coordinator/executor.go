@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"kilntrace/internal/decode"
@@ -11,6 +12,7 @@ import (
 	"kilntrace/internal/observe"
 	"kilntrace/internal/query"
 	"kilntrace/internal/stitch"
+	"kilntrace/internal/timeline"
 	"kilntrace/internal/trace"
 )
 
@@ -56,8 +58,18 @@ func (c *Coordinator) findSnapshot(attemptID uint64) *query.Snapshot {
 	return snapshot.(*query.Snapshot)
 }
 
+// runTask runs task on its owner. If that finds a range unavailable, the owner itself may be cut off from
+// the copies, so this collector tries too.
+func runTask[Result any](ctx context.Context, router *dispatch.Router, listMissing func(Result) []timeline.Missing, task dispatch.Task[Result]) (Result, error) {
+	result, err := dispatch.Run(ctx, router, task)
+	if err == nil && slices.ContainsFunc(listMissing(result), func(missing timeline.Missing) bool { return missing.Reason == timeline.Unavailable }) {
+		return task.RunLocally()
+	}
+	return result, err
+}
+
 func (e *executor) SelectMessages(ctx context.Context, request query.SelectRequest) (query.Selection, error) {
-	return dispatch.Run(ctx, e.router, dispatch.Task[query.Selection]{
+	return runTask(ctx, e.router, func(s query.Selection) []timeline.Missing { return s.Missing }, dispatch.Task[query.Selection]{
 		Host: e.site.Hosts[request.Host].Name, Time: request.Range.Start,
 		Request:      encode(&task{kind: selectTask, selection: request}, (*codec).codeTask),
 		DecodeResult: newDecoder((*codec).codeSelection),
@@ -66,7 +78,7 @@ func (e *executor) SelectMessages(ctx context.Context, request query.SelectReque
 }
 
 func (e *executor) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
-	return dispatch.Run(ctx, e.router, dispatch.Task[stitch.Match]{
+	return runTask(ctx, e.router, func(m stitch.Match) []timeline.Missing { return m.Missing }, dispatch.Task[stitch.Match]{
 		Host: e.site.Hosts[probe.Host].Name, Time: probe.Time,
 		Request:      encode(&task{kind: probeTask, probe: probe}, (*codec).codeTask),
 		DecodeResult: newDecoder((*codec).codeMatch),
@@ -75,7 +87,7 @@ func (e *executor) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Matc
 }
 
 func (e *executor) ReadExchange(ctx context.Context, request observe.ExchangeRequest) (*decode.Packets, error) {
-	return dispatch.Run(ctx, e.router, dispatch.Task[*decode.Packets]{
+	return runTask(ctx, e.router, (*decode.Packets).ListMissing, dispatch.Task[*decode.Packets]{
 		Host: e.site.Hosts[request.Host].Name, Time: request.Tile.Range().Start,
 		Request: encode(&task{kind: exchangeTask, exchange: request}, (*codec).codeTask),
 		DecodeResult: func(data []byte) (*decode.Packets, error) {
