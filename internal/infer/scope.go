@@ -34,6 +34,15 @@ type scope struct {
 	traced  map[*wire.Event]bool
 	// explained holds the events of the runs that a first solution has found.
 	explained map[*wire.Event]bool
+	// replyTimes holds the received replies of indexedTiles.
+	replyTimes   map[callKey]int64
+	indexedTiles map[timeline.Tile]bool
+}
+
+// callKey is a compact wire.Ref.
+type callKey struct {
+	time     int64
+	sequence uint64
 }
 
 // ListVisibleTiles returns the tiles that SolveTile always reads for tile.
@@ -49,11 +58,13 @@ func readScope(host *program.Host, tile timeline.Tile, observations Observations
 	core := tile.Range()
 	s := &scope{
 		host: host, observations: observations, core: core,
-		tiles:     map[timeline.Tile]*wire.Observation{},
-		contested: timeline.Range{Start: core.Start - halo, End: core.End + halo},
-		visible:   timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
-		distant:   map[*wire.Event]bool{},
-		traced:    map[*wire.Event]bool{},
+		tiles:        map[timeline.Tile]*wire.Observation{},
+		contested:    timeline.Range{Start: core.Start - halo, End: core.End + halo},
+		visible:      timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
+		distant:      map[*wire.Event]bool{},
+		replyTimes:   map[callKey]int64{},
+		indexedTiles: map[timeline.Tile]bool{},
+		traced:       map[*wire.Event]bool{},
 	}
 	var lateReplies []*wire.Event
 	for _, next := range ListVisibleTiles(tile) {
@@ -143,12 +154,16 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event,
 			}
 			for index := findFirstEvent(events, span.End) - 1; index >= 0 && events[index].Time >= span.Start; index-- {
 				if cause := &events[index]; cause.Outbound == (timeout > 0) && counts[cause.Kind] < maxCauses && sources.Includes(cause) {
-					if timeout > 0 && s.isAnswered(cause, timeout) {
-						continue
+					if timeout > 0 {
+						if answered, err := s.isAnswered(cause, timeout); err != nil {
+							return nil, err
+						} else if answered {
+							continue
+						}
 					}
 					counts[cause.Kind]++
 					causes = append(causes, cause)
-					if !afterTimeout {
+					if !afterTimeout || counts[cause.Kind] == maxCauses {
 						// What is much earlier than a possible cause is improbable.
 						span.Start = max(span.Start, cause.Time-3*(span.End-cause.Time)-int64(2*time.Millisecond))
 					}
@@ -159,17 +174,25 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event,
 	return causes, nil
 }
 
-// isAnswered reports whether the tiles of the scope show a reply to call within timeout.
-func (s *scope) isAnswered(call *wire.Event, timeout int64) bool {
-	for tile := timeline.TileAt(call.Time); tile <= timeline.TileAt(call.Time+timeout) && s.tiles[tile] != nil; tile++ {
-		events := s.tiles[tile].Events
-		for index := findFirstEvent(events, call.Time); index < len(events) && events[index].Time < call.Time+timeout; index++ {
-			if answered := events[index].Call; answered != nil && answered.Time == call.Time && answered.ID == call.ID {
-				return true
+// isAnswered reports whether a reply soon follows call, within timeout.
+func (s *scope) isAnswered(call *wire.Event, timeout int64) (bool, error) {
+	for tile := timeline.TileAt(call.Time); tile <= timeline.TileAt(call.Time+min(timeout, visibility)); tile++ {
+		if s.indexedTiles[tile] {
+			continue
+		}
+		events, err := s.readTile(tile)
+		if err != nil {
+			return false, err
+		}
+		s.indexedTiles[tile] = true
+		for index := range events {
+			if reply := &events[index]; reply.Call != nil && !reply.Outbound {
+				s.replyTimes[callKey{reply.Call.Time, reply.Call.ID.Sequence}] = reply.Time
 			}
 		}
 	}
-	return false
+	replyTime, found := s.replyTimes[callKey{call.Time, call.ID.Sequence}]
+	return found && replyTime < call.Time+timeout, nil
 }
 
 // findFirstEvent returns the index of the first event at or after time.

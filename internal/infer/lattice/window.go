@@ -120,7 +120,7 @@ func (w *Window) findEvent(reference *wire.Ref) int32 {
 	}
 	times := w.times[:len(w.Events)]
 	for index, _ := slices.BinarySearch(times, reference.Time); index < len(times) && times[index] == reference.Time; index++ {
-		if w.Events[index].Source.ID == reference.ID {
+		if id := &w.Events[index].Source.ID; id.Sequence == reference.ID.Sequence && *id == reference.ID {
 			return int32(index)
 		}
 	}
