@@ -78,7 +78,7 @@ func (p *problem) calibrate() bool {
 	if len(samples) < minCalibrationSamples {
 		return false
 	}
-	conditions, exceeded := p.builder.Conditions, false
+	conditions, exceeded := p.conditions, false
 	shared := fitCondition(samples, delay.Condition{Noise: 3, Overhead: 36 * delay.Microsecond})
 	usual, byClass := make([]delay.Condition, len(conditions)), map[delayClass]delay.Condition{}
 	byComponent := groupSamples(samples, func(s sample) int { return s.component })

@@ -28,7 +28,8 @@ func (s *Solver) ScoreRuns(host deployment.HostIndex, tile timeline.Tile, observ
 
 func (p *problem) scoreRun(members []*wire.Event) float64 {
 	const decisivePrice = 200 * logspace.Bit
-	p.roots, p.builder.Beam = p.roots[:0], wideBeam
+	builder := &p.builders[0]
+	p.roots, builder.Beam = p.roots[:0], wideEffort.full
 	for index, event := range p.window.Events {
 		p.assignment.Events[index].Price = -decisivePrice
 		if slices.Contains(members, event.Source) {
@@ -36,7 +37,7 @@ func (p *problem) scoreRun(members []*wire.Event) float64 {
 			p.addRoots(int32(index), math.MinInt32)
 		}
 	}
-	p.builder.Preference = func(event int32) logspace.Score {
+	builder.Preference = func(event int32) logspace.Score {
 		if p.assignment.Events[event].Price < 0 {
 			return logspace.Impossible
 		}
@@ -44,7 +45,7 @@ func (p *problem) scoreRun(members []*wire.Event) float64 {
 	}
 	best := math.Inf(-1)
 	for _, root := range p.roots {
-		built, labels := p.builder.Build(root)
+		built, labels := builder.Build(root)
 		p.assignment.Lattices, p.labels = append(p.assignment.Lattices[:0], built), append(p.labels[:0], labels)
 		p.assignment.Decode()
 		var score logspace.Score

@@ -27,7 +27,10 @@ type problem struct {
 	solver     *Solver
 	core       timeline.Range
 	window     lattice.Window
-	builder    lattice.Builder
+	trie       *delay.Trie
+	conditions lattice.Conditions
+	builders   [batchCount - 1]lattice.Builder
+	jobs       []job // scratch
 	assignment assign.Problem
 	roots      []lattice.Root
 	labels     [][]*lattice.Label
@@ -66,7 +69,11 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	p.window.FocusStart, p.window.FocusEnd = p.window.ToTicks(contested.Start), p.window.ToTicks(contested.End)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset()
+	p.budget = baseBudget
 	for _, event := range p.window.Events {
+		if contested.Contains(event.Source.Time) {
+			p.budget += budgetPerEvent
+		}
 		entry := assign.Event{Owner: assign.None}
 		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && !event.IsFollower && contested.Contains(source.Time) {
 			entry.Unexplained = unmodeledScore
@@ -76,9 +83,8 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 		}
 		p.assignment.Events = append(p.assignment.Events, entry)
 	}
-	p.builder.Reset()
-	p.builder.Window, p.builder.Trie = &p.window, p.solver.loadTrie()
-	p.builder.Conditions = make(lattice.Conditions, len(p.window.Host.Components))
+	p.trie = p.solver.loadTrie()
+	p.conditions = make(lattice.Conditions, len(p.window.Host.Components))
 }
 
 // addRoots adds the runs that an event can start and that can last until activeAt.

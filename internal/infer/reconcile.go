@@ -108,8 +108,8 @@ func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *pro
 			p.roots = append(p.roots, lattice.Root{Event: int32(index), Programs: []*program.Program{root}})
 		}
 	}
-	p.builder.Conditions.Fill(delay.Congested)
-	p.buildAll(wideBeam)
+	p.conditions.Fill(delay.Congested)
+	p.buildAll(wideEffort)
 	p.assign()
 	var best draft
 	for run := range p.roots {

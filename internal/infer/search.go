@@ -5,15 +5,7 @@ import (
 
 	"kilntrace/internal/infer/assign"
 	"kilntrace/internal/infer/lattice"
-	"kilntrace/internal/infer/logspace"
 	"kilntrace/internal/infer/program"
-)
-
-var (
-	narrowBeam = lattice.Beam{Width: 40, OuterWidth: 8, Margin: 13 * logspace.Bit}
-	// minimalBeam takes over when the work budget is spent.
-	minimalBeam = lattice.Beam{Width: 8, OuterWidth: 4, Margin: 10 * logspace.Bit}
-	wideBeam    = lattice.Beam{Width: 64, OuterWidth: 16, Margin: 22 * logspace.Bit, Exhaustive: true}
 )
 
 const (
@@ -22,15 +14,12 @@ const (
 	// maxWidenings bounds the rounds of wider searches.
 	maxWidenings    = 2
 	priceIterations = 16
-	// baseBudget and budgetPerRun bound the work of building lattices, in executed states.
-	baseBudget   = 500_000
-	budgetPerRun = 400
 )
 
 // solve assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
 // more widely for the runs that are left without a good explanation.
 func (p *problem) solve() {
-	p.buildAll(narrowBeam)
+	p.buildAll(narrowEffort)
 	if p.solver.greedy {
 		p.assignment.Decode()
 		return
@@ -40,7 +29,7 @@ func (p *problem) solve() {
 		if p.solver.library.Disabled[program.LoadCondition] || !p.calibrate() || round == maxCalibrations {
 			break
 		}
-		p.buildAll(narrowBeam)
+		p.buildAll(narrowEffort)
 	}
 	p.learnAssociations()
 	p.assign()
@@ -52,27 +41,6 @@ func (p *problem) solve() {
 		p.assignment.BalancePrices(priceIterations / 2)
 		p.assignment.Improve()
 	}
-}
-
-func (p *problem) buildAll(beam lattice.Beam) {
-	p.builder.Reset()
-	p.builder.Preference = nil
-	p.assignment.Lattices, p.labels = p.assignment.Lattices[:0], p.labels[:0]
-	p.ceilings, p.budget = p.ceilings[:0], baseBudget
-	for _, root := range p.roots {
-		ceiling := float32(1)
-		if p.builder.Beam = beam; p.budget < 0 {
-			p.builder.Beam, ceiling = minimalBeam, strainedConfidence
-		}
-		built, labels := p.builder.Build(root)
-		work, isExhausted := p.builder.Work()
-		if isExhausted {
-			ceiling = unknownConfidence
-		}
-		p.ceilings, p.budget = append(p.ceilings, ceiling), p.budget+budgetPerRun-work
-		p.assignment.Lattices, p.labels = append(p.assignment.Lattices, built), append(p.labels, labels)
-	}
-	p.assignment.ResetPrices()
 }
 
 func (p *problem) assign() {

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +23,9 @@ const maxTrieSize = 256 << 20
 
 // Solver reconstructs runs under one model. It is safe for concurrent use.
 type Solver struct {
+	// Parallelism bounds the goroutines that solve one busy tile. It does not affect results.
+	Parallelism int
+
 	library  *program.Library
 	greedy   bool
 	trie     atomic.Pointer[delay.Trie]
@@ -38,7 +42,7 @@ func NewSolver(source *model.Model) (*Solver, error) {
 	if err != nil {
 		return nil, err
 	}
-	solver := &Solver{library: library, greedy: name == GreedySolver}
+	solver := &Solver{Parallelism: runtime.GOMAXPROCS(0), library: library, greedy: name == GreedySolver}
 	solver.trie.Store(delay.NewTrie())
 	solver.problems.New = func() any { return &problem{solver: solver} }
 	return solver, nil

@@ -31,40 +31,44 @@ func (p *problem) rebuildTroubled() bool {
 			}
 		}
 	}
-	p.builder.Beam = wideBeam
-	rebuilt := false
-	inLattice := make([]int, len(p.window.Events)) // 1 + the last run whose old lattice has the event
+	p.jobs = p.jobs[:0]
 	for run, root := range p.roots {
 		strained := p.isStrained(run) && !p.widened[root.Event]
-		if !strained && !isSuspect[run] {
-			continue
+		if strained {
+			p.widened[root.Event] = true
 		}
-		if p.budget < 0 {
-			p.ceilings[run] = min(p.ceilings[run], strainedConfidence)
-			continue
+		if strained || isSuspect[run] {
+			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, strained)})
 		}
-		p.widened[root.Event] = p.widened[root.Event] || strained
-		for _, edge := range p.assignment.Lattices[run].Edges {
-			if edge.Event != assign.None {
-				inLattice[edge.Event] = run + 1
-			}
-		}
-		p.builder.Preference = func(event int32) logspace.Score {
-			switch entry := &p.assignment.Events[event]; {
-			case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
-				return 0
-			case strained || entry.Owner == assign.None || inLattice[event] == run+1:
-				return -takingBias
-			}
-			return logspace.Impossible
-		}
-		built, labels := p.builder.Build(root)
-		work, _ := p.builder.Work()
-		if p.budget -= work; p.assignment.Replace(run, built) {
-			p.labels[run], rebuilt = labels, true
+	}
+	p.buildLattices(p.jobs, wideEffort)
+	rebuilt := false
+	for _, done := range p.jobs {
+		if p.assignment.Replace(done.run, done.lattice) {
+			p.labels[done.run], p.ceilings[done.run], rebuilt = done.labels, done.ceiling, true
 		}
 	}
 	return rebuilt
+}
+
+// makePreference guides a run toward its own events and unexplained ones. Unless mayTakeAny is set, it
+// excludes the events of other runs that the old lattice did not have.
+func (p *problem) makePreference(run int, mayTakeAny bool) func(int32) logspace.Score {
+	inLattice := make([]uint64, len(p.window.Events)/64+1)
+	for _, edge := range p.assignment.Lattices[run].Edges {
+		if edge.Event != assign.None {
+			inLattice[edge.Event/64] |= 1 << (edge.Event % 64)
+		}
+	}
+	return func(event int32) logspace.Score {
+		switch entry := &p.assignment.Events[event]; {
+		case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
+			return 0
+		case mayTakeAny || entry.Owner == assign.None || inLattice[event/64]>>(event%64)&1 != 0:
+			return -takingBias
+		}
+		return logspace.Impossible
+	}
 }
 
 // isStrained reports whether the chosen path of a run deviates from its rule or needs an extreme delay.

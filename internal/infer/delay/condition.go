@@ -87,6 +87,7 @@ type table struct {
 	median, long, tail Ticks
 	// floor is the least density of a delay below the median: a fitted condition must not rule one out.
 	floor float32
+	peak  float32
 }
 
 func (c *Chain) buildTable(noise int8) *table {
@@ -110,6 +111,7 @@ func (c *Chain) buildTable(noise int8) *table {
 	result.floor = 0.001 / float32(max(result.median, 50*Microsecond))
 	for bin := binCount - 1; bin >= 0; bin-- {
 		result.density[bin] = mass[bin] / float32(binEdges[bin+1]-binEdges[bin])
+		result.peak = max(result.peak, result.density[bin])
 		result.survival[bin] = result.survival[bin+1] + mass[bin]
 	}
 	c.tables[noise].Store(result)
@@ -144,6 +146,14 @@ func (c Curve) normalize(t Ticks) Ticks {
 func (c Curve) Limits() (long, tail Ticks) {
 	restore := func(t Ticks) Ticks { return Ticks(min(float32(t)/c.speed, float32(MaxTicks))) + c.overhead }
 	return restore(c.table.long), restore(c.table.tail)
+}
+
+// Peak returns the highest density, or 0 for the zero Curve.
+func (c Curve) Peak() float32 {
+	if c.table == nil {
+		return 0
+	}
+	return float32(c.table.peak * c.speed)
 }
 
 // Density returns the probability per tick of a delay t, averaged over t ± uncertainty.

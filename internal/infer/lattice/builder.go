@@ -93,10 +93,10 @@ type Builder struct {
 
 	trigger, reply    int32
 	deadline, reorder delay.Ticks
-	mayFail           bool
+	mayFail, isCut    bool
 	timerRate         logspace.Score // firings per tick
 	summary           *program.Summary
-	work              int
+	work, scanCount   int
 	nodeCount         int32
 	edges             []edge
 	labels            []Label
@@ -105,9 +105,10 @@ type Builder struct {
 	freeLists         [][]state
 	ranking           []ranked
 	hashes            []uint32
-	bestMatches       [stratumCount]logspace.Score
-	matches           []match
-	output            output
+	// thresholds holds, by stratum, the score that a match needs to stay in the beam.
+	thresholds [stratumCount]logspace.Score
+	matches    []match
+	output     output
 }
 
 // edge is an edge before compaction.
@@ -141,7 +142,7 @@ type frame struct {
 func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
-	b.nodeCount, b.work, b.reorder = 2, 0, reorderLimit
+	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
 	if b.Beam.Exhaustive {
 		b.reorder = maxReorder
 	}
@@ -185,8 +186,11 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	return b.compact()
 }
 
-// Work returns the work of the last Build, and whether it was cut short for that.
-func (b *Builder) Work() (work int, isExhausted bool) { return b.work, b.work > maxWork }
+// Work returns the work of the last Build, whether the beam's width dropped a state, and whether the work
+// limit ended the search.
+func (b *Builder) Work() (work int, isCut, isExhausted bool) {
+	return b.work, b.isCut, b.work > maxWork
+}
 
 func (b *Builder) newFrame(handler *program.Program, signature uint32) frame {
 	return frame{program: handler, signature: signature, conditions: &b.Conditions[slices.Index(b.Window.Host.Components, handler.Component)]}

@@ -158,6 +158,9 @@ func (c *clock) findCurves(condition delay.Condition) curves {
 	return curves{c[0].chain.Curve(condition), c[1].chain.Curve(condition)}
 }
 
+// findPeak returns an upper bound of the log density.
+func (c *curves) findPeak() logspace.Score { return logspace.Log(float64(c[0].Peak() + c[1].Peak())) }
+
 // Score returns the log density of the timing under condition.
 func (t *Timing) Score(condition delay.Condition) logspace.Score {
 	return t.score(new((*clock)(t).findCurves(condition)))

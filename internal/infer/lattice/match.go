@@ -37,7 +37,7 @@ type match struct {
 
 // findMatches fills b.matches and b.ranking with the events that each state can send at a site.
 func (b *Builder) findMatches(at *site, states []state) {
-	b.matches, b.ranking, b.bestMatches = b.matches[:0], b.ranking[:0], noScores
+	b.matches, b.ranking, b.thresholds = b.matches[:0], b.ranking[:0], noScores
 	stream := &b.Window.streams[at.targets.Stream]
 	// Scores are relative to the density of the event in its stream.
 	normalizer := -stream.rate
@@ -61,29 +61,37 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 	if s.bounded {
 		latest = min(latest, b.deadline)
 	}
-	// hopeless, added to the best score in the stratum, is the timing score that no fields can make up for.
-	hopeless, stratum := -b.Beam.Margin-s.score-normalizer, b.findStratum(s)
-	if len(at.instruction.Bindings) > 0 {
-		hopeless -= maxFieldScore
+	threshold, best := &b.thresholds[b.findStratum(s)], logspace.Impossible
+	// No timing scores above peak, which falls once the scan has passed the typical delay.
+	peak, fieldLimit := under.findPeak(), logspace.Score(0)
+	if len(at.instruction.Bindings) > 0 || at.instruction.Destination.Slot != program.NoSlot {
+		fieldLimit = maxFieldScore
 	}
-	best := logspace.Impossible
 	first := findFirstCandidate(stream.candidates, earliest-2*stream.maxUncertainty)
 	for _, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
-		if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive {
+		if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive ||
+			s.score+normalizer+peak+fieldLimit < *threshold {
 			break
 		}
+		b.scanCount++
 		event := &b.Window.Events[entry.event]
-		if at.to != deployment.UnknownComponent && entry.to != at.to || !b.prefer(entry.event).IsPossible() ||
-			entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
+		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
+			continue
+		}
+		ceiling := s.score + b.prefer(entry.event) + peak
+		if ceiling+normalizer+fieldLimit < *threshold {
+			continue
+		}
+		found := match{index, entry.event, entry.to, normalizer, 0}
+		if found.score += b.scoreContent(at, s, &found); ceiling+found.score < *threshold {
 			continue
 		}
 		timing := s.clock.measure(event)
-		score := timing.score(&under)
-		if score >= b.bestMatches[stratum]+hopeless {
-			best = max(best, b.addMatch(at, s, match{index, entry.event, entry.to, normalizer, score}))
-		} else if entry.time > typical+b.reorder {
-			break
+		if found.timing = timing.score(&under); entry.time > typical+(typical-earliest) && event.Uncertainty == 0 {
+			peak = min(peak, found.timing+2*logspace.Bit)
 		}
+		best = max(best, found.score+found.timing)
+		b.rankMatch(s, found)
 	}
 	for _, lost := range b.Window.lost {
 		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.prefer(lost).IsPossible() {
@@ -142,20 +150,34 @@ func (b *Builder) prefer(event int32) logspace.Score {
 	return b.Preference(event)
 }
 
-func (b *Builder) addMatch(at *site, s *state, candidate match) logspace.Score {
-	event, instruction := &b.Window.Events[candidate.event], at.instruction
-	if slices.Contains(s.used[:], candidate.event+1) || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
+func (b *Builder) addMatch(at *site, s *state, found match) {
+	found.score += b.scoreContent(at, s, &found)
+	b.rankMatch(s, found)
+}
+
+// scoreContent scores everything about a match but its time.
+func (b *Builder) scoreContent(at *site, s *state, found *match) logspace.Score {
+	event, instruction := &b.Window.Events[found.event], at.instruction
+	if slices.Contains(s.used[:], found.event+1) || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
 		return logspace.Impossible
 	}
-	candidate.score += candidate.timing + s.scoreDestination(&instruction.Destination, candidate.to, len(at.targets.Remote)+len(at.targets.Hidden))
+	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))
 	if len(instruction.Bindings) > 0 {
-		candidate.score += b.scoreFields(&s.registers, instruction.Bindings, event.Source)
+		score += b.scoreFields(&s.registers, instruction.Bindings, event.Source)
 	}
-	entry := ranked{s.score + candidate.score + b.prefer(candidate.event), int32(len(b.matches)), int32(b.findStratum(s))}
-	if best := &b.bestMatches[entry.stratum]; entry.score >= *best-b.Beam.Margin {
-		*best, b.ranking, b.matches = max(*best, entry.score), append(b.ranking, entry), append(b.matches, candidate)
+	return score
+}
+
+func (b *Builder) rankMatch(s *state, found match) {
+	found.score += found.timing
+	entry := ranked{s.score + found.score + b.prefer(found.event), int32(len(b.matches)), int32(b.findStratum(s))}
+	if threshold := &b.thresholds[entry.stratum]; entry.score >= *threshold && entry.score.IsPossible() {
+		*threshold = max(*threshold, entry.score-b.Beam.Margin)
+		b.ranking, b.matches = append(b.ranking, entry), append(b.matches, found)
+		if len(b.matches)%(4*b.Beam.Width) == 0 {
+			b.applyBeam(b.Beam.Width)
+		}
 	}
-	return candidate.score
 }
 
 // endsBeforeDeadline reports whether a call can end, by its reply or its timeout, before the run's reply.

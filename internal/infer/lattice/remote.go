@@ -23,7 +23,7 @@ const (
 func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to deployment.ComponentIndex, states []state) []state {
 	at := &site{f, instruction, &f.program.Targets[instruction.Index], to}
 	b.findMatches(at, states)
-	b.work += len(b.matches) / 4
+	b.work, b.scanCount = b.work+b.scanCount/4, 0
 	result, forkMark, excess := b.allocate(), len(b.forks), b.findExcess(states)
 	width := b.Beam.Width
 	if !slices.ContainsFunc(b.matches, b.isInFocus) {

@@ -1,7 +1,6 @@
 package lattice
 
 import (
-	"cmp"
 	"slices"
 
 	"kilntrace/internal/infer/assign"
@@ -141,22 +140,40 @@ type ranked struct {
 	stratum int32
 }
 
-// applyBeam keeps the best entries of b.ranking in each stratum, at most width, best first.
+// applyBeam reduces b.ranking to the best entries of each stratum, at most width, and returns it. It selects
+// by a histogram of scores, keeps the order, and raises b.thresholds to the lowest scores kept.
 func (b *Builder) applyBeam(width int) []ranked {
 	best := noScores
-	var counts [stratumCount]int
 	for _, entry := range b.ranking {
 		best[entry.stratum] = max(best[entry.stratum], entry.score)
 	}
-	ranking := slices.DeleteFunc(b.ranking, func(entry ranked) bool { return entry.score < best[entry.stratum]-b.Beam.Margin })
-	if len(ranking) <= width {
-		return ranking
+	b.ranking = slices.DeleteFunc(b.ranking, func(entry ranked) bool { return entry.score < best[entry.stratum]-b.Beam.Margin })
+	if len(b.ranking) <= width {
+		return b.ranking
 	}
-	slices.SortFunc(ranking, func(x, y ranked) int { return cmp.Or(int(y.score-x.score), int(x.index-y.index)) })
-	return slices.DeleteFunc(ranking, func(entry ranked) bool {
-		counts[entry.stratum]++
-		return counts[entry.stratum] > width
+	const binCount, binWidth = 128, logspace.Bit / 4
+	findBin := func(entry ranked) int { return min(int((best[entry.stratum]-entry.score)/binWidth), binCount-1) }
+	var quotas [stratumCount][binCount]int16
+	for _, entry := range b.ranking {
+		quota := &quotas[entry.stratum][findBin(entry)]
+		*quota = min(*quota+1, int16(width)+1)
+	}
+	for stratum := range quotas {
+		remaining := int16(width)
+		for bin := 0; bin < binCount && best[stratum].IsPossible(); bin++ {
+			if quotas[stratum][bin] > remaining {
+				quotas[stratum][bin], b.isCut = remaining, true
+				b.thresholds[stratum] = max(b.thresholds[stratum], best[stratum]-logspace.Score(bin)*binWidth)
+			}
+			remaining -= quotas[stratum][bin]
+		}
+	}
+	b.ranking = slices.DeleteFunc(b.ranking, func(entry ranked) bool {
+		quota := &quotas[entry.stratum][findBin(entry)]
+		*quota = max(*quota-1, -1)
+		return *quota < 0
 	})
+	return b.ranking
 }
 
 // merge prunes states to the beam and joins equal configurations at one node. It consumes states.
