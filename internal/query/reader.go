@@ -17,7 +17,14 @@ type hostReader struct {
 	host deployment.HostIndex
 	// missing makes an answer partial. optionalMissing only limits the validity of a cached result.
 	missing, optionalMissing []timeline.Missing
-	unanswered               []wire.Ref // the calls for which FindReply proved that there is no reply
+	unanswered               []wire.Ref       // the calls for which FindReply proved that there is no reply
+	incomplete               []incompleteTile // the solutions that requireSolutions has yet to classify
+}
+
+// incompleteTile is a solved tile that lacks coverage of its neighbourhood.
+type incompleteTile struct {
+	tile    timeline.Tile
+	missing []timeline.Missing
 }
 
 func (r *hostReader) addMissing(missing []timeline.Missing, optional bool) {
@@ -66,16 +73,34 @@ func (r *hostReader) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
 		return nil, err
 	}
 	solved := result.value.(*solvedTile)
-	r.addMissing(solved.missing, false)
+	r.addMissing(solved.missing, true)
+	if len(solved.missing) > 0 {
+		r.incomplete = append(r.incomplete, incompleteTile{tile, solved.missing})
+	}
 	r.addMissing(solved.optionalMissing, true)
 	return solved.Solution, nil
 }
 
+func (s store) prefetchVisibleTiles(host deployment.HostIndex, tile timeline.Tile) error {
+	visible := infer.ListVisibleTiles(tile)
+	return s.engine.observer.PrefetchObservations(s, host, visible[0], visible[len(visible)-1])
+}
+
+// prefetchOnce is prefetchVisibleTiles for the first probe of a query in a tile that is not solved yet.
+func (s store) prefetchOnce(host deployment.HostIndex, tile timeline.Tile) error {
+	key := resultKey{s.engine, observe.Key{Host: host, Tile: tile}, true}
+	if _, repeated := s.Snapshot.prefetched.LoadOrStore(key, true); repeated {
+		return nil
+	}
+	if _, solved := s.engine.resources.cache.Get(key, func(cachedResult) bool { return true }); solved {
+		return nil
+	}
+	return s.prefetchVisibleTiles(host, tile)
+}
+
 func (s store) solveTile(host deployment.HostIndex, tile timeline.Tile) (*solvedTile, error) {
 	// The tiles that the solver always reads are decoded first, so that no slot is held while waiting for them.
-	if _, err := mapConcurrently(infer.ListVisibleTiles(tile), func(visible timeline.Tile) (*wire.Observation, error) {
-		return s.engine.observer.ReadObservation(s, host, visible)
-	}); err != nil {
+	if err := s.prefetchVisibleTiles(host, tile); err != nil {
 		return nil, err
 	}
 	slots := s.engine.resources.solveSlots

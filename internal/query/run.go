@@ -20,6 +20,9 @@ const lossRadius = int64(10 * time.Millisecond)
 func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Match, err error) {
 	defer panics.Recover(&err)
 	reader := &hostReader{store: s.bindContext(ctx), host: probe.Host}
+	if err := reader.prefetchOnce(probe.Host, timeline.TileAt(probe.Time)); err != nil {
+		return stitch.Match{}, err
+	}
 	event, err := reader.findEvent(probe, false)
 	if err != nil {
 		return stitch.Match{}, err
@@ -54,8 +57,23 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 		}
 	}
 	r.requireStart(run)
+	r.requireSolutions(run, timeline.TileAt(slices.Max(times)))
 	match.PossibleLoss, err = r.listPossibleLoss(times)
 	return match, err
+}
+
+// requireSolutions makes the absent coverage of the solutions that were read for run count as missing. A run
+// that has replied to its trigger is not cut off, so those after lastTile, its last event's, stay optional.
+func (r *hostReader) requireSolutions(run *infer.Run, lastTile timeline.Tile) {
+	trigger := run.Steps[0].Event
+	hasReplied := trigger != nil && !trigger.Outbound && slices.ContainsFunc(run.Steps, func(step infer.Step) bool {
+		return step.Event != nil && step.Event.Call != nil && *step.Event.Call == trigger.Ref()
+	})
+	for _, solved := range r.incomplete {
+		if !hasReplied || solved.tile <= lastTile {
+			r.missing = append(r.missing, solved.missing...)
+		}
+	}
 }
 
 // requireStart makes the host's uncaptured past count as missing, for a reply whose call may lie in it.

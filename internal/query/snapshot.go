@@ -16,6 +16,7 @@ import (
 type Snapshot struct {
 	generation uint64
 	locks      sync.Map // from resultKey to a channel that holds a token while the key is being loaded
+	prefetched sync.Map // the set of the resultKeys of solutions whose inputs have been requested
 
 	mutex  sync.RWMutex
 	pinned map[resultKey]cachedResult
