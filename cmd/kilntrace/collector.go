@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/collector"
 	"kilntrace/internal/credentials"
+	"kilntrace/internal/heap"
 	"kilntrace/internal/input"
 	"kilntrace/internal/timespec"
 )
@@ -35,6 +36,7 @@ func newCollectorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			heap.Tune(heap.Budget{Minimum: 64 << 20, Maximum: queryOptions.CacheSize + 1536<<20})
 			node, err := collector.Open(config)
 			if err != nil {
 				return err

@@ -10,7 +10,6 @@ import (
 	"kilntrace/internal/collector"
 	"kilntrace/internal/coordinator"
 	"kilntrace/internal/credentials"
-	"kilntrace/internal/heap"
 	"kilntrace/internal/userapi"
 )
 
@@ -28,7 +27,6 @@ func (f *coordinatorFlags) buildOptions() (options coordinator.Options, err erro
 
 // attachServices registers the services that run on top of the durable tier. They stop when ctx ends.
 func attachServices(ctx context.Context, node *collector.Node, options coordinator.Options) error {
-	heap.Tune(heap.Budget{Minimum: 64 << 20, Maximum: options.CacheSize + 3<<29})
 	userapi.Attach(ctx, node, coordinator.Attach(node, options).Explain)
 	node.Handle("GET /debug/pprof/", credentials.Admin, http.HandlerFunc(pprof.Index))
 	node.Handle("GET /debug/pprof/profile", credentials.Admin, http.HandlerFunc(pprof.Profile))
