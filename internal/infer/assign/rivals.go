@@ -111,13 +111,18 @@ func (p *Problem) recordRivals(gain logspace.Score) bool {
 	return recorded
 }
 
+// HashEvent returns a hash whose sum identifies a set of events.
+func HashEvent(event int32) uint64 {
+	mixed := uint64(event+1) * 0x9e3779b97f4a7c15
+	return (mixed ^ mixed>>29) * 0xbf58476d1ce4e5b9
+}
+
 // hashEvents hashes the set of events on a path.
 func hashEvents(lattice *Lattice, path []int32) uint64 {
 	var hash uint64
 	for _, index := range path {
 		if event := lattice.Edges[index].Event; event != None {
-			mixed := uint64(event+1) * 0x9e3779b97f4a7c15
-			hash += (mixed ^ mixed>>29) * 0xbf58476d1ce4e5b9
+			hash += HashEvent(event)
 		}
 	}
 	return hash

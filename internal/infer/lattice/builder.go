@@ -95,7 +95,7 @@ type Builder struct {
 	deadline, reorder delay.Ticks
 	mayFail, isCut    bool
 	timerRate         logspace.Score // firings per tick
-	summary           *program.Summary
+	usedEvents        []int32
 	work, scanCount   int
 	nodeCount         int32
 	edges             []edge
@@ -135,12 +135,15 @@ type frame struct {
 	iteration  uint8
 	// detached: steps that come later in program order need not wait for this activation.
 	detached bool
+	// future holds the streams of the instructions that follow the activation in program order.
+	future program.StreamSet
 }
 
 // Build returns the lattice of root and the label of each edge, nil where an edge only joins paths.
 // Both are valid until Reset.
 func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
+	b.usedEvents = b.usedEvents[:0]
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
 	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
 	if b.Beam.Exhaustive {
@@ -163,7 +166,6 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 		b.addDeviation(&state{})
 	}
 	for _, rootProgram := range root.Programs {
-		b.summary = &rootProgram.Summary
 		activation := b.newFrame(rootProgram, mixSignature(0, rootProgram.Trigger, rootProgram.Component))
 		states := b.startRun(&activation, root)
 		states = b.executeBlock(&activation, rootProgram.Body, states)

@@ -3,6 +3,7 @@ package lattice
 import (
 	"slices"
 
+	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer/assign"
 	"kilntrace/internal/infer/delay"
 	"kilntrace/internal/infer/program"
@@ -16,11 +17,20 @@ import (
 // maxBurstSpread is the median spread of a fanout up to which it is taken to be atomic.
 const maxBurstSpread = 30 * delay.Microsecond
 
+// listFanoutPeers returns the remote receivers of a fanout. Where the deployment does not list them, they are
+// the instances that receive any message of the stream.
+func (w *Window) listFanoutPeers(targets *program.Targets) []deployment.ComponentIndex {
+	if targets.IsAssumed && targets.Stream >= 0 && len(w.streams[targets.Stream].receivers)+len(targets.Hidden) > 0 {
+		return w.streams[targets.Stream].receivers
+	}
+	return targets.Remote
+}
+
 // groupBursts links the bursts of a stream that only fanouts send on. Since a fanout is atomic, the n-th
 // message to one peer belongs with the n-th to every other.
 func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 	for _, sender := range senders {
-		if !sender.FanoutAll || len(sender.Remote) < 2 || sender.Spread.Median > maxBurstSpread {
+		if !sender.FanoutAll || len(w.listFanoutPeers(&sender.Targets)) < 2 || sender.Spread.Median > maxBurstSpread {
 			return
 		}
 	}
@@ -30,7 +40,7 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 
 // groupWithin groups the messages that are in no burst yet and lie within radius of a leader.
 func (w *Window) groupWithin(target *stream, senders []program.Sender, radius delay.Ticks) {
-	peers := senders[0].Remote
+	peers := w.listFanoutPeers(&senders[0].Targets)
 	var members []int32
 	first := 0
 	for _, leader := range target.candidates {

@@ -23,6 +23,10 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	label := f.newLabel(Transmit, instruction, receiver.Component)
 	callee := b.newFrame(receiver, label.Signature)
 	callee.call, callee.depth = instruction, f.depth+1
+	callee.future = f.future | targets.Future
+	if instruction.FanoutAll {
+		callee.future |= program.ListStreams(targets.Hidden[slices.Index(targets.Hidden, receiver)+1:])
+	}
 	callee.detached = f.detached || instruction.Operation == program.Send || slices.ContainsFunc(states, func(s state) bool { return s.fork != 0 || s.replied })
 	mark, labelIndex := len(b.callers), b.addLabel(&label)
 	for index := range states {

@@ -158,7 +158,7 @@ func (b *Builder) addMatch(at *site, s *state, found match) {
 // scoreContent scores everything about a match but its time.
 func (b *Builder) scoreContent(at *site, s *state, found *match) logspace.Score {
 	event, instruction := &b.Window.Events[found.event], at.instruction
-	if slices.Contains(s.used[:], found.event+1) || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
+	if slices.Contains(b.listUsed(s), found.event) || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
 		return logspace.Impossible
 	}
 	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))

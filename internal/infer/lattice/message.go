@@ -71,10 +71,11 @@ func (b *Builder) sendToOne(f *frame, instruction *program.Instruction, states [
 // sendToAll expands a fanout. Its first wire message fixes the time of the others.
 func (b *Builder) sendToAll(f *frame, instruction *program.Instruction, states []state) []state {
 	targets := &f.program.Targets[instruction.Index]
-	peerCount := len(targets.Remote) + len(targets.Hidden)
+	remote := b.Window.listFanoutPeers(targets)
+	peerCount := len(remote) + len(targets.Hidden)
 	b.beginFork(states)
 	var sentBurst []state
-	for index, peer := range targets.Remote {
+	for index, peer := range remote {
 		if len(states) == 0 {
 			break
 		}

@@ -72,6 +72,7 @@ func (b *Builder) suspend(f *frame, instruction *program.Instruction, s *state, 
 	label := f.newLabel(Suspend, instruction, deployment.UnknownComponent)
 	label.Earliest = s.clock[0].anchor
 	label.Latest, _ = s.clock.findLimits(f.conditions.At(s.clock[0].anchor))
+	label.Latest = min(label.Latest, delay.Ticks(min(s.clock[0].estimateLate(4), int64(delay.MaxTicks))))
 	s.status = suspended
 	s.addScore(logspace.Log(float64(probability)))
 	b.advance(s, assign.None, b.addLabel(&label))
@@ -92,17 +93,20 @@ func (b *Builder) consume(at *site, s *state, found *match, forkMark int, result
 	s.assignFields(instruction.Bindings, event.Source)
 	s.assignDestination(&instruction.Destination, found.to)
 	s.clock, s.previous = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}, instruction.Type
-	if at.to == at.targets.Remote[0] {
+	if at.to != deployment.UnknownComponent && at.to == b.Window.listFanoutPeers(at.targets)[0] {
 		progress := b.forks[s.fork]
 		progress.start = s.clock
 		s.fork = b.saveFork(forkMark, &progress)
 	}
-	b.forgetUsed(at.frame, s)
-	s.sentBurst = event.Next != assign.None
-	if b.summary.Sends[at.targets.Stream] > 1 || event.Source.Origin == wire.Lost {
-		copy(s.used[1:], s.used[:])
-		s.used[0] = found.event + 1
+	future := at.future | at.targets.Future
+	if instruction.FanoutAll {
+		future |= program.ListStreams(at.targets.Hidden)
+		if event.Source.Origin == wire.Lost {
+			future |= 1 << (at.targets.Stream & 63)
+		}
 	}
+	b.recordUse(at.frame, s, found.event, future)
+	s.sentBurst = event.Next != assign.None
 	if instruction.Operation == program.Send {
 		return b.addSuccessor(result, s, label.Event, &label)
 	}
@@ -246,26 +250,12 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		s.addBias(-excess)
 		s.assignFields(instruction.Bindings, reply.Source)
 		s.clock = clock{{b.Trie.AfterOutbound, reply.Time, reply.Uncertainty}}
-		b.forgetUsed(f, s)
+		if s.fork == 0 && f.program.Targets[instruction.Index].Future == 0 {
+			s.used, s.usedHash = usedSet{}, 0
+		}
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
 		result = b.addSuccessor(result, s, assign.None, &label)
 	}
 	b.release(states)
 	return result
-}
-
-// forgetUsed drops the used events that are too early for any later instruction, so that states can merge.
-func (b *Builder) forgetUsed(f *frame, s *state) {
-	if s.used[0] == 0 || f.detached || s.fork != 0 || f.depth > 0 && s.replied {
-		return
-	}
-	var kept [len(s.used)]int32
-	count, earliest := 0, s.clock.findEarliest(b.reorder)
-	for _, used := range s.used {
-		if used != 0 && b.Window.Events[used-1].Time+b.Window.Events[used-1].Uncertainty >= earliest {
-			kept[count] = used
-			count++
-		}
-	}
-	s.used = kept
 }

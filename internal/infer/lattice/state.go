@@ -45,8 +45,7 @@ type variables struct {
 // configuration is everything that the future of a run depends on. Equal configurations merge.
 type configuration struct {
 	registers
-	// used holds 1 + the latest consumed events that another instruction could consume again.
-	used [3]int32
+	usedHash uint32 // of state.used
 	// awaited is 1 + the event that a timer's run must consume first; 0 once it has.
 	awaited int32
 }
@@ -54,6 +53,7 @@ type configuration struct {
 // state is a configuration at a node of the lattice.
 type state struct {
 	configuration
+	used usedSet
 	node int32
 	// hasHiddenFailure: the best path to the state has a hidden failure or timeout.
 	hasHiddenFailure bool
@@ -96,7 +96,7 @@ func (s *state) absorb(other *state) {
 }
 
 func (s *state) hasConfiguration(other *state) bool {
-	return s.used == other.used && s.awaited == other.awaited && s.registers.resembles(&other.registers)
+	return s.usedHash == other.usedHash && s.awaited == other.awaited && s.registers.resembles(&other.registers)
 }
 
 func (r *registers) resembles(other *registers) bool {
@@ -207,7 +207,7 @@ func (b *Builder) merge(states []state) []state {
 // b.hashes is parallel to states.
 func (b *Builder) findTwin(states []state, s *state) *state {
 	hash := uint32(s.clock[0].anchor)*0x9e3779b1 + uint32(s.clock[1].anchor)*0x85ebca6b + uint32(s.fork)<<20 + uint32(s.caller)<<10 +
-		uint32(s.used[0])*0xc2b2ae35 + uint32(s.used[1])*0x27d4eb2f + uint32(s.used[2])*0x165667b1 + uint32(s.previous)
+		s.usedHash + uint32(s.previous)
 	for index, other := range b.hashes[:len(states)] {
 		if other == hash && states[index].hasConfiguration(s) {
 			return &states[index]

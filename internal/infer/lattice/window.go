@@ -39,6 +39,7 @@ type candidate struct {
 type stream struct {
 	candidates     []candidate // sorted by time
 	maxUncertainty delay.Ticks
+	receivers      []deployment.ComponentIndex // set only if they are assumed
 	lastFailure    delay.Ticks
 	longestCall    delay.Ticks    // among those sent before the origin
 	rate           logspace.Score // events per tick
@@ -146,6 +147,9 @@ func (w *Window) Finish(duration delay.Ticks) {
 		target.sort()
 		target.rate = logspace.Log(float64(max(len(target.candidates), 1)) / float64(duration))
 		for _, entry := range target.candidates {
+			if w.Host.Senders[index][0].IsAssumed && !slices.Contains(target.receivers, entry.to) {
+				target.receivers = append(target.receivers, entry.to)
+			}
 			if call := &w.Events[entry.event]; call.Source.Kind == wire.KindCall && call.Time < 0 {
 				end := w.Horizon
 				if call.Partner != assign.None {

@@ -82,11 +82,14 @@ func (l *Library) linkHost(hostIndex deployment.HostIndex) *Host {
 	}
 	summarize(host, l.Transit)
 	host.indexCauses()
+	for _, program := range host.Programs {
+		program.findFutures(program.Body, 0)
+	}
 	return host
 }
 
 func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, instruction *Instruction) Targets {
-	targets := Targets{Stream: -1}
+	targets := Targets{Stream: -1, IsAssumed: l.Model.Deployment.Components[sender].Peers == nil}
 	if instruction.Operation == Reply {
 		return targets
 	}
@@ -105,7 +108,7 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 			host.Receivers = append(host.Receivers, slices.Sorted(slices.Values(targets.Remote)))
 			host.Senders = append(host.Senders, nil)
 		}
-		host.Senders[targets.Stream] = append(host.Senders[targets.Stream], Sender{instruction, targets.Remote})
+		host.Senders[targets.Stream] = append(host.Senders[targets.Stream], Sender{instruction, targets})
 	}
 	return targets
 }

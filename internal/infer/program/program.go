@@ -150,6 +150,10 @@ type Targets struct {
 	Hidden []*Program                  // the handlers of the receivers on the same host
 	// Stream is the index in Host.Streams of the instruction's wire messages; -1 if Remote is empty.
 	Stream int
+	// IsAssumed: the deployment lists no peers, so these are all instances of the class.
+	IsAssumed bool
+	// Future holds the streams of the later instructions of the program, in program order.
+	Future StreamSet
 }
 
 // Stream identifies the calls or events of one type that one component sends to other hosts.
@@ -162,7 +166,7 @@ type Stream struct {
 // Sender is an instruction at one component.
 type Sender struct {
 	*Instruction
-	Remote []deployment.ComponentIndex
+	Targets
 }
 
 // Host holds the programs of one host.

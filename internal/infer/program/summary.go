@@ -22,6 +22,7 @@ type Summary struct {
 	CallsRemote bool
 	// OutlivesReply: it can do so after the reply to its trigger.
 	OutlivesReply bool
+	streams       StreamSet
 	canBeSilent   bool
 }
 
@@ -109,6 +110,9 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	summary.addTimeouts(instruction.Timeout.Nanoseconds())
 	addSends := func(stream int, count int, startDelay delay.Ticks) {
 		summary.Sends[stream] = min(summary.Sends[stream]+count*at.repeats, maxRepeats)
+		if count > 0 {
+			summary.streams |= 1 << (stream & 63)
+		}
 		if at.silent && startDelay > 0 && summary.StartDelay[stream] == 0 {
 			summary.StartDelay[stream] = min(at.typical+startDelay, delay.MaxTicks)
 		}
