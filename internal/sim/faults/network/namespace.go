@@ -61,16 +61,12 @@ func (n *Namespace) Run(task func() error) error {
 // Listen makes address local to n and listens on it.
 func (n *Namespace) Listen(address netip.AddrPort) (listener net.Listener, err error) {
 	err = n.Run(func() (err error) {
-		if err = addLocalAddress(address.Addr()); err == nil {
+		if err = netlink.AddrReplace(loopback, &netlink.Addr{IPNet: makeHostPrefix(address.Addr())}); err == nil {
 			listener, err = net.Listen("tcp", address.String())
 		}
 		return err
 	})
 	return listener, err
-}
-
-func addLocalAddress(address netip.Addr) error {
-	return netlink.AddrReplace(loopback, &netlink.Addr{IPNet: makeHostPrefix(address)})
 }
 
 func makeHostPrefix(address netip.Addr) *net.IPNet { return netlink.NewIPNet(address.AsSlice()) }

@@ -3,7 +3,6 @@ package network
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"sync/atomic"
@@ -29,9 +28,7 @@ func NewRouter() (*Router, error) {
 	} else if len(routes) > 0 {
 		return nil, fmt.Errorf("the network namespace has %d routes, expected a new one without any", len(routes))
 	}
-	return &Router{}, errors.Join(
-		netlink.LinkSetUp(loopback), addLocalAddress(makeAddress(0)),
-		os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	return &Router{}, errors.Join(netlink.LinkSetUp(loopback), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
 }
 
 // AddNode returns a new namespace that is connected to the router, and its address.
@@ -47,23 +44,19 @@ func (r *Router) AddNode() (*Namespace, netip.Addr, error) {
 	pair := netlink.NewVeth(attributes)
 	pair.PeerName, pair.PeerNamespace = "uplink", netlink.NsFd(namespace.handle)
 	return namespace, address, errors.Join(
-		netlink.LinkAdd(pair), addRoute(pair.Name, makeHostPrefix(address), nil),
+		netlink.LinkAdd(pair), configureLink(pair.Name, makeAddress(0), address),
 		namespace.Run(func() error {
-			return errors.Join(addLocalAddress(address), addRoute(pair.PeerName, makeHostPrefix(makeAddress(0)), nil),
-				addRoute(pair.PeerName, nil, makeAddress(0).AsSlice()))
+			return errors.Join(configureLink(pair.PeerName, address, makeAddress(0)), netlink.RouteAdd(&netlink.Route{Gw: makeAddress(0).AsSlice()}))
 		}))
 }
 
-func addRoute(linkName string, destination *net.IPNet, gateway net.IP) error {
-	link, err := netlink.LinkByName(linkName)
+// configureLink enables one end of a point-to-point link.
+func configureLink(name string, local, peer netip.Addr) error {
+	link, err := netlink.LinkByName(name)
 	if err != nil {
 		return err
 	}
-	route := &netlink.Route{LinkIndex: link.Attrs().Index, Dst: destination, Gw: gateway}
-	if gateway == nil {
-		route.Scope = netlink.SCOPE_LINK
-	}
-	return errors.Join(netlink.LinkSetUp(link), netlink.RouteAdd(route))
+	return errors.Join(netlink.LinkSetUp(link), netlink.AddrAdd(link, &netlink.Addr{IPNet: makeHostPrefix(local), Peer: makeHostPrefix(peer)}))
 }
 
 // DropPackets drops the packets from source to destination until the returned function is called.
