@@ -28,7 +28,7 @@ type draft struct {
 	moves []move
 	// link is an event of the run in another tile, or nil if the run starts in this one.
 	link *wire.Event
-	// resumptions holds the ranges beyond the horizon in which the run continues without a message.
+	// resumptions holds later ranges in which the run may continue.
 	resumptions []timeline.Range
 	// pathConfidence is the probability of the hidden steps given the events; eventConfidence that of the
 	// run's events in this tile.
@@ -168,6 +168,14 @@ func (p *problem) extractDraft(run int, target *draft) {
 			}
 			moves = append(moves, next)
 		}
+	}
+	// A later tile may give the run an event that this tile only considered.
+	latest := assign.None
+	for _, edge := range p.assignment.Lattices[run].Edges {
+		latest = max(latest, edge.Event)
+	}
+	if latest != assign.None && p.window.Events[latest].Source.Time >= p.core.End {
+		target.resumptions = append(target.resumptions, timeline.Range{Start: p.core.End, End: p.window.Events[latest].Source.Time})
 	}
 	target.moves, p.moves = slices.Clone(moves), moves
 }

@@ -40,14 +40,6 @@ func NewDelay(distribution *Distribution) *Delay {
 	return &Delay{distribution.Quantile(0.5), distribution.Quantile(0.998), distribution}
 }
 
-// Mix returns the delay that is a or b with equal probability.
-func Mix(a, b *Delay) *Delay {
-	mixture := new(Distribution)
-	mixture.addScaled(a.distribution, 1, 0, 0.5)
-	mixture.addScaled(b.distribution, 1, 0, 0.5)
-	return NewDelay(mixture)
-}
-
 // Trie holds the empty chains.
 type Trie struct {
 	// AfterInbound starts at a received message; AfterOutbound at a sent one.

@@ -81,6 +81,15 @@ func (d *Distribution) addScaled(source *Distribution, factor float32, shift Tic
 	}
 }
 
+// Mix returns the distribution that is other with the given probability, and otherwise d.
+func (d *Distribution) Mix(other *Distribution, share float32) *Distribution {
+	mixture := new(Distribution)
+	for bin := range mixture {
+		mixture[bin] = float32(d[bin]*(1-share)) + float32(other[bin]*share)
+	}
+	return mixture
+}
+
 // convolve returns the distribution of the sum of two independent delays.
 func convolve(a, b *Distribution) *Distribution {
 	result := new(Distribution)

@@ -24,7 +24,7 @@ type Library struct {
 
 	types        map[string]wire.TypeIndex
 	handlers     map[string][]*Handler // by class
-	pooledDelay  *delay.Delay          // for steps that the profile never exercised
+	pooledDelay  *delay.Distribution   // for steps that the profile rarely exercised
 	components   map[string]deployment.ComponentIndex
 	classMembers map[string][]deployment.ComponentIndex
 	hosts        []func() *Host
@@ -51,16 +51,7 @@ func Compile(source *model.Model) (*Library, error) {
 	for index, messageType := range source.Types {
 		library.types[messageType.Name] = wire.TypeIndex(index)
 	}
-	library.Transit = compileShortDelay(source.LocalTransit)
-	if len(source.LocalTransit) == 0 && len(source.RemoteTransit) > 0 {
-		// The profile had no hidden message. One may be a function call, or pass the same stack as a remote one.
-		library.Transit = delay.Mix(library.Transit, compileShortDelay(source.RemoteTransit))
-	}
-	pooled := model.Histogram{}
-	for _, rule := range source.Rules {
-		poolDelays(rule.Steps, pooled)
-	}
-	library.pooledDelay = delay.NewDelay(delay.Smooth(pooled))
+	library.compileSharedDelays()
 	for index := range source.Rules {
 		rule := &source.Rules[index]
 		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
@@ -74,29 +65,6 @@ func Compile(source *model.Model) (*Library, error) {
 
 // Host returns the programs of a host.
 func (l *Library) Host(host deployment.HostIndex) *Host { return l.hosts[host]() }
-
-// compileShortDelay compiles a delay that is assumed to be near 10 µs if the profile has no sample.
-func compileShortDelay(histogram model.Histogram) *delay.Delay {
-	if len(histogram) == 0 {
-		histogram = model.Histogram{model.HistogramBin(10_000): 1}
-	}
-	return delay.NewDelay(delay.Smooth(histogram))
-}
-
-// poolDelays adds the delays of steps to pooled. Counts are capped so that frequent steps do not dominate.
-func poolDelays(steps []model.Step, pooled model.Histogram) {
-	for _, step := range steps {
-		for bin, count := range step.Delay {
-			pooled[bin] += min(count, 3)
-		}
-		for _, branch := range step.Branches {
-			poolDelays(branch, pooled)
-		}
-		for _, callCase := range step.Cases {
-			poolDelays(callCase.Steps, pooled)
-		}
-	}
-}
 
 func (l *Library) findType(name string) wire.TypeIndex {
 	if index, found := l.types[name]; found {
@@ -124,6 +92,7 @@ func (l *Library) compileRule(rule *model.Rule) *Handler {
 	if periodCount > 0 {
 		handler.Period = max(delay.FromNanoseconds(totalPeriod/periodCount), delay.Microsecond)
 	}
+	handler.usualReplyDelay = findUsualReplyDelay(rule)
 	handler.Body = l.compileBlock(handler, rule.Steps)
 	return handler
 }
@@ -168,12 +137,9 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	if step.Destination != nil && !step.FanoutAll {
 		instruction.Destination = l.compileBinding(step.Destination)
 	}
-	instruction.Delay = l.pooledDelay
-	if len(step.Delay) > 0 {
-		instruction.Delay = delay.NewDelay(delay.Smooth(step.Delay))
-	}
+	instruction.Delay = l.compileDelay(handler, step)
 	if step.FanoutAll {
-		instruction.Spread = compileShortDelay(step.Spread)
+		instruction.Spread = delay.NewDelay(smoothShortDelay(step.Spread))
 	}
 	for _, callCase := range step.Cases {
 		instruction.Branches = append(instruction.Branches, l.compileBlock(handler, callCase.Steps))
@@ -198,55 +164,4 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 			instruction.AssumedTimeout.Case = instruction.Outcomes[failure].Case
 		}
 	}
-}
-
-func (l *Library) compileBindings(messageType wire.TypeIndex, sources []model.Binding) []Binding {
-	var bindings []Binding
-	for index := range sources {
-		binding := l.compileBinding(&sources[index])
-		binding.Field = slices.IndexFunc(l.Model.Types[messageType].Fields, func(f wire.Field) bool { return f.Name == sources[index].Field })
-		if binding.Field >= 0 && (binding.Slot != NoSlot || binding.KeySlot != NoSlot || binding.Source != 0) {
-			bindings = append(bindings, binding)
-		}
-	}
-	return bindings
-}
-
-func (l *Library) compileBinding(source *model.Binding) Binding {
-	binding := Binding{Slot: NoSlot, KeySlot: NoSlot, Fresh: source.Fresh}
-	binding.Fidelity = (float32(source.Matches) + 0.4) / (float32(source.Trials) + 0.45)
-	if !l.Disabled[FieldCopies] {
-		binding.Slot = findSlot(source.Variable)
-	}
-	if !l.Disabled[Lookups] {
-		binding.KeySlot, binding.Lookup = findSlot(source.Key), source.Lookup
-	}
-	if len(source.Values) > 0 && !source.PerInstance && !l.Disabled[ValueOrigins] {
-		binding.Source = int32(len(l.ValueDistributions))
-		l.ValueDistributions = append(l.ValueDistributions, estimateValues(source.Values))
-	}
-	return binding
-}
-
-// estimateValues reserves the Good-Turing share, and a little more, for values that only production has.
-func estimateValues(counts map[uint64]int) ValueDistribution {
-	total, singletonCount := 0, 0
-	for _, count := range counts {
-		total += count
-		if count == 1 {
-			singletonCount++
-		}
-	}
-	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: 0.003 + (float32(singletonCount)+0.1)/float32(total+singletonCount+1)}
-	for value, count := range counts {
-		distribution.Shares[value] = (1 - distribution.Unseen) * float32(count) / float32(max(total, 1))
-	}
-	return distribution
-}
-
-func findSlot(variable model.Variable) Slot {
-	if variable < 0 {
-		return Slot(LocalSlots - 1 - variable)
-	}
-	return Slot(variable - 1)
 }

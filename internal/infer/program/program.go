@@ -44,6 +44,8 @@ type Handler struct {
 	Body     []Instruction
 	// Messages lists the Call, Send and Reply instructions by Instruction.Index.
 	Messages []*Instruction
+
+	usualReplyDelay model.Histogram
 }
 
 // Instruction is a compiled model.Step.

@@ -1,0 +1,59 @@
+package program
+
+import (
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/wire"
+)
+
+func (l *Library) compileBindings(messageType wire.TypeIndex, sources []model.Binding) []Binding {
+	var bindings []Binding
+	for index := range sources {
+		binding := l.compileBinding(&sources[index])
+		binding.Field = slices.IndexFunc(l.Model.Types[messageType].Fields, func(f wire.Field) bool { return f.Name == sources[index].Field })
+		if binding.Field >= 0 && (binding.Slot != NoSlot || binding.KeySlot != NoSlot || binding.Source != 0) {
+			bindings = append(bindings, binding)
+		}
+	}
+	return bindings
+}
+
+func (l *Library) compileBinding(source *model.Binding) Binding {
+	binding := Binding{Slot: NoSlot, KeySlot: NoSlot, Fresh: source.Fresh}
+	binding.Fidelity = (float32(source.Matches) + 0.4) / (float32(source.Trials) + 0.45)
+	if !l.Disabled[FieldCopies] {
+		binding.Slot = findSlot(source.Variable)
+	}
+	if !l.Disabled[Lookups] {
+		binding.KeySlot, binding.Lookup = findSlot(source.Key), source.Lookup
+	}
+	if len(source.Values) > 0 && !source.PerInstance && !l.Disabled[ValueOrigins] {
+		binding.Source = int32(len(l.ValueDistributions))
+		l.ValueDistributions = append(l.ValueDistributions, estimateValues(source.Values))
+	}
+	return binding
+}
+
+// estimateValues reserves the Good-Turing share, and a little more, for values that only production has.
+func estimateValues(counts map[uint64]int) ValueDistribution {
+	total, singletonCount := 0, 0
+	for _, count := range counts {
+		total += count
+		if count == 1 {
+			singletonCount++
+		}
+	}
+	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: 0.003 + (float32(singletonCount)+0.1)/float32(total+singletonCount+1)}
+	for value, count := range counts {
+		distribution.Shares[value] = (1 - distribution.Unseen) * float32(count) / float32(max(total, 1))
+	}
+	return distribution
+}
+
+func findSlot(variable model.Variable) Slot {
+	if variable < 0 {
+		return Slot(LocalSlots - 1 - variable)
+	}
+	return Slot(variable - 1)
+}
