@@ -138,14 +138,23 @@ func (a *assembly) addPart(next part) error {
 	for _, span := range next.resumptions {
 		a.addTiles(span.Start, span.End)
 	}
+	// The draft's confidences assume that the run has its link, and the earlier events that it chose.
+	ceiling := float32(1)
+	if link := a.findMember(next.link); link != nil && link.event.Outbound {
+		ceiling = link.confidence
+	}
 	for _, member := range next.moves {
 		if !isRequest(&member) {
 			continue
 		}
 		a.addTiles(member.event.Time, member.event.Time)
-		if timeline.TileAt(member.event.Time) != next.tile {
+		if tile := timeline.TileAt(member.event.Time); tile != next.tile {
+			if tile < next.tile && a.findMember(member.event) == nil {
+				ceiling = min(ceiling, strainedConfidence)
+			}
 			continue
 		}
+		member.confidence = min(member.confidence, ceiling)
 		if (member.reply == nil || member.reply.Origin == wire.Lost) && member.event.Kind == wire.KindCall {
 			var err error
 			if member.reply, err = a.solutions.FindReply(member.event); err != nil {

@@ -107,12 +107,29 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
 			alternatives = addAlternative(alternatives, e.describeRival(rival, share))
 		}
 	}
-	confidence := e.ceiling * float32(min(probability, 1)) * agreeingOdds / e.totalOdds
+	confidence := e.ceiling * float32(min(probability, 1)) * min(agreeingOdds/e.totalOdds, e.boundOwnership(edge))
 	if len(alternatives) == 0 {
 		return confidence, nil
 	}
 	slices.SortStableFunc(alternatives, func(a, b Alternative) int { return cmp.Compare(b.Probability, a.Probability) })
 	return confidence, new(alternatives[:min(len(alternatives), maxAlternatives)])
+}
+
+// boundOwnership bounds the probability that the event of an edge belongs to the run, from its posterior
+// under the prices. That also reflects long chains of exchanges, which the rivals lack.
+func (e *estimate) boundOwnership(edge int32) float32 {
+	chosen := &e.assignment.Lattices[e.run]
+	event := chosen.Edges[edge].Event
+	if event == assign.None || len(chosen.Posterior) == 0 || chosen.Posterior[edge] > 0.99 {
+		return 1
+	}
+	foreign := float32(1)
+	for other, posterior := range chosen.Posterior {
+		if chosen.Edges[other].Event == event {
+			foreign -= posterior
+		}
+	}
+	return 1 - float32(foreign*foreign*max(foreign, 0)/2)
 }
 
 func addAlternative(alternatives []Alternative, next Alternative) []Alternative {
