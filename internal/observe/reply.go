@@ -33,14 +33,21 @@ func (o *Observer) FindReply(store Store, host deployment.HostIndex, call *wire.
 	return reply, slices.DeleteFunc(missing, func(m timeline.Missing) bool { return m.Reason == timeline.NotCaptured && m.Host != name }), nil
 }
 
+// lostReplyLookahead is how long after a Lost reply a captured one is still searched: a call that is merely
+// slow also gets a Lost reply if its flow has a hole.
+const lostReplyLookahead = 3 * pairingHorizon
+
 // searchReply returns the reply to call from the observations, or else the range in which there is none.
 func (r *reader) searchReply(call *wire.Event) (*wire.Event, timeline.Range) {
 	first := timeline.TileAt(call.Time)
 	searched := timeline.Range{Start: call.Time, End: call.Time + r.model.Parameters.MaxActivation}
 	isCallerClosed := false
+	var lost *wire.Event
 	for tile := first; tile <= timeline.TileAt(searched.End-1); tile++ {
-		if reply := r.findReplyInTile(call, tile); reply != nil {
+		if reply := r.findReplyInTile(call, tile); reply != nil && reply.Origin != wire.Lost {
 			return reply, searched
+		} else if reply != nil && lost == nil {
+			lost, searched.End = reply, min(searched.End, reply.Time+lostReplyLookahead)
 		}
 		if tile == first+1 && timeline.TileAt(call.Time-maxClockStep) < first {
 			if reply := r.findReplyInTile(call, first-1); reply != nil {
@@ -63,7 +70,7 @@ func (r *reader) searchReply(call *wire.Event) (*wire.Event, timeline.Range) {
 			searched.End = min(searched.End, tile.Range().End)
 		}
 	}
-	return nil, searched
+	return lost, searched
 }
 
 func (r *reader) findReplyInTile(call *wire.Event, tile timeline.Tile) *wire.Event {
