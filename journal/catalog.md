@@ -41,3 +41,18 @@ less gain than we expected from halving the messages; the rest was not investiga
 continuous reads. No read of acknowledged data was partial, refused or wrong. Collectors were ready within 2 s. The longest wait
 for an acknowledgement was typically 410 ms after a pause and under 120 ms after a kill. One wait exceeded 1 s: 1.19 s, with a load
 average of 57 on 32 cores.
+
+## A takeover of a range that was already read
+
+A takeover proceeds with one collector unreachable. A review found that it could then reassign a range whose only copy, never
+acknowledged, a query had read there, so that two complete answers differed.
+
+- Waiting for every collector would stop a host with a lost spool for as long as one collector is down, and would not help if
+  that collector's disk is lost.
+- Claiming only from the present on would discard what the new agent has spooled, and an import has no present.
+- Chosen: a read needs the watermarks of two collectors at or above the range's end, and copies the last segment if it has only
+  one. An acknowledgement proves the same, and the result is cached per epoch, so the collector that took a segment from the
+  agent, which normally also solves its tile, sends no request.
+
+The same review found that a collector which restarted just after answering a fence could forget it, since commit marks were
+not synced. It now syncs the mark before it answers.

@@ -69,7 +69,7 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 		return nil, err
 	}
 	transport := &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		DialContext:           userDialer.DialContext,
 		TLSHandshakeTimeout:   5 * time.Second,
 		MaxIdleConnsPerHost:   1024, // agents flush together, and a closed connection costs a TLS handshake
 		ResponseHeaderTimeout: time.Minute,
@@ -92,6 +92,7 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 // cancelled request, and under overload those handshakes cause more overload.
 func (c *Client) NewPool() *Client {
 	pool, httpClient, transport := *c, *c.http, c.http.Transport.(*http.Transport).Clone()
+	transport.DialContext = nodeDialer.DialContext
 	if c.scheme == "https" {
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP2(true)

@@ -62,6 +62,7 @@ func NewUploader(addresses []string, identity *credentials.Identity) (*Uploader,
 		}
 		uploader.client, uploader.seeds = client, append(uploader.seeds, Member{Address: client.address})
 	}
+	uploader.client.http.Transport.(*http.Transport).DialContext = nodeDialer.DialContext
 	return uploader, nil
 }
 

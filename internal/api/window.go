@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"sort"
 	"strconv"
 	"time"
@@ -36,6 +37,7 @@ type Piece struct {
 // Decode returns the packets and drops of the pieces.
 func (w EncodedWindow) Decode() (capture.Window, error) {
 	window := capture.Window{Missing: w.Missing}
+	var parts [][]capture.Packet
 	for _, piece := range w.Pieces {
 		if piece.Segment < 0 || piece.Segment >= len(w.Segments) || piece.IsEmpty() {
 			return capture.Window{}, errors.New("window has an invalid piece")
@@ -46,14 +48,15 @@ func (w EncodedWindow) Decode() (capture.Window, error) {
 		}
 		first := sort.Search(len(packets), func(i int) bool { return packets[i].Time >= piece.Start })
 		end := sort.Search(len(packets), func(i int) bool { return packets[i].Time >= piece.End })
-		if len(window.Packets) == 0 {
-			window.Packets = packets[first:end]
-		} else {
-			window.Packets = append(window.Packets, packets[first:end]...)
-		}
+		parts = append(parts, packets[first:end])
 		if header.DropCount > 0 {
 			window.Drops = append(window.Drops, capture.Drop{Range: header.Range, Count: header.DropCount})
 		}
+	}
+	if len(parts) == 1 {
+		window.Packets = parts[0]
+	} else {
+		window.Packets = slices.Concat(parts...)
 	}
 	return window, nil
 }

@@ -102,7 +102,7 @@ func (n *Node) checkContent(ctx context.Context, segments []parsedSegment) error
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		_, _, err := segment.Decode(parsed.Data)
+		err := segment.Verify(parsed.Data)
 		<-n.ingest.decodeSlots
 		if err != nil {
 			return input.Errorf("segment %d of the upload: %w", i, err)

@@ -34,7 +34,23 @@ type template struct {
 
 var decoders = sync.Pool{New: func() any { return &decoder{decompressor: newDecompressor()} }}
 
-func decodeBody(body []byte, startTime int64, packetCount int) ([]packet.Frame, error) {
+// packetBuffers is the memory of decoded packets. A decoding overwrites what the previous one returned.
+type packetBuffers struct {
+	frames []packet.Frame
+	data   []byte
+}
+
+// allocateZeros returns length zero elements, in *buffer if it has the capacity.
+func allocateZeros[T any](buffer *[]T, length int) []T {
+	if cap(*buffer) < length || *buffer == nil {
+		*buffer = make([]T, length)
+	} else {
+		clear((*buffer)[:length])
+	}
+	return (*buffer)[:length]
+}
+
+func decodeBody(body []byte, startTime int64, packetCount int, buffers *packetBuffers) ([]packet.Frame, error) {
 	d := decoders.Get().(*decoder)
 	defer d.release()
 	reader := columnReader{data: body}
@@ -45,8 +61,8 @@ func decodeBody(body []byte, startTime int64, packetCount int) ([]packet.Frame, 
 	if err := d.loadColumns(&reader); err != nil {
 		return nil, err
 	}
-	packets := make([]packet.Frame, packetCount)
-	d.output = make([]byte, dataSize)
+	packets := allocateZeros(&buffers.frames, packetCount)
+	d.output = allocateZeros(&buffers.data, dataSize)
 	d.decodeTimes(packets, firstTime, timeUnit)
 	for index := range packets {
 		if !d.decodePacket(&packets[index]) {

@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"kilntrace/internal/packet"
 )
@@ -48,11 +49,25 @@ func Encode(header Header, packets []packet.Frame) ([]byte, error) {
 // Decode verifies a segment and returns its content, which does not alias encoded.
 // Whatever the input, it allocates at most a small multiple of MaxDecodedSize.
 func Decode(encoded []byte) (Header, []packet.Frame, error) {
+	return decodeInto(encoded, &packetBuffers{})
+}
+
+var verificationBuffers = sync.Pool{New: func() any { return &packetBuffers{} }}
+
+// Verify returns the error that Decode would, without allocating the packets.
+func Verify(encoded []byte) error {
+	buffers := verificationBuffers.Get().(*packetBuffers)
+	defer verificationBuffers.Put(buffers)
+	_, _, err := decodeInto(encoded, buffers)
+	return err
+}
+
+func decodeInto(encoded []byte, buffers *packetBuffers) (Header, []packet.Frame, error) {
 	header, body, err := splitSegment(encoded)
 	if err != nil || header.PacketCount == 0 && len(body) == 0 {
 		return header, nil, err
 	}
-	packets, err := decodeBody(body, header.Range.Start, int(header.PacketCount))
+	packets, err := decodeBody(body, header.Range.Start, int(header.PacketCount), buffers)
 	if err == nil {
 		err = validatePackets(&header, packets)
 	}

@@ -191,7 +191,10 @@ func FuzzDecode(f *testing.F) {
 		f.Add(body, uint8(header.PacketCount))
 	}
 	f.Fuzz(func(t *testing.T, body []byte, packetCount uint8) {
-		if _, frames, err := Decode(wrapBody(body, uint32(packetCount))); err == nil {
+		encoded := wrapBody(body, uint32(packetCount))
+		if _, frames, err := Decode(encoded); (err == nil) != (Verify(encoded) == nil) {
+			t.Fatalf("Decode returned %v, but Verify %v", err, Verify(encoded))
+		} else if err == nil {
 			requireContent(t, encodeTestSegment(t, frames), frames)
 		} else if !errors.Is(err, ErrMalformed) {
 			t.Fatalf("%v does not wrap ErrMalformed", err)

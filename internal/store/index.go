@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 )
 
 const (
@@ -42,7 +43,9 @@ func encodeIndex(entries []Entry) []byte {
 // readIndexEntries reads and verifies count entries from position.
 func readIndexEntries(file io.ReaderAt, position, count int) ([]Entry, error) {
 	data := make([]byte, count*indexEntrySize)
-	if _, err := file.ReadAt(data, int64(position)*indexEntrySize); err != nil {
+	if _, err := file.ReadAt(data, int64(position)*indexEntrySize); errors.Is(err, syscall.EIO) {
+		return nil, ErrCorrupt
+	} else if err != nil {
 		return nil, err
 	}
 	entries := make([]Entry, 0, count)

@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"syscall"
 
 	"kilntrace/internal/timeline"
 )
@@ -188,7 +187,7 @@ func (s *Store) Read(entries []Entry) ([]Record, error) {
 		switch {
 		case err == nil && record.Descriptor == entry.Descriptor:
 			records = append(records, record)
-		case err == nil, errors.Is(err, ErrCorrupt), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
+		case err == nil, errors.Is(err, ErrCorrupt), errors.Is(err, fs.ErrNotExist):
 			s.markCorrupt(entry)
 		default:
 			return nil, fmt.Errorf("read %s: %w", entry.Partition.dataName(), err)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // memoryFileSystem is a FileSystem that distinguishes written from synced state.
@@ -18,7 +19,10 @@ type memoryFileSystem struct {
 	injectError func(operation string) error
 }
 
-type memoryInode struct{ data, syncedData []byte }
+type memoryInode struct {
+	data, syncedData []byte
+	unreadableSize   int64 // reads that start below this offset fail
+}
 
 type memoryFile struct {
 	system *memoryFileSystem
@@ -46,7 +50,7 @@ func (m *memoryFileSystem) simulatePowerLoss(random *rand.Rand) *memoryFileSyste
 				data = append(data, sector...)
 			}
 		}
-		result.names[name] = &memoryInode{data, slices.Clone(data)}
+		result.names[name] = &memoryInode{data: data, syncedData: slices.Clone(data)}
 	}
 	result.syncedNames = maps.Clone(result.names)
 	return result
@@ -104,6 +108,9 @@ func (m *memoryFileSystem) GetCapacity() (free, total int64, err error) { return
 func (f memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.system.mutex.Lock()
 	defer f.system.mutex.Unlock()
+	if offset < f.unreadableSize {
+		return 0, syscall.EIO
+	}
 	length := copy(buffer, f.data[min(int(offset), len(f.data)):])
 	if length < len(buffer) {
 		return length, io.EOF

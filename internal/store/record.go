@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"syscall"
 
 	"kilntrace/internal/placement"
 	"kilntrace/internal/segment"
@@ -139,7 +140,7 @@ func bindOffset(record []byte, offset uint32) {
 // readRecord reads and verifies the record at offset, whose payload has the given size.
 func readRecord(file io.ReaderAt, offset, size uint32) (Record, error) {
 	data := make([]byte, recordHeaderSize+int(size))
-	if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) {
+	if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 		return Record{}, ErrCorrupt
 	} else if err != nil {
 		return Record{}, err
@@ -157,7 +158,10 @@ func scanRecords(file io.ReaderAt, fileSize int64) ([]Entry, error) {
 	chunk := make([]byte, 1024)
 	for offset := int64(0); offset+recordHeaderSize <= fileSize; {
 		length, err := file.ReadAt(chunk[:min(int64(len(chunk)), fileSize-offset)], offset)
-		if err != nil {
+		if errors.Is(err, syscall.EIO) { // an unreadable sector must not keep the collector from starting
+			offset += int64(len(chunk))
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if index := bytes.Index(chunk[:length], []byte(recordMagic)); index != 0 {

@@ -258,3 +258,21 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestUnreadableSectorsLoseOnlyTheirRecords(t *testing.T) {
+	files := newMemoryFileSystem()
+	s := openStore(t, files, Options{})
+	for sequence := range 100 {
+		appendRecords(t, s, makeRecord(1, sequence))
+	}
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	for _, inode := range files.names {
+		inode.unreadableSize = 512
+	}
+	s = openStore(t, files, Options{})
+	if isStored(t, s, makeRecord(1, 0)) || !isStored(t, s, makeRecord(1, 20)) {
+		t.Error("expected to lose record 0, in the unreadable sector, and to keep record 20")
+	}
+}

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // BenchmarkAppend measures group commit of 39 KB segments by 64 writers.
@@ -83,14 +86,32 @@ func BenchmarkFullRetention(b *testing.B) {
 		b.ReportMetric((measureHeap()-heapBefore)/1e6, "heap-MB")
 		b.ReportMetric(float64(s.GetUsage().SegmentCount), "segments")
 	})
-	b.Run("lookup", func(b *testing.B) {
-		s, random := openStore(b, files, Options{}), rand.New(rand.NewPCG(1, 1))
-		for b.Loop() {
-			partition := random.IntN(retainedPartitions/sampleStride) * sampleStride
-			record := makeRecord(HostKey(random.IntN(retainedHostCount)), partition*segmentsPerPartition+random.IntN(40))
-			if entries, err := s.Lookup(record.Host, record.Range); len(entries) != 1 {
-				b.Fatalf("Lookup returned %v, %v", entries, err)
+	for name, isCold := range map[string]bool{"lookup": false, "cold lookup": true} {
+		b.Run(name, func(b *testing.B) {
+			s, random := openStore(b, files, Options{}), rand.New(rand.NewPCG(1, 1))
+			for b.Loop() {
+				partition := random.IntN(retainedPartitions/sampleStride) * sampleStride
+				if isCold {
+					evictFile(b, files.join(PartitionID(partition).indexName()))
+				}
+				record := makeRecord(HostKey(random.IntN(retainedHostCount)), partition*segmentsPerPartition+random.IntN(40))
+				if entries, err := s.Lookup(record.Host, record.Range); len(entries) != 1 {
+					b.Fatalf("Lookup returned %v, %v", entries, err)
+				}
 			}
-		}
-	})
+		})
+	}
+}
+
+// evictFile removes a file from the page cache, untimed.
+func evictFile(b *testing.B, path string) {
+	b.StopTimer()
+	defer b.StartTimer()
+	file, err := os.Open(path)
+	if err == nil {
+		err = errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
 }

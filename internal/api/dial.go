@@ -1,0 +1,24 @@
+package api
+
+import (
+	"net"
+	"time"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// deadPeerTimeout is how long a user's connection lasts without any packet from the collector's kernel.
+	deadPeerTimeout = 4 * time.Second
+)
+
+// nodeDialer is for agents and collectors. Their requests have timeouts, and their many idle
+// connections should cost no packets.
+var nodeDialer = &net.Dialer{Timeout: dialTimeout}
+
+// userDialer is for requests that may rightly take long. A machine that loses power sends no reset,
+// so only TCP's probes tell it from a busy one.
+var userDialer = &net.Dialer{
+	Timeout:         dialTimeout,
+	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(deadPeerTimeout/time.Second) - 1},
+	Control:         limitRetransmission,
+}

@@ -1,0 +1,24 @@
+# Ingest with the search index
+
+The first ingest figures, 519,000 packets/s per core from `BenchmarkIngest` and 380,000 from `kilnsim bench`, left out the
+search index: the first has none, and the second stopped at an idle moment before the indexer's 5 s delay had passed.
+
+The figures here are the CPU time of three collectors (TLS, GOMAXPROCS 8) from the start of an import of 9.05 million packets
+(60 hosts, 40 s, four agents at a time) until the index is built. The builds alternated on a loaded 32-core virtual machine.
+
+| build | import, CPU s | index, CPU s | packets/s per core | peak memory |
+|---|---|---|---|---|
+| before | 17.7, 17.2, 16.7 | 34.0, 32.8, 34.9 | 175,000 to 181,000 | 77 to 117 MiB |
+| uploads verified in reused buffers; a window's packets concatenated once | 15.7, 16.1, 13.8 | 32.6, 28.9, 30.6 | 187,000 to 204,000 | 90 to 159 MiB |
+| and 128 MiB of heap ballast | 12.1, 11.3, 12.6 | 19.5, 20.3, 21.4 | 266,000 to 287,000 | 214 to 264 MiB |
+| `internal/heap` in place of ballast, 64 MiB minimum (chosen; a later series) | 12.4, 11.7, 12.4 | 20.4, 20.9, 21.3 | 269,000 to 277,000 | 125 to 333 MiB |
+| the same with a 256 MiB minimum | 13.7, 11.2, 12.0 | 19.0, 18.6, 17.9 | 277,000 to 304,000 | 295 to 299 MiB |
+| before, with GOGC=400 (one run) | 12.8 | 23.7 | 248,000 | 337 MiB |
+
+A collector that only ingests keeps some tens of MiB and allocates 1.3 KB per packet, so it collected garbage many times a
+second, and each cycle also emptied the pools of decompressors. A higher GOGC would multiply the query cache too; ballast adds a
+constant. The heap tuning for queries gains about as much, so it is the only mechanism.
+GOGC=off with a limit of 300 MiB thrashed when 60 agents imported at once.
+
+The target of 400,000 is missed. What remains is mostly the index, which uses the full message decoder and decodes the tiles
+on either side of each slot again.
