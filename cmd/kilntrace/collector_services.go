@@ -4,30 +4,43 @@ import (
 	"context"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/collector"
 	"kilntrace/internal/coordinator"
 	"kilntrace/internal/credentials"
+	"kilntrace/internal/input"
 	"kilntrace/internal/userapi"
 )
 
 // coordinatorFlags configure how a collector answers queries.
-type coordinatorFlags struct{ cacheSize string }
+type coordinatorFlags struct {
+	cacheSize, presolve string
+	computeLocally      bool
+}
 
 func (f *coordinatorFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.cacheSize, "cache-size", "1GiB", "`SIZE` of the cache of decoded and solved tiles")
+	command.Flags().StringVar(&f.presolve, "presolve", string(coordinator.PresolveNone), "the `TILES` to solve as they arrive: none, failures or all")
+	command.Flags().BoolVar(&f.computeLocally, "compute-locally", false, "fetch the packets of this collector's queries, instead of sending tasks to their owners")
 }
 
 func (f *coordinatorFlags) buildOptions() (options coordinator.Options, err error) {
+	options.Presolve, options.ComputeLocally = coordinator.PresolveMode(f.presolve), f.computeLocally
+	if !slices.Contains([]coordinator.PresolveMode{coordinator.PresolveNone, coordinator.PresolveFailures, coordinator.PresolveAll}, options.Presolve) {
+		return options, input.Errorf("--presolve %q: expected none, failures or all", f.presolve)
+	}
 	options.CacheSize, err = parseSize("--cache-size", f.cacheSize)
 	return options, err
 }
 
 // attachServices registers the services that run on top of the durable tier. They stop when ctx ends.
 func attachServices(ctx context.Context, node *collector.Node, options coordinator.Options) error {
-	userapi.Attach(ctx, node, coordinator.Attach(node, options).Explain)
+	queries := coordinator.Attach(node, options)
+	go queries.Run(ctx)
+	userapi.Attach(ctx, node, queries.Explain)
 	node.Handle("GET /debug/pprof/", credentials.Admin, http.HandlerFunc(pprof.Index))
 	node.Handle("GET /debug/pprof/profile", credentials.Admin, http.HandlerFunc(pprof.Profile))
 	return nil

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -56,6 +55,7 @@ type Node interface {
 // Coordinator answers queries, and runs the tasks of other collectors' queries.
 type Coordinator struct {
 	node       Node
+	options    Options
 	resources  *query.Resources
 	engines    *lru.Cache[*model.Model, func() (*query.Engine, error)]
 	dispatcher *dispatch.Dispatcher
@@ -67,13 +67,25 @@ type Coordinator struct {
 // Options configures a Coordinator.
 type Options struct {
 	CacheSize int64 // of the derived tiles, in bytes
+	// Presolve cuts the wait for data of the last seconds. It is off by default because it costs as much
+	// processor time without queries as with them. Turn it on where spare cores exist and most queries are
+	// about the present (journal/query-execution.md).
+	Presolve PresolveMode
+	// ComputeLocally fetches packets to the collector that takes a query, instead of sending tasks to their
+	// owners. It is off by default because a query then has one collector's cores and cache. Turn it on to
+	// keep query load off the other collectors (journal/query-execution.md).
+	ComputeLocally bool
 }
 
 // Attach registers the routes of a new Coordinator on node.
 func Attach(node Node, options Options) *Coordinator {
+	var cluster dispatch.Cluster = node
+	if options.ComputeLocally {
+		cluster = localCluster{node}
+	}
 	c := &Coordinator{
-		node: node, resources: query.NewResources(options.CacheSize, maxSteps),
-		dispatcher: dispatch.NewDispatcher(node, tasksPath), admission: newAdmission(),
+		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
+		dispatcher: dispatch.NewDispatcher(cluster, tasksPath), admission: newAdmission(),
 	}
 	c.engines, _ = lru.New[*model.Model, func() (*query.Engine, error)](maxEngines) // fails only for a count below 1
 	c.metrics = newMetrics(node.Metrics(), c.resources, c.dispatcher)
@@ -151,7 +163,7 @@ func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, reques
 	}
 	defer release()
 	for attempt := 1; ; attempt++ {
-		answer, err := engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, request, rand.Uint64()))
+		answer, err := engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, request, newAttemptID()))
 		if api.GetStatusCode(err) == http.StatusServiceUnavailable {
 			return nil, query.Refusef("this collector cannot answer now: %v", err)
 		}

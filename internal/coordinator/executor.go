@@ -3,9 +3,11 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"kilntrace/internal/api"
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/dispatch"
@@ -48,6 +50,13 @@ func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, req
 	})
 	return e
 }
+
+// localCluster is a dispatch.Cluster in which this collector owns every range.
+type localCluster struct{ dispatch.Cluster }
+
+func (c localCluster) RankOwners(string, int64) []api.Member { return []api.Member{c.Self()} }
+
+func newAttemptID() uint64 { return rand.Uint64() }
 
 // findSnapshot returns the Snapshot of one attempt at a query. It lives for as long as a query can.
 func (c *Coordinator) findSnapshot(attemptID uint64) *query.Snapshot {
