@@ -1,6 +1,7 @@
 package query
 
-import "kilntrace/internal/cache"
-
-// ReplaceCache gives r an empty cache. No query may be in progress.
-func (r *Resources) ReplaceCache(size int64) { r.cache = cache.New[resultKey, cachedResult](size) }
+// ReplaceCache gives r empty caches of size bytes in total.
+func (r *Resources) ReplaceCache(size int64) {
+	empty := NewResources(size, r.maxSteps)
+	r.stages, r.solutions = empty.stages, empty.solutions
+}

@@ -1,7 +1,9 @@
 package query
 
 import (
+	"context"
 	"slices"
+	"sync"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer"
@@ -17,8 +19,14 @@ type hostReader struct {
 	host deployment.HostIndex
 	// missing makes an answer partial. optionalMissing only limits the validity of a cached result.
 	missing, optionalMissing []timeline.Missing
-	unanswered               []wire.Ref       // the calls for which FindReply proved that there is no reply
+	openCalls                []openCall
 	incomplete               []incompleteTile // the solutions that requireSolutions has yet to classify
+}
+
+// openCall is a call for which FindReply found no reply. If missing is empty, there provably is none.
+type openCall struct {
+	wire.Ref
+	missing []timeline.Missing
 }
 
 // incompleteTile is a solved tile that lacks coverage of its neighbourhood.
@@ -38,7 +46,7 @@ func (r *hostReader) addMissing(missing []timeline.Missing, optional bool) {
 }
 
 func (r *hostReader) ReadObservation(tile timeline.Tile, optional bool) (*wire.Observation, error) {
-	observation, err := r.engine.observer.ReadObservation(r.store, r.host, tile)
+	observation, err := r.loadObservation(tile)
 	if err != nil {
 		return nil, err
 	}
@@ -49,9 +57,9 @@ func (r *hostReader) ReadObservation(tile timeline.Tile, optional bool) (*wire.O
 
 func (r *hostReader) FindReply(call *wire.Event) (*wire.Event, error) {
 	reply, missing, err := r.engine.observer.FindReply(r.store, r.host, call)
-	r.addMissing(missing, false)
-	if reply == nil && len(missing) == 0 {
-		r.unanswered = append(r.unanswered, call.Ref())
+	r.addMissing(missing, true)
+	if reply == nil {
+		r.openCalls = append(r.openCalls, openCall{call.Ref(), missing})
 	}
 	return reply, err
 }
@@ -59,6 +67,7 @@ func (r *hostReader) FindReply(call *wire.Event) (*wire.Event, error) {
 // solvedTile is a solution with the absent coverage on which it depends, as in hostReader.
 type solvedTile struct {
 	*infer.Solution
+	observation              *wire.Observation
 	missing, optionalMissing []timeline.Missing
 }
 
@@ -67,12 +76,10 @@ func (t *solvedTile) ListMissing() []timeline.Missing {
 }
 
 func (r *hostReader) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
-	key := resultKey{r.engine, observe.Key{Host: r.host, Tile: tile}, true}
-	result, err := r.loadResult(key, func(inner observe.Store) (observe.Result, error) { return inner.(store).solveTile(r.host, tile) })
+	solved, err := r.loadSolution(tile)
 	if err != nil {
 		return nil, err
 	}
-	solved := result.value.(*solvedTile)
 	r.addMissing(solved.missing, true)
 	if len(solved.missing) > 0 {
 		r.incomplete = append(r.incomplete, incompleteTile{tile, solved.missing})
@@ -81,26 +88,46 @@ func (r *hostReader) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
 	return solved.Solution, nil
 }
 
-func (s store) prefetchVisibleTiles(host deployment.HostIndex, tile timeline.Tile) error {
-	visible := infer.ListVisibleTiles(tile)
-	return s.engine.observer.PrefetchObservations(s, host, visible[0], visible[len(visible)-1])
+func (r *hostReader) getSolutionKey(tile timeline.Tile) resultKey {
+	return resultKey{r.engine, observe.Key{Host: r.host, Tile: tile}, true}
 }
 
-// prefetchOnce is prefetchVisibleTiles for the first probe of a query in a tile that is not solved yet.
-func (s store) prefetchOnce(host deployment.HostIndex, tile timeline.Tile) error {
-	key := resultKey{s.engine, observe.Key{Host: host, Tile: tile}, true}
-	if _, repeated := s.Snapshot.prefetched.LoadOrStore(key, true); repeated {
-		return nil
+func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
+	result, err := r.loadResult(r.getSolutionKey(tile), func(inner observe.Store) (observe.Result, error) {
+		return inner.(store).solveTile(r.host, tile)
+	})
+	if err != nil {
+		return nil, err
 	}
-	if _, solved := s.engine.resources.cache.Get(key, func(cachedResult) bool { return true }); solved {
-		return nil
+	return result.value.(*solvedTile), nil
+}
+
+// prepareSolution loads the solution of tile in one of the query's slots. Later calls wait for the first.
+func (r *hostReader) prepareSolution(tile timeline.Tile) error {
+	load, _ := r.Snapshot.prepared.LoadOrStore(r.getSolutionKey(tile), sync.OnceFunc(func() {
+		if release, err := acquireToken(r.ctx, r.Snapshot.slots); err == nil {
+			defer release()
+			_, _ = r.loadSolution(tile) // a caller that needs the solution meets the error again
+		}
+	}))
+	load.(func())()
+	return context.Cause(r.ctx)
+}
+
+// loadObservation prefers the copy that a cached solution holds, which outlives the stages of its tile.
+func (r *hostReader) loadObservation(tile timeline.Tile) (*wire.Observation, error) {
+	if r.inputs == nil {
+		if solved, found := r.findResult(r.getSolutionKey(tile)); found {
+			return solved.value.(*solvedTile).observation, nil
+		}
 	}
-	return s.prefetchVisibleTiles(host, tile)
+	return r.engine.observer.ReadObservation(r.store, r.host, tile)
 }
 
 func (s store) solveTile(host deployment.HostIndex, tile timeline.Tile) (*solvedTile, error) {
 	// The tiles that the solver always reads are decoded first, so that no slot is held while waiting for them.
-	if err := s.prefetchVisibleTiles(host, tile); err != nil {
+	visible := infer.ListVisibleTiles(tile)
+	if err := s.engine.observer.PrefetchObservations(s, host, visible[0], visible[len(visible)-1]); err != nil {
 		return nil, err
 	}
 	slots := s.engine.resources.solveSlots
@@ -110,5 +137,9 @@ func (s store) solveTile(host deployment.HostIndex, tile timeline.Tile) (*solved
 	defer slots.Release(1)
 	reader := &hostReader{store: s, host: host}
 	solution, err := s.engine.solver.SolveTile(host, tile, reader)
-	return &solvedTile{solution, timeline.NormalizeMissing(reader.missing), timeline.NormalizeMissing(reader.optionalMissing)}, err
+	if err != nil {
+		return nil, err
+	}
+	observation, err := s.engine.observer.ReadObservation(s, host, tile)
+	return &solvedTile{solution, observation, timeline.NormalizeMissing(reader.missing), timeline.NormalizeMissing(reader.optionalMissing)}, err
 }

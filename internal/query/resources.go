@@ -19,7 +19,8 @@ const (
 
 // Resources is the memory and processor budget of a process. Engines of several models may share one.
 type Resources struct {
-	cache *cache.Cache[resultKey, cachedResult]
+	// The stages of package observe have their own cache, since one solution reads ten times its size of them.
+	stages, solutions *cache.Cache[resultKey, cachedResult]
 	// solveSlots bounds the tiles being solved, each of which holds a large workspace.
 	solveSlots *semaphore.Weighted
 	maxSteps   int64
@@ -30,14 +31,25 @@ type Resources struct {
 // hold at most maxSteps steps together.
 func NewResources(cacheSize, maxSteps int64) *Resources {
 	return &Resources{
-		cache:      cache.New[resultKey, cachedResult](cacheSize),
+		stages:     cache.New[resultKey, cachedResult](cacheSize / 2),
+		solutions:  cache.New[resultKey, cachedResult](cacheSize / 2),
 		solveSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		maxSteps:   maxSteps,
 	}
 }
 
 // CacheStatistics describes the cache of derived tiles.
-func (r *Resources) CacheStatistics() cache.Statistics { return r.cache.Statistics() }
+func (r *Resources) CacheStatistics() cache.Statistics {
+	a, b := r.stages.Statistics(), r.solutions.Statistics()
+	return cache.Statistics{Size: a.Size + b.Size, HitCount: a.HitCount + b.HitCount, MissCount: a.MissCount + b.MissCount}
+}
+
+func (r *Resources) selectCache(key resultKey) *cache.Cache[resultKey, cachedResult] {
+	if key.solved {
+		return r.solutions
+	}
+	return r.stages
+}
 
 // reservation is the steps that one query holds. It is not safe for concurrent use.
 type reservation struct {

@@ -20,7 +20,7 @@ const lossRadius = int64(10 * time.Millisecond)
 func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Match, err error) {
 	defer panics.Recover(&err)
 	reader := &hostReader{store: s.bindContext(ctx), host: probe.Host}
-	if err := reader.prefetchOnce(probe.Host, timeline.TileAt(probe.Time)); err != nil {
+	if err := reader.prepareSolution(timeline.TileAt(probe.Time)); err != nil {
 		return stitch.Match{}, err
 	}
 	event, err := reader.findEvent(probe, false)
@@ -52,8 +52,12 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 		if member.Time == event.Time && member.ID == event.ID {
 			match.Step = index
 		}
-		if slices.Contains(r.unanswered, member.Ref()) {
+		switch open := slices.IndexFunc(r.openCalls, func(call openCall) bool { return call.Ref == member.Ref() }); {
+		case open < 0:
+		case len(r.openCalls[open].missing) == 0:
 			match.Unanswered = append(match.Unanswered, index)
+		case !run.Steps[index].TimedOut: // otherwise the run went on, and the callee's run shows whether it is cut off
+			r.missing = append(r.missing, r.openCalls[open].missing...)
 		}
 	}
 	r.requireStart(run)
@@ -62,15 +66,18 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 	return match, err
 }
 
-// requireSolutions makes the absent coverage of the solutions that were read for run count as missing. A run
-// that has replied to its trigger is not cut off, so those after lastTile, its last event's, stay optional.
+// requireSolutions makes the absent coverage of the solutions that hold run count as missing. Those after
+// lastTile, its last event's, were only searched; the first of them counts unless the run has replied.
 func (r *hostReader) requireSolutions(run *infer.Run, lastTile timeline.Tile) {
 	trigger := run.Steps[0].Event
 	hasReplied := trigger != nil && !trigger.Outbound && slices.ContainsFunc(run.Steps, func(step infer.Step) bool {
 		return step.Event != nil && step.Event.Call != nil && *step.Event.Call == trigger.Ref()
 	})
+	if !hasReplied {
+		lastTile++
+	}
 	for _, solved := range r.incomplete {
-		if !hasReplied || solved.tile <= lastTile {
+		if solved.tile <= lastTile {
 			r.missing = append(r.missing, solved.missing...)
 		}
 	}

@@ -29,25 +29,41 @@ func (s *Session) SelectMessages(ctx context.Context, request SelectRequest) (_ 
 	reader := &hostReader{store: s.bindContext(ctx), host: request.Host}
 	var probes []stitch.Probe
 	for tile := timeline.TileAt(request.Range.Start); tile.Range().Start < request.Range.End; tile++ {
-		if possible, err := reader.screenTile(request, tile); err != nil {
-			return Selection{}, err
-		} else if !possible {
-			continue
-		}
-		observation, err := reader.ReadObservation(tile, false)
+		selected, err := reader.selectInTile(request, tile)
 		if err != nil {
 			return Selection{}, err
 		}
-		events := sliceEvents(observation.Events, request.Range)
-		for index := range events {
-			if selected, err := reader.isSelected(request.Plan, &events[index]); err != nil {
-				return Selection{}, err
-			} else if selected {
-				probes = append(probes, stitch.NewProbe(request.Host, &events[index]))
-			}
-		}
+		probes = append(probes, selected...)
 	}
 	return Selection{probes, timeline.NormalizeMissing(reader.missing)}, nil
+}
+
+func (r *hostReader) selectInTile(request SelectRequest, tile timeline.Tile) (probes []stitch.Probe, err error) {
+	release, err := acquireToken(r.ctx, r.Snapshot.slots)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if possible, err := r.screenTile(request, tile); err != nil || !possible {
+		return nil, err
+	}
+	observation, err := r.ReadObservation(tile, false)
+	if err != nil {
+		return nil, err
+	}
+	events := sliceEvents(observation.Events, request.Range)
+	for index := range events {
+		if selected, err := r.isSelected(request.Plan, &events[index]); err != nil {
+			return nil, err
+		} else if selected {
+			probes = append(probes, stitch.NewProbe(request.Host, &events[index]))
+		}
+	}
+	// The inputs of the solution are cached now. A longer window may yet be refused for its size.
+	if window := request.Plan.window; len(probes) > 0 && window.End-window.Start <= timeline.TileLength {
+		_, err = r.loadSolution(tile)
+	}
+	return probes, err
 }
 
 // screenTile reports whether tile can hold a selected message, by the host's own tap. Most hosts hold none,

@@ -90,29 +90,43 @@ func (s store) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (captur
 
 func (s store) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
 	return mapConcurrently(requests, func(request observe.ExchangeRequest) (*decode.Packets, error) {
-		return s.Peers.ReadExchange(s.ctx, request)
+		packets, err := s.Peers.ReadExchange(s.ctx, request)
+		if err == nil && len(packets.Missing) > 0 && s.inputs != nil {
+			s.inputs.incomplete.Store(true) // ListMissing omits a peer's uncaptured range that leaves no hole
+		}
+		return packets, err
 	})
 }
 
 func (s store) Memoize(key observe.Key, compute computeFunc) (observe.Result, error) {
 	result, err := s.loadResult(resultKey{engine: s.engine, Key: key}, compute)
 	if s.inputs != nil {
-		s.inputs.addInput(key, result.inputs)
+		s.inputs.addInput(key, result)
 	}
 	return result.value, err
 }
 
 type computeFunc = func(observe.Store) (observe.Result, error)
 
-// loadResult returns the version of key that belongs to the session's Snapshot.
-func (s store) loadResult(key resultKey, compute computeFunc) (result cachedResult, err error) {
+// findResult returns the version of key that belongs to the session's Snapshot, if it needs no computation.
+func (s store) findResult(key resultKey) (cachedResult, bool) {
 	if result, found := s.Snapshot.findPinned(key); found {
-		return result, nil
+		return result, true
 	}
-	shared := s.engine.resources.cache
-	isValid := func(result cachedResult) bool { return s.Snapshot.acceptsResult(key.Host, result) }
-	if result, found := shared.Get(key, isValid); found {
+	result, found := s.engine.resources.selectCache(key).Get(key, s.newValidator(key))
+	if found {
 		s.Snapshot.recordResult(key, result)
+	}
+	return result, found
+}
+
+func (s store) newValidator(key resultKey) func(cachedResult) bool {
+	return func(result cachedResult) bool { return s.Snapshot.acceptsResult(key.Host, result) }
+}
+
+// loadResult returns the result of findResult, or else that of compute.
+func (s store) loadResult(key resultKey, compute computeFunc) (result cachedResult, err error) {
+	if result, found := s.findResult(key); found {
 		return result, nil
 	}
 	unlock, err := s.Snapshot.lockKey(s.ctx, key)
@@ -120,17 +134,17 @@ func (s store) loadResult(key resultKey, compute computeFunc) (result cachedResu
 		return result, err
 	}
 	defer unlock()
-	if result, found := s.Snapshot.findPinned(key); found {
+	if result, found := s.findResult(key); found {
 		return result, nil
 	}
 	computeShared := func() (cachedResult, bool, error) {
 		result, err := s.computeResult(compute)
 		return result, !result.transient, err
 	}
-	if _, found := shared.Get(key, isValid); !found && s.AvoidsWaiting != nil && s.AvoidsWaiting(key.Tile) {
+	if shared := s.engine.resources.selectCache(key); s.AvoidsWaiting != nil && s.AvoidsWaiting(key.Tile) {
 		result, err = shared.Compute(key, computeShared)
 	} else {
-		result, err = shared.Load(s.ctx, key, isValid, computeShared)
+		result, err = shared.Load(s.ctx, key, s.newValidator(key), computeShared)
 	}
 	if err == nil {
 		s.Snapshot.recordResult(key, result)
@@ -151,7 +165,8 @@ func (s store) computeResult(compute computeFunc) (_ cachedResult, err error) {
 	missing := value.ListMissing()
 	return cachedResult{
 		value: value, size: value.Size() + resultOverhead, inputs: s.inputs.tiles,
-		complete: len(missing) == 0, transient: slices.ContainsFunc(missing, isTransient), generation: s.Snapshot.generation,
+		complete:  len(missing) == 0 && !s.inputs.incomplete.Load(),
+		transient: slices.ContainsFunc(missing, isTransient), generation: s.Snapshot.generation,
 	}, nil
 }
 

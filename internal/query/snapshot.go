@@ -3,7 +3,9 @@ package query
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/observe"
@@ -16,7 +18,10 @@ import (
 type Snapshot struct {
 	generation uint64
 	locks      sync.Map // from resultKey to a channel that holds a token while the key is being loaded
-	prefetched sync.Map // the set of the resultKeys of solutions whose inputs have been requested
+	prepared   sync.Map // from the resultKey of a solution to the function that loads it once
+	// slots holds a token for each tile that the query is scanning or solving. Each pins megabytes of inputs,
+	// which are evicted before their use if too many tiles are in progress.
+	slots chan struct{}
 
 	mutex  sync.RWMutex
 	pinned map[resultKey]cachedResult
@@ -24,20 +29,30 @@ type Snapshot struct {
 	transient, uncaptured stageSet
 }
 
+// slotsPerCore exceeds 1 because a tile in progress also waits for other collectors.
+const slotsPerCore = 2
+
 type stageSet map[deployment.HostIndex]map[observe.Key]bool
 
 // NewSnapshot returns an empty Snapshot. coverageGeneration must change whenever a timeline.NotCaptured
 // range may have gained data.
 func NewSnapshot(coverageGeneration uint64) *Snapshot {
-	return &Snapshot{generation: coverageGeneration, pinned: map[resultKey]cachedResult{}, transient: stageSet{}, uncaptured: stageSet{}}
+	return &Snapshot{
+		generation: coverageGeneration, slots: make(chan struct{}, slotsPerCore*runtime.GOMAXPROCS(0)),
+		pinned: map[resultKey]cachedResult{}, transient: stageSet{}, uncaptured: stageSet{},
+	}
 }
 
 // lockKey lets one goroutine of the query at a time load key.
 func (s *Snapshot) lockKey(ctx context.Context, key resultKey) (unlock func(), err error) {
 	entry, _ := s.locks.LoadOrStore(key, make(chan struct{}, 1))
+	return acquireToken(ctx, entry.(chan struct{}))
+}
+
+func acquireToken(ctx context.Context, tokens chan struct{}) (release func(), err error) {
 	select {
-	case entry.(chan struct{}) <- struct{}{}:
-		return func() { <-entry.(chan struct{}) }, nil
+	case tokens <- struct{}{}:
+		return func() { <-tokens }, nil
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
@@ -103,16 +118,20 @@ func (t inputTiles) containsAny(keys map[observe.Key]bool) bool {
 
 // inputRecorder collects the inputTiles of one computation. It is safe for concurrent use.
 type inputRecorder struct {
-	mutex sync.Mutex
-	tiles inputTiles
+	mutex      sync.Mutex
+	tiles      inputTiles
+	incomplete atomic.Bool // an input depends on absent coverage
 }
 
-// addInput records the stage key, which was itself derived from inputs.
-func (r *inputRecorder) addInput(key observe.Key, inputs inputTiles) {
+// addInput records the stage key.
+func (r *inputRecorder) addInput(key observe.Key, result cachedResult) {
+	if !result.complete {
+		r.incomplete.Store(true)
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.widenSpan(int(key.Stage), tileSpan{key.Tile, key.Tile})
-	for stage, span := range inputs {
+	for stage, span := range result.inputs {
 		r.widenSpan(stage, span)
 	}
 }

@@ -45,6 +45,9 @@ type tree struct {
 	missing    []timeline.Missing
 }
 
+// incompleteConfidence bounds the confidence of a trace of which absent coverage may hide a part.
+const incompleteConfidence = 0.5
+
 // buildTrace returns the trace under root, and the absent coverage on which it depends. The trace has an
 // empty ID if it holds no observed message.
 func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
@@ -62,6 +65,12 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	t.assignIDs()
 	result.Steps, result.Gaps, result.PossibleLoss = t.formatSteps(), t.formatGaps(), t.formatPossibleLoss()
 	result.Cause, result.Confidence = t.findCause(), roundDown(t.confidence)
+	if len(t.missing) > 0 {
+		result.Confidence = min(result.Confidence, incompleteConfidence)
+		if result.Cause != nil {
+			result.Cause.Confidence = min(result.Cause.Confidence, incompleteConfidence)
+		}
+	}
 	return result, t.missing
 }
 
