@@ -23,3 +23,9 @@ func (n *Node) StoreOnlyCopy(data []byte) error {
 	}
 	return err
 }
+
+// RequireFreeBytes makes n report a full disk unless it has byteCount free bytes.
+func (n *Node) RequireFreeBytes(byteCount int64) { n.ingest.freeBytesAtRefusal.Store(byteCount) }
+
+// CountUnderReplicated returns the number of partitions whose missing copies no collector could take.
+func (n *Node) CountUnderReplicated() int { return n.repair.countUnderReplicated() }

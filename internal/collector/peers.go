@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/api"
@@ -52,8 +53,12 @@ func (p peer) isShedding() bool {
 	return p.Status.State == api.CollectorSlow || p.Status.State == api.CollectorFull
 }
 
+func (p peer) refusesWrites() bool { return p.isDown() || p.Status.State == api.CollectorFull }
+
 type peerTable struct {
 	byID sync.Map // of peer; each key has one writer
+	// hasRecovered is set when a member accepts writes again, however short its outage, and cleared by repair.
+	hasRecovered atomic.Bool
 }
 
 func (t *peerTable) get(id string) peer {
@@ -86,6 +91,7 @@ func (n *Node) monitorPeer(ctx context.Context, id string) {
 			return
 		}
 		report, err := n.fetchHeartbeat(ctx, member)
+		wasRefusing := state.refusesWrites()
 		switch {
 		case err == nil:
 			if state.isDown() {
@@ -98,6 +104,9 @@ func (n *Node) monitorPeer(ctx context.Context, id string) {
 		}
 		state.timedOut = errors.Is(err, context.DeadlineExceeded)
 		n.peers.byID.Store(id, state)
+		if wasRefusing && !state.refusesWrites() {
+			n.peers.hasRecovered.Store(true)
+		}
 	}
 }
 

@@ -226,3 +226,18 @@ func TestClusterOfTwoSurvivesTheLossOfEitherDisk(t *testing.T) {
 		f.waitForCopies(0, 8, 2)
 	}
 }
+
+func TestRepairResumesWhenACollectorAcceptsWritesAgain(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	f.Nodes[2].RequireFreeBytes(1 << 60)
+	collectortest.WaitUntil(t, "the others see the full disk", func() bool {
+		isFull := func(status api.CollectorStatus) bool { return status.State == api.CollectorFull }
+		return slices.ContainsFunc(f.getStatus(0).Collectors, isFull) && slices.ContainsFunc(f.getStatus(1).Collectors, isFull)
+	})
+	requireSuccess(t, f.Nodes[0].StoreOnlyCopy(makeSegments(t, makeLiveEpoch(1, 0), 0, 1)[0]))
+	collectortest.WaitUntil(t, "both holders lack a third collector", func() bool {
+		return f.Nodes[0].CountUnderReplicated() > 0 && f.Nodes[1].CountUnderReplicated() > 0
+	})
+	f.Nodes[2].RequireFreeBytes(0)
+	f.waitForCopies(0, 1, 3)
+}

@@ -25,7 +25,6 @@ const (
 // partition whenever a collector may have lost data.
 func (n *Node) runRepair(ctx context.Context) {
 	var lastLosses string
-	var lastTargets []api.Member
 	for delay := repairInterval; wait.Sleep(ctx, delay); {
 		state := n.catalog.GetState()
 		if delay = repairInterval; slices.ContainsFunc(state.Roster.Members, n.isInGracePeriod) {
@@ -35,8 +34,7 @@ func (n *Node) runRepair(ctx context.Context) {
 			lastLosses = losses
 			n.repair.addPending(n.store.ListPartitions()...)
 		}
-		if targets := slices.DeleteFunc(state.ListStorageMembers(), n.refusesWrites); !slices.Equal(targets, lastTargets) {
-			lastTargets = targets
+		if n.peers.hasRecovered.Swap(false) {
 			n.repair.retryUnderReplicated()
 		}
 		if n.repairNext(ctx, state) {
@@ -61,11 +59,6 @@ func (n *Node) describeLosses(state *catalog.State) string {
 func (n *Node) isInGracePeriod(member api.Member) bool {
 	peer := n.peers.get(member.ID)
 	return peer.isDown() && peer.getDowntime() < repairGracePeriod
-}
-
-func (n *Node) refusesWrites(member api.Member) bool {
-	peer := n.peers.get(member.ID)
-	return peer.isDown() || peer.Status.State == api.CollectorFull
 }
 
 // repairNext checks the new segments that are due and one pending partition. It reports whether it

@@ -58,7 +58,7 @@ func (n *Node) restoreCopies(ctx context.Context, state *catalog.State, keys []s
 	transfers := map[api.Member][]store.Key{}
 	for _, census := range censuses {
 		for _, member := range census.ranked {
-			if len(census.holders) < requiredCount && !slices.Contains(census.holders, member) && !n.refusesWrites(member) {
+			if len(census.holders) < requiredCount && !slices.Contains(census.holders, member) && !n.peers.get(member.ID).refusesWrites() {
 				transfers[member], census.holders = append(transfers[member], census.key), append(census.holders, member)
 			}
 		}
