@@ -98,10 +98,8 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		}
 		if s.isUncovered(tile) {
 			if s.fallback.IsEmpty() && distance > timeline.CountTiles(lostCallLookback) && s.isUsuallyPrompt() {
-				// A burst that every tap had is more probable than a call from before the capture.
-				if bursts := s.listBursts(timeline.Range{Start: s.reply.Time - timeline.TileLength, End: s.reply.Time}); len(bursts) > 0 {
-					s.fallback = bursts[len(bursts)-1]
-				}
+				// A loss without a sign is more probable than a call from before the capture.
+				s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
 			}
 			break
 		}
