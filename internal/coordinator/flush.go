@@ -14,7 +14,9 @@ const (
 	// maxFlushWait is how long after its start a query still waits for agents.
 	maxFlushWait = 2500 * time.Millisecond
 	// maxFlushLag is the age beyond which an unflushed range means that its agent is down or behind.
-	maxFlushLag     = 2 * time.Second
+	maxFlushLag = 2 * time.Second
+	// maxLookahead is how far after its tile a computation usually reads, on a skewed peer's clock too.
+	maxLookahead    = 3 * time.Second
 	minPollInterval = 40 * time.Millisecond
 )
 
@@ -48,7 +50,7 @@ func (l flushLimits) allowsWait(span timeline.Range, delay time.Duration) bool {
 
 // avoidsWaiting is the AvoidsWaiting of query.SessionOptions.
 func (l flushLimits) avoidsWaiting(tile timeline.Tile) bool {
-	return time.Since(time.Unix(0, tile.Range().End)).Abs() < maxFlushLag && !l.allowsWait(tile.Range(), 0)
+	return time.Since(time.Unix(0, tile.Range().End)).Abs() < maxFlushLag+maxLookahead && !l.allowsWait(tile.Range(), 0)
 }
 
 // waitingSource waits for a range that is so recent that its agent is about to flush it. Waiting in the

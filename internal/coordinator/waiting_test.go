@@ -80,3 +80,19 @@ func TestAdmissionQueuesThenRefuses(t *testing.T) {
 		}
 	})
 }
+
+func TestQueryAvoidsOtherQueriesWaitsBeyondItsLimits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		now := time.Now()
+		fresh := newFlushLimits(now, timeline.Range{End: now.UnixNano()})
+		old := newFlushLimits(now, timeline.Range{End: now.Add(-30 * time.Second).UnixNano()})
+		expired := newFlushLimits(now.Add(-2*maxFlushWait), timeline.Range{End: now.UnixNano()})
+		for age, expected := range map[time.Duration]bool{-2 * time.Second: true, 0: true, 3 * time.Second: true, 20 * time.Second: false} {
+			tile := timeline.TileAt(now.Add(-age).UnixNano())
+			actual := [3]bool{fresh.avoidsWaiting(tile), old.avoidsWaiting(tile), expired.avoidsWaiting(tile)}
+			if actual != [3]bool{false, expected, expected} {
+				t.Errorf("tile of age %s: avoidsWaiting is %v for a fresh, an old and an expired query", age, actual)
+			}
+		}
+	})
+}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"kilntrace/internal/capture"
+	"kilntrace/internal/observe"
 	"kilntrace/internal/query"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
@@ -93,5 +95,39 @@ func TestPartialAnswerHoldsWhatThePeersSaw(t *testing.T) {
 	}
 	if !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == host }) || replyCount == 0 {
 		t.Errorf("missing ranges %+v, and %d replies from %s", answer.Missing, replyCount, host)
+	}
+}
+
+// flushingSource is a maskedSource until flushed is set.
+type flushingSource struct {
+	maskedSource
+	flushed atomic.Bool
+}
+
+func (s *flushingSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	if s.flushed.Load() {
+		return s.Source.ReadWindow(ctx, host, span)
+	}
+	return s.maskedSource.ReadWindow(ctx, host, span)
+}
+
+func TestSessionKeepsItsVersionOfATileAcrossAFlush(t *testing.T) {
+	w := simulate(t, "full")
+	name, tile := w.Captures.Hosts()[0], timeline.TileAt(int64(w.ReadQueries(t, workload.QueriesFile)[0].Start))
+	source := &flushingSource{maskedSource: maskedSource{w.Captures, timeline.Missing{Host: name, Range: tile.Range(), Reason: timeline.NotFlushed}}}
+	engine := w.NewEngine(t, source, query.Options{})
+	host, _ := engine.Model().Deployment.FindHost(name)
+	observer := observe.NewObserver(engine.Model())
+	newStore := func() observe.Store { return engine.NewSession(query.SessionOptions{}).NewStore(t.Context()) }
+	early, late := newStore(), newStore()
+	if _, err := observer.ReadTap(early, host, tile); err != nil {
+		t.Fatal(err)
+	}
+	source.flushed.Store(true)
+	if observation, err := observer.ReadObservation(late, host, tile); err != nil || len(observation.Missing) > 0 {
+		t.Fatalf("a session that starts after the flush lacks the tile (error %v)", err)
+	}
+	if observation, err := observer.ReadObservation(early, host, tile); err != nil || len(observation.Missing) == 0 {
+		t.Errorf("a session that saw the tile unflushed uses a later version of it (error %v)", err)
 	}
 }

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// MaxSkew bounds the difference between the raw times of one message at its two taps.
-	MaxSkew = int64(2 * time.Second)
+	// MaxSkew bounds the difference between the raw times of one message at its two taps: a clock
+	// difference of 2 s, and the transit.
+	MaxSkew = int64(2*time.Second + 100*time.Millisecond)
 	// lostSkew is that bound for a lost message, beyond the uncertainty of its time.
 	lostSkew = int64(100 * time.Millisecond)
 	// uniqueSkew is a distance within which no wire.ID repeats. Two ends this close need only one lookup.
