@@ -17,7 +17,7 @@ A profile of the harness's own process showed 1.6 s, mostly the replay and FUSE.
 
 ## What it found
 
-The durable tier lost no acknowledged segment in any run. The failures were in the agent's drop accounting and in queries
+The durable tier lost no acknowledged segment in any run. The failures were in repair, in the agent's drop accounting and in queries
 about data that was still arriving.
 
 | run | failure | cause |
@@ -30,6 +30,8 @@ about data that was still arriving.
 | 12 collectors and 60 agents, short of CPU, no fault | Congestion collapse: 2,179 open descriptors on one collector, answers after 20 s, segments with 12 copies and no acknowledgement. | Each concurrent or cancelled HTTP/1.1 request cost a TLS handshake, and hedges multiplied them. See [overload.md](overload.md). |
 | 21 machines | 13 queries hung past 12 s when their collector lost power. | No reset arrives, and the client had the default keep-alive of 15 s. A killed process cannot show this, since its kernel closes the connection. |
 | The same, clock 2 s ahead | A partial answer held one message in two traces. | The two ids lay 2 s apart, so the trace was probably reached once from each tap's copy. |
+| 518 schedules | Two schedules ended with two copies of some segments, and repair idle. | A peer went down during a repair pass and returned within the grace period, so nothing triggered a retry. |
+| The same | One partial answer of 8,278 omitted an unsent range next to one that it named. | Not confirmed. The named range arrived during the query, and its workers probably saw different coverage. |
 
 The list of faults grew during these runs, so the table names no seeds.
 
