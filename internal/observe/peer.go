@@ -83,13 +83,23 @@ func (p *peerTap) findShift(tile timeline.Tile) bool {
 	for distance := step; distance <= timeline.CountTiles(maxSkew)+1; distance += step {
 		for _, center := range []timeline.Tile{tile - timeline.Tile(distance), tile + timeline.Tile(distance)} {
 			if clock := p.compareTaps(p.readExchange(tile), center).clock; !clock.isEmpty() {
-				p.shift = timeline.Tile(clock.anchors[0].offset / timeline.TileLength)
-				clear(p.comparisons)
+				p.updateShift(&clock)
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// updateShift sets p.shift from clock, which must have anchors, and reports whether that changed it.
+func (p *peerTap) updateShift(clock *clockMap) bool {
+	shift := timeline.Tile(clock.anchors[0].offset / timeline.TileLength)
+	if shift == p.shift {
+		return false
+	}
+	p.shift = shift
+	clear(p.comparisons)
+	return true
 }
 
 // listTiles returns the peer's tiles that cover spans, which are on the host's clock.
@@ -139,15 +149,18 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		return
 	}
 	p.searched = append(p.searched, tile)
-	absentSegments := p.compareTile(tile).absent
-	if len(absentSegments) == 0 {
+	if len(p.compareTile(tile).absent) == 0 {
 		return
 	}
 	clock := p.findClock(tile)
 	if clock == nil && p.findShift(tile) {
 		return
 	}
-	for _, absent := range absentSegments {
+	// Under a skew of one to two tiles, the unshifted comparison finds only some of the host's copies.
+	if clock != nil && p.updateShift(clock) {
+		clock = p.findClock(tile)
+	}
+	for _, absent := range p.compareTile(tile).absent {
 		segment := *absent.Segment
 		uncertainty := assumedSkew
 		if clock != nil {
