@@ -5,7 +5,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -20,7 +19,6 @@ import (
 	"kilntrace/internal/dispatch"
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
-	"kilntrace/internal/panics"
 	"kilntrace/internal/query"
 	"kilntrace/internal/stitch"
 	"kilntrace/internal/trace"
@@ -33,8 +31,6 @@ const (
 	maxSteps = 500_000
 	// maxEngines limits the models that are kept compiled.
 	maxEngines = 4
-	// maxAttempts limits the executions of a query whose coverage changes while it runs.
-	maxAttempts = 3
 )
 
 // Node is what a Coordinator needs from its collector.
@@ -162,14 +158,5 @@ func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, reques
 		return nil, err
 	}
 	defer release()
-	for attempt := 1; ; attempt++ {
-		answer, err := engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, request, newAttemptID()))
-		if api.GetStatusCode(err) == http.StatusServiceUnavailable {
-			return nil, query.Refusef("this collector cannot answer now: %v", err)
-		}
-		if _, panicked := errors.AsType[*panics.Error](err); attempt == maxAttempts || !panicked && !errors.Is(err, query.ErrCoverageChanged) {
-			return answer, err
-		}
-		c.node.Logger().Warn("repeating a query", "query", request, "error", err)
-	}
+	return c.executePlan(ctx, engine, plan)
 }

@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/check"
+	"kilntrace/internal/panics"
+	"kilntrace/internal/query"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/trace"
+)
+
+const (
+	// maxAttempts limits the executions of a query whose coverage changes while it runs.
+	maxAttempts = 3
+	// recheckTimeout limits the read that tests whether an unavailable range has arrived.
+	recheckTimeout = 200 * time.Millisecond
+)
+
+// executePlan answers plan, and starts again if coverage arrived during the execution.
+func (c *Coordinator) executePlan(ctx context.Context, engine *query.Engine, plan *query.Plan) (*trace.Answer, error) {
+	for attempt := 1; ; attempt++ {
+		answer, err := c.runAttempt(ctx, engine, plan)
+		if err == nil && c.hasBecomeAvailable(ctx, answer.Missing) {
+			if repeated, err := c.runAttempt(ctx, engine, plan); err == nil {
+				return repeated, nil
+			}
+		}
+		if _, panicked := errors.AsType[*panics.Error](err); attempt == maxAttempts || !panicked && !errors.Is(err, query.ErrCoverageChanged) {
+			return answer, err
+		}
+		c.node.Logger().Warn("repeating a query", "query", plan.Query, "error", err)
+	}
+}
+
+func (c *Coordinator) runAttempt(ctx context.Context, engine *query.Engine, plan *query.Plan) (*trace.Answer, error) {
+	generation := c.node.CoverageGeneration()
+	answer, err := engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, plan.Query, newAttemptID()))
+	if api.GetStatusCode(err) == http.StatusServiceUnavailable {
+		return nil, query.Refusef("this collector cannot answer now: %v", err)
+	}
+	// A worker may have known an owner for a range that another found uncaptured.
+	if _, violated := errors.AsType[*check.Violation](err); violated && (c.node.SyncCatalog(ctx) != nil || c.node.CoverageGeneration() != generation) {
+		return nil, fmt.Errorf("%w: %w", query.ErrCoverageChanged, err)
+	}
+	return answer, err
+}
+
+// hasBecomeAvailable reports whether the start of the first unavailable range of missing can be read now.
+func (c *Coordinator) hasBecomeAvailable(ctx context.Context, missing []trace.Missing) bool {
+	index := slices.IndexFunc(missing, func(absent trace.Missing) bool { return absent.Reason == string(timeline.Unavailable) })
+	if index < 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
+	start := int64(missing[index].Start)
+	window, err := c.node.ReadWindow(ctx, missing[index].Host, timeline.Range{Start: start, End: start + 1})
+	return err == nil && len(window.Missing) == 0
+}
