@@ -52,8 +52,8 @@ func (x *httpExchanges) listSlots() {
 //
 //   - a response answers a request that its segment acknowledges;
 //   - it answers an earlier request than the next response does;
-//   - if no response is missing before it, it answers at most the request after that of the previous one,
-//     or the first request if it is the first response that the client had not received by then.
+//   - if no response is missing before it, it answers at most the request after that of the previous one;
+//   - it answers at most the first request that acknowledges everything before it.
 func (x *httpExchanges) pairResponses() {
 	x.slotOfResponse = make([]int, len(x.responses))
 	limit := len(x.slots)
@@ -67,16 +67,27 @@ func (x *httpExchanges) pairResponses() {
 			limit--
 		}
 	}
+	acknowledging := 0
 	for i, response := range x.responses {
 		if i == 0 || !x.responses[i-1].hasEnd || x.responses[i-1].end != response.start {
 			limit = len(x.slots)
 		}
-		if len(x.requests) > 0 && response.start <= x.requestStream.getAcknowledged(x.requests[0].start, x.responseStream) {
-			limit = min(limit, 1)
-		}
+		acknowledging = x.findAcknowledgingSlot(acknowledging, response.start)
+		limit = min(limit, acknowledging)
 		if !response.isInterim() {
 			x.slotOfResponse[i] = min(x.slotOfResponse[i], limit)
 			limit = x.slotOfResponse[i] + 1
 		}
 	}
+}
+
+// findAcknowledgingSlot returns the first slot from first on whose request acknowledges the response
+// stream up to position, or len(x.slots).
+func (x *httpExchanges) findAcknowledgingSlot(first, position int) int {
+	for i, slot := range x.slots[first:] {
+		if slot.request != nil && x.requestStream.getAcknowledged(slot.start, x.responseStream) >= position {
+			return first + i
+		}
+	}
+	return len(x.slots)
 }

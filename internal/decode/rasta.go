@@ -77,12 +77,18 @@ type sciMessage struct {
 	segment          *Segment
 	direction        Direction
 	sequence         uint32
+	confirmed        uint32
 	ordinal          uint32
 	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
 	asReply, asRequest *protocol.Message
 }
 
 func (m *sciMessage) getCallID() uint64 { return uint64(m.sequence)<<16 | uint64(m.ordinal) }
+
+// confirms reports whether the sender of m had accepted command when it sent m.
+func (m *sciMessage) confirms(command *sciMessage) bool {
+	return !isAfter(command.sequence, m.confirmed)
+}
 
 func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 	if hasData := r.addSignals(c); !hasData {
@@ -126,7 +132,7 @@ func (r rastaCodec) listMessages(pdus []capturedPDU, direction Direction) (messa
 		for ordinal, telegram := range telegrams {
 			message := sciMessage{
 				telegram: telegram, sender: telegram.getSender(), receiver: telegram.getReceiver(),
-				segment: pdu.segment, direction: direction, sequence: pdu.sequence, ordinal: uint32(ordinal),
+				segment: pdu.segment, direction: direction, sequence: pdu.sequence, confirmed: pdu.confirmed, ordinal: uint32(ordinal),
 			}
 			message.asReply, message.asRequest = r.describeTelegram(telegram)
 			messages = append(messages, message)
@@ -152,18 +158,22 @@ func (r rastaCodec) describeTelegram(t telegram) (asReply, asRequest *protocol.M
 // findCommand returns the call that status answers, or nil: the latest one between its two names that its
 // sender had accepted and that no earlier status answered. SCI has no call id.
 func findCommand(status *sciMessage, earlier []sciMessage) *sciMessage {
-	pdu, _ := parseRaSTAHeader(status.segment.Payload)
-	replyCount := 0
+	var unpaired []*sciMessage // the statuses after earlier[i] that have no command yet, latest first
 	for i := len(earlier) - 1; i >= 0 && status.asReply != nil && status.segment.Time-earlier[i].segment.Time <= rastaHorizon; i-- {
 		other := &earlier[i]
 		if other.sender == status.sender && other.receiver == status.receiver && other.asReply != nil {
-			replyCount++
+			unpaired = append(unpaired, other)
 		}
 		isCall := other.asRequest != nil && other.asRequest.Kind == wire.KindCall
-		if isCall && other.sender == status.receiver && other.receiver == status.sender && !isAfter(other.sequence, pdu.confirmed) {
-			if replyCount--; replyCount < 0 {
+		if isCall && other.sender == status.receiver && other.receiver == status.sender && status.confirms(other) {
+			index := len(unpaired) - 1
+			for index >= 0 && !unpaired[index].confirms(other) {
+				index--
+			}
+			if index < 0 {
 				return other
 			}
+			unpaired = slices.Delete(unpaired, index, index+1)
 		}
 	}
 	return nil

@@ -1,0 +1,42 @@
+protocols:
+  - name: stream
+    codec: binary
+    transport: tcp
+    ports: ["7000"]
+    byte_order: big
+    magic: {offset: 0, hex: "4b4d"}
+    header_size: 10
+    header: &header
+      length: {offset: 2, size: 2}
+      type: {offset: 4, size: 1}
+      source: {offset: 5, size: 1}
+      destination: {offset: 6, size: 1}
+      call_id: {offset: 7, size: 2}
+      sequence: {offset: 9, size: 1}
+    messages: &messages
+      - id: 1
+        name: Report
+        kind: event
+        fields:
+          - {name: level, offset: 10, size: 2, signed: true}
+          - {name: state, offset: 12, size: 1, bits: {offset: 4, size: 3}, values: {5: Jammed}, failure_values: [Jammed]}
+          - {name: label, offset: 13, size: 6, string: true}
+  - {name: no-magic, codec: binary, transport: tcp, ports: ["7001"], byte_order: big, header_size: 10, header: *header, messages: *messages}
+  - {name: datagram, codec: binary, transport: udp, ports: ["7002"], byte_order: big, header_size: 10, header: *header, messages: *messages}
+  - name: http
+    codec: http1
+    transport: tcp
+    ports: ["80"]
+    messages:
+      - {name: Get, kind: call, path: "/{item}"}
+      - {name: Ok, kind: reply, status: ["200"], fields: [{name: item, header: Item}]}
+  - name: rasta
+    codec: rasta
+    transport: udp
+    ports: ["8888"]
+    check_code: A
+    safety_code_size: 0
+    type_byte_order: little
+    messages:
+      - {id: 1, name: Command, kind: call, fields: [{name: position, offset: 43, size: 1}]}
+      - {id: 2, name: Status, kind: reply}
