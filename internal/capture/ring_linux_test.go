@@ -6,10 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -22,40 +20,13 @@ import (
 	"kilntrace/internal/timeline"
 )
 
-const namespaceVariable = "KILNTRACE_TEST_NAMESPACE"
-
-// runInNamespace runs body in a copy of the test process that has a network namespace of its own, with
-// the veth pair left and right.
+// runInNamespace runs body in a network namespace with the veth pair left and right.
 func runInNamespace(t *testing.T, body func()) {
-	if os.Getenv(namespaceVariable) != "" {
+	capturetest.RunInNamespace(t, func() {
 		_ = os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0) // absent without IPv6
-		runIP(t, "link add left mtu 60000 type veth peer name right mtu 60000", "link set left up", "link set right up")
+		capturetest.RunIP(t, "link add left mtu 60000 type veth peer name right mtu 60000", "link set left up", "link set right up")
 		body()
-		return
-	}
-	child := exec.Command(os.Args[0], "-test.v", "-test.timeout=2m", "-test.run=^"+t.Name()+"$")
-	child.Env = append(os.Environ(), namespaceVariable+"=1")
-	child.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-	}
-	switch output, err := child.CombinedOutput(); {
-	case child.ProcessState == nil:
-		t.Skipf("user namespaces are unavailable: %v", err)
-	case err != nil:
-		t.Fatalf("%v\n%s", err, output)
-	case bytes.Contains(output, []byte("--- SKIP")):
-		t.Skipf("%s", output)
-	}
-}
-
-func runIP(t *testing.T, commands ...string) {
-	for _, command := range commands {
-		if output, err := exec.Command("ip", strings.Fields(command)...).CombinedOutput(); err != nil {
-			t.Skipf("cannot run ip %s: %v %s", command, err, output)
-		}
-	}
+	})
 }
 
 func openTestTap(t *testing.T, options TapOptions) Tap {
@@ -157,7 +128,7 @@ func TestTapCapturesRawIPInterface(t *testing.T) {
 		requireNoError(t, err)
 		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 		requireNoError(t, unix.IoctlIfreq(tunnel, unix.TUNSETIFF, request))
-		runIP(t, "link set tunnel up")
+		capturetest.RunIP(t, "link set tunnel up")
 		tap := openTestTap(t, TapOptions{Interface: "tunnel", Filter: Filter{Ports: []PortRange{{7000, 7000}}}})
 		selected, other := capturetest.GenerateTraffic(t, 1, 1)[0].Data[14:], buildTaggedFrame(t, 100).Data[18:]
 		for _, data := range [][]byte{other, selected} {
@@ -189,14 +160,14 @@ func TestTapSurvivesLinkDownAndReportsRemoval(t *testing.T) {
 			requireInputError(t, err, message)
 		}
 		tap := openTestTap(t, TapOptions{Interface: "left"})
-		runIP(t, "link set left down")
+		capturetest.RunIP(t, "link set left down")
 		drainTap(t, tap)
-		runIP(t, "link set left up")
+		capturetest.RunIP(t, "link set left up")
 		sendFrames(t, "left", buildTaggedFrame(t, 100))
 		if packets, _ := drainTap(t, tap); len(packets) != 1 {
 			t.Fatalf("captured %d packets after the link came up, expected 1", len(packets))
 		}
-		runIP(t, "link delete left")
+		capturetest.RunIP(t, "link delete left")
 		if _, err := tap.ReadBatch(); err == nil || !strings.Contains(err.Error(), "removed") {
 			t.Fatalf("error is %v, expected the removal of the interface", err)
 		}

@@ -3,24 +3,23 @@ package observe_test
 import (
 	"flag"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"kilntrace/internal/capture"
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
-	"kilntrace/internal/learn"
 	"kilntrace/internal/model"
 	"kilntrace/internal/observe"
+	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/sim/workload/workloadtest"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
 
-var workloadFlag = flag.String("workload", "", "directory of a workload for TestReportWorkload")
+var workloadFlag = flag.String("workload", "", "directory of a workload for TestReportWorkload and the benchmarks")
 
 // countingStore counts the reads of peers, and passes each through the encoding for other nodes.
 type countingStore struct {
@@ -71,22 +70,12 @@ func requireValue[T any](value T, err error) func(testing.TB) T {
 	}
 }
 
-func loadWorkload(t testing.TB, directory string) (*model.Model, *capture.Directory, timeline.Range) {
-	files := learn.Files{
-		Protocol: filepath.Join(directory, "protocol.yaml"), Deployment: filepath.Join(directory, "deployment.yaml"),
-		Structure: filepath.Join(directory, "structure.yaml"), Profiles: []string{filepath.Join(directory, "profile.jsonl")},
-	}
-	m, _, err := learn.BuildFromFiles(files, model.Parameters{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	source := requireValue(capture.OpenDirectory(filepath.Join(directory, "captures")))(t)
-	t.Cleanup(func() { source.Close() })
-	return m, source, requireValue(source.Recording(source.Hosts()[0]))(t).Coverage()[0]
+func getCoverage(t testing.TB, w *workloadtest.Workload) timeline.Range {
+	return requireValue(w.Captures.Recording(w.Captures.Hosts()[0]))(t).Coverage()[0]
 }
 
-func auditWorkload(t *testing.T, directory string) *audit {
-	m, source, coverage := loadWorkload(t, directory)
+func auditWorkload(t *testing.T, w *workloadtest.Workload) *audit {
+	m, source, coverage := w.Model, w.Captures, getCoverage(t, w)
 	exchangeCount := 0
 	a := &audit{
 		T: t, model: m, observer: observe.NewObserver(m), span: coverage.Widen(-int64(time.Second)),
@@ -99,7 +88,7 @@ func auditWorkload(t *testing.T, directory string) *audit {
 		}
 	}
 	a.totals["peer reads"] = exchangeCount
-	expected := requireValue(truth.Load(filepath.Join(directory, "truth.jsonl")))(t)
+	expected := requireValue(truth.Load(filepath.Join(w.Directory, "truth.jsonl")))(t)
 	a.checkEvents(expected.Flows)
 	for _, trace := range expected.Traces {
 		for i := range trace.Steps {
@@ -236,7 +225,7 @@ func TestReportWorkload(t *testing.T) {
 	if *workloadFlag == "" {
 		t.Skip("no -workload directory")
 	}
-	auditWorkload(t, *workloadFlag).requireNoErrors(strictErrors...)
+	auditWorkload(t, workloadtest.Open(t, *workloadFlag)).requireNoErrors(strictErrors...)
 }
 
 // strictErrors names the errors that make an answer wrong, as opposed to incomplete.
@@ -254,10 +243,22 @@ func (a *audit) requireNoErrors(names ...string) {
 }
 
 func TestSampleWorkloadMatchesTruth(t *testing.T) {
-	const directory = "../../../shared/workloads/sample"
-	if _, err := os.Stat(directory); err != nil {
-		t.Skipf("%s is absent", directory)
-	}
-	a := auditWorkload(t, directory)
+	a := auditWorkload(t, workloadtest.Open(t, "../../../shared/workloads/sample"))
 	a.requireNoErrors(slices.Sorted(maps.Keys(a.errors))...)
+}
+
+func simulate(t testing.TB, name string) *workloadtest.Workload {
+	return workloadtest.Simulate(t, scenario.Options{Scenario: name, HostCount: 6, HostRate: 600, Seed: 2, QueryCount: 20, ProfileMessages: 5000})
+}
+
+func TestScenariosMatchTruth(t *testing.T) {
+	for _, name := range []string{"loss", "storm", "few-fields", "wrap", "clock-steps", "controller-death", "long-activations"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := auditWorkload(t, simulate(t, name))
+			if a.requireNoErrors(strictErrors...); a.totals["recovered"] == 0 || a.totals["steps observed"] == 0 {
+				t.Error("the workload has no recovered message or no step")
+			}
+		})
+	}
 }

@@ -1,0 +1,58 @@
+package observe_test
+
+import (
+	"testing"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/capture/capturetest"
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/observe"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
+	"kilntrace/internal/timeline"
+)
+
+// BenchmarkReadTiles derives every tile of every host from frames in memory: the host's own messages
+// (tap), and its events after recovery and pairing (observation).
+func BenchmarkReadTiles(b *testing.B) {
+	var w *workloadtest.Workload
+	if *workloadFlag != "" {
+		w = workloadtest.Open(b, *workloadFlag)
+	} else {
+		w = workloadtest.Simulate(b, scenario.Options{HostCount: 40, Seed: 1})
+	}
+	site, coverage := w.Model.Deployment, getCoverage(b, w)
+	windows, packetCount := map[observe.Key]capture.Window{}, 0
+	var keys []observe.Key
+	for index, host := range site.Hosts {
+		for tile := timeline.TileAt(coverage.Start); tile <= timeline.TileAt(coverage.End) && host.IsCaptured(); tile++ {
+			key := observe.Key{Host: deployment.HostIndex(index), Tile: tile}
+			keys, windows[key] = append(keys, key), requireValue(w.Captures.ReadWindow(b.Context(), host.Name, tile.Range()))(b)
+			packetCount += len(windows[key].Packets)
+		}
+	}
+	source := sourceFunc(func(name string, span timeline.Range) (capture.Window, error) {
+		host, _ := site.FindHost(name)
+		if window, found := windows[observe.Key{Host: host, Tile: timeline.TileAt(span.Start)}]; found {
+			return window, nil
+		}
+		return w.Captures.ReadWindow(b.Context(), name, span)
+	})
+	observer := observe.NewObserver(w.Model)
+	for _, name := range []string{"tap", "observation"} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				store := observe.NewMemoryStore(b.Context(), observer, source)
+				for _, key := range keys {
+					if name == "tap" {
+						requireValue(observer.ReadTap(store, key.Host, key.Tile))(b)
+					} else {
+						requireValue(observer.ReadObservation(store, key.Host, key.Tile))(b)
+					}
+				}
+			}
+			capturetest.ReportPacketRate(b, packetCount)
+		})
+	}
+}

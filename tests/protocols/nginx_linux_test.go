@@ -1,0 +1,181 @@
+package protocols
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket/afpacket"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/capture/capturetest"
+	"kilntrace/internal/packet"
+	"kilntrace/internal/sim/workload/workloadtest"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/trace"
+)
+
+const (
+	clientCount       = 30
+	requestsPerClient = 30
+	trainCount        = 200
+)
+
+// recordClients runs the clients, and returns the packets of the namespace's loopback interface. They
+// include each packet twice, as it leaves and as it arrives.
+func recordClients(t *testing.T, seed uint64) (frames []capture.Packet) {
+	ring, err := afpacket.NewTPacket(afpacket.OptInterface("lo"), afpacket.OptNumBlocks(512), afpacket.OptPollTimeout(300*time.Millisecond))
+	capturetest.RequireNoError(t, err)
+	defer ring.Close()
+	var clients sync.WaitGroup
+	for index := range uint64(clientCount) {
+		clients.Go(func() {
+			client, random := newHTTPClient("127.0.1.1"), rand.New(rand.NewPCG(seed, index))
+			for request := range requestsPerClient {
+				time.Sleep(time.Duration(random.IntN(5000)) * time.Microsecond)
+				train := strconv.Itoa(random.IntN(trainCount))
+				sendRequest(client, http.MethodGet, "http://127.0.1.2:8080/trains/"+train, fmt.Sprintf("%d-%d-%d/%s", seed, index, request, train), train)
+			}
+		})
+	}
+	clients.Wait()
+	for {
+		data, info, err := ring.ReadPacketData()
+		if errors.Is(err, afpacket.ErrTimeout) {
+			capture.SortPackets(frames)
+			return frames
+		}
+		capturetest.RequireNoError(t, err)
+		frames = append(frames, capture.Packet{Time: info.Timestamp.UnixNano(), Data: data, Length: uint32(info.Length), LinkType: packet.LinkEthernet})
+	}
+}
+
+// labelledMessage is an HTTP message with its ground truth.
+type labelledMessage struct {
+	wire                  trace.Wire
+	time                  int64
+	requestID             string
+	train                 int
+	port                  uint16 // of the server
+	isResponse, isFailure bool
+}
+
+var requestHeaderPattern = regexp.MustCompile(requestHeader + `: (\S+/(\d+))`)
+
+// labelMessages finds the messages by their request header, without the decoder under test.
+func labelMessages(frames []capture.Packet) (messages []labelledMessage) {
+	var parser packet.Parser
+	var parsed packet.Packet
+	seen := map[trace.Wire]bool{}
+	for i := range frames {
+		if !parser.Parse(&frames[i], &parsed) {
+			continue
+		}
+		key := trace.Wire{Transport: "tcp", Source: parsed.Source.String(), Destination: parsed.Destination.String(), Sequence: uint64(parsed.Sequence)}
+		if match := requestHeaderPattern.FindSubmatch(parsed.Payload); match != nil && !seen[key] {
+			seen[key] = true
+			train, _ := strconv.Atoi(string(match[2]))
+			messages = append(messages, labelledMessage{
+				key, frames[i].Time, string(match[1]), train, min(parsed.Source.Port(), parsed.Destination.Port()),
+				bytes.HasPrefix(parsed.Payload, []byte("HTTP/")), bytes.HasPrefix(parsed.Payload, []byte("HTTP/1.1 5")),
+			})
+		}
+	}
+	return messages
+}
+
+func writeServiceProfile(w *profileWriter, messages []labelledMessage) {
+	hops := map[uint16]struct{ name, caller, callee string }{
+		8080: {"GetTrain", "client", "nginx"}, 8081: {"PlanJourney", "nginx", "planner"},
+		8082: {"FindTimetable", "planner", "timetable"}, 8083: {"ReserveVehicle", "planner", "fleet"},
+	}
+	calls := map[string]any{} // by request id and callee
+	for _, message := range messages {
+		hop, id := hops[message.port], message.requestID
+		if message.isResponse {
+			name := map[bool]string{false: "Ok", true: "ServerError"}[message.isFailure]
+			w.add(profileMessage{calls[id+hop.callee], "reply", name, hop.callee, hop.caller, message.time, nil})
+		} else {
+			calls[id+hop.callee] = w.add(profileMessage{calls[id+hop.caller], "call", hop.name, hop.caller, hop.callee, message.time, map[string]any{"train": message.train}})
+		}
+	}
+}
+
+// writeHostCaptures gives every host the same packets. The decoder ignores those of other hosts.
+func writeHostCaptures(t *testing.T, frames []capture.Packet, covered timeline.Range) (directory string) {
+	var content bytes.Buffer
+	writer := capture.NewWriter(&content)
+	for _, frame := range frames {
+		writer.WritePacket("lo", frame, "")
+	}
+	writer.WriteStatistics("lo", covered, 0)
+	capturetest.RequireNoError(t, writer.Flush())
+	directory = t.TempDir()
+	for _, host := range []string{"front", "back-1", "back-2"} {
+		capturetest.WriteFile(t, filepath.Join(directory, host+".pcapng"), content.Bytes())
+	}
+	return directory
+}
+
+// isExactTrace reports whether explained holds the six captured messages of one request, the hidden hop
+// with the right reply, and the right cause.
+func isExactTrace(explained trace.Trace, labels map[trace.Wire]labelledMessage) bool {
+	var requestIDs, hidden []string
+	cause, expectedCause, expectedReply := "", "", "Ok"
+	for _, step := range explained.Steps {
+		if explained.Cause != nil && explained.Cause.Step == step.ID {
+			cause = step.From
+		}
+		if step.Wire == nil {
+			hidden = append(hidden, step.Type)
+			continue
+		}
+		if requestIDs = append(requestIDs, labels[*step.Wire].requestID); labels[*step.Wire].isFailure {
+			expectedCause, expectedReply = "fleet", "ServerError"
+		}
+	}
+	return len(requestIDs) == 6 && len(slices.Compact(requestIDs)) == 1 && len(explained.Gaps) == 0 &&
+		slices.Equal(hidden, []string{"PlanJourney", expectedReply}) && cause == expectedCause
+}
+
+func TestRequestsThroughNginxAreReconstructedWithTheirHiddenHop(t *testing.T) {
+	nginxPath, err := exec.LookPath("nginx")
+	if err != nil {
+		t.Skipf("nginx is absent: %v", err)
+	}
+	capturetest.RunInNamespace(t, func() {
+		capturetest.RunIP(t, "link set lo up")
+		startServices(t, nginxPath)
+		profile := newProfileWriter(t, "testdata/nginx/deployment.yaml")
+		writeServiceProfile(profile, labelMessages(recordClients(t, 1)))
+		frames := recordClients(t, 2)
+		labels := map[trace.Wire]labelledMessage{}
+		for _, message := range labelMessages(frames) {
+			labels[message.wire] = message
+		}
+		span := timeline.Range{Start: frames[0].Time, End: frames[len(frames)-1].Time + 1}
+		engine := profile.newEngine("testdata/nginx/protocol.yaml", writeHostCaptures(t, frames, span.Widen(int64(2*time.Second))))
+		answer := workloadtest.Explain(t, engine, trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Type: "GetTrain"})
+		exactCount := 0
+		for _, explained := range answer.Traces {
+			if isExactTrace(explained, labels) {
+				exactCount++
+			}
+		}
+		const requestCount = clientCount * requestsPerClient
+		t.Logf("%d of %d traces are exact", exactCount, requestCount)
+		if answer.Status != trace.Complete || len(answer.Traces) != requestCount || exactCount < requestCount*9/10 {
+			t.Errorf("answer is %s with %d traces; expected %d, at least 90%% of them exact", answer.Status, len(answer.Traces), requestCount)
+		}
+	})
+}
