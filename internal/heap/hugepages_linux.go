@@ -16,7 +16,7 @@ func adviseHugePages(size int64) {
 		return
 	}
 	size = min(size, int64(system.Totalram)*int64(system.Unit)/4) // the kernel may refuse a larger mapping
-	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // a cycle would use and free pages after spacer
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))              // a cycle would use and free pages after spacer
 	// The runtime clears, and so touches, a whole allocation that starts in used pages. spacer takes those.
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)

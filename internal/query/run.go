@@ -56,6 +56,7 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 		case open < 0:
 		case len(r.openCalls[open].missing) == 0:
 			match.Unanswered = append(match.Unanswered, index)
+		case member.Origin == wire.Recovered && !member.Outbound && member.ID.Flow.Transport == wire.UDP: // it may never have arrived
 		case !run.Steps[index].TimedOut: // otherwise the run went on, and the callee's run shows whether it is cut off
 			r.missing = append(r.missing, r.openCalls[open].missing...)
 		}

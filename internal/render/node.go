@@ -106,7 +106,11 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 	}
 	var notes []string
 	for _, gap := range node.TapGaps {
-		notes = append(notes, t.applyStyle(styleWarning, "gap: missed by the tap of "+formatName(gap.Host)))
+		text := "gap: missed by the tap of "
+		if gap.Reason == "network_loss" {
+			text = "gap: lost in the network before "
+		}
+		notes = append(notes, t.applyStyle(styleWarning, text+formatName(gap.Host)))
 	}
 	if t.ObservedOnly {
 		for _, evidence := range node.Step.Evidence {

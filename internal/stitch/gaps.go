@@ -15,7 +15,11 @@ const (
 	unknownDelivery = "unknown"
 )
 
-const captureLoss = "capture_loss"
+// The reasons of a gap.
+const (
+	captureLoss = "capture_loss"
+	networkLoss = "network_loss"
+)
 
 func formatGapID(number int) string { return "g" + strconv.Itoa(number) }
 
@@ -54,8 +58,9 @@ func (t *tree) formatGaps() []trace.Gap {
 	for _, n := range t.nodes {
 		if n.isObserved() {
 			gaps = t.appendTapGap(gaps, n, n.from, n.sender, n.receiver)
-			if t.getDelivery(n) != notDelivered {
-				gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender)
+			count := len(gaps)
+			if gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender); len(gaps) > count && t.getDelivery(n) == notDelivered {
+				gaps[count].Reason = networkLoss
 			}
 		}
 	}

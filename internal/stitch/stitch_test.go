@@ -103,7 +103,11 @@ func TestCallWithoutReply(t *testing.T) {
 
 	clear(f.missing)
 	caller.Unanswered = []int{1}
-	if cause := f.expectTraces(t, "timer:tick>alpha(Request>beta[unanswered not_delivered])")[0].Cause; cause == nil || cause.Step != "s2" {
+	undelivered := f.expectTraces(t, "timer:tick>alpha(Request>beta[unanswered not_delivered missed by beta])")[0]
+	if reason := undelivered.Gaps[0].Reason; reason != networkLoss {
+		t.Errorf("gap reason %q, expected %q", reason, networkLoss)
+	}
+	if cause := undelivered.Cause; cause == nil || cause.Step != "s2" {
 		t.Errorf("cause %+v, expected s2", cause)
 	}
 }
