@@ -18,7 +18,12 @@ One run of each build:
 | HTTP/2 between collectors; hedge delays of three times the latency, at most three requests per batch; repair waits 3 s | 79, 3, 29 | 9.7 s | 28 | 142 MiB |
 | and one shared poll of watermarks for all waiting reads | 110, 1, 0 | 9.1 s | 8 | 95 MiB |
 
-The changes of the second row were not measured apart. The cause of the remaining 9 s queries is not known.
+The changes of the second row were not measured apart.
+
+Two later runs, with other jobs on the same 8 cores (load average near 80), refused 31 and 35 of about 110 queries at their deadline.
+One collector's profile showed mostly requests between collectors, and little solving. A read asks every collector after a fixed
+50 ms, which is probably a fourth loop. A variant that asks the likely holders first, with an adaptive delay, is not adopted: both
+sides of its comparison timed out on the overloaded machine.
 
 HTTP/2 costs ingest about a tenth. `BenchmarkIngest` with 6 collectors, alternating, gave 577,000, 810,000 and 554,000 packets/s per
 core before, and 591,000, 519,000 and 502,000 after. Agents stay on HTTP/1.1: they have few requests in flight, and after an outage a
