@@ -1,0 +1,34 @@
+# Decoding and loss recovery
+
+## Problem
+
+Any collector must give the same messages for a host and a time, whatever it decoded before, on connections that have been open
+for days and in captures with holes. A decoder that keeps state from the start of a connection cannot do that.
+
+## Decisions
+
+The alternatives below were not built for comparison, so there are no figures for them. The measured accuracy is in
+[protocols](../docs/protocols.md) and [loss](../docs/loss.md).
+
+| Decision | Alternative | Reason | Cost |
+|---|---|---|---|
+| Decode each 250 ms tile as a pure function, and read other tiles only as far as a connection needs them | Reassemble from the SYN on | No dependence on cache state or query boundaries | Framing is found again for each tile, from 6 earlier segments; every backward search needs a limit |
+| Recover packets from the peer's tap, then decode | Merge the decoded messages of both taps | One implementation for all codecs, and pairing by order sees the repaired stream | Peers exchange packets, not messages |
+| After a miss, consult all peers around that time | Consult only the peer of the hole | A burst can take a whole exchange without leaving a hole | About 10 reads of a peer per tile in the 6-host `loss` scenario (1,479 for 150 tiles; `go test ./internal/observe -run Scenarios -v`) |
+| Pair HTTP responses by bounds from TCP acknowledgements | Count requests and responses | A count is wrong after a hole or a mid-stream start | A loss inside a pipelined batch can be ambiguous |
+| Pair an SCI status by the confirmed sequence number of its PDU | Take the next status | An unsolicited status can cross a command on the wire | A status is described twice, as a reply and as an event |
+
+## Wrong guesses
+
+The end-to-end tests with nginx and the RaSTA recordings passed while each of these was wrong. Tests on generated packets found
+them.
+
+- **Only the first captured request bounds an HTTP response from above.** After a lost response, the first response of a
+  pipelined batch went to a later request: 7 of 20 seeds failed. Applying the bound of every request gave 0 of 20.
+- **Every earlier SCI status has answered a command.** One that crossed the command used it up, and the real reply became an
+  event. A status now counts only against a command that it confirms.
+- **If some packets match between two taps, the tiles are aligned.** At a clock difference of -400 ms only some did, and
+  captured packets were recovered again: 731 recovered messages instead of 129. The comparison is now shifted by the
+  measured offset.
+- **A segment with earlier bytes ends the search for the first transmission.** That segment can be a retransmission itself, and
+  the message was then decoded twice.
