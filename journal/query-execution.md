@@ -64,3 +64,9 @@ Fault schedules found these defects.
 
 Each query still solves the tiles near an unflushed host for itself: one such query took 7.2 s on the loaded machine. Sharing those
 results among the queries that started before their reads would be correct, and is not built.
+
+## Overload at 600 hosts
+
+On 12 collectors of 8 cores at 1.5 million messages a second, a build without the bound on tiles in progress refused 97% of 20
+queries a second at the timeout. Admission counted scanned tiles, which say little about the work of a trace, and let 64 queries
+run on each collector. It now drops to four once a query has computed for 2 s. The gain of that rule was not measured apart.

@@ -21,6 +21,10 @@ const (
 	traceTiles = 32
 	// minConcurrency is the number of queries that run at once however large they are.
 	minConcurrency = 4
+	// Once a query has computed for congestionLatency, only minConcurrency queries run for congestionDuration.
+	// More would evict each other's tiles, and all reach queryTimeout.
+	congestionLatency  = 2 * time.Second
+	congestionDuration = 10 * time.Second
 
 	maxQueueLength = 256
 	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
@@ -35,10 +39,10 @@ func getTileLimit(collectorCount int) int64 {
 
 // admission bounds the estimated work of the queries that one collector coordinates. Others wait in order.
 type admission struct {
-	capacity    int64
-	tiles       *semaphore.Weighted
-	queueLength atomic.Int64
-	lastTimeout atomic.Pointer[time.Time]
+	capacity                    int64
+	tiles                       *semaphore.Weighted
+	queueLength                 atomic.Int64
+	lastTimeout, lastCongestion atomic.Pointer[time.Time]
 }
 
 func newAdmission() *admission {
@@ -46,14 +50,27 @@ func newAdmission() *admission {
 	return &admission{capacity: capacity, tiles: semaphore.NewWeighted(capacity)}
 }
 
-// admitQuery waits for room for a query that scans tileCount tiles, or returns a query.Refusal.
-func (a *admission) admitQuery(ctx context.Context, tileCount int64, collectorCount int) (release func(), err error) {
+// watchForCongestion returns a timer that an admitted query stops when it ends.
+func (a *admission) watchForCongestion() *time.Timer {
+	return time.AfterFunc(congestionLatency, func() { a.lastCongestion.Store(new(time.Now())) })
+}
+
+func isWithin(instant *time.Time, duration time.Duration) bool {
+	return instant != nil && time.Since(*instant) < duration
+}
+
+// admitQuery waits for room for a query that scans tileCount tiles, or returns a query.Refusal. isRecent
+// says that the query may spend its time waiting for a flush, so congestion does not raise its weight.
+func (a *admission) admitQuery(ctx context.Context, tileCount int64, collectorCount int, isRecent bool) (release func(), err error) {
 	weight := min(traceTiles+tileCount/int64(collectorCount), a.capacity/minConcurrency)
+	if !isRecent && isWithin(a.lastCongestion.Load(), congestionDuration) {
+		weight = a.capacity / minConcurrency
+	}
 	release = func() { a.tiles.Release(weight) }
 	if a.tiles.TryAcquire(weight) {
 		return release, nil
 	}
-	if last := a.lastTimeout.Load(); last != nil && time.Since(*last) < sheddingDuration {
+	if isWithin(a.lastTimeout.Load(), sheddingDuration) {
 		return nil, query.Refusef("the collector is overloaded: queries wait more than %s to start; repeat the query later", maxQueueTime)
 	}
 	defer a.queueLength.Add(-1)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -23,16 +24,28 @@ const (
 	recheckTimeout = 200 * time.Millisecond
 )
 
+// attempt is one execution of a query. Its batches share a query.Snapshot on each collector.
+type attempt struct {
+	ID uint64 `json:"id"`
+	// CoverageGeneration is the coordinator's at the start. A worker's own can be later than that of the
+	// peer from which it reads, and would keep an outdated result valid.
+	CoverageGeneration uint64 `json:"coverage_generation"`
+}
+
+func (c *Coordinator) newAttempt() attempt {
+	return attempt{rand.Uint64(), c.node.CoverageGeneration()}
+}
+
 // executePlan answers plan, and starts again if coverage arrived during the execution.
 func (c *Coordinator) executePlan(ctx context.Context, engine *query.Engine, plan *query.Plan) (*trace.Answer, error) {
-	for attempt := 1; ; attempt++ {
+	for attemptCount := 1; ; attemptCount++ {
 		answer, err := c.runAttempt(ctx, engine, plan)
 		if err == nil && c.hasBecomeAvailable(ctx, answer.Missing) {
 			if repeated, err := c.runAttempt(ctx, engine, plan); err == nil {
 				return repeated, nil
 			}
 		}
-		if _, panicked := errors.AsType[*panics.Error](err); attempt == maxAttempts || !panicked && !errors.Is(err, query.ErrCoverageChanged) {
+		if _, panicked := errors.AsType[*panics.Error](err); attemptCount == maxAttempts || !panicked && !errors.Is(err, query.ErrCoverageChanged) {
 			return answer, err
 		}
 		c.node.Logger().Warn("repeating a query", "query", plan.Query, "error", err)
@@ -40,13 +53,13 @@ func (c *Coordinator) executePlan(ctx context.Context, engine *query.Engine, pla
 }
 
 func (c *Coordinator) runAttempt(ctx context.Context, engine *query.Engine, plan *query.Plan) (*trace.Answer, error) {
-	generation := c.node.CoverageGeneration()
-	answer, err := engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, plan.Query, newAttemptID()))
+	current := c.newAttempt()
+	answer, err := engine.ExecutePlan(ctx, plan, c.newExecutor(ctx, engine, plan.Query, current))
 	if api.GetStatusCode(err) == http.StatusServiceUnavailable {
 		return nil, query.Refusef("this collector cannot answer now: %v", err)
 	}
 	// A worker may have known an owner for a range that another found uncaptured.
-	if _, violated := errors.AsType[*check.Violation](err); violated && (c.node.SyncCatalog(ctx) != nil || c.node.CoverageGeneration() != generation) {
+	if _, violated := errors.AsType[*check.Violation](err); violated && (c.node.SyncCatalog(ctx) != nil || c.node.CoverageGeneration() != current.CoverageGeneration) {
 		return nil, fmt.Errorf("%w: %w", query.ErrCoverageChanged, err)
 	}
 	return answer, err

@@ -48,7 +48,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 func (c *Coordinator) presolveTile(ctx context.Context, engine *query.Engine, tile timeline.Tile) error {
 	ctx, cancel := context.WithTimeout(withFlushLimits(ctx, newFlushLimits(time.Now(), tile.Range())), queryTimeout)
 	defer cancel()
-	session := c.newExecutor(ctx, engine, trace.Query{}, newAttemptID()).session
+	session := c.newExecutor(ctx, engine, trace.Query{}, c.newAttempt()).session
 	var solutions errgroup.Group
 	solutions.SetLimit(runtime.GOMAXPROCS(0))
 	for index, host := range engine.Model().Deployment.Hosts {

@@ -57,7 +57,7 @@ type Coordinator struct {
 	dispatcher *dispatch.Dispatcher
 	admission  *admission
 	metrics    *metrics
-	snapshots  sync.Map // from attempt id to *query.Snapshot
+	snapshots  sync.Map // from attempt to *query.Snapshot
 }
 
 // Options configures a Coordinator.
@@ -153,10 +153,14 @@ func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, reques
 		return nil, err
 	}
 	ctx = withFlushLimits(ctx, newFlushLimits(time.Now(), plan.Window()))
-	release, err := c.admission.admitQuery(ctx, plan.CountTiles(), collectorCount)
+	isRecent := time.Since(time.Unix(0, plan.Window().End)).Abs() <= maxFlushLag+maxFlushWait
+	release, err := c.admission.admitQuery(ctx, plan.CountTiles(), collectorCount, isRecent)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
+	if !isRecent {
+		defer c.admission.watchForCongestion().Stop()
+	}
 	return c.executePlan(ctx, engine, plan)
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ const tasksPath = "/peer/v1/query-tasks"
 
 // batchHeader is what the tasks of one query share.
 type batchHeader struct {
-	AttemptID    uint64        `json:"attempt_id"` // the batches of one attempt share a query.Snapshot on each collector
+	Attempt      attempt       `json:"attempt"`
 	FlushHorizon int64         `json:"flush_horizon"`
 	ModelVersion string        `json:"model_version"`
 	CatalogIndex uint64        `json:"catalog_index"` // the worker's catalog must be at least this recent
@@ -38,12 +37,12 @@ type executor struct {
 	router  *dispatch.Router
 }
 
-func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, request trace.Query, attemptID uint64) *executor {
+func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, request trace.Query, current attempt) *executor {
 	e, limits := &executor{site: engine.Model().Deployment}, getFlushLimits(ctx)
-	e.session = engine.NewSession(query.SessionOptions{Snapshot: c.findSnapshot(attemptID), Peers: e, AvoidsWaiting: limits.avoidsWaiting})
+	e.session = engine.NewSession(query.SessionOptions{Snapshot: c.findSnapshot(current), Peers: e, AvoidsWaiting: limits.avoidsWaiting})
 	e.router = c.dispatcher.NewRouter(ctx, func() []byte {
 		header, _ := json.Marshal(batchHeader{ // cannot fail
-			AttemptID: attemptID, ModelVersion: engine.ModelVersion(), CatalogIndex: c.node.CatalogIndex(),
+			Attempt: current, ModelVersion: engine.ModelVersion(), CatalogIndex: c.node.CatalogIndex(),
 			FlushWait: max(time.Until(limits.deadline), 0), FlushHorizon: limits.horizon, Query: request,
 		})
 		return header
@@ -56,13 +55,11 @@ type localCluster struct{ dispatch.Cluster }
 
 func (c localCluster) RankOwners(string, int64) []api.Member { return []api.Member{c.Self()} }
 
-func newAttemptID() uint64 { return rand.Uint64() }
-
 // findSnapshot returns the Snapshot of one attempt at a query. It lives for as long as a query can.
-func (c *Coordinator) findSnapshot(attemptID uint64) *query.Snapshot {
-	snapshot, found := c.snapshots.LoadOrStore(attemptID, query.NewSnapshot(c.node.CoverageGeneration()))
+func (c *Coordinator) findSnapshot(current attempt) *query.Snapshot {
+	snapshot, found := c.snapshots.LoadOrStore(current, query.NewSnapshot(current.CoverageGeneration))
 	if !found {
-		time.AfterFunc(queryTimeout, func() { c.snapshots.Delete(attemptID) })
+		time.AfterFunc(queryTimeout, func() { c.snapshots.Delete(current) })
 	}
 	return snapshot.(*query.Snapshot)
 }

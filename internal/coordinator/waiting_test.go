@@ -53,7 +53,7 @@ func TestAdmissionQueuesThenRefuses(t *testing.T) {
 		gate := newAdmission()
 		expectRefusal := func(expectedWait time.Duration) {
 			start := time.Now()
-			_, err := gate.admitQuery(t.Context(), 1, 1)
+			_, err := gate.admitQuery(t.Context(), 1, 1, false)
 			if _, refused := errors.AsType[*query.Refusal](err); !refused || time.Since(start) != expectedWait {
 				t.Errorf("error %v after %s, expected a refusal after %s", err, time.Since(start), expectedWait)
 			}
@@ -61,7 +61,7 @@ func TestAdmissionQueuesThenRefuses(t *testing.T) {
 		var release func()
 		var err error
 		for range minConcurrency {
-			if release, err = gate.admitQuery(t.Context(), 1e9, 1); err != nil {
+			if release, err = gate.admitQuery(t.Context(), 1e9, 1, false); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -75,7 +75,7 @@ func TestAdmissionQueuesThenRefuses(t *testing.T) {
 		expectRefusal(0)
 		time.Sleep(sheddingDuration)
 		time.AfterFunc(time.Second, release)
-		if _, err := gate.admitQuery(t.Context(), 1e9, 1); err != nil {
+		if _, err := gate.admitQuery(t.Context(), 1e9, 1, false); err != nil {
 			t.Errorf("after a release: %v", err)
 		}
 	})
@@ -92,6 +92,19 @@ func TestQueryAvoidsOtherQueriesWaitsBeyondItsLimits(t *testing.T) {
 			actual := [3]bool{fresh.avoidsWaiting(tile), old.avoidsWaiting(tile), expired.avoidsWaiting(tile)}
 			if actual != [3]bool{false, expected, expected} {
 				t.Errorf("tile of age %s: avoidsWaiting is %v for a fresh, an old and an expired query", age, actual)
+			}
+		}
+	})
+}
+
+func TestCongestionLowersTheConcurrency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newAdmission()
+		gate.watchForCongestion()
+		time.Sleep(congestionLatency + time.Millisecond)
+		for index := range minConcurrency + 1 {
+			if _, err := gate.admitQuery(t.Context(), 1, 1, false); (err == nil) != (index < minConcurrency) {
+				t.Errorf("query %d has error %v, expected %d admitted queries", index, err, minConcurrency)
 			}
 		}
 	})

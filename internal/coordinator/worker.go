@@ -69,7 +69,7 @@ func (c *Coordinator) newWorker(ctx context.Context, encodedHeader []byte) (disp
 		return nil, fmt.Errorf("this collector computes model version %s, not %q", engine.ModelVersion(), header.ModelVersion)
 	}
 	getPlan := sync.OnceValues(func() (*query.Plan, error) { return engine.CompileQuery(header.Query) })
-	return (&worker{c.newExecutor(ctx, engine, header.Query, header.AttemptID), ctx, getPlan}).runTask, nil
+	return (&worker{c.newExecutor(ctx, engine, header.Query, header.Attempt), ctx, getPlan}).runTask, nil
 }
 
 func (w *worker) runTask(request []byte) ([]byte, error) {
