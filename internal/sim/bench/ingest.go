@@ -20,6 +20,8 @@ import (
 const (
 	// copyCount is the number of copies that a cluster of at least this size keeps.
 	copyCount = 3
+	// indexDelay is the time after an import by which collectors have started to index it.
+	indexDelay = 6 * time.Second
 	// A cluster has finished its background work once it uses less than idleCPUTime in idleInterval.
 	idleInterval = 300 * time.Millisecond
 	idleCPUTime  = 20 * time.Millisecond
@@ -41,6 +43,7 @@ func measureIngest(ctx context.Context, cluster *testbed.Cluster, captureDirecto
 		return report, err
 	}
 	report.Elapsed = time.Since(start)
+	wait.Sleep(ctx, indexDelay)
 	err = testbed.WaitUntil(ctx, func(ctx context.Context) error {
 		before := sumCPUTime(cluster)
 		wait.Sleep(ctx, idleInterval)
