@@ -31,24 +31,31 @@ const (
 	trainCount        = 200
 )
 
-// recordClients runs the clients, and returns the packets of the namespace's loopback interface. They
+// recordClients returns the packets of the concurrent clients.
+func recordClients(t *testing.T, seed uint64) []capture.Packet {
+	return recordPackets(t, func() {
+		var clients sync.WaitGroup
+		for index := range uint64(clientCount) {
+			clients.Go(func() {
+				client, random := newHTTPClient("127.0.1.1"), rand.New(rand.NewPCG(seed, index))
+				for request := range requestsPerClient {
+					time.Sleep(time.Duration(random.IntN(5000)) * time.Microsecond)
+					train := strconv.Itoa(random.IntN(trainCount))
+					sendRequest(client, http.MethodGet, "http://127.0.1.2:8080/trains/"+train, fmt.Sprintf("%d-%d-%d/%s", seed, index, request, train), train)
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
+
+// recordPackets runs sendTraffic, and returns the packets of the namespace's loopback interface. They
 // include each packet twice, as it leaves and as it arrives.
-func recordClients(t *testing.T, seed uint64) (frames []capture.Packet) {
+func recordPackets(t *testing.T, sendTraffic func()) (frames []capture.Packet) {
 	ring, err := afpacket.NewTPacket(afpacket.OptInterface("lo"), afpacket.OptNumBlocks(512), afpacket.OptPollTimeout(300*time.Millisecond))
 	capturetest.RequireNoError(t, err)
 	defer ring.Close()
-	var clients sync.WaitGroup
-	for index := range uint64(clientCount) {
-		clients.Go(func() {
-			client, random := newHTTPClient("127.0.1.1"), rand.New(rand.NewPCG(seed, index))
-			for request := range requestsPerClient {
-				time.Sleep(time.Duration(random.IntN(5000)) * time.Microsecond)
-				train := strconv.Itoa(random.IntN(trainCount))
-				sendRequest(client, http.MethodGet, "http://127.0.1.2:8080/trains/"+train, fmt.Sprintf("%d-%d-%d/%s", seed, index, request, train), train)
-			}
-		})
-	}
-	clients.Wait()
+	sendTraffic()
 	for {
 		data, info, err := ring.ReadPacketData()
 		if errors.Is(err, afpacket.ErrTimeout) {
@@ -148,24 +155,36 @@ func isExactTrace(explained trace.Trace, labels map[trace.Wire]labelledMessage) 
 		slices.Equal(hidden, []string{"PlanJourney", expectedReply}) && cause == expectedCause
 }
 
-func TestRequestsThroughNginxAreReconstructedWithTheirHiddenHop(t *testing.T) {
+// runWithServices starts the services in a namespace, and runs body with a profile of their normal work.
+func runWithServices(t *testing.T, injectFault func(service, id string), body func(profile *profileWriter)) {
 	nginxPath, err := exec.LookPath("nginx")
 	if err != nil {
 		t.Skipf("nginx is absent: %v", err)
 	}
 	capturetest.RunInNamespace(t, func() {
 		capturetest.RunIP(t, "link set lo up")
-		startServices(t, nginxPath)
+		startServices(t, nginxPath, injectFault)
 		profile := newProfileWriter(t, "testdata/nginx/deployment.yaml")
 		writeServiceProfile(profile, labelMessages(recordClients(t, 1)))
+		body(profile)
+	})
+}
+
+// explainRequests returns the traces of the clients' requests in frames.
+func explainRequests(t *testing.T, profile *profileWriter, frames []capture.Packet) *trace.Answer {
+	span := timeline.Range{Start: frames[0].Time, End: frames[len(frames)-1].Time + 1}
+	engine := profile.newEngine("testdata/nginx/protocol.yaml", writeHostCaptures(t, frames, span.Widen(int64(2*time.Second))))
+	return workloadtest.Explain(t, engine, trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Type: "GetTrain"})
+}
+
+func TestRequestsThroughNginxAreReconstructedWithTheirHiddenHop(t *testing.T) {
+	runWithServices(t, func(string, string) {}, func(profile *profileWriter) {
 		frames := recordClients(t, 2)
 		labels := map[trace.Wire]labelledMessage{}
 		for _, message := range labelMessages(frames) {
 			labels[message.wire] = message
 		}
-		span := timeline.Range{Start: frames[0].Time, End: frames[len(frames)-1].Time + 1}
-		engine := profile.newEngine("testdata/nginx/protocol.yaml", writeHostCaptures(t, frames, span.Widen(int64(2*time.Second))))
-		answer := workloadtest.Explain(t, engine, trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Type: "GetTrain"})
+		answer := explainRequests(t, profile, frames)
 		exactCount := 0
 		for _, explained := range answer.Traces {
 			if isExactTrace(explained, labels) {

@@ -1,6 +1,7 @@
 package protocols
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -58,12 +59,15 @@ func simulateWork(key string) uint32 {
 }
 
 // startServices starts nginx, the planner behind it on loopback, and the planner's two back ends.
-func startServices(t *testing.T, nginxPath string) {
+// A back end calls injectFault with its name and the request id before it starts to work.
+func startServices(t *testing.T, nginxPath string, injectFault func(service, id string)) {
 	startService(t, "127.0.1.3:8082", func(_ *http.Request, id string) int {
+		injectFault("timetable", id)
 		simulateWork("timetable" + id)
 		return http.StatusOK
 	})
 	startService(t, "127.0.1.4:8083", func(_ *http.Request, id string) int {
+		injectFault("fleet", id)
 		if simulateWork("fleet"+id)%10 == 0 {
 			return http.StatusServiceUnavailable
 		}
@@ -73,7 +77,7 @@ func startServices(t *testing.T, nginxPath string) {
 	startService(t, "127.0.0.1:8081", func(request *http.Request, id string) int {
 		train := path.Base(request.URL.Path)
 		sendRequest(client, http.MethodGet, fmt.Sprint("http://127.0.1.3:8082/timetable?train=", train), id, train)
-		return sendRequest(client, http.MethodPost, "http://127.0.1.4:8083/reservations", id, train)
+		return cmp.Or(sendRequest(client, http.MethodPost, "http://127.0.1.4:8083/reservations", id, train), http.StatusBadGateway)
 	})
 	configuration, err := filepath.Abs("testdata/nginx/nginx.conf")
 	capturetest.RequireNoError(t, err)
