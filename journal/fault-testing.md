@@ -32,6 +32,9 @@ about data that was still arriving.
 | The same, clock 2 s ahead | A partial answer held one message in two traces. | The two ids lay 2 s apart, so the trace was probably reached once from each tap's copy. |
 | 518 schedules | Two schedules ended with two copies of some segments, and repair idle. | A peer went down during a repair pass and returned within the grace period, so nothing triggered a retry. |
 | The same | One partial answer of 8,278 omitted an unsent range next to one that it named. | Not confirmed. The named range arrived during the query, and its workers probably saw different coverage. |
+| 370 more | In four, acknowledged imports were still reported as `not_captured`. | A worker cached another worker's older result under its own, newer coverage generation. A query now has one generation. |
+| The same | A partial answer held a message in two traces, when five of six collectors died during the query. | Not confirmed. |
+| The same | Two schedules had queries refused at 9 s. | Both ran while other jobs raised the load average to 140 on 32 cores. |
 
 The list of faults grew during these runs, so the table names no seeds.
 
@@ -45,6 +48,8 @@ No limit was changed.
 
 - An agent fault ended when the agent sent again. A takeover then waits 2 s by design, and the checker blamed that wait
   (1.4 s) on a collector that died just after. The fault now ends at the agent's next acknowledgement.
+- For the same reason, a wait that ran on into the loss of a majority was blamed on the single death before it. A wait now
+  counts only until the next fault starts.
 - A partial answer was recomputed without every range that it named. Such a range can arrive during the query, after which
   the collector rightly searches less far than the oracle. A range now counts as needed only if the oracle needs it both with
   and without the named ranges. This is slightly weaker; the first form was unsound.

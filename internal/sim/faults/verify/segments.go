@@ -99,13 +99,18 @@ func (c *checker) checkRecovery() {
 }
 
 // findLongestWait returns the longest wait for an acknowledgement that overlapped interval, counted from
-// the start of interval at the earliest. It ignores epochs that were not registered by then.
+// the start of interval at the earliest, and until the next fault at the latest. It ignores epochs that
+// were not registered before interval.
 func (c *checker) findLongestWait(interval timeline.Range) (longest time.Duration, slowest *entry) {
+	nextFaultStart := int64(never)
+	for _, fault := range c.listFaults(timeline.Range{Start: interval.End, End: never}) {
+		nextFaultStart = min(nextFaultStart, fault.Interval.Start)
+	}
 	for _, host := range slices.Sorted(maps.Keys(c.byHost)) {
 		isRegistered := map[uint64]bool{}
 		for _, e := range c.byHost[host] {
 			isRegistered[e.Epoch] = isRegistered[e.Epoch] || e.storedAt < interval.Start
-			duration := time.Duration(e.storedAt - max(e.seenAt, interval.Start))
+			duration := time.Duration(min(e.storedAt, nextFaultStart) - max(e.seenAt, interval.Start))
 			if isRegistered[e.Epoch] && e.seenAt < interval.End && e.storedAt != never && duration > longest {
 				longest, slowest = duration, e
 			}
