@@ -50,7 +50,7 @@ func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Directio
 			return false
 		}
 	}
-	if len(previous) == 0 || previous[len(previous)-1].GetEnd() != lowest {
+	if len(previous) < contextSegmentCount || previous[len(previous)-1].GetEnd() != lowest {
 		return false
 	}
 	s := &c.streams[direction]
@@ -97,7 +97,8 @@ func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *
 		if size > 0 {
 			followsMessage := len(extents) > 0 && extents[len(extents)-1].end == position
 			startsSegment := func() bool { return s.pieces[s.findPiece(position)].segment.Sequence == s.getSequence(position) }
-			if followsMessage && b.isPlausible(c, direction, data) || b.isSynchronized(c, direction, data, startsSegment()) {
+			if followsMessage && b.isPlausible(c, direction, data) ||
+				b.isSynchronized(c, direction, data, startsSegment()) && !b.overlapsKnownHeader(c, direction, data) {
 				extents = append(extents, extent{position, position + size})
 				position += size
 				continue
@@ -135,4 +136,19 @@ func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, 
 		}
 	}
 	return true
+}
+
+// overlapsKnownHeader reports whether data starts with messages of unknown components, one of which would
+// cover a header with a known type and known components. They are then opaque bytes that hold the magic.
+func (b *binaryCodec) overlapsKnownHeader(c *connectionDecoder, direction Direction, data []byte) bool {
+	for size := b.readSize(data); size > 0 && !b.readHeader(c, direction, data).hasComponents; size = b.readSize(data) {
+		size = min(size, len(data))
+		for offset := 1; offset < size; offset++ {
+			if b.readSize(data[offset:]) > 0 && b.isSynchronized(c, direction, data[offset:], false) {
+				return true
+			}
+		}
+		data = data[size:]
+	}
+	return false
 }

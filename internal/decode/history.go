@@ -49,24 +49,28 @@ func (h *history) isAcknowledged(direction Direction, end uint32) bool {
 }
 
 // findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
-// sequence on, and at most -1. The search ends at a segment that was sent before those bytes.
+// sequence on, or else of the latest earlier tile with any segment. It is at most -1.
+//
+// A segment with earlier bytes may be a retransmission itself, so it does not shorten the lookback.
 func (h *history) findFirstTransmission(direction Direction, sequence uint32) int {
-	earliest := -1
+	first, repeated, hasEarlier := 0, 0, false
 	for offset := -1; offset >= -timeline.CountTiles(maxLookback); offset-- {
 		segments := h.getSegments(offset, direction)
-		if len(segments) > 0 {
-			earliest = offset
+		if first == 0 && len(segments) > 0 {
+			first = offset
 		}
 		for i := range segments {
-			if Subtract(segments[i].GetEnd(), sequence) <= 0 {
-				return earliest
+			if distance := Subtract(segments[i].GetEnd(), sequence); distance > 0 && distance <= maxStreamHole {
+				first, repeated = offset, offset
+			} else {
+				hasEarlier = true
 			}
 		}
-		if earliest-offset == timeline.CountTiles(lookback)-1 && h.isAcknowledged(direction, sequence+1) {
+		if repeated-offset >= timeline.CountTiles(lookback) && (hasEarlier || h.isAcknowledged(direction, sequence+1)) {
 			break
 		}
 	}
-	return earliest
+	return min(first, -1)
 }
 
 // duplicateWindow is the number of earlier datagrams of a flow among which a duplicate is recognized.
