@@ -59,3 +59,16 @@ func TestInvalidFileGivesAnInputErrorWithItsLine(t *testing.T) {
 		}
 	}
 }
+
+// FuzzLoad checks that a deployment is either rejected as bad input or survives storage in a model.
+func FuzzLoad(f *testing.F) {
+	f.Add(validText)
+	f.Fuzz(func(t *testing.T, text string) {
+		if site, err := loadText(t, text); !input.IsError(err) {
+			encoded, _ := json.Marshal(site)
+			if err := json.Unmarshal(encoded, &Deployment{}); err != nil {
+				t.Errorf("%s: %v", encoded, err)
+			}
+		}
+	})
+}

@@ -3,8 +3,10 @@ package protocol
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -69,6 +71,58 @@ func TestInvalidFileGivesAnInputErrorWithItsLine(t *testing.T) {
 		_, err := loadText(t, strings.Replace(validText, test.original, test.replacement, 1))
 		if !input.IsError(err) || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("with %q the error is %v, expected %q", test.replacement, err, test.expected)
+		}
+	}
+}
+
+// FuzzLoad checks that a description is either rejected as bad input or survives storage in a model.
+func FuzzLoad(f *testing.F) {
+	f.Add(validText)
+	f.Add(httpText)
+	f.Fuzz(func(t *testing.T, text string) {
+		description, err := loadText(t, text)
+		if input.IsError(err) {
+			return
+		}
+		encoded, _ := json.Marshal(description)
+		var decoded Description
+		if err := json.Unmarshal(encoded, &decoded); err != nil || !reflect.DeepEqual(decoded.Types(), description.Types()) {
+			t.Errorf("%s decodes to the types %+v with error %v", encoded, decoded.Types(), err)
+		}
+	})
+}
+
+const httpText = `protocols:
+  - name: web
+    codec: http1
+    transport: tcp
+    ports: [80]
+    messages:
+      - {name: GetTrain, kind: call, method: GET, path: "/trains/{train}", fields: [{name: day, query: d}]}
+      - {name: GetAsset, kind: call, path: "/assets/{file...}"}
+      - {name: Ok, kind: reply, status: ["200-299"]}
+`
+
+func TestRequestMatchesByMethodAndPath(t *testing.T) {
+	description, err := loadText(t, httpText)
+	if err != nil {
+		t.Fatal(err)
+	}
+	web := &description.Protocols[0]
+	for _, test := range []struct {
+		method, target, name string
+		values               map[string]string
+	}{
+		{"GET", "/trains/IC%2F7?d=1+May", "GetTrain", map[string]string{"train": "IC/7", "day": "1 May"}},
+		{"GET", "http://front/trains/7", "GetTrain", map[string]string{"train": "7"}},
+		{"HEAD", "/assets/css/site.css", "GetAsset", map[string]string{"file": "css/site.css"}},
+		{"POST", "/trains/7", "", nil},
+		{"GET", "/trains/", "", nil},
+		{"GET", "/trains/7/cars", "", nil},
+	} {
+		message, values := web.MatchRequest(test.method, test.target)
+		if (message == nil) != (test.name == "") || message != nil && message.Name != test.name || !maps.Equal(values, test.values) {
+			t.Errorf("%s %s matches %+v with %v, expected %q with %v", test.method, test.target, message, values, test.name, test.values)
 		}
 	}
 }
