@@ -24,8 +24,7 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 		return
 	}
 	s := &c.streams[direction]
-	if !isContiguous || !b.frameContinuation(c, direction, lowest) {
-		first := c.findFirstTransmission(direction, lowest)
+	if first := c.findFirstTransmission(direction, lowest); first < -1 || !isContiguous || !b.frameContinuation(c, direction, lowest) {
 		for last := 0; last <= timeline.CountTiles(maxLookahead); last++ {
 			b.frameStream(c, direction, c.assembleStream(direction, lowest, first, last))
 			if !b.needsLaterTile(c, direction, last) {
@@ -45,12 +44,7 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 // segments of the previous tile. It fails unless they end at lowest and the tile ends with a message.
 func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Direction, lowest uint32) bool {
 	previous := c.getSegments(-1, direction)
-	for i := range previous {
-		if Subtract(previous[i].GetEnd(), lowest) > 0 {
-			return false
-		}
-	}
-	if len(previous) < contextSegmentCount || previous[len(previous)-1].GetEnd() != lowest {
+	if len(previous) < contextSegmentCount || previous[len(previous)-1].GetEnd() != lowest || hasBytesFrom(previous, lowest) {
 		return false
 	}
 	s := &c.streams[direction]

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/capture/capturetest"
+	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
 
@@ -17,6 +19,10 @@ func generateStream(random *rand.Rand, count int) (data []byte, offsets []int) {
 		offsets, data = append(offsets, len(data)), append(data, encodeReport(number, body[:random.IntN(len(body))])...)
 	}
 	return data, append(offsets, len(data))
+}
+
+func subtractOffsets(offsets, removed []int) []int {
+	return slices.DeleteFunc(slices.Clone(offsets), func(offset int) bool { return slices.Contains(removed, offset) })
 }
 
 // TestStreamYieldsExactlyTheWholeMessages cuts a stream at random, then drops, delays and repeats segments.
@@ -47,7 +53,23 @@ func TestStreamYieldsExactlyTheWholeMessages(t *testing.T) {
 			}
 		}
 		if slices.Sort(actual); !slices.Equal(actual, expected) {
-			t.Fatalf("seed %d: message offsets are\n%v, expected\n%v", seed, actual, expected)
+			t.Errorf("seed %d: %d messages, expected %d; absent offsets %v, unexpected offsets %v",
+				seed, len(actual), len(expected), subtractOffsets(expected, actual), subtractOffsets(actual, expected))
 		}
+	}
+}
+
+func TestRetransmissionBurstAcrossTilesRepeatsNoMessage(t *testing.T) {
+	tap := newServerTap(t, streamPort)
+	boundary := time.Duration((timeline.TileAt(capturetest.StartTime) + 3).Range().Start - capturetest.StartTime)
+	for _, at := range []time.Duration{0, boundary - millisecond} {
+		for number := range 20 {
+			tap.add(at+time.Duration(number)*millisecond/10, Inbound, uint32(10*number), 1, encodeReport(number, nil))
+		}
+	}
+	tap.add(boundary, Outbound, 1, 100, nil)
+	tap.add(boundary+2*millisecond, Outbound, 1, 200, nil)
+	if actual := listCallIDs(tap.decodeAll()); len(actual) != 20 {
+		t.Errorf("messages are %v, expected each of 20 once", actual)
 	}
 }

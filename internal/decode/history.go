@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/packet"
 	"kilntrace/internal/timeline"
 )
 
@@ -14,6 +15,8 @@ const (
 	lookback = int64(time.Second)
 	// maxLookback is that time for a segment that is not acknowledged, and for a series of retransmissions.
 	maxLookback = int64(16 * time.Second)
+	// retransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.
+	retransmissionBurst = int64(10 * time.Millisecond)
 )
 
 // history gives access to one connection in the tiles around the one being decoded.
@@ -49,28 +52,56 @@ func (h *history) isAcknowledged(direction Direction, end uint32) bool {
 }
 
 // findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
-// sequence on, or else of the latest earlier tile with any segment. It is at most -1.
-//
-// A segment with earlier bytes may be a retransmission itself, so it does not shorten the lookback.
+// sequence on, or of the nearest tile before it that holds the segments from which framing starts.
+// It is at most -1.
 func (h *history) findFirstTransmission(direction Direction, sequence uint32) int {
-	first, repeated, hasEarlier := 0, 0, false
+	first, earliestCopy, hasContext := -1, 0, false
 	for offset := -1; offset >= -timeline.CountTiles(maxLookback); offset-- {
 		segments := h.getSegments(offset, direction)
-		if first == 0 && len(segments) > 0 {
-			first = offset
-		}
-		for i := range segments {
-			if distance := Subtract(segments[i].GetEnd(), sequence); distance > 0 && distance <= maxStreamHole {
-				first, repeated = offset, offset
-			} else {
-				hasEarlier = true
+		switch {
+		case hasBytesFrom(segments, sequence):
+			first, earliestCopy, hasContext = offset, offset, Subtract(segments[0].GetEnd(), sequence) <= 0
+		case len(segments) > 0:
+			if !hasContext {
+				first, hasContext = offset, true
+			}
+			if h.precedesFirstTransmission(offset, direction, sequence) {
+				return first
 			}
 		}
-		if repeated-offset >= timeline.CountTiles(lookback) && (hasEarlier || h.isAcknowledged(direction, sequence+1)) {
+		if len(segments) > 0 && segments[0].Flags&packet.SYN != 0 {
+			break
+		}
+		if earliestCopy-offset >= timeline.CountTiles(lookback) && (hasContext || h.isAcknowledged(direction, sequence+1)) {
 			break
 		}
 	}
-	return min(first, -1)
+	return first
+}
+
+// hasBytesFrom reports whether one of segments ends after sequence.
+func hasBytesFrom(segments []Segment, sequence uint32) bool {
+	for i := range segments {
+		if distance := Subtract(segments[i].GetEnd(), sequence); distance > 0 && distance <= maxStreamHole {
+			return true
+		}
+	}
+	return false
+}
+
+// precedesFirstTransmission reports whether the segments of the tile at offset, which all end at or before
+// sequence, show that the byte at sequence had not been sent. They may be retransmissions themselves
+// if they are not acknowledged, if later bytes are, or if they are one burst with the current tile.
+func (h *history) precedesFirstTransmission(offset int, direction Direction, sequence uint32) bool {
+	earliest, reverse := &h.getSegments(offset, direction)[0], h.getSegments(offset, direction.Reverse())
+	isAcknowledged := false
+	for i := range reverse {
+		if reverse[i].Acknowledges(sequence + 1) {
+			return false
+		}
+		isAcknowledged = isAcknowledged || reverse[i].Acknowledges(earliest.GetEnd())
+	}
+	return earliest.Time < h.tile.Range().Start-retransmissionBurst && (isAcknowledged || h.isAcknowledged(direction, earliest.GetEnd()))
 }
 
 // duplicateWindow is the number of earlier datagrams of a flow among which a duplicate is recognized.
