@@ -2,14 +2,14 @@ package capture
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/net/bpf"
 
 	"kilntrace/internal/input"
+	"kilntrace/internal/interval"
 	"kilntrace/internal/packet"
 )
 
@@ -20,22 +20,16 @@ const (
 )
 
 // PortRange is an inclusive range of ports.
-type PortRange struct{ First, Last uint16 }
+type PortRange = interval.Range
 
 // ParsePortRanges parses texts such as "7100" and "7000-7063".
 func ParsePortRanges(texts []string) ([]PortRange, error) {
 	if len(texts) > MaxFilterPortRanges {
 		return nil, input.Errorf("%d port ranges exceed the limit of %d", len(texts), MaxFilterPortRanges)
 	}
-	var ranges []PortRange
-	for _, text := range texts {
-		bounds := strings.SplitN(text, "-", 2)
-		first, firstError := strconv.ParseUint(strings.TrimSpace(bounds[0]), 10, 16)
-		last, lastError := strconv.ParseUint(strings.TrimSpace(bounds[len(bounds)-1]), 10, 16)
-		if firstError != nil || lastError != nil || first > last {
-			return nil, input.Errorf("%q is not a port or a range of ports such as 7000-7063", text)
-		}
-		ranges = append(ranges, PortRange{uint16(first), uint16(last)})
+	ranges, err := interval.ParseRanges(texts, PortRange{Last: math.MaxUint16})
+	if err != nil {
+		return nil, input.Errorf("port range %w", err)
 	}
 	return ranges, nil
 }

@@ -129,7 +129,7 @@ func TestTapCapturesRawIPInterface(t *testing.T) {
 		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 		requireNoError(t, unix.IoctlIfreq(tunnel, unix.TUNSETIFF, request))
 		capturetest.RunIP(t, "link set tunnel up")
-		tap := openTestTap(t, TapOptions{Interface: "tunnel", Filter: Filter{Ports: []PortRange{{7000, 7000}}}})
+		tap := openTestTap(t, TapOptions{Interface: "tunnel", Filter: Filter{Ports: []PortRange{{First: 7000, Last: 7000}}}})
 		selected, other := capturetest.GenerateTraffic(t, 1, 1)[0].Data[14:], buildTaggedFrame(t, 100).Data[18:]
 		for _, data := range [][]byte{other, selected} {
 			_, err = unix.Write(tunnel, data)
@@ -143,7 +143,7 @@ func TestTapCapturesRawIPInterface(t *testing.T) {
 
 func TestTapAcceptsLargestFilter(t *testing.T) {
 	runInNamespace(t, func() {
-		filter := Filter{Ports: slices.Repeat([]PortRange{{1, 2}}, MaxFilterPortRanges)}
+		filter := Filter{Ports: slices.Repeat([]PortRange{{First: 1, Last: 2}}, MaxFilterPortRanges)}
 		filter.Excluded = slices.Repeat([]netip.AddrPort{netip.MustParseAddrPort("[2001:db8::9]:7400")}, MaxFilterEndpoints)
 		err := openTestTap(t, TapOptions{Interface: "left"}).SetFilter(filter)
 		if errors.Is(err, unix.ENOMEM) {

@@ -8,6 +8,7 @@ import (
 	"github.com/goccy/go-yaml/ast"
 
 	"kilntrace/internal/input"
+	"kilntrace/internal/interval"
 	"kilntrace/internal/wire"
 )
 
@@ -54,8 +55,8 @@ type Protocol struct {
 	SafetyCodeSize *int   `json:"safety_code_size,omitempty"`
 	TypeByteOrder  string `json:"type_byte_order,omitempty"`
 
-	Transport  wire.Transport `json:"-"`
-	PortRanges Ranges         `json:"-"`
+	Transport  wire.Transport  `json:"-"`
+	PortRanges interval.Ranges `json:"-"`
 }
 
 // Magic is a constant in every message header.
@@ -108,9 +109,9 @@ type Message struct {
 	// SCIProtocol is the first byte of a telegram of the rasta codec; nil matches any.
 	SCIProtocol *uint8 `json:"sci_protocol,omitempty"`
 
-	Kind         wire.Kind      `json:"-"`
-	Type         wire.TypeIndex `json:"-"`
-	StatusRanges Ranges         `json:"-"`
+	Kind         wire.Kind       `json:"-"`
+	Type         wire.TypeIndex  `json:"-"`
+	StatusRanges interval.Ranges `json:"-"`
 }
 
 // Field locates a domain field.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"kilntrace/internal/interval"
 	"kilntrace/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func (r *resolver) resolveHTTPMessage(message *Message, path string) {
 		parameters = r.resolvePath(message, path)
 	} else {
 		var err error
-		message.StatusRanges, err = parseRanges(message.Status, Range{200, 999})
+		message.StatusRanges, err = interval.ParseRanges(message.Status, interval.Range{First: 200, Last: 999})
 		r.Require(message.Method == "" && message.Path == "", path, "reply %q cannot have method or path", name)
 		r.Require(len(message.Status) > 0, path, "reply %q has no status", name)
 		r.Require(err == nil, path, "status %v", err)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kilntrace/internal/input"
+	"kilntrace/internal/interval"
 	"kilntrace/internal/wire"
 )
 
@@ -31,14 +32,14 @@ func (r *resolver) resolveProtocol(p *Protocol, earlier []Protocol, path string)
 	var err error
 	p.Codec, p.TransportName = strings.ToLower(p.Codec), strings.ToLower(p.TransportName)
 	p.Transport, valid = wire.ParseTransport(p.TransportName)
-	p.PortRanges, err = parseRanges(p.Ports, Range{1, 65535})
+	p.PortRanges, err = interval.ParseRanges(p.Ports, interval.Range{First: 1, Last: 65535})
 	r.Require(p.Name != "", path, "protocol has no name")
 	r.Require(valid, path+".transport", "transport %q of protocol %q is not tcp or udp", p.TransportName, p.Name)
 	r.Require(len(p.Ports) > 0, path, "protocol %q has no ports", p.Name)
 	r.Require(err == nil, path+".ports", "port %v", err)
 	r.Require(len(p.Messages) > 0, path, "protocol %q has no messages", p.Name)
 	for _, other := range earlier {
-		sharesPort := other.Transport == p.Transport && slices.ContainsFunc(p.PortRanges, other.PortRanges.overlaps)
+		sharesPort := other.Transport == p.Transport && slices.ContainsFunc(p.PortRanges, other.PortRanges.Overlaps)
 		r.Require(other.Name != p.Name, path, "duplicate protocol name %q", p.Name)
 		r.Require(!sharesPort, path+".ports", "ports of protocol %q overlap those of protocol %q", p.Name, other.Name)
 	}

@@ -1,4 +1,5 @@
-package protocol
+// Package interval parses and compares ranges of ports and HTTP statuses.
+package interval
 
 import (
 	"fmt"
@@ -14,14 +15,15 @@ type Range struct{ First, Last uint16 }
 type Ranges []Range
 
 // Contains reports whether number lies in one of the ranges.
-func (r Ranges) Contains(number uint16) bool { return r.overlaps(Range{number, number}) }
+func (r Ranges) Contains(number uint16) bool { return r.Overlaps(Range{number, number}) }
 
-func (r Ranges) overlaps(other Range) bool {
+// Overlaps reports whether one of the ranges shares a number with other.
+func (r Ranges) Overlaps(other Range) bool {
 	return slices.ContainsFunc(r, func(own Range) bool { return own.First <= other.Last && other.First <= own.Last })
 }
 
-// parseRanges parses entries of the form "7100" or "7000-7063" that lie within limits.
-func parseRanges(entries []string, limits Range) (Ranges, error) {
+// ParseRanges parses entries of the form "7100" or "7000-7063" that lie within limits.
+func ParseRanges(entries []string, limits Range) (Ranges, error) {
 	var ranges Ranges
 	for _, entry := range entries {
 		firstText, lastText, isRange := strings.Cut(entry, "-")
