@@ -45,12 +45,13 @@ The application offered its 1.5M messages/s at the first attempt, and ingest kep
 | 4 admitted per collector, and a bound on each query's tiles in progress; 12 queries/s | 49 of 144 refused; median 7.3 s. The two changes were not measured apart. |
 | The same at 4 queries/s | All 58 complete; median 3.4 s. |
 | The same at 1.5 queries/s | Median 2.1 s. |
-| 4 queries/s after synchronizing the clocks | See [the benchmarks](../docs/benchmarks.md). |
+| 4 queries/s after synchronizing the clocks | Median 2 to 3 s at first, then mostly refusals; see [the benchmarks](../docs/benchmarks.md). |
+| Caching peer exchanges and batching for 500 µs instead of 100, at 2 queries/s | No gain shown: median 2.8 s against 2.6 s, over 31 queries each. |
 
 Two guesses were wrong. The machines' clocks were expected to agree within tens of milliseconds; they spread over 138 ms, beyond the
-20 ms within which stitching joins two ends with one lookup. And the solver was expected to be the bottleneck; it was 10% of the
+20 ms within which stitching joins two ends with one lookup. And the solver was expected to be the bottleneck; it was 10% to 12% of the
 collectors' CPU time, and decoding was 16% to 23%. Extrapolated from one collector's counters, a query made about 4,400 task batches and 700 reads from
-peers. That is nearly free on loopback, where all earlier measurements were made, and slow at 3 ms a round trip.
+peers. That is nearly free on loopback, and slow at 3 ms a round trip.
 
 Real timing also costs accuracy. The profile is simulated, while the live hosts compete with a tunnel for their cores. In an 18-host
 rehearsal `root-cause` was 94% to 97% but `exact` only 21%, mostly from exchanges of equal calls without fields (`ReadPoint`, `ReadAxleCount`).
