@@ -57,4 +57,11 @@ No limit was changed.
   is now capped at 2,000 a second.
 - The `hot20` scenario raises the peers of the hot host too, which left it at about 5 times the real mean of 60 hosts. The
   balance run adds frames to one host instead.
-- The router's address was on loopback, which gets no ARP reply on machines with `arp_ignore=1`. It is now on each link.
+- On another kind of virtual machine no schedule started: collectors got `no route to host`. The guess was its `arp_ignore=1`,
+  and the addresses moved from loopback to the links. That did not help, and the cause is unknown.
+
+## After the fixes
+
+517 of the same 518 schedules passed, and on 21 machines no query hung and no message was in two traces. Nothing was fixed for
+the duplicate that appeared when five collectors died mid-query, so it may recur. [Guarantees](../docs/guarantees.md#measured)
+has the figures and the two remaining failures.
