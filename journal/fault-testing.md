@@ -65,3 +65,6 @@ No limit was changed.
 517 of the same 518 schedules passed, and on 21 machines no query hung and no message was in two traces. Nothing was fixed for
 the duplicate that appeared when five collectors died mid-query, so it may recur. [Guarantees](../docs/guarantees.md#measured)
 has the figures and the two remaining failures.
+
+Acknowledged data that an answer reports as `unavailable` or `not_flushed` was moved under the rule `availability`. `kilnsim faults`
+enforces that rule, but the subset in `tests/faults` does not. No second reader has checked this or the other corrections to the harness.
