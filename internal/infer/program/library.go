@@ -19,15 +19,11 @@ type Library struct {
 	Transit *delay.Delay
 	// ValueDistributions is indexed by Binding.Source.
 	ValueDistributions []ValueDistribution
-	// ComponentHosts is indexed by component.
-	ComponentHosts []deployment.HostIndex
 
-	types        map[string]wire.TypeIndex
-	handlers     map[string][]*Handler // by class
-	pooledDelay  *delay.Distribution   // for steps that the profile rarely exercised
-	components   map[string]deployment.ComponentIndex
-	classMembers map[string][]deployment.ComponentIndex
-	hosts        []func() *Host
+	types       map[string]wire.TypeIndex
+	handlers    map[string][]*Handler // by class
+	pooledDelay *delay.Distribution   // for steps that the profile rarely exercised
+	hosts       []func() *Host
 }
 
 var operations = map[model.Operation]Operation{
@@ -56,7 +52,6 @@ func Compile(source *model.Model) (*Library, error) {
 		rule := &source.Rules[index]
 		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
 	}
-	library.indexDeployment()
 	for index := range source.Deployment.Hosts {
 		library.hosts = append(library.hosts, sync.OnceValue(func() *Host { return library.linkHost(deployment.HostIndex(index)) }))
 	}

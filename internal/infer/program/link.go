@@ -7,26 +7,13 @@ import (
 	"kilntrace/internal/wire"
 )
 
-func (l *Library) indexDeployment() {
-	site := l.Model.Deployment
-	hosts := map[string]deployment.HostIndex{}
-	for index := range site.Hosts {
-		hosts[site.Hosts[index].Name] = deployment.HostIndex(index)
-	}
-	l.components = map[string]deployment.ComponentIndex{}
-	l.classMembers = map[string][]deployment.ComponentIndex{}
-	for index, component := range site.Components {
-		l.ComponentHosts = append(l.ComponentHosts, hosts[component.Host])
-		l.components[component.Name] = deployment.ComponentIndex(index)
-		l.classMembers[component.Class] = append(l.classMembers[component.Class], deployment.ComponentIndex(index))
-	}
-}
-
-// listPeers returns the components of class to which sender is configured to send.
+// listPeers returns the components of class to which sender is configured to send. Unlike
+// Deployment.ListPeers it keeps the order of the peers list, and omits the sender where peers are assumed.
 func (l *Library) listPeers(sender deployment.ComponentIndex, class string) []deployment.ComponentIndex {
-	components := l.Model.Deployment.Components
+	site := l.Model.Deployment
+	components := site.Components
 	if components[sender].Peers == nil {
-		members := slices.Clone(l.classMembers[class])
+		members := slices.Clone(site.ListClassComponents(class))
 		if len(members) == 1 {
 			return members
 		}
@@ -34,7 +21,7 @@ func (l *Library) listPeers(sender deployment.ComponentIndex, class string) []de
 	}
 	var peers []deployment.ComponentIndex
 	for _, name := range components[sender].Peers {
-		if peer := l.components[name]; components[peer].Class == class {
+		if peer, _ := site.FindComponent(name); components[peer].Class == class {
 			peers = append(peers, peer)
 		}
 	}
@@ -65,14 +52,11 @@ func (l *Library) FindSender(host deployment.HostIndex, receiver *Program) deplo
 
 // linkHost instantiates the handlers of a host's components and resolves their receivers.
 func (l *Library) linkHost(hostIndex deployment.HostIndex) *Host {
-	host := new(Host)
-	for index, component := range l.Model.Deployment.Components {
-		if l.ComponentHosts[index] != hostIndex {
-			continue
-		}
-		host.Components = append(host.Components, deployment.ComponentIndex(index))
-		for _, handler := range l.handlers[component.Class] {
-			host.Programs = append(host.Programs, &Program{Handler: handler, Component: deployment.ComponentIndex(index)})
+	site := l.Model.Deployment
+	host := &Host{Components: site.ListHostComponents(hostIndex)}
+	for _, component := range host.Components {
+		for _, handler := range l.handlers[site.Components[component].Class] {
+			host.Programs = append(host.Programs, &Program{Handler: handler, Component: component})
 		}
 	}
 	for _, program := range host.Programs {
@@ -94,7 +78,7 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 		return targets
 	}
 	for _, peer := range l.listPeers(sender, instruction.Class) {
-		if l.ComponentHosts[peer] != l.ComponentHosts[sender] {
+		if l.Model.Deployment.GetComponentHost(peer) != l.Model.Deployment.GetComponentHost(sender) {
 			targets.Remote = append(targets.Remote, peer)
 		} else if receiver := host.FindProgram(peer, instruction.Type); receiver != nil {
 			targets.Hidden = append(targets.Hidden, receiver)
