@@ -74,7 +74,7 @@ func (p *problem) buildLattices(jobs []job, beams effort) {
 	}
 	var group sync.WaitGroup
 	if buildBatch(&p.builders[0], 0) >= minParallelWork {
-		for worker := 1; worker < min(p.solver.Parallelism, len(p.builders)); worker++ {
+		for worker := 1; worker < min(p.parallelism, len(p.builders)); worker++ {
 			group.Go(func() { buildRemaining(&p.builders[worker]) })
 		}
 	}

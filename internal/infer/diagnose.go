@@ -14,7 +14,7 @@ import (
 // its trigger, unless that is a timer, and its outbound calls and events. Sums are comparable between sets
 // of runs that hold the same events. A run that no rule allows scores -Inf.
 func (s *Solver) ScoreRuns(host deployment.HostIndex, tile timeline.Tile, observations Observations, runs [][]*wire.Event) ([]float64, error) {
-	p := s.problems.Get().(*problem)
+	p := s.acquireProblem(1)
 	defer s.problems.Put(p)
 	if _, err := p.solveTile(host, tile, observations); err != nil {
 		return nil, err

@@ -142,7 +142,7 @@ func (h *testHost) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observatio
 }
 
 func (h *testHost) ReadSolution(tile timeline.Tile) (*Solution, error) {
-	return h.solver.SolveTile(0, tile, h)
+	return h.solver.SolveTile(0, tile, h, 1)
 }
 
 func (h *testHost) FindReply(call *wire.Event) (*wire.Event, error) {

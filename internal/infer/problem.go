@@ -24,16 +24,17 @@ const (
 // problem is the joint assignment problem of one tile. roots, labels and assignment.Lattices are parallel,
 // as are window.Events and assignment.Events.
 type problem struct {
-	solver     *Solver
-	core       timeline.Range
-	window     lattice.Window
-	trie       *delay.Trie
-	conditions lattice.Conditions
-	builders   [batchCount - 1]lattice.Builder
-	jobs       []job // scratch
-	assignment assign.Problem
-	roots      []lattice.Root
-	labels     [][]*lattice.Label
+	solver      *Solver
+	parallelism int
+	core        timeline.Range
+	window      lattice.Window
+	trie        *delay.Trie
+	conditions  lattice.Conditions
+	builders    [batchCount - 1]lattice.Builder
+	jobs        []job // scratch
+	assignment  assign.Problem
+	roots       []lattice.Root
+	labels      [][]*lattice.Label
 	// widened holds the triggers and unexplained events for which lattices were rebuilt.
 	widened map[int32]bool
 	// ceilings holds the highest confidence that the search for each run justifies.

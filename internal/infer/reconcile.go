@@ -95,7 +95,7 @@ func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *pro
 	}
 	slices.SortStableFunc(events, func(a, b *wire.Event) int { return cmp.Compare(a.Time, b.Time) })
 	span := timeline.Range{Start: events[0].Time, End: events[len(events)-1].Time + 1}
-	p := s.problems.Get().(*problem)
+	p := s.acquireProblem(1)
 	defer s.problems.Put(p)
 	p.window.Reset(s.library, host, span.Start, span.End+s.library.Model.Parameters.MaxActivation)
 	for _, event := range events {

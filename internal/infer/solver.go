@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -23,9 +22,6 @@ const maxTrieSize = 256 << 20
 
 // Solver reconstructs runs under one model. It is safe for concurrent use.
 type Solver struct {
-	// Parallelism bounds the goroutines that solve one busy tile. It does not affect results.
-	Parallelism int
-
 	library  *program.Library
 	greedy   bool
 	trie     atomic.Pointer[delay.Trie]
@@ -42,7 +38,7 @@ func NewSolver(source *model.Model) (*Solver, error) {
 	if err != nil {
 		return nil, err
 	}
-	solver := &Solver{Parallelism: runtime.GOMAXPROCS(0), library: library, greedy: name == GreedySolver}
+	solver := &Solver{library: library, greedy: name == GreedySolver}
 	solver.trie.Store(delay.NewTrie())
 	solver.problems.New = func() any { return &problem{solver: solver} }
 	return solver, nil
@@ -50,8 +46,9 @@ func NewSolver(source *model.Model) (*Solver, error) {
 
 // SolveTile decides which run sent each outbound message of a tile. It solves all runs that are active
 // near the tile jointly; neighbouring tiles solve some of the same runs, and FindRun combines the results.
-func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*Solution, error) {
-	p := s.problems.Get().(*problem)
+// parallelism bounds the goroutines that work on a busy tile, the caller's included. It does not affect the result.
+func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations, parallelism int) (*Solution, error) {
+	p := s.acquireProblem(parallelism)
 	defer s.problems.Put(p)
 	extent, err := p.solveTile(host, tile, observations)
 	if err != nil {
@@ -85,6 +82,13 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 		p.solve()
 	}
 	return extent, err
+}
+
+// acquireProblem takes a problem from s.problems, to which the caller returns it.
+func (s *Solver) acquireProblem(parallelism int) *problem {
+	p := s.problems.Get().(*problem)
+	p.parallelism = parallelism
+	return p
 }
 
 func (s *Solver) loadTrie() *delay.Trie {

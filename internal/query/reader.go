@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -136,7 +137,7 @@ func (s store) solveTile(host deployment.HostIndex, tile timeline.Tile) (*solved
 	}
 	defer slots.Release(1)
 	reader := &hostReader{store: s, host: host}
-	solution, err := s.engine.solver.SolveTile(host, tile, reader)
+	solution, err := s.engine.solver.SolveTile(host, tile, reader, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,6 @@ func Run(ctx context.Context, plan *scenario.Plan, parameters model.Parameters, 
 	if err != nil {
 		return nil, err
 	}
-	solver.Parallelism = 1 // solving is timed per thread
 	span := timeline.Range{Start: 1.8e18, End: 1.8e18 + int64(duration)}
 	result, err := simulate.Run(ctx, plan.Production, simulate.Config{
 		Conditions: simulate.Conditions{TCPLoss: plan.Conditions.TCPLoss, UDPLoss: plan.Conditions.UDPLoss, CrashCount: plan.Conditions.CrashCount},

@@ -128,7 +128,7 @@ func (h *host) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observation, e
 func (h *host) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
 	if h.solutions[tile] == nil {
 		start := readThreadTime()
-		solution, err := h.solver.SolveTile(h.index, tile, h)
+		solution, err := h.solver.SolveTile(h.index, tile, h, 1) // solving is timed per thread
 		if err != nil {
 			return nil, err
 		}
