@@ -42,6 +42,7 @@ type Node interface {
 	CatalogIndex() uint64
 	CoverageGeneration() uint64
 	FindModel(version string, at int64) (*model.Model, error)
+	RankOwners(host string, at int64) []api.Member
 	LiveMembers() []api.Member
 	Handle(pattern string, required credentials.Role, handler http.Handler)
 	Metrics() prometheus.Registerer
@@ -75,13 +76,9 @@ type Options struct {
 
 // Attach registers the routes of a new Coordinator on node.
 func Attach(node Node, options Options) *Coordinator {
-	var cluster dispatch.Cluster = node
-	if options.ComputeLocally {
-		cluster = localCluster{node}
-	}
 	c := &Coordinator{
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
-		dispatcher: dispatch.NewDispatcher(cluster, tasksPath), admission: newAdmission(),
+		dispatcher: dispatch.NewDispatcher(node, tasksPath), admission: newAdmission(),
 	}
 	c.engines, _ = lru.New[*model.Model, func() (*query.Engine, error)](maxEngines) // fails only for a count below 1
 	c.metrics = newMetrics(node.Metrics(), c.resources, c.dispatcher)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/api"
+	"kilntrace/internal/codec"
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/dispatch"
@@ -18,7 +19,7 @@ import (
 )
 
 // tasksPath changes with the encoding of tasks, so that collectors of two releases never misread each other.
-const tasksPath = "/peer/v1/query-tasks"
+const tasksPath = "/peer/v2/query-tasks"
 
 // batchHeader is what the tasks of one query share.
 type batchHeader struct {
@@ -32,13 +33,14 @@ type batchHeader struct {
 
 // executor is the query.Executor that runs each operation on the collector that stores its packets.
 type executor struct {
+	*Coordinator
 	site    *deployment.Deployment
 	session *query.Session
 	router  *dispatch.Router
 }
 
 func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, request trace.Query, current attempt) *executor {
-	e, limits := &executor{site: engine.Model().Deployment}, getFlushLimits(ctx)
+	e, limits := &executor{Coordinator: c, site: engine.Model().Deployment}, getFlushLimits(ctx)
 	e.session = engine.NewSession(query.SessionOptions{Snapshot: c.findSnapshot(current), Peers: e, AvoidsWaiting: limits.avoidsWaiting})
 	e.router = c.dispatcher.NewRouter(ctx, func() []byte {
 		header, _ := json.Marshal(batchHeader{ // cannot fail
@@ -50,10 +52,13 @@ func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, req
 	return e
 }
 
-// localCluster is a dispatch.Cluster in which this collector owns every range.
-type localCluster struct{ dispatch.Cluster }
-
-func (c localCluster) RankOwners(string, int64) []api.Member { return []api.Member{c.Self()} }
+// rankOwners returns the collectors that should work on the packets of host at the given time.
+func (c *Coordinator) rankOwners(host string, at int64) []api.Member {
+	if c.options.ComputeLocally {
+		return []api.Member{c.node.Self()}
+	}
+	return c.node.RankOwners(host, at)
+}
 
 // findSnapshot returns the Snapshot of one attempt at a query. It lives for as long as a query can.
 func (c *Coordinator) findSnapshot(current attempt) *query.Snapshot {
@@ -76,26 +81,26 @@ func runTask[Result any](ctx context.Context, router *dispatch.Router, listMissi
 
 func (e *executor) SelectMessages(ctx context.Context, request query.SelectRequest) (query.Selection, error) {
 	return runTask(ctx, e.router, func(s query.Selection) []timeline.Missing { return s.Missing }, dispatch.Task[query.Selection]{
-		Host: e.site.Hosts[request.Host].Name, Time: request.Range.Start,
-		Request:      encode(&task{kind: selectTask, selection: request}, (*codec).codeTask),
-		DecodeResult: newDecoder((*codec).codeSelection),
+		Owners:       e.rankOwners(e.site.Hosts[request.Host].Name, request.Range.Start),
+		Request:      codec.Encode(&task{kind: selectTask, selection: request}, codeTask),
+		DecodeResult: codec.NewDecoder(codeSelection),
 		RunLocally:   func() (query.Selection, error) { return e.session.SelectMessages(ctx, request) },
 	})
 }
 
 func (e *executor) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
 	return runTask(ctx, e.router, func(m stitch.Match) []timeline.Missing { return m.Missing }, dispatch.Task[stitch.Match]{
-		Host: e.site.Hosts[probe.Host].Name, Time: probe.Time,
-		Request:      encode(&task{kind: probeTask, probe: probe}, (*codec).codeTask),
-		DecodeResult: newDecoder((*codec).codeMatch),
+		Owners:       e.rankOwners(e.site.Hosts[probe.Host].Name, probe.Time),
+		Request:      codec.Encode(&task{kind: probeTask, probe: probe}, codeTask),
+		DecodeResult: codec.NewDecoder((*codec.Coder).CodeMatch),
 		RunLocally:   func() (stitch.Match, error) { return e.session.FindRun(ctx, probe) },
 	})
 }
 
 func (e *executor) ReadExchange(ctx context.Context, request observe.ExchangeRequest) (*decode.Packets, error) {
 	return runTask(ctx, e.router, (*decode.Packets).ListMissing, dispatch.Task[*decode.Packets]{
-		Host: e.site.Hosts[request.Host].Name, Time: request.Tile.Range().Start,
-		Request: encode(&task{kind: exchangeTask, exchange: request}, (*codec).codeTask),
+		Owners:  e.rankOwners(e.site.Hosts[request.Host].Name, request.Tile.Range().Start),
+		Request: codec.Encode(&task{kind: exchangeTask, exchange: request}, codeTask),
 		DecodeResult: func(data []byte) (*decode.Packets, error) {
 			packets := &decode.Packets{}
 			return packets, packets.UnmarshalBinary(data)

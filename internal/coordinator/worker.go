@@ -7,43 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"kilntrace/internal/deployment"
+	"kilntrace/internal/codec"
 	"kilntrace/internal/dispatch"
-	"kilntrace/internal/observe"
-	"kilntrace/internal/placement"
 	"kilntrace/internal/query"
-	"kilntrace/internal/stitch"
 )
-
-// The kinds of task, one for each operation of a query.Executor.
-const (
-	selectTask uint8 = iota + 1
-	probeTask
-	exchangeTask
-)
-
-// task is a request to another collector. kind says which of the other fields is set.
-type task struct {
-	kind      uint8
-	selection query.SelectRequest
-	probe     stitch.Probe
-	exchange  observe.ExchangeRequest
-}
-
-// isValid reports whether the task names hosts of the deployment and a bounded range.
-func (t *task) isValid(site *deployment.Deployment) bool {
-	for _, host := range [...]deployment.HostIndex{t.selection.Host, t.probe.Host, t.exchange.Host, t.exchange.Peer} {
-		if host < 0 || int(host) >= len(site.Hosts) {
-			return false
-		}
-	}
-	for _, instant := range [...]int64{t.selection.Range.Start, t.selection.Range.End, t.probe.Time} {
-		if instant < -stitch.MaxTime || instant > stitch.MaxTime {
-			return false
-		}
-	}
-	return t.probe.Radius <= stitch.MaxSkew && t.selection.Range.End-t.selection.Range.Start <= placement.SlotLength
-}
 
 // worker runs one batch of another collector's tasks.
 type worker struct {
@@ -73,7 +40,7 @@ func (c *Coordinator) newWorker(ctx context.Context, encodedHeader []byte) (disp
 }
 
 func (w *worker) runTask(request []byte) ([]byte, error) {
-	next, err := newDecoder((*codec).codeTask)(request)
+	next, err := codec.NewDecoder(codeTask)(request)
 	if err != nil {
 		return nil, err
 	} else if !next.isValid(w.site) {
@@ -85,10 +52,10 @@ func (w *worker) runTask(request []byte) ([]byte, error) {
 			return nil, err
 		}
 		selection, err := w.session.SelectMessages(w.ctx, next.selection)
-		return encode(&selection, (*codec).codeSelection), err
+		return codec.Encode(&selection, codeSelection), err
 	case probeTask:
 		match, err := w.session.FindRun(w.ctx, next.probe)
-		return encode(&match, (*codec).codeMatch), err
+		return codec.Encode(&match, (*codec.Coder).CodeMatch), err
 	case exchangeTask:
 		packets, err := w.session.ReadExchange(w.ctx, next.exchange)
 		if err != nil {

@@ -23,7 +23,6 @@ type testCluster struct {
 }
 
 func (c *testCluster) Self() api.Member                         { return api.Member{ID: "self"} }
-func (c *testCluster) RankOwners(string, int64) []api.Member    { return slices.Clone(c.owners) }
 func (c *testCluster) PeerClient(member api.Member) *api.Client { return c.client.ForMember(member) }
 
 func newTestRouter(t *testing.T, owners ...http.Handler) *Router {
@@ -54,6 +53,7 @@ func succeed(string) error { return nil }
 func expectResult(t *testing.T, router *Router, request, expected string) {
 	t.Helper()
 	actual, err := Run(t.Context(), router, Task[string]{
+		Owners:       slices.Clone(router.cluster.(*testCluster).owners),
 		Request:      []byte(request),
 		DecodeResult: func(data []byte) (string, error) { return string(data), nil },
 		RunLocally:   func() (string, error) { return "local", nil },
@@ -82,7 +82,7 @@ func TestSlowTaskNeitherBlocksOthersNorFailsOver(t *testing.T) {
 		}
 		return nil
 	}))
-	owner := router.listTargets("", 0)[0]
+	owner := router.listTargets(slices.Clone(router.cluster.(*testCluster).owners))[0]
 	slow, fast := router.enqueue(owner, []byte("slow")), router.enqueue(owner, []byte("fast"))
 	<-fast
 	time.AfterFunc(2*silenceTimeout, func() { close(release) })
@@ -114,8 +114,8 @@ func TestFailover(t *testing.T) {
 
 func TestFailedCollectorIsRankedLast(t *testing.T) {
 	router := newTestRouter(t, http.NotFoundHandler(), newOwner("second", succeed))
-	<-router.enqueue(router.listTargets("", 0)[0], nil)
-	if targets := router.listTargets("", 0); targets[0].ID != "1" {
+	<-router.enqueue(router.listTargets(slices.Clone(router.cluster.(*testCluster).owners))[0], nil)
+	if targets := router.listTargets(slices.Clone(router.cluster.(*testCluster).owners)); targets[0].ID != "1" {
 		t.Errorf("targets %v start with the failed collector", targets)
 	}
 }

@@ -29,7 +29,6 @@ const (
 // Cluster is what a Dispatcher needs from its collector.
 type Cluster interface {
 	Self() api.Member
-	RankOwners(host string, at int64) []api.Member
 	PeerClient(member api.Member) *api.Client
 }
 
@@ -48,9 +47,9 @@ func NewDispatcher(cluster Cluster, path string) *Dispatcher {
 	return &Dispatcher{cluster: cluster, path: path}
 }
 
-// listTargets returns the owners of a host's time, then this collector, which can read any range.
-func (d *Dispatcher) listTargets(host string, at int64) []api.Member {
-	ranked := placement.Defer(d.cluster.RankOwners(host, at), d.isSuspect)
+// listTargets returns the first of owners, then this collector, which can read any range.
+func (d *Dispatcher) listTargets(owners []api.Member) []api.Member {
+	ranked := placement.Defer(owners, d.isSuspect)
 	targets := ranked[:min(len(ranked), placement.CopyCount)]
 	if self := d.cluster.Self(); !slices.ContainsFunc(targets, func(target api.Member) bool { return target.ID == self.ID }) {
 		targets = append(targets, self)
@@ -78,10 +77,10 @@ func (d *Dispatcher) NewRouter(ctx context.Context, encodeHeader func() []byte) 
 	return &Router{Dispatcher: d, ctx: ctx, encodeHeader: encodeHeader, open: map[string]*batch{}}
 }
 
-// Task is work on the data of Host at Time.
+// Task is work that any collector can do.
 type Task[Result any] struct {
-	Host string
-	Time int64
+	// Owners ranks the collectors by how cheaply they can.
+	Owners []api.Member
 	// Request is what a Handler needs to run the task, and DecodeResult decodes its response.
 	Request      []byte
 	DecodeResult func([]byte) (Result, error)
@@ -91,7 +90,7 @@ type Task[Result any] struct {
 
 // Run returns the first result of task from any collector. It fails only if this collector fails too.
 func Run[Result any](ctx context.Context, router *Router, task Task[Result]) (result Result, err error) {
-	self, targets := router.cluster.Self(), router.listTargets(task.Host, task.Time)
+	self, targets := router.cluster.Self(), router.listTargets(task.Owners)
 	if targets[0].ID == self.ID {
 		return task.RunLocally()
 	}

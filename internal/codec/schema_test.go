@@ -1,4 +1,4 @@
-package coordinator
+package codec
 
 import (
 	"bytes"
@@ -40,30 +40,29 @@ func fillRandomly(value reflect.Value, random *rand.Rand) {
 	}
 }
 
-func checkRoundTrips[Value any](t *testing.T, code func(*codec, *Value)) {
+func checkRoundTrips[Value any](t *testing.T, code func(*Coder, *Value)) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 10 {
 		var value Value
 		fillRandomly(reflect.ValueOf(&value).Elem(), random)
-		data := encode(&value, code)
-		if decoded, err := newDecoder(code)(data); err != nil || !reflect.DeepEqual(decoded, value) {
+		data := Encode(&value, code)
+		if decoded, err := NewDecoder(code)(data); err != nil || !reflect.DeepEqual(decoded, value) {
 			t.Fatalf("%T does not survive a round trip (error %v); list its new field in schema.go", value, err)
 		}
-		if _, err := newDecoder(code)(data[:random.IntN(len(data))]); err == nil {
+		if _, err := NewDecoder(code)(data[:random.IntN(len(data))]); err == nil {
 			t.Fatalf("a truncated %T decodes", value)
 		}
 	}
 }
 
 func TestSchemaCoversEveryField(t *testing.T) {
-	checkRoundTrips(t, (*codec).codeMatch)
-	checkRoundTrips(t, (*codec).codeSelection)
+	checkRoundTrips(t, (*Coder).CodeMatch)
 }
 
-func checkReencoding[Value any](t *testing.T, data []byte, code func(*codec, *Value)) {
-	if value, err := newDecoder(code)(data); err == nil {
-		canonical := encode(&value, code)
-		if again, err := newDecoder(code)(canonical); err != nil || !bytes.Equal(encode(&again, code), canonical) {
+func checkReencoding[Value any](t *testing.T, data []byte, code func(*Coder, *Value)) {
+	if value, err := NewDecoder(code)(data); err == nil {
+		canonical := Encode(&value, code)
+		if again, err := NewDecoder(code)(canonical); err != nil || !bytes.Equal(Encode(&again, code), canonical) {
 			t.Errorf("%T changes in a second round trip; error %v", value, err)
 		}
 	}
@@ -72,10 +71,8 @@ func checkReencoding[Value any](t *testing.T, data []byte, code func(*codec, *Va
 func FuzzDecode(f *testing.F) {
 	var match stitch.Match
 	fillRandomly(reflect.ValueOf(&match).Elem(), rand.New(rand.NewPCG(1, 2)))
-	f.Add(encode(&match, (*codec).codeMatch))
-	f.Add(encode(&task{kind: probeTask}, (*codec).codeTask))
+	f.Add(Encode(&match, (*Coder).CodeMatch))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkReencoding(t, data, (*codec).codeMatch)
-		checkReencoding(t, data, (*codec).codeTask)
+		checkReencoding(t, data, (*Coder).CodeMatch)
 	})
 }
