@@ -1,6 +1,7 @@
 package observe_test
 
 import (
+	"slices"
 	"testing"
 
 	"kilntrace/internal/capture"
@@ -10,6 +11,7 @@ import (
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
 	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
 )
 
 // BenchmarkReadTiles derives every tile of every host from frames in memory: the host's own messages
@@ -54,5 +56,20 @@ func BenchmarkReadTiles(b *testing.B) {
 			}
 			capturetest.ReportPacketRate(b, packetCount)
 		})
+	}
+}
+
+// BenchmarkFindReply searches the reply to each call of one tile in turn.
+func BenchmarkFindReply(b *testing.B) {
+	w := simulate(b, "full")
+	observer := observe.NewObserver(w.Model)
+	store, tile := observe.NewMemoryStore(b.Context(), observer, w.Captures), timeline.TileAt(getCoverage(b, w).Start)+8
+	calls := slices.DeleteFunc(slices.Clone(requireValue(observer.ReadObservation(store, 0, tile))(b).Events),
+		func(event wire.Event) bool { return event.Kind != wire.KindCall })
+	finder := observer.NewReplyFinder(store, 0)
+	for i := 0; b.Loop(); i++ {
+		if _, _, err := finder.FindReply(&calls[i%len(calls)]); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

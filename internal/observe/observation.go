@@ -13,11 +13,23 @@ import (
 // neighbourhood is how far on both sides of its tile an observation needs coverage to be complete.
 const neighbourhood = int64(350 * time.Millisecond)
 
-func (r *reader) readObservation(tile timeline.Tile) *wire.Observation {
+// indexedObservation is the result of the last stage.
+type indexedObservation struct {
+	wire.Observation
+	replies replyIndex
+}
+
+func (o *indexedObservation) Size() int { return o.Observation.Size() + 4*len(o.replies) }
+
+func (o *indexedObservation) findReply(call *wire.Event) *wire.Event {
+	return o.replies.findReply(o.Events, call)
+}
+
+func (r *reader) readObservation(tile timeline.Tile) *indexedObservation {
 	return readStage(r, observationStage, tile, observeTile)
 }
 
-func observeTile(r *reader, tile timeline.Tile) *wire.Observation {
+func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	var lost []wire.Event
 	for revealing := tile; revealing <= tile+1; revealing++ {
 		lost = append(lost, r.listLostEvents(revealing, tile.Range())...)
@@ -29,7 +41,7 @@ func observeTile(r *reader, tile timeline.Tile) *wire.Observation {
 		})
 		events = slices.Insert(events, index, event)
 	}
-	observation := &wire.Observation{Events: events, PossibleLoss: r.listPossibleLoss(tile)}
+	observation := &indexedObservation{wire.Observation{Events: events, PossibleLoss: r.listPossibleLoss(tile)}, newReplyIndex(events)}
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
 	return observation
 }

@@ -88,7 +88,7 @@ func NewObserver(m *model.Model) *Observer {
 // ReadObservation returns the events of host in tile.
 func (o *Observer) ReadObservation(store Store, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error) {
 	r := o.newReader(store, host)
-	return checkResult(r, r.readObservation(tile))
+	return checkResult(r, &r.readObservation(tile).Observation)
 }
 
 // ReadTap returns the messages that the tap of host alone captured in tile.

@@ -10,14 +10,59 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// FindReply returns the reply to a call that host sent or received, or nil if there is none within the
+// ReplyFinder finds the replies to the calls of one host. It retains the last few observations that it has
+// read, so a search near an earlier one does not use the Store. It is not safe for concurrent use.
+type ReplyFinder struct {
+	observer *Observer
+	store    Store
+	host     deployment.HostIndex
+	recent   [4]struct { // by tile, modulo the length
+		tile        timeline.Tile
+		observation *indexedObservation
+	}
+}
+
+// NewReplyFinder returns a ReplyFinder for host.
+func (o *Observer) NewReplyFinder(store Store, host deployment.HostIndex) *ReplyFinder {
+	return &ReplyFinder{observer: o, store: store, host: host}
+}
+
+// FindReply returns the reply to a call that the host sent or received, or nil if there is none within the
 // model's MaxActivation, before the callee closed the connection, or before the coverage ends.
 //
 // missing lists the absent coverage on which the result depends. It includes ranges that were never
 // captured only if they ended an unsuccessful search. A Lost reply that lies in a hole far from its call,
 // or on a flow that was idle, is in no Observation.
-func (o *Observer) FindReply(store Store, host deployment.HostIndex, call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
-	r := o.newReader(store, host)
+func (f *ReplyFinder) FindReply(call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
+	// Nearly every reply was captured in the tile of its call or in the next.
+	first := timeline.TileAt(call.Time)
+	for tile := first; tile <= first+1; tile++ {
+		observation, err := f.readObservation(tile)
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(observation.Missing) > 0 {
+			break
+		}
+		if reply := observation.findReply(call); reply != nil && reply.Origin != wire.Lost {
+			return reply, nil, nil
+		}
+	}
+	return f.observer.newReader(f.store, f.host).findReply(call)
+}
+
+func (f *ReplyFinder) readObservation(tile timeline.Tile) (_ *indexedObservation, err error) {
+	entry := &f.recent[uint64(tile)%uint64(len(f.recent))]
+	if entry.observation == nil || entry.tile != tile {
+		r := f.observer.newReader(f.store, f.host)
+		entry.tile = tile
+		entry.observation, err = checkResult(r, r.readObservation(tile))
+	}
+	return entry.observation, err
+}
+
+// findReply is ReplyFinder.FindReply for the general case.
+func (r *reader) findReply(call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
 	reply, searched := r.searchReply(call)
 	if reply == nil {
 		reply = r.inferLostReply(call, searched)
@@ -29,7 +74,7 @@ func (o *Observer) FindReply(store Store, host deployment.HostIndex, call *wire.
 		searched = timeline.Range{}
 	}
 	missing, _ = splitMissing(r.missing, searched)
-	name := o.model.Deployment.Hosts[host].Name
+	name := r.model.Deployment.Hosts[r.host].Name
 	return reply, slices.DeleteFunc(missing, func(m timeline.Missing) bool { return m.Reason == timeline.NotCaptured && m.Host != name }), nil
 }
 
@@ -78,13 +123,7 @@ func (r *reader) findReplyInTile(call *wire.Event, tile timeline.Tile) *wire.Eve
 	if !isNear && r.readMessages(tile).orphanCounts[getCallKey(call)] == 0 {
 		return nil
 	}
-	events := r.readObservation(tile).Events
-	for i := range events {
-		if reference := events[i].Call; reference != nil && reference.Time == call.Time && reference.ID == call.ID {
-			return &events[i]
-		}
-	}
-	return nil
+	return r.readObservation(tile).findReply(call)
 }
 
 // inferLostReply returns a lost reply to a call that has none in searched, or nil if no loss can hold it.

@@ -22,6 +22,7 @@ type hostReader struct {
 	missing, optionalMissing []timeline.Missing
 	openCalls                []openCall
 	incomplete               []incompleteTile // the solutions that requireSolutions has yet to classify
+	replyFinder              *observe.ReplyFinder
 }
 
 // openCall is a call for which FindReply found no reply. If missing is empty, there provably is none.
@@ -56,8 +57,15 @@ func (r *hostReader) ReadObservation(tile timeline.Tile, optional bool) (*wire.O
 	return observation, nil
 }
 
+func (r *hostReader) getReplyFinder() *observe.ReplyFinder {
+	if r.replyFinder == nil {
+		r.replyFinder = r.engine.observer.NewReplyFinder(r.store, r.host)
+	}
+	return r.replyFinder
+}
+
 func (r *hostReader) FindReply(call *wire.Event) (*wire.Event, error) {
-	reply, missing, err := r.engine.observer.FindReply(r.store, r.host, call)
+	reply, missing, err := r.getReplyFinder().FindReply(call)
 	r.addMissing(missing, true)
 	if reply == nil {
 		r.openCalls = append(r.openCalls, openCall{call.Ref(), missing})

@@ -117,7 +117,7 @@ func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
 // isUnanswered reports whether the captures prove that call has no reply. If the search for the reply ends
 // at a range that was never captured, there is no proof, and none can follow.
 func (r *hostReader) isUnanswered(call *wire.Event) (bool, error) {
-	reply, missing, err := r.engine.observer.FindReply(r.store, r.host, call)
+	reply, missing, err := r.getReplyFinder().FindReply(call)
 	r.addMissing(missing, true)
 	return reply == nil && len(missing) == 0, err
 }
