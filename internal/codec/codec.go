@@ -7,7 +7,8 @@ import (
 	"errors"
 	"math"
 	"math/bits"
-	"net/netip"
+
+	"kilntrace/internal/wire"
 )
 
 var errMalformed = errors.New("malformed encoding")
@@ -108,7 +109,7 @@ func (c *Coder) codeString(value *string) {
 	}
 }
 
-func (c *Coder) codeEndpoint(value *netip.AddrPort) {
+func (c *Coder) codeEndpoint(value *wire.Endpoint) {
 	if !c.decoding {
 		encoded, _ := value.AppendBinary(make([]byte, 0, 18)) // never fails
 		c.codeLength(len(encoded))

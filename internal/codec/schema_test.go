@@ -9,13 +9,14 @@ import (
 	"testing"
 
 	"kilntrace/internal/stitch"
+	"kilntrace/internal/wire"
 )
 
 // fillRandomly gives every field that value reaches a random value, with two elements in each slice.
 func fillRandomly(value reflect.Value, random *rand.Rand) {
 	switch kind := value.Kind(); {
-	case value.Type() == reflect.TypeFor[netip.AddrPort]():
-		value.Set(reflect.ValueOf(netip.MustParseAddrPort([]string{"10.0.0.1:7000", "[2001:db8::1]:80"}[random.IntN(2)])))
+	case value.Type() == reflect.TypeFor[wire.Endpoint]():
+		value.Set(reflect.ValueOf(wire.NewEndpoint(netip.MustParseAddrPort([]string{"10.0.0.1:7000", "[2001:db8::1]:80"}[random.IntN(2)]))))
 	case kind == reflect.Struct:
 		for _, field := range value.Fields() {
 			fillRandomly(field, random)

@@ -22,7 +22,7 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 	data = appendIntegers(data, int64(len(p.Connections)))
 	for i := range p.Connections {
 		connection := &p.Connections[i]
-		for _, endpoint := range []netip.AddrPort{connection.Flow.Source, connection.Flow.Destination} {
+		for _, endpoint := range []wire.Endpoint{connection.Flow.Source, connection.Flow.Destination} {
 			data = appendIntegers(appendBytes(data, endpoint.Addr().AsSlice()), int64(endpoint.Port()))
 		}
 		data = appendIntegers(data, int64(connection.Flow.Transport), int64(connection.Peer), int64(connection.Protocol),
@@ -107,9 +107,9 @@ func readList[T any](r *byteReader, readElement func() T) (list []T) {
 	return list
 }
 
-func (r *byteReader) readEndpoint() netip.AddrPort {
+func (r *byteReader) readEndpoint() wire.Endpoint {
 	address, _ := netip.AddrFromSlice(r.readBytes())
-	return netip.AddrPortFrom(address, uint16(r.readInteger()))
+	return wire.NewEndpoint(netip.AddrPortFrom(address, uint16(r.readInteger())))
 }
 
 func (r *byteReader) readConnection() Connection {

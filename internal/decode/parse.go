@@ -32,13 +32,13 @@ type windowParser struct {
 	*Decoder
 	host        deployment.HostIndex
 	counters    Counters
-	routes      map[wire.Flow]route
+	routes      map[packet.Flow]route
 	connections []Connection
 	segments    []routedSegment
 	payloadSize int
 }
 
-var windowParsers = sync.Pool{New: func() any { return &windowParser{routes: map[wire.Flow]route{}} }}
+var windowParsers = sync.Pool{New: func() any { return &windowParser{routes: map[packet.Flow]route{}} }}
 
 // ParseWindow groups the packets that host captured by connection. The result does not alias window.
 func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) *Packets {
@@ -70,10 +70,9 @@ func (w *windowParser) release() {
 }
 
 func (w *windowParser) addPacket(parsed *packet.Packet, time int64) {
-	flow := wire.Flow{Source: parsed.Source, Destination: parsed.Destination, Transport: wire.Transport(parsed.Protocol)}
-	target, found := w.routes[flow]
+	target, found := w.routes[parsed.Flow]
 	if !found {
-		target = w.findRoute(flow, parsed.Payload)
+		target = w.findRoute(parsed.Flow, parsed.Payload)
 	}
 	switch target.connection {
 	case unrelatedFlow:
@@ -112,8 +111,8 @@ func (w *windowParser) addPacket(parsed *packet.Packet, time int64) {
 
 // findRoute classifies a packet whose flow is not in w.routes. That of a redundant channel never is,
 // since the payload selects the connection.
-func (w *windowParser) findRoute(flow wire.Flow, payload []byte) route {
-	protocolIndex := w.description.FindProtocol(flow)
+func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
+	protocolIndex := w.description.FindProtocolByPorts(wire.Transport(flow.Protocol), flow.Source.Port(), flow.Destination.Port())
 	direction, peer, isOwn := w.orientFlow(flow)
 	if protocolIndex < 0 || !isOwn {
 		return w.addRoute(flow, route{connection: unrelatedFlow})
@@ -126,15 +125,16 @@ func (w *windowParser) findRoute(flow wire.Flow, payload []byte) route {
 		if !valid {
 			return route{connection: unrelatedFlow}
 		}
-		flow = wire.Flow{Source: w.nameEndpoint(flow.Source, source), Destination: w.nameEndpoint(flow.Destination, destination), Transport: wire.RedundantUDP}
+		flow = packet.Flow{Source: w.nameEndpoint(flow.Source, source), Destination: w.nameEndpoint(flow.Destination, destination), Protocol: packet.Protocol(wire.RedundantUDP)}
 		if target, found := w.routes[flow]; found {
 			return target
 		}
 		direction, _, _ = w.orientFlow(flow)
 	}
-	connection := Connection{Flow: flow, Peer: peer, Protocol: int32(protocolIndex)}
+	connection := Connection{Peer: peer, Protocol: int32(protocolIndex)}
+	connection.Flow = wire.Flow{Source: wire.NewEndpoint(flow.Source), Destination: wire.NewEndpoint(flow.Destination), Transport: wire.Transport(flow.Protocol)}
 	connection.Flow = connection.GetFlow(direction)
-	if flow.Transport == wire.TCP {
+	if flow.Protocol == packet.TCP {
 		connection.SequenceUnit = 1
 	} else if numberer, isNumbered := w.codecs[protocolIndex].(datagramCodec); isNumbered {
 		connection.SequenceUnit = 1 << (32 - numberer.getSequenceBits())
@@ -144,7 +144,7 @@ func (w *windowParser) findRoute(flow wire.Flow, payload []byte) route {
 }
 
 // addRoute records the route of both directions of flow, and returns target.
-func (w *windowParser) addRoute(flow wire.Flow, target route) route {
+func (w *windowParser) addRoute(flow packet.Flow, target route) route {
 	w.routes[flow.Reverse()] = route{target.connection, target.direction.Reverse()}
 	w.routes[flow] = target
 	return target
@@ -160,7 +160,7 @@ func (w *windowParser) nameEndpoint(channel netip.AddrPort, id uint16) netip.Add
 }
 
 // orientFlow returns the direction and peer of flow, and whether exactly one of its ends is on w.host.
-func (w *windowParser) orientFlow(flow wire.Flow) (direction Direction, peer deployment.HostIndex, isOwn bool) {
+func (w *windowParser) orientFlow(flow packet.Flow) (direction Direction, peer deployment.HostIndex, isOwn bool) {
 	if w.site == nil {
 		if flow.Source.Compare(flow.Destination) < 0 {
 			direction = Outbound

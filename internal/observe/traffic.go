@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"net/netip"
 	"slices"
 
 	"kilntrace/internal/decode"
@@ -91,7 +90,7 @@ func (t *flowTraffic) countMessage(pair componentPair, kind wire.Kind) {
 
 // findSoleComponent returns the only component that uses one endpoint of flow, given those seen there.
 // Components share outgoing connections more often than a listening port.
-func (r *reader) findSoleComponent(seen []deployment.ComponentIndex, flow wire.Flow, endpoint netip.AddrPort) deployment.ComponentIndex {
+func (r *reader) findSoleComponent(seen []deployment.ComponentIndex, flow wire.Flow, endpoint wire.Endpoint) deployment.ComponentIndex {
 	site := r.model.Deployment
 	host, _ := site.FindHostByAddress(endpoint.Addr())
 	if components := site.ListHostComponents(host); len(components) == 1 {

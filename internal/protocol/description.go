@@ -169,10 +169,14 @@ func (d *Description) Types() []wire.Type { return slices.Clone(d.types) }
 // FindProtocol returns the index of the protocol of flow, or -1. Both directions of a flow have the same
 // protocol: if two protocols match, the one that lists the lower port applies.
 func (d *Description) FindProtocol(flow wire.Flow) int {
-	source, destination := flow.Source.Port(), flow.Destination.Port()
+	return d.FindProtocolByPorts(flow.Transport, flow.Source.Port(), flow.Destination.Port())
+}
+
+// FindProtocolByPorts is FindProtocol for a flow of which the addresses are not given.
+func (d *Description) FindProtocolByPorts(transport wire.Transport, source, destination uint16) int {
 	for _, port := range [...]uint16{min(source, destination), max(source, destination)} {
 		for i := range d.Protocols {
-			if p := &d.Protocols[i]; p.Transport == flow.Transport && p.PortRanges.Contains(port) {
+			if p := &d.Protocols[i]; p.Transport == transport && p.PortRanges.Contains(port) {
 				return i
 			}
 		}

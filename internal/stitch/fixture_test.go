@@ -66,8 +66,8 @@ func newFixture() *fixture {
 
 // newMessage returns a message with its true send time. It is hidden if from equals to.
 func (f *fixture) newMessage(from, to deployment.HostIndex, messageType wire.TypeIndex) wire.Event {
-	getEndpoint := func(host deployment.HostIndex) netip.AddrPort {
-		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(host)}), 7000)
+	getEndpoint := func(host deployment.HostIndex) wire.Endpoint {
+		return wire.NewEndpoint(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(host)}), 7000))
 	}
 	f.count++
 	return wire.Event{Message: wire.Message{

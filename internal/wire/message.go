@@ -1,11 +1,7 @@
 // Package wire defines decoded messages and the per-host events that inference consumes.
 package wire
 
-import (
-	"net/netip"
-
-	"kilntrace/internal/deployment"
-)
+import "kilntrace/internal/deployment"
 
 // Kind classifies a message.
 type Kind uint8
@@ -66,15 +62,15 @@ const (
 
 // Flow is one direction of a 5-tuple.
 type Flow struct {
-	Source, Destination netip.AddrPort
+	Source, Destination Endpoint
 	Transport           Transport
 }
 
 // ID identifies a message at both taps. Sequence numbers wrap, so it is unique only near one time.
 type ID struct {
 	Flow     Flow
-	Sequence uint64 // wire.sequence of the answer format
 	Ordinal  uint32 // distinguishes messages that share a Sequence, such as those lost in one hole
+	Sequence uint64 // wire.sequence of the answer format
 }
 
 // Message is an application message as one tap saw it.
