@@ -12,25 +12,30 @@ import (
 	"kilntrace/internal/coordinator"
 	"kilntrace/internal/credentials"
 	"kilntrace/internal/input"
+	"kilntrace/internal/presolve"
 	"kilntrace/internal/userapi"
 )
 
 // coordinatorFlags configure how a collector answers queries.
 type coordinatorFlags struct {
-	cacheSize, presolve string
-	computeLocally      bool
+	cacheSize, runCacheSize, presolve string
+	computeLocally                    bool
 }
 
 func (f *coordinatorFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.cacheSize, "cache-size", "1GiB", "`SIZE` of the cache of decoded and solved tiles")
-	command.Flags().StringVar(&f.presolve, "presolve", string(coordinator.PresolveNone), "the `TILES` to solve as they arrive: none, failures or all")
+	command.Flags().StringVar(&f.presolve, "presolve", string(presolve.All), "the `TILES` to solve as they arrive: none, failures or all")
+	command.Flags().StringVar(&f.runCacheSize, "run-cache-size", "0", "`SIZE` of the presolved tiles on disk; 0 uses 5% of the disk, up to 32GiB")
 	command.Flags().BoolVar(&f.computeLocally, "compute-locally", false, "fetch the packets of this collector's queries, instead of sending tasks to their owners")
 }
 
 func (f *coordinatorFlags) buildOptions() (options coordinator.Options, err error) {
-	options.Presolve, options.ComputeLocally = coordinator.PresolveMode(f.presolve), f.computeLocally
-	if !slices.Contains([]coordinator.PresolveMode{coordinator.PresolveNone, coordinator.PresolveFailures, coordinator.PresolveAll}, options.Presolve) {
+	options.Presolve, options.ComputeLocally = presolve.Mode(f.presolve), f.computeLocally
+	if !slices.Contains([]presolve.Mode{presolve.None, presolve.Failures, presolve.All}, options.Presolve) {
 		return options, input.Errorf("--presolve %q: expected none, failures or all", f.presolve)
+	}
+	if options.RunCacheSize, err = parseSize("--run-cache-size", f.runCacheSize); err != nil {
+		return options, err
 	}
 	options.CacheSize, err = parseSize("--cache-size", f.cacheSize)
 	return options, err
@@ -38,7 +43,10 @@ func (f *coordinatorFlags) buildOptions() (options coordinator.Options, err erro
 
 // attachServices registers the services that run on top of the durable tier. They stop when ctx ends.
 func attachServices(ctx context.Context, node *collector.Node, options coordinator.Options) error {
-	queries := coordinator.Attach(node, options)
+	queries, err := coordinator.Attach(node, options)
+	if err != nil {
+		return err
+	}
 	go queries.Run(ctx)
 	userapi.Attach(ctx, node, queries.Explain)
 	node.Handle("GET /debug/pprof/", credentials.Admin, http.HandlerFunc(pprof.Index))

@@ -5,8 +5,10 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -19,8 +21,11 @@ import (
 	"kilntrace/internal/dispatch"
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
+	"kilntrace/internal/presolve"
 	"kilntrace/internal/query"
+	"kilntrace/internal/runcache"
 	"kilntrace/internal/stitch"
+	"kilntrace/internal/timeline"
 	"kilntrace/internal/trace"
 )
 
@@ -43,6 +48,8 @@ type Node interface {
 	CoverageGeneration() uint64
 	FindModel(version string, at int64) (*model.Model, error)
 	RankOwners(host string, at int64) []api.Member
+	GetExtents(ctx context.Context) map[string]timeline.Range
+	DerivedDirectory() string
 	LiveMembers() []api.Member
 	Handle(pattern string, required credentials.Role, handler http.Handler)
 	Metrics() prometheus.Registerer
@@ -57,6 +64,7 @@ type Coordinator struct {
 	engines    *lru.Cache[*model.Model, func() (*query.Engine, error)]
 	dispatcher *dispatch.Dispatcher
 	admission  *admission
+	presolver  *presolve.Scheduler // nil if no tile is presolved
 	metrics    *metrics
 	snapshots  sync.Map // from attempt to *query.Snapshot
 }
@@ -64,10 +72,9 @@ type Coordinator struct {
 // Options configures a Coordinator.
 type Options struct {
 	CacheSize int64 // of the derived tiles, in bytes
-	// Presolve cuts the wait for data of the last seconds. It is off by default because it costs as much
-	// processor time without queries as with them. Turn it on where spare cores exist and most queries are
-	// about the present (journal/query-execution.md).
-	Presolve PresolveMode
+	// Presolve selects the tiles that are solved before a query asks. The zero value selects none.
+	Presolve     presolve.Mode
+	RunCacheSize int64 // of the presolved tiles on disk, in bytes; 0 selects a share of the disk
 	// ComputeLocally fetches packets to the collector that takes a query, instead of sending tasks to their
 	// owners. It is off by default because a query then has one collector's cores and cache. Turn it on to
 	// keep query load off the other collectors (journal/query-execution.md).
@@ -75,16 +82,24 @@ type Options struct {
 }
 
 // Attach registers the routes of a new Coordinator on node.
-func Attach(node Node, options Options) *Coordinator {
+func Attach(node Node, options Options) (*Coordinator, error) {
 	c := &Coordinator{
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
 		dispatcher: dispatch.NewDispatcher(node, tasksPath), admission: newAdmission(),
+	}
+	if options.Presolve == presolve.All || options.Presolve == presolve.Failures {
+		var err error
+		if c.resources.Runs, err = runcache.Create(filepath.Join(node.DerivedDirectory(), "runs"), options.RunCacheSize); err != nil {
+			return nil, fmt.Errorf("create the run cache: %w", err)
+		}
+		c.presolver = presolve.NewScheduler(presolveCluster{node, c}, c.resources, options.Presolve)
+		c.presolver.RegisterMetrics(node.Metrics())
 	}
 	c.engines, _ = lru.New[*model.Model, func() (*query.Engine, error)](maxEngines) // fails only for a count below 1
 	c.metrics = newMetrics(node.Metrics(), c.resources, c.dispatcher)
 	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewExplainHandler(c.Explain))
 	node.Handle("POST "+tasksPath, credentials.Collector, dispatch.NewHandler(c.newWorker))
-	return c
+	return c, nil
 }
 
 // Explain answers request within queryTimeout, or refuses it. It is an api.ExplainFunc.

@@ -11,10 +11,12 @@ import (
 	"kilntrace/internal/collector"
 	"kilntrace/internal/collector/collectortest"
 	"kilntrace/internal/input"
+	"kilntrace/internal/presolve"
 	"kilntrace/internal/query"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
+	"kilntrace/internal/timeline"
 	"kilntrace/internal/trace"
 )
 
@@ -26,9 +28,14 @@ func TestClusterLifecycle(t *testing.T) {
 	beyondEnd := trace.Query{Start: window.End, End: window.End + trace.Time(10*time.Second), Failures: true}
 	queries := append(w.ReadQueries(t, workload.QueriesFile), window, beyondEnd)
 	offline := w.NewEngine(t, w.Captures, query.Options{})
-	cluster := collectortest.Start(t, 4, collectortest.Options{Attach: func(_ context.Context, node *collector.Node) error {
-		Attach(node, Options{CacheSize: 64 << 20})
-		return nil
+	var coordinators []*Coordinator
+	cluster := collectortest.Start(t, 4, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
+		attached, err := Attach(node, Options{CacheSize: 64 << 20, Presolve: presolve.All})
+		if err == nil {
+			coordinators = append(coordinators, attached)
+			go attached.Run(ctx)
+		}
+		return err
 	}})
 	client, hosts := cluster.Client(0), w.Captures.Hosts()
 	expectOfflineAnswers := func(collectorIndexes ...int) {
@@ -57,13 +64,34 @@ func TestClusterLifecycle(t *testing.T) {
 		t.Errorf("with an unknown model version: error %v, expected an input error", err)
 	}
 
+	isPresolved := func(name string) bool {
+		host, _ := w.Model.Deployment.FindHost(name)
+		return slices.ContainsFunc(coordinators, func(c *Coordinator) bool {
+			engine, err := c.FindEngine("", int64(window.Start))
+			return err == nil && engine.IsPresolved(host, timeline.TileAt(int64(window.Start)), c.node.CoverageGeneration())
+		})
+	}
+	waitUntilPresolved := func(hostCount int) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); len(hosts)-len(slices.DeleteFunc(slices.Clone(hosts), isPresolved)) < hostCount; time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("fewer than %d hosts are presolved", hostCount)
+			}
+		}
+	}
 	w.ImportHosts(t, cluster.Addresses, hosts[1:])
+	waitUntilPresolved(1) // the import of the last host must invalidate these tiles
 	answer, err := client.Explain(t.Context(), window, w.Model.Version())
 	if err != nil || !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == hosts[0] }) {
 		t.Fatalf("the answer does not name %s as missing; error %v", hosts[0], err)
 	}
 	w.ImportHosts(t, cluster.Addresses, hosts[:1])
-	expectOfflineAnswers(0, 1, 2, 3)
+	expectOfflineAnswers(0, 1)
+	waitUntilPresolved(len(hosts))
+	expectOfflineAnswers(2, 3)
+	if !slices.ContainsFunc(coordinators, func(c *Coordinator) bool { return c.resources.CachedRunCount.Load() > 0 }) {
+		t.Error("the run caches answered no lookup")
+	}
 
 	cluster.Stop(3)
 	expectOfflineAnswers(0)

@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/dispatch"
 	"kilntrace/internal/observe"
+	"kilntrace/internal/placement"
 	"kilntrace/internal/query"
 	"kilntrace/internal/stitch"
 	"kilntrace/internal/timeline"
@@ -56,6 +57,9 @@ func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, req
 func (c *Coordinator) rankOwners(host string, at int64) []api.Member {
 	if c.options.ComputeLocally {
 		return []api.Member{c.node.Self()}
+	}
+	if c.presolver != nil {
+		at -= at % placement.PeriodLength
 	}
 	return c.node.RankOwners(host, at)
 }

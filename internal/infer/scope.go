@@ -116,7 +116,7 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (bool, error) 
 			if err != nil {
 				return false, err
 			}
-			if index := findEventIndex(events, *event.Call); index >= 0 {
+			if index := FindEventIndex(events, *event.Call); index >= 0 {
 				queue = append(queue, &events[index])
 			}
 		}
@@ -200,8 +200,8 @@ func findFirstEvent(events []wire.Event, time int64) int {
 	return sort.Search(len(events), func(index int) bool { return events[index].Time >= time })
 }
 
-// findEventIndex returns the index of the referenced event, or -1.
-func findEventIndex(events []wire.Event, reference wire.Ref) int {
+// FindEventIndex returns the index of the referenced event, or -1.
+func FindEventIndex(events []wire.Event, reference wire.Ref) int {
 	for index := findFirstEvent(events, reference.Time); index < len(events) && events[index].Time == reference.Time; index++ {
 		if events[index].ID == reference.ID {
 			return index

@@ -55,7 +55,7 @@ func (s *Solution) Size() int {
 
 // find returns the referenced event and the draft that holds it. Either may be nil.
 func (s *Solution) find(reference wire.Ref) (*wire.Event, *draft) {
-	index := findEventIndex(s.events, reference)
+	index := FindEventIndex(s.events, reference)
 	switch {
 	case index < 0:
 		return nil, nil

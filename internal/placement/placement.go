@@ -18,6 +18,9 @@ const (
 	// SlotLength is the length of a slot in nanoseconds, a whole number of tiles.
 	// journal/placement.md compares lengths.
 	SlotLength = int64(2*time.Second) / timeline.TileLength * timeline.TileLength
+	// PeriodLength is the time in nanoseconds for which one collector presolves a host. Each change of
+	// collector decodes a few seconds twice.
+	PeriodLength = 64 * SlotLength
 	// CopyCount is the number of collectors that store each segment.
 	CopyCount = 3
 	// AcknowledgeCount is the number of durable copies that an acknowledgement requires.

@@ -11,11 +11,9 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-var workloadDirectory = flag.String("workload", "", "directory from kilnsim simulate for BenchmarkExplain (default: 60 simulated hosts)")
+var workloadDirectory = flag.String("workload", "", "directory from kilnsim simulate for the benchmarks (default: 60 simulated hosts)")
 
-// BenchmarkExplain times one query, from indexed capture files to JSON. A cold query starts with an empty
-// cache, and a warm one finds every tile solved.
-func BenchmarkExplain(b *testing.B) {
+func openBenchmarkWorkload(b *testing.B) *workloadtest.Workload {
 	var w *workloadtest.Workload
 	if *workloadDirectory != "" {
 		w = workloadtest.Open(b, *workloadDirectory)
@@ -27,6 +25,13 @@ func BenchmarkExplain(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+	return w
+}
+
+// BenchmarkExplain times one query, from indexed capture files to JSON. A cold query starts with an empty
+// cache, and a warm one finds every tile solved.
+func BenchmarkExplain(b *testing.B) {
+	w := openBenchmarkWorkload(b)
 	resources := query.NewResources(16<<30, query.DefaultMaxSteps)
 	engine := w.NewEngine(b, w.Captures, query.Options{Resources: resources})
 	for _, fileName := range []string{workload.QueriesFile, workload.WindowQueriesFile} {

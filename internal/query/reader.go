@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer"
@@ -23,6 +24,12 @@ type hostReader struct {
 	openCalls                []openCall
 	incomplete               []incompleteTile // the solutions that requireSolutions has yet to classify
 	replyFinder              *observe.ReplyFinder
+	solutions                map[timeline.Tile]*solvedTile // those already loaded; nil keeps none
+}
+
+// clearDependencies starts another computation.
+func (r *hostReader) clearDependencies() {
+	r.missing, r.optionalMissing, r.openCalls, r.incomplete = nil, nil, nil, nil
 }
 
 // openCall is a call for which FindReply found no reply. If missing is empty, there provably is none.
@@ -55,6 +62,14 @@ func (r *hostReader) ReadObservation(tile timeline.Tile, optional bool) (*wire.O
 	r.addMissing(observation.Missing, optional)
 	r.addMissing(observation.OptionalMissing, true)
 	return observation, nil
+}
+
+func (r *hostReader) readEvents(tile timeline.Tile, span timeline.Range, _ *wire.ID, optional bool) ([]wire.Event, error) {
+	observation, err := r.ReadObservation(tile, optional)
+	if err != nil {
+		return nil, err
+	}
+	return sliceEvents(observation.Events, span), nil
 }
 
 func (r *hostReader) getReplyFinder() *observe.ReplyFinder {
@@ -102,13 +117,20 @@ func (r *hostReader) getSolutionKey(tile timeline.Tile) resultKey {
 }
 
 func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
+	if solved := r.solutions[tile]; solved != nil {
+		return solved, nil
+	}
 	result, err := r.loadResult(r.getSolutionKey(tile), func(inner observe.Store) (observe.Result, error) {
 		return inner.(store).solveTile(r.host, tile)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return result.value.(*solvedTile), nil
+	solved := result.value.(*solvedTile)
+	if r.solutions != nil {
+		r.solutions[tile] = solved
+	}
+	return solved, nil
 }
 
 // prepareSolution loads the solution of tile in one of the query's slots. Later calls wait for the first.
@@ -134,21 +156,31 @@ func (r *hostReader) loadObservation(tile timeline.Tile) (*wire.Observation, err
 }
 
 func (s store) solveTile(host deployment.HostIndex, tile timeline.Tile) (*solvedTile, error) {
-	// The tiles that the solver always reads are decoded first, so that no slot is held while waiting for them.
-	visible := infer.ListVisibleTiles(tile)
-	if err := s.engine.observer.PrefetchObservations(s, host, visible[0], visible[len(visible)-1]); err != nil {
-		return nil, err
+	parallelism := 1 // the caller of a Presolver bounds its cores
+	if s.readiness == nil {
+		release, err := s.acquireSolveSlot(host, tile)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		parallelism = runtime.GOMAXPROCS(0)
 	}
-	slots := s.engine.resources.solveSlots
-	if err := slots.Acquire(s.ctx, 1); err != nil {
-		return nil, err
-	}
-	defer slots.Release(1)
 	reader := &hostReader{store: s, host: host}
-	solution, err := s.engine.solver.SolveTile(host, tile, reader, runtime.GOMAXPROCS(0))
+	solution, err := s.engine.solver.SolveTile(host, tile, reader, parallelism)
 	if err != nil {
 		return nil, err
 	}
 	observation, err := s.engine.observer.ReadObservation(s, host, tile)
 	return &solvedTile{solution, observation, timeline.NormalizeMissing(reader.missing), timeline.NormalizeMissing(reader.optionalMissing)}, err
+}
+
+// acquireSolveSlot first decodes the tiles that the solver always reads, so that no slot is held while
+// waiting for them.
+func (s store) acquireSolveSlot(host deployment.HostIndex, tile timeline.Tile) (release func(), err error) {
+	resources, visible := s.engine.resources, infer.ListVisibleTiles(tile)
+	resources.lastSolveTime.Store(new(time.Now()))
+	if err := s.engine.observer.PrefetchObservations(s, host, visible[0], visible[len(visible)-1]); err != nil {
+		return nil, err
+	}
+	return func() { resources.solveSlots.Release(1) }, resources.solveSlots.Acquire(s.ctx, 1)
 }

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"kilntrace/internal/cache"
+	"kilntrace/internal/runcache"
 )
 
 // Defaults for an Engine over capture files.
@@ -19,12 +21,18 @@ const (
 
 // Resources is the memory and processor budget of a process. Engines of several models may share one.
 type Resources struct {
+	// Runs holds presolved tiles, or is nil. It must be set before the first query.
+	Runs *runcache.Cache
+	// CachedRunCount counts the lookups of a run that Runs has answered, and ComputedRunCount the others.
+	CachedRunCount, ComputedRunCount atomic.Uint64
+
 	// The stages of package observe have their own cache, since one solution reads ten times its size of them.
 	stages, solutions *cache.Cache[resultKey, cachedResult]
 	// solveSlots bounds the tiles being solved, each of which holds a large workspace.
-	solveSlots *semaphore.Weighted
-	maxSteps   int64
-	stepCount  atomic.Int64
+	solveSlots    *semaphore.Weighted
+	lastSolveTime atomic.Pointer[time.Time] // at which a query last began to solve a tile
+	maxSteps      int64
+	stepCount     atomic.Int64
 }
 
 // NewResources returns Resources with a cache of cacheSize bytes, under which the queries in progress
@@ -36,6 +44,12 @@ func NewResources(cacheSize, maxSteps int64) *Resources {
 		solveSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		maxSteps:   maxSteps,
 	}
+}
+
+// HasSolvedWithin reports whether a query has begun to solve a tile in the last duration.
+func (r *Resources) HasSolvedWithin(duration time.Duration) bool {
+	last := r.lastSolveTime.Load()
+	return last != nil && time.Since(*last) < duration
 }
 
 // CacheStatistics describes the cache of derived tiles.

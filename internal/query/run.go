@@ -20,10 +20,15 @@ const lossRadius = int64(10 * time.Millisecond)
 func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Match, err error) {
 	defer panics.Recover(&err)
 	reader := &hostReader{store: s.bindContext(ctx), host: probe.Host}
+	if match, found := reader.lookUpRun(probe); found {
+		s.engine.resources.CachedRunCount.Add(1)
+		return match, nil
+	}
+	s.engine.resources.ComputedRunCount.Add(1)
 	if err := reader.prepareSolution(timeline.TileAt(probe.Time)); err != nil {
 		return stitch.Match{}, err
 	}
-	event, err := reader.findEvent(probe, false)
+	event, err := findEvent(reader, probe, false)
 	if err != nil {
 		return stitch.Match{}, err
 	}
@@ -84,14 +89,19 @@ func (r *hostReader) requireSolutions(run *infer.Run, lastTile timeline.Tile) {
 	}
 }
 
+// startsWithOrphan reports whether run starts with a reply whose call was not found.
+func startsWithOrphan(run *infer.Run) bool {
+	first := run.Steps[0].Event
+	return first != nil && first.Kind == wire.KindReply && first.Call == nil
+}
+
 // requireStart makes the host's uncaptured past count as missing, for a reply whose call may lie in it.
 func (r *hostReader) requireStart(run *infer.Run) {
-	first := run.Steps[0].Event
-	if first == nil || first.Kind != wire.KindReply || first.Call != nil {
+	if !startsWithOrphan(run) {
 		return
 	}
 	for _, absent := range r.optionalMissing {
-		if absent.Host == r.engine.model.Deployment.Hosts[r.host].Name && absent.Start < first.Time {
+		if absent.Host == r.engine.model.Deployment.Hosts[r.host].Name && absent.Start < run.Steps[0].Event.Time {
 			r.missing = append(r.missing, absent)
 		}
 	}
@@ -99,15 +109,15 @@ func (r *hostReader) requireStart(run *infer.Run) {
 
 // findEvent returns the event that probe asks for, or nil. It reads tiles in the order of their distance
 // from probe.Time, until no nearer event is possible. Every tile after the first is optional.
-func (r *hostReader) findEvent(probe stitch.Probe, optional bool) (*wire.Event, error) {
+func findEvent(reader eventReader, probe stitch.Probe, optional bool) (*wire.Event, error) {
 	var nearest *wire.Event
 	tile := timeline.TileAt(probe.Time)
 	for first, last := tile, tile; ; optional = true {
-		observation, err := r.ReadObservation(tile, optional)
+		events, err := reader.readEvents(tile, timeline.Range{Start: probe.Time - probe.Radius, End: probe.Time + probe.Radius + 1}, &probe.ID, optional)
 		if err != nil {
 			return nil, err
 		}
-		if event := findNearestEvent(observation.Events, &probe); event != nil {
+		if event := findNearestEvent(events, &probe); event != nil {
 			nearest, probe.Radius = event, max(event.Time-probe.Time, probe.Time-event.Time)-1
 		}
 		backward, forward := probe.Time-first.Range().Start+1, last.Range().End-probe.Time

@@ -39,6 +39,9 @@ func (s *Session) SelectMessages(ctx context.Context, request SelectRequest) (_ 
 }
 
 func (r *hostReader) selectInTile(request SelectRequest, tile timeline.Tile) (probes []stitch.Probe, err error) {
+	if probes, found := r.lookUpSelection(request, tile); found {
+		return probes, nil
+	}
 	release, err := acquireToken(r.ctx, r.Snapshot.slots)
 	if err != nil {
 		return nil, err
@@ -47,17 +50,8 @@ func (r *hostReader) selectInTile(request SelectRequest, tile timeline.Tile) (pr
 	if possible, err := r.screenTile(request, tile); err != nil || !possible {
 		return nil, err
 	}
-	observation, err := r.ReadObservation(tile, false)
-	if err != nil {
+	if probes, err = selectEvents(r, request, tile); err != nil {
 		return nil, err
-	}
-	events := sliceEvents(observation.Events, request.Range)
-	for index := range events {
-		if selected, err := r.isSelected(request.Plan, &events[index]); err != nil {
-			return nil, err
-		} else if selected {
-			probes = append(probes, stitch.NewProbe(request.Host, &events[index]))
-		}
 	}
 	// The inputs of the solution are cached now. A longer window may yet be refused for its size.
 	if window := request.Plan.window; len(probes) > 0 && window.End-window.Start <= timeline.TileLength {
@@ -93,28 +87,43 @@ func (r *hostReader) screenTile(request SelectRequest, tile timeline.Tile) (poss
 	return !answered, err
 }
 
-func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
-	filter := plan.filter
+func selectEvents(reader eventReader, request SelectRequest, tile timeline.Tile) (probes []stitch.Probe, err error) {
+	events, err := reader.readEvents(tile, request.Range, nil, false)
+	if err != nil {
+		return nil, err
+	}
+	for index := range events {
+		if selected, err := isSelected(reader, request, &events[index]); err != nil {
+			return nil, err
+		} else if selected {
+			probes = append(probes, stitch.NewProbe(request.Host, &events[index]))
+		}
+	}
+	return probes, nil
+}
+
+func isSelected(reader eventReader, request SelectRequest, event *wire.Event) (bool, error) {
+	plan, filter := request.Plan, request.Plan.filter
 	switch {
 	case plan.locator != nil:
-		return event.Origin != wire.Lost && stitch.NewLocator(r.host, &event.Message) == *plan.locator, nil
+		return event.Origin != wire.Lost && stitch.NewLocator(request.Host, &event.Message) == *plan.locator, nil
 	case event.Origin != wire.Captured || !filter.canMatchContent(&event.Message):
 		return false, nil
 	case filter.failures && !event.Failure:
 		if event.Kind != wire.KindCall || !filter.MatchContent(&event.Message, nil) {
 			return false, nil
 		}
-		return r.isUnanswered(event)
+		return reader.isUnanswered(event)
 	case filter.MatchContent(&event.Message, nil):
 		return true, nil
 	case event.Call == nil:
 		return false, nil
 	}
-	call, err := r.findEvent(stitch.Probe{ID: event.Call.ID, Time: event.Call.Time, Outbound: !event.Outbound}, true)
+	call, err := findEvent(reader, stitch.Probe{ID: event.Call.ID, Time: event.Call.Time, Outbound: !event.Outbound}, true)
 	return call != nil && filter.MatchContent(&event.Message, &call.Message), err
 }
 
-// isUnanswered reports whether the captures prove that call has no reply. If the search for the reply ends
+// isUnanswered implements eventReader. If the search for the reply ends
 // at a range that was never captured, there is no proof, and none can follow.
 func (r *hostReader) isUnanswered(call *wire.Event) (bool, error) {
 	reply, missing, err := r.getReplyFinder().FindReply(call)

@@ -53,6 +53,7 @@ type SessionOptions struct {
 type Session struct {
 	engine *Engine
 	SessionOptions
+	readiness *readiness // nil, except in a Presolver
 }
 
 // NewSession returns a Session of e.
@@ -85,12 +86,23 @@ type store struct {
 func (s *Session) bindContext(ctx context.Context) store { return store{Session: s, ctx: ctx} }
 
 func (s store) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (capture.Window, error) {
-	return s.engine.source.ReadWindow(s.ctx, s.engine.model.Deployment.Hosts[host].Name, tile.Range())
+	if s.readiness != nil && int64(tile) >= s.readiness.firstAbsent.Load() {
+		return capture.Window{}, ErrNotReady
+	}
+	window, err := s.engine.source.ReadWindow(s.ctx, s.engine.model.Deployment.Hosts[host].Name, tile.Range())
+	if err == nil && s.readiness != nil && slices.ContainsFunc(window.Missing, isTransient) {
+		s.readiness.firstAbsent.Store(int64(tile))
+		return capture.Window{}, ErrNotReady
+	}
+	return window, err
 }
 
 func (s store) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
 	return mapConcurrently(requests, func(request observe.ExchangeRequest) (*decode.Packets, error) {
 		packets, err := s.Peers.ReadExchange(s.ctx, request)
+		if err == nil && s.readiness != nil && slices.ContainsFunc(packets.Missing, isTransient) {
+			return nil, ErrNotReady
+		}
 		if err == nil && len(packets.Missing) > 0 && s.inputs != nil {
 			s.inputs.incomplete.Store(true) // ListMissing omits a peer's uncaptured range that leaves no hole
 		}

@@ -21,7 +21,8 @@ type Snapshot struct {
 	prepared   sync.Map // from the resultKey of a solution to the function that loads it once
 	// slots holds a token for each tile that the query is scanning or solving. Each pins megabytes of inputs,
 	// which are evicted before their use if too many tiles are in progress.
-	slots chan struct{}
+	slots        chan struct{}
+	isIncomplete atomic.Bool // a result in use depends on absent coverage
 
 	mutex  sync.RWMutex
 	pinned map[resultKey]cachedResult
@@ -81,6 +82,7 @@ func (s *Snapshot) recordResult(key resultKey, result cachedResult) {
 	if result.complete && !isPinned {
 		return
 	}
+	s.isIncomplete.Store(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isPinned {

@@ -56,7 +56,11 @@ func TestClusterMatchesFiles(t *testing.T) {
 	const searchURL = SearchPath + "?start=2027-01-08T00:00:01.5Z&end=2027-01-08T00:00:04.5Z"
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "controller-death", HostCount: 8, HostRate: 500, Seed: 5, QueryCount: 1, ProfileMessages: 10_000})
 	cluster := collectortest.Start(t, 3, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
-		Attach(ctx, node, coordinator.Attach(node, coordinator.Options{CacheSize: 64 << 20}).Explain)
+		queries, err := coordinator.Attach(node, coordinator.Options{CacheSize: 64 << 20})
+		if err != nil {
+			return err
+		}
+		Attach(ctx, node, queries.Explain)
 		return nil
 	}})
 	modelData, err := w.Model.Marshal()

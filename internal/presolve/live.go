@@ -1,0 +1,52 @@
+package presolve
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wait"
+)
+
+const (
+	// lookahead is how much of a host's later capture the runs of a tile usually depend on.
+	lookahead = int64(1500 * time.Millisecond)
+	// maxLiveLag is how far a host's next tile can be behind before it is left to the backfill.
+	maxLiveLag = int64(2 * time.Second)
+	// tickInterval is below the length of a tile, so that the tiles of different hosts start at different times.
+	tickInterval = 50 * time.Millisecond
+)
+
+// liveRetryDelays covers a late flush, and then the search for a reply that is slow or lost.
+var liveRetryDelays = []time.Duration{500 * time.Millisecond, time.Second, time.Second}
+
+// followLiveHosts presolves each tile of the owned live hosts once its agent has probably flushed its lookahead.
+func (s *Scheduler) followLiveHosts(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	nextTiles := map[string]timeline.Tile{}
+	for interval := tickInterval; wait.Sleep(ctx, interval); {
+		interval = minPollInterval
+		for host, current := range *s.extents.Load() {
+			if !current.isLive {
+				continue
+			}
+			readyEnd := current.End + int64(time.Since(current.polledAt)) - lookahead
+			next := max(nextTiles[host], timeline.TileAt(max(current.Start, readyEnd-maxLiveLag)))
+			for tile := next; tile.Range().End <= readyEnd; tile++ {
+				if next = tile + 1; s.cluster.OwnsHost(host, tile.Range().Start) {
+					tasks.Go(func() { s.presolveLiveTile(ctx, host, tile) })
+				}
+			}
+			nextTiles[host], interval = next, tickInterval
+		}
+	}
+}
+
+func (s *Scheduler) presolveLiveTile(ctx context.Context, host string, tile timeline.Tile) {
+	if err := s.presolveTile(ctx, host, tile, liveRetryDelays); err != nil && !errors.Is(err, errExcluded) {
+		s.skippedCount.Add(1)
+	}
+}

@@ -1,0 +1,151 @@
+// Package runcache keeps the finished runs of solved tiles on disk, so that a query can look an event up
+// instead of decoding and solving its tile. The cache may lose any tile at any time, and starts empty.
+package runcache
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sys/unix"
+
+	"kilntrace/internal/cache"
+	"kilntrace/internal/deployment"
+	"kilntrace/internal/timeline"
+)
+
+const (
+	// diskDivisor is the size of the disk divided by that of the default cache, and by that of the free space
+	// which the cache leaves to segments.
+	diskDivisor    = 20
+	maxDefaultSize = 32 << 30
+	// memorySize is the size in bytes of the decompressed tiles that stay in memory.
+	memorySize = 96 << 20
+)
+
+// ErrDiskFull says that the cache has released its space, since the disk is nearly full.
+var ErrDiskFull = errors.New("the disk is too full for the run cache")
+
+// Neither constructor fails with constant options.
+var (
+	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17))
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+)
+
+// Key identifies a Tile.
+type Key struct {
+	ModelVersion string
+	Host         deployment.HostIndex
+	Tile         timeline.Tile
+}
+
+// Validity says for which queries a Tile holds.
+type Validity struct {
+	// IsComplete says that the tile depends on no absent coverage. Otherwise it is valid only in
+	// CoverageGeneration.
+	IsComplete         bool
+	CoverageGeneration uint64
+}
+
+// Cache holds the most recently added tiles. It is safe for concurrent use.
+type Cache struct {
+	ring  ring
+	tiles *cache.Cache[*record, *Tile]
+}
+
+// Create returns an empty Cache in the file at path, which grows to at most size bytes. A size of 0 selects
+// a share of the disk.
+func Create(path string, size int64) (*Cache, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	share, _, err := measureDisk(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if size == 0 {
+		size = share
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &Cache{ring{file: file, capacity: size, records: map[Key]*record{}}, cache.New[*record, *Tile](memorySize)}, nil
+}
+
+// measureDisk returns the default cache size for the file system of path, and its free space, in bytes.
+func measureDisk(path string) (share, available int64, err error) {
+	var status unix.Statfs_t
+	err = unix.Statfs(path, &status)
+	return min(int64(status.Blocks)*status.Bsize/diskDivisor, maxDefaultSize), int64(status.Bavail) * status.Bsize, err
+}
+
+// Close releases the cache's disk space.
+func (c *Cache) Close() error { return errors.Join(c.ring.truncate(), c.ring.file.Close()) }
+
+// CheckDiskSpace empties the cache and returns ErrDiskFull if segments may soon need its space.
+func (c *Cache) CheckDiskSpace() error {
+	share, available, err := measureDisk(c.ring.file.Name())
+	if err == nil && available < share {
+		return errors.Join(ErrDiskFull, c.ring.truncate())
+	}
+	return err
+}
+
+// AddTile stores the tile of builder, which must not be used afterwards.
+func (c *Cache) AddTile(key Key, validity Validity, builder *Builder) error {
+	data := builder.encodeTile()
+	return c.ring.writeRecord(key, validity, encoder.EncodeAll(data, make([]byte, 0, len(data)/3)))
+}
+
+func (c *Cache) findRecord(key Key, coverageGeneration uint64) *record {
+	if found := c.ring.findRecord(key); found != nil && (found.validity.IsComplete || found.validity.CoverageGeneration == coverageGeneration) {
+		return found
+	}
+	return nil
+}
+
+// HasTile reports whether FindTile would probably succeed. It does not read the disk.
+func (c *Cache) HasTile(key Key, coverageGeneration uint64) bool {
+	return c.findRecord(key, coverageGeneration) != nil
+}
+
+// FindTile returns the tile of key that is valid in coverageGeneration, or nil.
+func (c *Cache) FindTile(ctx context.Context, key Key, coverageGeneration uint64) *Tile {
+	stored := c.findRecord(key, coverageGeneration)
+	if stored == nil {
+		return nil
+	}
+	tile, _ := c.tiles.Load(ctx, stored, func(*Tile) bool { return true }, func() (*Tile, bool, error) { // an error is a miss
+		data, err := c.ring.readRecord(stored)
+		if err == nil {
+			data, err = decoder.DecodeAll(data, nil)
+		}
+		if err != nil {
+			return nil, false, err
+		}
+		return parseTile(key.Tile, data), true, nil
+	})
+	return tile
+}
+
+// Statistics describes a Cache.
+type Statistics struct {
+	TileCount int
+	Size      int64 // in bytes
+	// EvictedEnd is the time before which tiles have been evicted for lack of space, or 0.
+	EvictedEnd int64
+}
+
+// Statistics returns the current state of c.
+func (c *Cache) Statistics() Statistics {
+	c.ring.mutex.RLock()
+	defer c.ring.mutex.RUnlock()
+	statistics := Statistics{TileCount: len(c.ring.records), EvictedEnd: c.ring.evictedEnd}
+	if len(c.ring.queue) > 0 {
+		statistics.Size = c.ring.end - c.ring.queue[0].position
+	}
+	return statistics
+}
