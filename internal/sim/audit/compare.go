@@ -90,7 +90,9 @@ func (h *host) compareRuns(learned *model.Model, span timeline.Range) ([]*compar
 		if len(next.expected.members) == 0 {
 			continue // a timer without a wire message
 		}
+		startTime := readThreadTime()
 		found, err := h.solver.FindRun(h.index, next.expected.members[0], h)
+		h.solveTime += readThreadTime() - startTime
 		if err != nil {
 			return nil, err
 		}

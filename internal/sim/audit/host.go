@@ -26,7 +26,7 @@ type host struct {
 	replies   map[wire.ID]*wire.Event
 	runs      []*trueRun
 	solutions map[timeline.Tile]*infer.Solution
-	solveTime time.Duration
+	solveTime time.Duration // of FindRun, with the tiles that it solves
 	// solvedEventCount is the number of events in the solved tiles.
 	solvedEventCount int
 }
@@ -127,12 +127,10 @@ func (h *host) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observation, e
 // ReadSolution implements infer.Solutions.
 func (h *host) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
 	if h.solutions[tile] == nil {
-		start := readThreadTime()
 		solution, err := h.solver.SolveTile(h.index, tile, h, 1) // solving is timed per thread
 		if err != nil {
 			return nil, err
 		}
-		h.solveTime += readThreadTime() - start
 		observation, _ := h.ReadObservation(tile, false)
 		h.solutions[tile], h.solvedEventCount = solution, h.solvedEventCount+len(observation.Events)
 	}
