@@ -29,3 +29,6 @@ func (n *Node) RequireFreeBytes(byteCount int64) { n.ingest.freeBytesAtRefusal.S
 
 // CountUnderReplicated returns the number of partitions whose missing copies no collector could take.
 func (n *Node) CountUnderReplicated() int { return n.repair.countUnderReplicated() }
+
+// ProposeCommand is propose.
+var ProposeCommand = (*Node).propose

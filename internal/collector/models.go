@@ -19,9 +19,12 @@ const maxCachedModels = 4
 
 // modelCache holds the most recently used parsed models, the latest last.
 type modelCache struct {
-	mutex        sync.Mutex
-	entries      []cachedModel
-	publishMutex sync.Mutex // bounds the memory of concurrent publications
+	mutex   sync.Mutex
+	entries []cachedModel
+	// currentVersions maps the published version of each model that was ever loaded to its model.Model.Version.
+	// They differ if a release with another solver revision published it.
+	currentVersions sync.Map
+	publishMutex    sync.Mutex // bounds the memory of concurrent publications
 }
 
 type cachedModel struct {
@@ -30,25 +33,40 @@ type cachedModel struct {
 }
 
 // FindModel returns the published model of the given version, by the local catalog. With an empty
-// version it returns the most recently published model that applies at the given time.
+// version it returns the most recently published model that applies at the given time. A model that
+// another solver revision published is found both by its version then and by its version now.
 func (n *Node) FindModel(version string, at int64) (*model.Model, error) {
-	published, err := findPublished(n.catalog.GetState(), version, at)
+	published, err := n.models.findPublished(n.catalog.GetState(), version, at)
 	if err != nil {
 		return nil, err
 	}
 	return n.models.load(published)
 }
 
-func findPublished(state *catalog.State, version string, at int64) (catalog.Model, error) {
+func (c *modelCache) findPublished(state *catalog.State, version string, at int64) (catalog.Model, error) {
 	for _, published := range slices.Backward(state.Models) {
 		if published.Version == version || version == "" && !published.From.After(time.Unix(0, at)) {
 			return published, nil
 		}
 	}
-	if version != "" {
-		return catalog.Model{}, input.Errorf("model version %q is not published; see `kilntrace model list`", version)
+	if version == "" {
+		return catalog.Model{}, input.Errorf("no published model applies at %s; run `kilntrace model publish`", time.Unix(0, at).UTC().Format(time.RFC3339))
 	}
-	return catalog.Model{}, input.Errorf("no published model applies at %s; run `kilntrace model publish`", time.Unix(0, at).UTC().Format(time.RFC3339))
+	for _, published := range slices.Backward(state.Models) {
+		if c.hasCurrentVersion(published, version) {
+			return published, nil
+		}
+	}
+	return catalog.Model{}, input.Errorf("model version %q is not published; see `kilntrace model list`", version)
+}
+
+// hasCurrentVersion reports whether answers under a published model state version.
+func (c *modelCache) hasCurrentVersion(published catalog.Model, version string) bool {
+	if current, found := c.currentVersions.Load(published.Version); found {
+		return current == version
+	}
+	loaded, err := c.load(published)
+	return err == nil && loaded.Version() == version
 }
 
 func (c *modelCache) load(published catalog.Model) (*model.Model, error) {
@@ -67,9 +85,7 @@ func (c *modelCache) load(published catalog.Model) (*model.Model, error) {
 	if err != nil {
 		return nil, fmt.Errorf("model %s: %w", published.Version, err)
 	}
-	if parsed.Version() != published.Version {
-		return nil, input.Errorf("model %s was published for another solver revision; build and publish it again", published.Version)
-	}
+	c.currentVersions.Store(published.Version, parsed.Version())
 	c.entries = append(slices.Delete(c.entries, 0, max(0, len(c.entries)+1-maxCachedModels)), cachedModel{published.Version, parsed})
 	return parsed, nil
 }
@@ -119,7 +135,7 @@ func (n *Node) serveModel(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	published, err := findPublished(state, r.PathValue("version"), 0)
+	published, err := n.models.findPublished(state, r.PathValue("version"), 0)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/catalog"
+	"kilntrace/internal/collector"
 	"kilntrace/internal/collector/collectortest"
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
@@ -39,5 +44,26 @@ func TestModelsApplyFromTheirTimeAfterARestart(t *testing.T) {
 	}
 	if _, err := f.Client(2).FetchModel(t.Context(), "absent"); !input.IsError(err) {
 		t.Errorf("an unknown version returned %v", err)
+	}
+}
+
+func TestModelOfAnEarlierSolverRevisionIsFoundByBothVersions(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	loaded, err := model.Load("../model/testdata/site.model")
+	requireSuccess(t, err)
+	data, err := loaded.Marshal()
+	requireSuccess(t, err)
+	published := &catalog.Model{ModelInfo: api.ModelInfo{Version: loaded.ComputeVersion(1)}, Compressed: zstd.EncodeTo(nil, data)}
+	_, err = collector.ProposeCommand(f.Nodes[0], t.Context(), catalog.Command{Publish: published})
+	requireSuccess(t, err)
+	for _, version := range []string{loaded.Version(), published.Version} {
+		if _, err := f.Client(1).FetchModel(t.Context(), version); err != nil {
+			t.Errorf("FetchModel(%q): %v", version, err)
+		}
+	}
+	for _, version := range []string{loaded.Version(), published.Version, ""} {
+		if found, err := f.Nodes[1].FindModel(version, baseTime); err != nil || found.Version() != loaded.Version() {
+			t.Errorf("FindModel(%q): wrong model or error %v", version, err)
+		}
 	}
 }

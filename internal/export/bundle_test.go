@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"kilntrace/internal/input"
@@ -125,6 +126,26 @@ func TestBundle(t *testing.T) {
 			t.Errorf("replacing the file: %v, %v", writeErr, err)
 		}
 	})
+}
+
+// The release with solver revision 1 exported this bundle.
+func TestBundleOfAnotherSolverRevision(t *testing.T) {
+	bundle, err := os.ReadFile("testdata/solver-revision-1.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = Verify(t.Context(), bundle, computeDigest(bundle))
+	if !input.IsError(err) || errors.Is(err, ErrMismatch) || !strings.Contains(err.Error(), "is intact") || !strings.Contains(err.Error(), "by solver revision 1") {
+		t.Errorf("error is %v, expected an input error that calls the bundle intact and names its revision", err)
+	}
+	damaged := slices.Clone(bundle)
+	damaged[len(damaged)/2] ^= 1
+	edited := resealBundle(t, bundle, func(c *bundleContent) { c.manifest.ModelVersion = "0" })
+	for name, variant := range map[string][]byte{"damaged": damaged, "edited": edited} {
+		if _, err := Verify(t.Context(), variant, ""); !errors.Is(err, ErrMismatch) {
+			t.Errorf("%s bundle: error is %v, expected a mismatch", name, err)
+		}
+	}
 }
 
 // FuzzParseBundle seals arbitrary bytes, so that they reach the archive and manifest parsers.

@@ -132,17 +132,25 @@ func (c *bundleContent) parseManifest() error {
 }
 
 func (c *bundleContent) parseModel() (err error) {
-	if c.manifest.SolverRevision != model.SolverRevision {
-		return input.Errorf("the bundle is intact, but needs solver revision %d and this program has %d; use the release that exported it",
-			c.manifest.SolverRevision, model.SolverRevision)
+	if c.manifest.SolverRevision > model.SolverRevision { // its model may have fields that this release lacks
+		return c.newRevisionError()
 	}
 	if c.model, err = model.Parse(c.members[modelName]); err != nil {
 		return fmt.Errorf("%s: %w", modelName, err)
 	}
-	if c.model.Version() != c.manifest.ModelVersion {
-		return fmt.Errorf("%w: %s has version %s, and %s says %q", ErrMismatch, modelName, c.model.Version(), manifestName, c.manifest.ModelVersion)
+	if version := c.model.ComputeVersion(c.manifest.SolverRevision); version != c.manifest.ModelVersion {
+		return fmt.Errorf("%w: %s has version %s, and %s says %q", ErrMismatch, modelName, version, manifestName, c.manifest.ModelVersion)
+	}
+	if c.manifest.SolverRevision != model.SolverRevision {
+		return c.newRevisionError()
 	}
 	return nil
+}
+
+func (c *bundleContent) newRevisionError() error {
+	return input.Errorf("the bundle is intact: its digest and the hashes of all members match. Its answers were computed by solver revision %d, "+
+		"and this release has revision %d, so it cannot recompute them; for that, run verify with the release that exported the bundle",
+		c.manifest.SolverRevision, model.SolverRevision)
 }
 
 func (c *bundleContent) parseQueries() error {

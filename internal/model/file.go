@@ -73,13 +73,17 @@ func (m *Model) Marshal() ([]byte, error) {
 // Version returns 16 hexadecimal digits of the hash of SolverRevision and the canonical encoding.
 // The first call computes it, so m must not change afterwards.
 func (m *Model) Version() string {
-	m.versionOnce.Do(func() {
-		data, err := m.Marshal()
-		if err != nil {
-			panic(err) // every field of a Model has a JSON encoding
-		}
-		hash := sha256.Sum256(fmt.Appendf(data, "solver revision %d\n", SolverRevision))
-		m.version = hex.EncodeToString(hash[:8])
-	})
+	m.versionOnce.Do(func() { m.version = m.ComputeVersion(SolverRevision) })
 	return m.version
+}
+
+// ComputeVersion returns the Version that m has in a release with the given solver revision.
+// Catalogs and bundles store such versions, so a new field of Model must be omitted when it is empty.
+func (m *Model) ComputeVersion(solverRevision int) string {
+	data, err := m.Marshal()
+	if err != nil {
+		panic(err) // every field of a Model has a JSON encoding
+	}
+	hash := sha256.Sum256(fmt.Appendf(data, "solver revision %d\n", solverRevision))
+	return hex.EncodeToString(hash[:8])
 }

@@ -27,7 +27,7 @@ type Model struct {
 }
 
 // SolverRevision increases whenever the same captures and model file would give another answer.
-const SolverRevision = 1
+const SolverRevision = 2
 
 // Parameters configures reconstruction.
 type Parameters struct {

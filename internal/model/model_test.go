@@ -77,3 +77,14 @@ func TestPercentileIsWithinOneBin(t *testing.T) {
 		}
 	}
 }
+
+func TestModelKeepsItsVersionUnderEarlierSolverRevisions(t *testing.T) {
+	const releasedVersion = "ff71a0d177ce9d5b" // printed by the release with solver revision 1
+	m, err := Parse(readSample(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m.ComputeVersion(1) != releasedVersion || m.Version() == releasedVersion {
+		t.Errorf("version is %s under revision 1 and %s now, expected %s and another", m.ComputeVersion(1), m.Version(), releasedVersion)
+	}
+}
