@@ -1,10 +1,14 @@
 package main
 
 import (
+	"os"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/input"
 	"kilntrace/internal/sim/bench"
+	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/testbed"
 )
 
@@ -41,30 +45,48 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&config.Workload, "workload", "", "use this workload `DIR` instead of simulating one")
 	flags.IntVar(&config.CollectorCount, "collector-count", 3, "number of collectors")
 	flags.IntVar(&config.ColdCount, "cold-queries", 5, "queries of each file to repeat, each after a restart of all collectors")
+	flags.BoolVar(&config.OnDemand, "on-demand", false, "measure only collectors that do not solve at ingest")
+	addQueryRateFlag(command, &config.QueryRate)
 	command.AddCommand(newBenchQueriesCommand())
 	return command
 }
 
+func addQueryRateFlag(command *cobra.Command, rate *float64) {
+	command.Flags().Float64Var(rate, "query-rate", 0, "failure queries per second, arriving open-loop (default: one at a time)")
+}
+
 func newBenchQueriesCommand() *cobra.Command {
+	var config load.WorkloadConfig
 	var collectors collectorFlags
 	var format reportFormat
 	command := &cobra.Command{
 		Use:   "queries WORKLOAD --collectors ADDRESS,...",
 		Short: "Time and score a workload's queries on a running cluster that holds its captures",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			clients, err := collectors.newClients()
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			if config.Collectors, err = collectors.newClients(); err != nil {
+				return err
+			}
+			if config.Directory == "" {
+				if config.Directory, err = os.MkdirTemp("", "kilnsim-"); err != nil {
+					return err
+				}
+				defer os.RemoveAll(config.Directory)
+			}
+			config.Workload, config.Progress = args[0], command.ErrOrStderr()
+			report, err := load.RunWorkload(command.Context(), config)
 			if err != nil {
 				return err
 			}
-			reports, err := bench.QueryCluster(command.Context(), clients, args[0])
-			if err != nil {
-				return err
-			}
-			return format.writeReport(command, reports, reports.CountViolations())
+			return format.writeReport(command, report, report.ViolationCount)
 		},
 	}
 	collectors.register(command)
 	addFormatFlag(command, &format)
+	addQueryRateFlag(command, &config.Rate)
+	flags := command.Flags()
+	flags.IntVar(&config.QueryLimit, "queries", 0, "largest number of failure queries (default: all)")
+	flags.StringVar(&config.Directory, "output", "", "`DIR` in which to keep the answers, the waits and the wrong links")
+	flags.TimeVar(&config.ReplayStart, "replay-start", time.Time{}, []string{time.RFC3339}, "the --start `TIME` of the kilnsim replay that feeds the cluster")
 	return command
 }

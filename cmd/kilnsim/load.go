@@ -8,7 +8,7 @@ import (
 )
 
 func newLoadCommand() *cobra.Command {
-	var config load.Config
+	var config load.LiveConfig
 	var sitePath string
 	var collectors collectorFlags
 	var format reportFormat
@@ -24,7 +24,7 @@ func newLoadCommand() *cobra.Command {
 				return err
 			}
 			config.Progress = command.ErrOrStderr()
-			report, err := load.Run(command.Context(), config)
+			report, err := load.RunLive(command.Context(), config)
 			if err != nil {
 				return err
 			}

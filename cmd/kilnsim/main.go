@@ -21,6 +21,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newPrepareCommand())
 	root.AddCommand(newLiveCommand())
 	root.AddCommand(newLoadCommand())
+	root.AddCommand(newReplayCommand())
 	root.AddCommand(newBenchCommand())
 	root.AddCommand(newAccuracyCommand())
 	return root

@@ -102,10 +102,7 @@ func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace,
 			defer os.RemoveAll(c.directory)
 		}
 	}
-	opened, err := openSubject(workspace.Kilntrace, c.directory, modelPath)
-	if err != nil {
-		return report, cost, err
-	}
+	opened := &subject{workspace.Kilntrace, c.directory, modelPath}
 	if err := workspace.Kilntrace.BuildModel(ctx, c.directory, modelPath, modelArgs...); err != nil {
 		return report, cost, err
 	}

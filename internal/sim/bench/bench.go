@@ -6,10 +6,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -21,11 +21,24 @@ import (
 	"kilntrace/internal/sim/workload"
 )
 
+const presolveFlag = "--presolve"
+
+// clusterMode says when a cluster solves, and names its directory.
+type clusterMode string
+
+const (
+	presolved clusterMode = "presolved"
+	onDemand  clusterMode = "on-demand"
+)
+
 // Config describes a benchmark.
 type Config struct {
 	Options        scenario.Options
 	Workload       string // a directory to use instead of simulating Options
 	CollectorCount int
+	QueryRate      float64 // see load.WorkloadConfig.Rate
+	// OnDemand omits the cluster that solves at ingest.
+	OnDemand bool
 	// ColdCount is the number of queries of each file that are repeated, each after a restart of every collector.
 	ColdCount int
 	Progress  io.Writer
@@ -34,50 +47,45 @@ type Config struct {
 type benchmark struct {
 	Config
 	*subject
-	cluster *testbed.Cluster
-	report  Report
+	workspace *testbed.Workspace
+	report    Report
 }
 
-// Run takes a workload through a model build, a cluster of real processes and offline queries.
-func Run(ctx context.Context, workspace *testbed.Workspace, config Config) (_ *Report, err error) {
-	b := &benchmark{Config: config}
-	if err := b.prepareSubject(ctx, workspace); err != nil {
+// Run takes a workload through a model build, clusters of real processes and offline queries.
+//
+// The first cluster has the default settings, and answers every query. The second does not solve at ingest.
+// It gives the cost of ingest alone, and the wait for data of which nothing has been solved.
+func Run(ctx context.Context, workspace *testbed.Workspace, config Config) (*Report, error) {
+	b := &benchmark{Config: config, workspace: workspace}
+	if err := b.prepareSubject(ctx); err != nil {
 		return nil, err
 	}
-	b.cluster, err = testbed.StartCluster(ctx, testbed.Config{Kilntrace: b.kilntrace, Directory: workspace.Directory, CollectorCount: b.CollectorCount})
+	usage, err := b.kilntrace.Run(ctx, "collector", "--help")
 	if err != nil {
 		return nil, err
 	}
-	defer b.cluster.Close()
-	if err := b.cluster.PublishModel(ctx, b.modelPath); err != nil {
-		return nil, err
+	if !bytes.Contains(usage, []byte(presolveFlag)) { // this version solves only on demand
+		return &b.report, b.measureCluster(ctx, onDemand)
 	}
-	fmt.Fprintln(b.Progress, "importing the captures")
-	if b.report.Ingest, err = measureIngest(ctx, b.cluster, b.locateFile(workload.CaptureDirectory)); err != nil {
-		return nil, err
-	}
-	for _, queryFile := range b.listQueryFiles() {
-		fmt.Fprintln(b.Progress, "answering", queryFile)
-		if err := b.measureFile(ctx, queryFile); err != nil {
+	if !b.OnDemand {
+		if err := b.measureCluster(ctx, presolved); err != nil {
 			return nil, err
 		}
 	}
-	return &b.report, nil
+	return &b.report, b.measureCluster(ctx, onDemand, presolveFlag, "none")
 }
 
-func (b *benchmark) prepareSubject(ctx context.Context, workspace *testbed.Workspace) (err error) {
-	directory := cmp.Or(b.Workload, filepath.Join(workspace.Directory, "workload"))
+func (b *benchmark) prepareSubject(ctx context.Context) error {
+	directory := cmp.Or(b.Workload, filepath.Join(b.workspace.Directory, "workload"))
 	if b.Workload == "" {
 		fmt.Fprintln(b.Progress, "simulating")
 		if err := simulateWorkload(ctx, b.Options, directory); err != nil {
 			return err
 		}
 	}
-	if b.subject, err = openSubject(workspace.Kilntrace, directory, filepath.Join(workspace.Directory, "model")); err != nil {
-		return err
-	}
+	b.subject = &subject{b.workspace.Kilntrace, directory, filepath.Join(b.workspace.Directory, "model")}
 	start := time.Now()
-	err = b.kilntrace.BuildModel(ctx, directory, b.modelPath)
+	err := b.kilntrace.BuildModel(ctx, directory, b.modelPath)
 	b.report.ModelBuildTime = time.Since(start)
 	return err
 }
@@ -90,82 +98,87 @@ func simulateWorkload(ctx context.Context, options scenario.Options, directory s
 	return err
 }
 
-func (b *benchmark) measureFile(ctx context.Context, queryFile string) error {
-	result, err := b.queryCluster(ctx, b.cluster.ListClients(), queryFile)
+func (b *benchmark) measureCluster(ctx context.Context, mode clusterMode, collectorArgs ...string) error {
+	cluster, err := testbed.StartCluster(ctx, testbed.Config{
+		Kilntrace: b.kilntrace, Directory: filepath.Join(b.workspace.Directory, string(mode)),
+		CollectorCount: b.CollectorCount, CollectorArgs: collectorArgs,
+	})
 	if err != nil {
 		return err
 	}
-	for _, collector := range b.cluster.Collectors {
+	defer cluster.Close()
+	if err := cluster.PublishModel(ctx, b.modelPath); err != nil {
+		return err
+	}
+	fmt.Fprintf(b.Progress, "importing the captures into the %s cluster\n", mode)
+	if captureDirectory := b.locateFile(workload.CaptureDirectory); mode == presolved {
+		b.report.PresolvedImport, err = measureImport(ctx, cluster, captureDirectory)
+	} else {
+		b.report.Ingest, err = measureIngest(ctx, cluster, captureDirectory)
+	}
+	if err == nil && b.report.Files == nil {
+		err = b.measureQueries(ctx, cluster)
+	}
+	for index := 0; err == nil && index < len(b.report.Files); index++ {
+		err = b.measureColdQueries(ctx, cluster, mode, &b.report.Files[index])
+	}
+	return err
+}
+
+// measureQueries sends every query to cluster, and then answers it from the capture files.
+func (b *benchmark) measureQueries(ctx context.Context, cluster *testbed.Cluster) error {
+	fmt.Fprintln(b.Progress, "answering the queries")
+	config := load.Config{Collectors: cluster.ListClients(), Directory: b.workspace.Directory, Progress: b.Progress}
+	result, err := load.RunWorkload(ctx, load.WorkloadConfig{Config: config, Workload: b.directory, Rate: b.QueryRate})
+	if err != nil {
+		return err
+	}
+	b.report.TimelyRootCause = result.TimelyRootCause
+	for _, collector := range cluster.Collectors {
 		b.report.CollectorMemory = max(b.report.CollectorMemory, collector.ReadUsage().PeakMemory)
 	}
-	offline, cost, err := b.explainOffline(ctx, queryFile)
-	if err != nil {
-		return err
+	for _, kind := range slices.Backward(result.Kinds) {
+		if kind.Count == 0 {
+			continue
+		}
+		measured := FileReport{File: load.GetQueryFile(kind.Kind), KindReport: kind}
+		if measured.answers, err = load.ReadEncodedAnswers(config.Directory, kind.Samples); err != nil {
+			return err
+		}
+		offline, cost, err := b.explainOffline(ctx, measured.File)
+		if err != nil {
+			return err
+		}
+		measured.Offline, measured.Identical = cost, bytes.Equal(offline, bytes.Join(measured.answers, nil))
+		b.report.Files = append(b.report.Files, measured)
 	}
-	measured := FileReport{QueryReport: result, Offline: cost}
-	measured.Identical = bytes.Equal(offline, bytes.Join(result.answers, nil))
-	err = b.measureColdQueries(ctx, &measured)
-	b.report.Files = append(b.report.Files, measured)
-	return err
+	return nil
 }
 
 // measureColdQueries exists because the queries of a short workload share tiles, so that all but the first
 // few find them cached.
-func (b *benchmark) measureColdQueries(ctx context.Context, measured *FileReport) error {
+func (b *benchmark) measureColdQueries(ctx context.Context, cluster *testbed.Cluster, mode clusterMode, measured *FileReport) error {
 	var waits []time.Duration
-	for index, query := range measured.queries[:max(0, min(b.ColdCount, len(measured.queries)))] {
-		if err := b.cluster.RestartAll(ctx); err != nil {
+	for index, sample := range measured.Samples[:max(0, min(b.ColdCount, measured.Count))] {
+		if err := cluster.RestartCold(ctx); err != nil {
 			return err
 		}
-		answer, wait, err := timeQuery(ctx, b.cluster.ListClients(), index+1, query)
+		query, err := json.Marshal(sample.Query)
 		if err != nil {
 			return err
 		}
+		start := time.Now()
+		answer, err := cluster.Collectors[(index+1)%len(cluster.Collectors)].Client.Call(ctx, http.MethodPost, api.ExplainPath, query)
+		if err != nil {
+			return err
+		}
+		waits = append(waits, time.Since(start))
 		measured.Identical = measured.Identical && bytes.Equal(answer, measured.answers[index])
-		waits = append(waits, wait)
 	}
-	measured.ColdCount, measured.ColdWaits = len(waits), load.SummarizeWaits(waits)
+	if measured.ColdCount = len(waits); mode == presolved {
+		measured.PresolvedColdWaits = load.SummarizeWaits(waits)
+	} else {
+		measured.ColdWaits = load.SummarizeWaits(waits)
+	}
 	return nil
-}
-
-func timeQuery(ctx context.Context, collectors []*api.Client, turn int, query []byte) ([]byte, time.Duration, error) {
-	start := time.Now()
-	answer, err := collectors[turn%len(collectors)].Call(ctx, http.MethodPost, api.ExplainPath, query)
-	return answer, time.Since(start), err
-}
-
-// queryCluster sends the queries of a file one at a time, to the collectors in turn.
-func (s *subject) queryCluster(ctx context.Context, collectors []*api.Client, queryFile string) (report QueryReport, err error) {
-	text, err := os.ReadFile(s.locateFile(queryFile))
-	if err != nil {
-		return report, err
-	}
-	report.File, report.queries = queryFile, slices.Collect(bytes.Lines(bytes.TrimSpace(text)))
-	var waits []time.Duration
-	for index, query := range report.queries {
-		answer, wait, err := timeQuery(ctx, collectors, index, query)
-		if err != nil {
-			return report, fmt.Errorf("%s:%d: %w", queryFile, index+1, err)
-		}
-		report.answers, waits = append(report.answers, answer), append(waits, wait)
-	}
-	report.Waits = load.SummarizeWaits(waits)
-	report.Accuracy, err = s.scoreAnswers(queryFile, bytes.Join(report.answers, nil))
-	return report, err
-}
-
-// QueryCluster times and scores the queries of a workload on a cluster that already holds its captures.
-func QueryCluster(ctx context.Context, collectors []*api.Client, directory string) (reports QueryReports, err error) {
-	opened, err := openSubject("", directory, "")
-	if err != nil {
-		return nil, err
-	}
-	for _, queryFile := range opened.listQueryFiles() {
-		report, err := opened.queryCluster(ctx, collectors, queryFile)
-		if err != nil {
-			return nil, err
-		}
-		reports = append(reports, report)
-	}
-	return reports, nil
 }

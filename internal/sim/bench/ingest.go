@@ -25,37 +25,48 @@ const (
 	// A cluster has finished its background work once it uses less than idleCPUTime in idleInterval.
 	idleInterval = 300 * time.Millisecond
 	idleCPUTime  = 20 * time.Millisecond
+	idleTimeout  = 10 * time.Minute
 )
 
-// IngestReport describes the import of a workload's captures.
-type IngestReport struct {
-	PacketCount int           `json:"packet_count"`
-	Elapsed     time.Duration `json:"elapsed_ns"`
+// ImportCost is what the import of a workload's captures took.
+type ImportCost struct {
+	Elapsed time.Duration `json:"elapsed_ns"` // until the last acknowledgement
 	// CollectorCPUTime is summed over the collectors, and includes the work that follows the acknowledgements.
 	CollectorCPUTime time.Duration `json:"collector_cpu_ns"`
-	StoredBytes      int64         `json:"stored_bytes"`    // of one copy
-	CompressedBytes  int64         `json:"pcap_zstd_bytes"` // of the capture files at zstd's default level
+}
+
+// IngestReport describes an import into collectors that do not solve at ingest.
+type IngestReport struct {
+	ImportCost
+	PacketCount     int   `json:"packet_count"`
+	StoredBytes     int64 `json:"stored_bytes"`    // of one copy
+	CompressedBytes int64 `json:"pcap_zstd_bytes"` // of the capture files at zstd's default level
+}
+
+// measureImport imports the captures, and waits until the collectors are idle.
+func measureImport(ctx context.Context, cluster *testbed.Cluster, captureDirectory string) (ImportCost, error) {
+	startCPUTime, start := sumCPUTime(cluster), time.Now()
+	if err := cluster.ImportCaptures(ctx, captureDirectory); err != nil {
+		return ImportCost{}, err
+	}
+	elapsed := time.Since(start)
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	defer cancel()
+	for wait.Sleep(ctx, indexDelay); ; {
+		before := sumCPUTime(cluster)
+		if !wait.Sleep(ctx, idleInterval) {
+			return ImportCost{}, fmt.Errorf("wait for the collectors to become idle after the import: %w", ctx.Err())
+		}
+		if after := sumCPUTime(cluster); after-before <= idleCPUTime*time.Duration(len(cluster.Collectors)) {
+			return ImportCost{elapsed, after - startCPUTime}, nil
+		}
+	}
 }
 
 func measureIngest(ctx context.Context, cluster *testbed.Cluster, captureDirectory string) (report IngestReport, err error) {
-	startCPUTime, start := sumCPUTime(cluster), time.Now()
-	if err := cluster.ImportCaptures(ctx, captureDirectory); err != nil {
+	if report.ImportCost, err = measureImport(ctx, cluster, captureDirectory); err != nil {
 		return report, err
 	}
-	report.Elapsed = time.Since(start)
-	wait.Sleep(ctx, indexDelay)
-	err = testbed.WaitUntil(ctx, func(ctx context.Context) error {
-		before := sumCPUTime(cluster)
-		wait.Sleep(ctx, idleInterval)
-		if used := sumCPUTime(cluster) - before; used > idleCPUTime*time.Duration(len(cluster.Collectors)) {
-			return fmt.Errorf("after the import the collectors still use %v of CPU time in %v", used, idleInterval)
-		}
-		return nil
-	})
-	if err != nil {
-		return report, err
-	}
-	report.CollectorCPUTime = sumCPUTime(cluster) - startCPUTime
 	status, err := cluster.Collectors[0].Client.GetStatus(ctx, time.Time{}, time.Time{})
 	if err != nil {
 		return report, err

@@ -7,52 +7,29 @@ import (
 
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/score"
-	"kilntrace/internal/sim/workload"
 )
 
 // Report is the result of a benchmark.
 type Report struct {
 	ModelBuildTime  time.Duration `json:"model_build_ns"`
 	Ingest          IngestReport  `json:"ingest"`
+	PresolvedImport ImportCost    `json:"presolved_import,omitzero"` // into collectors with the default settings
 	Files           []FileReport  `json:"files"`
+	TimelyRootCause score.Ratio   `json:"timely_root_cause"`           // see load.Report
 	CollectorMemory int64         `json:"collector_peak_memory_bytes"` // of the largest collector
 }
 
-// QueryReport describes a cluster's answers to one query file.
-type QueryReport struct {
-	File     string       `json:"file"`
-	Waits    load.Waits   `json:"waits"`
-	Accuracy score.Report `json:"accuracy"`
-
-	queries, answers [][]byte
-}
-
-// FileReport compares a QueryReport with the same queries on restarted collectors and on capture files.
+// FileReport compares a cluster's answers to one query file with those of restarted collectors and of capture files.
 type FileReport struct {
-	QueryReport
-	ColdCount int        `json:"cold_count"`
-	ColdWaits load.Waits `json:"cold_waits"`
-	Offline   Cost       `json:"offline"`
-	Identical bool       `json:"identical"` // in every byte
-}
+	File string `json:"file"`
+	load.KindReport
+	ColdCount          int        `json:"cold_count"`
+	ColdWaits          load.Waits `json:"cold_waits"`                    // with nothing solved
+	PresolvedColdWaits load.Waits `json:"presolved_cold_waits,omitzero"` // with what was solved at ingest on disk
+	Offline            Cost       `json:"offline"`
+	Identical          bool       `json:"identical"` // in every byte
 
-// QueryReports are the reports of a workload's query files.
-type QueryReports []QueryReport
-
-// CountViolations returns the number of violations in the answers.
-func (r QueryReports) CountViolations() (count int) {
-	for _, report := range r {
-		count += report.Accuracy.ViolationCount
-	}
-	return count
-}
-
-func (r QueryReports) String() string {
-	var text strings.Builder
-	for _, report := range r {
-		report.writeSummary(&text)
-	}
-	return text.String()
+	answers [][]byte
 }
 
 // CountViolations counts a file whose answers are not identical everywhere as one more violation.
@@ -69,18 +46,17 @@ func writeRow(text *strings.Builder, name, format string, args ...any) {
 	fmt.Fprintf(text, "%-22s %s\n", name, fmt.Sprintf(format, args...))
 }
 
-func (r *QueryReport) getKind() string {
-	if r.File == workload.WindowQueriesFile {
-		return load.Window
-	}
-	return load.Failure
-}
-
-func (r *QueryReport) writeSummary(text *strings.Builder) {
+func (r *FileReport) writeSummary(text *strings.Builder) {
 	metrics := r.Accuracy.Metrics
-	writeRow(text, r.getKind()+" accuracy", "root-cause %v, exact %v, complete %v, violations %d",
+	writeRow(text, r.Kind+" accuracy", "root-cause %v, exact %v, complete %v, violations %d",
 		metrics[score.RootCause], metrics[score.Exact], metrics[score.Complete], r.Accuracy.ViolationCount)
-	writeRow(text, r.getKind()+" wait", "%v", r.Waits)
+	writeRow(text, r.Kind+" wait", "%v", r.Waits)
+	if r.PresolvedColdWaits != (load.Waits{}) {
+		writeRow(text, r.Kind+" wait, restart", "%v (%d queries)", r.PresolvedColdWaits, r.ColdCount)
+	}
+	writeRow(text, r.Kind+" wait, cold", "%v (%d queries)", r.ColdWaits, r.ColdCount)
+	writeRow(text, r.Kind+" offline", "%.2f s, CPU %.2f s, %d MiB; identical to the cluster's answers: %t",
+		r.Offline.Elapsed.Seconds(), r.Offline.CPUTime.Seconds(), r.Offline.PeakMemory>>20, r.Identical)
 }
 
 // String returns the accuracy for each file, and then the summary.
@@ -92,13 +68,15 @@ func (r *Report) String() string {
 	writeRow(text, "model build", "%.2f s", r.ModelBuildTime.Seconds())
 	writeRow(text, "import", "%d packets in %.2f s", ingest.PacketCount, ingest.Elapsed.Seconds())
 	writeRow(text, "ingest", "%.0f packets/s per collector core", packetCount/ingest.CollectorCPUTime.Seconds())
+	if cost := r.PresolvedImport; cost != (ImportCost{}) {
+		writeRow(text, "presolve", "CPU %.2f s beside %.2f s of ingest; import in %.2f s",
+			(cost.CollectorCPUTime - ingest.CollectorCPUTime).Seconds(), ingest.CollectorCPUTime.Seconds(), cost.Elapsed.Seconds())
+	}
 	writeRow(text, "storage", "%.1f bytes/packet; pcap + zstd %.1f", float64(ingest.StoredBytes)/packetCount, float64(ingest.CompressedBytes)/packetCount)
 	writeRow(text, "collector peak memory", "%d MiB", r.CollectorMemory>>20)
 	for _, file := range r.Files {
 		file.writeSummary(text)
-		writeRow(text, file.getKind()+" wait, cold", "%v (%d queries)", file.ColdWaits, file.ColdCount)
-		writeRow(text, file.getKind()+" offline", "%.2f s, CPU %.2f s, %d MiB; identical to the cluster's answers: %t",
-			file.Offline.Elapsed.Seconds(), file.Offline.CPUTime.Seconds(), file.Offline.PeakMemory>>20, file.Identical)
 	}
+	writeRow(text, "timely root cause", "%v within %v", r.TimelyRootCause, load.TargetWait)
 	return text.String()
 }

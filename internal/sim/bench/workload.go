@@ -3,7 +3,6 @@ package bench
 import (
 	"bytes"
 	"context"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -24,25 +23,9 @@ type Cost struct {
 type subject struct {
 	kilntrace            testbed.Program
 	directory, modelPath string
-	truth                *truth.File
-}
-
-func openSubject(kilntrace testbed.Program, directory, modelPath string) (*subject, error) {
-	file, err := truth.Load(filepath.Join(directory, workload.TruthFile))
-	return &subject{kilntrace, directory, modelPath, file}, err
 }
 
 func (s *subject) locateFile(name string) string { return filepath.Join(s.directory, name) }
-
-// listQueryFiles returns the names of the query files that exist and are not empty.
-func (s *subject) listQueryFiles() (names []string) {
-	for _, name := range []string{workload.QueriesFile, workload.WindowQueriesFile} {
-		if info, err := os.Stat(s.locateFile(name)); err == nil && info.Size() > 0 {
-			names = append(names, name)
-		}
-	}
-	return names
-}
 
 // explainOffline answers a query file from the capture files.
 func (s *subject) explainOffline(ctx context.Context, queryFile string) ([]byte, Cost, error) {
@@ -53,7 +36,11 @@ func (s *subject) explainOffline(ctx context.Context, queryFile string) ([]byte,
 }
 
 func (s *subject) scoreAnswers(queryFile string, answers []byte) (score.Report, error) {
+	file, err := truth.Load(s.locateFile(workload.TruthFile))
+	if err != nil {
+		return score.Report{}, err
+	}
 	var scorer score.Scorer
-	err := scorer.AddAnswers(s.truth, queryFile, bytes.NewReader(answers), "the answers")
+	err = scorer.AddAnswers(file, queryFile, bytes.NewReader(answers), "the answers")
 	return scorer.Report, err
 }

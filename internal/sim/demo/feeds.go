@@ -136,7 +136,8 @@ func (f *liveFeed) findRefusal(ctx context.Context, logs *hostlog.Client) (windo
 }
 
 func (f *liveFeed) runLoad(ctx context.Context, d *demonstration) error {
-	report, err := load.Run(ctx, load.Config{Schedule: d.Load, Site: f.site, Collectors: d.cluster.ListClients(), Directory: d.Directory, Progress: d.Progress})
+	config := load.Config{Collectors: d.cluster.ListClients(), Directory: d.Directory, Progress: d.Progress}
+	report, err := load.RunLive(ctx, load.LiveConfig{Config: config, Schedule: d.Load, Site: f.site})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -17,6 +18,8 @@ const (
 	healthInterval = 100 * time.Millisecond
 	healthTimeout  = 500 * time.Millisecond
 	maxAttempts    = 3
+	// minOutage is the time for which a collector must fail its health checks to count as down.
+	minOutage = 5 * time.Second
 )
 
 // balancer stands for the load balancer in front of a cluster. It sends queries to the ready collectors in
@@ -25,12 +28,15 @@ type balancer struct {
 	collectors []*api.Client
 	unready    []atomic.Bool
 	turn       atomic.Int64
+	// outageStart is the time of the last passed health check of the first collector that went down.
+	outageStart atomic.Pointer[time.Time]
 }
 
 type response struct {
-	answer []byte
-	status trace.Status
-	err    error
+	answer                  []byte
+	status                  trace.Status
+	err                     error
+	collector, attemptCount int
 }
 
 func newBalancer(collectors []*api.Client) *balancer {
@@ -40,14 +46,22 @@ func newBalancer(collectors []*api.Client) *balancer {
 func (b *balancer) startHealthChecks(ctx context.Context, group *sync.WaitGroup) {
 	for index, collector := range b.collectors {
 		group.Go(func() {
-			for wait.Sleep(ctx, healthInterval) {
+			for readyTime := time.Now(); wait.Sleep(ctx, healthInterval); {
 				ctx, cancel := context.WithTimeout(ctx, healthTimeout)
-				b.unready[index].Store(collector.CheckReady(ctx) != nil)
+				err := collector.CheckReady(ctx)
 				cancel()
+				if b.unready[index].Store(err != nil); err == nil {
+					readyTime = time.Now()
+				} else if time.Since(readyTime) >= minOutage {
+					b.outageStart.CompareAndSwap(nil, new(readyTime))
+				}
 			}
 		})
 	}
 }
+
+// getOutageStart returns the zero time if no collector went down.
+func (b *balancer) getOutageStart() time.Time { return *cmp.Or(b.outageStart.Load(), &time.Time{}) }
 
 func (b *balancer) pickCollector() (index int) {
 	for range b.collectors {
@@ -65,11 +79,11 @@ func (b *balancer) sendQuery(ctx context.Context, query []byte) (result response
 	for failureCount < maxAttempts {
 		if attemptCount == failureCount || attemptCount < maxAttempts && b.unready[collector].Load() {
 			collector, attemptCount = b.pickCollector(), attemptCount+1
-			go func(client *api.Client) { results <- postQuery(ctx, client, query) }(b.collectors[collector])
+			go func(collector int) { results <- b.postQuery(ctx, collector, query) }(collector)
 		}
 		select {
 		case result = <-results:
-			if result.err == nil {
+			if result.attemptCount = attemptCount; result.err == nil {
 				return result
 			}
 			failureCount++
@@ -79,12 +93,12 @@ func (b *balancer) sendQuery(ctx context.Context, query []byte) (result response
 	return result
 }
 
-func postQuery(ctx context.Context, client *api.Client, query []byte) response {
-	received, err := client.Send(ctx, http.MethodPost, api.ExplainPath, query)
+func (b *balancer) postQuery(ctx context.Context, collector int, query []byte) response {
+	received, err := b.collectors[collector].Send(ctx, http.MethodPost, api.ExplainPath, query)
 	if err != nil {
-		return response{err: err}
+		return response{err: err, collector: collector}
 	}
 	defer received.Body.Close()
 	answer, err := io.ReadAll(received.Body)
-	return response{answer, trace.Status(received.Header.Get(api.StatusHeader)), err}
+	return response{answer: answer, status: trace.Status(received.Header.Get(api.StatusHeader)), err: err, collector: collector}
 }

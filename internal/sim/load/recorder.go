@@ -6,24 +6,32 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kilntrace/internal/input"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/trace"
 )
 
 // failedStatus is the status of a query that got no answer.
 const failedStatus trace.Status = "failed"
 
+const answersFile = "answers.jsonl"
+
 // Sample is one query and its outcome.
 type Sample struct {
-	Kind  string          `json:"kind"`
-	Query *workload.Query `json:"query"`
-	Due   time.Time       `json:"due"`
+	Kind         string        `json:"kind"`
+	Index        int           `json:"index"` // in its query file, or among the samples of its kind in a live run
+	Query        any           `json:"query"` // a *workload.Query in a live run
+	Due          time.Time     `json:"due"`
+	SendDelay    time.Duration `json:"send_delay_ns"` // from Due to the first request
+	AttemptCount int           `json:"attempt_count"`
+	Collector    int           `json:"collector"` // the index of the one that responded
 	// Wait lasts until the last byte of the answer. Once a Freshness sample is scored, its wait counts from
 	// the last packet of its traces.
 	Wait   time.Duration `json:"wait_ns"`
@@ -32,9 +40,14 @@ type Sample struct {
 	Offset int64 `json:"offset"`
 	Size   int   `json:"size"`
 
-	SelectedCount  int  `json:"selected_count"`
-	RightRootCause bool `json:"right_root_cause"` // of every selected failure, in a complete answer
-	Exact          bool `json:"exact"`
+	SelectedCount      int  `json:"selected_count"`
+	RightRootCause     bool `json:"right_root_cause"` // of every selected failure, in a complete answer
+	Exact              bool `json:"exact"`
+	CrossesBusiestHost bool `json:"crosses_busiest_host"`
+
+	// In a replay: what was added to the times of the truth, and the shifted end of the query's window.
+	timeShift time.Duration
+	windowEnd time.Time
 }
 
 // recorder keeps samples in memory and their answers on disk.
@@ -42,28 +55,31 @@ type recorder struct {
 	directory string
 	answers   *os.File
 
-	mutex   sync.Mutex
-	samples []*Sample
-	size    int64
-	err     error
+	mutex         sync.Mutex
+	samples       []*Sample
+	size          int64
+	err           error // of the first write that failed
+	requestErrors []error
 }
 
 func newRecorder(directory string) (*recorder, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, &input.Error{Err: err}
 	}
-	answers, err := os.Create(filepath.Join(directory, "answers.jsonl"))
+	answers, err := os.Create(filepath.Join(directory, answersFile))
 	return &recorder{directory: directory, answers: answers}, err
 }
 
 // addSample records a failed request like a refusal, so that all that it omits counts as wrong.
 func (r *recorder) addSample(sample *Sample, result response) {
-	if result.err != nil {
-		refusal, _ := json.Marshal(trace.Answer{Status: trace.Refused, Reason: result.err.Error()})
-		result = response{answer: append(refusal, '\n'), status: failedStatus}
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if result.err != nil {
+		refusal, _ := json.Marshal(trace.Answer{Status: trace.Refused, Reason: result.err.Error()})
+		result.answer, result.status = append(refusal, '\n'), failedStatus
+		r.requestErrors = append(r.requestErrors, result.err)
+	}
+	sample.Collector, sample.AttemptCount = result.collector, result.attemptCount
 	sample.Status, sample.Offset, sample.Size = result.status, r.size, len(result.answer)
 	r.samples, r.size = append(r.samples, sample), r.size+int64(sample.Size)
 	if r.err == nil {
@@ -77,12 +93,48 @@ func (r *recorder) listSamples() []*Sample {
 	return r.samples
 }
 
-func (r *recorder) readAnswer(sample *Sample) (*score.Answer, error) {
-	line := make([]byte, sample.Size)
-	if _, err := r.answers.ReadAt(line, sample.Offset); err != nil {
-		return nil, errors.Join(r.err, err)
+// checkAnyAnswered returns the error of the first request if every request failed.
+func (r *recorder) checkAnyAnswered() error {
+	if len(r.samples) > 0 && len(r.requestErrors) == len(r.samples) {
+		return r.requestErrors[0]
 	}
-	return score.ParseAnswer(line)
+	return nil
+}
+
+func (s *Sample) readAnswer(answers *os.File) ([]byte, error) {
+	line := make([]byte, s.Size)
+	_, err := answers.ReadAt(line, s.Offset)
+	return line, err
+}
+
+// ReadEncodedAnswers returns the answers of samples from the output directory of their run.
+func ReadEncodedAnswers(directory string, samples []*Sample) ([][]byte, error) {
+	file, err := os.Open(filepath.Join(directory, answersFile))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lines := make([][]byte, len(samples))
+	for i := 0; err == nil && i < len(samples); i++ {
+		lines[i], err = samples[i].readAnswer(file)
+	}
+	return lines, err
+}
+
+func (r *recorder) readAnswers(samples []*Sample) ([]*score.Answer, error) {
+	answers := make([]*score.Answer, len(samples))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, sample := range samples {
+		group.Go(func() error {
+			line, err := sample.readAnswer(r.answers)
+			if err == nil {
+				answers[i], err = score.ParseAnswer(line)
+			}
+			return err
+		})
+	}
+	return answers, errors.Join(r.err, group.Wait())
 }
 
 func (r *recorder) writeSamples() error {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,26 +11,44 @@ import (
 	"kilntrace/internal/trace"
 )
 
-// targetWait is the wait within which a right root cause counts for Report.TimelyRootCause.
-const targetWait = time.Second
+const (
+	// TargetWait is the wait within which a right root cause counts as timely.
+	TargetWait = time.Second
+	// A query is around an outage if it is due from outageLead before its start to outageTail after it.
+	outageLead = 2 * time.Second
+	outageTail = 30 * time.Second
+)
 
 // Report is the result of a run.
 type Report struct {
-	Traffic Traffic      `json:"traffic"`
-	Kinds   []KindReport `json:"kinds"`
-	// TimelyRootCause counts the Failure queries with the right root cause within targetWait.
+	Traffic     *Traffic     `json:"traffic,omitempty"` // of a live run
+	BusiestHost string       `json:"busiest_host"`
+	OutageStart time.Time    `json:"outage_start,omitzero"` // of the first collector that stayed down
+	Kinds       []KindReport `json:"kinds"`
+	// TimelyRootCause counts the Failure queries with the right root cause within TargetWait.
 	TimelyRootCause score.Ratio `json:"timely_root_cause"`
 	ViolationCount  int         `json:"violation_count"`
+	// MaxSendDelay and ResentCount bound the load generator's own part in the waits.
+	MaxSendDelay time.Duration `json:"max_send_delay_ns"`
+	ResentCount  int           `json:"resent_count"`
 }
 
 // KindReport is the result for one kind of query.
 type KindReport struct {
 	Summary
+	Subsets       []Subset     `json:"subsets"`
 	SelectedCount int          `json:"selected_count"`
 	Accuracy      score.Report `json:"accuracy"`
+	Samples       []*Sample    `json:"-"` // sorted by Index
 }
 
-// Summary describes the samples of one kind.
+// Subset describes the samples of one kind that meet a condition.
+type Subset struct {
+	Condition string `json:"condition"`
+	Summary
+}
+
+// Summary describes samples of one kind.
 type Summary struct {
 	Kind     string               `json:"kind"`
 	Count    int                  `json:"count"`
@@ -53,10 +72,18 @@ func (w Waits) String() string {
 	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms", 1e3*w.Median.Seconds(), 1e3*w.Tail.Seconds(), 1e3*w.Max.Seconds())
 }
 
-func summarizeSamples(samples []*Sample, kind string) Summary {
+func selectSamples(samples []*Sample, isSelected func(*Sample) bool) []*Sample {
+	return slices.DeleteFunc(slices.Clone(samples), func(sample *Sample) bool { return !isSelected(sample) })
+}
+
+func selectKind(samples []*Sample, kind string) []*Sample {
+	return selectSamples(samples, func(sample *Sample) bool { return sample.Kind == kind })
+}
+
+func summarizeSamples(kind string, samples []*Sample) Summary {
 	statuses := map[trace.Status]int{}
 	var waits []time.Duration
-	for _, sample := range selectSamples(samples, kind) {
+	for _, sample := range samples {
 		statuses[sample.Status]++
 		waits = append(waits, sample.Wait)
 	}
@@ -69,25 +96,47 @@ func (s Summary) String() string {
 }
 
 func (r *Report) addKind(kind string, samples []*Sample, accuracy score.Report) {
-	added := KindReport{Summary: summarizeSamples(samples, kind), Accuracy: accuracy}
+	slices.SortFunc(samples, func(a, b *Sample) int { return a.Index - b.Index })
+	added := KindReport{Summary: summarizeSamples(kind, samples), Accuracy: accuracy, Samples: samples}
 	for _, sample := range samples {
 		if added.SelectedCount += sample.SelectedCount; kind == Failure {
-			r.TimelyRootCause.AddTrial(sample.RightRootCause && sample.Wait <= targetWait)
+			r.TimelyRootCause.AddTrial(sample.RightRootCause && sample.Wait <= TargetWait)
 		}
+		if r.MaxSendDelay = max(r.MaxSendDelay, sample.SendDelay); sample.AttemptCount > 1 {
+			r.ResentCount++
+		}
+	}
+	added.addSubset("through the busiest host, "+r.BusiestHost, func(s *Sample) bool { return s.CrossesBusiestHost })
+	if start, end := r.OutageStart.Add(-outageLead), r.OutageStart.Add(outageTail); !r.OutageStart.IsZero() {
+		added.addSubset("before a collector's outage", func(s *Sample) bool { return s.Due.Before(start) })
+		added.addSubset("around its start", func(s *Sample) bool { return !s.Due.Before(start) && s.Due.Before(end) })
+		added.addSubset("afterwards", func(s *Sample) bool { return !s.Due.Before(end) })
 	}
 	r.Kinds = append(r.Kinds, added)
 	r.ViolationCount += accuracy.ViolationCount
 }
 
+func (k *KindReport) addSubset(condition string, isSelected func(*Sample) bool) {
+	if samples := selectSamples(k.Samples, isSelected); len(samples) > 0 {
+		k.Subsets = append(k.Subsets, Subset{condition, summarizeSamples(k.Kind, samples)})
+	}
+}
+
 // String returns the accuracy of each kind, and then the summary.
 func (r *Report) String() string {
 	var accuracy, summary strings.Builder
+	if r.Traffic != nil {
+		fmt.Fprintln(&summary, "offered", r.Traffic)
+	}
 	for _, kind := range r.Kinds {
 		if kind.Count > 0 {
 			fmt.Fprintf(&accuracy, "%s queries, selecting %.1f messages each\n%v\n", kind.Kind, float64(kind.SelectedCount)/float64(kind.Count), &kind.Accuracy)
 			fmt.Fprintln(&summary, kind.Summary)
 		}
+		for _, subset := range kind.Subsets {
+			fmt.Fprintf(&summary, "  %s: %v\n", subset.Condition, subset.Summary)
+		}
 	}
-	return fmt.Sprintf("%voffered %v\n%vviolations: %d\nright root cause within %v: %v\n",
-		&accuracy, r.Traffic, &summary, r.ViolationCount, targetWait, r.TimelyRootCause)
+	fmt.Fprintf(&summary, "load generator: sent at most %.1f ms late, resent %d queries\n", 1e3*r.MaxSendDelay.Seconds(), r.ResentCount)
+	return fmt.Sprintf("%v%vviolations: %d\nright root cause within %v: %v\n", &accuracy, &summary, r.ViolationCount, TargetWait, r.TimelyRootCause)
 }

@@ -2,122 +2,82 @@ package load
 
 import (
 	"bufio"
-	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/score"
-	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/trace"
 )
 
-// failureBatchSize is the number of failure queries whose true traces are joined at once.
-const failureBatchSize = 1000
+// sampleScorer scores answers, and records each outcome in its sample. It is safe for concurrent use.
+type sampleScorer struct {
+	busiestHost string
 
-func selectSamples(samples []*Sample, kind string) []*Sample {
-	return slices.DeleteFunc(slices.Clone(samples), func(sample *Sample) bool { return sample.Kind != kind })
+	mutex   sync.Mutex
+	scorer  score.Scorer            // one for all kinds, since it compares traces across answers
+	reports map[string]score.Report // by kind
 }
 
-func (r *runner) scoreSamples(ctx context.Context, report *Report) error {
+// buildReport calls scoreSamples, which must score every recorded sample.
+func (r *runner) buildReport(busiestHost string, scoreSamples func(*sampleScorer) error) (*Report, error) {
+	fmt.Fprintf(r.Progress, "scoring %d answers\n", len(r.recorder.samples))
 	file, err := os.Create(filepath.Join(r.Directory, "details.txt"))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	details := bufio.NewWriter(file)
-	scorer := &score.Scorer{Details: details} // one for all kinds, since it compares traces across answers
-	for _, kind := range []string{Window, Freshness, Failure} {
-		samples, batchSize := selectSamples(r.recorder.samples, kind), failureBatchSize
-		if kind == Window {
-			batchSize = 1
-		}
-		scorer.Report = score.Report{}
-		for start := 0; start < len(samples); start += batchSize {
-			if err := r.scoreBatch(ctx, scorer, samples[start:min(start+batchSize, len(samples))], start); err != nil {
-				return err
-			}
-		}
-		report.addKind(kind, samples, scorer.Report)
+	scorer := &sampleScorer{busiestHost: busiestHost, scorer: score.Scorer{Details: details}, reports: map[string]score.Report{}}
+	if err := errors.Join(scoreSamples(scorer), details.Flush(), r.recorder.writeSamples()); err != nil {
+		return nil, err
 	}
-	return details.Flush()
+	report := &Report{BusiestHost: busiestHost, OutageStart: r.balancer.getOutageStart()}
+	for _, kind := range kinds {
+		report.addKind(kind, selectKind(r.recorder.samples, kind), scorer.reports[kind])
+	}
+	return report, nil
 }
 
-func (r *runner) scoreBatch(ctx context.Context, scorer *score.Scorer, samples []*Sample, firstIndex int) error {
-	answers, err := r.readAnswers(samples)
-	if err != nil {
-		return err
-	}
-	var queries []*workload.Query
-	var wires []truth.Wire
-	for i, sample := range samples {
-		queries, wires = append(queries, new(*sample.Query)), append(wires, answers[i].ListWires()...)
-	}
-	joined, err := r.logs.JoinTraces(ctx, queries, wires)
-	if err != nil {
-		return err
-	}
-	r.selectSteps(joined.Traces, queries, samples[0].Kind)
-	file := workload.BuildTruth(&scenario.Plan{Options: r.Site.Options, Production: r.Site.System}, joined, queries, nil)
+// scoreAnswers takes, for each sample, its query in file and its answer.
+func (s *sampleScorer) scoreAnswers(file *truth.File, queries []truth.Query, samples []*Sample, answers []*score.Answer) error {
 	oracle, err := score.NewOracle(file)
-	if err == nil && samples[0].Kind == Failure && firstIndex == 0 {
-		err = workload.WriteQueries(r.Directory, file, queries, nil)
-	}
 	if err != nil {
 		return err
 	}
+	traces := map[int]*truth.Trace{}
+	for i := range file.Traces {
+		traces[file.Traces[i].ID] = &file.Traces[i]
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for i, sample := range samples {
-		query := &file.Queries[i]
-		query.File, query.Index = sample.Kind, firstIndex+i
-		sample.recordOutcome(scorer.AddAnswer(oracle, query, answers[i]), query, joined.Traces)
+		s.scorer.Report = s.reports[sample.Kind]
+		outcome := s.scorer.AddAnswer(oracle, &queries[i], answers[i])
+		s.reports[sample.Kind] = s.scorer.Report
+		sample.SelectedCount, sample.Exact = len(queries[i].Selected), outcome.Exact
+		sample.RightRootCause = sample.Status == trace.Complete && outcome.RootCause.Share() == 1
+		s.recordEvidence(sample, queries[i].Selected, traces)
 	}
 	return nil
 }
 
-func (r *runner) readAnswers(samples []*Sample) ([]*score.Answer, error) {
-	answers := make([]*score.Answer, len(samples))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, sample := range samples {
-		group.Go(func() (err error) {
-			answers[i], err = r.recorder.readAnswer(sample)
-			return err
-		})
-	}
-	return answers, group.Wait()
-}
-
-func (r *runner) selectSteps(traces []*simulate.Trace, queries []*workload.Query, kind string) {
-	for _, joined := range traces {
-		for _, step := range joined.Steps {
-			if kind == Window || workload.MayBeFailure(step) {
-				for _, query := range queries {
-					query.AddIfSelected(r.Site.System, step)
-				}
+// recordEvidence sets the fields of sample that depend on the packets of the selected traces.
+func (s *sampleScorer) recordEvidence(sample *Sample, selected []truth.StepRef, traces map[int]*truth.Trace) {
+	var lastPacketTime int64
+	for _, reference := range selected {
+		for _, step := range traces[reference.Trace].Steps {
+			for _, evidence := range step.Evidence {
+				lastPacketTime = max(lastPacketTime, evidence.CaptureTime)
+				sample.CrossesBusiestHost = sample.CrossesBusiestHost || evidence.Host == s.busiestHost
 			}
 		}
 	}
-}
-
-// recordOutcome takes traces by id.
-func (s *Sample) recordOutcome(outcome score.Outcome, query *truth.Query, traces []*simulate.Trace) {
-	s.SelectedCount, s.Exact = len(query.Selected), outcome.Exact
-	s.RightRootCause = s.Status == trace.Complete && outcome.RootCause.Share() == 1
-	if s.Kind != Freshness || len(query.Selected) == 0 {
-		return
+	if sample.Kind == Freshness && lastPacketTime != 0 {
+		sample.Wait = sample.Due.Add(sample.Wait).Sub(time.Unix(0, lastPacketTime).Add(sample.timeShift))
 	}
-	var lastPacketTime int64
-	for _, selected := range query.Selected {
-		for _, step := range traces[selected.Trace].Steps {
-			lastPacketTime = max(lastPacketTime, step.Sightings[simulate.Sender].Last, step.Sightings[simulate.Receiver].Last)
-		}
-	}
-	s.Wait = s.Due.Add(s.Wait).Sub(time.Unix(0, lastPacketTime))
 }

@@ -21,6 +21,7 @@ type Traffic struct {
 	HiddenShare float64       `json:"hidden_share"`
 	TapLoss     float64       `json:"tap_loss"`
 	Skew        time.Duration `json:"skew_ns"` // between the earliest and the latest tap clock
+	BusiestHost string        `json:"-"`       // by packets
 }
 
 func (t Traffic) String() string {
@@ -78,6 +79,7 @@ func (m *meter) measureTraffic(ctx context.Context) (Traffic, error) {
 	}
 	var messages, hidden, packets, drops float64
 	var offsets []int64
+	busiest := 0
 	for host, final := range readings {
 		initial := m.initial[host]
 		seconds := final.time.Sub(initial.time).Seconds()
@@ -85,6 +87,9 @@ func (m *meter) measureTraffic(ctx context.Context) (Traffic, error) {
 		hidden += float64(final.HiddenMessages-initial.HiddenMessages) / seconds
 		packets += float64(final.TapPackets-initial.TapPackets) / seconds
 		drops += float64(final.TapDrops-initial.TapDrops) / seconds
+		if final.TapPackets > readings[busiest].TapPackets {
+			busiest = host
+		}
 		if m.system.Hosts[host].Captured {
 			offsets = append(offsets, final.RawTime-final.time.UnixNano())
 		}
@@ -92,5 +97,6 @@ func (m *meter) measureTraffic(ctx context.Context) (Traffic, error) {
 	return Traffic{
 		HostCount: len(offsets), MessageRate: messages, PacketRate: packets - drops, HiddenShare: hidden / max(messages, 1),
 		TapLoss: drops / max(packets, 1), Skew: time.Duration(slices.Max(offsets) - slices.Min(offsets)),
+		BusiestHost: m.system.Hosts[busiest].Name,
 	}, nil
 }

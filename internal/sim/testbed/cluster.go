@@ -133,10 +133,11 @@ func (c *Cluster) ListClients() (clients []*api.Client) {
 	return clients
 }
 
-// RestartAll kills and restarts every collector, and waits until all are ready.
-func (c *Cluster) RestartAll(ctx context.Context) (err error) {
+// RestartCold kills every collector, evicts its files from the page cache, restarts it, and waits until all are ready.
+func (c *Cluster) RestartCold(ctx context.Context) (err error) {
 	for _, collector := range c.Collectors {
-		err = cmp.Or(err, collector.Restart())
+		collector.Kill()
+		err = cmp.Or(err, evictPageCache(collector.DataDirectory), collector.Restart())
 	}
 	for i := 0; err == nil && i < len(c.Collectors); i++ {
 		err = c.Collectors[i].WaitReady(ctx)

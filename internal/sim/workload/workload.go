@@ -35,6 +35,9 @@ const warmup = 600 * time.Millisecond
 // captureStart is the true time at which every workload's captures start.
 var captureStart = time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC).UnixNano()
 
+// ComputeTimeShift returns what a replay that starts at start adds to the times of a workload.
+func ComputeTimeShift(start time.Time) time.Duration { return start.Sub(time.Unix(0, captureStart)) }
+
 // Summary describes a written workload.
 type Summary struct {
 	simulate.Properties

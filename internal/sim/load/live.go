@@ -1,0 +1,203 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/hostlog"
+	"kilntrace/internal/sim/live"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/wait"
+)
+
+const (
+	windowMessageCount = 2000
+	// failureBatchSize is the number of failure queries whose true traces are joined at once.
+	failureBatchSize = 1000
+	// joinConcurrency is the number of batches that are joined at once.
+	joinConcurrency = 6
+)
+
+// Schedule says which queries a live run sends.
+type Schedule struct {
+	Duration time.Duration
+	Rate     float64 // Failure queries per second, at the times of a Poisson process
+	// The times between queries of the other kinds; 0 disables the kind.
+	WindowInterval, FreshnessInterval time.Duration
+}
+
+// DefaultSchedule is the query load of a full site.
+var DefaultSchedule = Schedule{Duration: time.Minute, Rate: 20, WindowInterval: 30 * time.Second, FreshnessInterval: time.Second}
+
+// LiveConfig configures RunLive.
+type LiveConfig struct {
+	Config
+	Schedule
+	Site *live.Site
+}
+
+type liveRunner struct {
+	*runner
+	Schedule
+	site     *live.Site
+	logs     *hostlog.Client
+	failures *failurePool
+}
+
+// RunLive queries a cluster that ingests a live application. The hosts must serve their logs until it
+// returns. The directory also receives the truth of the first failure queries.
+func RunLive(ctx context.Context, config LiveConfig) (*Report, error) {
+	if !(config.Rate >= MinRate && config.Rate <= MaxRate) || config.Duration <= 0 || min(config.WindowInterval, config.FreshnessInterval) < 0 {
+		return nil, input.Errorf("%+v: expected a positive duration, a rate of %g to %d and no negative interval", config.Schedule, MinRate, MaxRate)
+	}
+	base, err := newRunner(config.Config)
+	if err != nil {
+		return nil, err
+	}
+	defer base.recorder.answers.Close()
+	r := &liveRunner{runner: base, Schedule: config.Schedule, site: config.Site, logs: hostlog.NewClient(config.Site.System, config.Site.LogPort)}
+	defer r.logs.Close()
+	traffic, err := r.sendQueries(ctx)
+	// The waits are saved first, since scoring fails if a host is lost.
+	if err := errors.Join(err, r.recorder.writeSamples()); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(r.Progress, "offered %v\n", traffic)
+	report, err := r.buildReport(traffic.BusiestHost, func(scorer *sampleScorer) error { return r.scoreSamples(ctx, scorer) })
+	if err == nil {
+		report.Traffic = &traffic
+	}
+	return report, err
+}
+
+func (r *liveRunner) sendQueries(ctx context.Context) (Traffic, error) {
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	meter, err := startMeter(ctx, r.logs, r.site.System)
+	if err != nil {
+		return Traffic{}, err
+	}
+	defer r.startMonitoring(ctx)()
+	firstTime := time.Now()
+	r.failures = newFailurePool(firstTime.UnixNano())
+	r.failures.startPolling(ctx, &pollers, r.logs, r.site.System)
+	wait.Sleep(ctx, minAge+time.Second)
+	traffic, err := meter.measureTraffic(ctx)
+	if err != nil {
+		return Traffic{}, err
+	}
+	fmt.Fprintf(r.Progress, "offered %v\n", traffic)
+	start, random := time.Now(), rand.New(rand.NewPCG(r.site.Options.Seed, 0))
+	end := start.Add(r.Duration)
+	r.startArrivals(ctx, sampleArrivals(start, r.Rate, forkRandom(random)), end, forkRandom(random), r.askFailure)
+	r.startArrivals(ctx, generateTicks(start, r.FreshnessInterval), end, forkRandom(random), r.probeFreshness)
+	r.startArrivals(ctx, generateTicks(start, r.WindowInterval), end, forkRandom(random), func(ctx context.Context, due time.Time, random *rand.Rand) {
+		start := firstTime.UnixNano() + random.Int64N(int64(due.Sub(firstTime)-minAge))
+		r.askQuery(ctx, &Sample{Kind: Window, Query: workload.NewQuery(timeline.Range{Start: start, End: start + traffic.computeWindowLength()}), Due: due})
+	})
+	r.queries.Wait()
+	return meter.measureTraffic(ctx)
+}
+
+func forkRandom(parent *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(parent.Uint64(), 0)) }
+
+// startArrivals calls ask at each of arrivals up to end, without waiting for earlier calls to return.
+func (r *liveRunner) startArrivals(ctx context.Context, arrivals iter.Seq[time.Time], end time.Time, random *rand.Rand, ask func(context.Context, time.Time, *rand.Rand)) {
+	r.queries.Go(func() {
+		for due := range arrivals {
+			if due.After(end) || !wait.Sleep(ctx, time.Until(due)) {
+				return
+			}
+			ownRandom := forkRandom(random)
+			r.queries.Go(func() { ask(ctx, due, ownRandom) })
+		}
+	})
+}
+
+func (r *liveRunner) askFailure(ctx context.Context, due time.Time, random *rand.Rand) {
+	if failure := r.failures.takeFailure(due.Add(-minAge).UnixNano(), random); failure != nil {
+		r.askQuery(ctx, &Sample{Kind: Failure, Query: workload.SampleFailureQuery(r.site.System, failure, random), Due: due})
+	}
+}
+
+func (r *liveRunner) probeFreshness(ctx context.Context, _ time.Time, random *rand.Rand) {
+	select {
+	case failure := <-r.failures.newest:
+		r.askQuery(ctx, &Sample{Kind: Freshness, Query: workload.SampleFailureQuery(r.site.System, failure, random), Due: time.Now()})
+	case <-time.After(r.FreshnessInterval):
+	case <-ctx.Done():
+	}
+}
+
+func (r *liveRunner) scoreSamples(ctx context.Context, scorer *sampleScorer) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(joinConcurrency)
+	for _, kind := range kinds {
+		samples, batchSize := selectKind(r.recorder.samples, kind), failureBatchSize
+		if kind == Window {
+			batchSize = 1
+		}
+		for index, sample := range samples {
+			sample.Index = index
+		}
+		for batch := range slices.Chunk(samples, batchSize) {
+			group.Go(func() error { return r.scoreBatch(ctx, scorer, batch) })
+		}
+	}
+	return group.Wait()
+}
+
+// scoreBatch joins the true traces of samples, which have one kind, from the hosts' logs.
+func (r *liveRunner) scoreBatch(ctx context.Context, scorer *sampleScorer, samples []*Sample) error {
+	answers, err := r.recorder.readAnswers(samples)
+	if err != nil {
+		return err
+	}
+	var queries []*workload.Query
+	var wires []truth.Wire
+	for i, sample := range samples {
+		queries, wires = append(queries, new(*sample.Query.(*workload.Query))), append(wires, answers[i].ListWires()...)
+	}
+	joined, err := r.logs.JoinTraces(ctx, queries, wires)
+	if err != nil {
+		return err
+	}
+	r.selectSteps(joined.Traces, queries, samples[0].Kind)
+	file := workload.BuildTruth(&scenario.Plan{Options: r.site.Options, Production: r.site.System}, joined, queries, nil)
+	if samples[0].Kind == Failure && samples[0].Index == 0 {
+		if err := workload.WriteQueries(r.Directory, file, queries, nil); err != nil {
+			return err
+		}
+	}
+	for i, sample := range samples {
+		file.Queries[i].File, file.Queries[i].Index = sample.Kind, sample.Index
+	}
+	return scorer.scoreAnswers(file, file.Queries, samples, answers)
+}
+
+func (r *liveRunner) selectSteps(traces []*simulate.Trace, queries []*workload.Query, kind string) {
+	for _, joined := range traces {
+		for _, step := range joined.Steps {
+			if kind == Window || workload.MayBeFailure(step) {
+				for _, query := range queries {
+					query.AddIfSelected(r.site.System, step)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"kilntrace/internal/input"
+	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/wait"
+)
+
+// WorkloadConfig configures RunWorkload.
+type WorkloadConfig struct {
+	Config
+	Workload string // a directory with query files and their truth
+	// Rate is the number of Failure queries per second, at the times of a Poisson process. With 0, each
+	// query is sent when the previous one is answered.
+	Rate       float64
+	QueryLimit int // of Failure queries; 0 is unlimited
+	// ReplayStart, unless zero, is the start time of the replay that feeds or fed the cluster.
+	ReplayStart time.Time
+}
+
+// RunWorkload sends each query of a simulated workload at most once.
+func RunWorkload(ctx context.Context, config WorkloadConfig) (*Report, error) {
+	if config.Rate != 0 && !(config.Rate >= MinRate && config.Rate <= MaxRate) || config.QueryLimit < 0 {
+		return nil, input.Errorf("query rate %g, query limit %d: expected a rate of 0 or %g to %d, and no negative limit", config.Rate, config.QueryLimit, MinRate, MaxRate)
+	}
+	plan, err := planQueries(config, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	r, err := newRunner(config.Config)
+	if err != nil {
+		return nil, err
+	}
+	defer r.recorder.answers.Close()
+	r.sendPlan(ctx, plan)
+	if err := errors.Join(ctx.Err(), r.recorder.checkAnyAnswered()); err != nil {
+		return nil, err
+	}
+	// The truth is loaded only now, because collecting its garbage would delay queries.
+	file, err := truth.Load(filepath.Join(config.Workload, workload.TruthFile))
+	if err != nil {
+		return nil, err
+	}
+	return r.buildReport(findBusiestHost(file), func(scorer *sampleScorer) error { return r.scoreWorkload(scorer, file) })
+}
+
+func (r *runner) sendPlan(ctx context.Context, plan queryPlan) {
+	defer r.startMonitoring(ctx)()
+	for _, sample := range plan.scheduled {
+		r.queries.Go(func() {
+			if wait.Sleep(ctx, time.Until(sample.Due)) {
+				r.askQuery(ctx, sample)
+			}
+		})
+	}
+	r.queries.Wait()
+	for _, sample := range plan.sequential {
+		sample.Due = time.Now()
+		r.askQuery(ctx, sample)
+	}
+}
+
+func (r *runner) scoreWorkload(scorer *sampleScorer, file *truth.File) error {
+	type line struct {
+		file  string
+		index int
+	}
+	trueQueries := map[line]truth.Query{}
+	for _, query := range file.Queries {
+		trueQueries[line{query.File, query.Index}] = query
+	}
+	var queries []truth.Query
+	for _, sample := range r.recorder.samples {
+		query, found := trueQueries[line{GetQueryFile(sample.Kind), sample.Index}]
+		if !found {
+			return input.Errorf("%s lacks query %d of %s", workload.TruthFile, sample.Index, GetQueryFile(sample.Kind))
+		}
+		queries = append(queries, query)
+	}
+	answers, err := r.recorder.readAnswers(r.recorder.samples)
+	if err != nil {
+		return err
+	}
+	return scorer.scoreAnswers(file, queries, r.recorder.samples, answers)
+}
+
+// findBusiestHost returns the captured host with the most observed messages, of those in the traces of file.
+func findBusiestHost(file *truth.File) (busiest string) {
+	parseAddress := func(endpoint string) netip.Addr {
+		parsed, _ := netip.ParseAddrPort(endpoint) // the scorer reports a malformed endpoint as a mismatch
+		return parsed.Addr()
+	}
+	messageCounts, maxCount := map[netip.Addr]int{}, 0
+	for _, flow := range file.Flows {
+		messageCounts[parseAddress(flow.Source)] += len(flow.Sequences)
+		messageCounts[parseAddress(flow.Destination)] += len(flow.Sequences)
+	}
+	for _, trace := range file.Traces {
+		for _, step := range trace.Steps {
+			if step.Wire == nil || len(step.Evidence) == 0 || step.Evidence[0].Direction != truth.DirectionSend {
+				continue
+			}
+			if count := messageCounts[parseAddress(step.Wire.Source)]; count > maxCount {
+				busiest, maxCount = step.Evidence[0].Host, count
+			}
+		}
+	}
+	return busiest
+}
