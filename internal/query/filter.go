@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
+	"kilntrace/internal/runcache"
 	"kilntrace/internal/trace"
 	"kilntrace/internal/wire"
 )
@@ -103,6 +104,15 @@ func (f *Filter) canMatchContent(message *wire.Message) bool {
 		present, equal := conditions.compare(message)
 		return !equal && (present || message.Kind != wire.KindReply)
 	})
+}
+
+// getCondition returns the part of f that the run cache can test.
+func (f *Filter) getCondition() runcache.Condition {
+	condition := runcache.Condition{Failures: f.failures}
+	if f.messageType != wire.UnknownType {
+		condition.Type = &f.messageType
+	}
+	return condition
 }
 
 // acceptsAll reports whether every message matches.

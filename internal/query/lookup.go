@@ -14,9 +14,9 @@ var errNotCached = errors.New("the run cache lacks a tile or an event")
 
 // eventReader serves the events of one host to a search.
 type eventReader interface {
-	// readEvents returns, in time order, the events of tile in span. If id is not nil, it may omit those with
-	// another one. optional is as in infer.Observations.
-	readEvents(tile timeline.Tile, span timeline.Range, id *wire.ID, optional bool) ([]wire.Event, error)
+	// readEvents returns, in time order, the events of tile in span. It may omit those that do not satisfy
+	// condition. optional is as in infer.Observations.
+	readEvents(tile timeline.Tile, span timeline.Range, condition runcache.Condition, optional bool) ([]wire.Event, error)
 	// isUnanswered reports whether the captures prove that call, a result of readEvents, has no reply.
 	isUnanswered(call *wire.Event) (bool, error)
 }
@@ -36,12 +36,12 @@ func (r *hostReader) newCachedReader(tile timeline.Tile) *cachedReader {
 	return &cachedReader{r, map[wire.Ref]runcache.Entry{}}
 }
 
-func (r *cachedReader) readEvents(tile timeline.Tile, span timeline.Range, id *wire.ID, _ bool) ([]wire.Event, error) {
+func (r *cachedReader) readEvents(tile timeline.Tile, span timeline.Range, condition runcache.Condition, _ bool) ([]wire.Event, error) {
 	cached := r.engine.resources.Runs.FindTile(r.ctx, r.engine.getRunKey(r.host, tile), r.Snapshot.generation)
 	if cached == nil {
 		return nil, errNotCached
 	}
-	entries, err := cached.ListEntries(span, id)
+	entries, err := cached.ListEntries(span, condition)
 	events := make([]wire.Event, len(entries))
 	for index, entry := range entries {
 		events[index], r.entries[entry.Event().Ref()] = *entry.Event(), entry

@@ -18,7 +18,7 @@ const (
 	// MaxSelected limits the messages that one query selects, counted once for each tap.
 	MaxSelected = 200_000
 	// maxConcurrentScans limits the SelectRequests of one query that are in progress.
-	maxConcurrentScans = 256
+	maxConcurrentScans = 2048
 )
 
 // Plan is a valid query with the hosts and the window that it must scan.

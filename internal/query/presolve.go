@@ -46,6 +46,16 @@ func (e *Engine) IsPresolved(host deployment.HostIndex, tile timeline.Tile, cove
 	return e.resources.Runs != nil && e.resources.Runs.HasTile(e.getRunKey(host, tile), coverageGeneration)
 }
 
+// IsPresolvedAt reports whether the run cache holds the given time for any host.
+func (e *Engine) IsPresolvedAt(at int64, coverageGeneration uint64) bool {
+	for host := range deployment.HostIndex(len(e.model.Deployment.Hosts)) {
+		if e.IsPresolved(host, timeline.TileAt(at), coverageGeneration) {
+			return true
+		}
+	}
+	return false
+}
+
 func (e *Engine) getRunKey(host deployment.HostIndex, tile timeline.Tile) runcache.Key {
 	return runcache.Key{ModelVersion: e.version, Host: host, Tile: tile}
 }

@@ -2,14 +2,13 @@ package query
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer"
 	"kilntrace/internal/observe"
+	"kilntrace/internal/runcache"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -64,7 +63,7 @@ func (r *hostReader) ReadObservation(tile timeline.Tile, optional bool) (*wire.O
 	return observation, nil
 }
 
-func (r *hostReader) readEvents(tile timeline.Tile, span timeline.Range, _ *wire.ID, optional bool) ([]wire.Event, error) {
+func (r *hostReader) readEvents(tile timeline.Tile, span timeline.Range, _ runcache.Condition, optional bool) ([]wire.Event, error) {
 	observation, err := r.ReadObservation(tile, optional)
 	if err != nil {
 		return nil, err
@@ -153,34 +152,4 @@ func (r *hostReader) loadObservation(tile timeline.Tile) (*wire.Observation, err
 		}
 	}
 	return r.engine.observer.ReadObservation(r.store, r.host, tile)
-}
-
-func (s store) solveTile(host deployment.HostIndex, tile timeline.Tile) (*solvedTile, error) {
-	parallelism := 1 // the caller of a Presolver bounds its cores
-	if s.readiness == nil {
-		release, err := s.acquireSolveSlot(host, tile)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
-		parallelism = runtime.GOMAXPROCS(0)
-	}
-	reader := &hostReader{store: s, host: host}
-	solution, err := s.engine.solver.SolveTile(host, tile, reader, parallelism)
-	if err != nil {
-		return nil, err
-	}
-	observation, err := s.engine.observer.ReadObservation(s, host, tile)
-	return &solvedTile{solution, observation, timeline.NormalizeMissing(reader.missing), timeline.NormalizeMissing(reader.optionalMissing)}, err
-}
-
-// acquireSolveSlot first decodes the tiles that the solver always reads, so that no slot is held while
-// waiting for them.
-func (s store) acquireSolveSlot(host deployment.HostIndex, tile timeline.Tile) (release func(), err error) {
-	resources, visible := s.engine.resources, infer.ListVisibleTiles(tile)
-	resources.lastSolveTime.Store(new(time.Now()))
-	if err := s.engine.observer.PrefetchObservations(s, host, visible[0], visible[len(visible)-1]); err != nil {
-		return nil, err
-	}
-	return func() { resources.solveSlots.Release(1) }, resources.solveSlots.Acquire(s.ctx, 1)
 }

@@ -8,6 +8,7 @@ import (
 
 	"kilntrace/internal/infer"
 	"kilntrace/internal/panics"
+	"kilntrace/internal/runcache"
 	"kilntrace/internal/stitch"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
@@ -113,7 +114,7 @@ func findEvent(reader eventReader, probe stitch.Probe, optional bool) (*wire.Eve
 	var nearest *wire.Event
 	tile := timeline.TileAt(probe.Time)
 	for first, last := tile, tile; ; optional = true {
-		events, err := reader.readEvents(tile, timeline.Range{Start: probe.Time - probe.Radius, End: probe.Time + probe.Radius + 1}, &probe.ID, optional)
+		events, err := reader.readEvents(tile, timeline.Range{Start: probe.Time - probe.Radius, End: probe.Time + probe.Radius + 1}, runcache.Condition{ID: &probe.ID}, optional)
 		if err != nil {
 			return nil, err
 		}

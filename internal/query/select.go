@@ -88,7 +88,7 @@ func (r *hostReader) screenTile(request SelectRequest, tile timeline.Tile) (poss
 }
 
 func selectEvents(reader eventReader, request SelectRequest, tile timeline.Tile) (probes []stitch.Probe, err error) {
-	events, err := reader.readEvents(tile, request.Range, nil, false)
+	events, err := reader.readEvents(tile, request.Range, request.Plan.filter.getCondition(), false)
 	if err != nil {
 		return nil, err
 	}

@@ -50,10 +50,13 @@ func TestListEntries(t *testing.T) {
 	c, _ := createCache(t, 1<<20)
 	addTile(t, c, 7, Validity{})
 	tile, events, random := c.FindTile(t.Context(), Key{Tile: 7}, 0), newEvents(7), rand.New(rand.NewPCG(2, 2))
+	if entries, err := tile.ListEntries(timeline.Range{End: 1 << 60}, Condition{Failures: true}); err != nil || len(entries) != eventCount*3/4 {
+		t.Errorf("%d entries may be failures (error %v), expected the unanswered and the unresolved ones", len(entries), err)
+	}
 	for range 100 {
 		first := random.IntN(eventCount)
 		last := first + random.IntN(eventCount-first)
-		entries, err := tile.ListEntries(timeline.Range{Start: events[first].Time, End: events[last].Time}, nil)
+		entries, err := tile.ListEntries(timeline.Range{Start: events[first].Time, End: events[last].Time}, Condition{})
 		if err != nil || len(entries) != last-first {
 			t.Fatalf("events %d to %d: %d entries, error %v", first, last, len(entries), err)
 		}
@@ -62,7 +65,7 @@ func TestListEntries(t *testing.T) {
 				t.Fatalf("event %d has the entry %+v", index, entry)
 			}
 		}
-		if entries, err = tile.ListEntries(timeline.Range{End: 1 << 60}, &events[last].ID); err != nil || len(entries) != 1 || entries[0].Event().Ref() != events[last].Ref() {
+		if entries, err = tile.ListEntries(timeline.Range{End: 1 << 60}, Condition{ID: &events[last].ID}); err != nil || len(entries) != 1 || entries[0].Event().Ref() != events[last].Ref() {
 			t.Fatalf("the ID of event %d yields %+v, error %v", last, entries, err)
 		}
 	}

@@ -14,10 +14,10 @@ import (
 // An encoded tile is the event count, one column after another with a value for each event in time order,
 // and the encoded runs. The count and the values are little-endian and take valueSize bytes.
 const (
-	timeColumn     = iota // nanoseconds since the start of the tile, without the low timeShift bits
-	sequenceColumn        // the low byte of wire.ID.Sequence, which spares a search most of the runs
-	runColumn             // the offset of the event's run
-	stepColumn            // the event's index in its run, followed by the flags
+	timeColumn = iota // nanoseconds since the start of the tile, without the low timeShift bits
+	keyColumn         // 16 bits of the type, followed by hashID
+	runColumn         // the offset of the event's run
+	stepColumn        // the event's index in its run, followed by the flags
 	columnCount
 
 	valueSize = 4
@@ -28,6 +28,7 @@ const (
 const (
 	resolvedFlag = 1 << iota
 	unansweredFlag
+	failureFlag
 	flagCount = iota
 )
 
@@ -73,33 +74,61 @@ func (t *Tile) setValue(column, index, value int) {
 
 func (t *Tile) truncateTime(time int64) int { return int((time - t.span.Start) >> timeShift) }
 
-// ListEntries returns the entries in span, in time order. If id is not nil, it returns only those with id.
-func (t *Tile) ListEntries(span timeline.Range, id *wire.ID) (entries []Entry, err error) {
+// hashID returns 16 bits of id.
+func hashID(id *wire.ID) int {
+	return int((id.Sequence + uint64(id.Flow.Source.Port())<<32) * 0x9e3779b97f4a7c15 >> 48)
+}
+
+// Condition selects events without decoding them. The zero value selects all.
+type Condition struct {
+	ID   *wire.ID
+	Type *wire.TypeIndex
+	// Failures selects failure messages, and the calls that are or may be unanswered.
+	Failures bool
+}
+
+// canMatch reports whether the event at index can satisfy the Type and Failures of condition.
+func (t *Tile) canMatch(index int, condition Condition) bool {
+	if condition.Type != nil && t.getValue(keyColumn, index)>>16 != int(uint16(*condition.Type)) {
+		return false
+	}
+	return !condition.Failures || t.getValue(stepColumn, index)&(resolvedFlag|unansweredFlag|failureFlag) != resolvedFlag
+}
+
+// ListEntries returns, in time order, the entries in span that satisfy condition, and rarely others in span.
+// Entries of one run share it.
+func (t *Tile) ListEntries(span timeline.Range, condition Condition) (entries []Entry, err error) {
 	if span = span.Intersect(t.span); span.IsEmpty() {
 		return nil, nil
 	}
-	first, last := t.truncateTime(span.Start), t.truncateTime(span.End)
-	index := sort.Search(t.count, func(index int) bool { return t.getValue(timeColumn, index) >= first })
-	for ; index < t.count && t.getValue(timeColumn, index) <= last; index++ {
-		if id != nil && t.getValue(sequenceColumn, index) != int(uint8(id.Sequence)) {
+	var hash, hashMask int
+	if condition.ID != nil {
+		hash, hashMask = hashID(condition.ID), 0xffff
+	}
+	matches := map[int]stitch.Match{} // by offset
+	for index, end := t.findFirst(t.truncateTime(span.Start)), t.findFirst(t.truncateTime(span.End)+1); index < end; index++ {
+		if t.getValue(keyColumn, index)&hashMask != hash || !t.canMatch(index, condition) {
 			continue
 		}
-		entry, err := t.decodeEntry(index)
-		if err != nil {
-			return nil, err
+		offset, step := t.getValue(runColumn, index), t.getValue(stepColumn, index)
+		match, found := matches[offset]
+		if !found {
+			if match, err = decodeMatch(t.data[offset+valueSize:][:binary.LittleEndian.Uint32(t.data[offset:])]); err != nil {
+				return nil, err
+			}
+			matches[offset] = match
 		}
-		if event := entry.Event(); span.Contains(event.Time) && (id == nil || event.ID == *id) {
+		match.Step = step >> flagCount
+		if entry := (Entry{match, step&resolvedFlag != 0, step&unansweredFlag != 0}); span.Contains(entry.Event().Time) {
 			entries = append(entries, entry)
 		}
 	}
 	return entries, nil
 }
 
-func (t *Tile) decodeEntry(index int) (Entry, error) {
-	run, step := t.data[t.getValue(runColumn, index):], t.getValue(stepColumn, index)
-	match, err := decodeMatch(run[valueSize:][:binary.LittleEndian.Uint32(run)])
-	match.Step = step >> flagCount
-	return Entry{match, step&resolvedFlag != 0, step&unansweredFlag != 0}, err
+// findFirst returns the index of the first event whose value in timeColumn is at least time.
+func (t *Tile) findFirst(time int) int {
+	return sort.Search(t.count, func(index int) bool { return t.getValue(timeColumn, index) >= time })
 }
 
 // Builder collects the entries of a Tile.
@@ -121,7 +150,7 @@ func NewBuilder(tile timeline.Tile, events []wire.Event) *Builder {
 	b := &Builder{parseTile(tile, data), events}
 	for index := range events {
 		b.tile.setValue(timeColumn, index, b.tile.truncateTime(events[index].Time))
-		b.tile.setValue(sequenceColumn, index, int(uint8(events[index].ID.Sequence)))
+		b.tile.setValue(keyColumn, index, int(events[index].Type)<<16|hashID(&events[index].ID))
 	}
 	return b
 }
@@ -139,6 +168,9 @@ func (b *Builder) ResolveEvent(index int, run RunOffset, step int, isUnanswered 
 	value := step<<flagCount | resolvedFlag
 	if isUnanswered {
 		value |= unansweredFlag
+	}
+	if b.events[index].Failure {
+		value |= failureFlag
 	}
 	b.tile.setValue(runColumn, index, int(run))
 	b.tile.setValue(stepColumn, index, value)
