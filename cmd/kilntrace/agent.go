@@ -164,5 +164,7 @@ func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) 
 		return err
 	}
 	defer tap.Close()
-	return agent.Capture(ctx, agent.CaptureConfig{Config: config, Tap: tap, Filter: f.tap.Filter, Spool: segments, FlushTimeout: f.flushTimeout})
+	return agent.Capture(ctx, agent.CaptureConfig{
+		Config: config, Tap: tap, Filter: f.tap.Filter, Spool: segments, Archive: directory.OpenArchive(spoolSize), FlushTimeout: f.flushTimeout,
+	})
 }

@@ -17,11 +17,13 @@ import (
 	"kilntrace/internal/api"
 	"kilntrace/internal/input"
 	"kilntrace/internal/segment"
+	"kilntrace/internal/timeline"
 )
 
 // Uploader is the part of api.Uploader that an agent uses.
 type Uploader interface {
 	Upload(ctx context.Context, epoch api.Epoch, segments [][]byte, report api.AgentReport) ([]api.Outcome, error)
+	GetClusterTime() timeline.Range
 }
 
 // Config is what Capture and Import have in common.

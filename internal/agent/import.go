@@ -35,6 +35,7 @@ type ImportConfig struct {
 type importer struct {
 	ImportConfig
 	recording *capture.Recording
+	epoch     api.Epoch
 	sender    *sender
 	workers   *errgroup.Group
 	startTime time.Time
@@ -68,7 +69,7 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	workers.SetLimit(1 + importWorkerCount)
 	i := &importer{
 		ImportConfig: config, recording: recording, workers: workers, startTime: time.Now(),
-		sender: newSender(config.Config, epoch, newMetrics(config.Metrics)),
+		epoch: epoch, sender: newSender(config.Config, newMetrics(config.Metrics)),
 	}
 	workers.Go(func() error { return i.readRecording(ctx) })
 	if err := workers.Wait(); err != nil {
@@ -84,7 +85,7 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 }
 
 func (i *importer) readRecording(ctx context.Context) error {
-	remaining := i.sender.epoch.Range()
+	remaining := i.epoch.Range()
 	for busy := range i.recording.SplitBusyRanges(remaining) {
 		i.addIdleRange(ctx, timeline.Range{Start: remaining.Start, End: busy.Start})
 		window, err := i.recording.ReadWindow(ctx, i.Host, busy)
@@ -122,7 +123,7 @@ func (i *importer) addDraft(ctx context.Context, next draft) {
 	if next.Range.IsEmpty() {
 		return
 	}
-	epoch := i.sender.epoch
+	epoch := i.epoch
 	next.Host, next.Epoch, next.Sequence, next.Final = epoch.Host, epoch.ID, i.nextSequence, next.Range.End == epoch.End
 	i.nextSequence++
 	i.batch, i.batchSize = append(i.batch, next), i.batchSize+measurePackets(next.packets)
@@ -160,7 +161,7 @@ func (i *importer) storeBatch(ctx context.Context, batch []draft) (err error) {
 
 // attemptUpload returns the segments to resend, or an error that ends the import.
 func (i *importer) attemptUpload(ctx context.Context, segments [][]byte) (pending [][]byte, err error) {
-	outcomes, err := i.sender.sendSegments(ctx, segments, api.AgentReport{Backlog: true})
+	outcomes, err := i.sender.sendSegments(ctx, i.epoch, segments, api.AgentReport{Backlog: true})
 	if api.IsPermanent(err) {
 		return nil, err
 	}

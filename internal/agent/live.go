@@ -3,11 +3,11 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"kilntrace/internal/agent/spool"
 	"kilntrace/internal/api"
@@ -28,20 +28,25 @@ const (
 // CaptureConfig configures Capture.
 type CaptureConfig struct {
 	Config
-	Tap    capture.Tap
-	Filter capture.Filter // the one that Tap was opened with
-	Spool  *spool.Spool
+	Tap     capture.Tap
+	Filter  capture.Filter // the one that Tap was opened with
+	Spool   *spool.Spool
+	Archive *spool.Archive
 	// FlushTimeout is how long to continue uploading at shutdown. The rest stays in the spool.
 	FlushTimeout time.Duration
+
+	readClock func() clockReading // nil: the host's clock
 }
 
 type liveAgent struct {
 	CaptureConfig
-	startTime time.Time
 	metrics   *metrics
 	sender    *sender
 	spooled   chan struct{} // signals a new segment in the spool
 	dropCount atomic.Uint64
+	clockLead atomic.Int64
+
+	clockWarning, archiveWarning rate.Sometimes
 }
 
 // Capture captures and uploads until ctx is done or an error that retrying cannot fix occurs.
@@ -49,15 +54,14 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 	if err := config.normalize(); err != nil {
 		return err
 	}
-	a := &liveAgent{CaptureConfig: config, startTime: time.Now(), metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
-	clock := readClock(a.startTime)
-	writer := newSpoolWriter(a, clock.wall)
-	sealer := newSealer(max(clock.wall, writer.end), clock)
-	a.sender = newSender(config.Config, writer.epoch, a.metrics)
-	a.Logger.Info("capturing", "host", a.Host, "epoch", fmt.Sprintf("%016x", writer.epoch.ID), "pending_segments", a.Spool.GetBacklog().SegmentCount)
-	if writer.end > clock.wall {
-		a.Logger.Warn("the clock is behind the spool; packets are dropped until it catches up", "resume_time", formatTime(writer.end))
+	if origin := time.Now(); config.readClock == nil {
+		config.readClock = func() clockReading { return readClock(origin) }
 	}
+	a := &liveAgent{CaptureConfig: config, metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
+	a.sender, a.clockWarning.Interval, a.archiveWarning.Interval = newSender(config.Config, a.metrics), warningInterval, warningInterval
+	writer := newSpoolWriter(a)
+	clock := startCaptureClock(a.readClock(), writer.end)
+	a.Logger.Info("capturing", "host", a.Host, "pending_segments", a.Spool.GetBacklog().SegmentCount)
 
 	uploadContext, stopUploads := context.WithCancel(excludeConnections(context.WithoutCancel(ctx), a.Tap, a.Filter, a.Logger))
 	defer stopUploads()
@@ -72,23 +76,25 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 		return nil
 	})
 	isStopping := func() bool { return ctx.Err() != nil || uploadContext.Err() != nil }
-	tapError := a.readTap(sealer, isStopping, drafts)
+	tapError := a.readTap(clock, isStopping, drafts)
 	close(drafts)
 	return errors.Join(tapError, group.Wait())
 }
 
 // readTap sends sealed drafts until everything captured before isStopping became true is sealed.
-func (a *liveAgent) readTap(sealer *sealer, isStopping func() bool, drafts chan<- draft) error {
-	var stop *clockReading
+func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, drafts chan<- draft) error {
+	sealer := newSealer(clock.getTime())
+	var stopTime *int64 // in continuous time
 	for {
 		batch, tapError := a.Tap.ReadBatch()
-		if stop == nil && isStopping() {
-			stop = new(readClock(a.startTime))
-		}
-		clock := readClock(a.startTime)
+		isFirstStop := stopTime == nil && isStopping()
 		a.metrics.capturedPackets.Add(float64(len(batch.Packets)))
-		sealer.addBatch(batch, clock)
-		isLast := tapError != nil || stop != nil && (sealer.watermark-sealDelay > stop.wall || clock.monotonic-stop.monotonic > drainTimeout)
+		sealer.addTapBatch(clock, batch, a.readClock(), a.Uploader.GetClusterTime())
+		a.reportClockLead(clock.getLead())
+		if isFirstStop {
+			stopTime = new(clock.getContinuousTime())
+		}
+		isLast := tapError != nil || stopTime != nil && (clock.position-sealDelay > *stopTime || clock.getContinuousTime()-*stopTime > drainTimeout)
 		if isLast {
 			sealer.finish()
 		}
@@ -104,6 +110,16 @@ func (a *liveAgent) readTap(sealer *sealer, isStopping func() bool, drafts chan<
 		if isLast {
 			return tapError
 		}
+	}
+}
+
+func (a *liveAgent) reportClockLead(lead int64) {
+	a.clockLead.Store(lead)
+	a.metrics.clockLead.Set(time.Duration(lead).Seconds())
+	if lead != 0 {
+		a.clockWarning.Do(func() {
+			a.Logger.Warn("packet times differ from the host's clock, which has stepped", "lead", time.Duration(lead))
+		})
 	}
 }
 
@@ -158,11 +174,14 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 		return err
 	}
 	others := lease.GetOtherBacklog()
-	outcomes, err := a.sender.sendSegments(ctx, segments, api.AgentReport{
+	outcomes, err := a.sender.sendSegments(ctx, lease.GetEpoch(), segments, api.AgentReport{
 		PendingSegments: others.SegmentCount, PendingBytes: others.ByteCount, PendingStart: others.Start,
-		DropCount: a.dropCount.Load(), Backlog: isBacklog,
+		DropCount: a.dropCount.Load(), ClockLead: a.clockLead.Load(), Backlog: isBacklog,
 	})
 	for index, outcome := range outcomes {
+		if outcome == api.NotOwned || outcome == api.Conflict {
+			a.archiveSegment(segments[index])
+		}
 		if outcome != api.Pending {
 			lease.Acknowledge(index)
 		} else if err == nil {
@@ -170,6 +189,17 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 		}
 	}
 	return err
+}
+
+func (a *liveAgent) archiveSegment(encoded []byte) {
+	err := a.Archive.AddSegment(encoded)
+	a.archiveWarning.Do(func() {
+		if err != nil {
+			a.Logger.Error("cannot keep rejected segments; discarding them", "error", err)
+		} else {
+			a.Logger.Warn("keeping rejected segments as capture files", "directory", a.Archive.Path)
+		}
+	})
 }
 
 func (a *liveAgent) updateBacklogMetrics() {

@@ -64,6 +64,8 @@ func (u *fakeUploader) Upload(_ context.Context, epoch api.Epoch, segments [][]b
 	return outcomes, nil
 }
 
+func (u *fakeUploader) GetClusterTime() timeline.Range { return timeline.Range{} }
+
 // fakeTap delivers each packet when its time has passed.
 type fakeTap struct {
 	packets []capture.Packet

@@ -11,7 +11,7 @@ type metrics struct {
 	capturedPackets, droppedPackets, uncoveredSeconds, clockSteps prometheus.Counter
 	uploadedBytes, uploadErrors                                   prometheus.Counter
 	segments                                                      *prometheus.CounterVec
-	sealedTime, pendingSegments, pendingBytes                     prometheus.Gauge
+	sealedTime, pendingSegments, pendingBytes, clockLead          prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -24,7 +24,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		capturedPackets:  newCounter("packets_total", "Packets read from the interface or the files."),
-		droppedPackets:   newCounter("dropped_packets_total", "Packets lost to a full ring, a full spool or a clock step."),
+		droppedPackets:   newCounter("dropped_packets_total", "Packets lost to a full ring or a full spool."),
 		uncoveredSeconds: newCounter("uncovered_seconds_total", "Time recorded as not captured."),
 		clockSteps:       newCounter("clock_steps_total", "Steps of the host's clock."),
 		uploadedBytes:    newCounter("uploaded_bytes_total", "Bytes of acknowledged segments."),
@@ -32,6 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		segments: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "segments_total", Help: "Segments with a final upload outcome.",
 		}, []string{"outcome"}),
+		clockLead:       newGauge("clock_lead_seconds", "How far packet times are ahead of the host's clock."),
 		sealedTime:      newGauge("sealed_timestamp_seconds", "End of the latest spooled segment."),
 		pendingSegments: newGauge("pending_segments", "Unacknowledged segments in the spool."),
 		pendingBytes:    newGauge("pending_bytes", "Bytes of unacknowledged segments in the spool."),

@@ -15,9 +15,8 @@ const (
 	// timestamp and its arrival in the ring, and a backward clock step of up to maxCoveredInterruption.
 	sealDelay = int64(125 * time.Millisecond)
 	// maxCoveredInterruption is the longest ring overflow or clock step that a covered segment reports.
-	// A longer one becomes an uncovered segment.
+	// A longer overflow becomes an uncovered segment, and captureClock removes a longer step.
 	maxCoveredInterruption = int64(50 * time.Millisecond)
-	minClockStep           = int64(200 * time.Microsecond)
 	// maxUnsealedSize is the size of the waiting packets at which they are sealed without sealDelay.
 	maxUnsealedSize = 16 << 20
 )
@@ -25,43 +24,36 @@ const (
 // sealer is the state machine that cuts a tap's batches into adjacent drafts. It performs no I/O.
 type sealer struct {
 	startTime int64            // what the tap queued before it is outside the coverage, not dropped
-	sealedEnd int64            // the end of the last draft; it never decreases
+	sealedEnd int64            // the end of the last draft; only jumpTo decreases it
 	watermark int64            // the greatest of the tap's watermarks
 	packets   []capture.Packet // unsealed; each Time >= sealedEnd
 	size      int              // measurePackets(packets)
 	drops     []capture.Drop   // each counts in the first draft that ends after its Start, and as 1 in the others that it overlaps
-	clock     clockReading     // after the last batch
 	clockStep int64            // goes to the next draft
 	lateCount uint64           // packets that arrived for sealed time; goes to the next draft
 	drafts    []draft
 }
 
-func newSealer(start int64, clock clockReading) *sealer {
-	return &sealer{startTime: clock.wall, sealedEnd: start, clock: clock}
+func newSealer(start int64) *sealer { return &sealer{startTime: start, sealedEnd: start} }
+
+// addTapBatch takes a batch with the tap's timestamps, and the clocks as read after the tap returned it.
+func (s *sealer) addTapBatch(clock *captureClock, batch capture.Batch, reading clockReading, clusterTime timeline.Range) {
+	step := clock.convertBatch(&batch, reading)
+	s.addBatch(batch, step)
+	if before, after, hasJumped := clock.followHostClock(clusterTime); hasJumped {
+		s.jumpTo(before, after)
+	}
 }
 
-// addBatch takes a batch, and a reading of the clock from after the tap returned it.
-func (s *sealer) addBatch(batch capture.Batch, clock clockReading) {
+// addBatch takes a batch in capture time, and the step of the host's clock since the previous one.
+func (s *sealer) addBatch(batch capture.Batch, clockStep int64) {
+	s.clockStep += clockStep
 	s.copyPackets(batch.Packets)
 	if batch.Drop.Count > 0 {
 		s.drops = append(s.drops, batch.Drop)
 	}
 	if batch.IsolatedDrop.Count > 0 {
 		s.drops = append(s.drops, batch.IsolatedDrop)
-	}
-	unsteppedTime := s.clock.wall + clock.monotonic - s.clock.monotonic
-	step := clock.wall - unsteppedTime
-	s.clock = clock
-	if max(step, -step) > maxCoveredInterruption {
-		// The packets since the last watermark carry times of either side of the step. Coverage resumes
-		// at a time that both sides have passed.
-		s.sealUntil(s.watermark - sealDelay)
-		s.clockStep += step
-		s.skipUntil(max(clock.wall, unsteppedTime))
-		return
-	}
-	if max(step, -step) >= minClockStep {
-		s.clockStep += step
 	}
 	if drop := batch.Drop; drop.Count > 0 && drop.End-drop.Start > maxCoveredInterruption {
 		s.sealUntil(drop.Start)
@@ -72,6 +64,15 @@ func (s *sealer) addBatch(batch capture.Batch, clock clockReading) {
 	if s.size > maxUnsealedSize {
 		s.sealUntil(s.watermark - int64(time.Millisecond))
 	}
+}
+
+// jumpTo seals the time before end, which all packets precede, and continues at start.
+func (s *sealer) jumpTo(end, start int64) {
+	s.sealUntil(end)
+	for _, drop := range s.drops {
+		s.lateCount += drop.Count
+	}
+	s.startTime, s.sealedEnd, s.watermark, s.drops = 0, start, start, nil
 }
 
 // finish seals the part of the current tile that is known to be whole.

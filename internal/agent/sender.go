@@ -19,10 +19,9 @@ const (
 	maxBatchSegments = 64
 )
 
-// sender uploads the segments of one epoch within the rate limit, and logs and counts the outcomes.
+// sender uploads segments within the rate limit, and logs and counts the outcomes.
 type sender struct {
 	uploader Uploader
-	epoch    api.Epoch
 	limiter  *rate.Limiter // nil if unlimited; its burst is one second's worth
 	logger   *slog.Logger
 	metrics  *metrics
@@ -31,8 +30,8 @@ type sender struct {
 	failureWarning, rejectionWarning rate.Sometimes
 }
 
-func newSender(config Config, epoch api.Epoch, metrics *metrics) *sender {
-	s := &sender{uploader: config.Uploader, epoch: epoch, logger: config.Logger, metrics: metrics}
+func newSender(config Config, metrics *metrics) *sender {
+	s := &sender{uploader: config.Uploader, logger: config.Logger, metrics: metrics}
 	s.failureWarning.Interval, s.rejectionWarning.Interval = warningInterval, warningInterval
 	if config.UploadRate > 0 {
 		s.limiter = rate.NewLimiter(rate.Limit(config.UploadRate), config.UploadRate)
@@ -41,11 +40,11 @@ func newSender(config Config, epoch api.Epoch, metrics *metrics) *sender {
 }
 
 // sendSegments makes one attempt. It returns one outcome per segment even with an error.
-func (s *sender) sendSegments(ctx context.Context, segments [][]byte, report api.AgentReport) ([]api.Outcome, error) {
+func (s *sender) sendSegments(ctx context.Context, epoch api.Epoch, segments [][]byte, report api.AgentReport) ([]api.Outcome, error) {
 	if !wait.Sleep(ctx, s.reserveBandwidth(segments)) {
 		return make([]api.Outcome, len(segments)), ctx.Err()
 	}
-	outcomes, err := s.uploader.Upload(ctx, s.epoch, segments, report)
+	outcomes, err := s.uploader.Upload(ctx, epoch, segments, report)
 	for index, outcome := range outcomes {
 		s.recordOutcome(outcome, len(segments[index]))
 	}
@@ -70,7 +69,7 @@ func (s *sender) recordOutcome(outcome api.Outcome, size int) {
 		s.metrics.uploadedBytes.Add(float64(size))
 	default:
 		s.rejectionWarning.Do(func() {
-			s.logger.Warn("the cluster holds another capture of this host for the same time; discarding segments", "outcome", outcome)
+			s.logger.Warn("the cluster holds another capture of this host for the same time, and rejects segments", "outcome", outcome)
 		})
 	}
 	s.metrics.segments.WithLabelValues(string(outcome)).Inc()

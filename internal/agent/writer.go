@@ -12,75 +12,129 @@ import (
 	"kilntrace/internal/timeline"
 )
 
+// maxClaimedGap is the longest downtime or forward jump that stays inside an epoch. A longer one gets no
+// owner, so that a later epoch can claim it if the host's clock turns out to be wrong.
+const maxClaimedGap = int64(5 * time.Minute)
+
 // spoolWriter numbers and encodes drafts and appends them to the spool. Time that did not reach the
-// spool, because of downtime, a full spool or a disk error, becomes one uncovered segment.
+// spool, because of downtime, a clock step, a full spool or a disk error, becomes one uncovered segment.
+// Where capture time jumps backward or far ahead, it starts a new epoch.
 type spoolWriter struct {
 	agent        *liveAgent
-	epoch        api.Epoch
+	epoch        api.Epoch // zero if the next draft starts one
 	nextSequence uint64
 	end          int64          // of the last spooled segment
+	draftEnd     int64          // of the last draft, spooled or discarded
+	hasJumped    bool           // since the last spooled segment
 	discarded    segment.Header // the DropCount and ClockStep of the drafts discarded since then
 	warning      rate.Sometimes
 }
 
-// newSpoolWriter continues the spool's epoch, or starts one at startTime if the spool is empty.
-func newSpoolWriter(agent *liveAgent, startTime int64) *spoolWriter {
-	w := &spoolWriter{agent: agent, end: startTime, warning: rate.Sometimes{Interval: warningInterval}}
-	w.epoch = api.Epoch{Host: agent.Host, ID: rand.Uint64(), Start: startTime, End: api.OpenEnd}
+// newSpoolWriter continues the spool's epoch, if it has one.
+func newSpoolWriter(agent *liveAgent) *spoolWriter {
+	w := &spoolWriter{agent: agent, warning: rate.Sometimes{Interval: warningInterval}}
 	if last, epochStart, found := agent.Spool.GetRecovered(); found {
-		w.epoch.ID, w.epoch.Start, w.nextSequence, w.end = last.Epoch, epochStart, last.Sequence+1, last.Range.End
+		w.nextSequence, w.end, w.draftEnd = last.Sequence+1, last.Range.End, last.Range.End
+		if !last.Final {
+			w.epoch = api.Epoch{Host: agent.Host, ID: last.Epoch, Start: epochStart, End: api.OpenEnd}
+		}
 	}
 	return w
 }
 
-// writeDrafts runs until drafts is closed. The drafts that wait during one sync share the next.
+// writeDrafts runs until drafts is closed. The adjacent drafts that wait during one sync share the next.
 func (w *spoolWriter) writeDrafts(drafts <-chan draft) {
 	for first := range drafts {
 		batch := []draft{first}
 		for range len(drafts) {
-			batch = append(batch, <-drafts)
+			next := <-drafts
+			if next.Range.Start != batch[len(batch)-1].Range.End {
+				w.writeBatch(batch)
+				batch = nil
+			}
+			batch = append(batch, next)
 		}
-		for _, next := range batch {
-			w.countDrops(next.DropCount)
-		}
-		if err := w.appendBatch(batch); err != nil {
-			w.discardBatch(batch, err)
-		}
+		w.writeBatch(batch)
 	}
 }
 
-func (w *spoolWriter) appendBatch(batch []draft) (err error) {
-	if gap := w.discarded; batch[0].Range.Start > w.end {
-		gap.Range, gap.Uncovered = timeline.Range{Start: w.end, End: batch[0].Range.Start}, true
+func (w *spoolWriter) writeBatch(batch []draft) {
+	gap := batch[0].Range.Start - w.draftEnd
+	w.hasJumped, w.draftEnd = w.hasJumped || gap < 0 || gap > maxClaimedGap, batch[len(batch)-1].Range.End
+	for _, next := range batch {
+		w.countDrops(next.DropCount)
+	}
+	if err := w.appendBatch(batch); err != nil {
+		w.discardBatch(batch, err)
+	}
+}
+
+func (w *spoolWriter) appendBatch(batch []draft) error {
+	start := batch[0].Range.Start
+	if w.hasJumped && w.epoch.Host != "" {
+		if err := w.endEpoch(start); err != nil {
+			return err
+		}
+	}
+	// Epochs start and end at tile boundaries, so the cluster accepts or rejects each segment as a whole.
+	epoch, gap := w.epoch, w.discarded
+	gap.Range, gap.Uncovered = timeline.Range{Start: w.end, End: start}, true
+	if epoch.Host == "" {
+		gap.Range.Start = timeline.TileAt(start).Range().Start
+		epoch = api.Epoch{Host: w.agent.Host, ID: rand.Uint64(), Start: gap.Range.Start, End: api.OpenEnd}
+	}
+	if !gap.Range.IsEmpty() {
 		batch = slices.Concat([]draft{{Header: gap}}, batch)
 	}
+	err := w.appendDrafts(epoch, batch)
+	if err == nil {
+		w.epoch, w.hasJumped, w.discarded = epoch, false, segment.Header{}
+	}
+	return err
+}
+
+// endEpoch appends an uncovered last segment, so that no trace continues across the jump to nextStart.
+// Its ClockStep tells the collectors which time the next epoch repeats.
+func (w *spoolWriter) endEpoch(nextStart int64) error {
+	last := segment.Header{Range: timeline.Range{Start: w.end, End: (timeline.TileAt(w.end) + 1).Range().End}, Uncovered: true, Final: true}
+	last.ClockStep = min(0, nextStart-last.Range.End)
+	err := w.appendDrafts(w.epoch, []draft{{Header: last}})
+	if err == nil {
+		w.epoch = api.Epoch{}
+	}
+	return err
+}
+
+func (w *spoolWriter) appendDrafts(epoch api.Epoch, batch []draft) (err error) {
 	segments := make([][]byte, len(batch))
 	for index, next := range batch {
-		next.Host, next.Epoch, next.Sequence = w.epoch.Host, w.epoch.ID, w.nextSequence+uint64(index)
+		next.Host, next.Epoch, next.Sequence = epoch.Host, epoch.ID, w.nextSequence+uint64(index)
 		if segments[index], err = segment.Encode(next.Header, next.packets); err != nil {
 			return err
 		}
 	}
-	if err := w.agent.Spool.Append(w.epoch.Start, segments); err != nil {
+	if err := w.agent.Spool.Append(epoch.Start, segments); err != nil {
 		return err
 	}
-	w.nextSequence, w.end, w.discarded = w.nextSequence+uint64(len(batch)), batch[len(batch)-1].Range.End, segment.Header{}
+	w.nextSequence, w.end = w.nextSequence+uint64(len(batch)), batch[len(batch)-1].Range.End
 	select {
 	case w.agent.spooled <- struct{}{}:
 	default:
 	}
-	w.reportBatch(batch)
+	w.reportBatch(epoch.Start, batch)
 	return nil
 }
 
-func (w *spoolWriter) reportBatch(batch []draft) {
+func (w *spoolWriter) reportBatch(epochStart int64, batch []draft) {
 	logger, metrics := w.agent.Logger, w.agent.metrics
 	for _, next := range batch {
-		if next.ClockStep != 0 {
+		if next.Final {
+			logger.Info("ending the epoch, since the capture time jumps", "end", formatTime(next.Range.End))
+		} else if next.ClockStep != 0 {
 			metrics.clockSteps.Inc()
 			logger.Warn("the clock stepped", "step", time.Duration(next.ClockStep))
 		}
-		if next.Uncovered {
+		if next.Uncovered && next.Range.Start != epochStart {
 			metrics.uncoveredSeconds.Add(time.Duration(next.Range.End - next.Range.Start).Seconds())
 			logger.Warn("range not captured", "start", formatTime(next.Range.Start), "end", formatTime(next.Range.End), "dropped_packets", next.DropCount)
 		}

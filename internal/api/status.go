@@ -68,15 +68,16 @@ const (
 
 // HostStatus is the state of one captured host.
 type HostStatus struct {
-	Host            string     `json:"host"`
-	State           AgentState `json:"state"`
-	LastUpload      time.Time  `json:"last_upload,omitzero"`   // on the collector's clock
-	CoveredUntil    time.Time  `json:"covered_until,omitzero"` // the end of the latest segment
-	LastPacket      time.Time  `json:"last_packet,omitzero"`   // the end of the latest segment with packets
-	DropCount       uint64     `json:"drop_count"`
-	PendingSegments int64      `json:"pending_segments"`
-	PendingBytes    int64      `json:"pending_bytes"`
-	Coverage        []Coverage `json:"coverage"` // contiguous, from Status.Start to Status.End
+	Host            string        `json:"host"`
+	State           AgentState    `json:"state"`
+	LastUpload      time.Time     `json:"last_upload,omitzero"`   // on the collector's clock
+	CoveredUntil    time.Time     `json:"covered_until,omitzero"` // the end of the latest segment
+	LastPacket      time.Time     `json:"last_packet,omitzero"`   // the end of the latest segment with packets
+	DropCount       uint64        `json:"drop_count"`
+	PendingSegments int64         `json:"pending_segments"`
+	PendingBytes    int64         `json:"pending_bytes"`
+	ClockLead       time.Duration `json:"clock_lead_ns,omitempty"` // see AgentReport
+	Coverage        []Coverage    `json:"coverage"`                // contiguous, from Status.Start to Status.End
 }
 
 // Covered is the Coverage.State of a range whose packets are stored.

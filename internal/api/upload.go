@@ -47,6 +47,7 @@ type AgentReport struct {
 	PendingBytes    int64  `json:"pending_bytes,omitempty"`
 	PendingStart    int64  `json:"pending_start,omitempty"`
 	DropCount       uint64 `json:"drop_count,omitempty"` // packets that the kernel dropped since the agent started
+	ClockLead       int64  `json:"clock_lead,omitempty"` // of the times in its segments over the host's clock, in nanoseconds
 	Backlog         bool   `json:"backlog,omitempty"`    // the upload is not live data, so it has lower priority
 }
 
@@ -75,6 +76,7 @@ const (
 type UploadResult struct {
 	Outcomes      []Outcome `json:"outcomes"`
 	RosterVersion uint64    `json:"roster_version"`
+	ClusterTime   int64     `json:"cluster_time,omitempty"` // the median of the collectors' clocks, in Unix nanoseconds
 }
 
 // Roster lists the collectors of a cluster.

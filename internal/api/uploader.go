@@ -41,6 +41,7 @@ type Uploader struct {
 	client  *Client
 	seeds   []Member // the configured addresses, without ids
 	latency hedge.Latency
+	clusterClock
 
 	mutex         sync.Mutex
 	roster        Roster
@@ -162,6 +163,9 @@ func (u *Uploader) postBatch(ctx context.Context, target Member, upload Upload, 
 	defer cancel()
 	start := time.Now()
 	result, err := u.client.ForMember(target).PostSegments(ctx, SegmentsPath, upload, body)
+	if err == nil {
+		u.addSample(result.ClusterTime, start)
+	}
 	if err == nil || errors.Is(err, context.DeadlineExceeded) { // timeouts lengthen the next timeout
 		u.latency.Observe(time.Since(start))
 	}

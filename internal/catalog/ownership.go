@@ -19,6 +19,9 @@ type Host struct {
 	Version uint64 // the index of the last change
 	Fenced  bool   // a takeover is in progress; any claim ends it
 	Spans   []Span // sorted and disjoint
+	// Repeated is the owned time that the host's clock passed again after a backward step. The cluster
+	// lacks the packets of the second pass.
+	Repeated []timeline.Range
 }
 
 // Span is a range and its owner.
@@ -92,6 +95,15 @@ func (h Host) applyClaim(claim Claim) []Span {
 		position = span.End
 	}
 	return normalizeSpans(append(spans, Span{Range: timeline.Range{Start: position, End: claimed.End}, Epoch: claimant}))
+}
+
+// addRepeated returns Repeated with the owned parts of r.
+func (h Host) addRepeated(r timeline.Range) []timeline.Range {
+	repeated := slices.Clone(h.Repeated)
+	for _, span := range h.ClipSpans(r) {
+		repeated = append(repeated, span.Range)
+	}
+	return timeline.MergeRanges(repeated)
 }
 
 func (h Host) applyEnd(epoch api.Epoch) []Span {

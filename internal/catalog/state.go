@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/api"
+	"kilntrace/internal/timeline"
 )
 
 // State is the catalog after a prefix of the log. It is immutable.
@@ -28,20 +29,21 @@ type Model struct {
 	Compressed []byte `json:"compressed"` // the model file, compressed with zstd
 }
 
-// Command is one change of the catalog. Exactly one field besides ClusterID is set.
+// Command is one change of the catalog. Exactly one field besides ClusterID and Repeated is set.
 // Every command is idempotent, since a proposal whose outcome is unknown is repeated.
 type Command struct {
-	ClusterID   string      `json:"cluster_id,omitempty"` // the proposer's; the first command sets the cluster's
-	Join        *api.Member `json:"join,omitempty"`       // also replaces any other identity at its address
-	Drain       string      `json:"drain,omitempty"`      // a member's id
-	Retire      string      `json:"retire,omitempty"`     // the id of a member that has drained
-	Remove      string      `json:"remove,omitempty"`     // the id of a member that is down; it may join again
-	Fence       *Fence      `json:"fence,omitempty"`
-	Claim       *Claim      `json:"claim,omitempty"`
-	EndEpoch    *api.Epoch  `json:"end_epoch,omitempty"` // releases what the epoch owns from its End on
-	Publish     *Model      `json:"publish,omitempty"`
-	AddHold     *api.Hold   `json:"add_hold,omitempty"`
-	ReleaseHold string      `json:"release_hold,omitempty"`
+	ClusterID   string         `json:"cluster_id,omitempty"` // the proposer's; the first command sets the cluster's
+	Join        *api.Member    `json:"join,omitempty"`       // also replaces any other identity at its address
+	Drain       string         `json:"drain,omitempty"`      // a member's id
+	Retire      string         `json:"retire,omitempty"`     // the id of a member that has drained
+	Remove      string         `json:"remove,omitempty"`     // the id of a member that is down; it may join again
+	Fence       *Fence         `json:"fence,omitempty"`
+	Claim       *Claim         `json:"claim,omitempty"`
+	EndEpoch    *api.Epoch     `json:"end_epoch,omitempty"` // releases what the epoch owns from its End on
+	Repeated    timeline.Range `json:"repeated,omitzero"`   // with EndEpoch: the time that the next epoch passes again
+	Publish     *Model         `json:"publish,omitempty"`
+	AddHold     *api.Hold      `json:"add_hold,omitempty"`
+	ReleaseHold string         `json:"release_hold,omitempty"`
 }
 
 // FindMember returns the member with the given id.
@@ -76,15 +78,20 @@ func (s State) apply(index uint64, command Command) *State {
 		s.removeMembers(hasID(command.Remove))
 	case command.Fence != nil:
 		if host := s.Hosts[command.Fence.Host]; host.Version == command.Fence.Version {
-			s.setHost(command.Fence.Host, Host{Fenced: true, Spans: host.Spans})
+			host.Fenced = true
+			s.setHost(command.Fence.Host, host)
 		}
 	case command.Claim != nil:
 		if host := s.Hosts[command.Claim.Epoch.Host]; host.Version == command.Claim.Version {
-			s.setHost(command.Claim.Epoch.Host, Host{Spans: host.applyClaim(*command.Claim)})
+			host.Fenced, host.Spans = false, host.applyClaim(*command.Claim)
+			s.setHost(command.Claim.Epoch.Host, host)
 			s.ClaimIndex = index
 		}
 	case command.EndEpoch != nil:
-		s.setHost(command.EndEpoch.Host, Host{Spans: s.Hosts[command.EndEpoch.Host].applyEnd(*command.EndEpoch)})
+		host := s.Hosts[command.EndEpoch.Host]
+		host.Fenced, host.Spans = false, host.applyEnd(*command.EndEpoch)
+		host.Repeated = host.addRepeated(command.Repeated)
+		s.setHost(command.EndEpoch.Host, host)
 	case command.Publish != nil:
 		s.Models = append(removeMatches(s.Models, func(model Model) bool {
 			return model.Version == command.Publish.Version && model.From.Equal(command.Publish.From)

@@ -84,6 +84,7 @@ func (h hostProgress) summarize(now time.Time) api.HostStatus {
 		if uploadedAt := now.Add(-progress.ReportAge); progress.Report != nil && uploadedAt.After(status.LastUpload) {
 			status.LastUpload, status.DropCount = uploadedAt.UTC(), progress.Report.DropCount
 			status.PendingSegments, status.PendingBytes = progress.Report.PendingSegments, progress.Report.PendingBytes
+			status.ClockLead = time.Duration(progress.Report.ClockLead)
 		}
 		switch { // the last span decides
 		case progress.End >= span.End:

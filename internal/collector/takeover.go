@@ -11,6 +11,7 @@ import (
 	"kilntrace/internal/catalog"
 	"kilntrace/internal/placement"
 	"kilntrace/internal/store"
+	"kilntrace/internal/timeline"
 )
 
 // maxClaimAttempts bounds the retries of a claim that concurrent claims invalidate.
@@ -108,4 +109,17 @@ func listEpochKeys(host string, spans []catalog.Span) []store.EpochKey {
 		keys[i] = store.EpochKey{Host: store.HashHost(host), Epoch: span.Epoch}
 	}
 	return keys
+}
+
+// ListRepeatedRanges returns the time in span that the clock of a selected host passed twice. Reads return
+// only the packets of the first pass, so an answer about that time is partial.
+func (n *Node) ListRepeatedRanges(span timeline.Range, isSelected func(host string) bool) (missing []timeline.Missing) {
+	for name, host := range n.catalog.GetState().Hosts {
+		for _, repeated := range host.Repeated {
+			if repeated.Overlaps(span) && isSelected(name) {
+				missing = append(missing, timeline.Missing{Host: name, Range: repeated.Intersect(span), Reason: timeline.NotCaptured})
+			}
+		}
+	}
+	return missing
 }

@@ -82,16 +82,18 @@ func (n *Node) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 		}
 		outcomes, err := n.ingestSegments(r.Context(), upload, segments, body)
 		if err == nil {
-			api.WriteJSON(w, api.UploadResult{Outcomes: outcomes, RosterVersion: n.catalog.GetState().Roster.Version})
+			api.WriteJSON(w, api.UploadResult{Outcomes: outcomes, RosterVersion: n.catalog.GetState().Roster.Version, ClusterTime: n.getClusterTime().UnixNano()})
 		}
 		return err
 	})
 }
 
 // getReceiptTime returns the Unix second from which the retention of a new segment counts.
-func (n *Node) getReceiptTime() int64 {
+func (n *Node) getReceiptTime() int64 { return n.getClusterTime().Unix() + 1 }
+
+func (n *Node) getClusterTime() time.Time {
 	_, now := findMedians(n.listClocks())
-	return now.Unix() + 1
+	return now
 }
 
 // checkContent decodes each segment, so that nothing is acknowledged that a query could not read.
@@ -160,6 +162,6 @@ func (n *Node) endEpoch(ctx context.Context, epoch api.Epoch, host catalog.Host,
 	if !host.GetOwnership(epoch.ID, remainder).Owned {
 		return nil
 	}
-	_, err := n.propose(ctx, catalog.Command{EndEpoch: &epoch})
+	_, err := n.propose(ctx, catalog.Command{EndEpoch: &epoch, Repeated: segments[index].header.GetRepeatedRange()})
 	return err
 }

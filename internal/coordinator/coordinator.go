@@ -46,6 +46,7 @@ type Node interface {
 	WaitForCatalog(ctx context.Context, index uint64) error
 	CatalogIndex() uint64
 	CoverageGeneration() uint64
+	ListRepeatedRanges(span timeline.Range, isSelected func(host string) bool) []timeline.Missing
 	FindModel(version string, at int64) (*model.Model, error)
 	RankOwners(host string, at int64) []api.Member
 	GetExtents(ctx context.Context) map[string]timeline.Range
@@ -174,5 +175,9 @@ func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, reques
 	if !isRecent {
 		defer c.admission.watchForCongestion().Stop()
 	}
-	return c.executePlan(ctx, engine, plan)
+	answer, err := c.executePlan(ctx, engine, plan)
+	if err == nil {
+		c.addRepeatedRanges(answer, plan)
+	}
+	return answer, err
 }

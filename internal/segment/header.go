@@ -12,15 +12,24 @@ import (
 // Header describes a segment. It can be parsed and verified without decompressing the packets.
 type Header struct {
 	Host        string
-	Epoch       uint64         // identifies one spool, or one imported capture
-	Sequence    uint64         // from 0, +1 per segment of the epoch
+	Epoch       uint64         // identifies one run of a spool without a jump in time, or one imported capture
+	Sequence    uint64         // +1 per segment of the spool or import
 	Range       timeline.Range // starts where the previous segment of the epoch ends
 	Uncovered   bool           // Range was not captured (downtime, full spool); there are no packets
 	Final       bool           // the epoch ends with this segment
 	PacketCount uint32
 	DropCount   uint64 // packets that the kernel dropped in Range
-	ClockStep   int64  // step of the host's clock detected in Range, in nanoseconds
+	ClockStep   int64  // step of the host's clock detected in Range, in nanoseconds; see GetRepeatedRange
 	Hash        [16]byte
+}
+
+// GetRepeatedRange returns the time that the host's clock passes a second time after this segment. It is
+// empty unless a backward step has ended the epoch.
+func (h *Header) GetRepeatedRange() timeline.Range {
+	if !h.Final || h.ClockStep >= 0 {
+		return timeline.Range{}
+	}
+	return timeline.Range{Start: h.Range.End + h.ClockStep, End: h.Range.End}
 }
 
 const (

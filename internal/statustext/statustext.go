@@ -70,6 +70,8 @@ func describeAgent(host api.HostStatus, now time.Time) string {
 	switch {
 	case host.State == api.AgentSilent && !host.LastUpload.IsZero():
 		return "silent for " + now.Sub(host.LastUpload).Round(time.Second).String()
+	case host.State == api.AgentLive && host.ClockLead != 0:
+		return "live, clock stepped by " + (-host.ClockLead).Round(time.Millisecond).String()
 	case host.State == api.AgentLive && host.CoveredUntil.Sub(host.LastPacket) > idleThreshold:
 		return "live, no traffic"
 	}

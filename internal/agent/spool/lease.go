@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"kilntrace/internal/api"
 	"kilntrace/internal/segment"
 )
 
@@ -52,11 +53,15 @@ func (s *Spool) findFirstRecent() int {
 
 func (s *Spool) leaseEntries(candidates []entry, maxCount, maxSize int) *Lease {
 	first := slices.IndexFunc(candidates, func(candidate entry) bool { return !candidate.isLeased })
-	if first < 0 {
+	// An epoch is uploaded whole before the next, whose claim would otherwise take over its remaining time.
+	isAvailable := func(index int) bool {
+		return !candidates[index].isLeased && candidates[index].file.epoch == s.pending[0].file.epoch
+	}
+	if first < 0 || !isAvailable(first) {
 		return nil
 	}
 	lease, size := &Lease{spool: s}, 0
-	for index := first; index < min(len(candidates), first+maxCount) && !candidates[index].isLeased; index++ {
+	for index := first; index < min(len(candidates), first+maxCount) && isAvailable(index); index++ {
 		if size += int(candidates[index].size); size > maxSize && index > first {
 			break
 		}
@@ -65,6 +70,9 @@ func (s *Spool) leaseEntries(candidates []entry, maxCount, maxSize int) *Lease {
 	}
 	return lease
 }
+
+// GetEpoch returns the epoch of the leased segments.
+func (l *Lease) GetEpoch() api.Epoch { return l.entries[0].file.epoch }
 
 // GetOtherBacklog summarizes the pending segments outside l.
 func (l *Lease) GetOtherBacklog() Backlog {

@@ -31,11 +31,11 @@ func Open(files store.FileSystem, options Options) (*Spool, error) {
 		return nil, err
 	}
 	for index, name := range names {
-		if name.epochStart != names[0].epochStart {
-			return nil, input.Errorf("spool files %s and %s belong to different epochs; give each epoch its own directory", names[0].name, name.name)
+		if index > 0 && name.firstSequence == names[index-1].firstSequence && s.newest != nil && s.newest.name == names[index-1].name {
+			return nil, input.Errorf("spool files %s and %s belong to different spools; give each spool its own directory", s.newest.name, name.name)
 		}
 		endSequence := uint64(math.MaxUint64)
-		if index+1 < len(names) {
+		if index+1 < len(names) && names[index+1].firstSequence > name.firstSequence {
 			endSequence = names[index+1].firstSequence
 		}
 		if err := s.recoverFile(name, endSequence); err != nil {
@@ -59,6 +59,7 @@ func listFiles(files store.FileSystem) ([]fileName, error) {
 			parsed = append(parsed, next)
 		}
 	}
+	slices.SortStableFunc(parsed, func(a, b fileName) int { return cmp.Compare(a.firstSequence, b.firstSequence) })
 	return parsed, err
 }
 
@@ -80,6 +81,7 @@ func (s *Spool) recoverFile(name fileName, endSequence uint64) error {
 		}
 		if header.Sequence < endSequence {
 			s.addEntry(file, &header, int64(offset+recordHeaderSize), size, 0)
+			file.epoch = makeEpoch(&header, name.epochStart)
 			s.newest, s.recovered, s.recoveredStart = file, header, name.epochStart
 		}
 		offset += recordHeaderSize + size

@@ -3,6 +3,7 @@
 // It is a directory of append-only files named START-SEQUENCE.spool, where START is the start of the
 // epoch and SEQUENCE the number of the file's first segment, both as 16 hexadecimal digits. A record is
 // the length of a segment (4 bytes, little-endian) followed by the segment, whose hash detects damage.
+// Sequence numbers continue from one epoch to the next.
 //
 // Acknowledgements are kept in memory only. A file is removed when all its segments are acknowledged,
 // except for the newest, which tells a restarted agent where its epoch continues. A restart resends
@@ -60,6 +61,7 @@ type Spool struct {
 
 type spoolFile struct {
 	name         string
+	epoch        api.Epoch
 	size, charge int64
 	pendingCount int
 	isDamaged    atomic.Bool // a read failed, so nothing more is appended
@@ -76,6 +78,10 @@ type entry struct {
 	isFinished   bool
 }
 
+func makeEpoch(header *segment.Header, start int64) api.Epoch {
+	return api.Epoch{Host: header.Host, ID: header.Epoch, Start: start, End: api.OpenEnd}
+}
+
 func computeCharge(size int) int64 { return int64(max(recordHeaderSize+size, minSegmentCharge)) }
 
 // GetRecovered returns the last segment that Open found, and the start of its epoch.
@@ -83,7 +89,7 @@ func (s *Spool) GetRecovered() (last segment.Header, epochStart int64, found boo
 	return s.recovered, s.recoveredStart, s.recovered.Host != ""
 }
 
-// Append durably adds the epoch's next segments, all or none. After an error the caller may reuse their
+// Append durably adds the next segments, of one epoch, all or none. After an error the caller may reuse their
 // sequence numbers. The size limit does not apply while nothing is pending.
 func (s *Spool) Append(epochStart int64, segments [][]byte) (err error) {
 	headers, charge := make([]segment.Header, len(segments)), int64(0)
@@ -99,9 +105,9 @@ func (s *Spool) Append(epochStart int64, segments [][]byte) (err error) {
 	if isFull {
 		return fmt.Errorf("%w: its limit is %d bytes", ErrFull, s.options.MaxSize)
 	}
-	if s.writer == nil || file.isDamaged.Load() || file.charge+charge > min(maxFileCharge, s.options.MaxSize/8) {
+	if s.writer == nil || file.isDamaged.Load() || file.epoch.ID != headers[0].Epoch || file.charge+charge > min(maxFileCharge, s.options.MaxSize/8) {
 		s.Close() // every write is synced already
-		file = &spoolFile{name: fmt.Sprintf(fileNameFormat, epochStart, headers[0].Sequence)}
+		file = &spoolFile{name: fmt.Sprintf(fileNameFormat, epochStart, headers[0].Sequence), epoch: makeEpoch(&headers[0], epochStart)}
 	}
 	if err := s.writeRecords(file, api.EncodeFrames(segments)); err != nil {
 		return err
