@@ -107,6 +107,7 @@ func generateID() string { return strings.ToLower(rand.Text()[:16]) }
 func (c *Catalog) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+appendPath, serveRPC[raft.AppendEntriesRequest](c.transport))
+	mux.Handle("POST "+snapshotPath, serveRPC[snapshotRequest](c.transport))
 	mux.Handle("POST "+votePath, serveRPC[raft.RequestVoteRequest](c.transport))
 	mux.Handle("POST "+preVotePath, serveRPC[raft.RequestPreVoteRequest](c.transport))
 	mux.Handle("POST "+proposePath, api.HandlerFunc(c.serveProposal))
@@ -138,6 +139,7 @@ func (c *Catalog) runRaft(ctx context.Context) error {
 	err := c.runVoteGuard(ctx)
 	for err == nil && wait.Sleep(ctx, idleInterval) {
 		_ = c.log.markCommitted(c.GetState().Index) // after an error, the next iteration tries again
+		c.compactLog()
 		if c.isOnlyPeerReplaced(ctx) {
 			err = c.restartAsOnlyVoter()
 		}
@@ -151,10 +153,10 @@ func (c *Catalog) startRaft() error {
 	config.LocalID = raft.ServerID(c.self.ID)
 	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = noElection, noElection, heartbeatTimeout
 	config.CommitTimeout, config.MaxAppendEntries = idleInterval, maxAppendEntries
-	config.SnapshotThreshold = math.MaxUint64
+	config.SnapshotThreshold, config.TrailingLogs = math.MaxUint64, trailingEntryCount // compactLog decides by size
 	config.ShutdownOnRemove = false
 	config.Logger = hclog.NewNullLogger()
-	node, err := raft.NewRaft(config, c.machine, c.log, c.log, raft.NewDiscardSnapshotStore(), c.transport)
+	node, err := raft.NewRaft(config, c.machine, c.log, c.log, c.log, c.transport)
 	c.raft.Store(node)
 	return err
 }
@@ -179,7 +181,10 @@ func (c *Catalog) GetState() *State {
 
 // PersistState returns nil once a restart from this disk begins with the local state or a later one.
 func (c *Catalog) PersistState() error {
-	return errors.Join(c.log.markCommitted(c.GetState().Index), c.log.file.Sync())
+	err := c.log.markCommitted(c.GetState().Index)
+	c.log.mutex.Lock()
+	defer c.log.mutex.Unlock()
+	return errors.Join(err, c.log.syncFile())
 }
 
 // IsLeader reports whether this replica believes that it is the Raft leader.

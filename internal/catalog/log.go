@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/raft"
 
@@ -31,6 +34,7 @@ type logRecord struct {
 	Bytes     []byte      `json:"bytes,omitempty"`
 	Number    *uint64     `json:"number,omitempty"`
 	Committed uint64      `json:"committed,omitempty"`
+	Snapshot  *snapshot   `json:"snapshot,omitempty"`
 }
 
 // logStore is Raft's log and stable store: the library's in-memory store, with a checksummed file
@@ -38,13 +42,20 @@ type logRecord struct {
 // disk, which a starting voter has to allow for anyway.
 type logStore struct {
 	*raft.InmemStore
-	nodeID string
+	nodeID    string
+	directory store.Directory
 
-	mutex     sync.Mutex
-	file      *os.File
-	size      int64 // of the valid records
-	allocated int64
-	committed uint64 // an index that is known to be committed
+	snapshotMutex sync.RWMutex // held exclusively while a snapshot replaces entries
+	snapshot      atomic.Pointer[snapshot]
+
+	mutex           sync.Mutex
+	file            *os.File
+	size            int64 // of the valid records
+	allocated       int64
+	isRenamePending bool
+	compactedSize   int64                // the size at the last compaction
+	stableRecords   map[string]logRecord // the latest by key
+	committed       uint64               // an index that is known to be committed
 }
 
 func openLogStore(directory string) (*logStore, error) {
@@ -52,7 +63,7 @@ func openLogStore(directory string) (*logStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &logStore{InmemStore: raft.NewInmemStore(), file: file}
+	s := &logStore{InmemStore: raft.NewInmemStore(), directory: store.Directory(directory), file: file, stableRecords: map[string]logRecord{}}
 	data, err := io.ReadAll(file)
 	if err == nil {
 		s.allocated = int64(len(data))
@@ -61,7 +72,7 @@ func openLogStore(directory string) (*logStore, error) {
 	if err == nil { // erase what follows the valid records, so that it cannot reappear after new ones
 		_, err = file.WriteAt(make([]byte, s.allocated-s.size), s.size)
 	}
-	if err := errors.Join(err, file.Sync(), store.Directory(directory).SyncDirectory()); err != nil {
+	if err := errors.Join(err, file.Sync(), s.directory.SyncDirectory()); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("open %s: %w", file.Name(), err)
 	}
@@ -85,7 +96,12 @@ func (s *logStore) replay(data []byte) error {
 }
 
 func (s *logStore) apply(record logRecord) error {
+	if record.Key != "" {
+		s.stableRecords[record.Key] = record
+	}
 	switch {
+	case record.Snapshot != nil:
+		return errors.Join(s.InmemStore.StoreLogs(record.Entries), s.applySnapshot(record.Snapshot))
 	case record.NodeID != "":
 		s.nodeID = record.NodeID
 	case record.Entries != nil:
@@ -101,14 +117,24 @@ func (s *logStore) apply(record logRecord) error {
 	return nil
 }
 
+func encodeRecords(records ...logRecord) (data []byte, err error) {
+	for _, record := range records {
+		payload, err := json.Marshal(record)
+		if err != nil {
+			return nil, err
+		}
+		data = binary.LittleEndian.AppendUint32(data, uint32(len(payload)))
+		data = append(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(payload)), payload...)
+	}
+	return data, nil
+}
+
 // write appends record and applies it. Only a commit mark skips the fsync.
 func (s *logStore) write(record logRecord) error {
-	payload, err := json.Marshal(record)
+	data, err := encodeRecords(record)
 	if err != nil {
 		return err
 	}
-	data := binary.LittleEndian.AppendUint32(nil, uint32(len(payload)))
-	data = append(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(payload)), payload...)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	end := s.size + int64(len(data))
@@ -120,12 +146,67 @@ func (s *logStore) write(record logRecord) error {
 		s.allocated = end + int64(length)
 	}
 	if record.Committed == 0 {
-		if err := s.file.Sync(); err != nil {
+		if err := s.syncFile(); err != nil {
 			return err
 		}
 	}
 	s.size = end
 	return s.apply(record)
+}
+
+// beginCompaction reports whether the file has doubled since it last did so, or since rewriteFile.
+func (s *logStore) beginCompaction() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isDue := s.size > 2*s.compactedSize+minCompactionGrowth
+	if isDue {
+		s.compactedSize = s.size
+	}
+	return isDue
+}
+
+// rewriteFile atomically replaces the file by one that holds only the current content.
+func (s *logStore) rewriteFile() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	records := slices.AppendSeq([]logRecord{{NodeID: s.nodeID}}, maps.Values(s.stableRecords))
+	// One record holds the snapshot and the entries, since neither is valid without the other.
+	content := logRecord{Snapshot: s.snapshot.Load()}
+	first, _ := s.FirstIndex() // the in-memory store returns no error
+	for index, entry := first, new(raft.Log); s.GetLog(index, entry) == nil; index, entry = index+1, new(raft.Log) {
+		content.Entries = append(content.Entries, entry)
+	}
+	data, err := encodeRecords(append(records, content, logRecord{Committed: s.committed})...)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(string(s.directory), logName)
+	file, err := os.OpenFile(path+".tmp", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(data, make([]byte, logPreallocation)...))
+	if err = errors.Join(err, file.Sync()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	s.file.Close()
+	s.file, s.size, s.compactedSize, s.allocated = file, int64(len(data)), int64(len(data)), int64(len(data))+logPreallocation
+	s.isRenamePending = true
+	return s.syncFile()
+}
+
+// syncFile makes the file and its name durable. The caller holds s.mutex.
+func (s *logStore) syncFile() error {
+	if s.isRenamePending {
+		if err := s.directory.SyncDirectory(); err != nil {
+			return err
+		}
+		s.isRenamePending = false
+	}
+	return s.file.Sync()
 }
 
 // markCommitted records that index is committed. After a restart without a majority, the replica
@@ -174,13 +255,20 @@ func (p logPosition) isBefore(other logPosition) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
-// getPosition returns the position of the last entry at or before index.
+// getPosition returns the position of the last entry at or before index, or that of a later snapshot.
 func (s *logStore) getPosition(index uint64) logPosition {
+	s.snapshotMutex.RLock()
+	defer s.snapshotMutex.RUnlock()
 	var entry raft.Log
-	for index > 0 && s.GetLog(index, &entry) != nil {
-		index--
+	for ; index > s.getSnapshotIndex(); index-- {
+		if s.GetLog(index, &entry) == nil {
+			return logPosition{entry.Term, entry.Index}
+		}
 	}
-	return logPosition{entry.Term, entry.Index}
+	if stored := s.snapshot.Load(); stored != nil {
+		return logPosition{stored.Meta.Term, stored.Meta.Index}
+	}
+	return logPosition{}
 }
 
 func (s *logStore) getLastPosition() logPosition {
@@ -191,10 +279,13 @@ func (s *logStore) getLastPosition() logPosition {
 // findServers returns the servers of the latest configuration in the log.
 func (s *logStore) findServers() []raft.Server {
 	var entry raft.Log
-	for index := s.getLastPosition().Index; index > 0; index-- {
+	for index := s.getLastPosition().Index; index > s.getSnapshotIndex(); index-- {
 		if s.GetLog(index, &entry) == nil && entry.Type == raft.LogConfiguration {
 			return raft.DecodeConfiguration(entry.Data).Servers
 		}
+	}
+	if stored := s.snapshot.Load(); stored != nil {
+		return stored.Meta.Configuration.Servers
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -15,9 +16,10 @@ import (
 )
 
 const (
-	appendPath  = PathPrefix + "append"
-	votePath    = PathPrefix + "vote"
-	preVotePath = PathPrefix + "pre-vote"
+	appendPath   = PathPrefix + "append"
+	snapshotPath = PathPrefix + "snapshot"
+	votePath     = PathPrefix + "vote"
+	preVotePath  = PathPrefix + "pre-vote"
 
 	rpcTimeout        = 2 * time.Second
 	rpcTimeoutPerByte = time.Microsecond
@@ -48,8 +50,17 @@ func (t *transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (ra
 	return nil, raft.ErrPipelineReplicationNotSupported
 }
 
-func (t *transport) InstallSnapshot(raft.ServerID, raft.ServerAddress, *raft.InstallSnapshotRequest, *raft.InstallSnapshotResponse, io.Reader) error {
-	return errNoSnapshots
+type snapshotRequest struct {
+	raft.InstallSnapshotRequest
+	State []byte
+}
+
+func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader) error {
+	state, err := io.ReadAll(data)
+	if err != nil {
+		return err
+	}
+	return t.call(id, address, snapshotPath, rpcTimeout+time.Duration(len(state))*rpcTimeoutPerByte, snapshotRequest{*request, state}, response)
 }
 
 // TimeoutNow is for leadership transfers, which the catalog does not use.
@@ -111,6 +122,9 @@ func (t *transport) deliver(ctx context.Context, request any) (any, error) {
 	}
 	responses := make(chan raft.RPCResponse, 1)
 	rpc, requests := raft.RPC{Command: request, RespChan: responses}, t.requests
+	if r, ok := request.(*snapshotRequest); ok {
+		rpc.Command, rpc.Reader = &r.InstallSnapshotRequest, bytes.NewReader(r.State)
+	}
 	if r, ok := request.(*raft.AppendEntriesRequest); ok && r.PrevLogEntry == 0 && len(r.Entries) == 0 && r.LeaderCommitIndex == 0 {
 		(*t.processHeartbeat.Load())(rpc) // does not queue behind disk writes
 		requests = nil
