@@ -91,8 +91,7 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 // one collector over one HTTP/2 connection. HTTP/1.1 needs a handshake for each concurrent or
 // cancelled request, and under overload those handshakes cause more overload.
 func (c *Client) NewPool() *Client {
-	pool, httpClient, transport := *c, *c.http, c.http.Transport.(*http.Transport).Clone()
-	transport.DialContext = nodeDialer.DialContext
+	pool, transport := c.cloneTransport(nodeDialer)
 	if c.scheme == "https" {
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP2(true)
@@ -100,8 +99,14 @@ func (c *Client) NewPool() *Client {
 		// A connection that a partition has stalled is replaced, instead of waiting for TCP's backoff.
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second}
 	}
-	pool.http, httpClient.Transport = &httpClient, transport
-	return &pool
+	return pool
+}
+
+// cloneTransport returns a client like c that connects through dialer, and its new transport.
+func (c *Client) cloneTransport(dialer *net.Dialer) (*Client, *http.Transport) {
+	pool, httpClient, transport := *c, *c.http, c.http.Transport.(*http.Transport).Clone()
+	pool.http, httpClient.Transport, transport.DialContext = &httpClient, transport, dialer.DialContext
+	return &pool, transport
 }
 
 // ForMember returns a client of member that shares c's credentials and connection pool.

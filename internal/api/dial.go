@@ -9,6 +9,9 @@ const (
 	dialTimeout = 3 * time.Second
 	// deadPeerTimeout is how long a user's connection lasts without any packet from the collector's kernel.
 	deadPeerTimeout = 4 * time.Second
+	// deadStreamTimeout is that limit for a stream. It is short so that a stream which a partition has stalled
+	// is replaced, instead of waiting for TCP's backoff. A busy process does not reach it, since its kernel responds.
+	deadStreamTimeout = 1200 * time.Millisecond
 )
 
 // nodeDialer is for agents and collectors. Their requests have timeouts, and their many idle
@@ -20,5 +23,8 @@ var nodeDialer = &net.Dialer{Timeout: dialTimeout}
 var userDialer = &net.Dialer{
 	Timeout:         dialTimeout,
 	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(deadPeerTimeout/time.Second) - 1},
-	Control:         limitRetransmission,
+	Control:         limitRetransmission(deadPeerTimeout),
 }
+
+// streamDialer is for the streams between collectors.
+var streamDialer = &net.Dialer{Timeout: deadStreamTimeout, Control: limitRetransmission(deadStreamTimeout)}

@@ -2,14 +2,18 @@ package api
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// limitRetransmission applies deadPeerTimeout to unacknowledged data, which suspends keep-alive probes.
-func limitRetransmission(_, _ string, connection syscall.RawConn) error {
-	return connection.Control(func(socket uintptr) {
-		// Without the option, the transport's ResponseHeaderTimeout still applies.
-		_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds()))
-	})
+// limitRetransmission returns a net.Dialer.Control that applies timeout to unacknowledged data, which
+// suspends keep-alive probes.
+func limitRetransmission(timeout time.Duration) func(_, _ string, connection syscall.RawConn) error {
+	return func(_, _ string, connection syscall.RawConn) error {
+		return connection.Control(func(socket uintptr) {
+			// Without the option, the caller's longer timeouts still apply.
+			_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		})
+	}
 }

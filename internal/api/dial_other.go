@@ -2,7 +2,10 @@
 
 package api
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
-// limitRetransmission does nothing, since TCP_USER_TIMEOUT is specific to Linux.
-func limitRetransmission(_, _ string, _ syscall.RawConn) error { return nil }
+// limitRetransmission returns no net.Dialer.Control, since TCP_USER_TIMEOUT is specific to Linux.
+func limitRetransmission(time.Duration) func(_, _ string, _ syscall.RawConn) error { return nil }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"net/url"
@@ -83,20 +84,35 @@ func (c *Client) FetchSegments(ctx context.Context, path string, parameters url.
 	if err != nil {
 		return nil, err
 	}
-	frames, err := DecodeFrames(body, math.MaxInt)
-	if err != nil || len(frames) == 0 {
-		return nil, errors.New("collector " + c.address + ": response is not a list of frames")
+	segments, err := DecodeSegments(body, metadata)
+	if err != nil {
+		return nil, fmt.Errorf("collector %s: %w", c.address, err)
 	}
-	return frames[1:], json.Unmarshal(frames[0], metadata)
+	return segments, nil
 }
 
-// WriteSegments responds with frames: metadata as JSON, then the segments.
+// WriteSegments responds with the result of EncodeSegments.
 func WriteSegments(w http.ResponseWriter, metadata any, segments [][]byte) error {
-	encoded, err := json.Marshal(metadata)
+	body, err := EncodeSegments(metadata, segments)
 	if err == nil {
-		WriteBytes(w, EncodeFrames(append([][]byte{encoded}, segments...)))
+		WriteBytes(w, body)
 	}
 	return err
+}
+
+// EncodeSegments returns frames: metadata as JSON, then the segments.
+func EncodeSegments(metadata any, segments [][]byte) ([]byte, error) {
+	encoded, err := json.Marshal(metadata)
+	return EncodeFrames(append([][]byte{encoded}, segments...)), err
+}
+
+// DecodeSegments reverses EncodeSegments. The segments alias body.
+func DecodeSegments(body []byte, metadata any) ([][]byte, error) {
+	frames, err := DecodeFrames(body, math.MaxInt)
+	if err != nil || len(frames) == 0 {
+		return nil, errors.New("response is not a list of frames")
+	}
+	return frames[1:], json.Unmarshal(frames[0], metadata)
 }
 
 // WriteBytes responds with status 200 and a binary body.

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"kilntrace/internal/api"
@@ -135,27 +134,6 @@ func admitFrames(w http.ResponseWriter, r *http.Request, budget *byteBudget, isB
 		return err
 	}
 	return handle(body, frames)
-}
-
-// limitReads makes requests to next wait while the ranges in progress add up to maxReadSeconds.
-// A range counts as at most a quarter of that, since its size is limited too.
-func limitReads(next api.HandlerFunc) api.HandlerFunc {
-	const maxReadSeconds = 256
-	seconds := semaphore.NewWeighted(maxReadSeconds)
-	return func(w http.ResponseWriter, r *http.Request) error {
-		weight := int64(maxReadSeconds / 4)
-		if span, err := api.ParseRange(r.URL.Query()); err == nil { // next reports a bad range
-			weight = min(weight, 1+int64(measureRange(span)/time.Second))
-		}
-		if err := seconds.Acquire(r.Context(), weight); err != nil {
-			return err
-		}
-		defer seconds.Release(weight)
-		if err := http.NewResponseController(w).SetWriteDeadline(time.Now().Add(30 * time.Second)); err != nil {
-			return err
-		}
-		return next(w, r)
-	}
 }
 
 // measureRange returns the length of span, saturating instead of overflowing.

@@ -2,15 +2,18 @@ package collector
 
 import (
 	"context"
-	"net/http"
+	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/catalog"
 	"kilntrace/internal/hedge"
 	"kilntrace/internal/placement"
+	"kilntrace/internal/rpc"
 	"kilntrace/internal/store"
+	"kilntrace/internal/wait"
 )
 
 // A takeover tolerates one unreachable collector, so it can reassign a range whose only copy is
@@ -59,9 +62,12 @@ func (s *confirmationState) recordFencedEnd(key store.EpochKey, fenceIndex uint6
 	})
 }
 
+// confirmRequest asks for the watermark of an epoch. The collector waits up to Timeout for it to reach End.
 type confirmRequest struct {
-	Host  string
-	Epoch uint64
+	Host    string
+	Epoch   uint64
+	End     int64
+	Timeout time.Duration `json:",omitempty"`
 }
 
 func (r confirmRequest) getKey() store.EpochKey {
@@ -74,7 +80,10 @@ type confirmResponse struct {
 	HostVersion uint64
 }
 
-func (n *Node) confirmLocally(_ context.Context, request confirmRequest) (confirmResponse, error) {
+func (n *Node) confirmLocally(ctx context.Context, request confirmRequest) (confirmResponse, error) {
+	if request.Timeout > 0 {
+		n.waitForWatermark(ctx, request)
+	}
 	// The watermark is read first, so that a fence which is applied meanwhile reports at least as much.
 	end := n.store.GetWatermark(request.getKey()).End
 	host := n.catalog.GetState().Hosts[request.Host]
@@ -84,58 +93,100 @@ func (n *Node) confirmLocally(_ context.Context, request confirmRequest) (confir
 	return confirmResponse{end, host.Version}, nil
 }
 
-func (n *Node) serveConfirm(w http.ResponseWriter, r *http.Request) error {
-	return serveJSON(w, r, 4<<10, n.confirmLocally)
-}
-
-func (n *Node) fetchConfirmation(ctx context.Context, member api.Member, request confirmRequest) (response confirmResponse, err error) {
-	if member.ID == n.Self().ID {
+func (n *Node) fetchConfirmation(ctx context.Context, member api.Member, request confirmRequest) (confirmResponse, error) {
+	if n.isSelf(member) {
 		return n.confirmLocally(ctx, request)
 	}
-	ctx, cancel := n.bindToPeer(ctx, member, readTimeout)
-	defer cancel()
-	err = n.PeerClient(member).CallJSON(ctx, http.MethodPost, confirmPath, request, &response)
-	return response, err
+	for call := range n.reads.confirmations.CallAll(ctx, []api.Member{member}, rpc.EncodeJSON(request), n.hasTimedOut) {
+		return rpc.DecodeJSON[confirmResponse](call.Data, call.Err)
+	}
+	return confirmResponse{}, ctx.Err()
+}
+
+// newEndConfirmation returns the request that confirms the last of owners, and whether that is still needed.
+func (n *Node) newEndConfirmation(host string, owners []catalog.Span) (request confirmRequest, isNeeded bool) {
+	if len(owners) == 0 {
+		return request, false
+	}
+	last := owners[len(owners)-1]
+	request = confirmRequest{Host: host, Epoch: last.Epoch, End: last.End}
+	return request, !last.Settled && !n.isConfirmed(request)
+}
+
+func (n *Node) isConfirmed(request confirmRequest) bool {
+	return n.confirmations.get(request.getKey()).confirmedEnd >= request.End
+}
+
+// prefetchConfirmation starts to confirm the end of builder's window, so that this takes the same round trip
+// as the read of its segments. The returned function waits briefly for the result, if the read has found them.
+func (n *Node) prefetchConfirmation(ctx context.Context, state *catalog.State, builder *windowBuilder, ranked []api.Member) (finish func()) {
+	request, isNeeded := n.newEndConfirmation(builder.host, builder.owners)
+	if !isNeeded {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		n.confirmEnd(ctx, state, request, listLikelyHolders(ranked))
+	}()
+	return func() {
+		defer cancel()
+		if builder.isComplete() {
+			wait.Sleep(ctx, readHedgeDelay)
+		}
+	}
+}
+
+// confirmEnd tries to confirm request.End with the watermarks of holders.
+func (n *Node) confirmEnd(ctx context.Context, state *catalog.State, request confirmRequest, holders []api.Member) {
+	n.applyConfirmations(state, request, hedge.RunAll(ctx, holders, func(member api.Member) (confirmResponse, error) {
+		return n.fetchConfirmation(ctx, member, request)
+	}))
 }
 
 // confirmWindow turns the parts of builder's window that cannot be confirmed into missing ranges.
 // If that may be because state is stale, it returns the later version of the host, and otherwise 0.
 func (n *Node) confirmWindow(ctx context.Context, state *catalog.State, builder *windowBuilder) (laterVersion uint64) {
 	for i, owner := range builder.owners {
-		request, last := confirmRequest{builder.host, owner.Epoch}, builder.lastPieces[i]
 		if owner.Settled {
 			continue
 		}
+		last := builder.lastPieces[i]
+		request := confirmRequest{Host: builder.host, Epoch: owner.Epoch, End: last.End}
 		// The first round only asks. The second also gives the last segment to those that lack it.
-		for round := 0; round < 2 && laterVersion == 0 && n.confirmations.get(request.getKey()).confirmedEnd < last.End; round++ {
+		for round := 0; round < 2 && laterVersion == 0 && !n.isConfirmed(request); round++ {
 			var data []byte
 			if round > 0 {
 				data = builder.window.Segments[last.Segment]
 			}
-			laterVersion = n.confirmPiece(ctx, state, request, last, data)
+			laterVersion = n.confirmPiece(ctx, state, request, n.rankHolders(state, builder.host, last.Start), data)
 		}
 		builder.withholdPieces(i, n.confirmations.get(request.getKey()).confirmedEnd)
 	}
 	return laterVersion
 }
 
-// confirmPiece raises the epoch's confirmed end, to that of piece if two collectors have reached it.
-// data, unless nil, is the piece's segment. The result is that of confirmWindow.
-func (n *Node) confirmPiece(ctx context.Context, state *catalog.State, request confirmRequest, piece api.Piece, data []byte) (laterVersion uint64) {
-	members := placement.Defer(placement.Rank(state.Roster.Members, request.Host, placement.SlotAt(piece.Start)), n.peers.isDown)
-	var ends []int64
-	for result := range hedge.Run(ctx, members, placement.CopyCount, readHedgeDelay, func(member api.Member) (confirmResponse, error) {
-		ctx := context.WithoutCancel(ctx) // each request has a timeout, and cancelling would close its connection
+// confirmPiece asks as many of ranked as it takes to confirm the piece that ends at request.End. data, unless
+// nil, is the piece's segment. The result is that of confirmWindow.
+func (n *Node) confirmPiece(ctx context.Context, state *catalog.State, request confirmRequest, ranked []api.Member, data []byte) (laterVersion uint64) {
+	return n.applyConfirmations(state, request, hedge.Run(ctx, ranked, placement.CopyCount, readHedgeDelay, func(member api.Member) (confirmResponse, error) {
 		response, err := n.fetchConfirmation(ctx, member, request)
-		if err != nil || data == nil || response.End >= piece.End {
+		if err != nil || data == nil || response.End >= request.End {
 			return response, err
 		}
 		record := store.Record{Descriptor: store.Descriptor{ReceivedAt: uint32(n.getReceiptTime())}, Data: data}
-		if err := n.sendRecords(ctx, member, []store.Record{record}); err != nil {
+		if err := n.sendRecords(context.WithoutCancel(ctx), member, []store.Record{record}); err != nil {
 			return response, err
 		}
 		return n.fetchConfirmation(ctx, member, request)
-	}) {
+	}))
+}
+
+// applyConfirmations raises the epoch's confirmed end by results, until it reaches request.End. The result
+// is that of confirmWindow.
+func (n *Node) applyConfirmations(state *catalog.State, request confirmRequest, results iter.Seq[hedge.Result[api.Member, confirmResponse]]) (laterVersion uint64) {
+	var ends []int64
+	for result := range results {
 		if result.Err != nil {
 			continue
 		}
@@ -146,7 +197,7 @@ func (n *Node) confirmPiece(ctx context.Context, state *catalog.State, request c
 		slices.Sort(ends)
 		if index := len(ends) - placement.AcknowledgeCount; index >= 0 {
 			n.confirmations.raiseConfirmedEnd(request.getKey(), ends[index])
-			if ends[index] >= piece.End {
+			if ends[index] >= request.End {
 				break
 			}
 		}

@@ -1,6 +1,8 @@
 package collector
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -31,6 +33,13 @@ func newMetrics(n *Node) *metrics {
 	newHistogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.001, 2, 14)})
 	}
+	exportCount := func(name, help string, count *atomic.Uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(count.Load()) })
+	}
+	exportCount("peer_calls_total", "Tasks, reads and other calls sent to other collectors for queries.", &n.endpoint.CallCount)
+	exportCount("peer_writes_total", "Network writes that carried such calls or their responses.", &n.endpoint.WriteCount)
+	exportCount("peer_hedges_total", "Calls that were duplicated because their collector was slow.", &n.endpoint.HedgeCount)
+	exportCount("peer_suspicions_total", "Times that another collector went silent or refused a connection.", &n.endpoint.SuspicionCount)
 	return &metrics{
 		registry:          registry,
 		uploadedSegments:  newCounter("uploaded_segments_total", "Segments taken from agents.", "outcome"),

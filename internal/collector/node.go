@@ -27,6 +27,7 @@ import (
 	"kilntrace/internal/catalog"
 	"kilntrace/internal/credentials"
 	"kilntrace/internal/input"
+	"kilntrace/internal/rpc"
 	"kilntrace/internal/segment"
 	"kilntrace/internal/store"
 	"kilntrace/internal/wait"
@@ -67,12 +68,14 @@ type Node struct {
 	lockFile      *os.File
 	mux           *http.ServeMux
 	clients       peerClients
+	endpoint      *rpc.Endpoint
 	store         *store.Store
 	catalog       *catalog.Catalog
 	metrics       *metrics
 	peers         peerTable
 	ingest        ingestState
 	repair        repairQueue
+	reads         readState
 	poller        watermarkPoller
 	confirmations confirmationState
 	models        modelCache
@@ -106,12 +109,13 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n.clients = peerClients{client.NewPool(), client.NewPool(), client.NewPool()}
+	n.endpoint = rpc.NewEndpoint(client, callsPath)
 	if err := n.openStorage(address); err != nil {
 		return nil, err
 	}
 	n.ingest.initialize()
 	n.repair.initialize()
-	n.poller.initialize()
+	n.initializeReads()
 	n.metrics = newMetrics(n)
 	n.registerRoutes()
 	return n, nil
@@ -172,6 +176,7 @@ func (n *Node) releaseResources() {
 		n.clients.control.Close()
 		n.clients.replication.Close()
 		n.clients.query.Close()
+		n.endpoint.Close()
 	}
 	n.lockFile.Close() // a nil *os.File only returns an error
 }
@@ -182,6 +187,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.logger.Info("collector started", "id", n.Self().ID, "address", n.Self().Address,
 		"tls", n.config.Identity != nil, "segments", n.store.GetUsage().SegmentCount)
 	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, n.endpoint.Close)
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error { return n.catalog.Run(ctx) })
 	for _, task := range []func(context.Context){n.monitorPeers, n.pollWatermarks, n.runRepair, n.runScrubber, n.runRetention} {
@@ -203,6 +209,9 @@ func (n *Node) Self() api.Member { return n.catalog.Self() }
 
 // PeerClient returns a client of member with this collector's credentials.
 func (n *Node) PeerClient(member api.Member) *api.Client { return n.clients.query.ForMember(member) }
+
+// Endpoint returns the transport of the small, frequent calls that queries make between collectors.
+func (n *Node) Endpoint() *rpc.Endpoint { return n.endpoint }
 
 // OnStored registers a function that is called, and must not block, whenever a new segment is
 // durable on this collector. first says that this collector took it from the agent. Call it before Run.

@@ -51,6 +51,7 @@ func TestRolesRestrictRoutes(t *testing.T) {
 			"DELETE /api/v1/holds/1":       "admin",
 			"POST /api/v1/decommission":    "admin",
 			"POST /peer/v1/replicate":      "",
+			"POST /peer/v1/calls":          "",
 			"POST /peer/v1/repair":         "",
 			"POST /peer/v1/catalog/append": "",
 		} {

@@ -21,7 +21,7 @@ const (
 	heartbeatPath = "/peer/v1/heartbeat"
 	replicatePath = "/peer/v1/replicate"
 	progressPath  = "/peer/v1/progress"
-	confirmPath   = "/peer/v1/confirm"
+	callsPath     = "/peer/v1/calls"
 	coveragePath  = "/peer/v1/coverage"
 	findPath      = "/peer/v1/find"
 	repairPath    = "/peer/v1/repair"
@@ -56,7 +56,6 @@ func (n *Node) registerRoutes() {
 			"GET " + heartbeatPath:  n.serveHeartbeat,
 			"POST " + replicatePath: n.serveReplica,
 			"POST " + progressPath:  n.serveProgress,
-			"POST " + confirmPath:   n.serveConfirm,
 			"POST " + coveragePath:  n.serveCoverage,
 			"POST " + findPath:      n.serveFind,
 			"POST " + repairPath:    n.serveRepair,
@@ -68,6 +67,7 @@ func (n *Node) registerRoutes() {
 	}
 	n.Handle("GET "+catalog.PathPrefix, credentials.Collector, n.catalog.Handler())
 	n.Handle("POST "+catalog.PathPrefix, credentials.Collector, n.catalog.Handler())
+	n.Handle("POST "+callsPath, credentials.Collector, n.endpoint)
 	n.Handle("GET /metrics", credentials.Reader, promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
 }
 

@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"kilntrace/internal/api"
+	"kilntrace/internal/placement"
+	"kilntrace/internal/rpc"
 	"kilntrace/internal/store"
 	"kilntrace/internal/wait"
 )
@@ -80,20 +83,37 @@ func (n *Node) pollWatermarks(ctx context.Context) {
 		}
 		round := n.poller.takeRound()
 		request := progressRequest{Epochs: slices.Collect(maps.Keys(round.progress))}
-		members := slices.DeleteFunc(slices.Clone(n.catalog.GetState().Roster.Members), n.peers.isDown)
-		progress, responseCount := n.gatherProgress(ctx, members, request)
+		progress, responseCount := n.fetchWatermarks(ctx, request)
 		n.poller.finishRound(round, request.Epochs, progress, responseCount)
 	}
+}
+
+// fetchWatermarks returns the merged progress of request.Epochs, and how many collectors responded. It does
+// not wait for a slow collector if the others suffice to show that a range has not been acknowledged.
+func (n *Node) fetchWatermarks(ctx context.Context, request progressRequest) (merged []epochProgress, responseCount int) {
+	merged, _ = n.getLocalProgress(ctx, request) // cannot fail without a fence
+	responseCount = 1
+	members := n.catalog.GetState().Roster.Members
+	peers := slices.DeleteFunc(slices.Clone(members), func(member api.Member) bool { return n.isSelf(member) || n.peers.isDown(member) })
+	for call := range n.reads.watermarks.CallAll(ctx, peers, rpc.EncodeJSON(request), func(member api.Member, elapsed time.Duration) bool {
+		return len(members)-responseCount < placement.AcknowledgeCount || n.hasTimedOut(member, elapsed)
+	}) {
+		if progress, err := rpc.DecodeJSON[[]epochProgress](call.Data, call.Err); err == nil {
+			mergeProgress(merged, progress)
+			responseCount++
+		}
+	}
+	return merged, responseCount
 }
 
 // concludeNotFlushed reports whether the watermarks show that no collector that is up holds any of
 // what builder lacks. It then gives builder their progress in place of responses.
 func (n *Node) concludeNotFlushed(ctx context.Context, builder *windowBuilder) bool {
 	request := builder.getRequest()
-	if len(request.epochs) != 1 || time.Since(time.Unix(0, request.span.Start)) > liveEdgeLength {
+	if len(request.Epochs) != 1 || time.Since(time.Unix(0, request.Span.Start)) > liveEdgeLength {
 		return false
 	}
-	round := n.poller.joinRound(request.epochs[0], request.span.Start)
+	round := n.poller.joinRound(request.Epochs[0], request.Span.Start)
 	if round == nil {
 		return false
 	}
@@ -104,5 +124,5 @@ func (n *Node) concludeNotFlushed(ctx context.Context, builder *windowBuilder) b
 	case <-ctx.Done():
 		return false
 	}
-	return builder.acceptWatermark(round.progress[request.epochs[0]], round.responseCount)
+	return builder.acceptWatermark(round.progress[request.Epochs[0]], round.responseCount)
 }

@@ -18,16 +18,17 @@ import (
 // An uncovered segment does not end the search: an agent that restarts from an old spool records
 // as downtime what its epoch has already stored.
 type windowBuilder struct {
-	host        string
-	owners      []catalog.Span
-	remaining   [][]timeline.Range // by owner: what no response has covered yet
-	progress    []epochProgress    // by owner
-	lastPieces  []api.Piece        // by owner: the piece that ends last, if any
-	uncovered   []timeline.Range
-	memberCount int
-	silentCount int // collectors that have not responded
-	size        int
-	window      api.EncodedWindow
+	host         string
+	owners       []catalog.Span
+	remaining    [][]timeline.Range // by owner: what no response has covered yet
+	progress     []epochProgress    // by owner
+	lastPieces   []api.Piece        // by owner: the piece that ends last, if any
+	uncovered    []timeline.Range
+	memberCount  int
+	responderIDs []string
+	silentCount  int // collectors that have not responded
+	size         int
+	window       api.EncodedWindow
 }
 
 func newWindowBuilder(host string, span timeline.Range, owners []catalog.Span, collectorCount int) *windowBuilder {
@@ -52,14 +53,16 @@ func (b *windowBuilder) getRequest() readRequest {
 	return readRequest{b.host, timeline.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}, listEpochKeys(b.host, b.owners)}
 }
 
-// add takes one collector's response. It returns only the errors that no other collector can remedy.
-func (b *windowBuilder) add(response readResponse, readErr error) error {
+// addResponse takes a response of member. It returns only the errors that no other collector can remedy.
+func (b *windowBuilder) addResponse(member api.Member, response readResponse, readErr error) error {
 	if api.GetStatusCode(readErr) == http.StatusRequestEntityTooLarge {
 		return readErr
 	} else if readErr != nil {
 		return nil
 	}
-	b.silentCount--
+	if !slices.Contains(b.responderIDs, member.ID) {
+		b.responderIDs, b.silentCount = append(b.responderIDs, member.ID), b.silentCount-1
+	}
 	mergeProgress(b.progress, response.progress)
 	for _, data := range response.segments {
 		if header, err := segment.ParseHeader(data); err == nil && header.Host == b.host {
@@ -73,7 +76,7 @@ func (b *windowBuilder) add(response readResponse, readErr error) error {
 // shows that nothing which remains has been acknowledged.
 func (b *windowBuilder) acceptWatermark(progress epochProgress, responseCount int) bool {
 	silentCount := b.memberCount - responseCount
-	if progress.End > b.getRequest().span.Start || silentCount >= placement.AcknowledgeCount {
+	if progress.End > b.getRequest().Span.Start || silentCount >= placement.AcknowledgeCount {
 		return false
 	}
 	b.progress[0], b.silentCount = progress, silentCount
@@ -137,6 +140,10 @@ func (b *windowBuilder) listMissing() []timeline.Missing {
 		}
 	}
 	return timeline.NormalizeMissing(missing)
+}
+
+func (b *windowBuilder) hasUnavailableRange() bool {
+	return slices.ContainsFunc(b.listMissing(), func(missing timeline.Missing) bool { return missing.Reason == timeline.Unavailable })
 }
 
 func (b *windowBuilder) build() api.EncodedWindow {

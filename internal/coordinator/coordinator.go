@@ -86,7 +86,7 @@ type Options struct {
 func Attach(node Node, options Options) (*Coordinator, error) {
 	c := &Coordinator{
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
-		dispatcher: dispatch.NewDispatcher(node, tasksPath), admission: newAdmission(),
+		dispatcher: dispatch.NewDispatcher(node, taskService), admission: newAdmission(),
 	}
 	if options.Presolve == presolve.All || options.Presolve == presolve.Failures {
 		var err error
@@ -97,9 +97,9 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 		c.presolver.RegisterMetrics(node.Metrics())
 	}
 	c.engines, _ = lru.New[*model.Model, func() (*query.Engine, error)](maxEngines) // fails only for a count below 1
-	c.metrics = newMetrics(node.Metrics(), c.resources, c.dispatcher)
+	c.metrics = newMetrics(node.Metrics(), c.resources)
 	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewExplainHandler(c.Explain))
-	node.Handle("POST "+tasksPath, credentials.Collector, dispatch.NewHandler(c.newWorker))
+	node.Endpoint().RegisterService(taskService, c.newWorker)
 	return c, nil
 }
 

@@ -19,8 +19,8 @@ import (
 	"kilntrace/internal/trace"
 )
 
-// tasksPath changes with the encoding of tasks, so that collectors of two releases never misread each other.
-const tasksPath = "/peer/v2/query-tasks"
+// taskService changes with the encoding of tasks, so that collectors of two releases never misread each other.
+const taskService = "query-tasks-v2"
 
 // batchHeader is what the tasks of one query share.
 type batchHeader struct {
@@ -50,6 +50,7 @@ func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, req
 		})
 		return header
 	})
+	e.router.ReadyAt = limits.getEnd()
 	return e
 }
 

@@ -44,6 +44,14 @@ func getFlushLimits(ctx context.Context) flushLimits {
 	return limits
 }
 
+// getEnd returns the time after which the query waits for no agent, unless that agent is behind.
+func (l flushLimits) getEnd() time.Time {
+	if lastFlush := time.Unix(0, l.horizon); lastFlush.Before(l.deadline) {
+		return lastFlush
+	}
+	return l.deadline
+}
+
 func (l flushLimits) allowsWait(span timeline.Range, delay time.Duration) bool {
 	return span.Start < l.horizon && delay <= time.Until(l.deadline)
 }

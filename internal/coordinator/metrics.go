@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"kilntrace/internal/dispatch"
 	"kilntrace/internal/infer"
 	"kilntrace/internal/query"
 	"kilntrace/internal/trace"
@@ -17,15 +16,13 @@ type metrics struct {
 	steps     *prometheus.CounterVec
 }
 
-func newMetrics(registerer prometheus.Registerer, resources *query.Resources, dispatcher *dispatch.Dispatcher) *metrics {
+func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *metrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("kilntrace_query_", registerer))
 	addCounter := func(name, help string, read func() uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 	addCounter("cache_hits_total", "Derived tiles served from the cache.", func() uint64 { return resources.CacheStatistics().HitCount })
 	addCounter("cache_misses_total", "Derived tiles computed.", func() uint64 { return resources.CacheStatistics().MissCount })
-	addCounter("batches_total", "Batches of tasks sent to other collectors.", dispatcher.BatchCount.Load)
-	addCounter("failovers_total", "Batches whose collector failed or went silent.", dispatcher.FailureCount.Load)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Size of the cached derived tiles."},
 		func() float64 { return float64(resources.CacheStatistics().Size) })
 	return &metrics{

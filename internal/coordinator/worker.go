@@ -8,18 +8,18 @@ import (
 	"time"
 
 	"kilntrace/internal/codec"
-	"kilntrace/internal/dispatch"
 	"kilntrace/internal/query"
+	"kilntrace/internal/rpc"
 )
 
-// worker runs one batch of another collector's tasks.
+// worker runs the tasks that another collector sends for one query.
 type worker struct {
 	*executor
 	ctx     context.Context
 	getPlan func() (*query.Plan, error)
 }
 
-func (c *Coordinator) newWorker(ctx context.Context, encodedHeader []byte) (dispatch.Worker, error) {
+func (c *Coordinator) newWorker(ctx context.Context, encodedHeader []byte) (rpc.Handler, error) {
 	var header batchHeader
 	if err := json.Unmarshal(encodedHeader, &header); err != nil {
 		return nil, fmt.Errorf("decode batch header: %w", err)

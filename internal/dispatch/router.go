@@ -1,87 +1,76 @@
-// Package dispatch runs small tasks on the collectors that hold their data.
+// Package dispatch runs small tasks on the collectors that can run them most cheaply.
 //
-// The tasks for one collector that arise at about the same time travel in one HTTP request. The response
-// streams each result as it finishes, so a slow task delays no other, and carries heartbeats, so a dead
-// collector is told apart from a busy one. Tasks must be pure functions, since one may run several times.
+// A task moves to its next owner if one fails, goes silent or is much slower than the others, and finally
+// runs in this process. Tasks must be pure functions, since one may run several times.
 package dispatch
 
 import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/api"
-	"kilntrace/internal/hedge"
 	"kilntrace/internal/placement"
+	"kilntrace/internal/rpc"
 )
 
-const (
-	// hedgeDelay is how long a responsive collector may take for a task before another starts it too. It is
-	// long because a busy collector usually means a busy cluster, which duplicate work slows further.
-	hedgeDelay = 3 * time.Second
-	// suspectDuration is how long a collector is ranked last after a request to it failed.
-	suspectDuration = 2 * time.Second
-)
+// minHedgeDelay is about what another owner needs to compute a task's inputs, which it has not cached.
+const minHedgeDelay = 150 * time.Millisecond
 
 // Cluster is what a Dispatcher needs from its collector.
 type Cluster interface {
 	Self() api.Member
-	PeerClient(member api.Member) *api.Client
+	Endpoint() *rpc.Endpoint
 }
 
-// Dispatcher sends tasks to the Handler that every collector serves at one path.
+// Dispatcher sends tasks to an rpc.Service that every collector has.
 type Dispatcher struct {
 	cluster Cluster
-	path    string
-
-	suspectUntil sync.Map // from member id to time.Time
-	// BatchCount counts the requests sent, and FailureCount those that failed or went silent.
-	BatchCount, FailureCount atomic.Uint64
+	service string
+	hedger  *rpc.Hedger
 }
 
-// NewDispatcher returns a Dispatcher for the Handler at path.
-func NewDispatcher(cluster Cluster, path string) *Dispatcher {
-	return &Dispatcher{cluster: cluster, path: path}
+// NewDispatcher returns a Dispatcher for the service with the given name.
+func NewDispatcher(cluster Cluster, service string) *Dispatcher {
+	return &Dispatcher{cluster, service, cluster.Endpoint().NewHedger(minHedgeDelay)}
 }
 
-// listTargets returns the first of owners, then this collector, which can read any range.
+func (d *Dispatcher) isSelf(member api.Member) bool { return member.ID == d.cluster.Self().ID }
+
+// listTargets returns the first owners that are not suspect, then this collector, which can read any range.
 func (d *Dispatcher) listTargets(owners []api.Member) []api.Member {
-	ranked := placement.Defer(owners, d.isSuspect)
-	targets := ranked[:min(len(ranked), placement.CopyCount)]
-	if self := d.cluster.Self(); !slices.ContainsFunc(targets, func(target api.Member) bool { return target.ID == self.ID }) {
-		targets = append(targets, self)
+	targets := make([]api.Member, 0, placement.CopyCount+1)
+	for _, owner := range owners {
+		if len(targets) < placement.CopyCount && !d.cluster.Endpoint().IsSuspect(owner) {
+			targets = append(targets, owner)
+		}
+	}
+	if !slices.ContainsFunc(targets, d.isSelf) {
+		targets = append(targets, d.cluster.Self())
 	}
 	return targets
 }
 
-func (d *Dispatcher) isSuspect(member api.Member) bool {
-	until, found := d.suspectUntil.Load(member.ID)
-	return found && time.Now().Before(until.(time.Time))
-}
-
-// Router batches the tasks of one user request. It is safe for concurrent use.
+// Router sends the tasks of one user request. It is safe for concurrent use.
 type Router struct {
 	*Dispatcher
-	ctx          context.Context
-	encodeHeader func() []byte
-
-	mutex sync.Mutex
-	open  map[string]*batch // by member id: the batch that still accepts tasks
+	// ReadyAt is the time until which tasks may be waiting for their input, so that their owners do not
+	// count as slow. Set it before the first Run.
+	ReadyAt time.Time
+	session *rpc.Session
 }
 
-// NewRouter returns a Router whose batches start with the result of encodeHeader. Its requests end when ctx does.
+// NewRouter returns a Router whose rpc.Session has the header from encodeHeader. Its tasks end when ctx does.
 func (d *Dispatcher) NewRouter(ctx context.Context, encodeHeader func() []byte) *Router {
-	return &Router{Dispatcher: d, ctx: ctx, encodeHeader: encodeHeader, open: map[string]*batch{}}
+	return &Router{Dispatcher: d, session: d.cluster.Endpoint().NewSession(ctx, d.service, encodeHeader)}
 }
 
 // Task is work that any collector can do.
 type Task[Result any] struct {
-	// Owners ranks the collectors by how cheaply they can.
+	// Owners ranks the collectors by how cheaply they can. Run does not modify it.
 	Owners []api.Member
-	// Request is what a Handler needs to run the task, and DecodeResult decodes its response.
+	// Request is what the service needs to run the task, and DecodeResult decodes its response.
 	Request      []byte
 	DecodeResult func([]byte) (Result, error)
 	// RunLocally runs the task in this process, without encoding.
@@ -89,26 +78,34 @@ type Task[Result any] struct {
 }
 
 // Run returns the first result of task from any collector. It fails only if this collector fails too.
-func Run[Result any](ctx context.Context, router *Router, task Task[Result]) (result Result, err error) {
-	self, targets := router.cluster.Self(), router.listTargets(task.Owners)
-	if targets[0].ID == self.ID {
+func Run[Result any](ctx context.Context, router *Router, task Task[Result]) (Result, error) {
+	targets := router.listTargets(task.Owners)
+	if router.isSelf(targets[0]) {
 		return task.RunLocally()
 	}
-	for attempt := range hedge.Run(ctx, targets, 1, hedgeDelay, func(target api.Member) (result Result, err error) {
-		if target.ID == self.ID {
-			return task.RunLocally()
+	var localResult, none Result
+	var localErr error
+	for response := range router.hedger.Run(ctx, targets, router.ReadyAt, func(index int, responses chan<- rpc.Response) {
+		if !router.isSelf(targets[index]) {
+			router.session.StartCall(ctx, targets[index], task.Request, index, responses)
+			return
 		}
-		response := <-router.enqueue(target, task.Request)
-		if response.err != nil {
-			return result, response.err
-		}
-		return task.DecodeResult(response.data)
+		go func() {
+			response := rpc.Response{Index: index}
+			localResult, response.Err = task.RunLocally()
+			responses <- response
+		}()
 	}) {
-		if attempt.Err == nil {
-			return attempt.Value, nil
-		} else if attempt.Target.ID == self.ID {
-			err = attempt.Err
+		switch isLocal := router.isSelf(targets[response.Index]); {
+		case isLocal && response.Err == nil:
+			return localResult, nil
+		case isLocal:
+			localErr = response.Err
+		case response.Err == nil:
+			if result, err := task.DecodeResult(response.Data); err == nil {
+				return result, nil
+			}
 		}
 	}
-	return result, cmp.Or(context.Cause(ctx), err)
+	return none, cmp.Or(context.Cause(ctx), localErr)
 }

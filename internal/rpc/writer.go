@@ -1,0 +1,135 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A connection makes up to writeBurst writes without delay, and then one in each writeInterval. A
+	// chain of single calls thus never waits, while a large fan-out fills its packets.
+	writeInterval = time.Millisecond
+	writeBurst    = 16
+	// batchDelay is how long a batched frame waits for other frames.
+	batchDelay = 10 * time.Millisecond
+	// maxQueueSize is the size of the unsent frames, in bytes, at which responses block and new calls fail.
+	maxQueueSize = 16 << 20
+	// maxSpareSize is the capacity, in bytes, above which a written buffer is not reused.
+	maxSpareSize = 1 << 20
+)
+
+type batchingKey struct{}
+
+// WithBatching returns a context for background work. Its calls and their responses each wait up to
+// batchDelay, so that they share network packets.
+func WithBatching(ctx context.Context) context.Context {
+	return context.WithValue(ctx, batchingKey{}, true)
+}
+
+func hasBatching(ctx context.Context) bool { return ctx.Value(batchingKey{}) != nil }
+
+// frameWriter coalesces the frames of many goroutines into few writes.
+type frameWriter struct {
+	flushRequests chan struct{}
+	batchTimer    *time.Timer
+
+	mutex    sync.Mutex
+	hasRoom  sync.Cond
+	queue    []byte
+	isClosed bool
+}
+
+// newFrameWriter returns a frameWriter that discards every frame once ctx has ended.
+func newFrameWriter(ctx context.Context) *frameWriter {
+	w := &frameWriter{flushRequests: make(chan struct{}, 1)}
+	w.hasRoom.L, w.batchTimer = &w.mutex, time.AfterFunc(batchDelay, w.requestFlush)
+	context.AfterFunc(ctx, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.queue, w.isClosed = nil, true
+		w.hasRoom.Broadcast()
+	})
+	return w
+}
+
+func (w *frameWriter) requestFlush() {
+	select {
+	case w.flushRequests <- struct{}{}:
+	default:
+	}
+}
+
+// isFull reports whether the queue has reached maxQueueSize.
+func (w *frameWriter) isFull() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.queue) >= maxQueueSize
+}
+
+// waitForRoom blocks while the queue is full.
+func (w *frameWriter) waitForRoom() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.queue) >= maxQueueSize {
+		w.hasRoom.Wait()
+	}
+}
+
+// enqueueFrame never blocks. With isBatched, next waits for another frame's write or for batchDelay.
+func (w *frameWriter) enqueueFrame(next frame, isBatched bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case w.isClosed:
+		return
+	case !isBatched:
+		w.requestFlush()
+	case len(w.queue) == 0:
+		w.batchTimer.Reset(batchDelay)
+	}
+	w.queue = appendFrame(w.queue, next)
+}
+
+// swapQueue returns the queued bytes, and reuses spare for the next ones.
+func (w *frameWriter) swapQueue(spare []byte) (queued []byte) {
+	if cap(spare) > maxSpareSize {
+		spare = nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	select {
+	case <-w.flushRequests:
+	default:
+	}
+	w.batchTimer.Stop()
+	queued, w.queue = w.queue, spare[:0]
+	w.hasRoom.Broadcast()
+	return queued
+}
+
+// writeFrames copies the queue to stream until ctx ends or a write fails. It adds its writes to writeCount.
+func (w *frameWriter) writeFrames(ctx context.Context, stream io.Writer, writeCount *atomic.Uint64) error {
+	limiter := rate.NewLimiter(rate.Every(writeInterval), writeBurst)
+	var buffer []byte
+	for {
+		select {
+		case <-w.flushRequests:
+		case <-ctx.Done():
+		}
+		if err := limiter.Wait(ctx); err != nil {
+			return err
+		}
+		if buffer = w.swapQueue(buffer); len(buffer) == 0 {
+			continue
+		}
+		writeCount.Add(1)
+		if _, err := stream.Write(buffer); err != nil {
+			return err
+		}
+	}
+}
