@@ -110,7 +110,7 @@ func (s *Scheduler) runPass(ctx context.Context, states map[chunk]*chunkState) {
 func (s *Scheduler) presolveChunk(ctx context.Context, next chunk, exclusive *sync.Mutex) (isDone bool) {
 	isDone = true
 	for tile := timeline.TileAt(next.span.Start); tile.Range().Start < next.span.End; tile++ {
-		for s.limiter.isOverloaded() && wait.Sleep(ctx, overloadHoldTime) {
+		for s.isShedding() && wait.Sleep(ctx, shedCycle) {
 		}
 		if ctx.Err() != nil || s.cluster.CoverageGeneration() != next.generation || !s.cluster.OwnsHost(next.host, next.span.Start) {
 			return false

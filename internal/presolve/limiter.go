@@ -2,8 +2,8 @@ package presolve
 
 import (
 	"context"
+	"errors"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,8 +16,8 @@ const (
 	tilesPerCore = 3
 	// queryHoldTime is how long after a query has solved a tile presolving still leaves it more cores.
 	queryHoldTime = 200 * time.Millisecond
-	// overloadHoldTime is how long a collector counts as overloaded after a live tile has waited in vain.
-	overloadHoldTime = 2 * time.Second
+	// maxQueueTime is how long a tile waits for its turn. Later its inputs may have left the cache.
+	maxQueueTime = 3 * time.Second
 )
 
 // The weight of a core, and of the solving of one tile: it may use three quarters of the cores, or half of
@@ -28,11 +28,12 @@ const (
 	yieldingWeight = 6
 )
 
+var errOverloaded = errors.New("presolving does not keep up with the captures")
+
 // limiter leaves cores to ingest and queries, since goroutines have no priorities.
 type limiter struct {
 	resources    *query.Resources
 	tiles, cores *semaphore.Weighted
-	lastOverload atomic.Pointer[time.Time]
 }
 
 func newLimiter(resources *query.Resources) *limiter {
@@ -45,18 +46,12 @@ func newLimiter(resources *query.Resources) *limiter {
 
 func (l *limiter) hasSolvingQueries() bool { return l.resources.HasSolvedWithin(queryHoldTime) }
 
-func (l *limiter) isOverloaded() bool {
-	last := l.lastOverload.Load()
-	return last != nil && time.Since(*last) < overloadHoldTime
-}
-
-// runTile calls work as one of the tiles in progress, unless that takes longer than timeout to start.
-func (l *limiter) runTile(ctx context.Context, timeout time.Duration, work func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// runTile calls work as one of the tiles in progress, or returns errOverloaded.
+func (l *limiter) runTile(ctx context.Context, work func() error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, maxQueueTime, errOverloaded)
 	defer cancel()
-	if err := l.tiles.Acquire(ctx, 1); err != nil {
-		l.lastOverload.Store(new(time.Now()))
-		return err
+	if l.tiles.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
 	}
 	defer l.tiles.Release(1)
 	return work()

@@ -17,7 +17,17 @@ const (
 	maxLiveLag = int64(2 * time.Second)
 	// tickInterval is below the length of a tile, so that the tiles of different hosts start at different times.
 	tickInterval = 50 * time.Millisecond
+	// A collector that falls behind stops until its clock reaches a multiple of shedCycle. All collectors then
+	// presolve the same part of each cycle: scattered tiles would leave every trace with some to solve.
+	shedCycle = 12 * time.Second
 )
+
+var errShed = errors.New("presolving is paused after an overload")
+
+func (s *Scheduler) isShedding() bool {
+	until := s.shedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
 
 // liveRetryDelays covers a late flush, and then the search for a reply that is slow or lost.
 var liveRetryDelays = []time.Duration{500 * time.Millisecond, time.Second, time.Second}
@@ -46,7 +56,11 @@ func (s *Scheduler) followLiveHosts(ctx context.Context) {
 }
 
 func (s *Scheduler) presolveLiveTile(ctx context.Context, host string, tile timeline.Tile) {
-	if err := s.presolveTile(ctx, host, tile, liveRetryDelays); err != nil && !errors.Is(err, errExcluded) {
+	err := s.presolveTile(ctx, host, tile, liveRetryDelays)
+	if now := time.Now(); errors.Is(err, errOverloaded) {
+		s.shedUntil.Store(new(now.Add(shedCycle - now.Sub(now.Truncate(shedCycle)))))
+	}
+	if err != nil && !errors.Is(err, errExcluded) {
 		s.skippedCount.Add(1)
 	}
 }

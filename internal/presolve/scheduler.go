@@ -57,12 +57,13 @@ type extent struct {
 
 // Scheduler decides which tiles to presolve, and when.
 type Scheduler struct {
-	cluster Cluster
-	mode    Mode
-	runs    *runcache.Cache
-	limiter *limiter
-	peers   peerCache
-	extents atomic.Pointer[map[string]extent]
+	cluster   Cluster
+	mode      Mode
+	runs      *runcache.Cache
+	limiter   *limiter
+	peers     peerCache
+	extents   atomic.Pointer[map[string]extent]
+	shedUntil atomic.Pointer[time.Time]
 
 	// storedCount counts the tiles that were added to the run cache, and skippedCount the live ones that were not.
 	storedCount, skippedCount atomic.Uint64

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxQueueTime is how long a tile waits for its turn. Later its inputs may have left the cache.
-	maxQueueTime = 3 * time.Second
 	// taskTimeout bounds all attempts at one tile.
 	taskTimeout = 30 * time.Second
 	// peersLifetime is how long tiles share one Executor, which never reads a range again that it found absent.
@@ -64,7 +62,12 @@ func (s *Scheduler) presolveTile(ctx context.Context, host string, tile timeline
 	defer cancel()
 	presolver := engine.NewPresolver(hostIndex, tile, generation)
 	for attempt := 0; ; attempt++ {
-		err = s.limiter.runTile(ctx, maxQueueTime, func() error { return s.runAttempt(ctx, engine, presolver) })
+		err = s.limiter.runTile(ctx, func() error {
+			if s.isShedding() {
+				return errShed
+			}
+			return s.runAttempt(ctx, engine, presolver)
+		})
 		if !errors.Is(err, query.ErrNotReady) || attempt == len(retryDelays) || !wait.Sleep(ctx, retryDelays[attempt]) {
 			break
 		}
