@@ -70,9 +70,9 @@ func TestClusterAndArchiveHoldEveryPacketAfterFollowedJumps(t *testing.T) {
 	requireNoError(t, err)
 	defer recording.Close()
 	readNumbers := func(source capture.Source, start int64) (numbers []uint32) {
-		window, err := source.ReadWindow(t.Context(), "a", timeline.Range{Start: start, End: start + 600*second})
+		frames, err := capture.ReadFrames(t.Context(), source, "a", timeline.Range{Start: start, End: start + 600*second})
 		requireNoError(t, err)
-		for _, frame := range window.Packets {
+		for _, frame := range frames {
 			numbers = append(numbers, binary.LittleEndian.Uint32(frame.Data))
 		}
 		return numbers

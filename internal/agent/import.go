@@ -92,7 +92,11 @@ func (i *importer) readRecording(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		parts, err := splitDraft(draft{segment.Header{Range: busy}, window.Packets})
+		frames, err := window.ReadFrames()
+		if err != nil {
+			return err
+		}
+		parts, err := splitDraft(draft{segment.Header{Range: busy}, frames})
 		if err != nil {
 			return &input.Error{Err: err}
 		}

@@ -51,7 +51,7 @@ func TestImportedWindowsEqualThoseOfTheFiles(t *testing.T) {
 		requireNoError(t, err)
 		actual, err := cluster.Client(0).ReadWindow(t.Context(), "a", span)
 		requireNoError(t, err)
-		capturetest.RequireEqualFrames(t, actual.Packets, expected.Packets)
+		capturetest.RequireEqualFrames(t, capturetest.ReadFrames(t, actual.Frames), capturetest.ReadFrames(t, expected.Frames))
 		if !slices.Equal(actual.Missing, expected.Missing) || !slices.Equal(actual.Drops, expected.Drops) {
 			t.Errorf("offset %s: missing %v and drops %v, expected %v and %v", offset, actual.Missing, actual.Drops, expected.Missing, expected.Drops)
 		}

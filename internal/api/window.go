@@ -8,8 +8,6 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
-	"sort"
 	"strconv"
 	"time"
 
@@ -35,31 +33,23 @@ type Piece struct {
 	Segment int // an index into EncodedWindow.Segments
 }
 
-// Decode returns the packets and drops of the pieces.
+// Decode verifies the segments of the pieces, and returns a window that decompresses them when it is read.
 func (w EncodedWindow) Decode() (capture.Window, error) {
-	window := capture.Window{Missing: w.Missing}
-	var parts [][]capture.Packet
+	var parts segment.Parts
+	var drops []capture.Drop
 	for _, piece := range w.Pieces {
 		if piece.Segment < 0 || piece.Segment >= len(w.Segments) || piece.IsEmpty() {
 			return capture.Window{}, errors.New("window has an invalid piece")
 		}
-		header, packets, err := segment.Decode(w.Segments[piece.Segment])
+		part, err := segment.NewPart(w.Segments[piece.Segment], piece.Range)
 		if err != nil {
 			return capture.Window{}, err
 		}
-		first := sort.Search(len(packets), func(i int) bool { return packets[i].Time >= piece.Start })
-		end := sort.Search(len(packets), func(i int) bool { return packets[i].Time >= piece.End })
-		parts = append(parts, packets[first:end])
-		if header.DropCount > 0 {
-			window.Drops = append(window.Drops, capture.Drop{Range: header.Range, Count: header.DropCount})
+		if parts = append(parts, part); part.DropCount > 0 {
+			drops = append(drops, capture.Drop{Range: part.Range, Count: part.DropCount})
 		}
 	}
-	if len(parts) == 1 {
-		window.Packets = parts[0]
-	} else {
-		window.Packets = slices.Concat(parts...)
-	}
-	return window, nil
+	return capture.Window{Frames: parts, Drops: drops, Missing: w.Missing}, nil
 }
 
 // ReadWindow implements capture.Source for the whole cluster.

@@ -87,6 +87,9 @@ func TestCorpusFilesGiveExpectedCountsAndSurviveSegmentEncoding(t *testing.T) {
 			_, decoded, err := segment.Decode(encoded)
 			requireNoError(t, err)
 			capturetest.RequireEqualFrames(t, decoded, frames)
+			part, err := segment.NewPart(encoded, allTime)
+			requireNoError(t, err)
+			capturetest.RequireEqualTables(t, segment.Parts{part}, packet.Frames(frames))
 		})
 	}
 }
@@ -98,7 +101,8 @@ func TestCorpusEncodingsOfOneCaptureGiveEqualWindows(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			recording := openTestRecording(t, filepath.Join(directory, name))
 			requireCoverage(t, recording, original.Coverage()...)
-			capturetest.RequireEqualFrames(t, readTestWindow(t, recording, "", allTime).Packets, readTestWindow(t, original, "", allTime).Packets)
+			capturetest.RequireEqualFrames(t, capturetest.ReadFrames(t, readTestWindow(t, recording, "", allTime).Frames),
+				capturetest.ReadFrames(t, readTestWindow(t, original, "", allTime).Frames))
 		})
 	}
 }

@@ -2,7 +2,6 @@ package capture
 
 import (
 	"cmp"
-	"errors"
 	"io"
 	"os"
 
@@ -143,53 +142,4 @@ func (x *fileIndex) applyMetadata(metadata *fileMetadata) {
 		}
 		x.drops = append(x.drops, drop)
 	}
-}
-
-// readChunks returns the packets of chunks that lie in span, in file order.
-func readChunks(chunks []chunk, span timeline.Range) ([]Packet, error) {
-	totalSize, packetCount := 0, 0
-	for _, c := range chunks {
-		totalSize, packetCount = totalSize+c.size, packetCount+c.packetCount
-	}
-	buffer, packets := make([]byte, totalSize), make([]Packet, 0, packetCount)
-	for len(chunks) > 0 {
-		run := chunks[0]
-		for chunks = chunks[1:]; len(chunks) > 0 && run.isFollowedBy(&chunks[0]); chunks = chunks[1:] {
-			run.size += chunks[0].size
-		}
-		_, err := run.storage.ReadAt(buffer[:run.size], run.offset)
-		if err == nil {
-			packets, err = appendPackets(packets, run.format.clone(), buffer[:run.size], span)
-		}
-		if err != nil {
-			return nil, err
-		}
-		buffer = buffer[run.size:]
-	}
-	return packets, nil
-}
-
-// isFollowedBy reports whether one read of an uncompressed file can fetch both chunks.
-func (c *chunk) isFollowedBy(next *chunk) bool {
-	_, isFile := c.storage.(fileStorage)
-	return isFile && c.storage == next.storage && c.offset+int64(c.size) == next.offset
-}
-
-func appendPackets(packets []Packet, format fileFormat, records []byte, span timeline.Range) ([]Packet, error) {
-	var frame Packet
-	for len(records) >= recordPrefixSize {
-		size, err := format.measureRecord(records)
-		if err != nil || size > len(records) {
-			return nil, errors.New("record lengths differ from the index")
-		}
-		isPacket, err := format.parseRecord(records[:size], &frame)
-		if err != nil {
-			return nil, err
-		}
-		if isPacket && span.Contains(frame.Time) {
-			packets = append(packets, frame)
-		}
-		records = records[size:]
-	}
-	return packets, nil
 }

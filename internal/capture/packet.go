@@ -24,15 +24,37 @@ type Drop struct {
 
 // Window is what one host's tap captured in a time range. Callers must not modify it.
 type Window struct {
-	Packets []Packet           // sorted by Time; equal times keep capture order
-	Drops   []Drop             // those that overlap the range, unclipped
-	Missing []timeline.Missing // sorted, disjoint and clipped to the range
+	Frames  packet.FrameSequence // may be nil if there are none
+	Drops   []Drop               // those that overlap the range, unclipped
+	Missing []timeline.Missing   // sorted, disjoint and clipped to the range
+}
+
+// ReadFrames returns the frames of w. Callers must not modify them.
+func (w Window) ReadFrames() ([]Packet, error) { return w.getFrames().ReadFrames() }
+
+// ParseInto adds the frames of w to table.
+func (w Window) ParseInto(table *packet.Table) error { return w.getFrames().ParseInto(table) }
+
+func (w Window) getFrames() packet.FrameSequence {
+	if w.Frames == nil {
+		return packet.Frames(nil)
+	}
+	return w.Frames
 }
 
 // Source serves captured packets, from files or from a cluster. It is safe for concurrent use.
 type Source interface {
 	// ReadWindow returns the packets of host in span. Absent coverage is Window.Missing, not an error.
 	ReadWindow(ctx context.Context, host string, span timeline.Range) (Window, error)
+}
+
+// ReadFrames returns the frames that source holds of host in span. Callers must not modify them.
+func ReadFrames(ctx context.Context, source Source, host string, span timeline.Range) ([]Packet, error) {
+	window, err := source.ReadWindow(ctx, host, span)
+	if err != nil {
+		return nil, err
+	}
+	return window.ReadFrames()
 }
 
 // SortPackets sorts packets by time. Equal times keep their order.

@@ -141,14 +141,7 @@ func (r *Recording) ReadWindow(ctx context.Context, host string, span timeline.R
 	if err := ctx.Err(); err != nil || span.IsEmpty() {
 		return Window{}, err
 	}
-	first, end := findOverlapping(r.bounds, span)
-	chunks := slices.DeleteFunc(slices.Clone(r.chunks[first:end]), func(c chunk) bool { return !c.span.Overlaps(span) })
-	packets, err := readChunks(chunks, span)
-	if err != nil {
-		return Window{}, r.describeRereadError(err)
-	}
-	SortPackets(packets)
-	window := Window{Packets: packets, Drops: r.findDrops(span)}
+	window := Window{Frames: recordedFrames{r, span}, Drops: r.findDrops(span)}
 	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, r.coverage) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: uncovered, Reason: timeline.NotCaptured})
 	}

@@ -93,7 +93,7 @@ func TestDirectoryWindowsHoldExactlyThePacketsOfTheirRange(t *testing.T) {
 			expected := frames[random.IntN(len(frames)):]
 			expected = expected[:1+random.IntN(len(expected))]
 			window := readTestWindow(t, directory, host, getSpan(expected))
-			capturetest.RequireEqualFrames(t, window.Packets, expected)
+			capturetest.RequireEqualFrames(t, capturetest.ReadFrames(t, window.Frames), expected)
 			if len(window.Missing) > 0 {
 				t.Fatalf("host %s lacks %v", host, window.Missing)
 			}
@@ -120,7 +120,7 @@ func TestDirectoryReportsMissingCoverageAndReadsHostsLazily(t *testing.T) {
 	requireInputError(t, err, "broken.pcap: not a pcap or pcapng file")
 
 	requireNoError(t, os.Truncate(filepath.Join(path, "a.pcap"), 100))
-	if _, err = directory.ReadWindow(t.Context(), "a", allTime); err == nil {
+	if _, err = ReadFrames(t.Context(), directory, "a", allTime); err == nil {
 		t.Error("a file that shrank after indexing gave no error")
 	}
 }

@@ -79,8 +79,8 @@ type flowExtent struct {
 // TCP flow skips sequence numbers across it, and it makes up at least half of the time in which that
 // flow was unseen. The second condition tells an absent file from ordinary tap loss near the rotation.
 func areContiguous(earlier, later *fileIndex) (bool, error) {
-	tail, tailError := readChunks(earlier.chunks[max(0, len(earlier.chunks)-boundaryChunkCount):], earlier.covered)
-	head, headError := readChunks(later.chunks[:min(len(later.chunks), boundaryChunkCount)], later.covered)
+	tail, tailError := new(chunkReader).readChunks(earlier.chunks[max(0, len(earlier.chunks)-boundaryChunkCount):], earlier.covered)
+	head, headError := new(chunkReader).readChunks(later.chunks[:min(len(later.chunks), boundaryChunkCount)], later.covered)
 	if err := cmp.Or(tailError, headError); err != nil {
 		return false, err
 	}

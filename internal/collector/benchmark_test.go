@@ -12,6 +12,7 @@ import (
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/capture"
+	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/collector"
 	"kilntrace/internal/collector/collectortest"
 	"kilntrace/internal/segment"
@@ -30,7 +31,7 @@ func loadSamplePackets(b *testing.B) []capture.Packet {
 	requireSuccess(b, err)
 	window, err := recording.ReadWindow(b.Context(), "", recording.Coverage()[0])
 	requireSuccess(b, err)
-	return window.Packets[:packetsPerSegment]
+	return capturetest.ReadFrames(b, window.Frames)[:packetsPerSegment]
 }
 
 func measureCPUSeconds(b *testing.B) float64 {

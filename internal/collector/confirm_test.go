@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/collector"
 	"kilntrace/internal/collector/collectortest"
 	"kilntrace/internal/timeline"
@@ -46,7 +47,7 @@ func TestReadOfAnOnlyCopyProtectsItFromTakeover(t *testing.T) {
 	f.WaitUntilReady()
 	requireSuccess(t, f.Nodes[0].StoreOnlyCopy(makeSegments(t, first, 4, 5)[0]))
 	window, err := f.Nodes[0].ReadWindow(t.Context(), "host", makeRange(4, 5))
-	if err != nil || len(window.Packets) != 1 {
+	if err != nil || len(capturetest.ReadFrames(t, window.Frames)) != 1 {
 		t.Fatalf("read of the only copy returned %+v, %v", window, err)
 	}
 	f.Stop(0)

@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/capture"
+	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/collector/collectortest"
 	"kilntrace/internal/packet"
 	"kilntrace/internal/segment"
@@ -120,8 +121,8 @@ func (f *fixture) checkWindow(span timeline.Range, packets []capture.Packet, mis
 			if !slices.Equal(window.Missing, missing) {
 				f.t.Fatalf("collector %d: missing %v, expected %v", index, window.Missing, missing)
 			}
-			if len(window.Packets)+len(packets) > 0 && !reflect.DeepEqual(window.Packets, packets) {
-				f.t.Fatalf("collector %d: %d packets differ from the %d expected", index, len(window.Packets), len(packets))
+			if frames := capturetest.ReadFrames(f.t, window.Frames); len(frames)+len(packets) > 0 && !reflect.DeepEqual(frames, packets) {
+				f.t.Fatalf("collector %d: %d packets differ from the %d expected", index, len(frames), len(packets))
 			}
 		}
 	}

@@ -118,10 +118,10 @@ func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
 }
 
 func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction) {
-	for datagram := range c.iterateDatagrams(0, direction) {
-		data := datagram.Payload
+	for connection, datagram := range c.iterateDatagrams(0, direction) {
+		data := connection.GetPayload(datagram)
 		for size := b.readSize(data); size > 0; size = b.readSize(data) {
-			b.addMessage(c, direction, b.readHeaderField(data, b.Header.Sequence), data, size, describeSegment(datagram))
+			b.addMessage(c, direction, b.readHeaderField(data, b.Header.Sequence), data, size, connection.describeSegment(datagram))
 			data = data[min(size, len(data)):]
 		}
 		c.tap.UndecodedByteCount += len(data)

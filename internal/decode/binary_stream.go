@@ -49,8 +49,8 @@ func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Directio
 	}
 	s := &c.streams[direction]
 	s.reset(lowest)
-	s.addSegments(previous[max(0, len(previous)-contextSegmentCount):])
-	s.addSegments(c.getSegments(0, direction))
+	s.addSegments(c.previous, previous[len(previous)-contextSegmentCount:])
+	s.addSegments(c.current, c.getSegments(0, direction))
 	s.finish()
 	b.frameStream(c, direction, s)
 	return !b.needsLaterTile(c, direction, 0)

@@ -23,7 +23,7 @@ type codec interface {
 	decodeConnection(c *connectionDecoder)
 }
 
-// datagramCodec is a codec whose datagrams are numbered within their flow.
+// datagramCodec is a codec that supports UDP. Its datagrams are numbered within their flow.
 type datagramCodec interface {
 	// numberDatagram returns the sequence number of the first message of payload, and the number of
 	// messages, which is 0 if payload is not of the protocol.

@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/capture"
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/packet"
 	"kilntrace/internal/protocol"
 	"kilntrace/internal/timeline"
 )
@@ -60,6 +61,12 @@ func (s *serverTap) add(at time.Duration, direction Direction, sequence, acknowl
 	s.frames = append(s.frames, frame)
 }
 
+func (s *serverTap) parseFrames(frames packet.Frames) *Packets {
+	packets, err := s.decoder.ParseWindow(0, capture.Window{Frames: frames})
+	capturetest.RequireNoError(s, err)
+	return packets
+}
+
 // decodeAll returns the concatenated results of the tiles that hold packets.
 func (s *serverTap) decodeAll() (all Tap) {
 	capture.SortPackets(s.frames)
@@ -72,9 +79,7 @@ func (s *serverTap) decodeAll() (all Tap) {
 		}
 	}
 	for _, tile := range tiles {
-		tap := s.decoder.DecodeTile(0, tile, func(tile timeline.Tile) *Packets {
-			return s.decoder.ParseWindow(0, capture.Window{Packets: windows[tile]})
-		})
+		tap := s.decoder.DecodeTile(0, tile, func(tile timeline.Tile) *Packets { return s.parseFrames(windows[tile]) })
 		all.Events, all.Holes = append(all.Events, tap.Events...), append(all.Holes, tap.Holes...)
 		all.UndecodedByteCount += tap.UndecodedByteCount
 		all.UnknownComponentCount += tap.UnknownComponentCount

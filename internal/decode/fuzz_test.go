@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/capture"
 	"kilntrace/internal/wire"
 )
 
@@ -59,7 +58,7 @@ func FuzzRaSTA(f *testing.F) {
 func FuzzUnmarshalPackets(f *testing.F) {
 	tap := newServerTap(f, streamPort)
 	tap.add(0, Inbound, 1, 2, twoReports)
-	seed, _ := tap.decoder.ParseWindow(0, capture.Window{Packets: tap.frames}).MarshalBinary()
+	seed, _ := tap.parseFrames(tap.frames).MarshalBinary()
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Packets

@@ -30,15 +30,19 @@ func newHistory(current *Connection, tile timeline.Tile, read PacketReader) hist
 	return history{current: current, previous: read(tile - 1).FindConnection(current.Flow), tile: tile, read: read}
 }
 
-// getSegments returns the segments of the tile at offset from the current one.
-func (h *history) getSegments(offset int, direction Direction) []Segment {
+// getConnection returns the packets of the tile at offset from the current one.
+func (h *history) getConnection(offset int) *Connection {
 	switch offset {
 	case 0:
-		return h.current.Segments[direction]
+		return h.current
 	case -1:
-		return h.previous.Segments[direction]
+		return h.previous
 	}
-	return h.read(h.tile + timeline.Tile(offset)).FindConnection(h.current.Flow).Segments[direction]
+	return h.read(h.tile + timeline.Tile(offset)).FindConnection(h.current.Flow)
+}
+
+func (h *history) getSegments(offset int, direction Direction) []Segment {
+	return h.getConnection(offset).Segments[direction]
 }
 
 // isAcknowledged reports whether the current or the next tile acknowledges direction's bytes before end.
@@ -107,23 +111,26 @@ func (h *history) precedesFirstTransmission(offset int, direction Direction, seq
 // duplicateWindow is the number of earlier datagrams of a flow among which a duplicate is recognized.
 const duplicateWindow = 32
 
-func isDuplicate(datagram *Segment, earlier []Segment) bool {
-	for i := max(0, len(earlier)-duplicateWindow); i < len(earlier); i++ {
-		if earlier[i].Sequence == datagram.Sequence && bytes.Equal(earlier[i].Payload, datagram.Payload) {
+// hasRecentDatagram reports whether one of the last datagrams of direction has sequence and payload.
+func (c *Connection) hasRecentDatagram(direction Direction, sequence uint32, payload []byte) bool {
+	datagrams := c.Segments[direction]
+	for i := max(0, len(datagrams)-duplicateWindow); i < len(datagrams); i++ {
+		if datagrams[i].Sequence == sequence && bytes.Equal(c.GetPayload(&datagrams[i]), payload) {
 			return true
 		}
 	}
 	return false
 }
 
-// iterateDatagrams yields the datagrams of the tile at offset that do not repeat one of the tile before.
-// ParseWindow has removed the duplicates within a tile.
-func (h *history) iterateDatagrams(offset int, direction Direction) iter.Seq[*Segment] {
-	return func(yield func(*Segment) bool) {
-		datagrams := h.getSegments(offset, direction)
-		for i := range datagrams {
-			isRepeat := i < duplicateWindow && isDuplicate(&datagrams[i], h.getSegments(offset-1, direction))
-			if !isRepeat && !yield(&datagrams[i]) {
+// iterateDatagrams yields the datagrams of the tile at offset, each with the connection that holds it, if
+// they do not repeat one of the tile before. ParseWindow has removed the duplicates within a tile.
+func (h *history) iterateDatagrams(offset int, direction Direction) iter.Seq2[*Connection, *Segment] {
+	return func(yield func(*Connection, *Segment) bool) {
+		connection := h.getConnection(offset)
+		for i := range connection.Segments[direction] {
+			datagram := &connection.Segments[direction][i]
+			isRepeat := i < duplicateWindow && h.getConnection(offset-1).hasRecentDatagram(direction, datagram.Sequence, connection.GetPayload(datagram))
+			if !isRepeat && !yield(connection, datagram) {
 				return
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/packet"
@@ -14,7 +15,7 @@ import (
 // MarshalBinary encodes the captured connections and the coverage of p, for transfer between collectors.
 // Integers are unsigned varints, and byte strings and lists start with their length.
 func (p *Packets) MarshalBinary() ([]byte, error) {
-	data := appendIntegers(nil, int64(len(p.Missing)))
+	data := appendIntegers(make([]byte, 0, p.Size()), int64(len(p.Missing)))
 	for _, missing := range p.Missing {
 		data = appendBytes(appendBytes(data, []byte(missing.Host)), []byte(missing.Reason))
 		data = appendIntegers(data, missing.Start, missing.End)
@@ -30,18 +31,22 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 		for _, rejection := range connection.Rejections {
 			data = appendIntegers(data, rejection.Time, int64(rejection.Direction))
 		}
+		data = appendBytes(data, connection.payloads)
 		data = appendSegments(appendSegments(data, connection.Segments[Inbound]), connection.Segments[Outbound])
 	}
 	return data, nil
 }
 
+// appendSegments encodes the fields of each segment as their differences from those of the one before.
 func appendSegments(data []byte, segments []Segment) []byte {
 	data = appendIntegers(data, int64(len(segments)))
-	var previousTime int64
+	previous := &Segment{}
 	for i := range segments {
 		s := &segments[i]
-		data = appendIntegers(data, s.Time-previousTime, int64(s.Sequence), int64(s.Length), int64(s.Acknowledgement), int64(s.Flags))
-		data, previousTime = appendBytes(data, s.Payload), s.Time
+		data = appendIntegers(data, s.Time-previous.Time, int64(s.Sequence-previous.GetEnd()), int64(s.Length),
+			int64(s.Acknowledgement-previous.Acknowledgement), int64(s.Flags),
+			int64(s.payloadStart-previous.payloadEnd), int64(s.payloadEnd-s.payloadStart))
+		previous = s
 	}
 	return data
 }
@@ -59,13 +64,13 @@ func appendBytes(data, value []byte) []byte {
 
 // UnmarshalBinary decodes the output of MarshalBinary.
 func (p *Packets) UnmarshalBinary(data []byte) error {
-	r := &byteReader{data: append([]byte(nil), data...)}
+	r := &byteReader{data: data}
 	missing := readList(r, func() timeline.Missing {
 		host, reason := string(r.readBytes()), timeline.Reason(r.readBytes())
 		return timeline.Missing{Host: host, Reason: reason, Range: timeline.Range{Start: r.readInteger(), End: r.readInteger()}}
 	})
 	connections := readList(r, r.readConnection)
-	if r.failed || len(r.data) > 0 {
+	if r.failed || r.offset < len(data) {
 		return errors.New("malformed encoding of packets")
 	}
 	*p = *NewPackets(connections)
@@ -73,31 +78,37 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// byteReader consumes data. After a failure it returns zero values.
+// byteReader consumes data. After a failure its results are arbitrary.
 type byteReader struct {
 	data   []byte
+	offset int
 	failed bool
 }
 
 func (r *byteReader) readInteger() int64 {
-	value, size := binary.Uvarint(r.data)
+	value, size := binary.Uvarint(r.data[r.offset:])
 	if size <= 0 {
-		*r = byteReader{failed: true}
+		r.failed = true
 		return 0
 	}
-	r.data = r.data[size:]
+	r.offset += size
 	return int64(value)
 }
 
-func (r *byteReader) readBytes() []byte {
-	size := uint64(r.readInteger())
-	if size > uint64(len(r.data)) {
-		*r = byteReader{failed: true}
-		return nil
+// readCount returns the length of a list whose elements take at least elementSize bytes each.
+func (r *byteReader) readCount(elementSize int) int {
+	count := uint64(r.readInteger())
+	if count > uint64((len(r.data)-r.offset)/elementSize) {
+		r.failed = true
+		return 0
 	}
-	value := r.data[:size:size]
-	r.data = r.data[size:]
-	return value
+	return int(count)
+}
+
+func (r *byteReader) readBytes() []byte {
+	size := r.readCount(1)
+	r.offset += size
+	return r.data[r.offset-size : r.offset]
 }
 
 func readList[T any](r *byteReader, readElement func() T) (list []T) {
@@ -118,15 +129,25 @@ func (r *byteReader) readConnection() Connection {
 		Peer: deployment.HostIndex(r.readInteger()), Protocol: int32(r.readInteger()), SequenceUnit: uint32(r.readInteger()),
 	}
 	connection.Rejections = readList(r, func() Rejection { return Rejection{r.readInteger(), Direction(r.readInteger() & 1)} })
+	connection.payloads = slices.Clone(r.readBytes())
 	for direction := range directionCount {
-		var time int64
-		connection.Segments[direction] = readList(r, func() Segment {
-			time += r.readInteger()
-			return Segment{
-				Time: time, Sequence: uint32(r.readInteger()), Length: uint32(r.readInteger()),
-				Acknowledgement: uint32(r.readInteger()), Flags: packet.Flags(r.readInteger()), Payload: r.readBytes(),
-			}
-		})
+		connection.Segments[direction] = r.readSegments(len(connection.payloads))
 	}
 	return connection
+}
+
+// readSegments is the inverse of appendSegments, for a connection with payloadSize bytes.
+func (r *byteReader) readSegments(payloadSize int) []Segment {
+	const minEncodedSize = 7
+	segments, previous := make([]Segment, r.readCount(minEncodedSize)), &Segment{}
+	for i := range segments {
+		s := &segments[i]
+		s.Time, s.Sequence, s.Length = previous.Time+r.readInteger(), previous.GetEnd()+uint32(r.readInteger()), uint32(r.readInteger())
+		s.Acknowledgement, s.Flags = previous.Acknowledgement+uint32(r.readInteger()), packet.Flags(r.readInteger())
+		s.payloadStart = previous.payloadEnd + uint32(r.readInteger())
+		s.payloadEnd = s.payloadStart + uint32(r.readInteger())
+		r.failed = r.failed || s.payloadStart > s.payloadEnd || int(s.payloadEnd) > payloadSize
+		previous = s
+	}
+	return segments
 }

@@ -24,20 +24,18 @@ const (
 // Reverse returns the other direction.
 func (d Direction) Reverse() Direction { return 1 - d }
 
-// Segment is a TCP segment or a UDP datagram.
+// Segment is a TCP segment or a UDP datagram. It holds no pointers: its Connection has the payload.
 type Segment struct {
-	Time     int64
-	PeerTime int64  // of a recovered segment, on the peer's clock
-	Payload  []byte // the captured bytes
+	Time int64
 	// Sequence and Length give the sequence numbers of the payload. For TCP they count bytes, cut ones
 	// included. For UDP they count messages, in units of Connection.SequenceUnit so that they wrap at 2^32.
-	Sequence, Length uint32
-	Acknowledgement  uint32
-	Uncertainty      int32 // half-width of the range around Time of a recovered segment, in nanoseconds
-	Flags            packet.Flags
-	Recovered        bool // it comes from the peer's tap
-	MissedByPeer     bool // the peer's tap is known to lack it
-	DeliveryUnknown  bool // see wire.Event
+	Sequence, Length         uint32
+	Acknowledgement          uint32
+	payloadStart, payloadEnd uint32 // of the captured bytes in Connection.payloads
+	Flags                    packet.Flags
+	Recovered                bool // it comes from the peer's tap
+	MissedByPeer             bool // the peer's tap is known to lack it
+	DeliveryUnknown          bool // see wire.Event
 }
 
 // GetEnd returns the sequence number that follows the payload.
@@ -65,6 +63,29 @@ type Connection struct {
 	Peer         deployment.HostIndex
 	Protocol     int32  // index into protocol.Description.Protocols
 	SequenceUnit uint32 // see Segment.Sequence
+
+	payloads []byte
+}
+
+// GetPayload returns the captured bytes of segment, which must be one of c's.
+func (c *Connection) GetPayload(segment *Segment) []byte {
+	return c.payloads[segment.payloadStart:segment.payloadEnd:segment.payloadEnd]
+}
+
+// storePayload appends a copy of payload to c, and makes it that of segment.
+func (c *Connection) storePayload(segment *Segment, payload []byte) {
+	segment.payloadStart, segment.payloadEnd = uint32(len(c.payloads)), uint32(len(c.payloads)+len(payload))
+	c.payloads = append(c.payloads, payload...)
+}
+
+// addSegment appends a segment with a copy of payload. The caller sets the other fields of the result.
+func (c *Connection) addSegment(direction Direction, time int64, payload []byte) *Segment {
+	segments := &c.Segments[direction]
+	*segments = append(*segments, Segment{})
+	segment := &(*segments)[len(*segments)-1]
+	segment.Time = time
+	c.storePayload(segment, payload)
+	return segment
 }
 
 // GetFlow returns the flow of one direction.
@@ -83,23 +104,42 @@ type Packets struct {
 	Missing     []timeline.Missing // the parts of the tile without coverage
 	Counters
 
-	indexByFlow map[wire.Flow]int
+	indexByFlow map[wire.Flow]int32 // nil if there are at most maxScannedConnections
 }
+
+// maxScannedConnections is the number of connections up to which a linear search is faster than a map.
+const maxScannedConnections = 8
 
 // NewPackets returns packets that consist of connections, whose flows must be distinct.
 func NewPackets(connections []Connection) *Packets {
-	p := &Packets{Connections: connections, indexByFlow: make(map[wire.Flow]int, len(connections))}
-	for i := range connections {
-		p.indexByFlow[connections[i].Flow] = i
+	p := &Packets{Connections: connections}
+	if len(connections) > maxScannedConnections {
+		p.indexByFlow = make(map[wire.Flow]int32, len(connections))
+		for i := range connections {
+			p.indexByFlow[connections[i].Flow] = int32(i)
+		}
 	}
 	return p
+}
+
+func (p *Packets) findIndex(flow wire.Flow) (index int32, found bool) {
+	if p.indexByFlow != nil {
+		index, found = p.indexByFlow[flow]
+		return index, found
+	}
+	for i := range p.Connections {
+		if p.Connections[i].Flow == flow {
+			return int32(i), true
+		}
+	}
+	return 0, false
 }
 
 var emptyConnection Connection
 
 // FindConnection returns the connection whose outbound direction is flow, or one without segments.
 func (p *Packets) FindConnection(flow wire.Flow) *Connection {
-	if index, found := p.indexByFlow[flow]; found {
+	if index, found := p.findIndex(flow); found {
 		return &p.Connections[index]
 	}
 	return &emptyConnection
@@ -123,7 +163,7 @@ func (p *Packets) SelectPeer(peer deployment.HostIndex) *Packets {
 func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 	connections := slices.Clone(p.Connections)
 	for _, replacement := range replacements {
-		if index, found := p.indexByFlow[replacement.Flow]; found {
+		if index, found := p.findIndex(replacement.Flow); found {
 			connections[index] = replacement
 		} else {
 			connections = append(connections, replacement)
@@ -138,11 +178,8 @@ func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 func (p *Packets) Size() int {
 	size := int(unsafe.Sizeof(*p)) + len(p.Connections)*int(unsafe.Sizeof(Connection{})+2*unsafe.Sizeof(wire.Flow{}))
 	for i := range p.Connections {
-		for _, segments := range p.Connections[i].Segments {
-			for j := range segments {
-				size += int(unsafe.Sizeof(Segment{})) + len(segments[j].Payload)
-			}
-		}
+		connection := &p.Connections[i]
+		size += (len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))*int(unsafe.Sizeof(Segment{})) + len(connection.payloads)
 	}
 	return size
 }

@@ -1,205 +1,155 @@
 package decode
 
 import (
-	"net/netip"
+	"math"
 	"slices"
 	"sync"
 
 	"kilntrace/internal/capture"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/input"
 	"kilntrace/internal/packet"
 	"kilntrace/internal/wire"
 )
 
-// route says where the packets of one directed flow belong.
-type route struct {
-	connection int32 // index into Packets.Connections, or one of the constants below
-	direction  Direction
-}
-
-const (
-	unrelatedFlow   = -1
-	unknownPeerFlow = -2
-)
-
-type routedSegment struct {
-	Segment
-	route
-}
+// maxWindowPayloadSize keeps the payload offsets of a Segment, with those of recovered ones, in 32 bits.
+const maxWindowPayloadSize = math.MaxInt32
 
 // windowParser holds the state of one ParseWindow call. Later calls reuse its buffers.
 type windowParser struct {
 	*Decoder
 	host        deployment.HostIndex
 	counters    Counters
-	routes      map[packet.Flow]route
+	table       packet.Table
+	flowRoutes  []route // parallel to table.Flows
+	rowRoutes   []route // parallel to table.Rows
 	connections []Connection
-	segments    []routedSegment
-	payloadSize int
+	builders    []connectionBuilder // parallel to connections
+	indexByFlow map[wire.Flow]int32 // into connections
 }
 
-var windowParsers = sync.Pool{New: func() any { return &windowParser{routes: map[packet.Flow]route{}} }}
+// connectionBuilder is what ParseWindow needs to fill a Connection.
+type connectionBuilder struct {
+	segmentCounts [2]int // by Direction
+	payloadSize   int
+	numberer      datagramCodec // nil for TCP
+	// highestOffsets holds, by Direction, the largest distance of a datagram's Sequence from the first one's.
+	highestOffsets [2]uint32
+}
+
+var windowParsers = sync.Pool{New: func() any { return &windowParser{indexByFlow: map[wire.Flow]int32{}} }}
 
 // ParseWindow groups the packets that host captured by connection. The result does not alias window.
-func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) *Packets {
+// After an error it is empty.
+func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) (*Packets, error) {
 	w := windowParsers.Get().(*windowParser)
 	defer w.release()
-	w.Decoder, w.host, w.counters = d, host, Counters{PacketCount: len(window.Packets)}
-	var parser packet.Parser
-	var parsed packet.Packet
-	for i := range window.Packets {
-		if parser.Parse(&window.Packets[i], &parsed) {
-			w.addPacket(&parsed, window.Packets[i].Time)
-		} else {
+	if err := window.ParseInto(&w.table); err != nil {
+		return &Packets{}, err
+	}
+	if size := len(w.table.Payloads); size > maxWindowPayloadSize {
+		return &Packets{}, input.Errorf("one tile of a capture holds %d payload bytes, which exceeds the limit of %d", size, maxWindowPayloadSize)
+	}
+	w.Decoder, w.host = d, host
+	w.counters = Counters{PacketCount: w.table.FrameCount, UnrelatedPacketCount: w.table.FrameCount - len(w.table.Rows)}
+	w.routeRows()
+	packets := NewPackets(w.allocateConnections())
+	for i, target := range w.rowRoutes {
+		switch target.connection {
+		case unrelatedFlow:
 			w.counters.UnrelatedPacketCount++
+		case unknownPeerFlow:
+			w.counters.UnknownPeerCount++
+		default:
+			w.addRow(&packets.Connections[target.connection], target, &w.table.Rows[i])
 		}
 	}
-	packets := NewPackets(w.groupSegments())
 	packets.Counters, packets.Missing = w.counters, slices.Clone(window.Missing)
 	for _, drop := range window.Drops {
 		packets.Drops = append(packets.Drops, drop.Range)
 	}
-	return packets
+	return packets, nil
 }
 
 func (w *windowParser) release() {
-	clear(w.routes)
-	clear(w.segments)
-	*w = windowParser{routes: w.routes, connections: w.connections[:0], segments: w.segments[:0]}
+	w.table.Reset()
+	clear(w.indexByFlow)
+	w.Decoder, w.connections, w.builders = nil, w.connections[:0], w.builders[:0]
 	windowParsers.Put(w)
 }
 
-func (w *windowParser) addPacket(parsed *packet.Packet, time int64) {
-	target, found := w.routes[parsed.Flow]
-	if !found {
-		target = w.findRoute(parsed.Flow, parsed.Payload)
-	}
-	switch target.connection {
-	case unrelatedFlow:
-		w.counters.UnrelatedPacketCount++
-		return
-	case unknownPeerFlow:
-		w.counters.UnknownPeerCount++
-		return
-	}
-	connection := &w.connections[target.connection]
-	if parsed.Unreachable {
-		connection.Rejections = append(connection.Rejections, Rejection{time, target.direction})
-		return
-	}
-	if parsed.CutLength > 0 {
-		w.counters.CutPacketCount++
-	}
-	segment := Segment{Time: time, Payload: parsed.Payload}
-	if parsed.Protocol == packet.TCP {
-		segment.Sequence, segment.Length = parsed.Sequence, uint32(len(parsed.Payload)+parsed.CutLength)
-		segment.Acknowledgement, segment.Flags = parsed.Acknowledgement, parsed.Flags
-		if parsed.Flags&packet.SYN != 0 {
-			segment.Sequence++
+// routeRows finds the route of each row, and measures the connections.
+func (w *windowParser) routeRows() {
+	w.flowRoutes = append(w.flowRoutes[:0], make([]route, len(w.table.Flows))...)
+	w.rowRoutes = append(w.rowRoutes[:0], make([]route, len(w.table.Rows))...)
+	for i := range w.table.Rows {
+		row := &w.table.Rows[i]
+		target := &w.flowRoutes[row.Flow]
+		if !target.coversFlow {
+			*target = w.findRoute(w.table.Flows[row.Flow], w.table.GetPayload(row))
 		}
-	} else if numberer, isNumbered := w.codecs[connection.Protocol].(datagramCodec); isNumbered {
-		first, count := numberer.numberDatagram(parsed.Payload)
-		if count == 0 {
-			w.counters.UndecodedByteCount += len(parsed.Payload)
-			return
+		if w.rowRoutes[i] = *target; target.connection >= 0 {
+			builder := &w.builders[target.connection]
+			builder.segmentCounts[target.direction]++
+			builder.payloadSize += int(row.PayloadLength)
 		}
-		segment.Sequence, segment.Length = first*connection.SequenceUnit, count*connection.SequenceUnit
 	}
-	w.segments = append(w.segments, routedSegment{segment, target})
-	w.payloadSize += len(segment.Payload)
 }
 
-// findRoute classifies a packet whose flow is not in w.routes. That of a redundant channel never is,
-// since the payload selects the connection.
-func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
-	protocolIndex := w.description.FindProtocolByPorts(wire.Transport(flow.Protocol), flow.Source.Port(), flow.Destination.Port())
-	direction, peer, isOwn := w.orientFlow(flow)
-	if protocolIndex < 0 || !isOwn {
-		return w.addRoute(flow, route{connection: unrelatedFlow})
+// allocateConnections returns the connections, empty, with the capacity for their rows in two allocations.
+func (w *windowParser) allocateConnections() []Connection {
+	segmentCount, payloadSize := 0, 0
+	for _, builder := range w.builders {
+		segmentCount += builder.segmentCounts[Inbound] + builder.segmentCounts[Outbound]
+		payloadSize += builder.payloadSize
 	}
-	if w.site != nil && peer == deployment.UnknownHost {
-		return w.addRoute(flow, route{connection: unknownPeerFlow})
-	}
-	if redundant, isRedundant := w.codecs[protocolIndex].(redundantCodec); isRedundant {
-		source, destination, valid := redundant.identifyEndpoints(payload)
-		if !valid {
-			return route{connection: unrelatedFlow}
+	connections, segments, payloads := slices.Clone(w.connections), make([]Segment, segmentCount), make([]byte, payloadSize)
+	for i, builder := range w.builders {
+		for direction, count := range builder.segmentCounts {
+			connections[i].Segments[direction], segments = segments[:0:count], segments[count:]
 		}
-		flow = packet.Flow{Source: w.nameEndpoint(flow.Source, source), Destination: w.nameEndpoint(flow.Destination, destination), Protocol: packet.Protocol(wire.RedundantUDP)}
-		if target, found := w.routes[flow]; found {
-			return target
-		}
-		direction, _, _ = w.orientFlow(flow)
-	}
-	connection := Connection{Peer: peer, Protocol: int32(protocolIndex)}
-	connection.Flow = wire.Flow{Source: wire.NewEndpoint(flow.Source), Destination: wire.NewEndpoint(flow.Destination), Transport: wire.Transport(flow.Protocol)}
-	connection.Flow = connection.GetFlow(direction)
-	if flow.Protocol == packet.TCP {
-		connection.SequenceUnit = 1
-	} else if numberer, isNumbered := w.codecs[protocolIndex].(datagramCodec); isNumbered {
-		connection.SequenceUnit = 1 << (32 - numberer.getSequenceBits())
-	}
-	w.connections = append(w.connections, connection)
-	return w.addRoute(flow, route{int32(len(w.connections) - 1), direction})
-}
-
-// addRoute records the route of both directions of flow, and returns target.
-func (w *windowParser) addRoute(flow packet.Flow, target route) route {
-	w.routes[flow.Reverse()] = route{target.connection, target.direction.Reverse()}
-	w.routes[flow] = target
-	return target
-}
-
-// nameEndpoint returns the endpoint of a wire.RedundantUDP flow, given that of one of its channels.
-func (w *windowParser) nameEndpoint(channel netip.AddrPort, id uint16) netip.AddrPort {
-	if w.site == nil {
-		return netip.AddrPortFrom(netip.IPv4Unspecified(), id)
-	}
-	host, _ := w.site.FindHostByAddress(channel.Addr())
-	return netip.AddrPortFrom(w.site.Hosts[host].Addresses[0].WithZone(""), id)
-}
-
-// orientFlow returns the direction and peer of flow, and whether exactly one of its ends is on w.host.
-func (w *windowParser) orientFlow(flow packet.Flow) (direction Direction, peer deployment.HostIndex, isOwn bool) {
-	if w.site == nil {
-		if flow.Source.Compare(flow.Destination) < 0 {
-			direction = Outbound
-		}
-		return direction, deployment.UnknownHost, true
-	}
-	source, _ := w.site.FindHostByAddress(flow.Source.Addr())
-	destination, _ := w.site.FindHostByAddress(flow.Destination.Addr())
-	if source == w.host {
-		return Outbound, destination, destination != w.host
-	}
-	return Inbound, source, destination == w.host
-}
-
-// groupSegments copies the segments and their payloads into two allocations, ordered by connection.
-func (w *windowParser) groupSegments() []Connection {
-	connections := slices.Clone(w.connections)
-	counts := make([][2]int, len(connections))
-	for i := range w.segments {
-		counts[w.segments[i].connection][w.segments[i].direction]++
-	}
-	storage := make([]Segment, len(w.segments))
-	for i := range connections {
-		for direction, count := range counts[i] {
-			connections[i].Segments[direction], storage = storage[:0:count], storage[count:]
-		}
-	}
-	payloads := make([]byte, 0, w.payloadSize)
-	for i := range w.segments {
-		routed, start := &w.segments[i], len(payloads)
-		connection := &connections[routed.connection]
-		target := &connection.Segments[routed.direction]
-		if connection.Flow.Transport != wire.TCP && isDuplicate(&routed.Segment, *target) {
-			w.counters.DuplicateCount++
-			continue
-		}
-		payloads = append(payloads, routed.Payload...)
-		routed.Payload = payloads[start:len(payloads):len(payloads)]
-		*target = append(*target, routed.Segment)
+		connections[i].payloads, payloads = payloads[:0:builder.payloadSize], payloads[builder.payloadSize:]
 	}
 	return connections
+}
+
+func (w *windowParser) addRow(connection *Connection, target route, row *packet.Row) {
+	if row.Unreachable {
+		connection.Rejections = append(connection.Rejections, Rejection{row.Time, target.direction})
+		return
+	}
+	if row.CutLength > 0 {
+		w.counters.CutPacketCount++
+	}
+	if connection.Flow.Transport != wire.TCP {
+		w.addDatagram(connection, target, row)
+		return
+	}
+	segment := connection.addSegment(target.direction, row.Time, w.table.GetPayload(row))
+	segment.Sequence, segment.Length = row.Sequence, row.PayloadLength+row.CutLength
+	segment.Acknowledgement, segment.Flags = row.Acknowledgement, row.Flags
+	if row.Flags&packet.SYN != 0 {
+		segment.Sequence++
+	}
+}
+
+// addDatagram adds row unless it is a duplicate, or not of the connection's protocol.
+func (w *windowParser) addDatagram(connection *Connection, target route, row *packet.Row) {
+	builder, payload := &w.builders[target.connection], w.table.GetPayload(row)
+	first, count := builder.numberer.numberDatagram(payload)
+	if count == 0 {
+		w.counters.UndecodedByteCount += len(payload)
+		return
+	}
+	sequence := first * connection.SequenceUnit
+	if earlier := connection.Segments[target.direction]; len(earlier) > 0 {
+		if offset := sequence - earlier[0].Sequence; offset > builder.highestOffsets[target.direction] {
+			builder.highestOffsets[target.direction] = offset
+		} else if connection.hasRecentDatagram(target.direction, sequence, payload) {
+			w.counters.DuplicateCount++
+			return
+		}
+	}
+	segment := connection.addSegment(target.direction, row.Time, payload)
+	segment.Sequence, segment.Length = sequence, count*connection.SequenceUnit
 }

@@ -38,11 +38,12 @@ func (r rastaCodec) identifyEndpoints(payload []byte) (source, destination uint1
 
 // readPDUs returns the PDUs of the tile at offset, without the copies of those of the tile before.
 func (r rastaCodec) readPDUs(c *connectionDecoder, offset int, direction Direction) (pdus []capturedPDU) {
-	for segment := range c.iterateDatagrams(offset, direction) {
+	for connection, segment := range c.iterateDatagrams(offset, direction) {
 		const bodyStart = redundancyHeaderSize + safetyHeaderSize
-		if pdu, valid := parseRaSTAHeader(segment.Payload); valid {
-			pdu.body = segment.Payload[bodyStart:max(bodyStart, len(segment.Payload)-r.checkCode.size-*r.SafetyCodeSize)]
-			pdus = append(pdus, capturedPDU{pdu, segment})
+		payload := connection.GetPayload(segment)
+		if pdu, valid := parseRaSTAHeader(payload); valid {
+			pdu.body = payload[bodyStart:max(bodyStart, len(payload)-r.checkCode.size-*r.SafetyCodeSize)]
+			pdus = append(pdus, capturedPDU{pdu, connection.describeSegment(segment)})
 		}
 	}
 	return pdus
@@ -74,7 +75,7 @@ func (r rastaCodec) isAwaited(c *connectionDecoder, hole Hole) bool {
 type sciMessage struct {
 	telegram
 	sender, receiver string
-	segment          *Segment
+	when             arrival
 	direction        Direction
 	sequence         uint32
 	confirmed        uint32
@@ -96,9 +97,9 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 	}
 	flows := r.readFlows(c)
 	messages := slices.Concat(r.listMessages(flows[Inbound].listAccepted(), Inbound), r.listMessages(flows[Outbound].listTransmissions(), Outbound))
-	slices.SortStableFunc(messages, func(a, b sciMessage) int { return cmp.Compare(a.segment.Time, b.segment.Time) })
+	slices.SortStableFunc(messages, func(a, b sciMessage) int { return cmp.Compare(a.when.first, b.when.first) })
 	for i := range messages {
-		if c.span.Contains(messages[i].segment.Time) {
+		if c.span.Contains(messages[i].when.first) {
 			r.addMessage(c, &messages[i], findCommand(&messages[i], messages[:i]))
 		}
 	}
@@ -111,9 +112,9 @@ func (r rastaCodec) addSignals(c *connectionDecoder) (hasData bool) {
 			c.tap.countUnit(fmt.Sprintf("RaSTA PDUs of type %d", pdu.kind))
 			switch {
 			case pdu.kind == heartbeatPDU:
-				c.addSignal(Heartbeat, direction, pdu.segment.Time)
+				c.addSignal(Heartbeat, direction, pdu.when.first)
 			case pdu.kind == disconnectionPDU && len(pdu.body) >= 4:
-				c.addSignal(Disconnect, direction, pdu.segment.Time).Reason = uint16(readInteger(pdu.body[2:4], true))
+				c.addSignal(Disconnect, direction, pdu.when.first).Reason = uint16(readInteger(pdu.body[2:4], true))
 			case pdu.isData():
 				telegrams, undecodedCount := pdu.splitTelegrams()
 				for _, telegram := range telegrams {
@@ -132,7 +133,7 @@ func (r rastaCodec) listMessages(pdus []capturedPDU, direction Direction) (messa
 		for ordinal, telegram := range telegrams {
 			message := sciMessage{
 				telegram: telegram, sender: telegram.getSender(), receiver: telegram.getReceiver(),
-				segment: pdu.segment, direction: direction, sequence: pdu.sequence, confirmed: pdu.confirmed, ordinal: uint32(ordinal),
+				when: pdu.when, direction: direction, sequence: pdu.sequence, confirmed: pdu.confirmed, ordinal: uint32(ordinal),
 			}
 			message.asReply, message.asRequest = r.describeTelegram(telegram)
 			messages = append(messages, message)
@@ -159,7 +160,7 @@ func (r rastaCodec) describeTelegram(t telegram) (asReply, asRequest *protocol.M
 // sender had accepted and that no earlier status answered. SCI has no call id.
 func findCommand(status *sciMessage, earlier []sciMessage) *sciMessage {
 	var unpaired []*sciMessage // the statuses after earlier[i] that have no command yet, latest first
-	for i := len(earlier) - 1; i >= 0 && status.asReply != nil && status.segment.Time-earlier[i].segment.Time <= rastaHorizon; i-- {
+	for i := len(earlier) - 1; i >= 0 && status.asReply != nil && status.when.first-earlier[i].when.first <= rastaHorizon; i-- {
 		other := &earlier[i]
 		if other.sender == status.sender && other.receiver == status.receiver && other.asReply != nil {
 			unpaired = append(unpaired, other)
@@ -190,7 +191,7 @@ func (r rastaCodec) addMessage(c *connectionDecoder, message, command *sciMessag
 			return
 		}
 	}
-	event := c.addEvent(message.direction, uint64(message.sequence), len(message.telegram), describeSegment(message.segment))
+	event := c.addEvent(message.direction, uint64(message.sequence), len(message.telegram), message.when)
 	event.ID.Ordinal, event.Kind, event.From, event.To, event.CallID = message.ordinal, wire.KindEvent, from, to, message.getCallID()
 	described := message.asRequest
 	if command != nil {

@@ -8,7 +8,7 @@ import (
 // capturedPDU is a PDU with the datagram that holds it.
 type capturedPDU struct {
 	rastaPDU
-	segment *Segment
+	when arrival
 }
 
 // rastaFlow is one direction of a RaSTA connection around a tile. Its lists are in time order.

@@ -16,8 +16,9 @@ type extent struct{ start, end int }
 // piece is the part of a segment that no earlier segment holds.
 type piece struct {
 	extent
-	segment *Segment
-	offset  int // of its first byte in stream.data
+	segment    *Segment
+	connection *Connection // that holds segment
+	offset     int         // of its first byte in stream.data
 	// runEnd is the position at which the contiguous captured bytes that include its first one end.
 	runEnd int
 	// readable is when it and every earlier piece had arrived.
@@ -40,14 +41,14 @@ func (s *stream) reset(base uint32) {
 func (s *stream) getSequence(position int) uint32 { return s.base + uint32(position) }
 
 // addSegments adds the bytes that s lacks. Segments must be added in time order, and before finish.
-func (s *stream) addSegments(segments []Segment) {
+func (s *stream) addSegments(connection *Connection, segments []Segment) {
 	for i := range segments {
 		segment := &segments[i]
 		if segment.Length == 0 || segment.Flags&packet.RST != 0 {
 			continue
 		}
 		start := Subtract(segment.Sequence, s.base)
-		added := piece{extent: extent{start, start + int(segment.Length)}, segment: segment}
+		added := piece{extent: extent{start, start + int(segment.Length)}, segment: segment, connection: connection}
 		if len(s.pieces) == 0 || s.pieces[len(s.pieces)-1].end <= start {
 			s.pieces = append(s.pieces, added)
 		} else {
@@ -76,7 +77,7 @@ func (s *stream) finish() {
 	var readable int64
 	for i := range s.pieces {
 		p := &s.pieces[i]
-		skipped, payload := Subtract(s.getSequence(p.start), p.segment.Sequence), p.segment.Payload
+		skipped, payload := Subtract(s.getSequence(p.start), p.segment.Sequence), p.connection.GetPayload(p.segment)
 		captured := payload[min(skipped, len(payload)):min(skipped+p.end-p.start, len(payload))]
 		if i == 0 || p.start-s.pieces[i-1].end > maxStreamHole {
 			readable = p.segment.Time
@@ -124,35 +125,19 @@ func (s *stream) findCaptured(position int) (captured int, found bool) {
 	return 0, false
 }
 
-// arrival says when and from which tap the bytes of a message came.
-type arrival struct {
-	first, readable int64
-	uncertainty     int64
-	peerTime        int64
-	origin          wire.Origin
-	deliveryUnknown bool
-}
-
-func describeSegment(segment *Segment) arrival {
-	when := arrival{first: segment.Time, readable: segment.Time, uncertainty: int64(segment.Uncertainty)}
-	if segment.Recovered {
-		when.origin, when.peerTime, when.deliveryUnknown = wire.Recovered, segment.PeerTime, segment.DeliveryUnknown
-	}
-	return when
-}
-
 // describeExtent returns the arrival of message, whose first byte must be in s. The origin is Lost
 // unless one tap alone has a segment for each of its bytes.
 func (s *stream) describeExtent(message extent) arrival {
 	index := s.findPiece(message.start)
-	when := describeSegment(s.pieces[index].segment)
+	when := s.pieces[index].connection.describeSegment(s.pieces[index].segment)
 	position, missedByPeer := message.start, false
 	for ; position < message.end && index < len(s.pieces) && s.pieces[index].start <= position; index++ {
 		p := &s.pieces[index]
 		position, when.readable, missedByPeer = p.end, p.readable, missedByPeer || p.segment.MissedByPeer
 		if p.segment.Recovered {
-			when.origin, when.uncertainty = wire.Recovered, max(when.uncertainty, int64(p.segment.Uncertainty))
-			when.peerTime = cmp.Or(when.peerTime, p.segment.PeerTime)
+			part := p.connection.describeSegment(p.segment)
+			when.origin, when.uncertainty = wire.Recovered, max(when.uncertainty, part.uncertainty)
+			when.peerTime = cmp.Or(when.peerTime, part.peerTime)
 		}
 	}
 	if position < message.end || missedByPeer && when.origin == wire.Recovered {
@@ -184,7 +169,8 @@ func (c *connectionDecoder) assembleStream(direction Direction, base uint32, fir
 	s := &c.streams[direction]
 	s.reset(base)
 	for offset := first; offset <= last; offset++ {
-		s.addSegments(c.getSegments(offset, direction))
+		connection := c.getConnection(offset)
+		s.addSegments(connection, connection.Segments[direction])
 	}
 	s.finish()
 	return s

@@ -171,7 +171,7 @@ func writeArchive(output io.Writer, subject *Subject, captures snapshot) error {
 func encodeCapture(host string, captured *hostCapture) ([]byte, error) {
 	var buffer bytes.Buffer
 	writer := capture.NewWriter(&buffer) // Flush returns the first error of any write
-	for _, packet := range captured.Packets {
+	for _, packet := range captured.frames {
 		_ = writer.WritePacket(host, packet, "")
 	}
 	var missing []timeline.Range

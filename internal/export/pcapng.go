@@ -123,11 +123,11 @@ func readPackets(ctx context.Context, source capture.Source, host string, annota
 	var packets []exportedPacket
 	var parser packet.Parser
 	for _, span := range timeline.MergeRanges(spans) {
-		window, err := source.ReadWindow(ctx, host, span)
+		frames, err := capture.ReadFrames(ctx, source, host, span)
 		if err != nil {
 			return nil, err
 		}
-		for _, frame := range window.Packets {
+		for _, frame := range frames {
 			var header packet.Packet
 			if fragmentCount := parser.Skipped[packet.Fragment]; parser.Parse(&frame, &header) {
 				packets = append(packets, exportedPacket{Packet: frame, host: host, header: header})

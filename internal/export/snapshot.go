@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/capture"
 	"kilntrace/internal/input"
+	"kilntrace/internal/packet"
 	"kilntrace/internal/timeline"
 )
 
@@ -44,11 +45,11 @@ type recorder struct {
 	budget   sizeBudget
 
 	mutex sync.Mutex
-	tiles map[tileKey]func() (capture.Window, error)
+	tiles map[tileKey]func() (hostCapture, error)
 }
 
 func newRecorder(ctx context.Context, upstream capture.Source) *recorder {
-	return &recorder{ctx: ctx, upstream: upstream, tiles: map[tileKey]func() (capture.Window, error){}}
+	return &recorder{ctx: ctx, upstream: upstream, tiles: map[tileKey]func() (hostCapture, error){}}
 }
 
 // ReadWindow implements capture.Source.
@@ -67,25 +68,26 @@ func (r *recorder) appendTile(target *hostCapture, key tileKey) error {
 	r.mutex.Lock()
 	readTile, found := r.tiles[key]
 	if !found {
-		readTile = sync.OnceValues(func() (capture.Window, error) { return r.fetchTile(key) })
+		readTile = sync.OnceValues(func() (hostCapture, error) { return r.fetchTile(key) })
 		r.tiles[key] = readTile
 	}
 	r.mutex.Unlock()
-	window, err := readTile()
+	tile, err := readTile()
 	target.ranges = append(target.ranges, key.tile.Range())
-	target.Packets = append(target.Packets, window.Packets...)
-	target.Drops = append(target.Drops, window.Drops...)
-	target.Missing = append(target.Missing, window.Missing...)
+	target.frames = append(target.frames, tile.frames...)
+	target.Drops = append(target.Drops, tile.Drops...)
+	target.Missing = append(target.Missing, tile.Missing...)
 	return err
 }
 
-func (r *recorder) fetchTile(key tileKey) (capture.Window, error) {
-	window, err := r.upstream.ReadWindow(r.ctx, key.host, key.tile.Range())
+func (r *recorder) fetchTile(key tileKey) (hostCapture, error) {
+	window, windowErr := r.upstream.ReadWindow(r.ctx, key.host, key.tile.Range())
+	frames, framesErr := window.ReadFrames()
 	size := tileOverhead
-	for _, packet := range window.Packets {
-		size += packetOverhead + len(packet.Data)
+	for _, frame := range frames {
+		size += packetOverhead + len(frame.Data)
 	}
-	return window, cmp.Or(err, r.budget.consumeBytes(size))
+	return hostCapture{frames: frames, Drops: window.Drops, Missing: window.Missing}, cmp.Or(windowErr, framesErr, r.budget.consumeBytes(size))
 }
 
 // takeSnapshot returns every tile that was read.
@@ -116,8 +118,10 @@ func (s snapshot) ReadWindow(_ context.Context, host string, span timeline.Range
 
 // hostCapture is what a source returned for some ranges of one host.
 type hostCapture struct {
-	capture.Window
-	ranges []timeline.Range
+	frames  packet.Frames
+	Drops   []capture.Drop
+	Missing []timeline.Missing
+	ranges  []timeline.Range
 }
 
 // normalize removes the traces of tile boundaries.
@@ -132,7 +136,7 @@ func (h *hostCapture) normalize() {
 
 // clipWindow returns the part of h in span. Time outside h.ranges is unavailable.
 func (h *hostCapture) clipWindow(host string, span timeline.Range) capture.Window {
-	window := h.Clip(span)
+	window := capture.Window{Frames: h.frames, Drops: h.Drops, Missing: h.Missing}.Clip(span)
 	for _, absent := range timeline.SubtractRanges([]timeline.Range{span}, h.ranges) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.Unavailable})
 	}

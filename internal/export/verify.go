@@ -56,7 +56,7 @@ func Verify(ctx context.Context, data []byte, expectedDigest string) (*Verificat
 	}
 	result.ModelVersion, result.HostCount = content.model.Version(), len(content.captures)
 	for _, captured := range content.captures {
-		result.PacketCount += len(captured.Packets)
+		result.PacketCount += len(captured.frames)
 	}
 	return result, nil
 }
@@ -172,13 +172,13 @@ func (c *bundleContent) parseCaptures() error {
 			var packet capture.Packet
 			if packet, err = reader.Next(); err == nil {
 				packet.Data = bytes.Clone(packet.Data)
-				captured.Packets = append(captured.Packets, packet)
+				captured.frames = append(captured.frames, packet)
 			}
 		}
 		if err != io.EOF {
 			return err
 		}
-		capture.SortPackets(captured.Packets)
+		capture.SortPackets(captured.frames)
 		c.captures[host], c.members[name] = captured, nil
 	}
 	return nil

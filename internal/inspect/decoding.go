@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"kilntrace/internal/capture"
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/packet"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/trace"
 	"kilntrace/internal/wire"
@@ -57,15 +59,16 @@ type streamDecoder struct {
 	types        []wire.Type
 	listMessages bool
 	report       *DecodingReport
-	pending      map[timeline.Tile][]capture.Packet
+	pending      map[timeline.Tile]packet.Frames
 	parsed       map[timeline.Tile]*decode.Packets
+	err          error // the first of parsing
 }
 
 func newStreamDecoder(options Options) *streamDecoder {
 	return &streamDecoder{
 		decoder: decode.NewDecoder(options.Description, nil), types: options.Description.Types(), listMessages: options.ListMessages,
 		report:  &DecodingReport{UnitCounts: map[string]int{}, SignalCounts: map[string]int{}, TypeCounts: map[string]int{}},
-		pending: map[timeline.Tile][]capture.Packet{}, parsed: map[timeline.Tile]*decode.Packets{},
+		pending: map[timeline.Tile]packet.Frames{}, parsed: map[timeline.Tile]*decode.Packets{},
 	}
 }
 
@@ -88,7 +91,8 @@ func (d *streamDecoder) readPackets(tile timeline.Tile) *decode.Packets {
 		return &noPackets
 	} else if d.parsed[tile] == nil {
 		capture.SortPackets(d.pending[tile])
-		d.parsed[tile] = d.decoder.ParseWindow(deployment.UnknownHost, capture.Window{Packets: d.pending[tile]})
+		packets, err := d.decoder.ParseWindow(deployment.UnknownHost, capture.Window{Frames: d.pending[tile]})
+		d.parsed[tile], d.err = packets, cmp.Or(d.err, err)
 	}
 	return d.parsed[tile]
 }

@@ -2,6 +2,7 @@
 package inspect
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
@@ -56,6 +57,7 @@ func InspectCapture(path string, options Options) (*Report, error) {
 	i.report.TransportReport = i.transport.finish()
 	if i.decoder != nil {
 		i.report.Decoding = i.decoder.finish()
+		err = cmp.Or(err, i.decoder.err)
 	}
 	return i.report, err
 }

@@ -8,6 +8,7 @@ import (
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/observe"
+	"kilntrace/internal/packet"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
 	"kilntrace/internal/timeline"
@@ -29,8 +30,10 @@ func BenchmarkReadTiles(b *testing.B) {
 	for index, host := range site.Hosts {
 		for tile := timeline.TileAt(coverage.Start); tile <= timeline.TileAt(coverage.End) && host.IsCaptured(); tile++ {
 			key := observe.Key{Host: deployment.HostIndex(index), Tile: tile}
-			keys, windows[key] = append(keys, key), requireValue(w.Captures.ReadWindow(b.Context(), host.Name, tile.Range()))(b)
-			packetCount += len(windows[key].Packets)
+			window := requireValue(w.Captures.ReadWindow(b.Context(), host.Name, tile.Range()))(b)
+			frames := capturetest.ReadFrames(b, window.Frames)
+			window.Frames, packetCount = packet.Frames(frames), packetCount+len(frames)
+			keys, windows[key] = append(keys, key), window
 		}
 	}
 	source := sourceFunc(func(name string, span timeline.Range) (capture.Window, error) {

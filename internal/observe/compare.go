@@ -21,18 +21,20 @@ type segmentIndex struct {
 }
 
 type indexEntry struct {
-	start   int // distance from base
-	covered int // every sequence number from start to covered is in some segment
-	segment *decode.Segment
+	start      int // distance from base
+	covered    int // every sequence number from start to covered is in some segment
+	segment    *decode.Segment
+	connection *decode.Connection // that holds segment
 }
 
-// build replaces the content of x with the segments of tiles.
-func (x *segmentIndex) build(base uint32, transport wire.Transport, tiles ...[]decode.Segment) {
+// build replaces the content of x with the segments of direction in tiles.
+func (x *segmentIndex) build(base uint32, transport wire.Transport, direction decode.Direction, tiles ...*decode.Connection) {
 	x.base, x.isStream, x.entries = base, transport == wire.TCP, x.entries[:0]
-	for _, segments := range tiles {
+	for _, connection := range tiles {
+		segments := connection.Segments[direction]
 		for i := range segments {
 			start := decode.Subtract(segments[i].Sequence, base)
-			x.entries = append(x.entries, indexEntry{start, start + int(segments[i].Length), &segments[i]})
+			x.entries = append(x.entries, indexEntry{start, start + int(segments[i].Length), &segments[i], connection})
 		}
 	}
 	slices.SortFunc(x.entries, func(a, b indexEntry) int { return a.start - b.start })
@@ -56,7 +58,7 @@ func (x *segmentIndex) findFirst(start int) int {
 const maxCopyCandidates = 64
 
 // findCopies returns the number of segments that are copies of segment, and one of them.
-func (x *segmentIndex) findCopies(segment *decode.Segment) (match *decode.Segment, count int) {
+func (x *segmentIndex) findCopies(connection *decode.Connection, segment *decode.Segment) (match *decode.Segment, count int) {
 	first := x.findFirst(decode.Subtract(segment.Sequence, x.base))
 	for _, entry := range x.entries[first:min(first+maxCopyCandidates, len(x.entries))] {
 		other := entry.segment
@@ -64,9 +66,10 @@ func (x *segmentIndex) findCopies(segment *decode.Segment) (match *decode.Segmen
 			break
 		}
 		// Offload segments the same bytes differently at the two taps, and snapshot lengths may differ.
-		size := min(len(other.Payload), len(segment.Payload))
+		payload, otherPayload := connection.GetPayload(segment), entry.connection.GetPayload(other)
+		size := min(len(otherPayload), len(payload))
 		if other.Acknowledgement == segment.Acknowledgement && (other.Length == 0) == (segment.Length == 0) &&
-			(other.Flags^segment.Flags)&^packet.PSH == 0 && bytes.Equal(other.Payload[:size], segment.Payload[:size]) {
+			(other.Flags^segment.Flags)&^packet.PSH == 0 && bytes.Equal(otherPayload[:size], payload[:size]) {
 			match, count = other, count+1
 		}
 	}
@@ -74,9 +77,9 @@ func (x *segmentIndex) findCopies(segment *decode.Segment) (match *decode.Segmen
 }
 
 // holds reports whether x has the whole payload of segment.
-func (x *segmentIndex) holds(segment *decode.Segment) bool {
+func (x *segmentIndex) holds(connection *decode.Connection, segment *decode.Segment) bool {
 	if !x.isStream {
-		_, count := x.findCopies(segment)
+		_, count := x.findCopies(connection, segment)
 		return count > 0
 	}
 	start := decode.Subtract(segment.Sequence, x.base)
@@ -110,15 +113,15 @@ func (r *repair) compareTaps(exchange *decode.Packets, center timeline.Tile) *co
 				continue
 			}
 			base, transport := segments[0].Sequence, connection.Flow.Transport
-			r.peerIndex.build(base, transport, segments)
-			r.localIndex.build(base, transport, local[0].Segments[direction], local[1].Segments[direction], local[2].Segments[direction])
+			r.peerIndex.build(base, transport, direction.Reverse(), connection)
+			r.localIndex.build(base, transport, direction, local[:]...)
 			for j := range segments {
 				segment := &segments[j]
-				match, count := r.localIndex.findCopies(segment)
-				if _, peerCount := r.peerIndex.findCopies(segment); count == 1 && peerCount == 1 {
+				match, count := r.localIndex.findCopies(connection, segment)
+				if _, peerCount := r.peerIndex.findCopies(connection, segment); count == 1 && peerCount == 1 {
 					anchors = append(anchors, anchor{segment.Time, match.Time - segment.Time, direction})
 				}
-				if (count == 0 || match.Length < segment.Length) && !r.localIndex.holds(segment) {
+				if (count == 0 || match.Length < segment.Length) && !r.localIndex.holds(connection, segment) {
 					result.absent = append(result.absent, absentSegment{segment, connection, direction})
 				}
 			}

@@ -161,12 +161,12 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		clock = p.findClock(tile)
 	}
 	for _, absent := range p.compareTile(tile).absent {
-		segment := *absent.Segment
+		segment := decode.RecoveredSegment{Segment: *absent.Segment, Payload: absent.connection.GetPayload(absent.Segment)}
 		uncertainty := assumedSkew
 		if clock != nil {
 			segment.Time, uncertainty = clock.convertTime(absent.Time, absent.direction)
 		}
-		segment.Recovered, segment.PeerTime, segment.Uncertainty = true, absent.Time, int32(min(uncertainty, timeline.TileLength))
+		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
 		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, tile})
 		}

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 
 	"kilntrace/internal/decode"
@@ -80,9 +81,10 @@ func readStage[T any, P sizedPointer[T]](r *reader, stage Stage, tile timeline.T
 // readPackets returns the packets of the host's own tap.
 func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
 	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *decode.Packets {
-		window, err := r.store.ReadWindow(r.host, tile)
-		r.missing, r.err = slices.Clone(window.Missing), err
-		return r.decoder.ParseWindow(r.host, window)
+		window, readErr := r.store.ReadWindow(r.host, tile)
+		packets, parseErr := r.decoder.ParseWindow(r.host, window)
+		r.missing, r.err = slices.Clone(window.Missing), cmp.Or(readErr, parseErr)
+		return packets
 	})
 }
 

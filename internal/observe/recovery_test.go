@@ -11,6 +11,7 @@ import (
 
 	"kilntrace/internal/capture"
 	"kilntrace/internal/observe"
+	"kilntrace/internal/packet"
 	"kilntrace/internal/sim/workload/workloadtest"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
@@ -29,15 +30,15 @@ func impairFirstHost(w *workloadtest.Workload, skew int64) capture.Source {
 		if host != w.Model.Deployment.Hosts[0].Name {
 			return w.Captures.ReadWindow(context.Background(), host, span)
 		}
-		window, err := w.Captures.ReadWindow(context.Background(), host, timeline.Range{Start: span.Start - skew, End: span.End - skew})
-		var kept []capture.Packet
-		for _, frame := range window.Packets {
+		frames, err := capture.ReadFrames(context.Background(), w.Captures, host, timeline.Range{Start: span.Start - skew, End: span.End - skew})
+		var kept packet.Frames
+		for _, frame := range frames {
 			if frame.Time%int64(83*time.Millisecond) >= int64(5*time.Millisecond) {
 				frame.Time += skew
 				kept = append(kept, frame)
 			}
 		}
-		return capture.Window{Packets: kept}, err
+		return capture.Window{Frames: kept}, err
 	})
 }
 

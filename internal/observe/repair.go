@@ -37,7 +37,7 @@ func (p *repairedPackets) Size() int { return p.size }
 
 // recoveredSegment is a segment of a peer's tap, on the host's clock.
 type recoveredSegment struct {
-	decode.Segment
+	decode.RecoveredSegment
 	source   absentSegment
 	peerTile timeline.Tile
 }
@@ -223,7 +223,7 @@ func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
 			changed = append(changed, r.copyConnection(own, segment.source.connection))
 			result.size += (len(changed[index].Segments[0]) + len(changed[index].Segments[1])) * int(unsafe.Sizeof(decode.Segment{}))
 		}
-		r.insertSegment(&changed[index].Segments[segment.source.direction], segment)
+		r.insertSegment(&changed[index], segment)
 	}
 	if len(changed) > 0 {
 		result.Packets = *own.ReplaceConnections(changed)
@@ -234,29 +234,25 @@ func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
 
 // copyConnection returns a modifiable copy of the host's side of a peer's connection.
 func (r *repair) copyConnection(own *decode.Packets, atPeer *decode.Connection) decode.Connection {
-	connection := *own.FindConnection(atPeer.Flow.Reverse())
+	connection := own.FindConnection(atPeer.Flow.Reverse()).Clone()
 	connection.Flow, connection.Protocol, connection.SequenceUnit = atPeer.Flow.Reverse(), atPeer.Protocol, atPeer.SequenceUnit
 	connection.Peer, _ = r.model.Deployment.FindHostByAddress(atPeer.Flow.Source.Addr())
-	for _, direction := range directions {
-		connection.Segments[direction] = slices.Clone(connection.Segments[direction])
-	}
 	return connection
 }
 
 // insertSegment inserts recovered in time order, and marks the TCP segments around it that the peer lacks.
-func (r *repair) insertSegment(segments *[]decode.Segment, recovered *recoveredSegment) {
+func (r *repair) insertSegment(connection *decode.Connection, recovered *recoveredSegment) {
 	if source := recovered.source; source.connection.Flow.Transport == wire.TCP {
-		r.peerIndex.build(source.Sequence, wire.TCP, decode.SelectSegments(source.connection.Segments[source.direction.Reverse()], surround(source.Time, 2*burstRadius)))
-		comparedSpan := recovered.peerTile.Range().Widen(-int64(recovered.Uncertainty))
-		near := decode.SelectSegments(*segments, surround(recovered.Time, burstRadius))
+		atPeer, peerDirection := *source.connection, source.direction.Reverse()
+		atPeer.Segments[peerDirection] = decode.SelectSegments(atPeer.Segments[peerDirection], surround(source.Time, 2*burstRadius))
+		r.peerIndex.build(source.Sequence, wire.TCP, peerDirection, &atPeer)
+		comparedSpan := recovered.peerTile.Range().Widen(-recovered.Uncertainty)
+		near := decode.SelectSegments(connection.Segments[source.direction], surround(recovered.Time, burstRadius))
 		for i := range near {
-			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) && !r.peerIndex.holds(&near[i]) {
+			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) && !r.peerIndex.holds(connection, &near[i]) {
 				near[i].MissedByPeer = true
 			}
 		}
 	}
-	segment := recovered.Segment
-	segment.Payload = slices.Clone(segment.Payload) // so that it does not retain the peer's whole tile
-	index := len(decode.SelectSegments(*segments, timeline.Range{Start: r.span.Start, End: segment.Time + 1}))
-	*segments = slices.Insert(*segments, index, segment)
+	connection.InsertRecovered(recovered.source.direction, recovered.RecoveredSegment)
 }

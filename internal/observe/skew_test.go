@@ -9,6 +9,7 @@ import (
 
 	"kilntrace/internal/capture"
 	"kilntrace/internal/observe"
+	"kilntrace/internal/packet"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
@@ -27,12 +28,12 @@ func (s skewedSource) ReadWindow(ctx context.Context, host string, span timeline
 	if host != s.host {
 		return s.Source.ReadWindow(ctx, host, span)
 	}
-	window, err := s.Source.ReadWindow(ctx, host, timeline.Range{Start: span.Start - s.skew, End: span.End - s.skew})
-	packets := slices.Clone(window.Packets)
+	frames, err := capture.ReadFrames(ctx, s.Source, host, timeline.Range{Start: span.Start - s.skew, End: span.End - s.skew})
+	packets := slices.Clone(frames)
 	for index := range packets {
 		packets[index].Time += s.skew
 	}
-	return capture.Window{Packets: packets}, err
+	return capture.Window{Frames: packet.Frames(packets)}, err
 }
 
 func TestPeerSkewDoesNotDuplicateMessages(t *testing.T) {

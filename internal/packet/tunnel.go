@@ -54,10 +54,17 @@ func (p *Parser) parseGRE(rest layer, result *Packet) SkipReason {
 	return p.parseLink(linkType, rest.skipHeader(headerSize), result)
 }
 
+// MayBeTunnel reports whether it depends on the payload of a packet of f that Parser yields f itself.
+func (f Flow) MayBeTunnel() bool { return f.Protocol == UDP && isVXLANPort(f.Destination.Port()) }
+
+func isVXLANPort(port uint16) bool {
+	return port == vxlanPort || port == vxlanGPEPort || port == vxlanLinuxPort
+}
+
 // findVXLANPayload returns the link type of the frame inside a VXLAN or VXLAN-GPE datagram.
 // It checks the reserved bits too, so that an application that uses one of the ports stays readable.
 func findVXLANPayload(destinationPort uint16, payload []byte) (linkType LinkType, found bool) {
-	if destinationPort != vxlanPort && destinationPort != vxlanGPEPort && destinationPort != vxlanLinuxPort {
+	if !isVXLANPort(destinationPort) {
 		return 0, false
 	}
 	const groupPolicyFlag, identifierFlag, nextProtocolFlag = 0x80, 0x08, 0x04

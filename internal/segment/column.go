@@ -71,6 +71,13 @@ func (r *columnReader) readBytes(size int) []byte {
 	return r.data[r.offset-size : r.offset]
 }
 
+func (r *columnReader) readUint16() uint16 {
+	if data := r.readBytes(2); len(data) == 2 {
+		return binary.LittleEndian.Uint16(data)
+	}
+	return 0
+}
+
 func (r *columnReader) isConsumed() bool { return !r.hasFailed && r.offset == len(r.data) }
 
 // newCompressor and newDecompressor can fail only for invalid options.
@@ -114,6 +121,9 @@ func (d *decoder) loadColumns(body *columnReader) (err error) {
 			if column, err = d.decompressor.DecodeAll(column, d.buffers[index][:0:size+slack]); err != nil || len(column) != size {
 				return newMalformedError("column %d does not decompress to its declared %d bytes", index, size)
 			}
+		} else if index == shortPayloadColumn { // addPrefix modifies it
+			d.buffers[index] = append(d.buffers[index][:0], column...)
+			column = d.buffers[index]
 		}
 		d.columns[index] = columnReader{data: column}
 	}

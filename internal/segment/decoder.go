@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"encoding/binary"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -9,7 +8,7 @@ import (
 	"kilntrace/internal/packet"
 )
 
-// decoder holds the reusable state of decodeBody.
+// decoder holds the reusable state of visitPackets.
 type decoder struct {
 	decompressor *zstd.Decoder
 	buffers      [columnCount][]byte
@@ -20,8 +19,22 @@ type decoder struct {
 	flows        []flowState
 	previousFlow int32
 
-	output       []byte // the data of all packets
-	outputOffset int
+	timeUnit      int64
+	remainingSize int // of the declared size of all frames
+	current       storedPacket
+	frameBuffer   []byte // of addToTable
+}
+
+// storedPacket is what the columns hold about one frame. Its slices alias the columns.
+type storedPacket struct {
+	time       int64
+	frameSize  int
+	template   *template    // nil if the frame is stored whole
+	wholeFrame packet.Frame // valid only without a template; the fields below only with one
+
+	tcpFields
+	payload, trailer                               []byte
+	ipv4ID, ipv4ChecksumResidual, checksumResidual uint16
 }
 
 // template is the headers of a flow's packets, with zeros for the fields that vary.
@@ -29,125 +42,103 @@ type template struct {
 	layout
 	checksumMode, ipv4ChecksumMode checksumMode
 	headerOffset                   int32 // in decoder.headers
-	flowIndex                      int32
+	flowIndex                      int32 // into decoder.flows
+	tableFlow                      int32 // index into packet.Table.Flows, which addToTable sets
 }
 
 var decoders = sync.Pool{New: func() any { return &decoder{decompressor: newDecompressor()} }}
 
-// packetBuffers is the memory of decoded packets. A decoding overwrites what the previous one returned.
-type packetBuffers struct {
-	frames []packet.Frame
-	data   []byte
-}
-
-// allocateZeros returns length zero elements, in *buffer if it has the capacity.
-func allocateZeros[T any](buffer *[]T, length int) []T {
-	if cap(*buffer) < length || *buffer == nil {
-		*buffer = make([]T, length)
-	} else {
-		clear((*buffer)[:length])
+// visitPackets validates the whole body of part, and calls visit for each packet in its span. The
+// arguments of visit are valid during the call.
+func (part *Part) visitPackets(visit func(*decoder, *storedPacket)) error {
+	if part.PacketCount == 0 && len(part.body) == 0 {
+		return nil
 	}
-	return (*buffer)[:length]
-}
-
-func decodeBody(body []byte, startTime int64, packetCount int, buffers *packetBuffers) ([]packet.Frame, error) {
 	d := decoders.Get().(*decoder)
 	defer d.release()
-	reader := columnReader{data: body}
-	dataSize, firstTime, timeUnit := reader.readSize(), startTime+int64(reader.readNumber()), int64(reader.readNumber())
-	if dataSize+packetCount*packetOverhead > MaxDecodedSize {
-		return nil, newMalformedError("decoded size exceeds the limit of %d bytes", MaxDecodedSize)
+	reader, p, packetCount := columnReader{data: part.body}, &d.current, int(part.PacketCount)
+	d.remainingSize, p.time, d.timeUnit = reader.readSize(), part.Range.Start+int64(reader.readNumber()), int64(reader.readNumber())
+	if d.remainingSize+packetCount*packetOverhead > MaxDecodedSize {
+		return newMalformedError("decoded size exceeds the limit of %d bytes", MaxDecodedSize)
 	}
 	if err := d.loadColumns(&reader); err != nil {
-		return nil, err
+		return err
 	}
-	packets := allocateZeros(&buffers.frames, packetCount)
-	d.output = allocateZeros(&buffers.data, dataSize)
-	d.decodeTimes(packets, firstTime, timeUnit)
-	for index := range packets {
-		if !d.decodePacket(&packets[index]) {
-			return nil, newMalformedError("packet %d has an invalid template or size", index)
+	remaining := part.Range
+	for index := range packetCount {
+		if p.time += d.readInterval(); !remaining.Contains(p.time) {
+			return newTimeError(index, p.time, remaining)
+		}
+		if !d.readPacket(p) || p.frameSize > d.remainingSize {
+			return newMalformedError("packet %d has an invalid template or size", index)
+		}
+		remaining.Start, d.remainingSize = p.time, d.remainingSize-p.frameSize
+		if part.span.Contains(p.time) {
+			visit(d, p)
 		}
 	}
 	for index := range d.columns {
 		if !d.columns[index].isConsumed() {
-			return nil, newMalformedError("column %d does not hold exactly %d packets", index, packetCount)
+			return newMalformedError("column %d does not hold exactly %d packets", index, packetCount)
 		}
 	}
-	return packets, nil
+	return nil
 }
 
 func (d *decoder) release() {
 	clear(d.columns[:])
-	d.templates, d.headers, d.flows, d.previousFlow = d.templates[:0], d.headers[:0], d.flows[:0], 0
-	d.output, d.outputOffset = nil, 0
+	d.templates, d.headers, d.flows, d.previousFlow, d.current = d.templates[:0], d.headers[:0], d.flows[:0], 0, storedPacket{}
 	decoders.Put(d)
 }
 
-func (d *decoder) decodeTimes(packets []packet.Frame, time, unit int64) {
-	var lowWords []byte
-	if unit == 1 {
-		lowWords, unit = d.columns[timeLowColumn].readBytes(2*len(packets)), 1<<16
+func (d *decoder) getHeader(t *template) []byte { return d.headers[t.headerOffset:][:t.headerSize] }
+
+// readInterval returns the time since the previous packet.
+func (d *decoder) readInterval() int64 {
+	high := int64(d.columns[timeHighColumn].readNumber())
+	if d.timeUnit != 1 {
+		return high * d.timeUnit
 	}
-	for index := range packets {
-		time += int64(d.columns[timeHighColumn].readNumber()) * unit
-		if len(lowWords) > 0 {
-			time += int64(binary.LittleEndian.Uint16(lowWords[2*index:]))
-		}
-		packets[index].Time = time
-	}
+	return high<<16 + int64(d.columns[timeLowColumn].readUint16())
 }
 
-// extendFrame appends size zero bytes to the frame that starts at offset start of the output.
-func (d *decoder) extendFrame(start, size int) (data []byte, isValid bool) {
-	if uint(size) > uint(len(d.output)-d.outputOffset) {
-		return nil, false
-	}
-	d.outputOffset += size
-	return d.output[start:d.outputOffset:d.outputOffset], true
-}
-
-func (d *decoder) decodePacket(frame *packet.Frame) (isValid bool) {
+func (d *decoder) readPacket(p *storedPacket) (isValid bool) {
 	reference := d.columns[referenceColumn].readSize()
 	if reference == wholeFrameReference {
-		return d.decodeWholeFrame(frame)
+		p.template, p.wholeFrame = nil, d.readLiteralFrame()
+		p.frameSize = len(p.wholeFrame.Data)
+		p.wholeFrame.Length = uint32(p.frameSize) + uint32(d.columns[literalColumn].readSigned())
+		return true
 	}
 	index := d.resolveReference(reference)
 	if uint(index) >= uint(len(d.templates)) {
 		return false
 	}
-	t, start := &d.templates[index], d.outputOffset
-	d.previousFlow, d.flows[t.flowIndex].latestTemplate = t.flowIndex, int32(index)
-	mask := d.columns[maskColumn].readNumber()
-	data, isValid := d.extendFrame(start, int(t.headerSize)+d.columns[lengthColumn].readSize())
-	if !isValid {
-		return false
-	}
-	copy(data[:t.headerSize], d.headers[t.headerOffset:])
-	if payload := data[t.headerSize:]; len(payload) <= maxShortPayloadSize {
-		copy(payload, d.columns[shortPayloadColumn].readBytes(len(payload)))
-		d.flows[t.flowIndex].addPrefix(payload)
+	t := &d.templates[index]
+	flow := &d.flows[t.flowIndex]
+	p.template, d.previousFlow, flow.latestTemplate = t, t.flowIndex, int32(index)
+	if payloadSize := d.columns[lengthColumn].readSize(); payloadSize <= maxShortPayloadSize {
+		p.payload = d.columns[shortPayloadColumn].readBytes(payloadSize)
+		flow.addPrefix(p.payload)
 	} else {
-		copy(payload, d.columns[longPayloadColumn].readBytes(len(payload)))
+		p.payload = d.columns[longPayloadColumn].readBytes(payloadSize)
 	}
-	d.decodeFields(t, data, frame.Time, mask)
-	if mask&zeroPaddingBit != 0 {
-		data, isValid = d.extendFrame(start, minEthernetSize-len(data))
-	} else if mask&trailerBit != 0 {
-		trailer := d.columns[literalColumn].readBytes(int(max(0, d.columns[residualColumn].readSigned())))
-		copy(d.output[d.outputOffset:], trailer)
-		data, isValid = d.extendFrame(start, len(trailer))
-	}
-	frame.Data, frame.Length, frame.LinkType = data, uint32(len(data)), t.linkType
-	return isValid
+	mask := d.columns[maskColumn].readNumber()
+	d.readFields(p, flow, mask)
+	return d.readTrailer(p, mask)
 }
 
-func (d *decoder) decodeWholeFrame(frame *packet.Frame) (isValid bool) {
-	literal := d.readLiteralFrame()
-	frame.Data, isValid = d.extendFrame(d.outputOffset, len(literal.Data))
-	copy(frame.Data, literal.Data)
-	frame.Length, frame.LinkType = uint32(len(literal.Data))+uint32(d.columns[literalColumn].readSigned()), literal.LinkType
-	return isValid
+// readTrailer sets the bytes that follow the IP packet, and the size of the frame.
+func (d *decoder) readTrailer(p *storedPacket, mask uint64) (isValid bool) {
+	payloadEnd := int(p.template.headerSize) + len(p.payload)
+	p.frameSize, p.trailer = payloadEnd, p.trailer[:0]
+	if mask&zeroPaddingBit != 0 {
+		p.frameSize = minEthernetSize
+	} else if mask&trailerBit != 0 {
+		p.trailer = d.columns[literalColumn].readBytes(int(max(0, d.columns[residualColumn].readSigned())))
+		p.frameSize += len(p.trailer)
+	}
+	return p.frameSize >= payloadEnd
 }
 
 func (d *decoder) readLiteralFrame() packet.Frame {
@@ -182,9 +173,10 @@ func (d *decoder) addLiteralTemplate() int {
 	if flowIndex == len(d.flows) {
 		d.flows = append(d.flows, flowState{}, flowState{})
 	}
-	t := template{layout: headers, headerOffset: int32(len(d.headers)), flowIndex: int32(flowIndex)}
+	t := template{layout: headers, headerOffset: int32(len(d.headers)), flowIndex: int32(flowIndex), tableFlow: unparsedFlow}
 	d.headers = append(d.headers, literal.Data...)
 	header := d.headers[t.headerOffset:]
+	t.writeLengths(header, int(t.headerSize-t.transportOffset)) // makes it a valid frame for parseTemplate
 	t.checksumMode = takeChecksumMode(header[t.getChecksumOffset():])
 	if t.isIPv4 {
 		t.ipv4ChecksumMode = takeChecksumMode(header[t.ipOffset:][ipv4ChecksumOffset:])
@@ -204,41 +196,31 @@ func (d *decoder) addReverseTemplate() int {
 		return -1
 	}
 	t, headerOffset := d.templates[original], len(d.headers)
-	d.headers = append(d.headers, d.headers[t.headerOffset:][:t.headerSize]...)
+	d.headers = append(d.headers, d.getHeader(&t)...)
 	t.reverseHeader(d.headers[headerOffset:])
-	t.headerOffset, t.flowIndex = int32(headerOffset), t.flowIndex^1
+	t.headerOffset, t.flowIndex, t.tableFlow = int32(headerOffset), t.flowIndex^1, unparsedFlow
 	d.templates = append(d.templates, t)
 	return len(d.templates) - 1
 }
 
-// decodeFields fills in the fields that t clears. data holds the template and the payload.
-func (d *decoder) decodeFields(t *template, data []byte, time int64, mask uint64) {
-	flow := &d.flows[t.flowIndex]
-	t.writeLengths(data, len(data)-int(t.transportOffset))
-	if t.isIPv4 {
-		ip := data[t.ipOffset:][:packet.IPv4HeaderSize]
-		id := flow.nextID + uint16(d.readResidual(mask&idBit))
-		binary.BigEndian.PutUint16(ip[ipv4IDOffset:], id)
-		checksum := uint16(d.readResidual(mask & ipv4ChecksumBit))
-		if flow.nextID = id + 1; t.ipv4ChecksumMode == fullChecksum {
-			checksum = ^sumWords(ip, 0)
-		}
-		binary.BigEndian.PutUint16(ip[ipv4ChecksumOffset:], checksum)
+// readFields sets the header fields that the template of p clears.
+func (d *decoder) readFields(p *storedPacket, flow *flowState, mask uint64) {
+	if p.template.isIPv4 {
+		p.ipv4ID = flow.nextID + uint16(d.readResidual(mask&idBit))
+		p.ipv4ChecksumResidual, flow.nextID = uint16(d.readResidual(mask&ipv4ChecksumBit)), p.ipv4ID+1
 	}
-	if t.isTCP {
-		var fields tcpFields
-		reverse, payloadSize := &d.flows[t.flowIndex^1], len(data)-int(t.headerSize)
-		flow.predictTCP(reverse, time, payloadSize, &fields)
-		fields.sequence += d.readResidual(mask & sequenceBit)
-		fields.acknowledgement += d.readResidual(mask & acknowledgementBit)
-		fields.flags ^= packet.Flags(d.readResidual(mask & flagsBit))
-		fields.window += uint16(d.readResidual(mask & windowBit))
-		fields.timestamp += d.readResidual(mask & timestampBit)
-		fields.echo += d.readResidual(mask & echoBit)
-		flow.updateTCP(reverse, time, payloadSize, &fields)
-		writeTCPFields(data[t.transportOffset:], t.hasTimestamps, &fields)
+	if p.template.isTCP {
+		reverse := &d.flows[p.template.flowIndex^1]
+		flow.predictTCP(reverse, p.time, len(p.payload), &p.tcpFields)
+		p.sequence += d.readResidual(mask & sequenceBit)
+		p.acknowledgement += d.readResidual(mask & acknowledgementBit)
+		p.flags ^= packet.Flags(d.readResidual(mask & flagsBit))
+		p.window += uint16(d.readResidual(mask & windowBit))
+		p.timestamp += d.readResidual(mask & timestampBit)
+		p.echo += d.readResidual(mask & echoBit)
+		flow.updateTCP(reverse, p.time, len(p.payload), &p.tcpFields)
 	}
-	binary.BigEndian.PutUint16(data[t.getChecksumOffset():], t.predictChecksum(data, t.checksumMode)+uint16(d.readResidual(mask&checksumBit)))
+	p.checksumResidual = uint16(d.readResidual(mask & checksumBit))
 }
 
 // readResidual returns the next residual, or 0 if its bit of the mask is not set.

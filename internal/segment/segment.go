@@ -3,9 +3,10 @@ package segment
 import (
 	"errors"
 	"fmt"
-	"sync"
+	"math"
 
 	"kilntrace/internal/packet"
+	"kilntrace/internal/timeline"
 )
 
 const (
@@ -49,42 +50,35 @@ func Encode(header Header, packets []packet.Frame) ([]byte, error) {
 // Decode verifies a segment and returns its content, which does not alias encoded.
 // Whatever the input, it allocates at most a small multiple of MaxDecodedSize.
 func Decode(encoded []byte) (Header, []packet.Frame, error) {
-	return decodeInto(encoded, &packetBuffers{})
-}
-
-var verificationBuffers = sync.Pool{New: func() any { return &packetBuffers{} }}
-
-// Verify returns the error that Decode would, without allocating the packets.
-func Verify(encoded []byte) error {
-	buffers := verificationBuffers.Get().(*packetBuffers)
-	defer verificationBuffers.Put(buffers)
-	_, _, err := decodeInto(encoded, buffers)
-	return err
-}
-
-func decodeInto(encoded []byte, buffers *packetBuffers) (Header, []packet.Frame, error) {
-	header, body, err := splitSegment(encoded)
-	if err != nil || header.PacketCount == 0 && len(body) == 0 {
-		return header, nil, err
-	}
-	packets, err := decodeBody(body, header.Range.Start, int(header.PacketCount), buffers)
-	if err == nil {
-		err = validatePackets(&header, packets)
-	}
+	part, err := NewPart(encoded, timeline.Range{End: math.MaxInt64})
 	if err != nil {
-		return header, nil, err
+		return part.Header, nil, err
 	}
-	return header, packets, nil
+	frames, err := Parts{part}.ReadFrames()
+	return part.Header, frames, err
+}
+
+// Verify returns the error that Decode would, without reconstructing the packets.
+func Verify(encoded []byte) error {
+	part, err := NewPart(encoded, timeline.Range{})
+	if err != nil {
+		return err
+	}
+	return part.visitPackets(nil)
+}
+
+func newTimeError(index int, time int64, expected timeline.Range) error {
+	return newMalformedError("packet %d has time %d, expected one in [%d, %d)", index, time, expected.Start, expected.End)
 }
 
 func validatePackets(header *Header, packets []packet.Frame) error {
-	previousTime, decodedSize := header.Range.Start, 0
+	remaining, decodedSize := header.Range, 0
 	for index := range packets {
 		frame := &packets[index]
-		if frame.Time < previousTime || frame.Time >= header.Range.End {
-			return newMalformedError("packet %d has time %d, expected one in [%d, %d)", index, frame.Time, previousTime, header.Range.End)
+		if !remaining.Contains(frame.Time) {
+			return newTimeError(index, frame.Time, remaining)
 		}
-		previousTime = frame.Time
+		remaining.Start = frame.Time
 		decodedSize += MeasurePacket(frame)
 	}
 	if decodedSize > MaxDecodedSize {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
 	"github.com/klauspost/compress/zstd"
 
 	"kilntrace/internal/capture/capturetest"
@@ -42,8 +44,22 @@ func requireContent(t testing.TB, encoded []byte, frames []packet.Frame) {
 	if expected.PacketCount, expected.Hash = uint32(len(frames)), header.Hash; header != expected {
 		t.Fatalf("header is %+v, expected %+v", header, expected)
 	}
+	requirePart(t, encoded, header.Range, frames)
+	if len(frames) > 0 {
+		requirePart(t, encoded, timeline.Range{Start: frames[len(frames)/3].Time, End: frames[len(frames)/2].Time}, frames)
+	}
 	clear(encoded) // the packets must not alias it
 	capturetest.RequireEqualFrames(t, decoded, frames)
+}
+
+// requirePart checks both ways of reading the part in span of encoded, which holds frames.
+func requirePart(t testing.TB, encoded []byte, span timeline.Range, frames packet.Frames) {
+	t.Helper()
+	whole, err := NewPart(encoded, testHeader.Range)
+	requireNoError(t, err)
+	actual, expected := Parts{whole}.Clip(span), frames.Clip(span)
+	capturetest.RequireEqualTables(t, actual, expected)
+	capturetest.RequireEqualFrames(t, capturetest.ReadFrames(t, actual), capturetest.ReadFrames(t, expected))
 }
 
 // wrapBody returns a segment with a valid header and hash around an arbitrary body.
@@ -90,6 +106,19 @@ func TestRoundTripIsLossless(t *testing.T) {
 		}
 		requireContent(t, encoded, frames)
 	}
+}
+
+func TestPacketsOfOneTemplateMayBeTunnelledOrNot(t *testing.T) {
+	var frames []packet.Frame
+	for _, inner := range capturetest.GenerateTraffic(t, 20, 5000) {
+		for _, payload := range []gopacket.Payload{append([]byte{8, 0, 0, 0, 0, 0, 1, 0}, inner.Data...), []byte("not VXLAN")} {
+			frame := capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4),
+				capturetest.NewIPv4(1, 2, layers.IPProtocolUDP), &layers.UDP{SrcPort: 40000, DstPort: 4789}, payload)
+			frame.Time = inner.Time
+			frames = append(frames, frame)
+		}
+	}
+	requireContent(t, encodeTestSegment(t, frames), frames)
 }
 
 func TestStoredSegmentStaysReadable(t *testing.T) {
@@ -195,6 +224,7 @@ func FuzzDecode(f *testing.F) {
 		if _, frames, err := Decode(encoded); (err == nil) != (Verify(encoded) == nil) {
 			t.Fatalf("Decode returned %v, but Verify %v", err, Verify(encoded))
 		} else if err == nil {
+			requireContent(t, encoded, frames)
 			requireContent(t, encodeTestSegment(t, frames), frames)
 		} else if !errors.Is(err, ErrMalformed) {
 			t.Fatalf("%v does not wrap ErrMalformed", err)

@@ -26,6 +26,44 @@ func RequireNoError(t testing.TB, err error) {
 	}
 }
 
+// ReadFrames returns the frames of sequence, and fails the test on an error.
+func ReadFrames(t testing.TB, sequence packet.FrameSequence) []packet.Frame {
+	t.Helper()
+	frames, err := sequence.ReadFrames()
+	RequireNoError(t, err)
+	return frames
+}
+
+// RequireEqualTables fails the test unless actual and expected parse to the same packets.
+func RequireEqualTables(t testing.TB, actual, expected packet.FrameSequence) {
+	t.Helper()
+	var actualTable, expectedTable packet.Table
+	RequireNoError(t, actual.ParseInto(&actualTable))
+	RequireNoError(t, expected.ParseInto(&expectedTable))
+	if actualTable.FrameCount != expectedTable.FrameCount || len(actualTable.Rows) != len(expectedTable.Rows) {
+		t.Fatalf("%d frames give %d rows, expected %d and %d", actualTable.FrameCount, len(actualTable.Rows), expectedTable.FrameCount, len(expectedTable.Rows))
+	}
+	for index := range actualTable.Rows {
+		if actualRow, expectedRow := resolveRow(&actualTable, index), resolveRow(&expectedTable, index); actualRow != expectedRow {
+			t.Fatalf("row %d is %+v, expected %+v", index, actualRow, expectedRow)
+		}
+	}
+}
+
+// resolvedRow is a row without references into its table.
+type resolvedRow struct {
+	Row     packet.Row
+	Flow    packet.Flow
+	Payload string
+}
+
+func resolveRow(table *packet.Table, index int) resolvedRow {
+	row := table.Rows[index]
+	resolved := resolvedRow{row, table.Flows[row.Flow], string(table.GetPayload(&row))}
+	resolved.Row.Flow, resolved.Row.PayloadOffset = 0, 0
+	return resolved
+}
+
 // RequireEqualFrames ends the test at the first difference between actual and expected.
 func RequireEqualFrames(t testing.TB, actual, expected []packet.Frame) {
 	t.Helper()

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 
 	"kilntrace/internal/capture"
@@ -23,7 +24,8 @@ func BuildEntry(ctx context.Context, rules *Rules, source capture.Source, host d
 			if readErr == nil && !slot.Range().Overlaps(tile.Range()) {
 				window, readErr = source.ReadWindow(ctx, name, tile.Range())
 			}
-			parsed[tile] = rules.decoder.ParseWindow(host, window)
+			packets, err := rules.decoder.ParseWindow(host, window)
+			parsed[tile], readErr = packets, cmp.Or(readErr, err)
 			builder.entry.Missing = append(builder.entry.Missing, window.Missing...)
 		}
 		return parsed[tile]

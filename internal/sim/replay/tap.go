@@ -40,12 +40,12 @@ func (t *fileTap) ReadBatch() (capture.Batch, error) {
 	now := time.Now().UnixNano()
 	// A recording is indexed by tile, so reading whole tiles parses each packet once.
 	if end := timeline.TileAt(now - t.timeShift).Range().End; end > t.readEnd {
-		window, err := t.recording.ReadWindow(context.Background(), t.host, timeline.Range{Start: t.readEnd, End: end})
+		frames, err := capture.ReadFrames(context.Background(), t.recording, t.host, timeline.Range{Start: t.readEnd, End: end})
 		if err != nil {
 			return capture.Batch{}, err
 		}
-		t.readEnd, t.pending = end, append(t.pending, window.Packets...)
-		for index := len(t.pending) - len(window.Packets); index < len(t.pending); index++ {
+		t.readEnd, t.pending = end, append(t.pending, frames...)
+		for index := len(t.pending) - len(frames); index < len(t.pending); index++ {
 			t.pending[index].Time += t.timeShift
 		}
 	}

@@ -19,11 +19,11 @@ const replayRecordInterval = int64(40 * time.Millisecond)
 // Replay writes the host's capture to its interface in real time, so that the fixture's span starts at
 // the time start. It omits the packets whose time passed before the call.
 func (h *Host) Replay(ctx context.Context, start int64) error {
-	window, err := h.config.Fixture.Captures.ReadWindow(ctx, h.Name, h.config.Fixture.Span)
+	frames, err := capture.ReadFrames(ctx, h.config.Fixture.Captures, h.Name, h.config.Fixture.Span)
 	if err != nil {
 		return err
 	}
-	return h.writeFrames(ctx, window.Packets, start)
+	return h.writeFrames(ctx, frames, start)
 }
 
 // Flood is like Replay with frames that no protocol decodes, factor times as many as a mean host has.

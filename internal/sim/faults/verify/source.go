@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/capture"
+	"kilntrace/internal/packet"
 	"kilntrace/internal/timeline"
 )
 
@@ -65,14 +66,19 @@ func (s *agentSource) ReadWindow(ctx context.Context, host string, span timeline
 		return s.files.ReadWindow(ctx, host, span)
 	}
 	var covered []timeline.Range
+	var frames packet.Frames
 	unflushed := span
 	for _, next := range pieces {
 		unflushed.Start = max(span.Start, next.End)
 		if part := next.Intersect(span); !part.IsEmpty() {
 			covered = append(covered, part)
-			appendPart(&window, next.segment, part)
+			frames = appendFrames(frames, next.segment, part)
+			if next.segment.DropCount > 0 {
+				window.Drops = append(window.Drops, capture.Drop{Range: next.segment.Range, Count: next.segment.DropCount})
+			}
 		}
 	}
+	window.Frames = frames
 	for _, absent := range subtractFrom(span, append(covered, unflushed)) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.NotCaptured})
 	}
@@ -82,15 +88,13 @@ func (s *agentSource) ReadWindow(ctx context.Context, host string, span timeline
 	return window, nil
 }
 
-func appendPart(window *capture.Window, e *entry, part timeline.Range) {
+func appendFrames(frames packet.Frames, e *entry, part timeline.Range) packet.Frames {
 	for _, frame := range e.packets {
 		if part.Contains(frame.Time) {
-			window.Packets = append(window.Packets, frame)
+			frames = append(frames, frame)
 		}
 	}
-	if e.DropCount > 0 {
-		window.Drops = append(window.Drops, capture.Drop{Range: e.Range, Count: e.DropCount})
-	}
+	return frames
 }
 
 // maskedSource is a Source in which some ranges are unavailable.
@@ -107,7 +111,11 @@ func (s maskedSource) ReadWindow(ctx context.Context, host string, span timeline
 		masks = timeline.SubtractRanges(masks, []timeline.Range{missing.Range})
 	}
 	for _, mask := range masks {
-		window.Packets = slices.DeleteFunc(slices.Clone(window.Packets), func(frame capture.Packet) bool { return mask.Contains(frame.Time) })
+		frames, err := window.ReadFrames()
+		if err != nil {
+			return capture.Window{}, err
+		}
+		window.Frames = slices.DeleteFunc(slices.Clone(packet.Frames(frames)), func(frame capture.Packet) bool { return mask.Contains(frame.Time) })
 		window.Missing = timeline.NormalizeMissing(append(slices.Clone(window.Missing), timeline.Missing{Host: host, Range: mask, Reason: timeline.Unavailable}))
 	}
 	return window, err

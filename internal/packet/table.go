@@ -1,0 +1,82 @@
+package packet
+
+import "encoding/binary"
+
+// Table holds the TCP and UDP packets of consecutive frames in a compact form, in buffers that can be
+// reused. The zero value is empty and ready for use. It is not safe for concurrent use.
+type Table struct {
+	Rows       []Row
+	Flows      []Flow // a flow may occur more than once
+	Payloads   []byte
+	FrameCount int // includes the frames that gave no Row
+
+	parser Parser
+	// recentFlows is a direct-mapped cache of indexes into Flows. An entry may be stale.
+	recentFlows [1 << flowHashBits]int32
+}
+
+// Row is a Packet of a Table.
+type Row struct {
+	Time                      int64
+	PayloadOffset             int // in Table.Payloads
+	PayloadLength, CutLength  uint32
+	Sequence, Acknowledgement uint32
+	Flow                      int32 // index into Table.Flows
+	Flags                     Flags
+	Unreachable               bool
+}
+
+// Reset empties t and keeps its buffers.
+func (t *Table) Reset() {
+	t.Rows, t.Flows, t.Payloads, t.FrameCount = t.Rows[:0], t.Flows[:0], t.Payloads[:0], 0
+	t.parser.Reset()
+}
+
+// GetPayload returns the captured payload of row. It is valid until Reset.
+func (t *Table) GetPayload(row *Row) []byte {
+	return t.Payloads[row.PayloadOffset:][:row.PayloadLength]
+}
+
+// AddFrame parses frame, and adds a row if it holds or completes a packet.
+func (t *Table) AddFrame(frame *Frame) {
+	var parsed Packet
+	if !t.parser.Parse(frame, &parsed) {
+		t.FrameCount++
+		return
+	}
+	row := t.AddRow(frame.Time, t.AddFlow(&parsed.Flow), parsed.Payload)
+	row.Sequence, row.Acknowledgement, row.Flags = parsed.Sequence, parsed.Acknowledgement, parsed.Flags
+	row.CutLength, row.Unreachable = uint32(parsed.CutLength), parsed.Unreachable
+}
+
+// AddRow adds a frame that the caller has parsed, with a copy of payload. The result, whose other fields
+// are zero, is valid until the next row is added.
+func (t *Table) AddRow(time int64, flow int32, payload []byte) *Row {
+	t.Rows = append(t.Rows, Row{})
+	row := &t.Rows[len(t.Rows)-1]
+	row.Time, row.Flow, row.PayloadOffset, row.PayloadLength = time, flow, len(t.Payloads), uint32(len(payload))
+	t.Payloads = append(t.Payloads, payload...)
+	t.FrameCount++
+	return row
+}
+
+// AddFlow returns an index of flow in t.Flows, to which it appends flow unless that was added recently.
+func (t *Table) AddFlow(flow *Flow) int32 {
+	index := &t.recentFlows[hashFlow(flow)]
+	if int(*index) >= len(t.Flows) || t.Flows[*index] != *flow {
+		*index = int32(len(t.Flows))
+		t.Flows = append(t.Flows, *flow)
+	}
+	return *index
+}
+
+const flowHashBits = 12
+
+func hashFlow(flow *Flow) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	source, destination := flow.Source.Addr().As16(), flow.Destination.Addr().As16()
+	hash := uint64(flow.Source.Port())<<16 | uint64(flow.Destination.Port())
+	hash = hash*multiplier + binary.BigEndian.Uint64(source[8:])
+	hash = hash*multiplier + binary.BigEndian.Uint64(destination[8:])
+	return hash * multiplier >> (64 - flowHashBits)
+}
