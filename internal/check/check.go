@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
-	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -108,6 +107,11 @@ func (c *Checker) CheckAnswer(answer *trace.Answer) error {
 	if violation := cmp.Or(checkUniqueIDs(answer.Traces), checkUniqueMessages(answer.Traces, slices.Concat(hashes...))); violation != nil {
 		return violation
 	}
+	if answer.Status == trace.Partial {
+		if violation := c.checkJoinedEnds(answer.Traces); violation != nil {
+			return violation
+		}
+	}
 	return nil
 }
 
@@ -153,49 +157,6 @@ func checkStatus(answer *trace.Answer) *Violation {
 	for _, missing := range answer.Missing {
 		if missing.Host == "" || missing.Reason == "" || missing.End <= missing.Start {
 			return newViolation(Malformed, "missing range %+v needs a host, a reason and start < end", missing)
-		}
-	}
-	return nil
-}
-
-// sighting is one tap's record of one message. Sequence numbers wrap, so Wire alone is not unique.
-type sighting struct {
-	wire            trace.Wire
-	host, direction string
-	captureTime     trace.Time
-}
-
-// listSightings yields the step id and the sighting of each evidence entry.
-func listSightings(current *trace.Trace) iter.Seq2[string, sighting] {
-	return func(yield func(string, sighting) bool) {
-		for index := range current.Steps {
-			step := &current.Steps[index]
-			for _, evidence := range step.Evidence {
-				if !yield(step.ID, sighting{*step.Wire, evidence.Host, evidence.Direction, evidence.CaptureTime}) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// checkUniqueMessages compares whole sightings only if two of their hashes are equal.
-func checkUniqueMessages(traces []trace.Trace, hashes []uint64) *Violation {
-	distinct := make(map[uint64]struct{}, len(hashes))
-	for _, hash := range hashes {
-		distinct[hash] = struct{}{}
-	}
-	if len(distinct) == len(hashes) {
-		return nil
-	}
-	seen := make(map[sighting]bool, len(hashes))
-	for index := range traces {
-		for stepID, current := range listSightings(&traces[index]) {
-			if seen[current] {
-				return &Violation{DuplicateMessage, traces[index].ID, stepID,
-					fmt.Sprintf("message %+v, captured by %s at %s, occurs twice", current.wire, current.host, current.captureTime)}
-			}
-			seen[current] = true
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"kilntrace/internal/trace"
@@ -15,6 +16,15 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 	var current *trace.Trace
 	getStep := func(number int) *trace.Step { return &current.Steps[number-1] }
 	missing := []trace.Missing{{Host: "ctl-001", Start: 1, End: 2, Reason: "not_flushed"}}
+	// splitEnds moves the receiver's evidence of a step to a new trace, and adds delay to its capture time.
+	splitEnds := func(delay trace.Time) {
+		step := &current.Steps[slices.IndexFunc(current.Steps, func(step trace.Step) bool { return len(step.Evidence) == 2 })]
+		received := *step
+		received.Parent, received.After, received.Cause = nil, nil, ""
+		step.Evidence, received.Evidence = step.Evidence[:1], step.Evidence[1:]
+		received.Evidence[0].CaptureTime += delay
+		answer.Status, answer.Missing, answer.Traces = trace.Partial, missing, append(answer.Traces, trace.Trace{ID: "b", Steps: []trace.Step{received}})
+	}
 	cases := []struct {
 		name     string
 		expected Kind // empty if the answer stays valid
@@ -61,6 +71,8 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 		{"sent before the gap's ancestor", ChildBeforeParent, func() { getStep(5).SendTime = getStep(1).SendTime }},
 		{"step cycle", ChildBeforeParent, func() { getStep(1).Parent = new("s2") }},
 		{"message in two traces", DuplicateMessage, func() { answer.Traces = append(answer.Traces, *current); answer.Traces[1].ID = "b" }},
+		{"each end of a message in its own trace", DuplicateMessage, func() { splitEnds(0) }},
+		{"equal sequence numbers a minute apart", "", func() { splitEnds(60e9) }},
 	}
 	for _, testCase := range cases {
 		fixture, site := tracetest.NewRefusal()

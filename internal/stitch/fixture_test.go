@@ -135,7 +135,13 @@ func (f *fixture) FindRun(_ context.Context, probe Probe) (Match, error) {
 
 func (f *fixture) stitchProbes(t *testing.T, probes ...Probe) []trace.Trace {
 	t.Helper()
-	stitcher := New(t.Context(), NewSite(f.model), f, func(int) error { return nil })
+	return f.stitchFrom(t, f, probes...)
+}
+
+// stitchFrom returns the traces of probes in source, which have passed the checker.
+func (f *fixture) stitchFrom(t *testing.T, source Source, probes ...Probe) []trace.Trace {
+	t.Helper()
+	stitcher := New(t.Context(), NewSite(f.model), source, func(int) error { return nil })
 	for _, probe := range probes {
 		stitcher.Select(probe)
 	}
@@ -150,10 +156,8 @@ func (f *fixture) stitchProbes(t *testing.T, probes ...Probe) []trace.Trace {
 	return traces
 }
 
-// stitchAll returns the traces of all captured messages. It verifies that they pass the checker, and that
-// each message alone selects one of them, unchanged, which holds that message.
-func (f *fixture) stitchAll(t *testing.T) []trace.Trace {
-	t.Helper()
+// listProbes returns the probes of all captured events.
+func (f *fixture) listProbes() []Probe {
 	var probes []Probe
 	for _, run := range f.runs {
 		for _, step := range run.Run.Steps {
@@ -162,6 +166,14 @@ func (f *fixture) stitchAll(t *testing.T) []trace.Trace {
 			}
 		}
 	}
+	return probes
+}
+
+// stitchAll returns the traces of all captured messages. It verifies that they pass the checker, and that
+// each message alone selects one of them, unchanged, which holds that message.
+func (f *fixture) stitchAll(t *testing.T) []trace.Trace {
+	t.Helper()
+	probes := f.listProbes()
 	all := f.stitchProbes(t, probes...)
 	for _, probe := range probes {
 		alone := f.stitchProbes(t, probe)

@@ -28,6 +28,8 @@ type vertex struct {
 	match Match
 	ends  []end   // parallel to match.Run.Steps
 	root  *vertex // of the trace; set by assignRoot
+	// previousVersion has the same runKey, and was found under other coverage.
+	previousVersion *vertex
 }
 
 func compareVertices(a, b *vertex) int {

@@ -4,7 +4,8 @@
 // the selected messages and looks up the opposite end of every end that it meets, in all directions at
 // once. Two ends are joined only if each lookup yields the other. Joins therefore depend on the captures
 // and the model alone, and partition the runs into trees: a trace is the same whichever message selected
-// it, and no message is in two traces. Where two hosts disagree, the sender's view decides.
+// it, and no message is in two traces. Where two hosts disagree, the sender's view decides. Where
+// lookups saw different coverage, reconcileVersions restores these properties before the trees are built.
 package stitch
 
 import (

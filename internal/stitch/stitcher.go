@@ -33,16 +33,18 @@ type Stitcher struct {
 	reserveSteps func(count int) error
 	lookups      *errgroup.Group
 
-	mutex    sync.Mutex // guards the fields below, and the choice and missing of every end
-	vertices map[runKey]*vertex
-	selected []*end
-	missing  []timeline.Missing
+	mutex         sync.Mutex // guards the fields below, and the choice and missing of every end
+	vertices      []*vertex
+	versions      map[runKey]*vertex // the latest version of each run
+	selected      []*end
+	missing       []timeline.Missing
+	lacksCoverage bool // some lookup did
 }
 
 // New returns a Stitcher. It calls reserveSteps with the size of each run that it keeps; an error from
 // that function ends the query.
 func New(ctx context.Context, site *Site, source Source, reserveSteps func(count int) error) *Stitcher {
-	s := &Stitcher{site: site, source: source, reserveSteps: reserveSteps, vertices: map[runKey]*vertex{}}
+	s := &Stitcher{site: site, source: source, reserveSteps: reserveSteps, versions: map[runKey]*vertex{}}
 	s.lookups, s.ctx = errgroup.WithContext(ctx)
 	return s
 }
@@ -56,6 +58,7 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	if err := s.lookups.Wait(); err != nil {
 		return nil, nil, err
 	}
+	s.reconcileVersions()
 	roots := s.listRoots()
 	traces, missing := make([]trace.Trace, len(roots)), make([][]timeline.Missing, len(roots))
 	workerCount := min(len(roots), runtime.GOMAXPROCS(0))
@@ -117,30 +120,29 @@ func (s *Stitcher) startLookup(probe Probe, origin *end) {
 func (s *Stitcher) recordMatch(probe Probe, match Match, origin *end) ([]*end, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.lacksCoverage = s.lacksCoverage || len(match.Missing) > 0
 	if origin != nil {
 		origin.missing, origin.peerHasLoss = match.Missing, len(match.PossibleLoss) > 0
 	} else {
 		s.missing = append(s.missing, match.Missing...)
 	}
-	if match.Run == nil {
+	if match.Run == nil || match.Run.Steps[match.Step].Event == nil {
 		return s.listReplyLookup(origin), nil
 	}
 	key := newRunKey(probe.Host, match.Run)
-	v, known := s.vertices[key]
+	found := s.versions[key].findEnd(match)
+	known := found != nil
 	if !known {
 		if err := s.reserveSteps(len(match.Run.Steps)); err != nil {
 			return nil, err
 		}
-		v = newVertex(key, match)
-		s.vertices[key] = v
+		v := newVertex(key, match)
+		v.previousVersion, s.versions[key], s.vertices = s.versions[key], v, append(s.vertices, v)
+		found = &v.ends[match.Step]
 	}
-	found := v.findEnd(match)
-	switch {
-	case found == nil: // coverage arrived between two lookups of one run
-		s.missing = append(append(s.missing, match.Missing...), v.match.Missing...)
-	case origin == nil:
+	if origin == nil {
 		s.selected = append(s.selected, found)
-	default:
+	} else {
 		origin.choice = found
 		joinIfUnique(origin, found)
 		joinIfUnique(origin.counterpart, found.counterpart)
@@ -148,19 +150,21 @@ func (s *Stitcher) recordMatch(probe Probe, match Match, origin *end) ([]*end, e
 	if known {
 		return s.listReplyLookup(origin), nil
 	}
-	return append(s.listReplyLookup(origin), s.listLookups(v)...), nil
+	return append(s.listReplyLookup(origin), s.listLookups(found.vertex)...), nil
 }
 
-// findEnd returns the end of the event that match found, or nil if v's version of the run lacks it.
+// findEnd returns the end of the event that match found, in v or in a previous version. It returns nil if none
+// has it. v may be nil.
 func (v *vertex) findEnd(match Match) *end {
-	if match.Step >= len(v.ends) {
-		return nil
+	for ; v != nil; v = v.previousVersion {
+		if match.Step >= len(v.ends) {
+			continue
+		}
+		if found := &v.ends[match.Step]; found.Event != nil && found.Event.Ref() == match.Run.Steps[match.Step].Event.Ref() {
+			return found
+		}
 	}
-	found := &v.ends[match.Step]
-	if found.Event == nil || found.Event.Ref() != match.Run.Steps[match.Step].Event.Ref() {
-		return nil
-	}
-	return found
+	return nil
 }
 
 // joinIfUnique sets the choices of two ends where their lookups could have no other result.
