@@ -1,14 +1,13 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 
+	"kilntrace/internal/credentials"
 	"kilntrace/internal/trace"
 )
 
@@ -39,14 +38,21 @@ func NewExplainHandler(explain ExplainFunc) http.Handler {
 		}
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set(StatusHeader, string(answer.Status))
-		_ = answer.WriteJSON(w) // fails only if the client has disconnected
+		w.Header().Set("Vary", "Accept-Encoding")
+		// A write fails only if the client has disconnected.
+		if acceptsZstd(r) {
+			w.Header().Set("Content-Encoding", zstdEncoding)
+			_ = writeCompressedAnswer(w, answer)
+		} else {
+			_ = answer.WriteJSON(w)
+		}
 		return nil
 	})
 }
 
 // ExplainJSON returns the answer to query as one line of JSON, and its status.
 func (c *Client) ExplainJSON(ctx context.Context, query trace.Query, modelVersion string) ([]byte, trace.Status, error) {
-	request, err := json.Marshal(query)
+	encodedQuery, err := json.Marshal(query)
 	if err != nil {
 		return nil, "", err
 	}
@@ -54,7 +60,14 @@ func (c *Client) ExplainJSON(ctx context.Context, query trace.Query, modelVersio
 	if modelVersion != "" {
 		path += "?" + url.Values{modelVersionParameter: {modelVersion}}.Encode()
 	}
-	response, err := c.Send(ctx, http.MethodPost, path, request)
+	request, err := c.NewRequest(ctx, http.MethodPost, path, encodedQuery)
+	if err != nil {
+		return nil, "", err
+	}
+	if !credentials.IsLoopback(c.address) { // loopback is faster than compression
+		request.Header.Set("Accept-Encoding", zstdEncoding)
+	}
+	response, err := c.Do(request)
 	if err != nil {
 		return nil, "", err
 	}
@@ -63,7 +76,7 @@ func (c *Client) ExplainJSON(ctx context.Context, query trace.Query, modelVersio
 	if status == "" {
 		return nil, "", fmt.Errorf("server %s is not a collector: its response lacks the header %s", c.address, StatusHeader)
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, MaxResponseSize))
+	body, err := readAnswerBody(response)
 	if err != nil {
 		return nil, "", fmt.Errorf("collector %s: read answer: %w", c.address, err)
 	}
@@ -76,11 +89,9 @@ func (c *Client) Explain(ctx context.Context, query trace.Query, modelVersion st
 	if err != nil {
 		return nil, err
 	}
-	var answer trace.Answer
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.UseNumber() // field values have up to 64 bits
-	if err := decoder.Decode(&answer); err != nil {
+	answer, err := trace.ParseAnswer(body)
+	if err != nil {
 		return nil, fmt.Errorf("collector %s: decode answer: %w", c.address, err)
 	}
-	return &answer, nil
+	return answer, nil
 }

@@ -3,6 +3,7 @@ package render
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"time"
@@ -46,14 +47,11 @@ func WriteAnswer(output io.Writer, answer *trace.Answer, options Options) error 
 		return p.output.Flush()
 	}
 	p.printMissing(answer.Missing)
-	for index := range answer.Traces {
-		current := newTracePrinter(p, &answer.Traces[index])
-		if options.ObservedOnly {
-			current.printObserved()
-		} else {
-			current.printTrace()
-		}
-		p.printLine("")
+	err := trace.WriteChunks(p.output, answer.Traces, func(buffer []byte, start, end int) []byte {
+		return appendTraces(buffer, answer.Traces[start:end], options)
+	})
+	if err != nil {
+		return err
 	}
 	if len(answer.Traces) == 0 {
 		p.printLine("No captured message matches the query.")
@@ -71,6 +69,22 @@ func WriteMissing(output io.Writer, missing []trace.Missing, options Options) er
 	p := &printer{options, bufio.NewWriter(output)}
 	p.printMissing(missing)
 	return p.output.Flush()
+}
+
+func appendTraces(buffer []byte, traces []trace.Trace, options Options) []byte {
+	output := bytes.NewBuffer(buffer)
+	p := &printer{options, bufio.NewWriter(output)}
+	for index := range traces {
+		current := newTracePrinter(p, &traces[index])
+		if options.ObservedOnly {
+			current.printObserved()
+		} else {
+			current.printTrace()
+		}
+		p.printLine("")
+	}
+	_ = p.output.Flush() // a bytes.Buffer never fails
+	return output.Bytes()
 }
 
 func (p *printer) printMissing(missing []trace.Missing) {

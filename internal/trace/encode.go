@@ -1,74 +1,152 @@
 package trace
 
-import (
-	"bytes"
-	"encoding/json"
-	"io"
-	"runtime"
-)
+import "io"
 
-// chunkSteps is the number of steps that one goroutine encodes at a time.
-const chunkSteps = 512
+// The encoder gives the bytes of encoding/json for the tags in answer.go, without reflection or allocation.
+// A test compares the two with every field set. Keys are passed with their punctuation.
 
-// WriteJSON writes a as one line, with the bytes that encoding/json gives. It encodes chunks of traces in
-// parallel, and holds only a few of them in memory.
+// WriteJSON writes a as one line. a must have passed the checker.
 func (a *Answer) WriteJSON(output io.Writer) error {
-	const suffix = "]}" // closes Traces, the last field
-	header := *a
-	header.Traces = []Trace{}
-	prefix, err := json.Marshal(header)
-	if err != nil {
-		return err
-	}
-	_, err = output.Write(prefix[:len(prefix)-len(suffix)])
-	var pending []<-chan encodedChunk
-	for next := 0; err == nil && (next < len(a.Traces) || len(pending) > 0); pending = pending[1:] {
-		for next < len(a.Traces) && len(pending) < 2*runtime.GOMAXPROCS(0) {
-			count := countChunkTraces(a.Traces[next:])
-			pending, next = append(pending, startEncoding(a.Traces[next:next+count], next == 0)), next+count
-		}
-		chunk := <-pending[0]
-		if err = chunk.err; err == nil {
-			_, err = output.Write(chunk.data)
-		}
-	}
-	if err == nil {
-		_, err = io.WriteString(output, suffix+"\n")
-	}
-	return err
+	return WriteChunks(output, a.Traces, a.AppendJSONChunk)
 }
 
-// AppendJSON appends the output of WriteJSON, without the newline, to buffer. a must have passed the checker.
+// AppendJSON appends the output of WriteJSON, without the newline, to buffer.
 func (a *Answer) AppendJSON(buffer []byte) []byte {
-	output := bytes.NewBuffer(buffer)
-	_ = a.WriteJSON(output) // a checked answer has no value that JSON cannot represent
-	return bytes.TrimSuffix(output.Bytes(), []byte("\n"))
+	buffer = a.AppendJSONChunk(buffer, 0, len(a.Traces))
+	return buffer[:len(buffer)-1]
 }
 
-func countChunkTraces(traces []Trace) (count int) {
-	for stepCount := 0; count < len(traces) && stepCount < chunkSteps; count++ {
-		stepCount += len(traces[count].Steps)
+// AppendJSONChunk appends the part of WriteJSON's output that holds a.Traces[start:end].
+func (a *Answer) AppendJSONChunk(buffer []byte, start, end int) []byte {
+	e := &encoder{data: buffer}
+	if start == 0 {
+		e.addString(`{"model_version":`, a.ModelVersion)
+		e.addString(`,"status":`, string(a.Status))
+		e.addOptionalString(`,"reason":`, a.Reason)
+		addArray(e, `,"missing":`, a.Missing, (*encoder).addMissing)
+		e.addLiteral(`,"traces":[`)
 	}
-	return count
+	for index := start; index < end; index++ {
+		e.addSeparator(index)
+		e.addTrace(&a.Traces[index])
+	}
+	if end == len(a.Traces) {
+		e.addLiteral(answerEnd + "\n")
+	}
+	return e.data
 }
 
-type encodedChunk struct {
-	data []byte
-	err  error
+func (e *encoder) addMissing(missing *Missing) {
+	e.addString(`{"host":`, missing.Host)
+	e.addRange(missing.Start, missing.End)
+	e.addString(`,"reason":`, missing.Reason)
+	e.addLiteral("}")
 }
 
-// startEncoding encodes traces as elements of an array, with a leading comma unless they are the first.
-func startEncoding(traces []Trace, isFirst bool) <-chan encodedChunk {
-	result := make(chan encodedChunk, 1)
-	go func() {
-		array, err := json.Marshal(traces)
-		if err == nil {
-			array[0], array = ',', array[:len(array)-1]
-			if isFirst {
-				array = array[1:]
-			}
-		}
-		result <- encodedChunk{array, err}
-	}()
-	return result
+func (e *encoder) addRange(start, end Time) {
+	e.addTime(`,"start":`, start)
+	e.addTime(`,"end":`, end)
+}
+
+func (e *encoder) addTrace(t *Trace) {
+	e.addString(traceStart, t.ID)
+	e.addFloat(`,"confidence":`, t.Confidence)
+	if t.Cause != nil {
+		e.addString(`,"cause":{"step":`, t.Cause.Step)
+		e.addStrings(`,"path":`, t.Cause.Path)
+		e.addFloat(`,"confidence":`, t.Cause.Confidence)
+		e.addLiteral("}")
+	}
+	addArray(e, stepsKey, t.Steps, (*encoder).addStep)
+	addArray(e, `,"gaps":`, t.Gaps, (*encoder).addGap)
+	addOptionalArray(e, `,"possible_loss":`, t.PossibleLoss, (*encoder).addPossibleLoss)
+	addArray(e, `,"clocks":`, t.Clocks, (*encoder).addClock)
+	e.addLiteral("}")
+}
+
+func (e *encoder) addStep(step *Step) {
+	e.addString(`{"id":`, step.ID)
+	e.addNullableString(`,"parent":`, step.Parent)
+	e.addStrings(`,"after":`, step.After)
+	e.addString(`,"label":`, step.Label)
+	e.addString(`,"rule":`, step.Rule)
+	e.addString(`,"kind":`, step.Kind)
+	e.addString(`,"type":`, step.Type)
+	e.addString(`,"from":`, step.From)
+	e.addString(`,"to":`, step.To)
+	e.addString(`,"from_host":`, step.FromHost)
+	e.addString(`,"to_host":`, step.ToHost)
+	addOptionalMap(e, `,"fields":`, step.Fields, (*encoder).addFieldValue)
+	addOptionalMap(e, `,"value_names":`, step.ValueNames, (*encoder).addString)
+	e.addTime(`,"send_time":`, step.SendTime)
+	if step.ReceiveTime != 0 {
+		e.addTime(`,"receive_time":`, step.ReceiveTime)
+	}
+	e.addFloat(`,"confidence":`, step.Confidence)
+	if step.Failure {
+		e.addLiteral(`,"failure":true`)
+	}
+	e.addOptionalString(`,"outcome":`, step.Outcome)
+	e.addOptionalString(`,"cause":`, step.Cause)
+	e.addOptionalString(`,"delivery":`, step.Delivery)
+	e.addOptionalWire(step.Wire)
+	addOptionalArray(e, `,"evidence":`, step.Evidence, (*encoder).addEvidence)
+	addOptionalArray(e, `,"alternatives":`, step.Alternatives, (*encoder).addAlternative)
+	e.addLiteral("}")
+}
+
+func (e *encoder) addOptionalWire(wire *Wire) {
+	if wire == nil {
+		return
+	}
+	e.addString(`,"wire":{"transport":`, wire.Transport)
+	e.addString(`,"source":`, wire.Source)
+	e.addString(`,"destination":`, wire.Destination)
+	e.addUnsigned(`,"sequence":`, wire.Sequence)
+	if wire.Ordinal != 0 {
+		e.addUnsigned(`,"ordinal":`, uint64(wire.Ordinal))
+	}
+	e.addLiteral("}")
+}
+
+func (e *encoder) addEvidence(evidence *Evidence) {
+	e.addString(`{"host":`, evidence.Host)
+	e.addString(`,"direction":`, evidence.Direction)
+	e.addTime(`,"capture_time":`, evidence.CaptureTime)
+	e.addOptionalString(`,"filter":`, evidence.Filter)
+	e.addLiteral("}")
+}
+
+func (e *encoder) addAlternative(alternative *Alternative) {
+	e.addString(`{"rule":`, alternative.Rule)
+	e.addOptionalString(`,"type":`, alternative.Type)
+	e.addOptionalString(`,"from":`, alternative.From)
+	e.addOptionalWire(alternative.Wire)
+	e.addFloat(`,"confidence":`, alternative.Confidence)
+	e.addLiteral("}")
+}
+
+func (e *encoder) addGap(gap *Gap) {
+	e.addString(`{"id":`, gap.ID)
+	e.addNullableString(`,"parent":`, gap.Parent)
+	e.addNullableString(`,"step":`, gap.Step)
+	e.addString(`,"reason":`, gap.Reason)
+	e.addString(`,"from":`, gap.From)
+	e.addString(`,"to":`, gap.To)
+	e.addString(`,"host":`, gap.Host)
+	e.addRange(gap.Start, gap.End)
+	e.addLiteral("}")
+}
+
+func (e *encoder) addPossibleLoss(loss *PossibleLoss) {
+	e.addString(`{"host":`, loss.Host)
+	e.addRange(loss.Start, loss.End)
+	e.addLiteral("}")
+}
+
+func (e *encoder) addClock(clock *Clock) {
+	e.addString(`{"host":`, clock.Host)
+	e.addInteger(`,"offset_ns":`, clock.OffsetNS)
+	e.addInteger(`,"uncertainty_ns":`, clock.UncertaintyNS)
+	e.addLiteral("}")
 }
