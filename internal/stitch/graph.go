@@ -28,6 +28,9 @@ type vertex struct {
 	match Match
 	ends  []end   // parallel to match.Run.Steps
 	root  *vertex // of the trace; set by assignRoot
+	// entry is the end, in parent, of the first message of this run. assignParent leaves both nil for a root.
+	entry  *end
+	parent *vertex
 	// previousVersion has the same runKey, and was found under other coverage.
 	previousVersion *vertex
 }
@@ -47,14 +50,16 @@ type end struct {
 	choice      *end
 	missing     []timeline.Missing
 	peerHasLoss bool  // the lookup met possible loss at the peer's tap
+	peerHasTap  bool  // it is a wire message whose other host is captured
 	node        *node // set while the trace is built
 }
 
-func newVertex(key runKey, match Match) *vertex {
-	v := &vertex{runKey: key, match: match, ends: make([]end, len(match.Run.Steps))}
+func newVertex(host deployment.HostIndex, match Match, site *Site) *vertex {
+	v := &vertex{runKey: newRunKey(host, match.Run), match: match, ends: make([]end, len(match.Run.Steps))}
 	for index := range v.ends {
 		current := &v.ends[index]
-		*current = end{Step: &match.Run.Steps[index], vertex: v, index: index}
+		current.Step, current.vertex, current.index = &match.Run.Steps[index], v, index
+		current.peerHasTap = current.Event != nil && site.hasTap(current.Event.Peer)
 		if current.Event == nil || current.Kind != wire.KindReply || current.Parent == infer.NoStep {
 			continue
 		}
@@ -91,34 +96,28 @@ func (e *end) findOpposite() *end {
 	return nil
 }
 
-// findEntry returns the end, in the parent run, of the first message of v. It is nil if v is a root.
-func (v *vertex) findEntry() *end {
+// assignParent links v to the run that holds the opposite end of its first message.
+func (v *vertex) assignParent() {
 	first := &v.ends[0]
-	opposite := first.findOpposite()
-	if opposite == nil {
-		return nil
-	}
 	// A reply whose call only the caller saw belongs to the caller's run.
-	if first.isInbound() || first.Kind == wire.KindReply && opposite.index > 0 {
-		return opposite
+	if opposite := first.findOpposite(); opposite != nil && (first.isInbound() || first.Kind == wire.KindReply && opposite.index > 0) {
+		v.entry, v.parent = opposite, opposite.vertex
 	}
-	return nil
 }
+
+// onPath is the root of the vertices that assignRoot is visiting.
+var onPath = new(vertex)
 
 // assignRoot sets the root of v and of its ancestors. A cycle, which only wrong estimates of time can
 // cause, is cut at its least vertex.
 func (v *vertex) assignRoot() {
-	var path []*vertex
-	var onPath vertex // its address marks the vertices of path
-	current := v
+	path, current := make([]*vertex, 0, 16), v
 	for current.root == nil {
-		path, current.root = append(path, current), &onPath
-		if entry := current.findEntry(); entry != nil {
-			current = entry.vertex
-		}
+		path, current.root = append(path, current), onPath
+		current = cmp.Or(current.parent, current)
 	}
 	root := current.root
-	if root == &onPath {
+	if root == onPath {
 		root = slices.MinFunc(path[slices.Index(path, current):], compareVertices)
 	}
 	for _, member := range path {

@@ -37,6 +37,10 @@ func (p *Probe) Accepts(event *wire.Event) bool {
 	return event.ID.Sequence == p.ID.Sequence && event.ID == p.ID && event.Outbound == p.Outbound && (event.Origin == wire.Lost) == p.Lost
 }
 
+func (p *Probe) getDistance(event *wire.Event) int64 {
+	return max(event.Time-p.Time, p.Time-event.Time)
+}
+
 // Match is the result of a Probe.
 type Match struct {
 	Run          *infer.Run // nil if the host has no such event

@@ -1,10 +1,12 @@
 package stitch
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"kilntrace/internal/deployment"
@@ -202,4 +204,25 @@ func FuzzParseLocator(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLookupCountOfOneCall(t *testing.T) {
+	for skew, expected := range map[int64]int64{0: 1, 140e6: 1, -240e6: 1, 1900e6: 4} {
+		f := newFixture()
+		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
+		messages := []wire.Event{f.newMessage(alpha, beta, requestType), f.newMessage(beta, alpha, doneType)}
+		addViews(f, alpha, caller, messages, "cc")
+		messages[0].Time, messages[1].Time = messages[0].Time+skew, messages[1].Time+skew
+		addViews(f, beta, nil, messages, "cc")
+		f.expectTraces(t, "Request>alpha(Request>beta(Done>alpha))")
+
+		var lookupCount atomic.Int64
+		f.stitchFrom(t, sourceFunc(func(ctx context.Context, probe Probe) (Match, error) {
+			lookupCount.Add(1)
+			return f.FindRun(ctx, probe)
+		}), f.listProbes()[0])
+		if actual := lookupCount.Load() - 1; actual != expected {
+			t.Errorf("with a skew of %d ns, %d lookups follow the selection; expected %d", skew, actual, expected)
+		}
+	}
 }

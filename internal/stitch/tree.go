@@ -85,7 +85,7 @@ func (t *tree) addRun(v *vertex, parent *node) {
 			parent = cmp.Or(v.ends[max(current.Parent, 0)].node, v.ends[0].node)
 		}
 		opposite := current.findOpposite()
-		startsRun := opposite != nil && opposite.vertex != t.root && opposite.vertex.findEntry() == current
+		startsRun := opposite != nil && opposite.vertex != t.root && opposite.vertex.entry == current
 		if current.node == nil && (!current.isInbound() || opposite == nil || index == 0) {
 			t.addNode(current, opposite, parent)
 		}

@@ -96,7 +96,7 @@ func (x endIndex) findVersion(e *end) *end {
 // findNearest returns the end that probe asks for, or nil.
 func (x endIndex) findNearest(probe Probe) (nearest *end) {
 	for _, other := range x[messageKey{probe.ID, probe.Host, probe.Outbound}] {
-		if distance := max(other.Event.Time-probe.Time, probe.Time-other.Event.Time); distance <= probe.Radius && probe.Accepts(other.Event) {
+		if distance := probe.getDistance(other.Event); distance <= probe.Radius && probe.Accepts(other.Event) {
 			nearest, probe.Radius = other, distance-1
 		}
 	}
