@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"kilntrace/internal/rpc"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wait"
 )
@@ -56,7 +57,7 @@ func (s *Scheduler) followLiveHosts(ctx context.Context) {
 }
 
 func (s *Scheduler) presolveLiveTile(ctx context.Context, host string, tile timeline.Tile) {
-	err := s.presolveTile(ctx, host, tile, liveRetryDelays)
+	err := s.presolveTile(rpc.WithBatching(ctx), host, tile, liveRetryDelays)
 	if now := time.Now(); errors.Is(err, errOverloaded) {
 		s.shedUntil.Store(new(now.Add(shedCycle - now.Sub(now.Truncate(shedCycle)))))
 	}

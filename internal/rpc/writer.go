@@ -3,18 +3,13 @@ package rpc
 import (
 	"context"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
-	// A connection makes up to writeBurst writes without delay, and then one in each writeInterval. A
-	// chain of single calls thus never waits, while a large fan-out fills its packets.
-	writeInterval = time.Millisecond
-	writeBurst    = 16
 	// batchDelay is how long a batched frame waits for other frames.
 	batchDelay = 10 * time.Millisecond
 	// maxQueueSize is the size of the unsent frames, in bytes, at which responses block and new calls fail.
@@ -114,16 +109,15 @@ func (w *frameWriter) swapQueue(spare []byte) (queued []byte) {
 
 // writeFrames copies the queue to stream until ctx ends or a write fails. It adds its writes to writeCount.
 func (w *frameWriter) writeFrames(ctx context.Context, stream io.Writer, writeCount *atomic.Uint64) error {
-	limiter := rate.NewLimiter(rate.Every(writeInterval), writeBurst)
 	var buffer []byte
 	for {
 		select {
 		case <-w.flushRequests:
 		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
-		if err := limiter.Wait(ctx); err != nil {
-			return err
-		}
+		// The scheduler runs a woken goroutine next, so without this each frame of a fan-out is a write.
+		runtime.Gosched()
 		if buffer = w.swapQueue(buffer); len(buffer) == 0 {
 			continue
 		}
