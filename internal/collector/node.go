@@ -79,6 +79,8 @@ type Node struct {
 	poller        watermarkPoller
 	confirmations confirmationState
 	models        modelCache
+	lifetime      context.Context
+	endLifetime   context.CancelFunc
 	observers     []func(segment.Header, bool)
 }
 
@@ -92,6 +94,7 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	n := &Node{config: config, logger: config.Logger, incarnation: rand.Text(), mux: http.NewServeMux()}
+	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
 			n.releaseResources()
@@ -187,7 +190,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.logger.Info("collector started", "id", n.Self().ID, "address", n.Self().Address,
 		"tls", n.config.Identity != nil, "segments", n.store.GetUsage().SegmentCount)
 	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, n.endpoint.Close)
+	context.AfterFunc(ctx, n.endLifetime)
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error { return n.catalog.Run(ctx) })
 	for _, task := range []func(context.Context){n.monitorPeers, n.pollWatermarks, n.runRepair, n.runScrubber, n.runRetention} {
@@ -203,6 +206,9 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	return errors.Join(err, n.store.Close())
 }
+
+// Lifetime returns a context that ends when the collector begins to shut down.
+func (n *Node) Lifetime() context.Context { return n.lifetime }
 
 // Self returns this collector.
 func (n *Node) Self() api.Member { return n.catalog.Self() }

@@ -27,7 +27,11 @@ const (
 	repairPath    = "/peer/v1/repair"
 )
 
-const readinessTimeout = 500 * time.Millisecond
+const (
+	readinessTimeout = 500 * time.Millisecond
+	// shutdownTimeout is how long requests may still take to respond once Lifetime has ended.
+	shutdownTimeout = 500 * time.Millisecond
+)
 
 func (n *Node) registerRoutes() {
 	for role, routes := range map[credentials.Role]map[string]api.HandlerFunc{
@@ -110,12 +114,21 @@ func (n *Node) serve(ctx context.Context) error {
 		config.NextProtos = []string{"h2", "http/1.1"}
 		listener = tls.NewListener(listener, config)
 	}
-	// Requests in progress end with their connections, not with an error response, so clients retry elsewhere.
-	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve %s: %w", n.config.Listen, err)
+	defer n.endpoint.Close()
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(listener) }()
+	select {
+	case err := <-failure:
+		return errors.Join(fmt.Errorf("serve %s: %w", n.config.Listen, err), server.Close())
+	case <-ctx.Done():
 	}
-	return server.Close() // returns once the connections are closed
+	grace, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		// The remaining requests end with their connections, not with an error response, so clients retry elsewhere.
+		return server.Close()
+	}
+	return nil
 }
 
 func (n *Node) serveReadiness(w http.ResponseWriter, r *http.Request) error {

@@ -1,90 +1,65 @@
 package coordinator
 
 import (
-	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"kilntrace/internal/query"
+	"kilntrace/internal/trace"
 )
 
 // Work is estimated in scanned tiles. The estimates assume that every collector has this one's core count.
 const (
 	// maxTilesPerCore is about what one core scans within queryTimeout.
 	maxTilesPerCore = 4000
-	// admittedTilesPerCore is the work in progress that one collector admits for each of its cores.
-	admittedTilesPerCore = 256
-	// traceTiles stands for the work of a query's traces, which is unknown before its selection.
-	traceTiles = 32
-	// minConcurrency is the number of queries that run at once however large they are.
-	minConcurrency = 4
-	// Once a query has computed for congestionLatency, only minConcurrency queries run for congestionDuration.
-	// More would evict each other's tiles, and all reach queryTimeout.
-	congestionLatency  = 2 * time.Second
-	congestionDuration = 10 * time.Second
-
-	maxQueueLength = 256
-	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
-	maxQueueTime = 4 * time.Second
-	// sheddingDuration is how long after a timeout in the queue new queries are refused rather than queued.
-	sheddingDuration = 2 * time.Second
+	// A query is large if it scans more than 1/largeScanDivisor of the limit, or selects every message of
+	// more than largeWindowLength.
+	largeScanDivisor  = 8
+	largeWindowLength = int64(100 * time.Millisecond)
 )
 
 func getTileLimit(collectorCount int) int64 {
 	return int64(collectorCount * runtime.GOMAXPROCS(0) * maxTilesPerCore)
 }
 
-// admission bounds the estimated work of the queries that one collector coordinates. Others wait in order.
-type admission struct {
-	capacity                    int64
-	tiles                       *semaphore.Weighted
-	queueLength                 atomic.Int64
-	lastTimeout, lastCongestion atomic.Pointer[time.Time]
-}
+// costClass groups the queries of similar duration. Each class has its own queryGate, so that no query waits
+// behind much slower ones.
+type costClass int
+
+const (
+	presolvedClass costClass = iota
+	onDemandClass
+	recentClass // spends most of its time waiting for agents
+	largeClass
+	costClassCount
+)
+
+// admission limits the queries that one collector coordinates.
+type admission [costClassCount]*queryGate
 
 func newAdmission() *admission {
-	capacity := int64(runtime.GOMAXPROCS(0) * admittedTilesPerCore)
-	return &admission{capacity: capacity, tiles: semaphore.NewWeighted(capacity)}
+	coreCount := runtime.GOMAXPROCS(0)
+	return &admission{
+		presolvedClass: newQueryGate(8, 4*coreCount, time.Second),
+		onDemandClass:  newQueryGate(max(4, coreCount/2), 4*coreCount, 2*time.Second),
+		recentClass:    newQueryGate(16, 8*coreCount, maxFlushWait+2*time.Second),
+		largeClass:     newQueryGate(4, 4, 4*time.Second),
+	}
 }
 
-// watchForCongestion returns a timer that an admitted query stops when it ends.
-func (a *admission) watchForCongestion() *time.Timer {
-	return time.AfterFunc(congestionLatency, func() { a.lastCongestion.Store(new(time.Now())) })
+func (c *Coordinator) classifyPlan(engine *query.Engine, plan *query.Plan, tileLimit int64) costClass {
+	window, request := plan.Window(), plan.Query
+	switch {
+	case plan.CountTiles() > tileLimit/largeScanDivisor, selectsEverything(request) && window.End-window.Start > largeWindowLength:
+		return largeClass
+	case engine.IsPresolvedAt(window.End-1, c.node.CoverageGeneration()):
+		return presolvedClass
+	case time.Since(time.Unix(0, window.End)).Abs() <= maxFlushWait:
+		return recentClass
+	}
+	return onDemandClass
 }
 
-func isWithin(instant *time.Time, duration time.Duration) bool {
-	return instant != nil && time.Since(*instant) < duration
-}
-
-// admitQuery waits for room for a query that scans tileCount tiles, or returns a query.Refusal. isRecent
-// says that the query may spend its time waiting for a flush, so congestion does not raise its weight.
-func (a *admission) admitQuery(ctx context.Context, tileCount int64, collectorCount int, isRecent bool) (release func(), err error) {
-	weight := min(traceTiles+tileCount/int64(collectorCount), a.capacity/minConcurrency)
-	if !isRecent && isWithin(a.lastCongestion.Load(), congestionDuration) {
-		weight = a.capacity / minConcurrency
-	}
-	release = func() { a.tiles.Release(weight) }
-	if a.tiles.TryAcquire(weight) {
-		return release, nil
-	}
-	if isWithin(a.lastTimeout.Load(), sheddingDuration) {
-		return nil, query.Refusef("the collector is overloaded: queries wait more than %s to start; repeat the query later", maxQueueTime)
-	}
-	defer a.queueLength.Add(-1)
-	if a.queueLength.Add(1) > maxQueueLength {
-		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later", maxQueueLength)
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, maxQueueTime,
-		query.Refusef("the collector is overloaded: the query waited %s to start; repeat it later", maxQueueTime))
-	defer cancel()
-	if a.tiles.Acquire(ctx, weight) != nil {
-		if ctx.Err() == context.DeadlineExceeded {
-			a.lastTimeout.Store(new(time.Now()))
-		}
-		return nil, context.Cause(ctx)
-	}
-	return release, nil
+func selectsEverything(request trace.Query) bool {
+	return request.Host+request.Component+request.Type+request.Trace == "" && len(request.Fields) == 0 && !request.Failures
 }

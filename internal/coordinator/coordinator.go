@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
 	"kilntrace/internal/credentials"
 	"kilntrace/internal/dispatch"
 	"kilntrace/internal/input"
@@ -40,7 +39,7 @@ const (
 
 // Node is what a Coordinator needs from its collector.
 type Node interface {
-	capture.Source
+	liveSource
 	dispatch.Cluster
 	SyncCatalog(ctx context.Context) error
 	WaitForCatalog(ctx context.Context, index uint64) error
@@ -51,6 +50,7 @@ type Node interface {
 	RankOwners(host string, at int64) []api.Member
 	GetExtents(ctx context.Context) map[string]timeline.Range
 	DerivedDirectory() string
+	Lifetime() context.Context
 	LiveMembers() []api.Member
 	Handle(pattern string, required credentials.Role, handler http.Handler)
 	Metrics() prometheus.Registerer
@@ -111,8 +111,7 @@ func (c *Coordinator) Explain(ctx context.Context, request trace.Query, modelVer
 			c.node.Logger().Error("query failed", "query", request, "error", err)
 		}
 	}(time.Now())
-	limited, cancel := context.WithTimeoutCause(ctx, queryTimeout,
-		query.Refusef("the query did not finish within %s; repeat it, narrow the window or add a filter", queryTimeout))
+	limited, cancel := c.limitQuery(ctx)
 	defer cancel()
 	engine, err := c.selectEngine(limited, request, modelVersion)
 	if err != nil {
@@ -122,6 +121,19 @@ func (c *Coordinator) Explain(ctx context.Context, request trace.Query, modelVer
 		return query.ConvertRefusal(engine.ModelVersion(), cmp.Or(context.Cause(limited), err))
 	}
 	return answer, nil
+}
+
+var (
+	errQueryTimeout = query.Refusef("the query did not finish within %s; repeat it, narrow the window or add a filter", queryTimeout)
+	errShutdown     = query.Refusef("the collector is shutting down; send the query to another")
+)
+
+// limitQuery returns a context that ends with a query.Refusal after queryTimeout, or when the collector stops.
+func (c *Coordinator) limitQuery(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(queryTimeout, func() { cancel(errQueryTimeout) })
+	detach := context.AfterFunc(c.node.Lifetime(), func() { cancel(errShutdown) })
+	return ctx, func() { timer.Stop(); detach(); cancel(nil) }
 }
 
 // selectEngine returns the engine of the model that answers request, by a catalog that is provably current.
@@ -160,21 +172,17 @@ func (c *Coordinator) FindEngine(modelVersion string, at int64) (*query.Engine, 
 }
 
 func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, request trace.Query) (*trace.Answer, error) {
-	collectorCount := len(c.node.LiveMembers())
-	plan, err := engine.PlanQuery(request, getTileLimit(collectorCount))
+	tileLimit := getTileLimit(len(c.node.LiveMembers()))
+	plan, err := engine.PlanQuery(request, tileLimit)
 	if err != nil {
 		return nil, err
 	}
 	ctx = withFlushLimits(ctx, newFlushLimits(time.Now(), plan.Window()))
-	isRecent := time.Since(time.Unix(0, plan.Window().End)).Abs() <= maxFlushLag+maxFlushWait
-	release, err := c.admission.admitQuery(ctx, plan.CountTiles(), collectorCount, isRecent)
+	release, err := c.admission[c.classifyPlan(engine, plan, tileLimit)].admitQuery(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	if !isRecent {
-		defer c.admission.watchForCongestion().Stop()
-	}
 	answer, err := c.executePlan(ctx, engine, plan)
 	if err == nil {
 		c.addRepeatedRanges(answer, plan)

@@ -16,8 +16,10 @@ const (
 	// maxFlushLag is the age beyond which an unflushed range means that its agent is down or behind.
 	maxFlushLag = 2 * time.Second
 	// maxLookahead is how far after its tile a computation usually reads, on a skewed peer's clock too.
-	maxLookahead    = 3 * time.Second
+	maxLookahead = 3 * time.Second
+	// A waiting read is repeated when its range arrives, but within these intervals.
 	minPollInterval = 40 * time.Millisecond
+	maxPollInterval = 400 * time.Millisecond
 )
 
 // flushLimits says for which unflushed ranges a query waits. With the zero value it waits for none.
@@ -61,23 +63,31 @@ func (l flushLimits) avoidsWaiting(tile timeline.Tile) bool {
 	return time.Since(time.Unix(0, tile.Range().End)).Abs() < maxFlushLag+maxLookahead && !l.allowsWait(tile.Range(), 0)
 }
 
+// liveSource is a capture.Source that is still receiving data.
+type liveSource interface {
+	capture.Source
+	// WaitForFlush returns when span has probably arrived, or after timeout.
+	WaitForFlush(ctx context.Context, host string, span timeline.Range, timeout time.Duration)
+}
+
 // waitingSource waits for a range that is so recent that its agent is about to flush it. Waiting in the
 // read, rather than repeating a partial query, solves no tile twice.
-type waitingSource struct{ capture.Source }
+type waitingSource struct{ liveSource }
 
 func (s waitingSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
-	end := time.Unix(0, span.End)
+	limits := getFlushLimits(ctx)
 	for {
-		window, err := s.Source.ReadWindow(ctx, host, span)
+		window, err := s.liveSource.ReadWindow(ctx, host, span)
 		if err != nil || !slices.ContainsFunc(window.Missing, isNotFlushed) {
 			return window, err
 		}
-		age := time.Since(end)
-		delay := minPollInterval + max(-age, age/8)
-		if age+delay > maxFlushLag || !getFlushLimits(ctx).allowsWait(span, delay) {
+		age := time.Since(time.Unix(0, span.End))
+		if age+minPollInterval > maxFlushLag || !limits.allowsWait(span, minPollInterval+max(-age, 0)) {
 			return window, nil
 		}
-		if !wait.Sleep(ctx, delay) {
+		nextPoll := time.Now().Add(minPollInterval)
+		s.WaitForFlush(ctx, host, span, min(maxPollInterval+max(-age, 0), maxFlushLag-age, time.Until(limits.deadline)))
+		if !wait.Sleep(ctx, time.Until(nextPoll)) {
 			return capture.Window{}, context.Cause(ctx)
 		}
 	}

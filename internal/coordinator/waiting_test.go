@@ -2,14 +2,11 @@ package coordinator
 
 import (
 	"context"
-	"errors"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kilntrace/internal/capture"
-	"kilntrace/internal/query"
 	"kilntrace/internal/timeline"
 )
 
@@ -25,12 +22,17 @@ func (s lateSource) ReadWindow(_ context.Context, host string, span timeline.Ran
 	return window, nil
 }
 
+func (s lateSource) WaitForFlush(_ context.Context, _ string, _ timeline.Range, timeout time.Duration) {
+	time.Sleep(min(timeout, time.Until(s.flushTime)))
+}
+
 func TestReadWaitsOnlyForAnImminentFlush(t *testing.T) {
 	for name, test := range map[string]struct {
 		rangeEnd, flushTime, maxWait time.Duration // from the start of the query
 		expectsData                  bool
 	}{
-		"about to flush":  {200 * time.Millisecond, 500 * time.Millisecond, 600 * time.Millisecond, true},
+		"about to flush":  {200 * time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond, true},
+		"clock ahead":     {2 * time.Second, 300 * time.Millisecond, 300 * time.Millisecond, true},
 		"agent just died": {0, time.Hour, maxFlushLag, false},
 		"agent long dead": {-time.Minute, time.Hour, 0, false},
 		"distant future":  {time.Minute, time.Minute, 0, false},
@@ -48,39 +50,6 @@ func TestReadWaitsOnlyForAnImminentFlush(t *testing.T) {
 	}
 }
 
-func TestAdmissionQueuesThenRefuses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := newAdmission()
-		expectRefusal := func(expectedWait time.Duration) {
-			start := time.Now()
-			_, err := gate.admitQuery(t.Context(), 1, 1, false)
-			if _, refused := errors.AsType[*query.Refusal](err); !refused || time.Since(start) != expectedWait {
-				t.Errorf("error %v after %s, expected a refusal after %s", err, time.Since(start), expectedWait)
-			}
-		}
-		var release func()
-		var err error
-		for range minConcurrency {
-			if release, err = gate.admitQuery(t.Context(), 1e9, 1, false); err != nil {
-				t.Fatal(err)
-			}
-		}
-		var queued sync.WaitGroup
-		for range maxQueueLength {
-			queued.Go(func() { expectRefusal(maxQueueTime) })
-		}
-		synctest.Wait()
-		expectRefusal(0)
-		queued.Wait()
-		expectRefusal(0)
-		time.Sleep(sheddingDuration)
-		time.AfterFunc(time.Second, release)
-		if _, err := gate.admitQuery(t.Context(), 1e9, 1, false); err != nil {
-			t.Errorf("after a release: %v", err)
-		}
-	})
-}
-
 func TestQueryAvoidsOtherQueriesWaitsBeyondItsLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		now := time.Now()
@@ -92,19 +61,6 @@ func TestQueryAvoidsOtherQueriesWaitsBeyondItsLimits(t *testing.T) {
 			actual := [3]bool{fresh.avoidsWaiting(tile), old.avoidsWaiting(tile), expired.avoidsWaiting(tile)}
 			if actual != [3]bool{false, expected, expected} {
 				t.Errorf("tile of age %s: avoidsWaiting is %v for a fresh, an old and an expired query", age, actual)
-			}
-		}
-	})
-}
-
-func TestCongestionLowersTheConcurrency(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		gate := newAdmission()
-		gate.watchForCongestion()
-		time.Sleep(congestionLatency + time.Millisecond)
-		for index := range minConcurrency + 1 {
-			if _, err := gate.admitQuery(t.Context(), 1, 1, false); (err == nil) != (index < minConcurrency) {
-				t.Errorf("query %d has error %v, expected %d admitted queries", index, err, minConcurrency)
 			}
 		}
 	})
