@@ -15,13 +15,19 @@ const MaxMessageSize = 1 << 24
 type binaryCodec struct {
 	*protocol.Protocol
 	isLittleEndian bool
-	messageByID    map[uint64]*protocol.Message
+	messageByID    idTable[*protocol.Message]
+
+	lengthField, typeField, sourceField, destinationField, callIDField, sequenceField headerField
 }
 
 func newBinaryCodec(p *protocol.Protocol) *binaryCodec {
-	b := &binaryCodec{Protocol: p, isLittleEndian: p.ByteOrder == protocol.LittleEndian, messageByID: map[uint64]*protocol.Message{}}
+	b := &binaryCodec{Protocol: p, isLittleEndian: p.ByteOrder == protocol.LittleEndian}
+	compileField := func(field protocol.HeaderField) headerField { return newHeaderField(field, b.isLittleEndian) }
+	b.lengthField, b.typeField = compileField(p.Header.Length), compileField(p.Header.Type)
+	b.sourceField, b.destinationField = compileField(p.Header.Source), compileField(p.Header.Destination)
+	b.callIDField, b.sequenceField = compileField(p.Header.CallID), compileField(p.Header.Sequence)
 	for i := range p.Messages {
-		b.messageByID[*p.Messages[i].ID] = &p.Messages[i]
+		b.messageByID.setValue(*p.Messages[i].ID, &p.Messages[i])
 	}
 	return b
 }
@@ -36,10 +42,6 @@ func (b *binaryCodec) decodeConnection(c *connectionDecoder) {
 	}
 }
 
-func (b *binaryCodec) readHeaderField(data []byte, field protocol.HeaderField) uint64 {
-	return readInteger(data[field.Offset:field.Offset+field.Size], b.isLittleEndian)
-}
-
 // readSize returns the size of the message at the start of data, which may exceed len(data), or 0 unless
 // data starts with a whole header that has the magic and a possible length.
 func (b *binaryCodec) readSize(data []byte) int {
@@ -49,7 +51,7 @@ func (b *binaryCodec) readSize(data []byte) int {
 	if b.Header.Length.Size == 0 {
 		return len(data)
 	}
-	length := b.readHeaderField(data, b.Header.Length)
+	length := b.lengthField.readValue(data)
 	if size := int(length) + b.Header.Length.Adjust; length <= MaxMessageSize && size >= b.HeaderSize {
 		return size
 	}
@@ -65,13 +67,10 @@ type binaryHeader struct {
 }
 
 func (b *binaryCodec) readHeader(c *connectionDecoder, direction Direction, data []byte) binaryHeader {
-	header := binaryHeader{b.messageByID[b.readHeaderField(data, b.Header.Type)], deployment.UnknownComponent, deployment.UnknownComponent, true}
-	if c.site != nil {
-		header.from, _ = c.site.FindComponentByID(b.readHeaderField(data, b.Header.Source))
-		header.to, _ = c.site.FindComponentByID(b.readHeaderField(data, b.Header.Destination))
-		header.hasComponents = c.areEndpoints(direction, header.from, header.to)
-	}
-	return header
+	from := c.componentByID.getValue(b.sourceField.readValue(data))
+	to := c.componentByID.getValue(b.destinationField.readValue(data))
+	message := b.messageByID.getValue(b.typeField.readValue(data))
+	return binaryHeader{message, from, to, c.site == nil || c.areEndpoints(direction, from, to)}
 }
 
 // getHosts returns the hosts at the ends of one direction of the current connection.
@@ -85,7 +84,8 @@ func (c *connectionDecoder) getHosts(direction Direction) (source, destination d
 // areEndpoints reports whether from and to are components on the source and the destination host.
 func (c *connectionDecoder) areEndpoints(direction Direction, from, to deployment.ComponentIndex) bool {
 	source, destination := c.getHosts(direction)
-	return c.site.GetComponentHost(from) == source && c.site.GetComponentHost(to) == destination
+	return from != deployment.UnknownComponent && to != deployment.UnknownComponent &&
+		c.componentHosts[from] == source && c.componentHosts[to] == destination
 }
 
 // addMessage adds the message of size bytes at the start of data, which may lack its end.
@@ -96,7 +96,7 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 		return
 	}
 	event := c.addEvent(direction, sequence, size, when)
-	event.From, event.To, event.CallID = header.from, header.to, b.readHeaderField(data, b.Header.CallID)
+	event.From, event.To, event.CallID = header.from, header.to, b.callIDField.readValue(data)
 	if header.message == nil {
 		c.tap.UnknownTypeCount++
 		event.Kind = wire.KindEvent
@@ -110,7 +110,7 @@ func (b *binaryCodec) getSequenceBits() int { return min(32, 8*b.Header.Sequence
 func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
 	for size := b.readSize(payload); size > 0; size = b.readSize(payload) {
 		if count++; count == 1 {
-			first = uint32(b.readHeaderField(payload, b.Header.Sequence))
+			first = uint32(b.sequenceField.readValue(payload))
 		}
 		payload = payload[min(size, len(payload)):]
 	}
@@ -121,7 +121,7 @@ func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction)
 	for connection, datagram := range c.iterateDatagrams(0, direction) {
 		data := connection.GetPayload(datagram)
 		for size := b.readSize(data); size > 0; size = b.readSize(data) {
-			b.addMessage(c, direction, b.readHeaderField(data, b.Header.Sequence), data, size, connection.describeSegment(datagram))
+			b.addMessage(c, direction, b.sequenceField.readValue(data), data, size, connection.describeSegment(datagram))
 			data = data[min(size, len(data)):]
 		}
 		c.tap.UndecodedByteCount += len(data)

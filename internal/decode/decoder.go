@@ -42,11 +42,13 @@ type redundantCodec interface {
 
 // Decoder decodes the protocols of one description. It is safe for concurrent use.
 type Decoder struct {
-	description *protocol.Description
-	site        *deployment.Deployment
-	types       []wire.Type
-	codecs      []codec // parallel to description.Protocols
-	workspaces  sync.Pool
+	description    *protocol.Description
+	site           *deployment.Deployment
+	types          []wire.Type
+	codecs         []codec // parallel to description.Protocols
+	componentByID  idTable[deployment.ComponentIndex]
+	componentHosts []deployment.HostIndex // by component
+	workspaces     sync.Pool
 }
 
 // NewDecoder returns a decoder. If site is nil, it decodes the packets of any addresses and leaves every
@@ -56,6 +58,14 @@ func NewDecoder(description *protocol.Description, site *deployment.Deployment) 
 	d.workspaces.New = func() any { return &workspace{} }
 	for i := range description.Protocols {
 		d.codecs = append(d.codecs, newCodec(&description.Protocols[i]))
+	}
+	d.componentByID.absent = deployment.UnknownComponent
+	if site != nil {
+		for index, component := range site.Components {
+			first, _ := site.FindComponentByID(component.ID)
+			d.componentByID.setValue(component.ID, first)
+			d.componentHosts = append(d.componentHosts, site.GetComponentHost(deployment.ComponentIndex(index)))
+		}
 	}
 	return d
 }
@@ -82,14 +92,9 @@ type PacketReader func(tile timeline.Tile) *Packets
 // workspace holds the buffers that successive calls of DecodeTile reuse.
 type workspace struct {
 	events  []wire.Event
-	order   []eventKey
+	sorter  eventSorter
 	extents [2][]extent // of the framed TCP messages of the current connection, by Direction
 	streams [2]stream
-}
-
-type eventKey struct {
-	time  int64
-	index int
 }
 
 // connectionDecoder is the input and output of a codec for one connection in one tile.
@@ -116,30 +121,10 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 		c.addHoles()
 		c.addSignals()
 	}
-	c.tap.Events = buffers.takeSortedEvents()
+	c.tap.Events, c.events = c.sorter.sortEvents(c.events, tile), c.events[:0]
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
 	return c.tap
-}
-
-// takeSortedEvents empties w.events into a slice sorted by time. Equal times keep their order.
-func (w *workspace) takeSortedEvents() []wire.Event {
-	w.order = w.order[:0]
-	for i := range w.events {
-		w.order = append(w.order, eventKey{w.events[i].Time, i})
-	}
-	slices.SortFunc(w.order, func(a, b eventKey) int {
-		if a.time != b.time {
-			return cmp.Compare(a.time, b.time)
-		}
-		return a.index - b.index
-	})
-	sorted := make([]wire.Event, len(w.events))
-	for i, key := range w.order {
-		sorted[i] = w.events[key.index]
-	}
-	w.events = w.events[:0]
-	return sorted
 }
 
 // addEvent appends a message of unknown type. The pointer is valid until the next call.

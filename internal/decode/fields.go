@@ -2,6 +2,8 @@ package decode
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"strings"
 
 	"kilntrace/internal/protocol"
@@ -18,6 +20,40 @@ func readInteger(data []byte, isLittleEndian bool) (number uint64) {
 		}
 	}
 	return number
+}
+
+// wordSize is the number of bytes that headerField loads at once.
+const wordSize = 8
+
+// headerField is readInteger for one field of every message, compiled to one load and two shifts.
+type headerField struct {
+	wordOffset            int
+	leftShift, rightShift uint8
+	isLittleEndian        bool
+}
+
+func newHeaderField(field protocol.HeaderField, isLittleEndian bool) headerField {
+	wordOffset := max(0, field.Offset+field.Size-wordSize)
+	higherByteCount := field.Offset - wordOffset
+	if isLittleEndian {
+		higherByteCount = wordSize - higherByteCount - field.Size
+	}
+	return headerField{wordOffset, uint8(8 * higherByteCount), uint8(8 * (wordSize - field.Size)), isLittleEndian}
+}
+
+// readValue returns the value of f in header, or 0 if the protocol lacks the field.
+func (f *headerField) readValue(header []byte) uint64 {
+	var loaded [wordSize]byte
+	if header = header[f.wordOffset:]; len(header) >= wordSize {
+		loaded = [wordSize]byte(header)
+	} else {
+		copy(loaded[:], header)
+	}
+	word := binary.BigEndian.Uint64(loaded[:])
+	if f.isLittleEndian {
+		word = bits.ReverseBytes64(word)
+	}
+	return word << f.leftShift >> f.rightShift
 }
 
 // readFixedFields returns the values of fields at fixed offsets in data. One beyond data is absent.

@@ -120,12 +120,41 @@ func (s *holeScanner) scan(segments, reverse []Segment) {
 	}
 }
 
+// isGapless reports whether each segment of the current tile starts where the one before it ends, and
+// nothing later is acknowledged. That is the usual case, and far cheaper to test than scanning for holes.
+func (h *history) isGapless(direction Direction, maxJump int) bool {
+	previous, current := h.getSegments(-1, direction), h.getSegments(0, direction)
+	if len(previous) == 0 {
+		return false
+	}
+	last := &previous[len(previous)-1]
+	end := last.GetEnd()
+	for i := range current {
+		if current[i].Sequence != end {
+			return false
+		}
+		end = current[i].GetEnd()
+	}
+	for offset := -1; offset <= 0; offset++ {
+		reverse := h.getSegments(offset, direction.Reverse())
+		for i := len(reverse) - 1; i >= 0 && reverse[i].Time >= last.Time; i-- {
+			if int(end-reverse[i].Acknowledgement) > maxJump && reverse[i].Flags&packet.ACK != 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // findHoles returns the holes that the current tile reveals and that no tile up to lastOffset fills.
 func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 	connection := h.current
 	scanner := holeScanner{maxJump: maxStreamHole, from: h.tile.Range().Start}
 	if connection.Flow.Transport != wire.TCP {
 		scanner.maxJump = maxDatagramHole * int(connection.SequenceUnit)
+	}
+	if h.isGapless(direction, scanner.maxJump) {
+		return nil
 	}
 	for offset := -1; offset <= 0; offset++ {
 		scanner.scan(h.getSegments(offset, direction), h.getSegments(offset, direction.Reverse()))
