@@ -26,15 +26,23 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 	s := &c.streams[direction]
 	if first := c.findFirstTransmission(direction, lowest); first < -1 || !isContiguous || !b.frameContinuation(c, direction, lowest) {
 		for last := 0; last <= timeline.CountTiles(maxLookahead); last++ {
-			b.frameStream(c, direction, c.assembleStream(direction, lowest, first, last))
+			c.assembleStream(direction, lowest, first, last)
+			if last == 0 && s.hasGapBefore(s.findFinalPiece(c.span)) {
+				continue // needsLaterTile would be true whatever the framing
+			}
+			b.frameStream(c, direction, s)
 			if !b.needsLaterTile(c, direction, last) {
 				break
 			}
 		}
 	}
+	index := 0 // of the piece in which message starts
 	for _, message := range c.extents[direction] {
-		if when := s.describeExtent(message); c.span.Contains(when.first) {
-			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getBytes(message.start), message.end-message.start, when)
+		for s.pieces[index].end <= message.start {
+			index++
+		}
+		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) {
+			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getRun(p, message.start), message.end-message.start, s.describePieces(index, message))
 		}
 	}
 	c.countUndecoded(direction)
@@ -60,10 +68,7 @@ func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Directio
 // message of the current tile waits for. Beyond the next tile, only unacknowledged bytes can follow.
 func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction Direction, last int) bool {
 	s, extents := &c.streams[direction], c.extents[direction]
-	final := len(s.pieces) - 1
-	for final >= 0 && !c.span.Contains(s.pieces[final].segment.Time) {
-		final--
-	}
+	final := s.findFinalPiece(c.span)
 	if final < 0 {
 		return false
 	}
@@ -86,19 +91,16 @@ func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction Direction, 
 func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *stream) {
 	extents := c.extents[direction][:0]
 	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
-		data := s.getBytes(position)
-		size := b.readSize(data)
-		if size > 0 {
-			followsMessage := len(extents) > 0 && extents[len(extents)-1].end == position
-			startsSegment := func() bool { return s.pieces[s.findPiece(position)].segment.Sequence == s.getSequence(position) }
-			if followsMessage && b.isPlausible(c, direction, data) ||
-				b.isSynchronized(c, direction, data, startsSegment()) && !b.overlapsKnownHeader(c, direction, data) {
+		for data := s.getBytes(position); len(data) > 0; {
+			size, followsMessage := b.readSize(data), len(extents) > 0 && extents[len(extents)-1].end == position
+			if size > 0 && (followsMessage && b.isPlausible(c, direction, data) ||
+				b.isSynchronized(c, direction, data, s.startsSegment(position)) && !b.overlapsKnownHeader(c, direction, data)) {
 				extents = append(extents, extent{position, position + size})
-				position += size
-				continue
+			} else {
+				size = 1
 			}
+			position, data = position+size, data[min(size, len(data)):]
 		}
-		position++
 	}
 	c.extents[direction] = extents
 }

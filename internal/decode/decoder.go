@@ -104,6 +104,7 @@ type connectionDecoder struct {
 	history
 	host   deployment.HostIndex
 	span   timeline.Range // of the tile
+	flows  [2]wire.Flow   // of the current connection, by Direction
 	tap    *Tap
 	values []wire.Value // unused storage for field values
 }
@@ -116,6 +117,7 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 	c := &connectionDecoder{Decoder: d, workspace: buffers, host: host, span: tile.Range(), tap: &Tap{Counters: packets.Counters}}
 	for i := range packets.Connections {
 		c.history = newHistory(&packets.Connections[i], tile, read)
+		c.flows = [2]wire.Flow{c.current.GetFlow(Inbound), c.current.GetFlow(Outbound)}
 		c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
 		d.codecs[c.current.Protocol].decodeConnection(c)
 		c.addHoles()
@@ -131,10 +133,10 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size int, when arrival) *wire.Event {
 	c.events = append(c.events, wire.Event{})
 	event := &c.events[len(c.events)-1]
-	event.ID.Flow, event.ID.Sequence = c.current.GetFlow(direction), sequence
+	event.ID.Flow, event.ID.Sequence = c.flows[direction], sequence
 	event.Peer, event.Outbound, event.Size = c.current.Peer, direction == Outbound, uint32(size)
 	event.Type, event.From, event.To = wire.UnknownType, deployment.UnknownComponent, deployment.UnknownComponent
-	event.Time, event.EffectiveTime, event.Uncertainty = when.first, when.readable, when.uncertainty
+	event.Time, event.EffectiveTime, event.Uncertainty = when.first, when.readable, int64(when.uncertainty)
 	event.Origin, event.PeerTime, event.DeliveryUnknown = when.origin, when.peerTime, when.deliveryUnknown
 	if event.Outbound {
 		event.EffectiveTime = when.first
@@ -167,7 +169,7 @@ func (c *connectionDecoder) setType(event *wire.Event, message *protocol.Message
 
 func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time int64) *Signal {
 	c.tap.Signals = append(c.tap.Signals, Signal{
-		Kind: kind, Time: time, Flow: c.current.GetFlow(direction), Peer: c.current.Peer, Outbound: direction == Outbound,
+		Kind: kind, Time: time, Flow: c.flows[direction], Peer: c.current.Peer, Outbound: direction == Outbound,
 	})
 	return &c.tap.Signals[len(c.tap.Signals)-1]
 }

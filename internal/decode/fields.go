@@ -43,13 +43,10 @@ func newHeaderField(field protocol.HeaderField, isLittleEndian bool) headerField
 
 // readValue returns the value of f in header, or 0 if the protocol lacks the field.
 func (f *headerField) readValue(header []byte) uint64 {
-	var loaded [wordSize]byte
-	if header = header[f.wordOffset:]; len(header) >= wordSize {
-		loaded = [wordSize]byte(header)
-	} else {
-		copy(loaded[:], header)
+	if header = header[f.wordOffset:]; len(header) < wordSize {
+		header = append(make([]byte, 0, wordSize), header...)[:wordSize]
 	}
-	word := binary.BigEndian.Uint64(loaded[:])
+	word := binary.BigEndian.Uint64(header)
 	if f.isLittleEndian {
 		word = bits.ReverseBytes64(word)
 	}

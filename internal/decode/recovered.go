@@ -13,7 +13,7 @@ type RecoveredSegment struct {
 	Segment
 	Payload     []byte
 	PeerTime    int64 // on the peer's clock
-	Uncertainty int64 // half-width of the range around Time
+	Uncertainty int64 // half-width of the range around Time; at most timeline.TileLength
 }
 
 // Few segments are recovered, so their PeerTime and Uncertainty are not fields of Segment. They follow
@@ -21,7 +21,7 @@ type RecoveredSegment struct {
 const (
 	peerTimeOffset    = 0
 	uncertaintyOffset = 8
-	recoverySize      = 16
+	recoverySize      = 12
 )
 
 // Clone returns a copy of c whose segments may be modified, and to which InsertRecovered may add.
@@ -37,7 +37,7 @@ func (c *Connection) Clone() Connection {
 func (c *Connection) InsertRecovered(direction Direction, recovered RecoveredSegment) {
 	var recovery [recoverySize]byte
 	binary.LittleEndian.PutUint64(recovery[peerTimeOffset:], uint64(recovered.PeerTime))
-	binary.LittleEndian.PutUint64(recovery[uncertaintyOffset:], uint64(recovered.Uncertainty))
+	binary.LittleEndian.PutUint32(recovery[uncertaintyOffset:], uint32(recovered.Uncertainty))
 	segment, segments := recovered.Segment, c.Segments[direction]
 	c.storePayload(&segment, recovered.Payload)
 	segment.Recovered, c.payloads = true, append(c.payloads, recovery[:]...)
@@ -45,11 +45,16 @@ func (c *Connection) InsertRecovered(direction Direction, recovered RecoveredSeg
 	c.Segments[direction] = slices.Insert(segments, index, segment)
 }
 
-// arrival says when and from which tap the bytes of a message came.
+// arrival says when and from which tap the bytes of a message came. With four fields of one word each,
+// the compiler keeps it in registers.
 type arrival struct {
 	first, readable int64
-	uncertainty     int64
 	peerTime        int64
+	provenance
+}
+
+type provenance struct {
+	uncertainty     int32
 	origin          wire.Origin
 	deliveryUnknown bool
 }
@@ -59,7 +64,7 @@ func (c *Connection) describeSegment(segment *Segment) arrival {
 	if segment.Recovered {
 		recovery := c.payloads[segment.payloadEnd:]
 		when.peerTime = int64(binary.LittleEndian.Uint64(recovery[peerTimeOffset:]))
-		when.uncertainty = int64(binary.LittleEndian.Uint64(recovery[uncertaintyOffset:]))
+		when.uncertainty = int32(binary.LittleEndian.Uint32(recovery[uncertaintyOffset:]))
 		when.origin, when.deliveryUnknown = wire.Recovered, segment.DeliveryUnknown
 	}
 	return when

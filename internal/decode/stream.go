@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"kilntrace/internal/packet"
+	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
 
@@ -48,12 +49,14 @@ func (s *stream) addSegments(connection *Connection, segments []Segment) {
 			continue
 		}
 		start := Subtract(segment.Sequence, s.base)
-		added := piece{extent: extent{start, start + int(segment.Length)}, segment: segment, connection: connection}
-		if len(s.pieces) == 0 || s.pieces[len(s.pieces)-1].end <= start {
-			s.pieces = append(s.pieces, added)
-		} else {
-			s.insertPiece(added)
+		added := extent{start, start + int(segment.Length)}
+		if len(s.pieces) > 0 && s.pieces[len(s.pieces)-1].end > start {
+			s.insertPiece(piece{extent: added, segment: segment, connection: connection})
+			continue
 		}
+		s.pieces = append(s.pieces, piece{})
+		p := &s.pieces[len(s.pieces)-1]
+		p.extent, p.segment, p.connection = added, segment, connection
 	}
 }
 
@@ -109,10 +112,37 @@ func (s *stream) findPiece(position int) int {
 func (s *stream) getBytes(position int) []byte {
 	if index := s.findPiece(position); index < len(s.pieces) {
 		if p := &s.pieces[index]; p.start <= position && position < p.runEnd {
-			return s.data[p.offset+position-p.start : p.offset+p.runEnd-p.start]
+			return s.getRun(p, position)
 		}
 	}
 	return nil
+}
+
+// getRun is getBytes for a position among the captured bytes of p.
+func (s *stream) getRun(p *piece, position int) []byte {
+	return s.data[p.offset+position-p.start : p.offset+p.runEnd-p.start]
+}
+
+// startsSegment reports whether position, which must be in a piece, is the first byte of its segment.
+func (s *stream) startsSegment(position int) bool {
+	return s.pieces[s.findPiece(position)].segment.Sequence == s.getSequence(position)
+}
+
+// findFinalPiece returns the index of the last piece that arrived in span, or -1.
+func (s *stream) findFinalPiece(span timeline.Range) int {
+	index := len(s.pieces) - 1
+	for index >= 0 && !span.Contains(s.pieces[index].segment.Time) {
+		index--
+	}
+	return index
+}
+
+// hasGapBefore reports whether the pieces up to the one at index are not contiguous.
+func (s *stream) hasGapBefore(index int) bool {
+	for index > 0 && s.pieces[index-1].end == s.pieces[index].start {
+		index--
+	}
+	return index > 0
 }
 
 // findCaptured returns the first position from position on that holds a captured byte.
@@ -128,7 +158,11 @@ func (s *stream) findCaptured(position int) (captured int, found bool) {
 // describeExtent returns the arrival of message, whose first byte must be in s. The origin is Lost
 // unless one tap alone has a segment for each of its bytes.
 func (s *stream) describeExtent(message extent) arrival {
-	index := s.findPiece(message.start)
+	return s.describePieces(s.findPiece(message.start), message)
+}
+
+// describePieces is describeExtent, given the index of the piece in which message starts.
+func (s *stream) describePieces(index int, message extent) arrival {
 	when := s.pieces[index].connection.describeSegment(s.pieces[index].segment)
 	position, missedByPeer := message.start, false
 	for ; position < message.end && index < len(s.pieces) && s.pieces[index].start <= position; index++ {

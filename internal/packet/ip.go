@@ -99,6 +99,8 @@ func limitIPLength(rest layer, length int, result *Packet) layer {
 // parseIPPayload parses what follows an IP header. addresses is the source address followed by the
 // destination address.
 func (p *Parser) parseIPPayload(protocol Protocol, addresses []byte, rest layer, result *Packet) SkipReason {
+	sourceSuffix, destinationSuffix := addresses[len(addresses)/2-4:], addresses[len(addresses)-4:]
+	p.addressSuffixes = uint64(binary.BigEndian.Uint32(sourceSuffix))<<32 | uint64(binary.BigEndian.Uint32(destinationSuffix))
 	for {
 		switch protocol {
 		case TCP:

@@ -102,6 +102,8 @@ type Parser struct {
 	datagrams     []*datagram // incomplete, oldest first
 	ipHeaderCount int         // in the current frame
 	frameTime     int64       // of the current frame
+	// addressSuffixes holds the last 4 bytes of both addresses of the latest packet, for hashing.
+	addressSuffixes uint64
 }
 
 // Parse fills in result from frame, and reports whether frame holds or completes a TCP or UDP packet.

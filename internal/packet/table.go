@@ -1,7 +1,5 @@
 package packet
 
-import "encoding/binary"
-
 // Table holds the TCP and UDP packets of consecutive frames in a compact form, in buffers that can be
 // reused. The zero value is empty and ready for use. It is not safe for concurrent use.
 type Table struct {
@@ -44,7 +42,7 @@ func (t *Table) AddFrame(frame *Frame) {
 		t.FrameCount++
 		return
 	}
-	row := t.AddRow(frame.Time, t.AddFlow(&parsed.Flow), parsed.Payload)
+	row := t.AddRow(frame.Time, t.findParsedFlow(&parsed.Flow), parsed.Payload)
 	row.Sequence, row.Acknowledgement, row.Flags = parsed.Sequence, parsed.Acknowledgement, parsed.Flags
 	row.CutLength, row.Unreachable = uint32(parsed.CutLength), parsed.Unreachable
 }
@@ -60,23 +58,21 @@ func (t *Table) AddRow(time int64, flow int32, payload []byte) *Row {
 	return row
 }
 
-// AddFlow returns an index of flow in t.Flows, to which it appends flow unless that was added recently.
+// AddFlow appends flow to t.Flows, and returns its index.
 func (t *Table) AddFlow(flow *Flow) int32 {
-	index := &t.recentFlows[hashFlow(flow)]
-	if int(*index) >= len(t.Flows) || t.Flows[*index] != *flow {
-		*index = int32(len(t.Flows))
-		t.Flows = append(t.Flows, *flow)
-	}
-	return *index
+	t.Flows = append(t.Flows, *flow)
+	return int32(len(t.Flows) - 1)
 }
 
 const flowHashBits = 12
 
-func hashFlow(flow *Flow) uint64 {
+// findParsedFlow returns an index of flow, which t.parser has just parsed. It adds flow if necessary.
+func (t *Table) findParsedFlow(flow *Flow) int32 {
 	const multiplier = 0x9e3779b97f4a7c15
-	source, destination := flow.Source.Addr().As16(), flow.Destination.Addr().As16()
-	hash := uint64(flow.Source.Port())<<16 | uint64(flow.Destination.Port())
-	hash = hash*multiplier + binary.BigEndian.Uint64(source[8:])
-	hash = hash*multiplier + binary.BigEndian.Uint64(destination[8:])
-	return hash * multiplier >> (64 - flowHashBits)
+	ports := uint64(flow.Source.Port())<<16 | uint64(flow.Destination.Port())
+	index := &t.recentFlows[(ports*multiplier+t.parser.addressSuffixes)*multiplier>>(64-flowHashBits)]
+	if int(*index) >= len(t.Flows) || t.Flows[*index] != *flow {
+		*index = t.AddFlow(flow)
+	}
+	return *index
 }
