@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer/logspace"
+	"kilntrace/internal/infer/program"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -34,7 +35,7 @@ func (p *problem) scoreRun(members []*wire.Event) float64 {
 		p.assignment.Events[index].Price = -decisivePrice
 		if slices.Contains(members, event.Source) {
 			p.assignment.Events[index].Price = decisivePrice
-			p.addRoots(int32(index), math.MinInt32)
+			p.addRoots(int32(index), func(*program.Program) bool { return true })
 		}
 	}
 	builder.Preference = func(event int32) logspace.Score {

@@ -58,8 +58,14 @@ func (p *problem) load(host deployment.HostIndex, extent *scope) {
 		if event.Source.Time >= extent.contested.End {
 			break
 		}
-		if event.Source.Time >= extent.visible.Start || extent.distant[event.Source] {
-			p.addRoots(int32(index), p.window.ToTicks(extent.contested.Start))
+		if event.Source.Kind == wire.KindReply {
+			continue
+		}
+		isEarly := event.Source.Time < extent.contested.Start
+		if isCause := isEarly && extent.causes[event.Source]; isCause || event.Source.Time >= extent.visible.Start {
+			p.addRoots(int32(index), func(handler *program.Program) bool {
+				return !isEarly || p.window.CanSendInFocus(event, handler, isCause)
+			})
 		}
 	}
 }
@@ -88,8 +94,8 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	p.conditions = make(lattice.Conditions, len(p.window.Host.Components))
 }
 
-// addRoots adds the runs that an event can start and that can last until activeAt.
-func (p *problem) addRoots(index int32, activeAt delay.Ticks) {
+// addRoots adds the runs that an event can start with a program for which isActive holds.
+func (p *problem) addRoots(index int32, isActive func(*program.Program) bool) {
 	event, programs := &p.window.Events[index], p.window.Host.Programs
 	source := event.Source
 	if source.Kind == wire.KindReply || source.Outbound && event.Stream < 0 {
@@ -110,7 +116,7 @@ func (p *problem) addRoots(index int32, activeAt delay.Ticks) {
 		case candidate.Trigger != source.Type || candidate.Component != source.To:
 			continue
 		}
-		if p.findLatestActivity(event, &candidate.Summary) >= activeAt {
+		if isActive(candidate) {
 			p.roots = append(p.roots, lattice.Root{Event: index, Programs: programs[position : position+1]})
 		}
 	}
@@ -127,20 +133,6 @@ func (p *problem) canReceiveLost(receiver *program.Program, lost *wire.Event) bo
 		return false
 	}
 	return lost.Kind == wire.KindCall || p.solver.library.FindSender(lost.Peer, receiver) != deployment.UnknownComponent
-}
-
-// findLatestActivity bounds the time of the last message of a run that starts with event.
-func (p *problem) findLatestActivity(event *lattice.Event, summary *program.Summary) delay.Ticks {
-	isCall := !event.Source.Outbound && event.Source.Kind == wire.KindCall
-	switch {
-	case isCall && event.Partner != assign.None && !summary.OutlivesReply:
-		return p.window.Events[event.Partner].Time + summary.Reach
-	case isCall && event.Partner != assign.None:
-		return max(p.window.Events[event.Partner].Time, event.Time+p.window.BoundDuration(summary))
-	case isCall:
-		return delay.MaxTicks
-	}
-	return event.Time + p.window.BoundDuration(summary)
 }
 
 // listUnexplained returns the captured messages in span that a rule could have sent but no run did,

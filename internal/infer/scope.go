@@ -16,9 +16,12 @@ const (
 	halo = int64(30 * time.Millisecond)
 	// maxLookback bounds the search for the start of a long run.
 	maxLookback = int64(120 * time.Second)
-	// maxTraces bounds the events from which that search continues, and maxTiles the tiles that it reads.
-	maxTraces = 4096
+	// maxTiles bounds the tiles that this search reads, and maxScans the events that it examines.
 	maxTiles  = 48
+	maxScans = 500_000
+	// It follows minCauses possible causes of a message, and up to maxCauses within the usual delay.
+	minCauses = 2
+	maxCauses = 16
 )
 
 // scope is the part of a host's timeline that the problem of one tile covers.
@@ -29,9 +32,10 @@ type scope struct {
 	core         timeline.Range
 	contested    timeline.Range // core and halo
 	visible      timeline.Range
-	// distant holds events before visible that may start a run which is still active.
-	distant map[*wire.Event]bool
-	traced  map[*wire.Event]bool
+	// causes holds events before contested that may start a run which is still active.
+	causes     map[*wire.Event]bool
+	traced     map[*wire.Event]bool
+	scanBudget int
 	// explained holds the events of the runs that a first solution has found.
 	explained map[*wire.Event]bool
 	// replyTimes holds the received replies of indexedTiles.
@@ -61,7 +65,7 @@ func readScope(host *program.Host, tile timeline.Tile, observations Observations
 		tiles:        map[timeline.Tile]*wire.Observation{},
 		contested:    timeline.Range{Start: core.Start - halo, End: core.End + halo},
 		visible:      timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
-		distant:      map[*wire.Event]bool{},
+		causes:       map[*wire.Event]bool{},
 		replyTimes:   map[callKey]int64{},
 		indexedTiles: map[timeline.Tile]bool{},
 		traced:       map[*wire.Event]bool{},
@@ -74,13 +78,22 @@ func readScope(host *program.Host, tile timeline.Tile, observations Observations
 		}
 		s.tiles[next] = observation
 		for index := range observation.Events {
-			if event := &observation.Events[index]; event.Call != nil && event.Call.Time < s.visible.Start+halo && s.contested.Contains(event.Time) {
+			if event := &observation.Events[index]; event.Call != nil && s.isLate(event) && host.CanSendNear(event) {
 				lateReplies = append(lateReplies, event)
 			}
 		}
 	}
 	_, err := s.addCauses(lateReplies, false)
 	return s, err
+}
+
+// isLate reports whether a reply shows a run that is open in the contested range and may have started
+// before the visible one.
+func (s *scope) isLate(reply *wire.Event) bool {
+	if reply.Outbound {
+		return reply.Call.Time < s.visible.Start && reply.Time >= s.core.Start
+	}
+	return reply.Call.Time < s.core.Start-visibility/2 && s.contested.Contains(reply.Time)
 }
 
 func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
@@ -100,16 +113,17 @@ func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
 // addCauses follows events backward, from a reply to its call and from a sent message to the received
 // ones that can have caused it, and adds what it reaches to the scope. It reports whether the scope grew.
 func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (bool, error) {
-	before, seedCount := len(s.distant), len(queue)
+	grown, seedCount := false, len(queue)
 	clear(s.traced)
-	for position := 0; position < len(queue) && len(s.traced) < maxTraces; position++ {
+	s.scanBudget = maxScans
+	for position := 0; position < len(queue); position++ {
 		event := queue[position]
 		if s.traced[event] || s.explained[event] && position >= seedCount {
 			continue
 		}
 		s.traced[event] = true
-		if event.Kind != wire.KindReply && event.Time < s.visible.Start {
-			s.distant[event] = true
+		if event.Kind != wire.KindReply && event.Time < s.contested.Start && !s.causes[event] && s.host.CanStartRun(event) {
+			s.causes[event], grown = true, true
 		}
 		if event.Call != nil {
 			events, err := s.readTile(timeline.TileAt(event.Call.Time))
@@ -128,50 +142,77 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (bool, error) 
 			queue = append(queue, causes...)
 		}
 	}
-	return len(s.distant) > before, nil
+	return grown, nil
 }
 
-// findCauses returns the latest events after which some program can send event: its trigger, the reply
-// to one of its calls, or with afterTimeout a call that then timed out.
+// findCauses returns the events that probably precede a sent one in its run: a trigger, a reply, a sent event,
+// or with afterTimeout also one that a timeout has followed.
 func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event, error) {
-	const maxCauses = 2
-	sources := s.host.FindCauses(event.From, event.Type)
-	timeouts := []int64{0}
-	if afterTimeout {
-		timeouts = append(timeouts, sources.Timeouts...)
-	}
-	var causes []*wire.Event
-	for _, timeout := range timeouts {
-		span := timeline.Range{Start: event.Time - timeout - timeout/32 - sources.Reach.Nanoseconds(), End: event.Time - timeout + 1}
-		if timeout > 0 && (span.Start >= s.visible.Start || !event.Failure && event.Kind != wire.KindCall) {
-			continue // what follows a timeout is a failure or a retry
+	var found []*wire.Event
+	causes := s.host.ListCauses(event)
+	for len(causes) > 0 && (afterTimeout || causes[0].Timeout == 0) {
+		count := 1
+		for count < len(causes) && causes[count].Timeout == causes[0].Timeout {
+			count++
 		}
-		var counts [wire.KindTimer]int
-		for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start); tile-- {
-			events, err := s.readTile(tile)
-			if err != nil {
-				return nil, err
+		var err error
+		if found, err = s.scanBackward(found, event, causes[:count]); err != nil {
+			return nil, err
+		}
+		// What follows a timeout is a failure or a retry.
+		causes, afterTimeout = causes[count:], afterTimeout && (event.Failure || event.Kind == wire.KindCall)
+	}
+	return found, nil
+}
+
+// scanBackward appends to found the events before event that match one of causes, which share their timeout.
+func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []program.Cause) ([]*wire.Event, error) {
+	timeout := causes[0].Timeout.Nanoseconds()
+	end := event.Time - timeout
+	var usual, reach int64
+	for _, cause := range causes {
+		usual, reach = max(usual, 2*cause.Typical.Nanoseconds()), max(reach, cause.Reach.Nanoseconds())
+	}
+	if timeout > 0 {
+		reach = min(reach, 2*usual+halo) + timeout/32
+	}
+	count := 0
+	for tile := timeline.TileAt(end); tile >= timeline.TileAt(end-reach); tile-- {
+		events, err := s.readTile(tile)
+		if err != nil {
+			return nil, err
+		}
+		for index := findFirstEvent(events, end+1) - 1; index >= 0 && end-events[index].Time <= reach && s.scanBudget > 0; index-- {
+			s.scanBudget--
+			candidate, distance := &events[index], end-events[index].Time
+			if candidate == event || !matchesAny(causes, candidate) {
+				continue
 			}
-			for index := findFirstEvent(events, span.End) - 1; index >= 0 && events[index].Time >= span.Start; index-- {
-				if cause := &events[index]; cause.Outbound == (timeout > 0) && counts[cause.Kind] < maxCauses && sources.Includes(cause) {
-					if timeout > 0 {
-						if answered, err := s.isAnswered(cause, timeout); err != nil {
-							return nil, err
-						} else if answered {
-							continue
-						}
-					}
-					counts[cause.Kind]++
-					causes = append(causes, cause)
-					if !afterTimeout || counts[cause.Kind] == maxCauses {
-						// What is much earlier than a possible cause is improbable.
-						span.Start = max(span.Start, cause.Time-3*(span.End-cause.Time)-int64(2*time.Millisecond))
-					}
+			if timeout > 0 && candidate.Outbound && candidate.Kind == wire.KindCall {
+				if answered, err := s.isAnswered(candidate, timeout); err != nil {
+					return nil, err
+				} else if answered {
+					continue
 				}
 			}
+			found, count = append(found, candidate), count+1
+			if count >= minCauses && distance > usual || count == maxCauses {
+				return found, nil
+			}
+			// What is much earlier than a possible cause is improbable.
+			reach = min(reach, max(usual, 4*distance+int64(2*time.Millisecond)))
 		}
 	}
-	return causes, nil
+	return found, nil
+}
+
+func matchesAny(causes []program.Cause, event *wire.Event) bool {
+	for index := range causes {
+		if causes[index].Matches(event) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAnswered reports whether a reply soon follows call, within timeout.

@@ -151,7 +151,7 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	}
 	event := &b.Window.Events[root.Event]
 	b.trigger, b.reply = root.Event, event.Partner
-	b.mayFail = b.Beam.Exhaustive || b.Window.hasFailureAfter(event.Time, root.Programs)
+	b.mayFail = b.Beam.Exhaustive || b.Window.hasFailureAfter(event.Time, root.Programs...)
 	if event.Source.Outbound {
 		b.trigger, b.reply = assign.None, assign.None
 	}

@@ -61,21 +61,24 @@ type Window struct {
 	FocusStart, FocusEnd delay.Ticks
 	Events               []Event
 
-	streams     []stream
-	times       []int64  // wire.Message.Time of each event
-	early       []int32  // replies whose estimated time precedes that of their call
-	lost        []int32  // outbound lost messages that may be calls or events
-	valueCounts []uint16 // hash table without collision handling
+	streams        []stream
+	failureStreams []int // that hold a failure message
+	activities     map[activityKey]activity
+	times          []int64  // wire.Message.Time of each event
+	early          []int32  // replies whose estimated time precedes that of their call
+	lost           []int32  // outbound lost messages that may be calls or events
+	valueCounts    []uint16 // hash table without collision handling
 }
 
 // Reset empties w and keeps its memory.
 func (w *Window) Reset(library *program.Library, host deployment.HostIndex, origin, horizon int64) {
 	w.Library, w.Host, w.Origin = library, library.Host(host), origin
 	w.Horizon = w.ToTicks(horizon)
-	w.Events, w.lost = w.Events[:0], w.lost[:0]
+	w.Events, w.lost, w.failureStreams = w.Events[:0], w.lost[:0], w.failureStreams[:0]
+	w.activities = map[activityKey]activity{}
 	w.streams = slices.Grow(w.streams[:0], len(w.Host.Streams))[:len(w.Host.Streams)]
 	for index := range w.streams {
-		w.streams[index] = stream{lastFailure: -delay.MaxTicks, candidates: w.streams[index].candidates[:0]}
+		w.streams[index] = stream{lastFailure: never, candidates: w.streams[index].candidates[:0]}
 	}
 }
 
@@ -145,6 +148,9 @@ func (w *Window) Finish(duration delay.Ticks) {
 	for index := range w.streams {
 		target := &w.streams[index]
 		target.sort()
+		if target.lastFailure != never {
+			w.failureStreams = append(w.failureStreams, index)
+		}
 		target.rate = logspace.Log(float64(max(len(target.candidates), 1)) / float64(duration))
 		for _, entry := range target.candidates {
 			if w.Host.Senders[index][0].IsAssumed && !slices.Contains(target.receivers, entry.to) {
@@ -173,24 +179,13 @@ func (w *Window) Finish(duration delay.Ticks) {
 }
 
 // hasFailureAfter reports whether a failure message that one of the programs can send follows time.
-func (w *Window) hasFailureAfter(time delay.Ticks, programs []*program.Program) bool {
-	for index := range w.streams {
+func (w *Window) hasFailureAfter(time delay.Ticks, programs ...*program.Program) bool {
+	for _, index := range w.failureStreams {
 		if w.streams[index].lastFailure >= time && slices.ContainsFunc(programs, func(p *program.Program) bool { return p.Summary.Sends[index] > 0 }) {
 			return true
 		}
 	}
 	return false
-}
-
-// BoundDuration estimates how long a run that starts before the origin can last at most.
-func (w *Window) BoundDuration(summary *program.Summary) delay.Ticks {
-	total := int64(summary.Reach)
-	for index, count := range summary.Sends {
-		if longest := w.streams[index].longestCall; longest > 0 {
-			total += int64(count) * int64(longest+summary.Reach)
-		}
-	}
-	return delay.Ticks(min(total, int64(delay.MaxTicks)))
 }
 
 func (w *Window) findCounter(messageType wire.TypeIndex, field int, value token) *uint16 {

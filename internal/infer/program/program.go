@@ -180,5 +180,9 @@ type Host struct {
 	Receivers [][]deployment.ComponentIndex
 	// Senders holds the instructions that send on each stream.
 	Senders [][]Sender
-	causes  map[endpoint]*Causes
+	causes  map[endpoint][]Cause
+	// activeReplies holds the replies for which CanSendNear is true.
+	activeReplies map[endpoint]bool
+	// timerStarts holds the types with which the run of a timer can appear on the wire.
+	timerStarts map[wire.TypeIndex]bool
 }

@@ -1,10 +1,6 @@
 package program
 
-import (
-	"slices"
-
-	"kilntrace/internal/infer/delay"
-)
+import "kilntrace/internal/infer/delay"
 
 // Summary is what static analysis can say about a program and the hidden activations under it.
 // Its slices are indexed by stream.
@@ -14,31 +10,17 @@ type Summary struct {
 	// StartDelay is the typical time to the first wire message in program order, if that can be on the
 	// stream, and otherwise 0.
 	StartDelay []delay.Ticks
-	// Reach estimates the longest time between two consecutive wire events, timeouts excluded.
-	Reach delay.Ticks
-	// Timeouts holds the distinct timeouts of its calls, in nanoseconds.
-	Timeouts []int64
-	// CallsRemote: the run can wait for another host.
-	CallsRemote bool
-	// OutlivesReply: it can do so after the reply to its trigger.
-	OutlivesReply bool
-	streams       StreamSet
-	canBeSilent   bool
-}
-
-func (s *Summary) addTimeouts(timeouts ...int64) {
-	for _, timeout := range timeouts {
-		if timeout > 0 && !slices.Contains(s.Timeouts, timeout) {
-			s.Timeouts = append(s.Timeouts, timeout)
-		}
-	}
+	// SendsLate: it can send a call or an event after waiting for a reply, a timeout or a slow hidden step.
+	SendsLate   bool
+	streams     StreamSet
+	canBeSilent bool
 }
 
 // summarize computes the summaries of a host's programs, hidden receivers first. A recursive reference
 // sees the summary of the previous pass.
-func summarize(host *Host, transit *delay.Delay) {
+func summarize(host *Host) {
 	for range 2 {
-		analysis := analysis{streamCount: len(host.Streams), transit: transit, visited: map[*Program]bool{}}
+		analysis := analysis{streamCount: len(host.Streams), visited: map[*Program]bool{}}
 		for _, program := range host.Programs {
 			analysis.summarizeProgram(program)
 		}
@@ -50,16 +32,13 @@ const maxRepeats = 1000
 
 type analysis struct {
 	streamCount int
-	transit     *delay.Delay
 	visited     map[*Program]bool
 }
 
 // position holds what can be true of some path to a point of a handler.
 type position struct {
 	silent  bool // no wire message so far
-	replied bool
-	repeats int // iterations of the enclosing loops
-	reach   delay.Ticks
+	repeats int  // iterations of the enclosing loops
 	typical delay.Ticks
 }
 
@@ -91,7 +70,6 @@ func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruc
 		}
 		for _, branch := range instruction.Branches {
 			end := a.walkBlock(program, summary, branch, start)
-			at.replied, at.reach = at.replied || end.replied, max(at.reach, end.reach)
 			if instruction.Operation == Parallel {
 				start.silent, at.silent = end.silent, end.silent
 			} else {
@@ -103,11 +81,8 @@ func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruc
 }
 
 func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *Instruction, at position) position {
-	at.reach = min(at.reach+instruction.Delay.Longest, delay.MaxTicks)
 	at.typical = min(at.typical+max(instruction.Delay.Median, 1), delay.MaxTicks)
 	after := at
-	after.replied = at.replied || instruction.Operation == Reply
-	summary.addTimeouts(instruction.Timeout.Nanoseconds())
 	addSends := func(stream int, count int, startDelay delay.Ticks) {
 		summary.Sends[stream] = min(summary.Sends[stream]+count*at.repeats, maxRepeats)
 		if count > 0 {
@@ -120,8 +95,6 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	targets := &program.Targets[instruction.Index]
 	if targets.Stream >= 0 {
 		addSends(targets.Stream, 1, 1)
-		summary.CallsRemote = summary.CallsRemote || instruction.Operation == Call
-		summary.OutlivesReply = summary.OutlivesReply || instruction.Operation == Call && at.replied
 		after.silent = false
 		at.silent = at.silent && !instruction.FanoutAll
 	}
@@ -130,13 +103,7 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 		for stream, count := range hidden.Sends {
 			addSends(stream, count, hidden.StartDelay[stream])
 		}
-		detached := at.replied || instruction.Operation == Send || instruction.Timeout > 0
-		summary.CallsRemote = summary.CallsRemote || hidden.CallsRemote
-		summary.OutlivesReply = summary.OutlivesReply || hidden.OutlivesReply || detached && hidden.CallsRemote
-		summary.addTimeouts(hidden.Timeouts...)
 		after.silent = index > 0 && after.silent || at.silent && hidden.canBeSilent
-		after.reach = max(after.reach, min(at.reach+hidden.Reach+a.transit.Median, delay.MaxTicks))
 	}
-	summary.Reach = max(summary.Reach, after.reach)
 	return after
 }
