@@ -90,8 +90,6 @@ func findMedian(values []int64) int64 {
 
 func measureDistance(a, b int64) int64 { return max(a-b, b-a) }
 
-func (c *clockMap) isEmpty() bool { return len(c.anchors) == 0 }
-
 // convertTime returns when a packet that the peer captured at peerTime passed the host's tap, and the
 // half-width of the range around that. c must not be empty.
 func (c *clockMap) convertTime(peerTime int64, direction decode.Direction) (localTime, uncertainty int64) {

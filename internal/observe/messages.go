@@ -2,36 +2,26 @@ package observe
 
 import (
 	"slices"
+	"sync"
 	"unsafe"
 
 	"kilntrace/internal/decode"
-	"kilntrace/internal/deployment"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
-
-// callKey is what a call and its reply have in common.
-type callKey struct {
-	id             uint64
-	caller, callee deployment.ComponentIndex
-	peer           deployment.HostIndex // tells apart the callers that the wire does not name
-}
-
-func getCallKey(event *wire.Event) callKey {
-	if event.Kind == wire.KindReply {
-		return callKey{event.CallID, event.To, event.From, event.Peer}
-	}
-	return callKey{event.CallID, event.From, event.To, event.Peer}
-}
 
 // messages holds the decoded, repaired traffic of one tile. A reply whose call is in the tile has Call set.
 type messages struct {
 	decode.Tap
 	openCalls []*wire.Event // the calls without a reply in the tile, in time order
-	orphans   []*wire.Event // the replies without a call in the tile, in time order
-	// openCallsByKey and orphanCounts index those two lists.
+	// orphans holds the replies without a call in the tile, in time order. Their Call belongs to
+	// linkOrphans, and no stage may read it.
+	orphans       []*wire.Event
+	orphanIndexes []int32 // into Events, parallel to orphans
+	// openCallsByKey and orphanCounts index the two lists.
 	openCallsByKey map[callKey][]*wire.Event
 	orphanCounts   map[callKey]int
+	shareEvents    sync.Once // see linkOrphans
 }
 
 func (m *messages) Size() int {
@@ -44,7 +34,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			if (other < tile-1 || other > tile+1) && !r.decoder.PairsByOrder() {
 				return r.readPackets(other) // searched only for retransmissions, which is not worth a repair
 			}
-			return &r.readRepaired(other).Packets
+			return r.readRepairedPackets(other)
 		})
 		result := &messages{Tap: *tap, openCallsByKey: map[callKey][]*wire.Event{}, orphanCounts: map[callKey]int{}}
 		result.pairEvents()
@@ -54,41 +44,26 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 
 // pairEvents pairs each reply with the latest earlier call that has its key and no reply.
 func (m *messages) pairEvents() {
-	const answered = -2
-	latest := map[callKey]int32{}
-	earlier := make([]int32, len(m.Events)) // by call: the open call with its key that it hides, -1, or answered
+	open := acquireCallTable(m.Events)
+	defer open.release()
 	references := make([]wire.Ref, 0, countReplies(m.Events))
 	for i := range m.Events {
-		event := &m.Events[i]
-		if event.Kind != wire.KindCall && event.Kind != wire.KindReply {
-			continue
-		}
-		key := getCallKey(event)
-		call, isOpen := latest[key]
-		switch {
-		case event.Kind == wire.KindCall && isOpen:
-			latest[key], earlier[i] = int32(i), call
-		case event.Kind == wire.KindCall:
-			latest[key], earlier[i] = int32(i), -1
-		case isOpen:
-			references = append(references, m.Events[call].Ref())
-			event.Call = &references[len(references)-1]
-			if earlier[call] < 0 {
-				delete(latest, key)
+		switch event := &m.Events[i]; event.Kind {
+		case wire.KindCall:
+			open.addCall(i)
+		case wire.KindReply:
+			if call := open.removeCall(getCallKey(event)); call != nil {
+				references = append(references, call.Ref())
+				event.Call, call.DeliveryUnknown = &references[len(references)-1], false
 			} else {
-				latest[key] = earlier[call]
+				m.orphans, m.orphanIndexes = append(m.orphans, event), append(m.orphanIndexes, int32(i))
+				m.orphanCounts[getCallKey(event)]++
 			}
-			earlier[call], m.Events[call].DeliveryUnknown = answered, false
-		default:
-			m.orphans = append(m.orphans, event)
-			m.orphanCounts[key]++
 		}
 	}
-	for i := range m.Events {
-		if call := &m.Events[i]; call.Kind == wire.KindCall && earlier[i] != answered {
-			m.openCalls = append(m.openCalls, call)
-			m.openCallsByKey[getCallKey(call)] = append(m.openCallsByKey[getCallKey(call)], call)
-		}
+	m.openCalls = open.listCalls()
+	for _, call := range m.openCalls {
+		m.openCallsByKey[getCallKey(call)] = append(m.openCallsByKey[getCallKey(call)], call)
 	}
 }
 
@@ -101,10 +76,56 @@ func countReplies(events []wire.Event) (count int) {
 	return count
 }
 
+// linkOrphans returns the events of m with calls, which is parallel to m.orphans, as their Call. The first
+// result shares m.Events. A later one is a copy, since other coverage can give other calls.
+func (m *messages) linkOrphans(calls []*wire.Ref) (events []wire.Event) {
+	setCalls := func(target []wire.Event) {
+		for i, index := range m.orphanIndexes {
+			target[index].Call = calls[i]
+		}
+		events = slices.Clip(target)
+	}
+	if m.shareEvents.Do(func() { setCalls(m.Events) }); events == nil {
+		setCalls(slices.Clone(m.Events))
+	}
+	return events
+}
+
+// listRevealedHoles returns the holes that tile revealed and whose time range overlaps span. A hole rarely
+// reaches into the preceding tile, so for a span before tile it decodes only if the packets show one.
+func (r *reader) listRevealedHoles(tile timeline.Tile, span timeline.Range) (holes []decode.Hole) {
+	if span.End <= tile.Range().Start && !slices.ContainsFunc(r.readBoundary(tile).holeSpans, span.Overlaps) {
+		return nil
+	}
+	for _, hole := range r.readMessages(tile).Holes {
+		if hole.Span.Overlaps(span) {
+			holes = append(holes, hole)
+		}
+	}
+	return holes
+}
+
 // listHoles returns the holes whose time range overlaps span, in the order of their detection.
 func (r *reader) listHoles(span timeline.Range) (holes []decode.Hole) {
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1)+1; tile++ {
-		holes = append(holes, r.readMessages(tile).Holes...)
+		holes = append(holes, r.listRevealedHoles(tile, span)...)
 	}
-	return slices.DeleteFunc(holes, func(hole decode.Hole) bool { return !hole.Span.Overlaps(span) })
+	return holes
+}
+
+// boundary holds the time ranges of the holes in the repaired packets that cross the start of a tile.
+type boundary struct{ holeSpans []timeline.Range }
+
+func (b *boundary) Size() int { return len(b.holeSpans) * int(unsafe.Sizeof(timeline.Range{})) }
+
+func (r *reader) readBoundary(tile timeline.Tile) *boundary {
+	return readStage(r, boundaryStage, tile, func(r *reader, tile timeline.Tile) *boundary {
+		result := &boundary{}
+		for _, hole := range decode.FindHoles(tile, r.readRepairedPackets) {
+			if hole.Span.Start < tile.Range().Start {
+				result.holeSpans = append(result.holeSpans, hole.Span)
+			}
+		}
+		return result
+	})
 }

@@ -34,8 +34,10 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	for revealing := tile; revealing <= tile+1; revealing++ {
 		lost = append(lost, r.listLostEvents(revealing, tile.Range())...)
 	}
-	events, lostCalls := r.linkEvents(tile, len(lost))
-	for _, event := range append(lost, lostCalls...) {
+	events, lostCalls := r.linkEvents(tile)
+	lost = append(lost, lostCalls...)
+	events = slices.Grow(r.resolveDelivery(tile, events), len(lost))
+	for _, event := range lost {
 		index := sort.Search(len(events), func(i int) bool {
 			return cmp.Or(cmp.Compare(events[i].Time, event.Time), cmp.Compare(events[i].Kind, event.Kind)) > 0
 		})
@@ -48,11 +50,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 
 // listLostEvents returns the lost messages in span that lie in the holes that tile revealed.
 func (r *reader) listLostEvents(tile timeline.Tile, span timeline.Range) []wire.Event {
-	isRelevant := false
-	for _, hole := range r.readMessages(tile).Holes {
-		isRelevant = isRelevant || hole.Span.Overlaps(span)
-	}
-	if !isRelevant {
+	if len(r.listRevealedHoles(tile, span)) == 0 {
 		return nil
 	}
 	revealed := r.readLosses(tile)
@@ -63,33 +61,40 @@ func (r *reader) listLostEvents(tile timeline.Tile, span timeline.Range) []wire.
 	return slices.DeleteFunc(events, func(event wire.Event) bool { return !span.Contains(event.Time) })
 }
 
-// linkEvents returns a copy of the messages of tile, with capacity for spareCount more, in which every
-// reply refers to its call. It also returns the lost calls that it had to create for that.
-func (r *reader) linkEvents(tile timeline.Tile, spareCount int) (events, lostCalls []wire.Event) {
-	decoded, links := r.readMessages(tile).Events, r.readPairing(tile).links
-	events = make([]wire.Event, 0, len(decoded)+spareCount)
-	for i := 0; i < len(decoded) && r.err == nil; i++ {
-		if call := &decoded[i]; call.DeliveryUnknown && call.Kind == wire.KindCall && !r.isAnswered(call, call.Time+pairingHorizon) {
-			continue // the network lost it
-		}
-		events = append(events, decoded[i])
-		event := &events[len(events)-1]
-		if event.Kind == wire.KindCall {
-			event.DeliveryUnknown = false
-		}
-		if event.Kind != wire.KindReply || event.Call != nil {
-			continue
-		}
-		link := &links[0]
-		links = links[1:]
-		if event.Call = cmp.Or(link.call, r.findProvedCall(event, link)); event.Call == nil && !link.lossSpan.IsEmpty() {
+// linkEvents returns the messages of tile, in which every reply refers to its call, and the lost calls that
+// it had to create for that. events is immutable, and has no spare capacity.
+func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event) {
+	decoded, links := r.readMessages(tile), r.readPairing(tile).links
+	calls := make([]*wire.Ref, len(decoded.orphans))
+	for i := 0; i < len(calls) && r.err == nil; i++ {
+		reply, link := decoded.orphans[i], &links[i]
+		if calls[i] = cmp.Or(link.call, r.findProvedCall(reply, link)); calls[i] == nil && !link.lossSpan.IsEmpty() {
 			// No other tile knows of this call, so its Time must lie in this one.
-			call := newCounterpart(event, r.narrowSpan(link.lossSpan))
-			call.Time = min(max(call.Time, tile.Range().Start), event.Time)
-			event.Call, lostCalls = new(call.Ref()), append(lostCalls, call)
+			call := newCounterpart(reply, r.narrowSpan(link.lossSpan))
+			call.Time = min(max(call.Time, tile.Range().Start), reply.Time)
+			calls[i], lostCalls = new(call.Ref()), append(lostCalls, call)
 		}
 	}
-	return events, lostCalls
+	return decoded.linkOrphans(calls), lostCalls
+}
+
+// resolveDelivery returns the events of tile without the unanswered calls of unknown delivery, which the
+// network lost. The answered ones were delivered. It copies events only if there is such a call.
+func (r *reader) resolveDelivery(tile timeline.Tile, events []wire.Event) []wire.Event {
+	if !slices.ContainsFunc(r.readMessages(tile).openCalls, func(call *wire.Event) bool { return call.DeliveryUnknown }) {
+		return events
+	}
+	resolved := make([]wire.Event, 0, len(events))
+	for _, event := range events {
+		if event.Kind == wire.KindCall && event.DeliveryUnknown {
+			if !r.isAnswered(&event, event.Time+pairingHorizon) {
+				continue
+			}
+			event.DeliveryUnknown = false
+		}
+		resolved = append(resolved, event)
+	}
+	return resolved
 }
 
 // findProvedCall returns the lost call of reply if the hole of link accounts for it, or else nil.

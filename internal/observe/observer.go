@@ -4,7 +4,8 @@
 //
 //	packets      the host's own packets, grouped by connection
 //	repair       plus the packets that only a peer's tap holds, placed on the host's clock
-//	messages     decoded from those, with the calls and replies of one tile paired
+//	boundary     the holes in those that cross the start of the tile
+//	messages     decoded from the repaired packets, with the calls and replies of one tile paired
 //	pairing      for every other reply, its call or the loss that explains its absence
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
@@ -28,6 +29,7 @@ const (
 	packetStage Stage = iota
 	tapStage
 	repairStage
+	boundaryStage
 	messageStage
 	pairingStage
 	lossStage

@@ -194,9 +194,12 @@ func (s *callSearch) findLoss(span timeline.Range) (link callLink, found bool) {
 // isUsuallyPrompt reports whether a recent reply of the same type lies in the tile of its call.
 func (s *callSearch) isUsuallyPrompt() bool {
 	for distance := range timeline.CountTiles(lostCallLookback) + 1 {
-		events := s.readMessages(s.tile - timeline.Tile(distance)).Events
-		for i := range events {
-			if events[i].Type == s.reply.Type && events[i].Call != nil {
+		decoded := s.readMessages(s.tile - timeline.Tile(distance))
+		for i := range decoded.Events {
+			if event := &decoded.Events[i]; event.Type != s.reply.Type || event.Kind != wire.KindReply {
+				continue
+			}
+			if _, isOrphan := slices.BinarySearch(decoded.orphanIndexes, int32(i)); !isOrphan {
 				return true
 			}
 		}

@@ -18,6 +18,8 @@ const (
 	assumedSkew = int64(10 * time.Millisecond)
 	// anchorLookback is how far back such a packet is searched.
 	anchorLookback = int64(2 * time.Second)
+	// offsetMargin covers the jitter of the offsets that the packets in common give.
+	offsetMargin = int64(500 * time.Microsecond)
 	// minShiftEvidence is the number of unmatched packets from which a skew above one tile is suspected.
 	minShiftEvidence = 8
 )
@@ -82,8 +84,8 @@ func (p *peerTap) findShift(tile timeline.Tile) bool {
 	const step = 3 // compareTaps reads this many tiles
 	for distance := step; distance <= timeline.CountTiles(maxSkew)+1; distance += step {
 		for _, center := range []timeline.Tile{tile - timeline.Tile(distance), tile + timeline.Tile(distance)} {
-			if clock := p.compareTaps(p.readExchange(tile), center).clock; !clock.isEmpty() {
-				p.updateShift(&clock)
+			if compared := p.compareTaps(p.readExchange(tile), center); compared.hasAnchors() {
+				p.updateShift(compared.getClock())
 				return true
 			}
 		}
@@ -103,18 +105,21 @@ func (p *peerTap) updateShift(clock *clockMap) bool {
 }
 
 // listTiles returns the peer's tiles that cover spans, which are on the host's clock.
-func (p *peerTap) listTiles(spans []timeline.Range) (tiles []peerTile) {
-	if same := p.compareTile(p.tile); same.clock.isEmpty() && len(same.absent) >= minShiftEvidence {
+func (p *peerTap) listTiles(spans []timeline.Range) []peerTile {
+	if same := p.compareTile(p.tile); !same.hasAnchors() && len(same.absent) >= minShiftEvidence {
 		p.findShift(p.tile)
 	}
-	clock := &p.compareTile(p.tile).clock
+	same := p.compareTile(p.tile)
+	if !same.hasAnchors() {
+		return p.coverSpans(spans, -assumedSkew, assumedSkew)
+	}
+	return p.coverSpans(spans, same.minOffset-offsetMargin, same.maxOffset+offsetMargin)
+}
+
+// coverSpans returns the peer's tiles that cover spans, if the host's clock is ahead by minOffset to maxOffset.
+func (p *peerTap) coverSpans(spans []timeline.Range, minOffset, maxOffset int64) (tiles []peerTile) {
 	for _, span := range spans {
-		if clock.isEmpty() {
-			span = span.Widen(assumedSkew)
-		} else {
-			first, last := clock.anchors[0].offset, clock.anchors[len(clock.anchors)-1].offset
-			span = timeline.Range{Start: span.Start - max(first, last), End: span.End - min(first, last)}.Widen(max(clock.latency, 0) + clock.jitter)
-		}
+		span = timeline.Range{Start: span.Start - maxOffset, End: span.End - minOffset}
 		for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
 			tiles = append(tiles, peerTile{p, tile})
 		}
@@ -131,8 +136,8 @@ func (p *peerTap) findClock(tile timeline.Tile) *clockMap {
 	}
 	for _, candidate := range candidates {
 		if candidate == tile || p.hasLocalTraffic(candidate+p.shift) {
-			if clock := &p.compareTile(candidate).clock; !clock.isEmpty() {
-				return clock
+			if compared := p.compareTile(candidate); compared.hasAnchors() {
+				return compared.getClock()
 			}
 		}
 	}

@@ -17,13 +17,13 @@ type reader struct {
 	*Observer
 	store   Store
 	host    deployment.HostIndex
-	results map[Key]any
+	results map[int64]any // by tile and stage
 	missing []timeline.Missing
 	err     error
 }
 
 func (o *Observer) newReader(store Store, host deployment.HostIndex) *reader {
-	return &reader{Observer: o, store: store, host: host, results: map[Key]any{}}
+	return &reader{Observer: o, store: store, host: host, results: map[int64]any{}}
 }
 
 // checkResult returns value, unless one of the reads of r failed.
@@ -55,14 +55,14 @@ type sizedPointer[T any] interface {
 
 // readStage returns the memoized result of compute.
 func readStage[T any, P sizedPointer[T]](r *reader, stage Stage, tile timeline.Tile, compute func(*reader, timeline.Tile) P) P {
-	key := Key{tile, r.host, stage}
+	key := int64(tile)<<8 | int64(stage)
 	if value, found := r.results[key]; found {
 		return value.(P)
 	}
 	if r.err != nil {
 		return new(T)
 	}
-	result, err := r.store.Memoize(key, func(store Store) (Result, error) {
+	result, err := r.store.Memoize(Key{tile, r.host, stage}, func(store Store) (Result, error) {
 		inner := r.newReader(store, r.host)
 		value := compute(inner, tile)
 		if inner.err != nil {

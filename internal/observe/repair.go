@@ -59,6 +59,10 @@ func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
 	return readStage(r, repairStage, tile, repairTile)
 }
 
+func (r *reader) readRepairedPackets(tile timeline.Tile) *decode.Packets {
+	return &r.readRepaired(tile).Packets
+}
+
 // repairTile first consults the peers whose connections show loss. If the tap did miss packets, the same
 // burst can have taken whole exchanges without a sign, so it then consults the other peers too.
 func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
@@ -69,7 +73,9 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	}
 	holes := slices.Concat(decode.FindHoles(tile, r.readPackets), decode.FindHoles(tile+1, r.readPackets))
 	holes = slices.DeleteFunc(holes, func(hole decode.Hole) bool { return !hole.Span.Overlaps(r.span) })
-	r.consultPeers(r.findSuspicions(holes))
+	evident := r.findSuspicions(holes)
+	r.prefetchExchanges(evident)
+	r.consultPeers(evident)
 	bursts := slices.Concat(own.Drops, r.findUnfilled(holes))
 	suspected := slices.Clone(bursts)
 	for i := range r.recovered {
@@ -141,10 +147,23 @@ func (r *repair) spreadSuspicions(spans []timeline.Range) suspicions {
 	return spread
 }
 
-// consultPeers recovers what the captured ones of the suspected peers hold, with two batches of reads: the
-// tile itself, which gives the clock difference, and then the tiles into which that moves the ranges.
-func (r *repair) consultPeers(suspected suspicions) {
-	var sameTiles, coveringTiles []peerTile
+// prefetchExchanges reads in one batch the tiles that both calls of consultPeers need if the clocks agree.
+func (r *repair) prefetchExchanges(evident suspicions) {
+	certain := slices.Clone(r.readPackets(r.tile).Drops) // ranges whose loss cannot lie in another tile
+	var tiles []peerTile
+	for _, same := range r.listSameTiles(evident) {
+		tiles = append(append(tiles, same), same.tap.coverSpans(evident[same.tap.peer], 0, 0)...)
+		for _, span := range evident[same.tap.peer] {
+			if span.Intersect(r.span) == span {
+				certain = append(certain, span)
+			}
+		}
+	}
+	r.fetchExchanges(append(tiles, r.listSameTiles(r.spreadSuspicions(certain))...))
+}
+
+// listSameTiles returns r.tile of each captured one of the suspected peers, in index order.
+func (r *repair) listSameTiles(suspected suspicions) (tiles []peerTile) {
 	for _, peer := range slices.Sorted(maps.Keys(suspected)) {
 		if !r.isCaptured(peer) {
 			continue
@@ -152,8 +171,16 @@ func (r *repair) consultPeers(suspected suspicions) {
 		if r.peers[peer] == nil {
 			r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*decode.Packets{}, comparisons: map[timeline.Tile]*comparison{}}
 		}
-		sameTiles = append(sameTiles, peerTile{r.peers[peer], r.tile})
+		tiles = append(tiles, peerTile{r.peers[peer], r.tile})
 	}
+	return tiles
+}
+
+// consultPeers recovers what the captured ones of the suspected peers hold, with at most two batches of reads:
+// the tile itself, which gives the clock difference, and then the tiles into which that moves the ranges.
+func (r *repair) consultPeers(suspected suspicions) {
+	var coveringTiles []peerTile
+	sameTiles := r.listSameTiles(suspected)
 	r.fetchExchanges(sameTiles)
 	for _, same := range sameTiles {
 		coveringTiles = append(coveringTiles, same.tap.listTiles(suspected[same.tap.peer])...)
@@ -242,17 +269,18 @@ func (r *repair) copyConnection(own *decode.Packets, atPeer *decode.Connection) 
 
 // insertSegment inserts recovered in time order, and marks the TCP segments around it that the peer lacks.
 func (r *repair) insertSegment(connection *decode.Connection, recovered *recoveredSegment) {
-	if source := recovered.source; source.connection.Flow.Transport == wire.TCP {
+	source := recovered.source
+	near := decode.SelectSegments(connection.Segments[source.direction], surround(recovered.Time, burstRadius))
+	if source.connection.Flow.Transport == wire.TCP && len(near) > 0 {
 		atPeer, peerDirection := *source.connection, source.direction.Reverse()
 		atPeer.Segments[peerDirection] = decode.SelectSegments(atPeer.Segments[peerDirection], surround(source.Time, 2*burstRadius))
-		r.peerIndex.build(source.Sequence, wire.TCP, peerDirection, &atPeer)
+		r.peerIndex.build(measureSequences(near), peerDirection, &atPeer)
 		comparedSpan := recovered.peerTile.Range().Widen(-recovered.Uncertainty)
-		near := decode.SelectSegments(connection.Segments[source.direction], surround(recovered.Time, burstRadius))
 		for i := range near {
 			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) && !r.peerIndex.holds(connection, &near[i]) {
 				near[i].MissedByPeer = true
 			}
 		}
 	}
-	connection.InsertRecovered(recovered.source.direction, recovered.RecoveredSegment)
+	connection.InsertRecovered(source.direction, recovered.RecoveredSegment)
 }
