@@ -32,10 +32,11 @@ type openSession struct {
 
 // clientConnection is the sending end of the calls to one peer. It accepts calls while it is still connecting.
 type clientConnection struct {
-	peer        *peer
-	writer      *frameWriter
-	close       context.CancelCauseFunc
-	hasReceived atomic.Bool // since the monitor's last check
+	peer          *peer
+	writer        *frameWriter
+	close         context.CancelCauseFunc
+	sessionOpened signal
+	hasReceived   atomic.Bool // since the monitor's last check
 
 	// peer.mutex guards these fields.
 	calls    map[uint32]call
@@ -46,7 +47,10 @@ type clientConnection struct {
 
 func startConnection(p *peer) *clientConnection {
 	ctx, cancel := context.WithCancelCause(p.endpoint.lifetime)
-	c := &clientConnection{peer: p, writer: newFrameWriter(ctx), close: cancel, calls: map[uint32]call{}, sessions: map[*Session]*openSession{}}
+	c := &clientConnection{
+		peer: p, writer: newFrameWriter(ctx), close: cancel, sessionOpened: newSignal(),
+		calls: map[uint32]call{}, sessions: map[*Session]*openSession{},
+	}
 	go c.monitorPeer(ctx)
 	go c.runConnection(ctx)
 	return c
@@ -102,6 +106,7 @@ func (c *clientConnection) enqueueCall(next call) {
 		session = &openSession{id: c.lastSessionID}
 		c.sessions[next.session] = session
 		c.writer.enqueueFrame(next.session.encodeOpenFrame(session.id), true)
+		c.sessionOpened.notify()
 	}
 	c.lastCallID++
 	c.calls[c.lastCallID] = next

@@ -50,6 +50,7 @@ func (c *clientConnection) monitorPeer(ctx context.Context) {
 		isResponseDue := c.closeFinishedSessions() > 0 || silence >= pingInterval
 		if c.hasReceived.Swap(false) || !isResponseDue {
 			silence = 0
+			c.waitForSession(ctx)
 			continue
 		}
 		if silence += monitorInterval; silence%pingInterval == 0 {
@@ -61,6 +62,19 @@ func (c *clientConnection) monitorPeer(ctx context.Context) {
 		}
 		if silence >= maxSilence {
 			c.close(fmt.Errorf("no response for %s", maxSilence))
+		}
+	}
+}
+
+// waitForSession blocks while no session is open, so that an idle connection costs no processor time.
+func (c *clientConnection) waitForSession(ctx context.Context) {
+	c.peer.mutex.Lock()
+	isIdle := len(c.sessions) == 0
+	c.peer.mutex.Unlock()
+	if isIdle {
+		select {
+		case <-c.sessionOpened:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -28,9 +28,21 @@ func WithBatching(ctx context.Context) context.Context {
 
 func hasBatching(ctx context.Context) bool { return ctx.Value(batchingKey{}) != nil }
 
+// signal wakes one goroutine. Notifications that it has not yet received count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
 // frameWriter coalesces the frames of many goroutines into few writes.
 type frameWriter struct {
-	flushRequests chan struct{}
+	flushRequests signal
 	batchTimer    *time.Timer
 
 	mutex    sync.Mutex
@@ -41,8 +53,8 @@ type frameWriter struct {
 
 // newFrameWriter returns a frameWriter that discards every frame once ctx has ended.
 func newFrameWriter(ctx context.Context) *frameWriter {
-	w := &frameWriter{flushRequests: make(chan struct{}, 1)}
-	w.hasRoom.L, w.batchTimer = &w.mutex, time.AfterFunc(batchDelay, w.requestFlush)
+	w := &frameWriter{flushRequests: newSignal()}
+	w.hasRoom.L, w.batchTimer = &w.mutex, time.AfterFunc(batchDelay, w.flushRequests.notify)
 	context.AfterFunc(ctx, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
@@ -50,13 +62,6 @@ func newFrameWriter(ctx context.Context) *frameWriter {
 		w.hasRoom.Broadcast()
 	})
 	return w
-}
-
-func (w *frameWriter) requestFlush() {
-	select {
-	case w.flushRequests <- struct{}{}:
-	default:
-	}
 }
 
 // isFull reports whether the queue has reached maxQueueSize.
@@ -83,7 +88,7 @@ func (w *frameWriter) enqueueFrame(next frame, isBatched bool) {
 	case w.isClosed:
 		return
 	case !isBatched:
-		w.requestFlush()
+		w.flushRequests.notify()
 	case len(w.queue) == 0:
 		w.batchTimer.Reset(batchDelay)
 	}
