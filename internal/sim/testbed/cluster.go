@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kilntrace/internal/api"
+	"kilntrace/internal/credentials"
 )
 
 const (
@@ -29,10 +30,11 @@ const (
 // Config describes a cluster.
 type Config struct {
 	Kilntrace      Program
-	Directory      string   // receives data directories, spools and logs
-	CollectorCount int      // default 3
-	CollectorArgs  []string // added to each collector's command line
-	Environment    []string // NAME=VALUE, added for collectors and agents
+	Directory      string                // receives data directories, spools and logs
+	CollectorCount int                   // default 3
+	CollectorArgs  []string              // added to each collector's command line
+	Identity       *credentials.Identity // of each Collector.Client; nil unless CollectorArgs has --credentials
+	Environment    []string              // NAME=VALUE, added for collectors and agents
 }
 
 // Cluster is a set of collectors on loopback, and the agents that feed them.
@@ -92,7 +94,7 @@ func (c *Cluster) AddCollector(ctx context.Context) (*Collector, error) {
 		Address: address, cluster: c,
 		DataDirectory: filepath.Join(c.Directory, fmt.Sprintf("collector-%d", len(c.Collectors)+1)),
 	}
-	if collector.Client, err = api.NewClient(address, nil); err != nil {
+	if collector.Client, err = api.NewClient(address, c.Identity); err != nil {
 		return nil, err
 	}
 	membership := "--bootstrap"
