@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 
 	"kilntrace/internal/input"
 )
@@ -68,12 +69,15 @@ func writeJSONStatus(w http.ResponseWriter, status int, value any) {
 const frameHeaderSize = 4
 
 // EncodeFrames concatenates frames, each prefixed with its length.
-func EncodeFrames(frames [][]byte) []byte {
+func EncodeFrames(frames [][]byte) []byte { return AppendFrames(nil, frames) }
+
+// AppendFrames appends the result of EncodeFrames to body.
+func AppendFrames(body []byte, frames [][]byte) []byte {
 	size := 0
 	for _, frame := range frames {
 		size += frameHeaderSize + len(frame)
 	}
-	body := make([]byte, 0, size)
+	body = slices.Grow(body, size)
 	for _, frame := range frames {
 		body = append(binary.LittleEndian.AppendUint32(body, uint32(len(frame))), frame...)
 	}

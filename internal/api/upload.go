@@ -55,10 +55,6 @@ type AgentReport struct {
 type Upload struct {
 	Epoch  Epoch       `json:"epoch"`
 	Report AgentReport `json:"report"`
-	// The first collector sets these fields for the replicas: the time of receipt in Unix seconds,
-	// and the catalog's version of the host under which it checked the epoch's ownership.
-	ReceivedAt  int64  `json:"received_at,omitempty"`
-	HostVersion uint64 `json:"host_version,omitempty"`
 }
 
 // Outcome is the result of uploading one segment.

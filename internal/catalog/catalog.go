@@ -31,11 +31,12 @@ import (
 const PathPrefix = "/peer/v1/catalog/"
 
 const (
-	heartbeatTimeout = 500 * time.Millisecond
+	heartbeatTimeout = 800 * time.Millisecond
 	electionTimeout  = time.Second
 	retryInterval    = 50 * time.Millisecond
 	idleInterval     = 200 * time.Millisecond // of background work that no caller waits for
 	pollInterval     = 4 * time.Millisecond   // the first retry while a caller waits; it doubles up to retryInterval
+	commitInterval   = 500 * time.Millisecond // of the leader's commit notices; a waiting replica learns from its probes
 	noElection       = 100 * 365 * 24 * time.Hour
 )
 
@@ -121,7 +122,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, c.endLifetime)
 	group.Go(func() error { return c.maintainMembership(ctx) })
 	group.Go(func() error {
-		for wait.Sleep(ctx, idleInterval/2) {
+		for wait.SleepUntilTick(ctx, idleInterval) {
 			c.reconcileServers(ctx)
 		}
 		return nil
@@ -137,7 +138,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 
 func (c *Catalog) runRaft(ctx context.Context) error {
 	err := c.runVoteGuard(ctx)
-	for err == nil && wait.Sleep(ctx, idleInterval) {
+	for err == nil && wait.SleepUntilTick(ctx, idleInterval) {
 		_ = c.log.markCommitted(c.GetState().Index) // after an error, the next iteration tries again
 		c.compactLog()
 		if c.isOnlyPeerReplaced(ctx) {
@@ -152,7 +153,7 @@ func (c *Catalog) startRaft() error {
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(c.self.ID)
 	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = noElection, noElection, heartbeatTimeout
-	config.CommitTimeout, config.MaxAppendEntries = idleInterval, maxAppendEntries
+	config.CommitTimeout, config.MaxAppendEntries = commitInterval, maxAppendEntries
 	config.SnapshotThreshold, config.TrailingLogs = math.MaxUint64, trailingEntryCount // compactLog decides by size
 	config.ShutdownOnRemove = false
 	config.Logger = hclog.NewNullLogger()

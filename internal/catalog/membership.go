@@ -42,7 +42,7 @@ func (c *Catalog) maintainMembership(ctx context.Context) error {
 		if err == nil && slices.Contains(state.Roster.Members, c.self) {
 			if c.joined.Load() || c.hasFinalRole(state) {
 				c.joined.Store(true)
-				interval = time.Second
+				interval = 2 * time.Second
 			}
 			continue
 		}

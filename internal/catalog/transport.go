@@ -71,6 +71,9 @@ func (t *transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutN
 // AppendEntries retries for as long as the request is relevant. If it returned errors, the library
 // would back off for up to 10 s, and a collector that returns would wait that long to catch up.
 func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	if isHeartbeat(request) { // the library would send ten in each heartbeatTimeout, to each follower at another time
+		wait.SleepUntilTick(t.catalog.lifetime, idleInterval)
+	}
 	timeout := rpcTimeout
 	for _, entry := range request.Entries {
 		timeout += time.Duration(len(entry.Data)) * rpcTimeoutPerByte
@@ -83,6 +86,10 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, 
 			return err
 		}
 	}
+}
+
+func isHeartbeat(request *raft.AppendEntriesRequest) bool {
+	return request.PrevLogEntry == 0 && len(request.Entries) == 0 && request.LeaderCommitIndex == 0
 }
 
 func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
@@ -125,7 +132,7 @@ func (t *transport) deliver(ctx context.Context, request any) (any, error) {
 	if r, ok := request.(*snapshotRequest); ok {
 		rpc.Command, rpc.Reader = &r.InstallSnapshotRequest, bytes.NewReader(r.State)
 	}
-	if r, ok := request.(*raft.AppendEntriesRequest); ok && r.PrevLogEntry == 0 && len(r.Entries) == 0 && r.LeaderCommitIndex == 0 {
+	if r, ok := request.(*raft.AppendEntriesRequest); ok && isHeartbeat(r) {
 		(*t.processHeartbeat.Load())(rpc) // does not queue behind disk writes
 		requests = nil
 	}

@@ -45,6 +45,14 @@ func (b *byteBudget) reserve(size, limit int64) (release func(), err error) {
 	return release, nil
 }
 
+// admitRequest reserves size within maxUploadBytes. Backlog may use only half, which keeps the rest for live data.
+func (b *byteBudget) admitRequest(size int64, isBacklog bool) (release func(), err error) {
+	if isBacklog || size > maxLiveUploadSize {
+		return b.reserve(size, maxUploadBytes/2)
+	}
+	return b.reserve(size, maxUploadBytes)
+}
+
 // ingestState is the bookkeeping of the write path.
 type ingestState struct {
 	uploads, replicas  byteBudget
@@ -110,17 +118,13 @@ func (s *ingestState) isSlow() bool {
 	return time.Now().Before(s.slowUntil)
 }
 
-// admitFrames charges the request to budget and calls handle with its frames. Backlog may use only
-// half of the budget, which keeps the rest for live data.
-func admitFrames(w http.ResponseWriter, r *http.Request, budget *byteBudget, isBacklog bool, handle func(body []byte, frames [][]byte) error) error {
-	size, limit := r.ContentLength, int64(maxUploadBytes)
+// admitFrames charges the request to budget and calls handle with its frames.
+func admitFrames(w http.ResponseWriter, r *http.Request, budget *byteBudget, isBacklog bool, handle func(frames [][]byte) error) error {
+	size := r.ContentLength
 	if size < 0 || size > api.MaxUploadSize {
 		size = api.MaxUploadSize
 	}
-	if isBacklog || size > maxLiveUploadSize {
-		limit /= 2
-	}
-	release, err := budget.reserve(size, limit)
+	release, err := budget.admitRequest(size, isBacklog)
 	if err != nil {
 		return err
 	}
@@ -133,7 +137,7 @@ func admitFrames(w http.ResponseWriter, r *http.Request, budget *byteBudget, isB
 	if err != nil {
 		return err
 	}
-	return handle(body, frames)
+	return handle(frames)
 }
 
 // measureRange returns the length of span, saturating instead of overflowing.

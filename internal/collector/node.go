@@ -38,7 +38,7 @@ const (
 	DefaultRetention = 72 * time.Hour
 
 	// groupCommitInterval makes fsync groups larger, which saves CPU time (journal/segment-store.md).
-	groupCommitInterval = 10 * time.Millisecond
+	groupCommitInterval = 25 * time.Millisecond
 
 	syncTimeout    = 2 * time.Second
 	proposeTimeout = 8 * time.Second
@@ -74,6 +74,7 @@ type Node struct {
 	metrics       *metrics
 	peers         peerTable
 	ingest        ingestState
+	replication   replicationLink
 	repair        repairQueue
 	reads         readState
 	poller        watermarkPoller
@@ -84,8 +85,8 @@ type Node struct {
 	observers     []func(segment.Header, bool)
 }
 
-// peerClients have separate connections, so that queries delay neither heartbeats nor replication.
-type peerClients struct{ control, replication, query *api.Client }
+// peerClients have separate connections, so that queries delay neither the catalog nor heartbeats.
+type peerClients struct{ control, heartbeat, query *api.Client }
 
 // Open binds the listener and recovers the data directory. The caller may then attach services,
 // and must call Run.
@@ -111,7 +112,8 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.clients = peerClients{client.NewPool(), client.NewPool(), client.NewPool()}
+	n.clients = peerClients{client.NewPool(), client.NewStreamPool(), client.NewPool()}
+	n.replication = n.newReplicationLink(client)
 	n.endpoint = rpc.NewEndpoint(client, callsPath)
 	if err := n.openStorage(address); err != nil {
 		return nil, err
@@ -177,7 +179,8 @@ func (n *Node) releaseResources() {
 	}
 	if n.clients.control != nil {
 		n.clients.control.Close()
-		n.clients.replication.Close()
+		n.clients.heartbeat.Close()
+		n.replication.Close()
 		n.clients.query.Close()
 		n.endpoint.Close()
 	}
@@ -191,6 +194,8 @@ func (n *Node) Run(ctx context.Context) error {
 		"tls", n.config.Identity != nil, "segments", n.store.GetUsage().SegmentCount)
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, n.endLifetime)
+	context.AfterFunc(ctx, n.endpoint.Close)
+	context.AfterFunc(ctx, n.replication.Close)
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error { return n.catalog.Run(ctx) })
 	for _, task := range []func(context.Context){n.monitorPeers, n.pollWatermarks, n.runRepair, n.runScrubber, n.runRetention} {

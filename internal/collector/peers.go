@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -14,21 +13,6 @@ import (
 	"kilntrace/internal/placement"
 	"kilntrace/internal/wait"
 )
-
-const (
-	heartbeatInterval = 200 * time.Millisecond
-	heartbeatTimeout  = 750 * time.Millisecond
-	// minFreeBytes is the free space below which a collector reports its disk as full.
-	minFreeBytes = 64 << 10
-)
-
-// heartbeat is a collector's report on itself.
-type heartbeat struct {
-	Status      api.CollectorStatus `json:"status"`
-	Joined      bool                `json:"joined"`
-	Incarnation string              `json:"incarnation"`
-	Time        time.Time           `json:"time"`
-}
 
 // peer is what this collector knows about a member, itself included. The zero value is a member
 // that has not been probed yet, and counts as up.
@@ -68,86 +52,6 @@ func (t *peerTable) get(id string) peer {
 }
 
 func (t *peerTable) isDown(member api.Member) bool { return t.get(member.ID).isDown() }
-
-// monitorPeers runs one probe loop for each member of the roster.
-func (n *Node) monitorPeers(ctx context.Context) {
-	var loops sync.WaitGroup
-	defer loops.Wait()
-	for running := true; running; running = wait.Sleep(ctx, heartbeatInterval/2) {
-		for _, member := range n.catalog.GetState().Roster.Members {
-			if _, exists := n.peers.byID.LoadOrStore(member.ID, peer{}); !exists {
-				loops.Go(func() { n.monitorPeer(ctx, member.ID) })
-			}
-		}
-	}
-}
-
-func (n *Node) monitorPeer(ctx context.Context, id string) {
-	defer n.peers.byID.Delete(id)
-	var state peer
-	for running := true; running; running = wait.Sleep(ctx, heartbeatInterval) {
-		member, found := n.catalog.GetState().FindMember(id)
-		if !found {
-			return
-		}
-		report, err := n.fetchHeartbeat(ctx, member)
-		wasRefusing := state.refusesWrites()
-		switch {
-		case err == nil:
-			if state.isDown() {
-				n.logger.Info("collector is up", "id", id, "address", member.Address)
-			}
-			state = peer{heartbeat: report, receivedAt: time.Now()}
-		case !state.isDown() && ctx.Err() == nil:
-			n.logger.Warn("collector is down", "id", id, "address", member.Address, "error", err)
-			state.downSince = time.Now()
-		}
-		state.timedOut = errors.Is(err, context.DeadlineExceeded)
-		n.peers.byID.Store(id, state)
-		if wasRefusing && !state.refusesWrites() {
-			n.peers.hasRecovered.Store(true)
-		}
-	}
-}
-
-func (n *Node) fetchHeartbeat(ctx context.Context, member api.Member) (report heartbeat, err error) {
-	if member.ID == n.Self().ID {
-		return n.describeSelf(), nil
-	}
-	timeout := heartbeatTimeout
-	if n.peers.isDown(member) { // a collector that is only slow must not stay down until its copies are replaced
-		timeout *= 2
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	err = n.clients.control.ForMember(member).CallJSON(ctx, http.MethodGet, heartbeatPath, nil, &report)
-	return report, err
-}
-
-func (n *Node) serveHeartbeat(w http.ResponseWriter, _ *http.Request) error {
-	api.WriteJSON(w, n.describeSelf())
-	return nil
-}
-
-func (n *Node) describeSelf() heartbeat {
-	usage := n.store.GetUsage()
-	status := api.CollectorStatus{
-		Member: n.Self(), State: api.CollectorReady, Leader: n.catalog.IsLeader(),
-		SegmentCount: usage.SegmentCount, StoredBytes: usage.StoredBytes, FreeBytes: usage.FreeBytes,
-		RepairBacklog: n.repair.countBacklog(), CorruptRecords: usage.CorruptCount,
-	}
-	switch {
-	case n.catalog.GetState().IsDraining(status.ID):
-		status.State = api.CollectorDraining
-	case usage.FreeBytes < minFreeBytes+n.ingest.freeBytesAtRefusal.Load():
-		status.State = api.CollectorFull
-	case n.ingest.isSlow():
-		status.State = api.CollectorSlow
-	case !n.catalog.HasJoined():
-		status.State = api.CollectorNotReady
-	}
-	return heartbeat{status, n.catalog.HasJoined(), n.incarnation, time.Now().Round(0)}
-}
 
 // LiveMembers returns this collector and the others that are up and may answer queries.
 func (n *Node) LiveMembers() []api.Member {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	repairInterval = 250 * time.Millisecond
+	repairInterval = 200 * time.Millisecond
 	// repairGracePeriod is how long a collector may be down before its copies are replaced.
 	repairGracePeriod = 3 * time.Second
 	// maxCheckedKeys is the number of segments whose copies are counted at a time.
@@ -25,9 +25,9 @@ const (
 // partition whenever a collector may have lost data.
 func (n *Node) runRepair(ctx context.Context) {
 	var lastLosses string
-	for delay := repairInterval; wait.Sleep(ctx, delay); {
+	for isBusy := false; isBusy && ctx.Err() == nil || wait.SleepUntilTick(ctx, repairInterval); {
 		state := n.catalog.GetState()
-		if delay = repairInterval; slices.ContainsFunc(state.Roster.Members, n.isInGracePeriod) {
+		if isBusy = false; slices.ContainsFunc(state.Roster.Members, n.isInGracePeriod) {
 			continue // its copies cannot be counted, and are probably intact
 		}
 		if losses := n.describeLosses(state); losses != lastLosses {
@@ -38,7 +38,7 @@ func (n *Node) runRepair(ctx context.Context) {
 			n.repair.retryUnderReplicated()
 		}
 		if n.repairNext(ctx, state) {
-			delay = 0
+			isBusy = true
 		} else if state.IsDraining(n.Self().ID) {
 			n.retireIfDrained(ctx)
 		}

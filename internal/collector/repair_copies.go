@@ -165,7 +165,7 @@ func (n *Node) sendRecords(ctx context.Context, member api.Member, records []sto
 }
 
 func (n *Node) serveRepair(w http.ResponseWriter, r *http.Request) error {
-	return admitFrames(w, r, &n.ingest.replicas, true, func(_ []byte, frames [][]byte) (err error) {
+	return admitFrames(w, r, &n.ingest.replicas, true, func(frames [][]byte) (err error) {
 		segments := make([]parsedSegment, len(frames))
 		for i, frame := range frames {
 			if len(frame) < receiptSize {

@@ -12,6 +12,8 @@ import (
 const (
 	// recentDelay is the age at which the copies of a new segment are counted. Its third write has ended by then.
 	recentDelay = 2 * time.Second
+	// recentBatchDelay is how long the first due segment waits for others, since a count asks every collector.
+	recentBatchDelay = time.Second
 	// maxRecentCount bounds the queue of new segments. Beyond it their whole partition is checked.
 	maxRecentCount = 1 << 17
 )
@@ -57,6 +59,9 @@ func (q *repairQueue) takeRecent() map[store.PartitionID][]store.Descriptor {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	due := map[store.PartitionID][]store.Descriptor{}
+	if len(q.recent) == 0 || time.Since(q.recent[0].storedAt) < recentDelay+recentBatchDelay {
+		return due
+	}
 	for cutoff := time.Now().Add(-recentDelay); len(q.recent) > 0 && q.recent[0].storedAt.Before(cutoff); q.recent = q.recent[1:] {
 		due[q.recent[0].partition] = append(due[q.recent[0].partition], q.recent[0].Descriptor)
 	}

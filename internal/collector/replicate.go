@@ -13,6 +13,7 @@ import (
 	"kilntrace/internal/api"
 	"kilntrace/internal/hedge"
 	"kilntrace/internal/placement"
+	"kilntrace/internal/rpc"
 	"kilntrace/internal/store"
 )
 
@@ -28,15 +29,28 @@ const (
 
 var errSkipped = errors.New("collector is down")
 
+// replicationLink has connections of its own, so that queries never delay a copy.
+type replicationLink struct {
+	*rpc.Endpoint
+	session *rpc.Session
+}
+
+func (n *Node) newReplicationLink(client *api.Client) replicationLink {
+	const serviceName = "replicate"
+	endpoint := rpc.NewEndpoint(client, replicatePath)
+	endpoint.RegisterService(serviceName, rpc.NewService(n.storeReplica))
+	return replicationLink{endpoint, endpoint.NewSession(context.Background(), serviceName, nil)}
+}
+
 // replicate writes segments to three collectors and returns once two have synced them.
-// The third write continues in the background. body holds the segments as frames.
-func (n *Node) replicate(ctx context.Context, upload api.Upload, segments []parsedSegment, body []byte) ([]api.Outcome, error) {
+// The third write continues in the background.
+func (n *Node) replicate(ctx context.Context, header replicaHeader, segments []parsedSegment) ([]api.Outcome, error) {
 	if len(segments) == 0 {
 		return nil, nil
 	}
 	acknowledgement, failure := make(chan []api.Outcome, 1), make(chan error, 1)
 	go func() {
-		if err := n.writeCopies(context.WithoutCancel(ctx), upload, segments, body, acknowledgement); err != nil {
+		if err := n.writeCopies(context.WithoutCancel(ctx), header, segments, acknowledgement); err != nil {
 			failure <- err
 		}
 	}()
@@ -51,10 +65,14 @@ func (n *Node) replicate(ctx context.Context, upload api.Upload, segments []pars
 }
 
 // writeCopies sends the outcomes to acknowledgement after the second copy, or returns an error.
-func (n *Node) writeCopies(ctx context.Context, upload api.Upload, segments []parsedSegment, body []byte, acknowledgement chan<- []api.Outcome) error {
+func (n *Node) writeCopies(ctx context.Context, header replicaHeader, segments []parsedSegment, acknowledgement chan<- []api.Outcome) error {
 	ctx, cancel := context.WithTimeout(ctx, replicateTimeout)
 	defer cancel()
-	targets := n.rankWriteTargets(upload.Epoch.Host, placement.SlotAt(segments[0].Start))
+	request, err := encodeReplica(header, segments)
+	if err != nil {
+		return err
+	}
+	targets := n.rankWriteTargets(segments[0].header.Host, placement.SlotAt(segments[0].Start))
 	initialCount := placement.CopyCount
 	if len(targets) >= initialCount && n.peers.isDown(targets[initialCount-1]) {
 		initialCount = placement.AcknowledgeCount
@@ -68,7 +86,7 @@ func (n *Node) writeCopies(ctx context.Context, upload api.Upload, segments []pa
 		if copyCount.Load() >= placement.AcknowledgeCount && n.peers.isDown(target) {
 			return nil, errSkipped
 		}
-		return n.writeCopy(ctx, target, upload, segments, body)
+		return n.writeCopy(ctx, target, header, segments, request)
 	}) {
 		if result.Err != nil {
 			failures = append(failures, fmt.Sprintf("; %s: %v", result.Target.Address, result.Err))
@@ -103,56 +121,55 @@ func (n *Node) rankWriteTargets(host string, slot placement.Slot) []api.Member {
 	return placement.Defer(ranked, n.peers.isDown)[:min(len(ranked), placement.CopyCount+spareCount)]
 }
 
-func (n *Node) writeCopy(ctx context.Context, target api.Member, upload api.Upload, segments []parsedSegment, body []byte) ([]api.Outcome, error) {
-	release, err := n.ingest.getTargetBudget(target.ID).reserve(int64(len(body)), maxTargetBytes)
+func (n *Node) writeCopy(ctx context.Context, target api.Member, header replicaHeader, segments []parsedSegment, request []byte) ([]api.Outcome, error) {
+	release, err := n.ingest.getTargetBudget(target.ID).reserve(int64(len(request)), maxTargetBytes)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	if target.ID == n.Self().ID {
-		return n.storeUpload(upload, segments, true)
+		return n.storeUpload(header, segments, true)
 	}
-	result, err := n.clients.replication.ForMember(target).PostSegments(ctx, replicatePath, upload, body)
-	if err == nil && len(result.Outcomes) != len(segments) {
-		err = fmt.Errorf("%d outcomes for %d segments", len(result.Outcomes), len(segments))
+	if !header.Report.Backlog { // live segments are small, and those of many agents arrive together
+		ctx = rpc.WithBatching(ctx)
 	}
-	return result.Outcomes, err
+	result, err := n.replication.session.Call(ctx, target, request)
+	if err == nil && len(result) != len(segments) {
+		err = fmt.Errorf("%d outcomes for %d segments", len(result), len(segments))
+	}
+	return decodeOutcomes(result), err
 }
 
-// serveReplica stores a copy of another collector's upload.
-func (n *Node) serveReplica(w http.ResponseWriter, r *http.Request) error {
-	upload, err := parseUploadHeader(r)
+// storeReplica stores a copy of another collector's upload.
+func (n *Node) storeReplica(_ context.Context, request []byte) ([]byte, error) {
+	header, segments, err := decodeReplica(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return admitFrames(w, r, &n.ingest.replicas, upload.Report.Backlog, func(_ []byte, frames [][]byte) error {
-		segments, err := parseSegments(upload, frames)
-		if err != nil {
-			return err
-		}
-		outcomes, err := n.storeUpload(upload, segments, false)
-		if err == nil {
-			api.WriteJSON(w, api.UploadResult{Outcomes: outcomes})
-		}
-		return err
-	})
+	release, err := n.ingest.replicas.admitRequest(int64(len(request)), header.Report.Backlog)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	outcomes, err := n.storeUpload(header, segments, false)
+	return encodeOutcomes(outcomes), err
 }
 
 // storeUpload makes segments durable on this collector, unless a takeover forbids it. An epoch
 // that the local catalog does not know yet is accepted: the first collector has checked it.
-func (n *Node) storeUpload(upload api.Upload, segments []parsedSegment, isFirst bool) ([]api.Outcome, error) {
-	key := store.EpochKey{Host: store.HashHost(upload.Epoch.Host), Epoch: upload.Epoch.ID}
+func (n *Node) storeUpload(header replicaHeader, segments []parsedSegment, isFirst bool) ([]api.Outcome, error) {
+	key := store.EpochKey{Host: segments[0].Host, Epoch: segments[0].Epoch}
 	lock := n.ingest.getHostLock(key.Host)
 	lock.RLock()
 	defer lock.RUnlock()
-	if host := n.catalog.GetState().Hosts[upload.Epoch.Host]; host.Version > upload.HostVersion {
+	if host := n.catalog.GetState().Hosts[segments[0].header.Host]; host.Version > header.HostVersion {
 		for _, parsed := range segments {
 			if ownership := host.GetOwnership(key.Epoch, parsed.Range); host.Fenced || ownership.Contested || !ownership.Owned {
-				return nil, api.Errorf(http.StatusServiceUnavailable, "another epoch is taking over host %q", upload.Epoch.Host)
+				return nil, api.Errorf(http.StatusServiceUnavailable, "another epoch is taking over host %q", segments[0].header.Host)
 			}
 		}
 	}
-	n.ingest.setReport(key, upload.Report)
+	n.ingest.setReport(key, header.Report)
 	return n.storeSegments(segments, isFirst)
 }
 

@@ -57,18 +57,18 @@ func (n *Node) registerRoutes() {
 			"POST " + api.DecommissionPath:      n.serveDecommission,
 		},
 		credentials.Collector: {
-			"GET " + heartbeatPath:  n.serveHeartbeat,
-			"POST " + replicatePath: n.serveReplica,
-			"POST " + progressPath:  n.serveProgress,
-			"POST " + coveragePath:  n.serveCoverage,
-			"POST " + findPath:      n.serveFind,
-			"POST " + repairPath:    n.serveRepair,
+			"GET " + heartbeatPath: n.serveHeartbeat,
+			"POST " + progressPath: n.serveProgress,
+			"POST " + coveragePath: n.serveCoverage,
+			"POST " + findPath:     n.serveFind,
+			"POST " + repairPath:   n.serveRepair,
 		},
 	} {
 		for pattern, handler := range routes {
 			n.Handle(pattern, role, handler)
 		}
 	}
+	n.Handle("POST "+replicatePath, credentials.Collector, n.replication)
 	n.Handle("GET "+catalog.PathPrefix, credentials.Collector, n.catalog.Handler())
 	n.Handle("POST "+catalog.PathPrefix, credentials.Collector, n.catalog.Handler())
 	n.Handle("POST "+callsPath, credentials.Collector, n.endpoint)

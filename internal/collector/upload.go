@@ -37,10 +37,10 @@ func parseUploadHeader(r *http.Request) (upload api.Upload, err error) {
 }
 
 // parseSegments verifies that each frame is a segment of the upload's epoch.
-func parseSegments(upload api.Upload, frames [][]byte) ([]parsedSegment, error) {
+func parseSegments(upload api.Upload, frames [][]byte, receivedAt int64) ([]parsedSegment, error) {
 	segments := make([]parsedSegment, len(frames))
 	for i, frame := range frames {
-		parsed, err := parseSegment(frame, upload.ReceivedAt)
+		parsed, err := parseSegment(frame, receivedAt)
 		switch header, epoch := parsed.header, upload.Epoch; {
 		case err != nil:
 			return nil, input.Errorf("segment %d of the upload: %w", i, err)
@@ -71,16 +71,16 @@ func (n *Node) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 	if holder, found := getHolder(r); found && holder.Name != upload.Epoch.Host {
 		return api.Errorf(http.StatusForbidden, "the credentials of agent %q may not upload as host %q", holder.Name, upload.Epoch.Host)
 	}
-	upload.ReceivedAt = n.getReceiptTime()
-	return admitFrames(w, r, &n.ingest.uploads, upload.Report.Backlog, func(body []byte, frames [][]byte) error {
-		segments, err := parseSegments(upload, frames)
+	return admitFrames(w, r, &n.ingest.uploads, upload.Report.Backlog, func(frames [][]byte) error {
+		receivedAt := n.getReceiptTime()
+		segments, err := parseSegments(upload, frames, receivedAt)
 		if err != nil {
 			return err
 		}
 		if err := n.checkContent(r.Context(), segments); err != nil {
 			return err
 		}
-		outcomes, err := n.ingestSegments(r.Context(), upload, segments, body)
+		outcomes, err := n.ingestSegments(r.Context(), upload, receivedAt, segments)
 		if err == nil {
 			api.WriteJSON(w, api.UploadResult{Outcomes: outcomes, RosterVersion: n.catalog.GetState().Roster.Version, ClusterTime: n.getClusterTime().UnixNano()})
 		}
@@ -114,8 +114,7 @@ func (n *Node) checkContent(ctx context.Context, segments []parsedSegment) error
 }
 
 // ingestSegments registers the epoch if necessary and replicates the segments that it owns.
-// body holds the segments as frames.
-func (n *Node) ingestSegments(ctx context.Context, upload api.Upload, segments []parsedSegment, body []byte) ([]api.Outcome, error) {
+func (n *Node) ingestSegments(ctx context.Context, upload api.Upload, receivedAt int64, segments []parsedSegment) ([]api.Outcome, error) {
 	host, err := n.ensureClaim(ctx, upload.Epoch, segments)
 	if err != nil {
 		return nil, err
@@ -127,19 +126,14 @@ func (n *Node) ingestSegments(ctx context.Context, upload api.Upload, segments [
 	}
 	var accepted []parsedSegment
 	var acceptedIndexes []int
-	var frames [][]byte
 	for i, parsed := range segments {
 		if !host.GetOwnership(upload.Epoch.ID, parsed.Range).Owned {
 			outcomes[i] = api.NotOwned
 		} else if outcomes[i] != api.Conflict {
-			accepted, acceptedIndexes, frames = append(accepted, parsed), append(acceptedIndexes, i), append(frames, parsed.Data)
+			accepted, acceptedIndexes = append(accepted, parsed), append(acceptedIndexes, i)
 		}
 	}
-	if len(accepted) < len(segments) {
-		body = api.EncodeFrames(frames)
-	}
-	upload.HostVersion = host.Version
-	replicated, err := n.replicate(ctx, upload, accepted, body)
+	replicated, err := n.replicate(ctx, replicaHeader{upload.Report, receivedAt, host.Version}, accepted)
 	if err != nil {
 		return nil, err
 	}

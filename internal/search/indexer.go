@@ -19,7 +19,7 @@ const (
 	settleDelay = 5 * time.Second
 	// sweepInterval is the period of expiry, and of the search for blocks that no collector holds.
 	sweepInterval = 5 * time.Minute
-	pollInterval  = 500 * time.Millisecond
+	pollInterval  = 400 * time.Millisecond
 	// maxQueuedBlocks bounds the queue. A block that does not fit is built when a search needs it.
 	maxQueuedBlocks = 50_000
 	// backgroundCPUShare is the share of the machine's cores that background decoding may use, up to one core.
@@ -93,7 +93,7 @@ func (s *Service) RunIndexer(retention time.Duration) {
 		if block, found := s.queue.takeLatestDue(); found {
 			s.indexBlock(ctx, block)
 		} else {
-			wait.Sleep(ctx, pollInterval)
+			wait.SleepUntilTick(ctx, pollInterval)
 		}
 	}
 }

@@ -16,3 +16,9 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// SleepUntilTick is Sleep until the next multiple of period. The periodic tasks of a process thus share
+// their wake-ups, which cost more than most of those tasks.
+func SleepUntilTick(ctx context.Context, period time.Duration) bool {
+	return Sleep(ctx, period-time.Duration(time.Now().UnixNano())%period)
+}
