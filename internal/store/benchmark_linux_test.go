@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"flag"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -31,36 +33,40 @@ const (
 	retainedHostCount    = 150
 	segmentsPerPartition = 44 // of each host
 	retainedPartitions   = int(72*time.Hour) / int(segmentLength) / segmentsPerPartition
-	sampleStride         = 24
+	sampleStride         = 120
 )
 
-// createRetainedStore writes the manifest and the file names that 72 h at full load leave. To save
-// 9 GB, only every sampleStride-th index has content; a lookup opens no other partition's index.
+var retainedDirectory = flag.String("retained-store", "", "keep the store of BenchmarkFullRetention in `DIR`, for tests/ingest")
+
+// createRetainedStore writes the manifest and the files that 72 h at full load leave, with empty payloads. To
+// save 19 GB, only every sampleStride-th partition has files of its own, and the following ones link to them.
 func createRetainedStore(b *testing.B) Directory {
-	files := Directory(b.TempDir())
-	s := openStore(b, files, Options{})
+	files, err := CreateDirectory(cmp.Or(*retainedDirectory, b.TempDir()))
+	s, receivedAt := openStore(b, files, Options{}), uint32(time.Now().Unix())
 	entries := make([]Entry, retainedHostCount*segmentsPerPartition)
 	for id := range PartitionID(retainedPartitions) {
 		for sequence := range segmentsPerPartition {
 			descriptor := makeRecord(0, int(id)*segmentsPerPartition+sequence).Descriptor
 			for host := range retainedHostCount {
-				descriptor.Host = HostKey(host)
-				entries[sequence*retainedHostCount+host].Descriptor = descriptor
+				position := sequence*retainedHostCount + host
+				descriptor.Host, descriptor.ReceivedAt = HostKey(host), receivedAt
+				entries[position] = Entry{Descriptor: descriptor, offset: uint32(position * recordHeaderSize)}
 			}
 		}
 		s.partitions[id], s.manifestStale = &partition{ID: id}, true
 		s.addEntries(s.partitions[id], entries)
-		contents := map[string][]byte{id.dataName(): nil, id.indexName(): nil}
-		if id%sampleStride == 0 {
-			contents[id.indexName()] = encodeIndex(entries)
+		if sample := id - id%sampleStride; id != sample {
+			err = errors.Join(err, os.Link(files.join(sample.dataName()), files.join(id.dataName())), os.Link(files.join(sample.indexName()), files.join(id.indexName())))
+			continue
 		}
-		for name, content := range contents {
-			if err := os.WriteFile(files.join(name), content, 0o600); err != nil {
-				b.Fatal(err)
-			}
+		var data []byte
+		for _, entry := range entries {
+			data = appendRecord(data, Record{Descriptor: entry.Descriptor})
+			bindOffset(data[entry.offset:], entry.offset)
 		}
+		err = errors.Join(err, os.WriteFile(files.join(id.dataName()), data, 0o600), os.WriteFile(files.join(id.indexName()), encodeIndex(entries), 0o600))
 	}
-	if err := s.Close(); err != nil {
+	if err := errors.Join(err, s.Close()); err != nil {
 		b.Fatal(err)
 	}
 	return files

@@ -34,6 +34,9 @@ var (
 	speed            = flag.Float64("speed", 1, "multiple of real time at which the agents upload")
 )
 
+// warmUpLength is enough slots for an agent to have used every collector.
+const warmUpLength = 30 * placement.SlotLength
+
 var requireNoError = capturetest.RequireNoError
 
 // liveAgent uploads one segment per tile, as an agent on an interface does.
@@ -46,10 +49,10 @@ type liveAgent struct {
 }
 
 // prepareAgent encodes the segments. It also uploads earlier, empty ones, which opens the connections.
-func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, span timeline.Range) *liveAgent {
+func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStart int64, span timeline.Range) *liveAgent {
 	identity, err := credentials.Load(credentials.GetAgentPath(cluster.Directory, host))
 	requireNoError(b, err)
-	a := &liveAgent{epoch: api.Epoch{Host: host, ID: 1, Start: span.Start - 30*placement.SlotLength, End: api.OpenEnd}}
+	a := &liveAgent{epoch: api.Epoch{Host: host, ID: 1, Start: epochStart, End: api.OpenEnd}}
 	a.uploader, err = api.NewUploader(strings.Split(cluster.JoinAddresses(), ","), identity)
 	requireNoError(b, err)
 	recording := openRecording(b, host)
@@ -63,7 +66,7 @@ func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, span time
 		return encoded
 	}
 	var emptySegments [][]byte
-	for start := a.epoch.Start; start < span.Start; start += placement.SlotLength {
+	for start := span.Start - warmUpLength; start < span.Start; start += placement.SlotLength {
 		emptySegments = append(emptySegments, encodeRange(timeline.Range{Start: start, End: start + placement.SlotLength}))
 	}
 	_, err = a.uploader.Upload(b.Context(), a.epoch, emptySegments, api.AgentReport{})
@@ -93,6 +96,19 @@ func (a *liveAgent) uploadSegments(b *testing.B, start time.Time) error {
 		a.waits = append(a.waits, time.Since(scheduled))
 	}
 	return nil
+}
+
+// listCaptures returns the captured hosts, and the tiles that the first one covers.
+func listCaptures(b *testing.B) ([]string, timeline.Range) {
+	hosts, _ := filepath.Glob(filepath.Join(*captureDirectory, "*.pcap")) // fails only on a malformed pattern
+	if len(hosts) == 0 {
+		b.Skip("-captures names no directory with pcap files")
+	}
+	for index, path := range hosts {
+		hosts[index] = strings.TrimSuffix(filepath.Base(path), ".pcap")
+	}
+	covered := openRecording(b, hosts[0]).Coverage()[0]
+	return hosts, timeline.Range{Start: timeline.TileAt(covered.Start).Range().Start, End: timeline.TileAt(covered.End).Range().End}
 }
 
 func startCluster(b *testing.B, hosts []string) *testbed.Cluster {
@@ -158,19 +174,11 @@ func saveProfile(b *testing.B, client *api.Client, seconds int) error {
 // BenchmarkLiveIngest counts the collectors' CPU time from the first upload until the search index is built,
 // less what they would have used idle after the last upload. Run it with -benchtime 1x.
 func BenchmarkLiveIngest(b *testing.B) {
-	hosts, _ := filepath.Glob(filepath.Join(*captureDirectory, "*.pcap")) // fails only on a malformed pattern
-	if len(hosts) == 0 {
-		b.Skip("-captures names no directory with pcap files")
-	}
-	for index, path := range hosts {
-		hosts[index] = strings.TrimSuffix(filepath.Base(path), ".pcap")
-	}
-	covered := openRecording(b, hosts[0]).Coverage()[0]
-	span := timeline.Range{Start: timeline.TileAt(covered.Start).Range().Start, End: timeline.TileAt(covered.End).Range().End}
+	hosts, span := listCaptures(b)
 	cluster := startCluster(b, hosts)
 	var agents []*liveAgent
 	for _, host := range hosts {
-		agents = append(agents, prepareAgent(b, cluster, host, span))
+		agents = append(agents, prepareAgent(b, cluster, host, span.Start-warmUpLength, span))
 	}
 	waitForIndex(cluster)
 	idleCores := measureCores(cluster, 4*time.Second)

@@ -1,0 +1,102 @@
+package ingest
+
+import (
+	"context"
+	"flag"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/api"
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/sim/testbed"
+	"kilntrace/internal/timeline"
+)
+
+var retainedStore = flag.String("retained-store", "", "`DIR` that BenchmarkFullRetention of internal/store kept; without it the stores start empty")
+
+// siteCollectorCount is the size of the cluster of which each collector here holds one share.
+const siteCollectorCount = 12
+
+func linkFile(b *testing.B, source, target string) {
+	requireNoError(b, os.MkdirAll(filepath.Dir(target), 0o700))
+	requireNoError(b, os.Link(source, target))
+}
+
+// linkBlocks fills span with the largest block that the cluster has built.
+func linkBlocks(b *testing.B, cluster *testbed.Cluster, span timeline.Range) {
+	paths, _ := filepath.Glob(filepath.Join(cluster.Directory, "*/derived/search/*/blocks/*/*")) // fails only on a malformed pattern
+	source, sourceSize := "", int64(0)
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.Size() > sourceSize {
+			source, sourceSize = path, info.Size()
+		}
+	}
+	b.ReportMetric(float64(sourceSize), "bytes/block")
+	_, blockDirectory, _ := strings.Cut(filepath.Dir(filepath.Dir(source)), "/derived/")
+	for block := index.BlockAt(span.Start); block < index.BlockAt(span.End); block++ {
+		start, holder := block.Range().Start, cluster.Collectors[int(block)%len(cluster.Collectors)]
+		target := filepath.Join(holder.DataDirectory, "derived", blockDirectory, strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
+		requireNoError(b, os.RemoveAll(target))
+		linkFile(b, source, target)
+	}
+}
+
+// BenchmarkFullRetention measures collectors that each hold as many segments and search blocks as one of
+// siteCollectorCount does after 72 h. Run it with -benchtime 1x.
+func BenchmarkFullRetention(b *testing.B) {
+	hosts, span := listCaptures(b)
+	cluster := startCluster(b, hosts)
+	files, _ := os.ReadDir(*retainedStore) // none without the flag
+	for _, collector := range cluster.Collectors {
+		for _, file := range files {
+			linkFile(b, filepath.Join(*retainedStore, file.Name()), filepath.Join(collector.DataDirectory, "segments", file.Name()))
+		}
+	}
+	measureTime := func(name string, run func(context.Context) error) {
+		start := time.Now()
+		requireNoError(b, run(b.Context()))
+		b.ReportMetric(time.Since(start).Seconds(), name+"-s")
+	}
+	measureTime("restart", cluster.RestartCold)
+	countBacklog := func() float64 {
+		status, err := cluster.Collectors[0].Client.GetStatus(b.Context(), time.Time{}, time.Time{})
+		requireNoError(b, err)
+		return float64(status.Collectors[0].RepairBacklog)
+	}
+	time.Sleep(2 * time.Second)
+	backlog := countBacklog()
+	b.ReportMetric(100*measureCores(cluster, 10*time.Second)/float64(*collectorCount), "repair-%core")
+	b.ReportMetric((backlog-countBacklog())/10, "repair-partitions/s")
+
+	history := timeline.Range{Start: span.Start - int64(72*time.Hour)*int64(*collectorCount)/siteCollectorCount, End: span.Start}
+	for _, host := range hosts {
+		agent := prepareAgent(b, cluster, host, history.Start, span)
+		_, err := agent.uploader.Upload(b.Context(), agent.epoch, agent.segments, api.AgentReport{Backlog: true})
+		requireNoError(b, err)
+	}
+	measureCommand := func(name string, args ...string) {
+		measureTime(name, func(ctx context.Context) error {
+			output, err := cluster.Kilntrace.Run(ctx, append(args, "--server", cluster.Collectors[0].Address, "--credentials", filepath.Join(cluster.Directory, "admin.pem"))...)
+			if strings.Contains(string(output), "not_indexed") {
+				b.Logf("%s: part of the window was not searched", name)
+			}
+			return testbed.IgnoreIncomplete(err)
+		})
+	}
+	formatTime := func(instant int64) string { return time.Unix(0, instant).UTC().Format(time.RFC3339) }
+	time.Sleep(40 * time.Second) // for the index; repair keeps the collectors from becoming idle
+	linkBlocks(b, cluster, history)
+	search := []string{"search", "--format", "json", "--end", formatTime(history.End - int64(time.Minute)), "--start"}
+	measureCommand("search-1h", append(search, formatTime(history.End-int64(time.Hour)))...)
+	measureCommand("search-all", append(search, formatTime(history.Start))...)
+	measureCommand("search-all-by-host", append(search, formatTime(history.Start), "--host", hosts[0])...)
+	measureCommand("status", "status")
+	b.ReportMetric(float64(cluster.Collectors[0].ReadUsage().PeakMemory>>20), "peak-MiB")
+	middle := (span.Start + span.End) / 2
+	measureCommand("explain", "explain", "--start", formatTime(middle), "--end", formatTime(middle+int64(time.Second)), "--host", hosts[0], "--failures")
+	b.ReportMetric(0, "ns/op")
+}
