@@ -18,6 +18,8 @@ const (
 	maxSlewedLead = 2 * clusterClockTolerance
 	// slewDivisor is the time, in nanoseconds, in which the capture clock gives up one nanosecond of its lead.
 	slewDivisor = 10
+	// maxTimestampLead is how far a tap's timestamps may be ahead of the host's clock without a step.
+	maxTimestampLead = int64(time.Second)
 	// maxReordering is how much earlier than a preceding packet of the ring a packet's timestamp may be.
 	maxReordering = int64(40 * time.Millisecond)
 )
@@ -113,7 +115,7 @@ func (c *captureClock) detectStep(reading clockReading) int64 {
 // removeSteps returns the continuous time of a timestamp that follows position in the ring. Of the sides
 // of the pending steps, it chooses the earliest that keeps that order and does not lie in the future.
 func (c *captureClock) removeSteps(timestamp, position int64) int64 {
-	plausible := timeline.Range{Start: position - maxReordering, End: c.getContinuousTime() + maxCoveredInterruption}
+	plausible := timeline.Range{Start: position - maxReordering, End: c.getContinuousTime() + maxTimestampLead}
 	continuous := timestamp - c.stepSum
 	for _, step := range c.steps {
 		if other := timestamp - step.earlierSum; plausible.Contains(other) && (other < continuous || !plausible.Contains(continuous)) {

@@ -186,3 +186,10 @@ func TestRestartShortlyBeforeTheSpoolEndContinuesAfterIt(t *testing.T) {
 		t.Errorf("capture starts %d ns before the end of the spool", startTime+second-start)
 	}
 }
+
+func TestTimestampsAheadOfTheHostClockAreKept(t *testing.T) {
+	s := newTapSimulation(0)
+	s.ring = append(s.ring, capture.Batch{Packets: []capture.Packet{s.sendPacket(-400 * millisecond)}, Watermark: s.reading.wall})
+	s.drainRing()
+	capturetest.RequireEqualFrames(t, s.sealer.packets, s.sent)
+}

@@ -84,17 +84,17 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 // readTap sends sealed drafts until everything captured before isStopping became true is sealed.
 func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, drafts chan<- draft) error {
 	sealer := newSealer(clock.getTime())
-	var stopTime *int64 // in continuous time
+	var stopTime, drainDeadline int64 // in capture and in monotonic time; 0 until the stop
 	for {
 		batch, tapError := a.Tap.ReadBatch()
-		isFirstStop := stopTime == nil && isStopping()
+		isFirstStop := stopTime == 0 && isStopping()
 		a.metrics.capturedPackets.Add(float64(len(batch.Packets)))
 		sealer.addTapBatch(clock, batch, a.readClock(), a.Uploader.GetClusterTime())
 		a.reportClockLead(clock.getLead())
 		if isFirstStop {
-			stopTime = new(clock.getContinuousTime())
+			stopTime, drainDeadline = clock.getTime(), clock.reading.monotonic+drainTimeout
 		}
-		isLast := tapError != nil || stopTime != nil && (clock.position-sealDelay > *stopTime || clock.getContinuousTime()-*stopTime > drainTimeout)
+		isLast := tapError != nil || stopTime != 0 && (sealer.watermark-sealDelay > stopTime || clock.reading.monotonic > drainDeadline)
 		if isLast {
 			sealer.finish()
 		}
