@@ -165,6 +165,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 	if clock != nil && p.updateShift(clock) {
 		clock = p.findClock(tile)
 	}
+	earlierCount := len(p.recovered)
 	for _, absent := range p.compareTile(tile).absent {
 		segment := decode.RecoveredSegment{Segment: *absent.Segment, Payload: absent.connection.GetPayload(absent.Segment)}
 		uncertainty := assumedSkew
@@ -176,6 +177,21 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, tile})
 		}
 	}
+	if len(p.recovered) > earlierCount && p.isSkewed(tile, clock) {
+		p.recovered = p.recovered[:earlierCount]
+	}
+}
+
+// isSkewed reports whether the host's tap lacks the peer's packets of tile because the clocks differ by more
+// than maxSkew. clock is the result of findClock.
+func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
+	compared := p.compareTile(tile)
+	if p.err != nil || compared.hasAnchors() || clock != nil && len(compared.absent) < minShiftEvidence {
+		return false
+	}
+	exceeds, missing, err := p.ExceedsMaxSkew(p.store, p.host, p.peer, compared.absent[0].Time)
+	p.missing, p.err = append(p.missing, missing...), err
+	return exceeds
 }
 
 // isDelivered reports whether a segment that the peer sent in tile, and that would have reached the

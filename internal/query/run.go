@@ -35,12 +35,33 @@ func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Mat
 	}
 	var match stitch.Match
 	if event == nil {
-		match.PossibleLoss, err = reader.listPossibleLoss([]int64{probe.Time})
+		match, err = reader.explainAbsence(probe)
 	} else {
 		match, err = reader.matchEvent(event)
 	}
 	match.Missing = timeline.NormalizeMissing(reader.missing)
 	return match, err
+}
+
+// explainAbsence returns the match of a probe that found no event. If the host's clock is too far from that of
+// the message's other host, the absence proves nothing, and the probe's tile counts as missing.
+func (r *hostReader) explainAbsence(probe stitch.Probe) (stitch.Match, error) {
+	site, peerEndpoint := r.engine.model.Deployment, probe.ID.Flow.Source
+	if probe.Outbound {
+		peerEndpoint = probe.ID.Flow.Destination
+	}
+	if peer, found := site.FindHostByAddress(peerEndpoint.Addr()); found && site.Hosts[peer].IsCaptured() {
+		exceeds, missing, err := r.engine.observer.ExceedsMaxSkew(r.store, r.host, peer, probe.Time)
+		if err != nil {
+			return stitch.Match{}, err
+		}
+		if exceeds {
+			missing = append(missing, timeline.Missing{Host: site.Hosts[r.host].Name, Range: timeline.TileAt(probe.Time).Range(), Reason: timeline.ClockSkew})
+		}
+		r.addMissing(missing, false)
+	}
+	possibleLoss, err := r.listPossibleLoss([]int64{probe.Time})
+	return stitch.Match{PossibleLoss: possibleLoss}, err
 }
 
 func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {

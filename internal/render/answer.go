@@ -26,6 +26,7 @@ var reasonDescriptions = map[timeline.Reason]string{
 	timeline.NotCaptured: "no capture exists",
 	timeline.NotFlushed:  "the agent has not delivered it",
 	timeline.Unavailable: "no reachable collector served it",
+	timeline.ClockSkew:   "its clock and a peer's differ by more than 2 s",
 }
 
 // printer buffers output. The buffer keeps the first write error and returns it from Flush.

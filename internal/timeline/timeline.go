@@ -54,6 +54,8 @@ const (
 	NotFlushed Reason = "not_flushed"
 	// Unavailable means that the range may be stored, but no reachable collector served it.
 	Unavailable Reason = "unavailable"
+	// ClockSkew is final: the range is captured, but the host's clock is too far from a peer's to match their messages.
+	ClockSkew Reason = "clock_skew"
 )
 
 // Missing is a range of one host without coverage.

@@ -14,6 +14,7 @@ export const reasonLabels = {
   not_captured: "not captured",
   not_flushed: "not delivered by the agent",
   unavailable: "no reachable collector has it",
+  clock_skew: "its clock and a peer's differ by more than 2 s",
   not_indexed: "not indexed yet",
 };
 
