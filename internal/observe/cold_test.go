@@ -2,6 +2,7 @@ package observe_test
 
 import (
 	"context"
+	"flag"
 	"runtime/metrics"
 	"sync/atomic"
 	"testing"
@@ -16,15 +17,22 @@ import (
 	"kilntrace/internal/timeline"
 )
 
-// gatedPeers counts exchanges, and blocks each until the gate opens.
-type gatedPeers struct {
-	query.Executor
-	exchangeCount, byteCount *atomic.Int64
-	gate                     atomic.Pointer[chan struct{}] // nil if no exchange is blocked
+var remoteWindowsFlag = flag.Bool("remote-windows", false, "TestReportColdQueries counts a round trip for reading a window too")
+
+// roundGate blocks reads until no goroutine can run without them. One opening is one serial round trip.
+type roundGate struct {
+	opened atomic.Pointer[chan struct{}] // nil if no read is blocked
+}
+
+func (g *roundGate) waitForRound() {
+	g.opened.CompareAndSwap(nil, new(make(chan struct{})))
+	if opened := g.opened.Load(); opened != nil {
+		<-*opened
+	}
 }
 
 // runRounds opens the gate whenever no other goroutine can run, until done is set, and returns how often.
-func (p *gatedPeers) runRounds(done *atomic.Bool) (roundCount int64) {
+func (g *roundGate) runRounds(done *atomic.Bool) (roundCount int64) {
 	samples := []metrics.Sample{
 		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
 	}
@@ -32,19 +40,23 @@ func (p *gatedPeers) runRounds(done *atomic.Bool) (roundCount int64) {
 		metrics.Read(samples)
 		if idleCount++; samples[0].Value.Uint64()+samples[1].Value.Uint64() > 1 {
 			idleCount = 0
-		} else if idleCount >= 3 && p.gate.Load() != nil {
-			close(*p.gate.Swap(nil))
+		} else if idleCount >= 3 && g.opened.Load() != nil {
+			close(*g.opened.Swap(nil))
 			roundCount, idleCount = roundCount+1, 0
 		}
 	}
 	return roundCount
 }
 
+// gatedPeers counts exchanges, and passes each through gate.
+type gatedPeers struct {
+	query.Executor
+	exchangeCount, byteCount *atomic.Int64
+	gate                     *roundGate
+}
+
 func (p *gatedPeers) ReadExchange(ctx context.Context, request observe.ExchangeRequest) (*decode.Packets, error) {
-	p.gate.CompareAndSwap(nil, new(make(chan struct{})))
-	if gate := p.gate.Load(); gate != nil {
-		<-*gate
-	}
+	p.gate.waitForRound()
 	packets, err := p.Executor.ReadExchange(ctx, request)
 	if err == nil {
 		data, _ := packets.MarshalBinary()
@@ -65,15 +77,18 @@ func TestReportColdQueries(t *testing.T) {
 		requireValue(w.Captures.Recording(host))(t)
 	}
 	var windowCount, exchangeCount, byteCount, roundCount atomic.Int64
+	gate := &roundGate{}
 	source := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
-		windowCount.Add(1)
+		if windowCount.Add(1); *remoteWindowsFlag {
+			gate.waitForRound()
+		}
 		return w.Captures.ReadWindow(context.Background(), host, span)
 	})
 	queries := w.ReadQueries(t, workload.QueriesFile)
 	queries = queries[:min(len(queries), 20)]
 	for _, request := range queries {
 		engine := w.NewEngine(t, source, query.Options{Resources: query.NewResources(16<<30, query.DefaultMaxSteps)})
-		peers := &gatedPeers{exchangeCount: &exchangeCount, byteCount: &byteCount}
+		peers := &gatedPeers{exchangeCount: &exchangeCount, byteCount: &byteCount, gate: gate}
 		peers.Executor = engine.NewSession(query.SessionOptions{Peers: peers})
 		plan := requireValue(engine.PlanQuery(request, query.DefaultMaxScannedTiles))(t)
 		var done atomic.Bool
@@ -83,7 +98,7 @@ func TestReportColdQueries(t *testing.T) {
 				t.Error(err)
 			}
 		}()
-		roundCount.Add(peers.runRounds(&done))
+		roundCount.Add(gate.runRounds(&done))
 	}
 	getMean := func(total *atomic.Int64) float64 { return float64(total.Load()) / float64(len(queries)) }
 	t.Logf("per query: %.0f windows read, %.0f exchanges of %.0f kB in total, %.1f serial rounds",
