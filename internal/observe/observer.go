@@ -96,11 +96,7 @@ func (o *Observer) ReadObservation(store Store, host deployment.HostIndex, tile 
 // ReadTap returns the messages that the tap of host alone captured in tile.
 func (o *Observer) ReadTap(store Store, host deployment.HostIndex, tile timeline.Tile) (*decode.Tap, error) {
 	r := o.newReader(store, host)
-	return checkResult(r, readStage(r, tapStage, tile, func(r *reader, tile timeline.Tile) *decode.Tap {
-		tap := r.decoder.DecodeTile(host, tile, r.readPackets)
-		tap.Missing, _ = splitMissing(r.missing, tile.Range())
-		return tap
-	}))
+	return checkResult(r, r.readTap(tile))
 }
 
 // ReadExchange returns the packets that request selects.

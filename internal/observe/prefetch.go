@@ -1,29 +1,96 @@
 package observe
 
 import (
+	"sync"
+
 	"golang.org/x/sync/errgroup"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/timeline"
 )
 
-// PrefetchObservations computes the observations of the tiles first to last, and in parallel the stages
-// that they nearly always read, which one observation would compute in sequence. store must be safe for
-// concurrent use.
+// lookbackBatchSize is the number of tiles that are repaired at once while the call of a late reply is
+// searched. On average, half of the last batch is not needed.
+const lookbackBatchSize = 4
+
+// stageInput is a stage of the tile at offset from another.
+type stageInput struct {
+	stage  Stage
+	offset timeline.Tile
+}
+
+// usualInputs holds, by stage, the inputs that it nearly always reads and that can wait for other nodes.
+var usualInputs = [observationStage + 1][]stageInput{
+	repairStage:      {{packetStage, -1}, {packetStage, 1}},
+	messageStage:     {{repairStage, -1}},
+	observationStage: {{messageStage, -1}, {repairStage, 0}, {repairStage, 1}},
+}
+
+// PrefetchObservations computes the observations of the tiles first to last. Unlike ReadObservation, it
+// computes the inputs of each stage in parallel, so that their reads of other nodes overlap. store must be
+// safe for concurrent use.
 func (o *Observer) PrefetchObservations(store Store, host deployment.HostIndex, first, last timeline.Tile) error {
+	p := &prefetcher{observer: o, store: store, host: host, firstDecoded: first - 1}
+	defer p.inputs.Wait()
 	var group errgroup.Group
-	startStage := func(first, last timeline.Tile, read func(*reader, timeline.Tile)) {
-		for tile := first; tile <= last; tile++ {
-			group.Go(func() error {
-				r := o.newReader(store, host)
-				read(r, tile)
-				return r.err
-			})
+	for tile := first; tile <= last; tile++ {
+		group.Go(func() error { return p.loadStage(observationStage, tile) })
+	}
+	return group.Wait()
+}
+
+// prefetcher is the state of one call of PrefetchObservations.
+type prefetcher struct {
+	observer     *Observer
+	store        Store
+	host         deployment.HostIndex
+	firstDecoded timeline.Tile // an earlier tile is decoded only by a backward search
+	started      sync.Map      // the set of the Keys of inputs
+	inputs       sync.WaitGroup
+}
+
+func (p *prefetcher) loadStage(stage Stage, tile timeline.Tile) error {
+	r := p.observer.newReader(prefetchingStore{p.store, p}, p.host)
+	switch stage {
+	case packetStage:
+		r.readPackets(tile)
+	case repairStage:
+		r.readRepaired(tile)
+	case messageStage:
+		r.readMessages(tile)
+	case observationStage:
+		r.readObservation(tile)
+	}
+	return r.err
+}
+
+// startInputs starts loading the inputs of the result with key.
+func (p *prefetcher) startInputs(key Key) {
+	for _, input := range usualInputs[key.Stage] {
+		p.startStage(input.stage, key.Tile+input.offset)
+	}
+	if key.Stage == messageStage && (p.firstDecoded-key.Tile)%lookbackBatchSize == 1 {
+		for distance := range timeline.Tile(lookbackBatchSize) {
+			p.startStage(repairStage, key.Tile-1-distance)
 		}
 	}
-	startStage(first, last, func(r *reader, tile timeline.Tile) { r.readObservation(tile) })
-	startStage(first-1, last+1, func(r *reader, tile timeline.Tile) { r.readMessages(tile) })
-	startStage(first-2, last+1, func(r *reader, tile timeline.Tile) { r.readRepaired(tile) })
-	startStage(first-3, last+2, func(r *reader, tile timeline.Tile) { r.readPackets(tile) })
-	return group.Wait()
+}
+
+func (p *prefetcher) startStage(stage Stage, tile timeline.Tile) {
+	if _, isStarted := p.started.LoadOrStore(Key{tile, p.host, stage}, nil); !isStarted {
+		p.inputs.Go(func() { _ = p.loadStage(stage, tile) }) // a stage that needs the input meets its error again
+	}
+}
+
+// prefetchingStore starts the inputs of each result that its Store has not cached.
+type prefetchingStore struct {
+	Store
+	prefetcher *prefetcher
+}
+
+func (s prefetchingStore) Memoize(key Key, compute func(Store) (Result, error)) (Result, error) {
+	return s.Store.Memoize(key, func(inner Store) (Result, error) {
+		s.prefetcher.startInputs(key)
+		return compute(prefetchingStore{inner, s.prefetcher})
+	})
 }

@@ -88,6 +88,15 @@ func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
 	})
 }
 
+// readTap returns the messages of the host's own tap.
+func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
+	return readStage(r, tapStage, tile, func(r *reader, tile timeline.Tile) *decode.Tap {
+		tap := r.decoder.DecodeTile(r.host, tile, r.readPackets)
+		tap.Missing, _ = splitMissing(r.missing, tile.Range())
+		return tap
+	})
+}
+
 // isUncovered reports whether a search must end at tile: it has no coverage at all, or a read failed.
 func (r *reader) isUncovered(tile timeline.Tile) bool {
 	var uncovered int64

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/observe"
 	"kilntrace/internal/panics"
 	"kilntrace/internal/stitch"
 	"kilntrace/internal/timeline"
@@ -50,6 +51,11 @@ func (r *hostReader) selectInTile(request SelectRequest, tile timeline.Tile) (pr
 	if possible, err := r.screenTile(request, tile); err != nil || !possible {
 		return nil, err
 	}
+	if _, isSolved := r.findResult(r.getSolutionKey(tile)); !isSolved {
+		if err := r.engine.observer.PrefetchObservations(r.store, r.host, tile, tile); err != nil {
+			return nil, err
+		}
+	}
 	if probes, err = selectEvents(r, request, tile); err != nil {
 		return nil, err
 	}
@@ -67,24 +73,19 @@ func (r *hostReader) screenTile(request SelectRequest, tile timeline.Tile) (poss
 	if filter.acceptsAll() {
 		return true, nil
 	}
-	tap, err := r.engine.observer.ReadTap(r.store, r.host, tile)
-	if err != nil || tap.UndecodedByteCount > 0 { // a peer's packets may make those bytes decodable
-		return true, err
-	}
-	r.addMissing(tap.Missing, false)
-	var calls []*wire.Event // those that are selected if they have no reply
-	events := sliceEvents(tap.Events, request.Range)
-	for index := range events {
-		switch event := &events[index]; {
+	span := request.Range.Intersect(tile.Range())
+	possible, missing, err := r.engine.observer.ScreenTap(r.store, r.host, span, func(event *wire.Event) observe.Relevance {
+		switch {
 		case !filter.canMatchContent(&event.Message):
 		case event.Failure || !filter.failures:
-			return true, nil
+			return observe.Relevant
 		case event.Kind == wire.KindCall:
-			calls = append(calls, event)
+			return observe.RelevantIfUnanswered
 		}
-	}
-	answered, err := r.engine.observer.HasPromptReplies(r.store, r.host, calls)
-	return !answered, err
+		return observe.Irrelevant
+	})
+	r.addMissing(missing, false)
+	return possible, err
 }
 
 func selectEvents(reader eventReader, request SelectRequest, tile timeline.Tile) (probes []stitch.Probe, err error) {
