@@ -12,16 +12,16 @@ import (
 const (
 	// minConcurrency is the number of queries that a queryGate runs at once however slow they are.
 	minConcurrency = 2
-	// A queue always has room for minQueueLength queries, so that a client's burst is not refused on an
-	// estimate. Beyond that it takes only those that will probably start within targetQueueTime.
-	minQueueLength  = 8
+	// A queue longer than burstLength is an overload rather than one client's burst. It takes only the
+	// queries that will probably start within targetQueueTime.
+	burstLength     = 8
 	maxQueueLength  = 256
 	targetQueueTime = time.Second
 	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
 	maxQueueTime = 4 * time.Second
 )
 
-// queryGate limits how many queries run at once. Others wait in order, or are refused.
+// queryGate limits how many queries run at once. Others wait, or are refused.
 //
 // The limit halves when a query exceeds targetLatency, since more queries would only evict each other's tiles
 // until all reach queryTimeout. It grows while queries are fast and others wait. An idle gate forgets what it
@@ -64,7 +64,7 @@ func (g *queryGate) admitQuery(ctx context.Context) (release func(), err error) 
 func (g *queryGate) enqueueQuery() (admitted chan struct{}, err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if len(g.queue) >= maxQueueLength || len(g.queue) >= minQueueLength && g.estimateWait() > targetQueueTime {
+	if wait := g.estimateWait(); len(g.queue) >= maxQueueLength || wait > maxQueueTime || len(g.queue) >= burstLength && wait > targetQueueTime {
 		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later", len(g.queue))
 	}
 	admitted = make(chan struct{})
@@ -90,11 +90,16 @@ func (g *queryGate) dequeueQuery(admitted chan struct{}) bool {
 	return index >= 0
 }
 
-// startQueries requires the mutex.
+// startQueries requires the mutex. While queries are slow, the newest starts first, since one that has
+// waited would reach queryTimeout.
 func (g *queryGate) startQueries() {
 	for ; len(g.queue) > 0 && g.runningCount < g.limit; g.runningCount++ {
-		close(g.queue[0])
-		g.queue, g.startedAt = g.queue[1:], time.Now()
+		index := 0
+		if g.meanLatency > g.targetLatency {
+			index = len(g.queue) - 1
+		}
+		close(g.queue[index])
+		g.queue, g.startedAt = slices.Delete(g.queue, index, index+1), time.Now()
 	}
 }
 
