@@ -24,7 +24,7 @@ const (
 	recheckTimeout = 200 * time.Millisecond
 )
 
-// attempt is one execution of a query. Its batches share a query.Snapshot on each collector.
+// attempt is one execution of a query. Its tasks share a query.Snapshot on each collector.
 type attempt struct {
 	ID uint64 `json:"id"`
 	// CoverageGeneration is the coordinator's at the start. A worker's own can be later than that of the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"sync"
 	"time"
 
 	"kilntrace/internal/api"
@@ -22,8 +23,8 @@ import (
 // taskService changes with the encoding of tasks, so that collectors of two releases never misread each other.
 const taskService = "query-tasks-v2"
 
-// batchHeader is what the tasks of one query share.
-type batchHeader struct {
+// taskHeader is what the tasks of one query share.
+type taskHeader struct {
 	Attempt      attempt       `json:"attempt"`
 	FlushHorizon int64         `json:"flush_horizon"`
 	ModelVersion string        `json:"model_version"`
@@ -38,13 +39,19 @@ type executor struct {
 	site    *deployment.Deployment
 	session *query.Session
 	router  *dispatch.Router
+	owners  sync.Map // from hostSlot to the result of rankOwners
+}
+
+type hostSlot struct {
+	host deployment.HostIndex
+	slot placement.Slot
 }
 
 func (c *Coordinator) newExecutor(ctx context.Context, engine *query.Engine, request trace.Query, current attempt) *executor {
 	e, limits := &executor{Coordinator: c, site: engine.Model().Deployment}, getFlushLimits(ctx)
 	e.session = engine.NewSession(query.SessionOptions{Snapshot: c.findSnapshot(current), Peers: e, AvoidsWaiting: limits.avoidsWaiting})
 	e.router = c.dispatcher.NewRouter(ctx, func() []byte {
-		header, _ := json.Marshal(batchHeader{ // cannot fail
+		header, _ := json.Marshal(taskHeader{ // cannot fail
 			Attempt: current, ModelVersion: engine.ModelVersion(), CatalogIndex: c.node.CatalogIndex(),
 			FlushWait: max(time.Until(limits.deadline), 0), FlushHorizon: limits.horizon, Query: request,
 		})
@@ -63,6 +70,16 @@ func (c *Coordinator) rankOwners(host string, at int64) []api.Member {
 		at -= at % placement.PeriodLength
 	}
 	return c.node.RankOwners(host, at)
+}
+
+// findOwners is rankOwners, computed once for all the tasks of a host and slot.
+func (e *executor) findOwners(host deployment.HostIndex, at int64) []api.Member {
+	key := hostSlot{host, placement.SlotAt(at)}
+	owners, found := e.owners.Load(key)
+	if !found {
+		owners, _ = e.owners.LoadOrStore(key, e.rankOwners(e.site.Hosts[host].Name, at))
+	}
+	return owners.([]api.Member)
 }
 
 // findSnapshot returns the Snapshot of one attempt at a query. It lives for as long as a query can.
@@ -86,7 +103,7 @@ func runTask[Result any](ctx context.Context, router *dispatch.Router, listMissi
 
 func (e *executor) SelectMessages(ctx context.Context, request query.SelectRequest) (query.Selection, error) {
 	return runTask(ctx, e.router, func(s query.Selection) []timeline.Missing { return s.Missing }, dispatch.Task[query.Selection]{
-		Owners:       e.rankOwners(e.site.Hosts[request.Host].Name, request.Range.Start),
+		Owners:       e.findOwners(request.Host, request.Range.Start),
 		Request:      codec.Encode(&task{kind: selectTask, selection: request}, codeTask),
 		DecodeResult: codec.NewDecoder(codeSelection),
 		RunLocally:   func() (query.Selection, error) { return e.session.SelectMessages(ctx, request) },
@@ -95,7 +112,7 @@ func (e *executor) SelectMessages(ctx context.Context, request query.SelectReque
 
 func (e *executor) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
 	return runTask(ctx, e.router, func(m stitch.Match) []timeline.Missing { return m.Missing }, dispatch.Task[stitch.Match]{
-		Owners:       e.rankOwners(e.site.Hosts[probe.Host].Name, probe.Time),
+		Owners:       e.findOwners(probe.Host, probe.Time),
 		Request:      codec.Encode(&task{kind: probeTask, probe: probe}, codeTask),
 		DecodeResult: codec.NewDecoder((*codec.Coder).CodeMatch),
 		RunLocally:   func() (stitch.Match, error) { return e.session.FindRun(ctx, probe) },
@@ -104,7 +121,7 @@ func (e *executor) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Matc
 
 func (e *executor) ReadExchange(ctx context.Context, request observe.ExchangeRequest) (*decode.Packets, error) {
 	return runTask(ctx, e.router, (*decode.Packets).ListMissing, dispatch.Task[*decode.Packets]{
-		Owners:  e.rankOwners(e.site.Hosts[request.Host].Name, request.Tile.Range().Start),
+		Owners:  e.findOwners(request.Host, request.Tile.Range().Start),
 		Request: codec.Encode(&task{kind: exchangeTask, exchange: request}, codeTask),
 		DecodeResult: func(data []byte) (*decode.Packets, error) {
 			packets := &decode.Packets{}

@@ -20,9 +20,9 @@ type worker struct {
 }
 
 func (c *Coordinator) newWorker(ctx context.Context, encodedHeader []byte) (rpc.Handler, error) {
-	var header batchHeader
+	var header taskHeader
 	if err := json.Unmarshal(encodedHeader, &header); err != nil {
-		return nil, fmt.Errorf("decode batch header: %w", err)
+		return nil, fmt.Errorf("decode task header: %w", err)
 	}
 	ctx = withFlushLimits(ctx, flushLimits{time.Now().Add(min(header.FlushWait, maxFlushWait)), header.FlushHorizon})
 	if err := c.node.WaitForCatalog(ctx, header.CatalogIndex); err != nil {

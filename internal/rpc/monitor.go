@@ -46,7 +46,7 @@ func (c *clientConnection) recordReceipt() {
 // monitorPeer closes finished sessions and watches for silence, until ctx ends.
 func (c *clientConnection) monitorPeer(ctx context.Context) {
 	silences, id := &c.peer.endpoint.silences, c.peer.member.ID
-	for silence := time.Duration(0); wait.Sleep(ctx, monitorInterval); {
+	for silence := time.Duration(0); wait.SleepUntilTick(ctx, monitorInterval); {
 		isResponseDue := c.closeFinishedSessions() > 0 || silence >= pingInterval
 		if c.hasReceived.Swap(false) || !isResponseDue {
 			silence = 0
