@@ -32,6 +32,7 @@ func (p *problem) solve() {
 		p.buildAll(narrowEffort)
 	}
 	p.learnAssociations()
+	p.addOrderEvidence()
 	p.assign()
 	p.widened = map[int32]bool{}
 	for range maxWidenings {

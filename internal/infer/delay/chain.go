@@ -12,6 +12,8 @@ import (
 type Chain struct {
 	// Typical is the sum of the medians of the delays.
 	Typical Ticks
+	// LongestStep is the largest of those medians.
+	LongestStep Ticks
 
 	parent   *Chain
 	link     link
@@ -119,8 +121,10 @@ func (c *Chain) appendLink(next link) *Chain {
 	child = &Chain{parent: c, link: next, depth: c.depth + 1, inbound: c.inbound, trie: c.trie}
 	if next.delay != nil {
 		child.Typical = min(c.Typical+next.delay.Median, MaxTicks)
+		child.LongestStep = max(c.LongestStep, next.delay.Median)
 	} else {
 		child.Typical = min(c.Typical+max(next.left.Typical, next.right.Typical), MaxTicks)
+		child.LongestStep = max(c.LongestStep, next.left.LongestStep, next.right.LongestStep)
 	}
 	c.children.Store(new(append(slices.Clip(siblings), child)))
 	c.trie.size.Add(160)

@@ -18,9 +18,10 @@ const (
 	BranchContext Evidence = "branch-context"
 	LoadCondition Evidence = "load"
 	Queueing      Evidence = "queueing"
+	Order         Evidence = "order"
 )
 
-var evidenceKinds = []Evidence{FieldCopies, ValueOrigins, Lookups, BranchContext, LoadCondition, Queueing}
+var evidenceKinds = []Evidence{FieldCopies, ValueOrigins, Lookups, BranchContext, LoadCondition, Queueing, Order}
 
 func parseEvidence(names []string) (map[Evidence]bool, error) {
 	kinds := map[Evidence]bool{}
