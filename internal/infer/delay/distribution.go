@@ -11,9 +11,6 @@ import (
 // Distribution is a probability mass per bin of the axis.
 type Distribution [binCount]float32
 
-// negligibleMass is the mass below which a bin is left out of a convolution.
-const negligibleMass = 1e-9
-
 // defaultMedian is the delay, in nanoseconds, assumed where the profile has no sample at all.
 const defaultMedian = 100_000
 
@@ -88,22 +85,6 @@ func (d *Distribution) Mix(other *Distribution, share float32) *Distribution {
 		mixture[bin] = float32(d[bin]*(1-share)) + float32(other[bin]*share)
 	}
 	return mixture
-}
-
-// convolve returns the distribution of the sum of two independent delays.
-func convolve(a, b *Distribution) *Distribution {
-	result := new(Distribution)
-	for i, massA := range a {
-		if massA < negligibleMass {
-			continue
-		}
-		for j, massB := range b {
-			if mass := massA * massB; mass >= negligibleMass/16 {
-				result.addAt(binCenters[i]+binCenters[j], mass)
-			}
-		}
-	}
-	return result
 }
 
 // takeMaximum returns the distribution of the larger of two independent delays.
