@@ -17,7 +17,7 @@ const (
 	// maxLookback bounds the search for the start of a long run.
 	maxLookback = int64(120 * time.Second)
 	// maxTiles bounds the tiles that this search reads, and maxScans the events that it examines.
-	maxTiles  = 48
+	maxTiles = 48
 	maxScans = 500_000
 	// It follows minCauses possible causes of a message, and up to maxCauses within the usual delay.
 	minCauses = 2

@@ -8,50 +8,63 @@ import (
 
 // scoreEdges returns each edge's score plus the gain of its event. The result is valid until the next call.
 func (p *Problem) scoreEdges(lattice *Lattice, gain func(*Event) logspace.Score) []logspace.Score {
-	p.scores = p.scores[:0]
-	for _, edge := range lattice.Edges {
+	p.scores = slices.Grow(p.scores[:0], len(lattice.Edges))
+	scores := p.scores[:len(lattice.Edges)]
+	for index, edge := range lattice.Edges {
 		if edge.Event != None {
 			edge.Score += gain(&p.Events[edge.Event])
 		}
-		p.scores = append(p.scores, edge.Score)
+		scores[index] = edge.Score
 	}
-	return p.scores
+	return scores
 }
 
-// runViterbi sets p.best and p.bestEdge to the score and the last edge of the best path to each node.
-func (p *Problem) runViterbi(lattice *Lattice, scores []logspace.Score) {
-	p.best, p.bestEdge = resize(p.best, int(lattice.NodeCount)), resize(p.bestEdge, int(lattice.NodeCount))
-	best := p.best
-	for node := 1; node < len(best); node++ {
-		best[node] = logspace.Impossible
+// bestPath is the score and the last edge of the best path to a node.
+type bestPath struct {
+	score logspace.Score
+	edge  int32
+}
+
+// pathSums is the total weight of the paths to a node, and of those from it.
+type pathSums struct{ forward, backward float64 }
+
+// runViterbi returns the best path to each node. The result is valid until the next call.
+func (p *Problem) runViterbi(lattice *Lattice, scores []logspace.Score) []bestPath {
+	p.best = slices.Grow(p.best[:0], int(lattice.NodeCount))
+	best := p.best[:lattice.NodeCount]
+	for node := range best {
+		best[node] = bestPath{score: logspace.Impossible}
 	}
+	best[StartNode].score = 0
 	for index, edge := range lattice.Edges {
-		if score := best[edge.From] + scores[index]; score > best[edge.To] {
-			best[edge.To], p.bestEdge[edge.To] = score, int32(index)
+		if score := best[edge.From].score + scores[index]; score > best[edge.To].score {
+			best[edge.To] = bestPath{score, int32(index)}
 		}
 	}
+	return best
 }
 
-// computeMarginals returns the probability of each edge by the forward-backward algorithm. Weights are
-// relative to the best path to each node, so they cannot overflow. The result is valid until the next call.
-func (p *Problem) computeMarginals(lattice *Lattice, scores []logspace.Score) []float64 {
-	p.runViterbi(lattice, scores)
-	p.forward, p.backward = resize(p.forward, int(lattice.NodeCount)), resize(p.backward, int(lattice.NodeCount))
-	p.weights = resize(p.weights, len(scores))
-	forward, backward, weights := p.forward, p.backward, p.weights
-	forward[StartNode] = 1
+// computeMarginals returns the probability of each edge, and of the best path, by the forward-backward algorithm.
+// p.best must hold the result of runViterbi. The result is valid until the next call.
+func (p *Problem) computeMarginals(lattice *Lattice, scores []logspace.Score) (edges []float64, path float64) {
+	p.sums, p.weights = resize(p.sums, int(lattice.NodeCount)), resize(p.weights, len(scores))
+	sums, weights, best := p.sums, p.weights, p.best[:lattice.NodeCount]
+	sums[StartNode].forward = 1
 	for index, edge := range lattice.Edges {
-		weights[index] = (p.best[edge.From] + scores[index] - p.best[edge.To]).Exp()
-		forward[edge.To] += float64(forward[edge.From] * weights[index])
+		if prefix := sums[edge.From].forward; prefix > 0 {
+			weights[index] = (best[edge.From].score + scores[index] - best[edge.To].score).Exp()
+			sums[edge.To].forward += float64(prefix * weights[index])
+		}
 	}
-	backward[EndNode] = 1 / forward[EndNode]
+	sums[EndNode].backward = 1 / sums[EndNode].forward
 	for index := len(weights) - 1; index >= 0; index-- {
-		edge := &lattice.Edges[index]
-		suffix := float64(weights[index] * backward[edge.To])
-		backward[edge.From] += suffix
-		weights[index] = suffix * forward[edge.From]
+		if edge := &lattice.Edges[index]; weights[index] > 0 {
+			suffix := float64(weights[index] * sums[edge.To].backward)
+			sums[edge.From].backward += suffix
+			weights[index] = suffix * sums[edge.From].forward
+		}
 	}
-	return weights
+	return weights, sums[EndNode].backward
 }
 
 // maxRepeatRetries bounds the attempts to find a path that uses no event twice.
@@ -62,9 +75,9 @@ func (p *Problem) findBestPath(lattice *Lattice, scores []logspace.Score) []int3
 	start := len(p.paths)
 	for range maxRepeatRetries {
 		p.Budget -= len(scores)
-		p.runViterbi(lattice, scores)
-		for node := EndNode; node != StartNode; node = lattice.Edges[p.bestEdge[node]].From {
-			p.paths = append(p.paths, p.bestEdge[node])
+		best := p.runViterbi(lattice, scores)
+		for node := EndNode; node != StartNode; node = lattice.Edges[best[node].edge].From {
+			p.paths = append(p.paths, best[node].edge)
 		}
 		path := slices.Clip(p.paths[start:])
 		slices.Reverse(path)

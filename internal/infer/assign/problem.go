@@ -47,12 +47,8 @@ type Event struct {
 	// Owner is the lattice whose path consumes the event, or None.
 	Owner int32
 
-	contested  bool // several lattices have an edge for it
+	quote      int32 // index into market.quotes
 	lastBidder int32
-	usage      float32
-	stepSize   float32
-	lastChange logspace.Score
-	changedAt  int32 // iteration of the last price change
 	lockedAt   int32 // exchange in which the event was last claimed
 	seenAt     int32 // path on which the event was last seen
 	bidders    [3]bid
@@ -71,18 +67,18 @@ type Problem struct {
 	// Budget is the number of edge visits left for exchanges.
 	Budget int
 
-	forward, backward []float64
-	weights           []float64
-	posteriors        []float32
-	scores            []logspace.Score
-	best              []logspace.Score
-	bestEdge          []int32
-	exchangeCount     int32
-	pathCount         int32
-	paths             []int32 // storage of all paths
-	changes           []change
-	queue             []request
-	candidates        []int32
+	market
+	sums          []pathSums
+	weights       []float64
+	posteriors    []float32
+	scores        []logspace.Score
+	best          []bestPath
+	exchangeCount int32
+	pathCount     int32
+	paths         []int32 // storage of all paths
+	changes       []change
+	queue         []request
+	candidates    []int32
 }
 
 // Reset empties p and keeps its memory.

@@ -162,6 +162,5 @@ func (p *Problem) ComputeOwnMarginals(index int) (edges []float64, path float64)
 	p.setOwner(lattice, lattice.Path, None)
 	lattice.Path = p.findBestPath(lattice, scores)
 	p.setOwner(lattice, lattice.Path, int32(index))
-	edges = p.computeMarginals(lattice, scores)
-	return edges, 1 / p.forward[EndNode]
+	return p.computeMarginals(lattice, scores)
 }
