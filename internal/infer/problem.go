@@ -37,6 +37,8 @@ type problem struct {
 	labels      [][]*lattice.Label
 	// widened holds the triggers and unexplained events for which lattices were rebuilt.
 	widened map[int32]bool
+	// eventRuns holds the run of each event. listSuspects fills it if it is empty.
+	eventRuns []int32
 	// ceilings holds the highest confidence that the search for each run justifies.
 	ceilings []float32
 	budget   int
@@ -76,6 +78,7 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	p.window.FocusStart, p.window.FocusEnd = p.window.ToTicks(contested.Start), p.window.ToTicks(contested.End)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset()
+	p.eventRuns = p.eventRuns[:0]
 	p.budget = baseBudget
 	for _, event := range p.window.Events {
 		if contested.Contains(event.Source.Time) {

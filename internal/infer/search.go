@@ -11,8 +11,6 @@ import (
 const (
 	// maxCalibrations bounds how often the lattices are rebuilt because delays are longer than assumed.
 	maxCalibrations = 3
-	// maxWidenings bounds the rounds of wider searches.
-	maxWidenings    = 2
 	priceIterations = 16
 )
 
@@ -35,13 +33,13 @@ func (p *problem) solve() {
 	p.addOrderEvidence()
 	p.assign()
 	p.widened = map[int32]bool{}
-	for range maxWidenings {
-		if !p.rebuildTroubled() {
-			break
+	for _, rebuild := range [...]func() bool{p.rebuildStrained, p.rebuildSuspects, p.rebuildSuspects} {
+		if rebuild() {
+			p.assignment.BalancePrices(priceIterations / 2)
+			p.assignment.Improve()
 		}
-		p.assignment.BalancePrices(priceIterations / 2)
-		p.assignment.Improve()
 	}
+	p.eventRuns = p.eventRuns[:0]
 }
 
 func (p *problem) assign() {

@@ -1,11 +1,10 @@
 package infer
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 
 	"kilntrace/internal/infer/assign"
-	"kilntrace/internal/infer/delay"
 	"kilntrace/internal/infer/lattice"
 	"kilntrace/internal/infer/logspace"
 )
@@ -15,22 +14,33 @@ const (
 	takingBias = 6 * logspace.Bit
 	// maxSuspects is the number of runs that are searched again for one unexplained message.
 	maxSuspects = 4
+	// maxSuspectScan bounds the earlier events among which they are sought.
+	maxSuspectScan = 4096
 	// strainedTiming is the log density per tick of an extreme delay: once in 10,000 per millisecond.
 	strainedTiming = -25 * logspace.Bit
 )
 
-// rebuildTroubled widens the lattices of the runs without a sound path, and of those that were
-// active shortly before an unexplained message. It reports whether it replaced any.
-func (p *problem) rebuildTroubled() bool {
+// rebuildStrained widens the lattices of the runs without a sound path. It reports whether it replaced any.
+func (p *problem) rebuildStrained() bool {
+	return p.rebuild(make([]bool, len(p.roots)))
+}
+
+// rebuildSuspects is rebuildStrained, and also widens the runs that were active shortly before an unexplained message.
+func (p *problem) rebuildSuspects() bool {
 	isSuspect := make([]bool, len(p.roots))
+	p.eventRuns = p.eventRuns[:0]
 	for index := range p.window.Events {
-		if p.isUnexplained(index) && !p.widened[int32(index)] {
+		if p.isUnexplained(index) && !p.widened[int32(index)] && p.isInCore(int32(index)) {
 			p.widened[int32(index)] = true
 			for _, found := range p.listSuspects(&p.window.Events[index]) {
 				isSuspect[found.run] = true
 			}
 		}
 	}
+	return p.rebuild(isSuspect)
+}
+
+func (p *problem) rebuild(isSuspect []bool) bool {
 	p.jobs = p.jobs[:0]
 	for run, root := range p.roots {
 		strained := p.isStrained(run) && !p.widened[root.Event]
@@ -38,6 +48,7 @@ func (p *problem) rebuildTroubled() bool {
 			p.widened[root.Event] = true
 		}
 		if strained || isSuspect[run] {
+			p.roots[run].MayFail = strained
 			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, strained)})
 		}
 	}
@@ -71,9 +82,13 @@ func (p *problem) makePreference(run int, mayTakeAny bool) func(int32) logspace.
 	}
 }
 
-// isStrained reports whether the chosen path of a run deviates from its rule or needs an extreme delay.
+// isStrained reports whether the chosen path of a run deviates from its rule, or needs an extreme delay that is
+// not long past.
 func (p *problem) isStrained(run int) bool {
-	return p.deviates(run) || p.hasTimingBelow(run, strainedTiming)
+	return p.deviates(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		label := p.labels[run][edge]
+		return label != nil && label.TimingScore < strainedTiming && p.window.Events[label.Event].Time >= p.window.FocusStart
+	})
 }
 
 func (p *problem) hasTimingBelow(run int, limit logspace.Score) bool {
@@ -82,28 +97,36 @@ func (p *problem) hasTimingBelow(run int, limit logspace.Score) bool {
 	})
 }
 
-// suspect is a run that could have sent a message, which follows its latest event by distance.
-type suspect struct {
-	run      int
-	distance delay.Ticks
+// suspect is a run that could have sent a message.
+type suspect struct{ run int }
+
+// listSuspects returns the runs that can send an unexplained message, those with the latest event before it first.
+func (p *problem) listSuspects(unexplained *lattice.Event) []suspect {
+	if len(p.eventRuns) == 0 {
+		p.indexEventRuns()
+	}
+	var suspects []suspect
+	latest := unexplained.Source.EffectiveTime + unexplained.Source.Uncertainty
+	end := sort.Search(len(p.eventRuns), func(index int) bool { return p.window.Events[index].Source.Time > latest })
+	for index := end - 1; index >= max(end-maxSuspectScan, 0) && len(suspects) < maxSuspects; index-- {
+		found := suspect{int(p.eventRuns[index])}
+		if found.run >= 0 && p.roots[found.run].Programs[0].Summary.Sends[unexplained.Stream] > 0 && !slices.Contains(suspects, found) {
+			suspects = append(suspects, found)
+		}
+	}
+	return suspects
 }
 
-func (p *problem) listSuspects(unexplained *lattice.Event) []suspect {
-	var suspects []suspect
-	latest := unexplained.Time + unexplained.Uncertainty
-	for run, root := range p.roots {
-		start := &p.window.Events[root.Event]
-		if start.Time-start.Uncertainty > latest || root.Programs[0].Summary.Sends[unexplained.Stream] == 0 {
-			continue
-		}
-		previous := start.Time
-		for event := range p.iterateEvents(run) {
-			if time := p.window.Events[event].Time; time <= latest {
-				previous = max(previous, time)
-			}
-		}
-		suspects = append(suspects, suspect{run, latest - previous})
+func (p *problem) indexEventRuns() {
+	for range p.window.Events {
+		p.eventRuns = append(p.eventRuns, assign.None)
 	}
-	slices.SortFunc(suspects, func(a, b suspect) int { return cmp.Or(cmp.Compare(a.distance, b.distance), a.run-b.run) })
-	return suspects[:min(len(suspects), maxSuspects)]
+	for run, root := range p.roots {
+		p.eventRuns[root.Event] = int32(run)
+	}
+	for run := range p.roots {
+		for event := range p.iterateEvents(run) {
+			p.eventRuns[event] = int32(run)
+		}
+	}
 }

@@ -79,6 +79,8 @@ type Root struct {
 	Event int32
 	// Programs holds one program, or several if the trigger is lost.
 	Programs []*program.Program
+	// MayFail keeps paths with hidden failures in the beam even if no failure is observed.
+	MayFail bool
 }
 
 // Builder builds lattices over one window. It is not safe for concurrent use.
@@ -108,7 +110,11 @@ type Builder struct {
 	// thresholds holds, by stratum, the score that a match needs to stay in the beam.
 	thresholds [stratumCount]logspace.Score
 	matches    []match
-	output     output
+	// order, scans and scanned are the scratch memory of findMatches.
+	order   []int64
+	scans   []scan
+	scanned []match
+	output  output
 }
 
 // edge is an edge before compaction.
@@ -151,7 +157,7 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 	}
 	event := &b.Window.Events[root.Event]
 	b.trigger, b.reply = root.Event, event.Partner
-	b.mayFail = b.Beam.Exhaustive || b.Window.hasFailureAfter(event.Time, root.Programs...)
+	b.mayFail = root.MayFail || b.Window.hasFailureAfter(event.Time, root.Programs...)
 	if event.Source.Outbound {
 		b.trigger, b.reply = assign.None, assign.None
 	}

@@ -1,6 +1,7 @@
 package lattice
 
 import (
+	"iter"
 	"slices"
 
 	"kilntrace/internal/deployment"
@@ -26,53 +27,134 @@ func (w *Window) listFanoutPeers(targets *program.Targets) []deployment.Componen
 	return targets.Remote
 }
 
-// groupBursts links the bursts of a stream that only fanouts send on. Since a fanout is atomic, the n-th
-// message to one peer belongs with the n-th to every other.
+// groupBursts links the bursts of a stream.
 func (w *Window) groupBursts(target *stream, senders []program.Sender) {
+	var fanouts []program.Sender
 	for _, sender := range senders {
-		if !sender.FanoutAll || len(w.listFanoutPeers(&sender.Targets)) < 2 || sender.Spread.Median > maxBurstSpread {
-			return
-		}
-	}
-	w.groupWithin(target, senders, reorderLimit)
-	w.groupWithin(target, senders, maxReorder)
-}
-
-// groupWithin groups the messages that are in no burst yet and lie within radius of a leader.
-func (w *Window) groupWithin(target *stream, senders []program.Sender, radius delay.Ticks) {
-	peers := w.listFanoutPeers(&senders[0].Targets)
-	var members []int32
-	first := 0
-	for _, leader := range target.candidates {
-		if leader.to != peers[0] || w.Events[leader.event].Next != assign.None {
+		if !sender.FanoutAll {
 			continue
 		}
-		for target.candidates[first].time < leader.time-radius {
-			first++
+		if len(w.listFanoutPeers(&sender.Targets)) < 2 || sender.Spread.Median > maxBurstSpread {
+			return
 		}
+		fanouts = append(fanouts, sender)
+	}
+	switch {
+	case len(fanouts) == len(senders):
+		w.groupInOrder(target, fanouts, reorderLimit)
+		w.groupInOrder(target, fanouts, maxReorder)
+	case len(fanouts) > 0:
+		spread := w.boundSpread(fanouts)
+		for _, radius := range [...]delay.Ticks{spread / 2, spread, reorderLimit} {
+			w.groupNearest(target, fanouts, radius)
+		}
+	}
+}
+
+// groupInOrder groups the messages that are in no burst yet and lie within radius of a leader, on a stream that only
+// fanouts send on. Since a fanout is atomic, the n-th message to one peer belongs with the n-th to every other.
+func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius delay.Ticks) {
+	peers := w.listFanoutPeers(&fanouts[0].Targets)
+	var members []int32
+	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius) {
 		members = append(members[:0], leader.event)
 		for _, peer := range peers[1:] {
-			for _, other := range target.candidates[first:] {
-				if other.time > leader.time+radius {
-					break
-				}
-				if other.to == peer && !w.Events[other.event].IsFollower && w.shareFields(senders[0].Bindings, leader.event, other.event) {
+			for _, other := range neighbors {
+				if other.to == peer && w.canJoin(fanouts, leader, other) {
 					members = append(members, other.event)
 					break
 				}
 			}
 		}
-		if len(members) == len(peers) && w.haveCertainOutcomes(members, senders) {
-			for position, follower := range members[1:] {
-				w.Events[members[position]].Next = follower
-				w.Events[follower].IsFollower, w.Events[follower].Stream = true, -1
-				// The tap can only delay a message, so the earliest captured one gives the time of the send.
-				if best, other := &w.Events[leader.event], &w.Events[follower]; other.Uncertainty == 0 && (other.Time < best.Time || best.Uncertainty > 0) {
-					best.Time, best.Uncertainty = other.Time, 0
+		if len(members) == len(peers) {
+			w.linkBurst(members, fanouts)
+		}
+	}
+	w.removeFollowers(target)
+}
+
+// minCoreSize is the number of simultaneous messages to distinct peers that separate sends hardly produce.
+const minCoreSize = 3
+
+// groupNearest is groupInOrder for a stream that also holds single messages. It groups the messages that are
+// nearest to a leader if most of them left together.
+func (w *Window) groupNearest(target *stream, fanouts []program.Sender, radius delay.Ticks) {
+	peers, spread := w.listFanoutPeers(&fanouts[0].Targets), w.boundSpread(fanouts)
+	coreSize := max(minCoreSize, len(peers)-2)
+	members, times := make([]int32, len(peers)), make([]delay.Ticks, len(peers))
+	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius) {
+		isComplete := true
+		for index := 0; index < len(peers) && isComplete; index++ {
+			nearest := delay.MaxTicks
+			for _, other := range neighbors {
+				if distance := max(other.time-leader.time, leader.time-other.time); other.to == peers[index] && distance < nearest && w.canJoin(fanouts, leader, other) {
+					nearest, members[index], times[index] = distance, other.event, other.time
 				}
+			}
+			isComplete = nearest <= radius
+		}
+		if !isComplete {
+			continue
+		}
+		slices.Sort(times)
+		for index := coreSize - 1; index < len(times); index++ {
+			if times[index]-times[index+1-coreSize] <= spread {
+				w.linkBurst(members, fanouts)
+				break
 			}
 		}
 	}
+	w.removeFollowers(target)
+}
+
+// boundSpread returns the time within which the messages of a burst usually reach the tap.
+func (w *Window) boundSpread(fanouts []program.Sender) delay.Ticks {
+	return 40*delay.Microsecond + 2*fanouts[0].Spread.Median*delay.Ticks(len(w.listFanoutPeers(&fanouts[0].Targets)))
+}
+
+// iterateLeaders yields each message to firstPeer that is in no burst yet, with the messages within radius of it.
+func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIndex, radius delay.Ticks) iter.Seq2[candidate, []candidate] {
+	return func(yield func(candidate, []candidate) bool) {
+		start, end := 0, 0
+		for _, leader := range target.candidates {
+			if leader.to != firstPeer || w.Events[leader.event].Next != assign.None {
+				continue
+			}
+			for target.candidates[start].time < leader.time-radius {
+				start++
+			}
+			for end < len(target.candidates) && target.candidates[end].time <= leader.time+radius {
+				end++
+			}
+			if !yield(leader, target.candidates[start:end]) {
+				return
+			}
+		}
+	}
+}
+
+func (w *Window) canJoin(fanouts []program.Sender, leader, other candidate) bool {
+	event := &w.Events[other.event]
+	return !event.IsFollower && event.Next == assign.None && w.shareFields(fanouts[0].Bindings, leader.event, other.event)
+}
+
+// linkBurst makes members a burst with the first as its leader, unless the outcome of one is uncertain.
+func (w *Window) linkBurst(members []int32, fanouts []program.Sender) {
+	leader := &w.Events[members[0]]
+	if leader.lastAnswered = w.findLastAnswered(members, fanouts); leader.lastAnswered == assign.None && !w.haveCertainOutcomes(members, fanouts) {
+		return
+	}
+	for position, index := range members[1:] {
+		follower := &w.Events[index]
+		w.Events[members[position]].Next, follower.IsFollower, follower.Stream = index, true, -1
+		// The tap can only delay a message, so the earliest captured one gives the time of the send.
+		if follower.Uncertainty == 0 && (follower.Time < leader.Time || leader.Uncertainty > 0) {
+			leader.Time, leader.Uncertainty = follower.Time, 0
+		}
+	}
+}
+
+func (w *Window) removeFollowers(target *stream) {
 	target.candidates = slices.DeleteFunc(target.candidates, func(entry candidate) bool { return w.Events[entry.event].IsFollower })
 	for index := range target.candidates {
 		target.candidates[index].time = w.Events[target.candidates[index].event].Time
@@ -93,6 +175,32 @@ func (w *Window) shareFields(bindings []program.Binding, a, b int32) bool {
 		}
 	}
 	return true
+}
+
+// findLastAnswered returns the call with the latest reply if all members have the same successful outcome, whoever
+// sent them, and otherwise assign.None.
+func (w *Window) findLastAnswered(members []int32, senders []program.Sender) int32 {
+	last, earliest := members[0], delay.MaxTicks
+	for _, member := range members {
+		call := &w.Events[member]
+		if call.Partner == assign.None {
+			return assign.None
+		}
+		reply, latest := &w.Events[call.Partner], &w.Events[w.Events[last].Partner]
+		if !reply.isSuccess || reply.messageType != latest.messageType {
+			return assign.None
+		}
+		if earliest = min(earliest, call.Time); reply.Time > latest.Time {
+			last = member
+		}
+	}
+	reply := &w.Events[w.Events[last].Partner]
+	for _, sender := range senders {
+		if sender.FindOutcome(reply.messageType) == nil || sender.Timeout > 0 && reply.Time >= earliest+sender.Timeout-findTimeoutSlack(sender.Instruction) {
+			return assign.None
+		}
+	}
+	return last
 }
 
 func (w *Window) haveCertainOutcomes(members []int32, senders []program.Sender) bool {
@@ -134,7 +242,11 @@ func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (
 // It reports whether that is possible.
 func (b *Builder) consumeBurst(s *state, label *Label) bool {
 	end, call := s.clock, label.Instruction
-	for member := label.Event; member != assign.None; member = b.Window.Events[member].Next {
+	first, limit := label.Event, assign.None
+	if last := b.Window.Events[first].lastAnswered; last != assign.None {
+		first, limit = last, b.Window.Events[last].Next
+	}
+	for member := first; member != limit; member = b.Window.Events[member].Next {
 		event := &b.Window.Events[member]
 		switch outcome, _ := b.Window.FindOutcome(event, call); {
 		case call.AssumedTimeout != nil && s.bounded && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):

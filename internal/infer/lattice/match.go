@@ -44,33 +44,92 @@ func (b *Builder) findMatches(at *site, states []state) {
 	if at.to != deployment.UnknownComponent {
 		normalizer += logspace.Log(float64(len(at.targets.Remote)))
 	}
+	// The best states come first, so that the thresholds rise early and each scan serves the weaker states too.
+	b.order, b.scans, b.scanned = b.order[:0], b.scans[:0], b.scanned[:0]
 	for index := range states {
-		s := &states[index]
-		if s.awaited != 0 {
-			b.matchAwaited(at, s, int32(index), normalizer)
-			continue
+		b.order = append(b.order, int64(-states[index].score)<<32|int64(index))
+	}
+	slices.Sort(b.order)
+	for _, key := range b.order {
+		if index := int32(key); states[index].awaited != 0 {
+			b.matchAwaited(at, &states[index], index, normalizer)
+		} else {
+			b.matchState(at, &states[index], index, normalizer)
 		}
-		b.matchState(at, s, int32(index), normalizer)
 	}
 }
 
+// scan holds, in Builder.scanned from start to before end, the events that a state can send at the current site.
+type scan struct {
+	state      *state
+	anchor     delay.Ticks
+	start, end int32
+}
+
 func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspace.Score) {
-	stream := &b.Window.streams[at.targets.Stream]
-	earliest, typical, under := s.clock.findEarliest(b.reorder), s.clock.estimate(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
-	usual, latest := s.clock.findLimits(at.conditions.At(s.clock[0].anchor))
+	stratum, used := b.findStratum(s), b.listUsed(s)
+	matches := b.findScan(s, stratum)
+	if matches == nil {
+		start := len(b.scanned)
+		b.scanStream(at, s, normalizer)
+		b.scans = append(b.scans, scan{s, s.clock[0].anchor, int32(start), int32(len(b.scanned))})
+		matches = &b.scans[len(b.scans)-1]
+	}
+	for _, found := range b.scanned[matches.start:matches.end] {
+		if s.score+found.score+found.timing >= b.thresholds[stratum] && !slices.Contains(used, found.event) {
+			found.state = index
+			b.scanCount++
+			b.rankMatch(s, found)
+		}
+	}
+	if len(b.Window.lost) == 0 {
+		return
+	}
+	earliest, _, latest := b.findSendRange(at, s)
+	for _, lost := range b.Window.lost {
+		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.prefer(lost).IsPossible() {
+			b.scanCount++
+			b.matchLost(at, s, index, lost)
+		}
+	}
+}
+
+// findScan returns the scan of an earlier state that scores every event as s does, or nil.
+func (b *Builder) findScan(s *state, stratum int) *scan {
+	for index := range b.scans {
+		if next := &b.scans[index]; next.anchor == s.clock[0].anchor {
+			if other := next.state; other.clock == s.clock && other.slots == s.slots && other.bounded == s.bounded && b.findStratum(other) == stratum {
+				return next
+			}
+		}
+	}
+	return nil
+}
+
+// findSendRange returns the times between which a state can send, and the one before which it usually does.
+func (b *Builder) findSendRange(at *site, s *state) (earliest, usual, latest delay.Ticks) {
+	usual, latest = s.clock.findLimits(at.conditions.At(s.clock[0].anchor))
 	if s.bounded {
 		latest = min(latest, b.deadline)
 	}
-	threshold, best := &b.thresholds[b.findStratum(s)], logspace.Impossible
-	// No timing scores above peak, which falls once the scan has passed the typical delay.
-	peak, fieldLimit := under.findPeak(), logspace.Score(0)
-	if len(at.instruction.Bindings) > 0 || at.instruction.Destination.Slot != program.NoSlot {
-		fieldLimit = maxFieldScore
+	return s.clock.findEarliest(b.reorder), usual, latest
+}
+
+// scanStream appends to b.scanned the captured events that would keep a state in the beam, used ones included.
+func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
+	stream := &b.Window.streams[at.targets.Stream]
+	first := findFirstCandidate(stream.candidates, s.clock.findEarliest(b.reorder)-2*stream.maxUncertainty)
+	if first == len(stream.candidates) {
+		return
 	}
-	first := findFirstCandidate(stream.candidates, earliest-2*stream.maxUncertainty)
+	earliest, usual, latest := b.findSendRange(at, s)
+	typical, under := s.clock.estimate(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
+	threshold, best := b.thresholds[b.findStratum(s)]-s.score, logspace.Impossible
+	// No timing scores above peak, which falls once the scan has passed the typical delay.
+	peak, fieldLimit := under.findPeak(), s.boundContentScore(at)
 	for _, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
 		if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive ||
-			s.score+normalizer+peak+fieldLimit < *threshold {
+			normalizer+peak+fieldLimit < threshold {
 			break
 		}
 		b.scanCount++
@@ -78,26 +137,41 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
 			continue
 		}
-		ceiling := s.score + b.prefer(entry.event) + peak
-		if ceiling+normalizer+fieldLimit < *threshold {
-			continue
-		}
-		found := match{index, entry.event, entry.to, normalizer, 0}
-		if found.score += b.scoreContent(at, s, &found); ceiling+found.score < *threshold {
+		preference := b.prefer(entry.event)
+		if !preference.IsPossible() {
 			continue
 		}
 		timing := s.clock.measure(event)
-		if found.timing = timing.score(&under); entry.time > typical+(typical-earliest) && event.Uncertainty == 0 {
+		found := match{event: entry.event, to: entry.to, score: normalizer, timing: timing.score(&under)}
+		if entry.time > typical+(typical-earliest) && event.Uncertainty == 0 {
 			peak = min(peak, found.timing+2*logspace.Bit)
 		}
-		best = max(best, found.score+found.timing)
-		b.rankMatch(s, found)
-	}
-	for _, lost := range b.Window.lost {
-		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.prefer(lost).IsPossible() {
-			b.matchLost(at, s, index, lost)
+		if preference+normalizer+found.timing+fieldLimit < threshold {
+			continue
+		}
+		found.score += b.scoreContent(at, s, &found)
+		total := found.score + found.timing
+		if total+preference < threshold || !total.IsPossible() {
+			continue
+		}
+		b.scanned = append(b.scanned, found)
+		if total > best && !slices.Contains(b.listUsed(s), found.event) {
+			best, threshold = total, max(threshold, total+preference-b.Beam.Margin)
 		}
 	}
+}
+
+// boundContentScore returns about the most that scoreContent can give any event.
+func (r *registers) boundContentScore(at *site) logspace.Score {
+	for index := range at.instruction.Bindings {
+		if expected, _ := r.predict(&at.instruction.Bindings[index]); expected != 0 {
+			return maxFieldScore
+		}
+	}
+	if at.instruction.Destination.Slot == program.NoSlot {
+		return 0
+	}
+	return logspace.Log(float64(len(at.targets.Remote) + len(at.targets.Hidden)))
 }
 
 func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
@@ -151,14 +225,16 @@ func (b *Builder) prefer(event int32) logspace.Score {
 }
 
 func (b *Builder) addMatch(at *site, s *state, found match) {
-	found.score += b.scoreContent(at, s, &found)
-	b.rankMatch(s, found)
+	if !slices.Contains(b.listUsed(s), found.event) {
+		found.score += b.scoreContent(at, s, &found)
+		b.rankMatch(s, found)
+	}
 }
 
 // scoreContent scores everything about a match but its time.
 func (b *Builder) scoreContent(at *site, s *state, found *match) logspace.Score {
 	event, instruction := &b.Window.Events[found.event], at.instruction
-	if slices.Contains(b.listUsed(s), found.event) || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
+	if event.Next != assign.None && !instruction.FanoutAll || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
 		return logspace.Impossible
 	}
 	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))

@@ -26,6 +26,11 @@ type Event struct {
 	// Next is the next message of the burst that the event belongs to, or assign.None.
 	Next       int32
 	IsFollower bool
+	// isSuccess: the message is no failure, and is known to have arrived.
+	isSuccess   bool
+	messageType wire.TypeIndex
+	// lastAnswered, on the leader of a burst, is the call that stands for all because they end alike, or assign.None.
+	lastAnswered int32
 }
 
 // candidate is an entry of a stream.
@@ -88,7 +93,11 @@ func (w *Window) ToTicks(time int64) delay.Ticks { return delay.FromNanoseconds(
 // Add appends an event. Events must be added in the order of wire.Message.Time.
 func (w *Window) Add(source *wire.Event) {
 	index := int32(len(w.Events))
-	event := Event{source, w.ToTicks(source.EffectiveTime), delay.FromNanoseconds(source.Uncertainty), assign.None, -1, assign.None, false}
+	event := Event{
+		Source: source, Time: w.ToTicks(source.EffectiveTime), Uncertainty: delay.FromNanoseconds(source.Uncertainty),
+		Partner: assign.None, Stream: -1, Next: assign.None, lastAnswered: assign.None,
+		messageType: source.Type, isSuccess: !source.Failure && source.Origin != wire.Lost && !source.DeliveryUnknown,
+	}
 	switch {
 	case source.Kind == wire.KindReply:
 		if call := w.findEvent(source.Call); call != assign.None && w.Events[call].Partner == assign.None {
