@@ -71,6 +71,7 @@ type Node struct {
 	endpoint      *rpc.Endpoint
 	store         *store.Store
 	catalog       *catalog.Catalog
+	catalogSyncs  *coalescer
 	metrics       *metrics
 	peers         peerTable
 	ingest        ingestState
@@ -121,6 +122,10 @@ func Open(config Config) (_ *Node, err error) {
 	n.ingest.initialize()
 	n.repair.initialize()
 	n.initializeReads()
+	n.catalogSyncs = newCoalescer(func(ctx context.Context) error {
+		_, err := n.syncState(ctx)
+		return err
+	})
 	n.metrics = newMetrics(n)
 	n.registerRoutes()
 	return n, nil
@@ -244,10 +249,7 @@ func (n *Node) Retention() time.Duration { return n.config.Retention }
 
 // SyncCatalog returns nil once the local catalog includes every change committed before the call.
 // A query calls it first, and is refused if it fails.
-func (n *Node) SyncCatalog(ctx context.Context) error {
-	_, err := n.syncState(ctx)
-	return err
-}
+func (n *Node) SyncCatalog(ctx context.Context) error { return n.catalogSyncs.runCall(ctx) }
 
 var errNotJoined = api.Errorf(http.StatusServiceUnavailable,
 	"this collector has not caught up with the catalog since it started; a majority of voters must be reachable")
