@@ -83,6 +83,9 @@ func readScope(host *program.Host, tile timeline.Tile, observations Observations
 			}
 		}
 	}
+	if err := s.readAhead(); err != nil {
+		return nil, err
+	}
 	_, err := s.addCauses(lateReplies, false)
 	return s, err
 }
