@@ -19,6 +19,8 @@ const (
 	repairGracePeriod = 3 * time.Second
 	// maxCheckedKeys is the number of segments whose copies are counted at a time.
 	maxCheckedKeys = 8192
+	// maxCheckRate is the number of old segments checked per second, which leaves the processor to queries.
+	maxCheckRate = 100_000
 )
 
 // runRepair keeps three copies of each local segment. It checks every new segment once, and every
@@ -72,6 +74,7 @@ func (n *Node) repairNext(ctx context.Context, state *catalog.State) bool {
 		return false
 	}
 	defer n.repair.popPending()
+	start := time.Now()
 	entries, err := n.store.ListEntries(id)
 	if err == nil {
 		descriptors := make([]store.Descriptor, len(entries))
@@ -81,6 +84,7 @@ func (n *Node) repairNext(ctx context.Context, state *catalog.State) bool {
 		err = n.repairSegments(ctx, state, id, descriptors)
 	}
 	n.requeueOnError(ctx, id, err)
+	wait.Sleep(ctx, time.Duration(len(entries))*time.Second/maxCheckRate-time.Since(start))
 	return err == nil
 }
 

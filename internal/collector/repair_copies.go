@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -26,11 +27,10 @@ const (
 	receiptSize = 4
 )
 
-// copyCensus records which collectors hold one segment.
+// copyCensus records which collectors hold one segment, as indexes into those that are up and not draining.
 type copyCensus struct {
-	key     store.Key
-	ranked  []api.Member // the collectors that are up and not draining
-	holders []api.Member
+	key             store.Key
+	ranked, holders []int
 }
 
 // restoreCopies counts the copies of local segments and sends the missing ones to the best-ranked
@@ -40,13 +40,7 @@ func (n *Node) restoreCopies(ctx context.Context, state *catalog.State, keys []s
 	members := state.ListStorageMembers()
 	requiredCount := min(placement.CopyCount, max(len(members), placement.AcknowledgeCount))
 	members = slices.DeleteFunc(members, n.peers.isDown)
-	censuses := make([]*copyCensus, len(keys))
-	for i, key := range keys {
-		censuses[i] = &copyCensus{key: key, ranked: placement.RankByHash(members, uint64(key.Host), placement.SlotAt(key.Start))}
-		if slices.Contains(members, n.Self()) {
-			censuses[i].holders = []api.Member{n.Self()}
-		}
-	}
+	censuses := n.newCensuses(members, keys)
 	topCount := min(len(members), placement.CopyCount)
 	for _, ranks := range [][2]int{{0, topCount}, {topCount, len(members)}} {
 		if err := n.countCopies(ctx, members, censuses, ranks[0], ranks[1]); err != nil {
@@ -57,9 +51,9 @@ func (n *Node) restoreCopies(ctx context.Context, state *catalog.State, keys []s
 	isComplete = true
 	transfers := map[api.Member][]store.Key{}
 	for _, census := range censuses {
-		for _, member := range census.ranked {
-			if len(census.holders) < requiredCount && !slices.Contains(census.holders, member) && !n.peers.get(member.ID).refusesWrites() {
-				transfers[member], census.holders = append(transfers[member], census.key), append(census.holders, member)
+		for _, index := range census.ranked {
+			if member := members[index]; len(census.holders) < requiredCount && !slices.Contains(census.holders, index) && !n.peers.get(member.ID).refusesWrites() {
+				transfers[member], census.holders = append(transfers[member], census.key), append(census.holders, index)
 			}
 		}
 		isComplete = isComplete && len(census.holders) >= requiredCount
@@ -71,17 +65,42 @@ func (n *Node) restoreCopies(ctx context.Context, state *catalog.State, keys []s
 	return isComplete, group.Wait()
 }
 
+// newCensuses returns a census of each key that counts only the local copy. The keys of one slot share a ranking.
+func (n *Node) newCensuses(members []api.Member, keys []store.Key) []*copyCensus {
+	type hostSlot struct {
+		host store.HostKey
+		slot placement.Slot
+	}
+	censuses, rankings := make([]*copyCensus, len(keys)), map[hostSlot][]int{}
+	ownIndex := slices.Index(members, n.Self())
+	for i, key := range keys {
+		group := hostSlot{key.Host, placement.SlotAt(key.Start)}
+		if rankings[group] == nil {
+			for _, member := range placement.RankByHash(members, uint64(key.Host), group.slot) {
+				rankings[group] = append(rankings[group], slices.Index(members, member))
+			}
+		}
+		censuses[i] = &copyCensus{key: key, ranked: rankings[group], holders: make([]int, 0, placement.CopyCount)}
+		if ownIndex >= 0 {
+			censuses[i].holders = append(censuses[i].holders, ownIndex)
+		}
+	}
+	return censuses
+}
+
 // countCopies asks the collectors at the ranks [firstRank, endRank) of each census whether they hold its segment.
 func (n *Node) countCopies(ctx context.Context, members []api.Member, censuses []*copyCensus, firstRank, endRank int) error {
-	questions := map[api.Member][]*copyCensus{}
+	questions, ownIndex := map[int][]*copyCensus{}, slices.Index(members, n.Self())
 	for _, census := range censuses {
-		for _, member := range census.ranked[firstRank:endRank] {
-			if member != n.Self() {
-				questions[member] = append(questions[member], census)
+		for _, index := range census.ranked[firstRank:endRank] {
+			if index != ownIndex {
+				questions[index] = append(questions[index], census)
 			}
 		}
 	}
-	for result := range hedge.RunAll(ctx, members, func(member api.Member) ([]byte, error) { return n.findOnPeer(ctx, member, questions[member]) }) {
+	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(questions)), func(index int) ([]byte, error) {
+		return n.findOnPeer(ctx, members[index], questions[index])
+	}) {
 		if result.Err != nil {
 			return result.Err
 		}

@@ -11,6 +11,8 @@ import (
 const (
 	// scrubBytesPerSecond verifies 8 TB within the default retention period.
 	scrubBytesPerSecond = 32 << 20
+	// minScrubCharge is the least that a record counts as. It bounds the processor time for those of idle hosts.
+	minScrubCharge = 8 << 10
 	// The pause between passes is scrubPauseFactor times the length of a pass, within these bounds.
 	minScrubPause    = 3 * time.Second
 	maxScrubPause    = time.Hour
@@ -45,7 +47,7 @@ func (n *Node) scrubPartition(ctx context.Context, id store.PartitionID) error {
 			size += len(record.Data)
 		}
 		n.metrics.scrubbedBytes.Add(float64(size))
-		wait.Sleep(ctx, time.Duration(size)*time.Second/scrubBytesPerSecond)
+		wait.Sleep(ctx, time.Duration(max(size, len(records)*minScrubCharge))*time.Second/scrubBytesPerSecond)
 		return ctx.Err()
 	})
 }

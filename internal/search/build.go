@@ -23,9 +23,24 @@ const rollupTimeout = 5 * time.Minute
 
 // storedBlock describes a block that some collector holds.
 type storedBlock struct {
-	Block        index.Block
-	Holder       api.Member
+	Block  index.Block
+	Holder api.Member
+	// Dependencies count their times from the start of the block, so the blocks of a long outage share one slice.
 	Dependencies []index.Dependency
+}
+
+// makeRelative changes the times of dependencies to those of storedBlock.
+func makeRelative(block index.Block, dependencies []index.Dependency) []index.Dependency {
+	for i := range dependencies {
+		dependencies[i].Start -= block.Range().Start
+		dependencies[i].End -= block.Range().Start
+	}
+	return dependencies
+}
+
+// getRange returns the absolute range of one of the block's dependencies.
+func (s storedBlock) getRange(dependency index.Dependency) timeline.Range {
+	return timeline.Range{Start: s.Block.Range().Start + dependency.Start, End: s.Block.Range().Start + dependency.End}
 }
 
 func (s *Service) findBlockOwner(block index.Block) api.Member {
@@ -46,7 +61,7 @@ func (t task) ensureBlock(ctx context.Context, block index.Block) (storedBlock, 
 		if err != nil || slices.ContainsFunc(dependencies, func(dependency index.Dependency) bool { return t.hasChanged(ctx, dependency) }) {
 			dependencies, err = t.buildBlock(ctx, block)
 		}
-		return storedBlock{block, t.node.Self(), dependencies}, err
+		return storedBlock{block, t.node.Self(), makeRelative(block, dependencies)}, err
 	})
 	select {
 	case result := <-flight:

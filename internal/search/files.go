@@ -101,3 +101,8 @@ func (n *FileNode) RankOwners(string, int64) []api.Member                { retur
 func (n *FileNode) PeerClient(api.Member) *api.Client                    { return nil }
 func (n *FileNode) DerivedDirectory() string                             { return n.indexDirectory }
 func (n *FileNode) Logger() *slog.Logger                                 { return slog.Default() }
+
+// ListRepeatedRanges returns nothing, since a capture file holds every pass of its clock.
+func (n *FileNode) ListRepeatedRanges(timeline.Range, func(string) bool) []timeline.Missing {
+	return nil
+}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/segment"
 	"kilntrace/internal/timeline"
@@ -22,20 +24,34 @@ const (
 	pollInterval  = 400 * time.Millisecond
 	// maxQueuedBlocks bounds the queue. A block that does not fit is built when a search needs it.
 	maxQueuedBlocks = 50_000
-	// backgroundCPUShare is the share of the machine's cores that background decoding may use, up to one core.
-	backgroundCPUShare = 0.1
+	// backgroundCPUShare is the share of the machine's cores that background decoding may use.
+	backgroundCPUShare = 0.25
+	// entryRetention is how long entries are kept. They serve only to build a block again, and are much larger than it.
+	entryRetention = 15 * time.Minute
 )
 
 // throttle limits the share of time that one goroutine at a time spends working.
-type throttle struct{ resumeAt time.Time }
+type throttle struct {
+	dutyCycle float64
+	resumeAt  time.Time
+}
+
+// newBackgroundClass returns a class that keeps decoding within backgroundCPUShare.
+func newBackgroundClass() *workClass {
+	coreCount := backgroundCPUShare * float64(runtime.GOMAXPROCS(0))
+	class := &workClass{decoders: semaphore.NewWeighted(max(1, int64(coreCount))), rollups: semaphore.NewWeighted(1), entriesTimeout: time.Minute}
+	if coreCount < 1 {
+		class.throttle = &throttle{dutyCycle: coreCount}
+	}
+	return class
+}
 
 // beginWork waits until the previous work has been followed by enough idle time.
 func (t *throttle) beginWork(ctx context.Context) (endWork func()) {
 	wait.Sleep(ctx, time.Until(t.resumeAt))
 	start := time.Now()
 	return func() {
-		dutyCycle := min(1, backgroundCPUShare*float64(runtime.GOMAXPROCS(0)))
-		t.resumeAt = start.Add(time.Duration(float64(time.Since(start)) / dutyCycle))
+		t.resumeAt = start.Add(time.Duration(float64(time.Since(start)) / t.dutyCycle))
 	}
 }
 
@@ -123,7 +139,7 @@ func (s *Service) logBuildFailure(ctx context.Context, block index.Block, err er
 // sweepIndex removes expired files, and schedules the blocks that this collector owns and none holds.
 func (s *Service) sweepIndex(ctx context.Context, retention time.Duration) {
 	now := time.Now()
-	if err := index.RemoveExpired(s.getDirectory(), now.Add(-retention)); err != nil {
+	if err := index.RemoveExpired(s.getDirectory(), now.Add(-retention), now.Add(-min(retention, entryRetention))); err != nil {
 		s.node.Logger().Warn("cannot remove expired search index files", "error", err)
 	}
 	span := timeline.Range{Start: now.Add(-retention).UnixNano(), End: now.Add(-time.Minute).UnixNano()}

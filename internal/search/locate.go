@@ -53,13 +53,22 @@ func (s *Service) splitByModel(version string, blocks []index.Block) (parts []mo
 	return parts, err
 }
 
+// blockGroup is blocks with equal storedBlock.Dependencies.
+type blockGroup struct {
+	Blocks       []index.Block
+	Dependencies []index.Dependency
+}
+
 // listBlocks returns those of blocks that this node holds.
-func (t task) listBlocks(_ context.Context, blocks []index.Block) ([]storedBlock, error) {
-	var stored []storedBlock
+func (t task) listBlocks(_ context.Context, blocks []index.Block) ([]blockGroup, error) {
+	var groups []blockGroup
 	for block, dependencies := range t.store.ListBlocks(blocks) {
-		stored = append(stored, storedBlock{block, t.node.Self(), dependencies})
+		if dependencies = makeRelative(block, dependencies); len(groups) == 0 || !slices.Equal(groups[len(groups)-1].Dependencies, dependencies) {
+			groups = append(groups, blockGroup{Dependencies: dependencies})
+		}
+		groups[len(groups)-1].Blocks = append(groups[len(groups)-1].Blocks, block)
 	}
-	return stored, nil
+	return groups, nil
 }
 
 // locateBlocks asks every collector which of blocks it holds. Among several holders it prefers the owner.
@@ -67,33 +76,53 @@ func (t task) locateBlocks(ctx context.Context, blocks []index.Block) map[index.
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	located := map[index.Block]storedBlock{}
-	for result := range hedge.RunAll(ctx, t.node.LiveMembers(), func(member api.Member) ([]storedBlock, error) {
+	for result := range hedge.RunAll(ctx, t.node.LiveMembers(), func(member api.Member) ([]blockGroup, error) {
 		return callMember(ctx, t, member, listPath, task.listBlocks, blocks)
 	}) {
-		for _, stored := range result.Value { // the blocks of a collector that fails count as absent
-			if _, found := located[stored.Block]; !found || t.findBlockOwner(stored.Block).ID == stored.Holder.ID {
-				located[stored.Block] = stored
+		for _, group := range result.Value { // the blocks of a collector that fails count as absent
+			for _, block := range group.Blocks {
+				if _, found := located[block]; !found || t.findBlockOwner(block).ID == result.Target.ID {
+					located[block] = storedBlock{block, result.Target, group.Dependencies}
+				}
 			}
 		}
 	}
 	return located
 }
 
+// mergeDependencies returns the normalized union of the dependencies, each clipped to getLimit of its block.
+// It joins those of neighbouring blocks as it goes, so its memory does not grow with the length of an outage.
+func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.Block) timeline.Range) []timeline.Missing {
+	var merged []timeline.Missing
+	var latest []int // by position in storedBlock.Dependencies: an index into merged
+	for _, block := range slices.Sorted(maps.Keys(located)) {
+		stored, limit := located[block], getLimit(block)
+		for position, dependency := range stored.Dependencies {
+			next := dependency.Missing
+			next.Range = stored.getRange(dependency).Intersect(limit)
+			if position == len(latest) {
+				latest = append(latest, 0)
+			} else if last := &merged[latest[position]]; next.IsEmpty() {
+				continue
+			} else if last.Host == next.Host && last.Reason == next.Reason && last.Start <= next.Start && next.Start <= last.End {
+				last.End = max(last.End, next.End)
+				continue
+			}
+			latest[position], merged = len(merged), append(merged, next)
+		}
+	}
+	return timeline.NormalizeMissing(merged)
+}
+
 // findStaleBlocks returns the blocks with a dependency that has changed. It checks the union of each
 // host's dependencies, so an agent that has been down for hours costs one check and not one per block.
 func (t task) findStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, extents map[string]timeline.Range) map[index.Block]bool {
-	var missing []timeline.Missing
-	for _, stored := range located {
-		for _, dependency := range stored.Dependencies {
-			missing = append(missing, dependency.Missing)
-		}
-	}
 	type union struct {
 		timeline.Missing
 		hasChanged func() bool
 	}
 	unionsByHost := map[string][]union{}
-	for _, merged := range timeline.NormalizeMissing(missing) {
+	for _, merged := range mergeDependencies(located, func(index.Block) timeline.Range { return timeline.Range{End: api.OpenEnd} }) {
 		if merged.Reason == timeline.Unavailable || merged.Reason == timeline.NotFlushed && merged.Start < extents[merged.Host].End {
 			dependency := index.Dependency{Missing: merged, CoverageVersion: t.node.CoverageVersion(merged.Host)}
 			unionsByHost[merged.Host] = append(unionsByHost[merged.Host], union{merged, sync.OnceValue(func() bool { return t.hasChanged(ctx, dependency) })})
@@ -103,7 +132,7 @@ func (t task) findStaleBlocks(ctx context.Context, located map[index.Block]store
 	for block, stored := range located {
 		stale[block] = slices.ContainsFunc(stored.Dependencies, func(dependency index.Dependency) bool {
 			return dependency.CoverageVersion != t.node.CoverageVersion(dependency.Host) ||
-				slices.ContainsFunc(unionsByHost[dependency.Host], func(merged union) bool { return merged.Overlaps(dependency.Range) && merged.hasChanged() })
+				slices.ContainsFunc(unionsByHost[dependency.Host], func(merged union) bool { return merged.Overlaps(stored.getRange(dependency)) && merged.hasChanged() })
 		})
 	}
 	return stale

@@ -30,9 +30,9 @@ type task struct {
 
 func (t task) getClass() *workClass {
 	if t.isBackground {
-		return &t.background
+		return t.background
 	}
-	return &t.foreground
+	return t.foreground
 }
 
 // envelope carries a task and its request to another collector.

@@ -99,14 +99,11 @@ func newResultBuilder(scan *index.Scan, modelVersion string) *resultBuilder {
 
 // addPart adds the tally of the scanned blocks. Parts are added in time order.
 func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[index.Block]storedBlock) {
-	for block, stored := range scanned {
-		span := block.Range().Intersect(b.scan.Span)
-		b.scanned = append(b.scanned, span)
-		for _, dependency := range stored.Dependencies {
-			dependency.Range = dependency.Intersect(span)
-			b.missing = append(b.missing, dependency.Missing)
-		}
+	clipBlock := func(block index.Block) timeline.Range { return block.Range().Intersect(b.scan.Span) }
+	for block := range scanned {
+		b.scanned = append(b.scanned, clipBlock(block))
 	}
+	b.missing = append(b.missing, mergeDependencies(scanned, clipBlock)...)
 	for group, count := range tally.Groups {
 		b.result.Total += count
 		b.types[TypeCount{Kind: group.Kind.String(), Type: getType(m, group.Type).Name}] += count

@@ -47,6 +47,7 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	buildCtx, cancel := shortenDeadline(ctx)
 	defer cancel()
 	builder := newResultBuilder(scan, latest.Model.Version())
+	builder.missing = s.node.ListRepeatedRanges(scan.Span, func(string) bool { return true })
 	for _, part := range parts {
 		located, err := part.prepareBlocks(buildCtx, extents, progress)
 		if err != nil {

@@ -36,6 +36,7 @@ type Node interface {
 	FindModel(version string, at int64) (*model.Model, error)
 	GetExtents(ctx context.Context) map[string]timeline.Range
 	CoverageVersion(host string) uint64
+	ListRepeatedRanges(span timeline.Range, isSelected func(host string) bool) []timeline.Missing
 	SyncCatalog(ctx context.Context) error
 	CatalogIndex() uint64
 	WaitForCatalog(ctx context.Context, index uint64) error
@@ -54,7 +55,7 @@ type Service struct {
 	stop     context.CancelFunc
 	searches *semaphore.Weighted
 	// A search never waits for background work, so each has its own limits and locks.
-	foreground, background workClass
+	foreground, background *workClass
 	queue                  blockQueue
 
 	mutex  sync.Mutex
@@ -80,15 +81,12 @@ func NewService(ctx context.Context, node Node) *Service {
 		stop:     stop,
 		queue:    blockQueue{dueTimes: map[index.Block]time.Time{}},
 		searches: semaphore.NewWeighted(maxConcurrentSearches),
-		foreground: workClass{
+		foreground: &workClass{
 			decoders: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)/2 + 1)), rollups: semaphore.NewWeighted(maxConcurrentRollups),
 			entriesTimeout: 5 * time.Second,
 		},
-		background: workClass{
-			decoders: semaphore.NewWeighted(1), rollups: semaphore.NewWeighted(1),
-			entriesTimeout: time.Minute, throttle: &throttle{},
-		},
-		stores: map[*model.Model]*index.Store{},
+		background: newBackgroundClass(),
+		stores:     map[*model.Model]*index.Store{},
 	}
 }
 

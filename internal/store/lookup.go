@@ -30,23 +30,45 @@ func (s *Store) Lookup(host HostKey, span timeline.Range) ([]Entry, error) {
 
 // Find returns the entries of those keys that are stored.
 func (s *Store) Find(keys []Key) (map[Key]Entry, error) {
-	searched, stored, result := map[indexKey]bool{}, map[Key]Entry{}, map[Key]Entry{}
+	hostsByBucket, isRequested := map[bucket][]HostKey{}, make(map[Key]bool, len(keys))
 	for _, key := range keys {
-		if index := makeIndexKey(key); !searched[index] {
-			searched[index] = true
-			entries, err := s.searchHost(key.Host, bucketRange{index.bucket, index.bucket})
-			if err != nil {
-				return nil, err
+		index := makeIndexKey(key)
+		hostsByBucket[index.bucket], isRequested[key] = append(hostsByBucket[index.bucket], index.host), true
+	}
+	result := make(map[Key]Entry, len(keys))
+	for bucket, hosts := range hostsByBucket {
+		ranges := listKeyRanges(bucket, hosts)
+		for _, match := range s.matchPartitions(bucketRange{bucket, bucket}) {
+			for _, searched := range ranges {
+				entries, err := s.searchPartition(match.partition, searched)
+				if err != nil {
+					return nil, err
+				}
+				for _, entry := range entries {
+					if !isRequested[entry.Key] {
+						continue
+					}
+					if other, found := result[entry.Key]; !found || compareCopies(entry, other) < 0 {
+						result[entry.Key] = entry
+					}
+				}
 			}
-			for _, entry := range removeDuplicates(entries) {
-				stored[entry.Key] = entry
-			}
-		}
-		if entry, found := stored[key]; found {
-			result[key] = entry
 		}
 	}
 	return result, nil
+}
+
+// listKeyRanges returns the searches that find hosts in a bucket. For many hosts, one search reads all.
+func listKeyRanges(bucket bucket, hosts []HostKey) (ranges []keyRange) {
+	const maxSearchCount = 3
+	slices.Sort(hosts)
+	if hosts = slices.Compact(hosts); len(hosts) > maxSearchCount {
+		return []keyRange{{indexKey{bucket, hosts[0]}, indexKey{bucket, hosts[len(hosts)-1]}}}
+	}
+	for _, host := range hosts {
+		ranges = append(ranges, keyRange{indexKey{bucket, host}, indexKey{bucket, host}})
+	}
+	return ranges
 }
 
 // Scan calls visit with batches of the entries of every host that overlap span, roughly in time
@@ -91,10 +113,14 @@ func (s *Store) getPartition(id PartitionID) *partition {
 // removeDuplicates sorts entries by start and keeps the most recently received one of each key.
 func removeDuplicates(entries []Entry) []Entry {
 	slices.SortFunc(entries, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Epoch, b.Epoch),
-			cmp.Compare(b.ReceivedAt, a.ReceivedAt), cmp.Compare(b.Partition, a.Partition), cmp.Compare(a.offset, b.offset))
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Epoch, b.Epoch), compareCopies(a, b))
 	})
 	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.Key == b.Key })
+}
+
+// compareCopies orders the entries of one segment by preference.
+func compareCopies(a, b Entry) int {
+	return cmp.Or(cmp.Compare(b.ReceivedAt, a.ReceivedAt), cmp.Compare(b.Partition, a.Partition), cmp.Compare(a.offset, b.offset))
 }
 
 type partitionMatch struct {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"os"
 	"path/filepath"
@@ -61,7 +62,15 @@ func BenchmarkFullRetention(b *testing.B) {
 		requireNoError(b, run(b.Context()))
 		b.ReportMetric(time.Since(start).Seconds(), name+"-s")
 	}
-	measureTime("restart", cluster.RestartCold)
+	measureTime("restart", func(ctx context.Context) (err error) {
+		for _, collector := range cluster.Collectors {
+			err = errors.Join(err, collector.Restart())
+		}
+		for _, collector := range cluster.Collectors {
+			err = errors.Join(err, collector.WaitReady(ctx))
+		}
+		return err
+	})
 	countBacklog := func() float64 {
 		status, err := cluster.Collectors[0].Client.GetStatus(b.Context(), time.Time{}, time.Time{})
 		requireNoError(b, err)
@@ -71,6 +80,9 @@ func BenchmarkFullRetention(b *testing.B) {
 	backlog := countBacklog()
 	b.ReportMetric(100*measureCores(cluster, 10*time.Second)/float64(*collectorCount), "repair-%core")
 	b.ReportMetric((backlog-countBacklog())/10, "repair-partitions/s")
+	if b.ReportMetric(0, "ns/op"); *modelPath == "" {
+		return
+	}
 
 	history := timeline.Range{Start: span.Start - int64(72*time.Hour)*int64(*collectorCount)/siteCollectorCount, End: span.Start}
 	for _, host := range hosts {
@@ -88,7 +100,7 @@ func BenchmarkFullRetention(b *testing.B) {
 		})
 	}
 	formatTime := func(instant int64) string { return time.Unix(0, instant).UTC().Format(time.RFC3339) }
-	time.Sleep(40 * time.Second) // for the index; repair keeps the collectors from becoming idle
+	time.Sleep(25 * time.Second) // for the index; repair keeps the collectors from becoming idle
 	linkBlocks(b, cluster, history)
 	search := []string{"search", "--format", "json", "--end", formatTime(history.End - int64(time.Minute)), "--start"}
 	measureCommand("search-1h", append(search, formatTime(history.End-int64(time.Hour)))...)
@@ -98,5 +110,4 @@ func BenchmarkFullRetention(b *testing.B) {
 	b.ReportMetric(float64(cluster.Collectors[0].ReadUsage().PeakMemory>>20), "peak-MiB")
 	middle := (span.Start + span.End) / 2
 	measureCommand("explain", "explain", "--start", formatTime(middle), "--end", formatTime(middle+int64(time.Second)), "--host", hosts[0], "--failures")
-	b.ReportMetric(0, "ns/op")
 }

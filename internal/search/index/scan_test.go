@@ -113,7 +113,7 @@ func TestRemoveExpiredKeepsNewerFiles(t *testing.T) {
 	store := NewStore(root, NewRules(newTestModel(t, 2)))
 	writeBlock(t, store, &Content{Block: testBlock})
 	writeBlock(t, store, &Content{Block: testBlock + 1})
-	if err := errors.Join(os.Chtimes(store.getBlockPath(testBlock), time.Time{}, cutoff.Add(-time.Minute)), RemoveExpired(root, cutoff)); err != nil {
+	if err := errors.Join(os.Chtimes(store.getBlockPath(testBlock), time.Time{}, cutoff.Add(-time.Minute)), RemoveExpired(root, cutoff, time.Now())); err != nil {
 		t.Fatal(err)
 	}
 	if stored := slices.Collect(maps.Keys(maps.Collect(store.ListBlocks([]Block{testBlock, testBlock + 1})))); !slices.Equal(stored, []Block{testBlock + 1}) {

@@ -28,6 +28,12 @@ const formatVersion = 1
 // sectionHeaderSize is the size of the length and the CRC-32C, both little-endian, before each section.
 const sectionHeaderSize = 8
 
+// The subdirectories of a Store.
+const (
+	blockCategory = "blocks"
+	entryCategory = "entries"
+)
+
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Store holds the index of one model in files. It keeps nothing in memory and is safe for concurrent use.
@@ -47,7 +53,9 @@ func (s *Store) getPath(start int64, category string) string {
 	return filepath.Join(s.directory, category, strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
 }
 
-func (s *Store) getBlockPath(block Block) string { return s.getPath(block.Range().Start, "blocks") }
+func (s *Store) getBlockPath(block Block) string {
+	return s.getPath(block.Range().Start, blockCategory)
+}
 
 // WriteBlock replaces the stored content of a block.
 func (s *Store) WriteBlock(content *Content) error {
@@ -98,12 +106,12 @@ func (s *Store) WriteEntries(slot placement.Slot, entries EntrySet) error {
 	if err := gob.NewEncoder(&section).Encode(entries); err != nil {
 		return err
 	}
-	return writeSections(s.getPath(slot.Range().Start, "entries"), section.Bytes())
+	return writeSections(s.getPath(slot.Range().Start, entryCategory), section.Bytes())
 }
 
 // ReadEntries returns the stored entries of slot. The result is empty if they cannot be read.
 func (s *Store) ReadEntries(slot placement.Slot) (entries EntrySet) {
-	err := readSections(s.getPath(slot.Range().Start, "entries"), func(file *sectionReader) error {
+	err := readSections(s.getPath(slot.Range().Start, entryCategory), func(file *sectionReader) error {
 		section, err := file.readSection(nil)
 		if err == nil {
 			err = gob.NewDecoder(bytes.NewReader(section)).Decode(&entries)
@@ -162,11 +170,15 @@ func (r *sectionReader) readSection(buffer []byte) ([]byte, error) {
 	return section, nil
 }
 
-// RemoveExpired removes the files under root that were written before cutoff, and the emptied directories.
-func RemoveExpired(root string, cutoff time.Time) error {
+// RemoveExpired removes the blocks and the entries under root that were written before their cutoff, and the emptied directories.
+func RemoveExpired(root string, blockCutoff, entryCutoff time.Time) error {
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return nil // a directory that cannot be listed has been removed, or not yet created
+		}
+		cutoff := blockCutoff
+		if filepath.Base(filepath.Dir(filepath.Dir(path))) == entryCategory {
+			cutoff = entryCutoff
 		}
 		if info, err := entry.Info(); err != nil || !info.ModTime().Before(cutoff) {
 			return nil
