@@ -241,7 +241,7 @@ func BenchmarkRecording(b *testing.B) {
 			recording := openTestRecording(b, path)
 			for b.Loop() {
 				for span := range recording.SplitBusyRanges(allTime) {
-					readTestWindow(b, recording, "a", span)
+					capturetest.ReadFrames(b, readTestWindow(b, recording, "a", span).Frames)
 				}
 			}
 			capturetest.ReportPacketRate(b, len(frames))
