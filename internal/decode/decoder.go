@@ -146,13 +146,13 @@ func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size 
 
 // allocateFields returns absent values for the fields of message's type.
 func (c *connectionDecoder) allocateFields(message *protocol.Message) []wire.Value {
-	const blockLength = 256
+	const maxBlockLength = 256
 	count := len(c.types[message.Type].Fields)
 	if count == 0 {
 		return nil
 	}
 	if len(c.values) < count {
-		c.values = make([]wire.Value, max(count, blockLength))
+		c.values = make([]wire.Value, max(count, min(len(c.events), maxBlockLength)))
 	}
 	fields := c.values[:count:count]
 	c.values = c.values[count:]
