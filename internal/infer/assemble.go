@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer/lattice"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -14,12 +15,20 @@ const maxRunTiles = 512
 
 // FindRun returns the run that holds event. Every event of a run yields an equal run.
 func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions Solutions) (*Run, error) {
+	whole := s.assemblies.Get().(*assembly)
+	whole.host, whole.solutions = host, solutions
+	defer func() {
+		whole.solutions = nil
+		s.assemblies.Put(whole)
+	}()
+	if run, err := whole.findLeafRun(event); run != nil || err != nil {
+		return run, err
+	}
 	request, start, err := findStart(event, solutions)
 	if err != nil {
 		return nil, err
 	}
 	if start.draft != nil {
-		whole := assembly{solver: s, host: host, solutions: solutions}
 		run, err := whole.assemble(start)
 		if err != nil || run.holds(event) {
 			return run, err
@@ -72,7 +81,7 @@ func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, sta
 	return request, part{}, nil
 }
 
-// assembly collects what each tile says about one run.
+// assembly collects what each tile says about one run. Its slices are reused for the next one.
 type assembly struct {
 	solver    *Solver
 	host      deployment.HostIndex
@@ -80,10 +89,13 @@ type assembly struct {
 	parts     []part
 	tiles     []timeline.Tile // that the run may reach, sorted
 	// members holds the trigger and the outbound calls and events, each from the draft of its own tile.
-	members []move
+	members  []move
+	moves    []move // of the whole run
+	replayer replayer
 }
 
 func (a *assembly) assemble(start part) (*Run, error) {
+	a.parts, a.tiles, a.members = a.parts[:0], a.tiles[:0], a.members[:0]
 	if err := a.addPart(start); err != nil {
 		return nil, err
 	}
@@ -155,14 +167,17 @@ func (a *assembly) addPart(next part) error {
 			continue
 		}
 		member.confidence = min(member.confidence, ceiling)
+		// The draft has weighed what can follow a reply that it knows.
+		isWeighed := member.reply != nil && !member.reply.Failure && next.moves[len(next.moves)-1].action != lattice.Deviate
 		if (member.reply == nil || member.reply.Origin == wire.Lost) && member.event.Kind == wire.KindCall {
 			var err error
 			if member.reply, err = a.solutions.FindReply(member.event); err != nil {
 				return err
 			}
 			a.addTimeoutTiles(&member)
+			isWeighed = false
 		}
-		if member.reply != nil {
+		if member.reply != nil && !isWeighed && a.solver.library.Host(a.host).CanSendNear(member.reply) {
 			a.addTiles(member.reply.Time, member.reply.Time)
 		}
 		a.members = append(a.members, member)
@@ -185,7 +200,8 @@ func (a *assembly) buildRun() *Run {
 	for _, next := range a.parts {
 		confidence *= next.eventConfidence
 	}
-	moves := slices.Clone(whole.moves)
+	a.moves = append(a.moves[:0], whole.moves...)
+	moves := a.moves
 	if trigger := a.members[0]; !trigger.event.Outbound && trigger.event.Kind == wire.KindCall && trigger.reply == nil {
 		// The component may have died, so nothing supports the hidden steps after its last message.
 		for len(moves) > 1 && moves[len(moves)-1].event == nil {
@@ -200,7 +216,7 @@ func (a *assembly) buildRun() *Run {
 			confidence = min(confidence, member.confidence)
 		}
 	}
-	run := a.solver.replay(moves)
+	run := &Run{Steps: a.replayer.replay(moves)}
 	for _, member := range a.members {
 		if !run.holds(member.event) {
 			run.addUnmodeled(member.event, min(len(run.Steps)-1, 0))

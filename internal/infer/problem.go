@@ -39,6 +39,8 @@ type problem struct {
 	widened map[int32]bool
 	// eventRuns holds the run of each event. listSuspects fills it if it is empty.
 	eventRuns []int32
+	// hasUnmodeled: lacksRule holds for an event of the core.
+	hasUnmodeled bool
 	// ceilings holds the highest confidence that the search for each run justifies.
 	ceilings []float32
 	budget   int
@@ -66,6 +68,9 @@ func (p *problem) load(host deployment.HostIndex, extent *scope) {
 		isEarly := event.Source.Time < extent.contested.Start
 		if isCause := isEarly && extent.causes[event.Source]; isCause || event.Source.Time >= extent.visible.Start {
 			p.addRoots(int32(index), func(handler *program.Program) bool {
+				if event.Source.Kind == wire.KindEvent && p.isLeaf(event, handler) {
+					return false // unlike a call, it has no delay to calibrate with
+				}
 				return !isEarly || p.window.CanSendInFocus(event, handler, isCause)
 			})
 		}
@@ -79,7 +84,7 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset()
 	p.eventRuns = p.eventRuns[:0]
-	p.budget = baseBudget
+	p.budget, p.hasUnmodeled = baseBudget, false
 	for _, event := range p.window.Events {
 		if contested.Contains(event.Source.Time) {
 			p.budget += budgetPerEvent
@@ -87,6 +92,7 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 		entry := assign.Event{Owner: assign.None}
 		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && !event.IsFollower && contested.Contains(source.Time) {
 			entry.Unexplained = unmodeledScore
+			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && core.Contains(source.Time) && lacksRule(p.window.Host, source)
 			if source.Kind == wire.UnknownKind {
 				entry.Unexplained = unknownLossScore
 			}

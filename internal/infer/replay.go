@@ -10,12 +10,18 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// replayer expands the moves of a run into steps. steps and details are parallel.
+// replayer expands the moves of a run into steps. steps and details are parallel. It reuses the slices that
+// no step refers to.
 type replayer struct {
-	library *program.Library
-	steps   []Step
-	details []detail
-	stack   [program.MaxDepth + 2]int // by depth: the step that started the current activation
+	library      *program.Library
+	steps        []Step
+	details      []detail
+	stack        [program.MaxDepth + 2]int // by depth: the step that started the current activation
+	after        []int                     // storage of Step.After
+	waits        []instant                 // storage of detail.waits
+	predecessors []int
+	bounds       []bound
+	fields       fieldCells
 }
 
 // detail holds what replay knows about a step beyond Step.
@@ -42,14 +48,15 @@ func newWireStep(event *wire.Event, parent int, rule string) Step {
 	}
 }
 
-func (s *Solver) replay(moves []move) *Run {
+func (r *replayer) replay(moves []move) []Step {
 	capacity := len(moves)
 	for index := range moves {
 		if moves[index].reply != nil {
 			capacity++
 		}
 	}
-	r := replayer{library: s.library, steps: make([]Step, 0, capacity), details: make([]detail, 0, capacity)}
+	r.steps, r.after, r.details, r.waits = make([]Step, 0, capacity), make([]int, 0, capacity), r.details[:0], r.waits[:0]
+	clear(r.stack[:])
 	for index := range moves {
 		switch next := &moves[index]; next.action {
 		case lattice.Start:
@@ -68,7 +75,7 @@ func (s *Solver) replay(moves []move) *Run {
 	if hasHiddenStep {
 		r.inferFields()
 	}
-	return &Run{Steps: r.steps}
+	return r.steps
 }
 
 // add appends a step of the given type, which the rule supplies for a hidden or lost message.
@@ -124,7 +131,7 @@ func (r *replayer) transmit(m *move) {
 	r.steps[index].TimedOut = m.outcome == program.Timeout
 	if m.reply != nil {
 		reply := newWireStep(m.reply, index, m.instruction.Name)
-		reply.From, reply.To, reply.After = step.To, step.From, []int{index}
+		reply.From, reply.To, reply.After = step.To, step.From, r.storeAfter(index)
 		replyIndex := r.add(reply, m.outcome, detail{})
 		r.details[index].reply = replyIndex
 	}
@@ -136,29 +143,37 @@ func (d *detail) isConcurrentWith(other *detail) bool {
 
 // linkPredecessors finds the steps of the same activation whose end directly precedes a new step.
 func (r *replayer) linkPredecessors(step *Step, more *detail) {
-	var predecessors []int
+	var buffer [16]int
+	after, firstWait := buffer[:0], len(r.waits)
+	r.predecessors = r.predecessors[:0]
 	for index := len(r.steps) - 1; index > step.Parent; index-- {
 		earlier := &r.details[index]
 		if r.steps[index].Parent != step.Parent || earlier.isConcurrentWith(more) ||
-			slices.ContainsFunc(predecessors, func(later int) bool { return !earlier.isConcurrentWith(&r.details[later]) }) {
+			slices.ContainsFunc(r.predecessors, func(later int) bool { return !earlier.isConcurrentWith(&r.details[later]) }) {
 			continue
 		}
-		predecessors = append(predecessors, index)
+		r.predecessors = append(r.predecessors, index)
 		switch {
 		case r.steps[index].TimedOut:
-			more.waits = append(more.waits, instant{step: index, offset: earlier.instruction.Timeout.Nanoseconds()})
-			step.After = append(step.After, r.steps[index].After...)
+			r.waits = append(r.waits, instant{step: index, offset: earlier.instruction.Timeout.Nanoseconds()})
+			after = append(after, r.steps[index].After...)
 		case earlier.reply != NoStep:
-			more.waits, step.After = append(more.waits, instant{step: earlier.reply, received: true}), append(step.After, earlier.reply)
+			r.waits, after = append(r.waits, instant{step: earlier.reply, received: true}), append(after, earlier.reply)
 		default:
-			more.waits, step.After = append(more.waits, instant{step: index}), append(step.After, r.steps[index].After...)
+			r.waits, after = append(r.waits, instant{step: index}), append(after, r.steps[index].After...)
 		}
 	}
-	if len(predecessors) == 0 {
-		more.waits, step.After = []instant{{step: step.Parent, received: true}}, []int{step.Parent}
+	if len(r.predecessors) == 0 {
+		r.waits, after = append(r.waits, instant{step: step.Parent, received: true}), append(after, step.Parent)
 	}
-	slices.Sort(step.After)
-	step.After = slices.Compact(step.After)
+	slices.Sort(after)
+	more.waits, step.After = r.waits[firstWait:], r.storeAfter(slices.Compact(after)...)
+}
+
+// storeAfter returns a copy of steps that shares its allocation with others of the run.
+func (r *replayer) storeAfter(steps ...int) []int {
+	r.after = append(r.after, steps...)
+	return slices.Clip(r.after[len(r.after)-len(steps):])
 }
 
 // linkCauses attributes each failure that was sent here to the first one that its activation took in

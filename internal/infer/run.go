@@ -61,6 +61,7 @@ type Observations interface {
 
 // Solutions serves the solved tiles of one host.
 type Solutions interface {
+	Observations
 	// ReadSolution returns the result of Solver.SolveTile for tile.
 	ReadSolution(tile timeline.Tile) (*Solution, error)
 	// FindReply returns the reply to an inbound or outbound call, or nil if there is none within

@@ -12,6 +12,9 @@ import (
 	"kilntrace/internal/wire"
 )
 
+// minResumptionPosterior is the probability from which an event of a later tile makes FindRun consult that tile.
+const minResumptionPosterior = 1e-3
+
 // Solution is the result of solving one tile. It is immutable. It alone decides to which run each event
 // of its tile belongs, so that no event can be in two runs.
 type Solution struct {
@@ -69,11 +72,10 @@ func (p *problem) extractSolution(tile timeline.Tile, observation *wire.Observat
 	solution := &Solution{events: observation.Events, owners: make([]int32, len(observation.Events))}
 	firstEvent := int32(slices.IndexFunc(p.window.Events, func(event lattice.Event) bool { return event.Source.Time >= tile.Range().Start }))
 	var runs []int
-	for run := range p.roots {
-		if !p.touchesCore(run) {
-			continue
+	for run, root := range p.roots {
+		if !p.isLeaf(&p.window.Events[root.Event], root.Programs[0]) && p.touchesCore(run) {
+			runs = append(runs, run)
 		}
-		runs = append(runs, run)
 	}
 	doubts := p.estimateDoubts(runs)
 	solution.drafts = make([]draft, len(runs))
@@ -145,7 +147,7 @@ func (p *problem) extractDraft(run int, target *draft) {
 			action: label.Action, depth: label.Depth, iteration: label.Iteration,
 		}
 		next.confidence, next.alternatives = estimate.computeStepConfidence(edge)
-		if label.Latest > p.window.Horizon {
+		if label.Latest > p.window.Horizon && label.Instruction.Operation != program.Reply {
 			target.resumptions = append(target.resumptions, timeline.Range{Start: p.window.Origin + label.Earliest.Nanoseconds(), End: p.window.Origin + label.Latest.Nanoseconds()})
 		}
 		if label.Event == assign.None {
@@ -171,8 +173,10 @@ func (p *problem) extractDraft(run int, target *draft) {
 	}
 	// A later tile may give the run an event that this tile only considered.
 	latest := assign.None
-	for _, edge := range p.assignment.Lattices[run].Edges {
-		latest = max(latest, edge.Event)
+	for index, edge := range p.assignment.Lattices[run].Edges {
+		if posteriors := p.assignment.Lattices[run].Posterior; posteriors == nil || posteriors[index] >= minResumptionPosterior {
+			latest = max(latest, edge.Event)
+		}
 	}
 	if latest != assign.None && p.window.Events[latest].Source.Time >= p.core.End {
 		target.resumptions = append(target.resumptions, timeline.Range{Start: p.core.End, End: p.window.Events[latest].Source.Time})

@@ -22,10 +22,10 @@ const maxTrieSize = 256 << 20
 
 // Solver reconstructs runs under one model. It is safe for concurrent use.
 type Solver struct {
-	library  *program.Library
-	greedy   bool
-	trie     atomic.Pointer[delay.Trie]
-	problems sync.Pool
+	library              *program.Library
+	greedy               bool
+	trie                 atomic.Pointer[delay.Trie]
+	problems, assemblies sync.Pool
 }
 
 // NewSolver compiles a model.
@@ -41,6 +41,7 @@ func NewSolver(source *model.Model) (*Solver, error) {
 	solver := &Solver{library: library, greedy: name == GreedySolver}
 	solver.trie.Store(delay.NewTrie())
 	solver.problems.New = func() any { return &problem{solver: solver} }
+	solver.assemblies.New = func() any { return &assembly{solver: solver, replayer: replayer{library: library}} }
 	return solver, nil
 }
 

@@ -89,6 +89,10 @@ func (l *Library) compileRule(rule *model.Rule) *Handler {
 	}
 	handler.usualReplyDelay = findUsualReplyDelay(rule)
 	handler.Body = l.compileBlock(handler, rule.Steps)
+	handler.IsLeaf = !slices.ContainsFunc(handler.Messages, func(message *Instruction) bool {
+		isRepeated := slices.ContainsFunc(handler.Messages[:message.Index], func(earlier *Instruction) bool { return earlier.Type == message.Type })
+		return message.Operation != Reply || isRepeated
+	})
 	return handler
 }
 

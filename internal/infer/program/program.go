@@ -34,11 +34,13 @@ const (
 
 // Handler is a compiled model.Rule, shared by the components of its class.
 type Handler struct {
-	Name     string
-	Trigger  wire.TypeIndex
-	Kind     wire.Kind
-	Count    int
-	Mined    bool
+	Name    string
+	Trigger wire.TypeIndex
+	Kind    wire.Kind
+	Count   int
+	Mined   bool
+	// IsLeaf: its only messages are replies, each of another type.
+	IsLeaf   bool
 	Period   delay.Ticks // mean interval of a timer
 	Bindings []Binding
 	Body     []Instruction

@@ -1,0 +1,55 @@
+package infer
+
+import "math"
+
+// bound is the earliest wire event that waits for a step.
+type bound struct {
+	time      int64
+	remaining int64 // typical delay from the step to that event
+	// tight: nothing else delays that event, so hidden delays stretch to fill the time.
+	tight bool
+}
+
+// estimateTimes places the hidden steps between the wire events around them, in proportion to their
+// typical delays.
+func (r *replayer) estimateTimes() {
+	transit := max(r.library.Transit.Median.Nanoseconds(), 1)
+	findDelay := func(index int) int64 { return max(r.details[index].instruction.Delay.Median.Nanoseconds(), 1) }
+	r.bounds = r.bounds[:0]
+	for range r.steps {
+		r.bounds = append(r.bounds, bound{time: math.MaxInt64})
+	}
+	bounds := r.bounds
+	for index := len(r.steps) - 1; index > 0; index-- {
+		next := bounds[index]
+		next.remaining += transit
+		if r.steps[index].Event != nil {
+			next = bound{time: r.steps[index].SendTime, tight: true}
+		}
+		for _, wait := range r.details[index].waits {
+			if next.time != math.MaxInt64 && next.time-wait.offset < bounds[wait.step].time {
+				bounds[wait.step] = bound{next.time - wait.offset, next.remaining + findDelay(index), next.tight && len(r.details[index].waits) == 1}
+			}
+		}
+	}
+	if timer := &r.steps[0]; timer.Event == nil {
+		timer.SendTime = bounds[0].time - bounds[0].remaining
+		timer.ReceiveTime = timer.SendTime
+	}
+	for index := 1; index < len(r.steps); index++ {
+		step, next := &r.steps[index], bounds[index]
+		if step.Event != nil {
+			continue
+		}
+		ready := int64(math.MinInt64)
+		for _, wait := range r.details[index].waits {
+			ready = max(ready, r.findTime(wait))
+		}
+		scale := 1.0
+		if available, typical := next.time-ready, findDelay(index)+transit+next.remaining; next.tight || available < typical {
+			scale = float64(max(available, 0)) / float64(typical)
+		}
+		step.SendTime = ready + int64(scale*float64(findDelay(index)))
+		step.ReceiveTime = step.SendTime + max(int64(min(scale, 1)*float64(transit)), 1)
+	}
+}
