@@ -6,15 +6,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"kilntrace/internal/api"
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/testbed"
@@ -163,12 +160,8 @@ func (b *benchmark) measureColdQueries(ctx context.Context, cluster *testbed.Clu
 		if err := cluster.RestartCold(ctx); err != nil {
 			return err
 		}
-		query, err := json.Marshal(sample.Query)
-		if err != nil {
-			return err
-		}
 		start := time.Now()
-		answer, err := cluster.Collectors[(index+1)%len(cluster.Collectors)].Client.Call(ctx, http.MethodPost, api.ExplainPath, query)
+		answer, _, err := cluster.Collectors[(index+1)%len(cluster.Collectors)].Client.ExplainJSON(ctx, sample.Query, "")
 		if err != nil {
 			return err
 		}

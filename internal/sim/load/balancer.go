@@ -3,8 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"io"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,7 +70,7 @@ func (b *balancer) pickCollector() (index int) {
 	return index
 }
 
-func (b *balancer) sendQuery(ctx context.Context, query []byte) (result response) {
+func (b *balancer) sendQuery(ctx context.Context, query trace.Query) (result response) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, collector, attemptCount, failureCount := make(chan response, maxAttempts), 0, 0, 0
@@ -93,12 +91,7 @@ func (b *balancer) sendQuery(ctx context.Context, query []byte) (result response
 	return result
 }
 
-func (b *balancer) postQuery(ctx context.Context, collector int, query []byte) response {
-	received, err := b.collectors[collector].Send(ctx, http.MethodPost, api.ExplainPath, query)
-	if err != nil {
-		return response{err: err, collector: collector}
-	}
-	defer received.Body.Close()
-	answer, err := io.ReadAll(received.Body)
-	return response{answer: answer, status: trace.Status(received.Header.Get(api.StatusHeader)), err: err, collector: collector}
+func (b *balancer) postQuery(ctx context.Context, collector int, query trace.Query) response {
+	answer, status, err := b.collectors[collector].ExplainJSON(ctx, query, "")
+	return response{answer: answer, status: status, err: err, collector: collector}
 }

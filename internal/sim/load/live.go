@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -108,10 +109,17 @@ func (r *liveRunner) sendQueries(ctx context.Context) (Traffic, error) {
 	r.startArrivals(ctx, generateTicks(start, r.FreshnessInterval), end, forkRandom(random), r.probeFreshness)
 	r.startArrivals(ctx, generateTicks(start, r.WindowInterval), end, forkRandom(random), func(ctx context.Context, due time.Time, random *rand.Rand) {
 		start := firstTime.UnixNano() + random.Int64N(int64(due.Sub(firstTime)-minAge))
-		r.askQuery(ctx, &Sample{Kind: Window, Query: workload.NewQuery(timeline.Range{Start: start, End: start + traffic.computeWindowLength()}), Due: due})
+		r.askQuery(ctx, newLiveSample(Window, workload.NewQuery(timeline.Range{Start: start, End: start + traffic.computeWindowLength()}), due))
 	})
 	r.queries.Wait()
 	return meter.measureTraffic(ctx)
+}
+
+func newLiveSample(kind string, query *workload.Query, due time.Time) *Sample {
+	sample := &Sample{Kind: kind, Due: due, trueQuery: query}
+	encoded, _ := json.Marshal(query) // both types have the JSON form of a query file
+	_ = json.Unmarshal(encoded, &sample.Query)
+	return sample
 }
 
 func forkRandom(parent *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(parent.Uint64(), 0)) }
@@ -131,14 +139,14 @@ func (r *liveRunner) startArrivals(ctx context.Context, arrivals iter.Seq[time.T
 
 func (r *liveRunner) askFailure(ctx context.Context, due time.Time, random *rand.Rand) {
 	if failure := r.failures.takeFailure(due.Add(-minAge).UnixNano(), random); failure != nil {
-		r.askQuery(ctx, &Sample{Kind: Failure, Query: workload.SampleFailureQuery(r.site.System, failure, random), Due: due})
+		r.askQuery(ctx, newLiveSample(Failure, workload.SampleFailureQuery(r.site.System, failure, random), due))
 	}
 }
 
 func (r *liveRunner) probeFreshness(ctx context.Context, _ time.Time, random *rand.Rand) {
 	select {
 	case failure := <-r.failures.newest:
-		r.askQuery(ctx, &Sample{Kind: Freshness, Query: workload.SampleFailureQuery(r.site.System, failure, random), Due: time.Now()})
+		r.askQuery(ctx, newLiveSample(Freshness, workload.SampleFailureQuery(r.site.System, failure, random), time.Now()))
 	case <-time.After(r.FreshnessInterval):
 	case <-ctx.Done():
 	}
@@ -171,7 +179,7 @@ func (r *liveRunner) scoreBatch(ctx context.Context, scorer *sampleScorer, sampl
 	var queries []*workload.Query
 	var wires []truth.Wire
 	for i, sample := range samples {
-		queries, wires = append(queries, new(*sample.Query.(*workload.Query))), append(wires, answers[i].ListWires()...)
+		queries, wires = append(queries, new(*sample.trueQuery)), append(wires, answers[i].ListWires()...)
 	}
 	joined, err := r.logs.JoinTraces(ctx, queries, wires)
 	if err != nil {

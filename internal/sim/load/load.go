@@ -6,7 +6,6 @@ package load
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
@@ -96,11 +95,10 @@ func generateTimes(start time.Time, getGap func() time.Duration) iter.Seq[time.T
 func (r *runner) askQuery(ctx context.Context, sample *Sample) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	body, _ := json.Marshal(sample.Query) // a workload.Query, or parsed JSON, always encodes
 	sample.SendDelay = time.Since(sample.Due)
-	result := r.balancer.sendQuery(ctx, body)
+	result := r.balancer.sendQuery(ctx, sample.Query)
 	for sample.Kind == Freshness && result.status != trace.Complete && wait.Sleep(ctx, freshnessRetry) {
-		result = r.balancer.sendQuery(ctx, body)
+		result = r.balancer.sendQuery(ctx, sample.Query)
 	}
 	sample.Wait = time.Since(sample.Due)
 	r.recorder.addSample(sample, result)

@@ -28,6 +28,7 @@ func startCollector(t *testing.T, handler http.HandlerFunc) *api.Client {
 func TestBalancerLeavesAnUnresponsiveCollector(t *testing.T) {
 	healthy := startCollector(t, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set(api.StatusHeader, string(trace.Complete))
+		io.WriteString(writer, "{}\n")
 	})
 	unresponsive := startCollector(t, func(_ http.ResponseWriter, request *http.Request) {
 		io.Copy(io.Discard, request.Body)
@@ -40,7 +41,7 @@ func TestBalancerLeavesAnUnresponsiveCollector(t *testing.T) {
 	queries := newBalancer([]*api.Client{healthy, unresponsive})
 	queries.startHealthChecks(ctx, &checks)
 	for range 2 {
-		if result := queries.sendQuery(ctx, []byte("{}")); result.status != trace.Complete {
+		if result := queries.sendQuery(ctx, trace.Query{}); result.status != trace.Complete {
 			t.Fatalf("expected a complete answer, got %+v", result)
 		}
 	}

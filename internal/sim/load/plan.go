@@ -12,6 +12,7 @@ import (
 
 	"kilntrace/internal/input"
 	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/trace"
 )
 
 // queryPlan is the queries of a workload in the order of sending.
@@ -42,7 +43,7 @@ func planQueries(config WorkloadConfig, now time.Time) (queryPlan, error) {
 		return queryPlan{}, err
 	}
 	limit, random := min(cmp.Or(config.QueryLimit, len(failures)), len(failures)), rand.New(rand.NewPCG(1, 1))
-	isReplaying := timeShift != 0 && slices.ContainsFunc(failures, func(s *Sample) bool { return s.windowEnd.After(now) })
+	isReplaying := timeShift != 0 && slices.ContainsFunc(failures, func(s *Sample) bool { return s.getWindowEnd().After(now) })
 	switch {
 	case isReplaying && config.Rate == 0:
 		return queryPlan{}, input.Errorf("the replay from %s has not ended, so the query rate must not be 0", config.ReplayStart.Format(time.RFC3339))
@@ -64,10 +65,10 @@ func planQueries(config WorkloadConfig, now time.Time) (queryPlan, error) {
 // planReplay schedules the queries of a live run, up to the time of the last failure. An arrival is
 // skipped if every failure of minAge has been asked about.
 func planReplay(failures, windows []*Sample, rate float64, limit int, now time.Time, random *rand.Rand) (plan queryPlan) {
-	slices.SortFunc(failures, func(a, b *Sample) int { return a.windowEnd.Compare(b.windowEnd) })
-	end := failures[len(failures)-1].windowEnd
+	slices.SortFunc(failures, func(a, b *Sample) int { return a.getWindowEnd().Compare(b.getWindowEnd()) })
+	end := failures[len(failures)-1].getWindowEnd()
 	countBefore := func(limit time.Time) int {
-		count, _ := slices.BinarySearchFunc(failures, limit, func(s *Sample, t time.Time) int { return s.windowEnd.Compare(t) })
+		count, _ := slices.BinarySearchFunc(failures, limit, func(s *Sample, t time.Time) int { return s.getWindowEnd().Compare(t) })
 		return count
 	}
 	scheduleFailure := func(index int, kind string, due time.Time) {
@@ -75,12 +76,12 @@ func planReplay(failures, windows []*Sample, rate float64, limit int, now time.T
 		plan.scheduled = append(plan.scheduled, failures[index])
 		failures = slices.Delete(failures, index, index+1)
 	}
-	for tick := range generateTicks(getLaterTime(now, failures[0].windowEnd), DefaultSchedule.FreshnessInterval) {
+	for tick := range generateTicks(getLaterTime(now, failures[0].getWindowEnd()), DefaultSchedule.FreshnessInterval) {
 		index := countBefore(tick)
 		if index == len(failures) {
 			break
 		}
-		scheduleFailure(index, Freshness, failures[index].windowEnd)
+		scheduleFailure(index, Freshness, failures[index].getWindowEnd())
 	}
 	for due := range sampleArrivals(now, rate, random) {
 		if due.After(end) || limit == 0 {
@@ -92,7 +93,7 @@ func planReplay(failures, windows []*Sample, rate float64, limit int, now time.T
 		}
 	}
 	for _, window := range windows {
-		window.Due = getLaterTime(now, window.windowEnd.Add(minAge))
+		window.Due = getLaterTime(now, window.getWindowEnd().Add(minAge))
 	}
 	plan.scheduled = append(plan.scheduled, windows...)
 	return plan
@@ -110,35 +111,14 @@ func readSamples(directory, kind string, timeShift time.Duration) (samples []*Sa
 	defer file.Close()
 	for decoder := json.NewDecoder(file); decoder.More(); {
 		sample := &Sample{Kind: kind, Index: len(samples), timeShift: timeShift}
-		if err := sample.decodeQuery(decoder); err != nil {
+		if err := decoder.Decode(&sample.Query); err != nil {
 			return nil, input.Errorf("%s: query %d: %w", path, sample.Index+1, err)
 		}
+		sample.Query.Start += trace.Time(timeShift)
+		sample.Query.End += trace.Time(timeShift)
 		samples = append(samples, sample)
 	}
 	return samples, nil
 }
 
-// decodeQuery keeps every key of the query, since other generators use more than workload.Query has.
-func (s *Sample) decodeQuery(decoder *json.Decoder) (err error) {
-	var query map[string]json.RawMessage
-	if err := decoder.Decode(&query); err != nil {
-		return err
-	}
-	if s.Query = query; s.timeShift == 0 {
-		return nil
-	}
-	if _, err := shiftTime(query, "start", s.timeShift); err != nil {
-		return err
-	}
-	s.windowEnd, err = shiftTime(query, "end", s.timeShift)
-	return err
-}
-
-func shiftTime(query map[string]json.RawMessage, key string, timeShift time.Duration) (shifted time.Time, err error) {
-	if err := json.Unmarshal(query[key], &shifted); err != nil {
-		return shifted, err
-	}
-	shifted = shifted.Add(timeShift)
-	query[key], err = json.Marshal(shifted)
-	return shifted, err
-}
+func (s *Sample) getWindowEnd() time.Time { return time.Unix(0, int64(s.Query.End)) }

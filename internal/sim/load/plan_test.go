@@ -4,18 +4,21 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"kilntrace/internal/trace"
 )
 
 func TestReplayPlanAsksEachFailureOnceAtItsAge(t *testing.T) {
 	start := time.Unix(1000, 0)
 	var failures []*Sample
 	for index := range 3000 {
-		failures = append(failures, &Sample{Index: index, windowEnd: start.Add(time.Duration(index) * 20 * time.Millisecond)})
+		end := start.Add(time.Duration(index) * 20 * time.Millisecond)
+		failures = append(failures, &Sample{Index: index, Query: trace.Query{End: trace.Time(end.UnixNano())}})
 	}
 	plan := planReplay(failures, nil, 20, len(failures), start, rand.New(rand.NewPCG(1, 1)))
 	asked := map[int]bool{}
 	for _, sample := range plan.scheduled {
-		age := sample.Due.Sub(sample.windowEnd)
+		age := sample.Due.Sub(sample.getWindowEnd())
 		if asked[sample.Index] || sample.Kind == Failure && age < minAge || sample.Kind == Freshness && age != 0 {
 			t.Fatalf("%s query %d: age %v, asked before: %t", sample.Kind, sample.Index, age, asked[sample.Index])
 		}

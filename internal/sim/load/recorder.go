@@ -15,6 +15,7 @@ import (
 	"kilntrace/internal/input"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
+	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/trace"
 )
 
@@ -27,7 +28,7 @@ const answersFile = "answers.jsonl"
 type Sample struct {
 	Kind         string        `json:"kind"`
 	Index        int           `json:"index"` // in its query file, or among the samples of its kind in a live run
-	Query        any           `json:"query"` // a *workload.Query in a live run
+	Query        trace.Query   `json:"query"`
 	Due          time.Time     `json:"due"`
 	SendDelay    time.Duration `json:"send_delay_ns"` // from Due to the first request
 	AttemptCount int           `json:"attempt_count"`
@@ -45,9 +46,8 @@ type Sample struct {
 	Exact              bool `json:"exact"`
 	CrossesBusiestHost bool `json:"crosses_busiest_host"`
 
-	// In a replay: what was added to the times of the truth, and the shifted end of the query's window.
-	timeShift time.Duration
-	windowEnd time.Time
+	timeShift time.Duration   // what a replay adds to the times of the truth
+	trueQuery *workload.Query // in a live run: Query in the form that selects from the hosts' logs
 }
 
 // recorder keeps samples in memory and their answers on disk.
