@@ -21,7 +21,9 @@ type messages struct {
 	// openCallsByKey and orphanCounts index the two lists.
 	openCallsByKey map[callKey][]*wire.Event
 	orphanCounts   map[callKey]int
-	shareEvents    sync.Once // see linkOrphans
+	// getCallSeries returns the calls by series key. Only the search for the call of a late reply needs them.
+	getCallSeries func() map[callKey]*callSeries
+	shareEvents   sync.Once // see linkOrphans
 }
 
 func (m *messages) Size() int {
@@ -37,6 +39,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			return r.readRepairedPackets(other)
 		})
 		result := &messages{Tap: *tap, openCallsByKey: map[callKey][]*wire.Event{}, orphanCounts: map[callKey]int{}}
+		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
 		result.pairEvents()
 		return result
 	})
@@ -89,43 +92,4 @@ func (m *messages) linkOrphans(calls []*wire.Ref) (events []wire.Event) {
 		setCalls(slices.Clone(m.Events))
 	}
 	return events
-}
-
-// listRevealedHoles returns the holes that tile revealed and whose time range overlaps span. A hole rarely
-// reaches into the preceding tile, so for a span before tile it decodes only if the packets show one.
-func (r *reader) listRevealedHoles(tile timeline.Tile, span timeline.Range) (holes []decode.Hole) {
-	if span.End <= tile.Range().Start && !slices.ContainsFunc(r.readBoundary(tile).holeSpans, span.Overlaps) {
-		return nil
-	}
-	for _, hole := range r.readMessages(tile).Holes {
-		if hole.Span.Overlaps(span) {
-			holes = append(holes, hole)
-		}
-	}
-	return holes
-}
-
-// listHoles returns the holes whose time range overlaps span, in the order of their detection.
-func (r *reader) listHoles(span timeline.Range) (holes []decode.Hole) {
-	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1)+1; tile++ {
-		holes = append(holes, r.listRevealedHoles(tile, span)...)
-	}
-	return holes
-}
-
-// boundary holds the time ranges of the holes in the repaired packets that cross the start of a tile.
-type boundary struct{ holeSpans []timeline.Range }
-
-func (b *boundary) Size() int { return len(b.holeSpans) * int(unsafe.Sizeof(timeline.Range{})) }
-
-func (r *reader) readBoundary(tile timeline.Tile) *boundary {
-	return readStage(r, boundaryStage, tile, func(r *reader, tile timeline.Tile) *boundary {
-		result := &boundary{}
-		for _, hole := range decode.FindHoles(tile, r.readRepairedPackets) {
-			if hole.Span.Start < tile.Range().Start {
-				result.holeSpans = append(result.holeSpans, hole.Span)
-			}
-		}
-		return result
-	})
 }

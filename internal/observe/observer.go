@@ -3,7 +3,9 @@
 // Each stage is a pure function of the model, a host and a tile, and reads only earlier stages:
 //
 //	packets      the host's own packets, grouped by connection
-//	repair       plus the packets that only a peer's tap holds, placed on the host's clock
+//	tap holes    the sequence numbers that those lack
+//	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
+//	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
 //	boundary     the holes in those that cross the start of the tile
 //	messages     decoded from the repaired packets, with the calls and replies of one tile paired
 //	pairing      for every other reply, its call or the loss that explains its absence
@@ -28,6 +30,8 @@ type Stage uint8
 const (
 	packetStage Stage = iota
 	tapStage
+	tapHoleStage
+	neighbourStage
 	repairStage
 	boundaryStage
 	messageStage

@@ -56,10 +56,11 @@ func (r *reader) readPairing(tile timeline.Tile) *pairing {
 // lies between the calls with the ids next to its own. If those enclose a loss, the search ends.
 type callSearch struct {
 	*reader
-	reply *wire.Event
-	key   callKey
-	tile  timeline.Tile
-	flows []wire.Flow // on which the call can have been sent
+	reply  *wire.Event
+	key    callKey
+	tile   timeline.Tile
+	idBits int         // the width of key.id; set once the call is not in the preceding tile
+	flows  []wire.Flow // on which the call can have been sent
 	// upper is the time of the call with the next higher id, and at first that of the reply. isPassed is
 	// set once a call with a lower id has been found before upper.
 	upper    int64
@@ -81,6 +82,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		}
 		skipCount += earlier.orphanCounts[s.key] - len(open)
 		if distance == 1 {
+			s.idBits = s.getIDBits()
 			if call := s.findLaterCall(); call != nil {
 				return callLink{call: new(call.Ref())}
 			}
@@ -122,7 +124,7 @@ func (s *callSearch) linkCall(call *wire.Event) callLink {
 // findLaterCall returns a call that an estimated time or a clock step has placed after the reply, or nil.
 func (s *callSearch) findLaterCall() *wire.Event {
 	tolerance := maxClockStep
-	if s.getIDBits() <= 8 { // the id may be in use again by then
+	if s.idBits <= 8 { // the id may be in use again by then
 		tolerance = assumedSkew
 	}
 	for tile := s.tile; tile <= timeline.TileAt(s.reply.Time+tolerance); tile++ {
@@ -145,17 +147,27 @@ func (s *callSearch) getIDBits() int {
 
 // scanCalls goes backward through the calls of tile between the reply's two components.
 func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
-	bits := s.getIDBits()
-	events := s.readMessages(tile).Events
-	for i := len(events) - 1; i >= 0; i-- {
-		call := &events[i]
-		if call.Kind != wire.KindCall || call.From != s.key.caller || call.To != s.key.callee || call.Peer != s.key.peer || call.Time > s.reply.Time {
+	decoded := s.readMessages(tile)
+	if s.err != nil {
+		return link, false
+	}
+	series, bits := decoded.getCallSeries()[s.key.getSeriesKey()], s.idBits
+	if series == nil {
+		return link, false
+	}
+	if tile < s.tile && series.followsID(s.key.id, bits) {
+		for _, flow := range series.flows {
+			s.flows = addFlow(s.flows, flow)
+		}
+		s.upper, s.isPassed = series.calls[0].Time, false
+		return link, false
+	}
+	for _, call := range slices.Backward(series.calls) {
+		if call.Time > s.reply.Time {
 			continue
 		}
-		if !slices.Contains(s.flows, call.ID.Flow) {
-			s.flows = append(s.flows, call.ID.Flow)
-		}
-		difference := int64(call.CallID-s.key.id) << (64 - bits) >> (64 - bits)
+		s.flows = addFlow(s.flows, call.ID.Flow)
+		difference := subtractIDs(call.CallID, s.key.id, bits)
 		if difference > 0 {
 			s.upper, s.isPassed = call.Time, false
 			continue

@@ -44,31 +44,31 @@ type peerTile struct {
 // fetchExchanges reads, in one batch, those of tiles that have not been read.
 func (r *repair) fetchExchanges(tiles []peerTile) {
 	var requests []ExchangeRequest
+	var shared []deployment.HostIndex // the peers whose exchanges the adjacent repairs read too
+	if r.isQuiet() {
+		shared = r.listConsultedNeighbours()
+	}
 	for _, next := range tiles {
-		if next.tap.exchanges[next.tile] == nil {
-			next.tap.exchanges[next.tile] = &decode.Packets{}
+		if next.tap.exchanges[next.tile] != nil {
+			continue
+		}
+		next.tap.exchanges[next.tile] = noPackets
+		index, isNeighbour := slices.BinarySearch(shared, next.tap.peer)
+		if !isNeighbour || next.tile < r.tile-1 || next.tile > r.tile+1 {
 			requests = append(requests, ExchangeRequest{Host: next.tap.peer, Peer: r.host, Tile: next.tile})
+		} else if exchanges := r.readNeighbourExchanges(next.tile); r.err == nil {
+			next.tap.exchanges[next.tile] = exchanges[index]
 		}
 	}
-	if len(requests) == 0 || r.err != nil {
-		return
-	}
-	exchanges, err := r.store.ReadExchanges(requests)
-	if r.err = err; err != nil {
-		return
-	}
-	for i, request := range requests {
-		r.peers[request.Host].exchanges[request.Tile] = exchanges[i]
-		for _, missing := range exchanges[i].Missing {
-			if missing.Reason != timeline.NotCaptured { // findUnfilled adds those that leave a hole unfilled
-				r.missing = append(r.missing, missing)
-			}
-		}
+	for i, exchange := range r.readExchanges(requests) {
+		r.peers[requests[i].Host].exchanges[requests[i].Tile] = exchange
 	}
 }
 
 func (p *peerTap) readExchange(tile timeline.Tile) *decode.Packets {
-	p.fetchExchanges([]peerTile{{p, tile}})
+	if p.exchanges[tile] == nil {
+		p.fetchExchanges([]peerTile{{p, tile}})
+	}
 	return p.exchanges[tile]
 }
 

@@ -88,6 +88,28 @@ func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
 	})
 }
 
+// noPackets is the immutable content of a tile that has not been read.
+var noPackets = &decode.Packets{}
+
+// readExchanges returns the result of each request, from one batch, or nil after an error.
+func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
+	if len(requests) == 0 || r.err != nil {
+		return nil
+	}
+	exchanges, err := r.store.ReadExchanges(requests)
+	if r.err = err; err != nil {
+		return nil
+	}
+	for _, exchange := range exchanges {
+		for _, missing := range exchange.Missing {
+			if missing.Reason != timeline.NotCaptured { // findUnfilled adds those that leave a hole unfilled
+				r.missing = append(r.missing, missing)
+			}
+		}
+	}
+	return exchanges
+}
+
 // readTap returns the messages of the host's own tap.
 func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
 	return readStage(r, tapStage, tile, func(r *reader, tile timeline.Tile) *decode.Tap {

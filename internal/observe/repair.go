@@ -19,10 +19,7 @@ const (
 	burstRadius = int64(10 * time.Millisecond)
 	// maxAcknowledgementDelay is how long before a delayed ACK the bytes that it acknowledges are searched.
 	maxAcknowledgementDelay = int64(50 * time.Millisecond)
-	// maxNeighbourCount is the largest number of neighbours that are all consulted after a burst. A host
-	// with more consults those with which it has traffic.
-	maxNeighbourCount = 128
-	// Below quietPacketRate packets per second a burst may leave no sign, so the host always consults them.
+	// Below quietPacketRate packets per second a burst may leave no sign, so the host always consults its neighbours.
 	quietPacketRate = 1000
 )
 
@@ -34,6 +31,9 @@ type repairedPackets struct {
 }
 
 func (p *repairedPackets) Size() int { return p.size }
+
+// isChanged reports whether p holds a recovered packet.
+func (p *repairedPackets) isChanged() bool { return p.size > 0 }
 
 // recoveredSegment is a segment of a peer's tap, on the host's clock.
 type recoveredSegment struct {
@@ -71,8 +71,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	if r.isUncovered(tile) {
 		return &repairedPackets{Packets: *own}
 	}
-	holes := slices.Concat(decode.FindHoles(tile, r.readPackets), decode.FindHoles(tile+1, r.readPackets))
-	holes = slices.DeleteFunc(holes, func(hole decode.Hole) bool { return !hole.Span.Overlaps(r.span) })
+	holes := selectHoles(slices.Concat(r.readTapHoles(tile), r.readTapHoles(tile+1)), r.span)
 	evident := r.findSuspicions(holes)
 	r.prefetchExchanges(evident)
 	r.consultPeers(evident)
@@ -119,11 +118,14 @@ func findFirstSegment(connection *decode.Connection) (first *decode.Segment) {
 	return first
 }
 
+func (r *repair) isQuiet() bool {
+	own := r.readPackets(r.tile)
+	return int64(own.PacketCount-own.UnrelatedPacketCount)*int64(time.Second)/timeline.TileLength < quietPacketRate
+}
+
 // spreadSuspicions returns the parts of spans that lie in the tile, for every peer that can be concerned.
 func (r *repair) spreadSuspicions(spans []timeline.Range) suspicions {
-	neighbours, own := r.getNeighbours()[r.host], r.readPackets(r.tile)
-	packetRate := int64(own.PacketCount-own.UnrelatedPacketCount) * int64(time.Second) / timeline.TileLength
-	if packetRate < quietPacketRate {
+	if r.isQuiet() {
 		spans = append(spans, r.span)
 	}
 	for i := range spans {
@@ -133,10 +135,8 @@ func (r *repair) spreadSuspicions(spans []timeline.Range) suspicions {
 		return nil
 	}
 	spread := suspicions{}
-	if len(neighbours) <= maxNeighbourCount {
-		for _, peer := range neighbours {
-			spread[peer] = spans
-		}
+	for _, peer := range r.listConsultedNeighbours() {
+		spread[peer] = spans
 	}
 	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
 		connections := r.readPackets(tile).Connections

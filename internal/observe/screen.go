@@ -94,12 +94,12 @@ func (r *reader) decodeRange(span timeline.Range, acceptsPeer func(deployment.Ho
 	if span == tile.Range() || len(own.Missing) > 0 || own.UndecodedByteCount > 0 || r.decoder.PairsByOrder() {
 		return r.readTap(tile)
 	}
-	selected, empty := selectPackets(own, span, acceptsPeer), &decode.Packets{}
+	selected := selectPackets(own, span, acceptsPeer)
 	tap := r.decoder.DecodeTile(r.host, tile, func(other timeline.Tile) *decode.Packets {
 		if other == tile {
 			return selected
 		}
-		return empty
+		return noPackets
 	})
 	if tap.UndecodedByteCount+tap.UnknownComponentCount+tap.UnknownTypeCount > 0 ||
 		slices.ContainsFunc(tap.Events, func(event wire.Event) bool { return event.Origin == wire.Lost }) {
