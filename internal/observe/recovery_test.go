@@ -125,3 +125,18 @@ func TestEveryFailedOrUnflushedReadIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestPrefetchDoesNotChangeObservations(t *testing.T) {
+	w := simulate(t, "loss")
+	observer, span := observe.NewObserver(w.Model), getCoverage(t, w)
+	serial := observe.NewMemoryStore(t.Context(), observer, w.Captures)
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End); tile++ {
+		prefetched := observe.NewMemoryStore(t.Context(), observer, w.Captures)
+		if err := observer.PrefetchObservations(prefetched, 0, tile-1, tile+1); err != nil {
+			t.Fatal(err)
+		}
+		if !reflect.DeepEqual(requireValue(observer.ReadObservation(prefetched, 0, tile))(t), requireValue(observer.ReadObservation(serial, 0, tile))(t)) {
+			t.Errorf("tile %d differs between a prefetched and a serial read", tile)
+		}
+	}
+}

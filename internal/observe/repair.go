@@ -39,6 +39,7 @@ func (p *repairedPackets) isChanged() bool { return p.size > 0 }
 type recoveredSegment struct {
 	decode.RecoveredSegment
 	source   absentSegment
+	peer     deployment.HostIndex
 	peerTile timeline.Tile
 }
 
@@ -82,6 +83,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	}
 	r.consultPeers(r.spreadSuspicions(suspected))
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
+	r.discardMisplaced()
 	r.markUnknownDelivery(bursts)
 	return r.mergeRecovered(own)
 }

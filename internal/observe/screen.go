@@ -30,7 +30,7 @@ const firstReplySearch = int64(8 * time.Millisecond)
 func (o *Observer) ScreenTap(store Store, host deployment.HostIndex, span timeline.Range,
 	getRelevance func(*wire.Event) Relevance) (possible bool, missing []timeline.Missing, err error) {
 	r := o.newReader(store, host)
-	tap := r.decodeRange(span, func(deployment.HostIndex) bool { return true })
+	tap := r.decodeRange(span, acceptAnyPeer)
 	if r.err != nil || tap.UndecodedByteCount > 0 { // a peer's packets may make those bytes decodable
 		return true, nil, r.err
 	}
@@ -108,6 +108,9 @@ func (r *reader) decodeRange(span timeline.Range, acceptsPeer func(deployment.Ho
 	return tap
 }
 
+func acceptAnyPeer(deployment.HostIndex) bool { return true }
+
+// selectPackets returns the connections with the accepted peers that have segments in span, with only those.
 func selectPackets(packets *decode.Packets, span timeline.Range, acceptsPeer func(deployment.HostIndex) bool) *decode.Packets {
 	var connections []decode.Connection
 	for _, connection := range packets.Connections {
