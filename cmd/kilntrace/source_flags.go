@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,10 +51,12 @@ type fileSource struct {
 }
 
 func (f *fileFlags) open() (*fileSource, error) {
-	heap.Tune(heap.Budget{Minimum: 256 << 20, Maximum: query.DefaultCacheSize * 3 / 2})
 	if f.modelPath == "" || f.capturesPath == "" {
 		return nil, input.Errorf("--model and --captures are both required")
 	}
+	hosts, _ := os.ReadDir(f.capturesPath) // capture.OpenDirectory reports an error
+	cacheSize := query.ChooseCacheSize(len(hosts))
+	heap.Tune(heap.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
 	loaded, err := model.Load(f.modelPath)
 	if err != nil {
 		return nil, err
@@ -62,7 +65,7 @@ func (f *fileFlags) open() (*fileSource, error) {
 	if err != nil {
 		return nil, err
 	}
-	engine, err := query.NewEngine(loaded, captures, query.Options{})
+	engine, err := query.NewEngine(loaded, captures, query.Options{Resources: query.NewResources(cacheSize, query.DefaultMaxSteps)})
 	if err != nil {
 		captures.Close()
 		return nil, err

@@ -31,7 +31,7 @@ func (s *Scheduler) isShedding() bool {
 }
 
 // liveRetryDelays covers a late flush, and then the search for a reply that is slow or lost.
-var liveRetryDelays = []time.Duration{500 * time.Millisecond, time.Second, time.Second}
+var liveRetryDelays = []time.Duration{500 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second}
 
 // followLiveHosts presolves each tile of the owned live hosts once its agent has probably flushed its lookahead.
 func (s *Scheduler) followLiveHosts(ctx context.Context) {

@@ -27,7 +27,9 @@ type replayCluster struct {
 	ownedCount atomic.Int64 // of the first hosts
 }
 
-func (c *replayCluster) getFlushedEnd() int64 { return time.Now().Add(-100 * time.Millisecond).UnixNano() }
+func (c *replayCluster) getFlushedEnd() int64 {
+	return time.Now().Add(-100 * time.Millisecond).UnixNano()
+}
 
 func (c *replayCluster) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
 	if span.End > c.getFlushedEnd() {

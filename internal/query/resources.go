@@ -19,6 +19,11 @@ const (
 	DefaultMaxScannedTiles = 500_000
 )
 
+// ChooseCacheSize returns the size of a cache that holds what one instant of hostCount hosts derives from.
+func ChooseCacheSize(hostCount int) int64 {
+	return min(max(DefaultCacheSize, int64(hostCount)*(4<<20)), 3*DefaultCacheSize)
+}
+
 // Resources is the memory and processor budget of a process. Engines of several models may share one.
 type Resources struct {
 	// Runs holds presolved tiles, or is nil. It must be set before the first query.

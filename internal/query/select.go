@@ -124,8 +124,8 @@ func isSelected(reader eventReader, request SelectRequest, event *wire.Event) (b
 	return call != nil && filter.MatchContent(&event.Message, &call.Message), err
 }
 
-// isUnanswered implements eventReader. If the search for the reply ends
-// at a range that was never captured, there is no proof, and none can follow.
+// isUnanswered implements eventReader. If the search for the reply ends at a range that was never captured,
+// there is no proof, and none can follow.
 func (r *hostReader) isUnanswered(call *wire.Event) (bool, error) {
 	reply, missing, err := r.getReplyFinder().FindReply(call)
 	r.addMissing(missing, true)

@@ -97,6 +97,8 @@ func (c *Cache) CheckDiskSpace() error {
 // AddTile stores the tile of builder, which must not be used afterwards.
 func (c *Cache) AddTile(key Key, validity Validity, builder *Builder) error {
 	data := builder.encodeTile()
+	builder.tile = nil
+	defer buffers.Put(&data)
 	return c.ring.writeRecord(key, validity, encoder.EncodeAll(data, make([]byte, 0, len(data)/3)))
 }
 

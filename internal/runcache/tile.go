@@ -2,7 +2,9 @@ package runcache
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
+	"sync"
 
 	"kilntrace/internal/codec"
 	"kilntrace/internal/infer"
@@ -143,9 +145,13 @@ type RunOffset int
 // usualEventSize is the size in bytes of an encoded tile, for each of its events.
 const usualEventSize = 192
 
+// buffers holds the data of the Builders that have been stored.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // NewBuilder returns a Builder in which each of events, which lie in tile in time order, is unresolved.
 func NewBuilder(tile timeline.Tile, events []wire.Event) *Builder {
-	data := make([]byte, (1+columnCount*len(events))*valueSize, (1+len(events))*usualEventSize)
+	data := slices.Grow((*buffers.Get().(*[]byte))[:0], (1+len(events))*usualEventSize)[:(1+columnCount*len(events))*valueSize]
+	clear(data)
 	binary.LittleEndian.PutUint32(data, uint32(len(events)))
 	b := &Builder{parseTile(tile, data), events}
 	for index := range events {
