@@ -16,6 +16,8 @@ func (c *Coder) CodeProbe(value *stitch.Probe) {
 	c.codeID(&value.ID)
 	c.codeTime(&value.Time)
 	CodeInteger(c, &value.Radius)
+	CodeInteger(c, &value.Type)
+	CodeInteger(c, &value.To)
 	c.codeFlags(&value.Outbound, &value.Lost)
 }
 

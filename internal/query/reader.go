@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/infer"
 	"kilntrace/internal/observe"
 	"kilntrace/internal/runcache"
+	"kilntrace/internal/stitch"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -132,12 +133,28 @@ func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
 	return solved, nil
 }
 
-// prepareSolution loads the solution of tile in one of the query's slots. Later calls wait for the first.
-func (r *hostReader) prepareSolution(tile timeline.Tile) error {
-	load, _ := r.Snapshot.prepared.LoadOrStore(r.getSolutionKey(tile), sync.OnceFunc(func() {
-		if release, err := acquireToken(r.ctx, r.Snapshot.slots); err == nil {
-			defer release()
-			_, _ = r.loadSolution(tile) // a caller that needs the solution meets the error again
+func (r *hostReader) needsSolution(probe stitch.Probe) bool {
+	return probe.Outbound || !r.engine.solver.StartsLeafRun(r.host, probe.To, probe.Type)
+}
+
+// prepareProbe loads, in one of the query's slots, the solution or the observation that probe probably
+// needs. Later calls for it wait for the first. A caller that does need it meets any error again.
+func (r *hostReader) prepareProbe(probe stitch.Probe) error {
+	key := r.getSolutionKey(timeline.TileAt(probe.Time))
+	if _, found := r.findResult(key); found {
+		return nil
+	}
+	key.solved = r.needsSolution(probe)
+	load, _ := r.Snapshot.prepared.LoadOrStore(key, sync.OnceFunc(func() {
+		release, err := acquireToken(r.ctx, r.Snapshot.slots)
+		if err != nil {
+			return
+		}
+		defer release()
+		if key.solved {
+			_, _ = r.loadSolution(key.Tile)
+		} else {
+			_ = r.engine.observer.PrefetchObservations(r.store, r.host, key.Tile, key.Tile)
 		}
 	}))
 	load.(func())()

@@ -26,7 +26,7 @@ func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Mat
 		return match, nil
 	}
 	s.engine.resources.ComputedRunCount.Add(1)
-	if err := reader.prepareSolution(timeline.TileAt(probe.Time)); err != nil {
+	if err := reader.prepareProbe(probe); err != nil {
 		return stitch.Match{}, err
 	}
 	event, err := findEvent(reader, probe, false)

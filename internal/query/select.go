@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/observe"
@@ -60,7 +61,7 @@ func (r *hostReader) selectInTile(request SelectRequest, tile timeline.Tile) (pr
 		return nil, err
 	}
 	// The inputs of the solution are cached now. A longer window may yet be refused for its size.
-	if window := request.Plan.window; len(probes) > 0 && window.End-window.Start <= timeline.TileLength {
+	if window := request.Plan.window; slices.ContainsFunc(probes, r.needsSolution) && window.End-window.Start <= timeline.TileLength {
 		_, err = r.loadSolution(tile)
 	}
 	return probes, err

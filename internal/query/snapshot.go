@@ -18,7 +18,7 @@ import (
 type Snapshot struct {
 	generation uint64
 	locks      sync.Map // from resultKey to a channel that holds a token while the key is being loaded
-	prepared   sync.Map // from the resultKey of a solution to the function that loads it once
+	prepared   sync.Map // from a resultKey of prepareProbe to the function that loads it once
 	// slots holds a token for each tile that the query is scanning or solving. Each pins megabytes of inputs,
 	// which are evicted before their use if too many tiles are in progress.
 	slots        chan struct{}

@@ -25,11 +25,14 @@ type Probe struct {
 	Radius   int64 // the greatest distance from Time
 	Outbound bool
 	Lost     bool
+	// Type and To predict the work that the probe needs. They do not affect its result.
+	Type wire.TypeIndex
+	To   deployment.ComponentIndex
 }
 
 // NewProbe returns the probe that finds exactly event, of host.
 func NewProbe(host deployment.HostIndex, event *wire.Event) Probe {
-	return Probe{Host: host, ID: event.ID, Time: event.Time, Outbound: event.Outbound, Lost: event.Origin == wire.Lost}
+	return Probe{Host: host, ID: event.ID, Time: event.Time, Outbound: event.Outbound, Lost: event.Origin == wire.Lost, Type: event.Type, To: event.To}
 }
 
 // Accepts reports whether event has the probe's ID and flags.
