@@ -27,6 +27,9 @@ import (
 // from waking a garbage collection worker on every core (journal/agent.md).
 const liveAgentThreadCount = 1
 
+// liveAgentBallastSize is untouched memory that counts as live heap, so that garbage is collected less often.
+const liveAgentBallastSize = 6 << 20
+
 type agentFlags struct {
 	host, readPath, spoolDirectory    string
 	credentialsPath, metricsAddress   string
@@ -148,6 +151,7 @@ func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) 
 		return err
 	}
 	runtime.GOMAXPROCS(liveAgentThreadCount)
+	defer runtime.KeepAlive(make([]byte, liveAgentBallastSize))
 	f.tap.BufferSize, f.tap.Filter.Ports = int(bufferSize), ports
 	directory, err := spool.LockDirectory(f.spoolDirectory)
 	if err != nil {

@@ -151,7 +151,9 @@ func (a *liveAgent) uploadRecent(ctx context.Context) error {
 func (a *liveAgent) uploadBacklog(ctx context.Context) error {
 	segmentCount := maxBatchSegments
 	for ctx.Err() == nil {
-		if size := a.sender.getSpareBandwidth(liveBatchSize); size <= 0 {
+		if a.Spool.GetBacklog().SegmentCount == 0 {
+			wait.Sleep(ctx, spool.RecentDuration)
+		} else if size := a.sender.getSpareBandwidth(liveBatchSize); size <= 0 {
 			wait.Sleep(ctx, retryDelay)
 		} else if lease := a.Spool.LeaseOldest(segmentCount, size); lease == nil {
 			wait.Sleep(ctx, backlogInterval)

@@ -145,7 +145,8 @@ func (s *sealer) cutDraft(end int64) draft {
 		}
 	}
 	s.drops = slices.DeleteFunc(s.drops, func(drop capture.Drop) bool { return drop.Start < end && drop.End <= end })
-	s.packets, s.size = s.packets[count:], s.size-measurePackets(sealed.packets)
+	// The next tile probably has as many packets, and one allocation then holds them.
+	s.packets, s.size = slices.Grow(s.packets[count:], count+count/4), s.size-measurePackets(sealed.packets)
 	s.sealedEnd, s.lateCount, s.clockStep = end, 0, 0
 	return sealed
 }

@@ -55,8 +55,9 @@ func (t *peerTable) isDown(member api.Member) bool { return t.get(member.ID).isD
 
 // LiveMembers returns this collector and the others that are up and may answer queries.
 func (n *Node) LiveMembers() []api.Member {
-	members := []api.Member{n.Self()}
-	for _, member := range n.catalog.GetState().Roster.Members {
+	roster := n.catalog.GetState().Roster.Members
+	members := append(make([]api.Member, 0, len(roster)), n.Self())
+	for _, member := range roster {
 		if state := n.peers.get(member.ID); member.ID != n.Self().ID && state.Joined && !state.isDown() {
 			members = append(members, member)
 		}

@@ -60,7 +60,7 @@ func (n *Node) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 	defer func() {
 		if err == nil {
 			n.metrics.uploadDuration.Observe(time.Since(start).Seconds())
-		} else {
+		} else if r.Context().Err() == nil { // an agent cancels the slower of two hedged uploads
 			n.metrics.uploadErrors.WithLabelValues(strconv.Itoa(api.ChooseStatusCode(err))).Inc()
 		}
 	}()

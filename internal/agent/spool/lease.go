@@ -12,8 +12,8 @@ import (
 	"kilntrace/internal/segment"
 )
 
-// recentDuration is how long after Append a segment counts as live data rather than backlog.
-const recentDuration = 2 * time.Second
+// RecentDuration is how long after Append a segment counts as live data rather than backlog.
+const RecentDuration = 2 * time.Second
 
 // Backlog summarizes unacknowledged segments.
 type Backlog struct {

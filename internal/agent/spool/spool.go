@@ -115,7 +115,7 @@ func (s *Spool) Append(epochStart int64, segments [][]byte) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, encoded := range segments {
-		s.addEntry(file, &headers[index], file.size+recordHeaderSize, len(encoded), time.Since(s.openTime)+recentDuration)
+		s.addEntry(file, &headers[index], file.size+recordHeaderSize, len(encoded), time.Since(s.openTime)+RecentDuration)
 	}
 	previous := s.newest
 	s.newest = file

@@ -67,7 +67,7 @@ func acknowledgeLease(t *testing.T, lease *Lease, expected ...uint64) {
 
 // leaseOldest is LeaseOldest after all segments have aged.
 func leaseOldest(s *Spool, maxCount int) *Lease {
-	s.openTime = s.openTime.Add(-recentDuration)
+	s.openTime = s.openTime.Add(-RecentDuration)
 	return s.LeaseOldest(maxCount, testMaxSize)
 }
 
