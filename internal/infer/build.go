@@ -10,14 +10,19 @@ import (
 )
 
 const (
-	// baseBudget and budgetPerEvent bound the work of one round of building lattices, in executed states.
+	// baseBudget and budgetPerEvent give the work of one round of building lattices, in executed states, after
+	// which the beam narrows. All rounds of widening share one such budget.
 	baseBudget     = 500_000
 	budgetPerEvent = 100
+	// maxOverrun is the multiple of the budget after which each further lattice gets only budgetPerEvent.
+	maxOverrun = 2
+	// maxLatticeWork bounds the work of one lattice.
+	maxLatticeWork = 400_000
 	// batchCount is the number of batches that share the budget. It is fixed, so that results do not depend
 	// on the number of goroutines.
 	batchCount = 8
-	// minParallelWork is the work of the first batch from which the others get goroutines of their own.
-	minParallelWork = 8000
+	// minParallelWork is the work within the first batch at which the others get goroutines of their own.
+	minParallelWork = 1000
 )
 
 // effort is the beam of a round, and the one that takes over when its budget is spent.
@@ -45,41 +50,50 @@ type job struct {
 	ceiling float32
 }
 
-// buildLattices completes jobs, in parallel if they are much work.
-func (p *problem) buildLattices(jobs []job, beams effort) {
-	buildBatch := func(builder *lattice.Builder, batch int) (total int) {
-		builder.Window, builder.Trie, builder.Conditions = &p.window, p.trie, p.conditions
-		for index := batch; index < len(jobs); index += batchCount {
-			next := &jobs[index]
-			builder.Beam, builder.Preference, next.ceiling = beams.full, next.preference, 1
-			// Half of the budget is available at once, and the rest in proportion to the progress.
-			if 2*total*batchCount*len(jobs) > p.budget*(len(jobs)+index) {
-				builder.Beam, next.ceiling = beams.reduced, strainedConfidence
-			}
-			next.lattice, next.labels = builder.Build(p.roots[next.run])
-			work, isCut, isExhausted := builder.Work()
-			if total += work; isExhausted {
-				next.ceiling = unknownConfidence
-			} else if !isCut {
-				next.ceiling = 1
-			}
-		}
-		return total
-	}
-	var lastBatch atomic.Int32
+// buildLattices completes p.jobs, in parallel if they are much work, and returns that work.
+func (p *problem) buildLattices(beams effort, budget int) int {
+	var lastBatch, total atomic.Int64
 	buildRemaining := func(builder *lattice.Builder) {
 		for batch := lastBatch.Add(1); batch < batchCount; batch = lastBatch.Add(1) {
-			buildBatch(builder, int(batch))
+			total.Add(int64(p.buildBatch(builder, int(batch), beams, budget, func() {})))
 		}
 	}
 	var group sync.WaitGroup
-	if buildBatch(&p.builders[0], 0) >= minParallelWork {
-		for worker := 1; worker < min(p.parallelism, len(p.builders)); worker++ {
+	startWorkers := sync.OnceFunc(func() {
+		for worker := 1; worker < min(p.parallelism, len(p.builders), len(p.jobs)); worker++ {
 			group.Go(func() { buildRemaining(&p.builders[worker]) })
 		}
-	}
+	})
+	total.Add(int64(p.buildBatch(&p.builders[0], 0, beams, budget, startWorkers)))
 	buildRemaining(&p.builders[0])
 	group.Wait()
+	return int(total.Load())
+}
+
+// buildBatch completes every batchCount-th job within its share of budget, and returns the work. It calls
+// onBusy once that has reached minParallelWork.
+func (p *problem) buildBatch(builder *lattice.Builder, batch int, beams effort, budget int, onBusy func()) (total int) {
+	builder.Window, builder.Trie, builder.Conditions = &p.window, p.trie, p.conditions
+	for index := batch; index < len(p.jobs); index += batchCount {
+		next, share := &p.jobs[index], budget/min(batchCount, len(p.jobs))
+		// Half of the share is available at once, and the rest in proportion to the progress.
+		available := share * (len(p.jobs) + index) / (2 * len(p.jobs))
+		builder.Beam, builder.Preference, next.ceiling = beams.full, next.preference, 1
+		if total > available {
+			builder.Beam, next.ceiling = beams.reduced, strainedConfidence
+		}
+		next.lattice, next.labels = builder.Build(p.roots[next.run], min(max(maxOverrun*available-total, budgetPerEvent), maxLatticeWork))
+		work, isCut, isExhausted := builder.Work()
+		if total += work; isExhausted {
+			next.ceiling = unknownConfidence
+		} else if !isCut {
+			next.ceiling = 1
+		}
+		if total >= minParallelWork {
+			onBusy()
+		}
+	}
+	return total
 }
 
 // buildAll replaces every lattice.
@@ -87,15 +101,21 @@ func (p *problem) buildAll(beams effort) {
 	for index := range p.builders {
 		p.builders[index].Reset()
 	}
+	p.assignment.Lattices, p.labels, p.ceilings = p.assignment.Lattices[:0], p.labels[:0], p.ceilings[:0]
+	p.buildMissing(beams)
+	p.assignment.ResetPrices()
+}
+
+// buildMissing builds the lattices of the last roots, which have none yet.
+func (p *problem) buildMissing(beams effort) {
 	p.jobs = p.jobs[:0]
-	for run := range p.roots {
+	for run := len(p.labels); run < len(p.roots); run++ {
 		p.jobs = append(p.jobs, job{run: run})
 	}
-	p.buildLattices(p.jobs, beams)
-	p.assignment.Lattices, p.labels, p.ceilings = p.assignment.Lattices[:0], p.labels[:0], p.ceilings[:0]
-	for _, done := range p.jobs {
+	p.buildLattices(beams, p.budget)
+	for index := range p.jobs {
+		done := &p.jobs[index]
 		p.assignment.Lattices = append(p.assignment.Lattices, done.lattice)
 		p.labels, p.ceilings = append(p.labels, done.labels), append(p.ceilings, done.ceiling)
 	}
-	p.assignment.ResetPrices()
 }

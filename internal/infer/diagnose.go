@@ -46,7 +46,7 @@ func (p *problem) scoreRun(members []*wire.Event) float64 {
 	}
 	best := math.Inf(-1)
 	for _, root := range p.roots {
-		built, labels := builder.Build(root)
+		built, labels := builder.Build(root, maxLatticeWork)
 		p.assignment.Lattices, p.labels = append(p.assignment.Lattices[:0], built), append(p.labels[:0], labels)
 		p.assignment.Decode()
 		var score logspace.Score

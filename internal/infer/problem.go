@@ -30,7 +30,7 @@ type problem struct {
 	window      lattice.Window
 	trie        *delay.Trie
 	conditions  lattice.Conditions
-	builders    [batchCount - 1]lattice.Builder
+	builders    [batchCount]lattice.Builder
 	jobs        []job // scratch
 	assignment  assign.Problem
 	roots       []lattice.Root
@@ -43,8 +43,9 @@ type problem struct {
 	hasUnmodeled bool
 	// ceilings holds the highest confidence that the search for each run justifies.
 	ceilings []float32
-	budget   int
-	moves    []move // scratch
+	// budget is the work of one round, and wideningWork what widening has used of it.
+	budget, wideningWork int
+	moves                []move // scratch
 }
 
 // load indexes the events of a scope and lists the runs that can be active in its contested range.
@@ -84,7 +85,7 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset()
 	p.eventRuns = p.eventRuns[:0]
-	p.budget, p.hasUnmodeled = baseBudget, false
+	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget, 0, false
 	for _, event := range p.window.Events {
 		if contested.Contains(event.Source.Time) {
 			p.budget += budgetPerEvent

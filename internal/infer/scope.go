@@ -114,9 +114,9 @@ func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
 }
 
 // addCauses follows events backward, from a reply to its call and from a sent message to the received
-// ones that can have caused it, and adds what it reaches to the scope. It reports whether the scope grew.
-func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (bool, error) {
-	grown, seedCount := false, len(queue)
+// ones that can have caused it, and adds what it reaches to the scope. It returns the events that it added to s.causes.
+func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire.Event, err error) {
+	seedCount := len(queue)
 	clear(s.traced)
 	s.scanBudget = maxScans
 	for position := 0; position < len(queue); position++ {
@@ -126,12 +126,12 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (bool, error) 
 		}
 		s.traced[event] = true
 		if event.Kind != wire.KindReply && event.Time < s.contested.Start && !s.causes[event] && s.host.CanStartRun(event) {
-			s.causes[event], grown = true, true
+			s.causes[event], added = true, append(added, event)
 		}
 		if event.Call != nil {
 			events, err := s.readTile(timeline.TileAt(event.Call.Time))
 			if err != nil {
-				return false, err
+				return nil, err
 			}
 			if index := FindEventIndex(events, *event.Call); index >= 0 {
 				queue = append(queue, &events[index])
@@ -140,12 +140,12 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (bool, error) 
 		if event.Outbound {
 			causes, err := s.findCauses(event, afterTimeout && (position < seedCount || event.Failure))
 			if err != nil {
-				return false, err
+				return nil, err
 			}
 			queue = append(queue, causes...)
 		}
 	}
-	return grown, nil
+	return added, nil
 }
 
 // findCauses returns the events that probably precede a sent one in its run: a trigger, a reply, a sent event,

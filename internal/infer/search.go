@@ -6,6 +6,7 @@ import (
 	"kilntrace/internal/infer/assign"
 	"kilntrace/internal/infer/lattice"
 	"kilntrace/internal/infer/program"
+	"kilntrace/internal/wire"
 )
 
 const (
@@ -33,10 +34,44 @@ func (p *problem) solve() {
 	p.addOrderEvidence()
 	p.assign()
 	p.widened = map[int32]bool{}
+	p.widen()
+}
+
+// addRuns adds to a solved problem the runs that events of its window can start, unless it has them.
+func (p *problem) addRuns(starts []*wire.Event) {
+	oldCount, isRoot := len(p.roots), map[int32]bool{}
+	for _, root := range p.roots {
+		isRoot[root.Event] = true
+	}
+	for _, start := range starts {
+		if index := p.window.FindEvent(new(start.Ref())); !isRoot[index] {
+			p.addRoots(index, func(handler *program.Program) bool {
+				return p.window.CanSendInFocus(&p.window.Events[index], handler, true)
+			})
+		}
+	}
+	if len(p.roots) == oldCount {
+		return
+	}
+	p.buildMissing(narrowEffort)
+	if p.solver.greedy {
+		p.assignment.Decode()
+		return
+	}
+	p.assignment.DecodeAdded(oldCount)
+	p.improve()
+	p.widen()
+}
+
+func (p *problem) improve() {
+	p.assignment.BalancePrices(priceIterations / 2)
+	p.assignment.Improve()
+}
+
+func (p *problem) widen() {
 	for _, rebuild := range [...]func() bool{p.rebuildStrained, p.rebuildSuspects, p.rebuildSuspects} {
 		if rebuild() {
-			p.assignment.BalancePrices(priceIterations / 2)
-			p.assignment.Improve()
+			p.improve()
 		}
 	}
 	p.eventRuns = p.eventRuns[:0]

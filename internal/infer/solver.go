@@ -58,7 +58,7 @@ func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observ
 	return p.extractSolution(tile, extent.tiles[tile]), nil
 }
 
-// solveTile solves a tile, and once more if messages stay unexplained whose runs may have started earlier.
+// solveTile solves a tile, and adds earlier runs if messages stay unexplained that they may have sent.
 func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
 	extent, err := readScope(p.solver.library.Host(host), tile, observations)
 	if err != nil {
@@ -77,8 +77,11 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 			extent.explained[p.window.Events[event].Source] = isSound
 		}
 	}
-	grown, err := extent.addCauses(unexplained, true)
-	if grown {
+	tileCount := len(extent.tiles)
+	starts, err := extent.addCauses(unexplained, true)
+	if len(extent.tiles) == tileCount {
+		p.addRuns(starts)
+	} else if len(starts) > 0 {
 		p.load(host, extent)
 		p.solve()
 	}

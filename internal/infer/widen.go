@@ -52,10 +52,12 @@ func (p *problem) rebuild(isSuspect []bool) bool {
 			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, strained)})
 		}
 	}
-	p.buildLattices(p.jobs, wideEffort)
+	p.wideningWork += p.buildLattices(wideEffort, (p.budget-p.wideningWork)/maxOverrun)
 	rebuilt := false
 	for _, done := range p.jobs {
-		if p.assignment.Replace(done.run, done.lattice) {
+		if done.ceiling == unknownConfidence {
+			p.ceilings[done.run] = min(p.ceilings[done.run], strainedConfidence)
+		} else if p.assignment.Replace(done.run, done.lattice) {
 			p.labels[done.run], p.ceilings[done.run], rebuilt = done.labels, done.ceiling, true
 		}
 	}

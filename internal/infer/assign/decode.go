@@ -17,7 +17,6 @@ func (p *Problem) Decode() {
 	order := make([]uint64, len(p.Lattices))
 	for index := range p.Lattices {
 		lattice := &p.Lattices[index]
-		p.Budget += exchangeBudget * len(lattice.Edges)
 		var variance float32
 		for edge, posterior := range lattice.Posterior {
 			if lattice.Edges[edge].Event != None {
@@ -28,15 +27,27 @@ func (p *Problem) Decode() {
 	}
 	slices.Sort(order)
 	for _, key := range order {
-		lattice := &p.Lattices[int32(key)]
-		lattice.Path = p.findBestPath(lattice, p.scoreEdges(lattice, func(event *Event) logspace.Score {
-			if event.Owner != None {
-				return logspace.Impossible
-			}
-			return event.Price
-		}))
-		p.setOwner(lattice, lattice.Path, int32(key))
+		p.takeFreeEvents(int32(key))
 	}
+}
+
+// DecodeAdded is Decode for the lattices from first on, which were appended after it.
+func (p *Problem) DecodeAdded(first int) {
+	for index := first; index < len(p.Lattices); index++ {
+		p.takeFreeEvents(int32(index))
+	}
+}
+
+func (p *Problem) takeFreeEvents(index int32) {
+	lattice := &p.Lattices[index]
+	p.Budget += exchangeBudget * len(lattice.Edges)
+	lattice.Path = p.findBestPath(lattice, p.scoreEdges(lattice, func(event *Event) logspace.Score {
+		if event.Owner != None {
+			return logspace.Impossible
+		}
+		return event.Price
+	}))
+	p.setOwner(lattice, lattice.Path, index)
 }
 
 func (p *Problem) collectBids() {

@@ -24,8 +24,6 @@ const (
 	doubtfulTriggerScore = 2 * logspace.Bit
 	// wrongGuessScore is the log odds that a call with a lost reply is in fact still open.
 	wrongGuessScore = -5 * logspace.Bit
-	// maxWork bounds the instructions times states that one lattice may execute.
-	maxWork = 400_000
 )
 
 // Action is what an edge stands for.
@@ -93,20 +91,21 @@ type Builder struct {
 	Conditions Conditions
 	Beam       Beam
 
-	trigger, reply    int32
-	deadline, reorder delay.Ticks
-	mayFail, isCut    bool
-	timerRate         logspace.Score // firings per tick
-	usedEvents        []int32
-	work, scanCount   int
-	nodeCount         int32
-	edges             []edge
-	labels            []Label
-	callers           []registers
-	forks             []fork
-	freeLists         [][]state
-	ranking           []ranked
-	hashes            []uint32
+	trigger, reply             int32
+	deadline, reorder          delay.Ticks
+	mayFail, isCut             bool
+	timerRate                  logspace.Score // firings per tick
+	usedEvents                 []int32
+	work, workLimit, scanCount int
+	nodeCount                  int32
+	edges                      []edge
+	labels                     []Label
+	callers                    []registers
+	callerHashes               []uint32
+	forks                      []fork
+	freeLists                  [][]state
+	ranking                    []ranked
+	hashes                     []uint32
 	// thresholds holds, by stratum, the score that a match needs to stay in the beam.
 	thresholds [stratumCount]logspace.Score
 	matches    []match
@@ -146,11 +145,12 @@ type frame struct {
 }
 
 // Build returns the lattice of root and the label of each edge, nil where an edge only joins paths.
-// Both are valid until Reset.
-func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
+// Both are valid until Reset. The search ends once it has executed workLimit states.
+func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
-	b.usedEvents = b.usedEvents[:0]
+	b.usedEvents, b.workLimit = b.usedEvents[:0], workLimit
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
+	b.callerHashes = append(b.callerHashes[:0], 0)
 	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
 	if b.Beam.Exhaustive {
 		b.reorder = maxReorder
@@ -197,7 +197,7 @@ func (b *Builder) Build(root Root) (assign.Lattice, []*Label) {
 // Work returns the work of the last Build, whether the beam's width dropped a state, and whether the work
 // limit ended the search.
 func (b *Builder) Work() (work int, isCut, isExhausted bool) {
-	return b.work, b.isCut, b.work > maxWork
+	return b.work, b.isCut, b.work > b.workLimit
 }
 
 func (b *Builder) newFrame(handler *program.Program, signature uint32) frame {

@@ -116,7 +116,7 @@ func (w *Window) boundSpread(fanouts []program.Sender) delay.Ticks {
 func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIndex, radius delay.Ticks) iter.Seq2[candidate, []candidate] {
 	return func(yield func(candidate, []candidate) bool) {
 		start, end := 0, 0
-		for _, leader := range target.candidates {
+		for index, leader := range target.candidates {
 			if leader.to != firstPeer || w.Events[leader.event].Next != assign.None {
 				continue
 			}
@@ -126,7 +126,7 @@ func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIn
 			for end < len(target.candidates) && target.candidates[end].time <= leader.time+radius {
 				end++
 			}
-			if !yield(leader, target.candidates[start:end]) {
+			if !yield(leader, target.candidates[max(start, index-maxScan):min(end, index+maxScan)]) {
 				return
 			}
 		}

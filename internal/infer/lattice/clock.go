@@ -72,6 +72,11 @@ func (c *clock) findLimits(condition delay.Condition) (usual, latest delay.Ticks
 	return usual, latest
 }
 
+// canReach reports whether c can be as late as time without a stall. It needs no table.
+func (c *clock) canReach(time delay.Ticks) bool {
+	return c[1].chain != nil || c[0].estimateLate(8)+int64(10*delay.Millisecond) >= int64(time)
+}
+
 // computeSurvival returns the probability that c is later than time.
 func (c *clock) computeSurvival(condition delay.Condition, time delay.Ticks) float32 {
 	survival := c[0].chain.Curve(condition).Survival(time - c[0].anchor)

@@ -13,7 +13,7 @@ func isStopped(s *state) bool { return s.status != running }
 func (b *Builder) executeBlock(f *frame, block []program.Instruction, states []state) []state {
 	var stopped []state
 	for index := range block {
-		if b.work += len(states); b.work > maxWork {
+		if b.work += len(states); b.work > b.workLimit {
 			states = states[:0]
 		}
 		if len(states) == 0 {
@@ -56,7 +56,8 @@ func (b *Builder) copyStates(states []state, score logspace.Score) []state {
 }
 
 // takeBranch returns copies of the states that take a branch and stay within the beam. It keeps states.
-func (b *Builder) takeBranch(instruction *program.Instruction, states []state, branch, iteration int) []state {
+// bias applies to those that have neither failed nor replied, and that the run's reply waits for.
+func (b *Builder) takeBranch(instruction *program.Instruction, states []state, branch, iteration int, bias logspace.Score) []state {
 	taken, best := b.allocate(), b.findStratumBests(states)
 	margin := b.Beam.Margin
 	if b.mayFail {
@@ -64,7 +65,11 @@ func (b *Builder) takeBranch(instruction *program.Instruction, states []state, b
 	}
 	for index := range states {
 		s := &states[index]
-		if score := instruction.ScoreBranches(s.failed, s.previous, iteration)[branch]; s.score+score >= best[b.findStratum(s)]-margin {
+		threshold := best[b.findStratum(s)] - margin
+		if s.bounded && !s.failed {
+			threshold -= bias
+		}
+		if score := instruction.ScoreBranches(s.failed, s.previous, iteration)[branch]; s.score+score >= threshold {
 			taken = append(taken, *s)
 			taken[len(taken)-1].addScore(score)
 		}
@@ -75,10 +80,21 @@ func (b *Builder) takeBranch(instruction *program.Instruction, states []state, b
 func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, states []state) []state {
 	var result []state
 	for branch, block := range instruction.Branches {
-		result = b.concatenate(result, b.executeBlock(f, block, b.takeBranch(instruction, states, branch, 0)))
+		result = b.concatenate(result, b.executeBlock(f, block, b.takeBranch(instruction, states, branch, 0, b.anticipateReply(f, block))))
 	}
 	b.release(states)
 	return b.merge(result)
+}
+
+// anticipateReply returns the bias that a block will incur if it begins with a failure reply.
+func (b *Builder) anticipateReply(f *frame, block []program.Instruction) logspace.Score {
+	switch {
+	case b.mayFail || len(block) == 0 || block[0].Operation != program.Reply || !block[0].Failure:
+		return 0
+	case f.call == nil:
+		return logspace.Impossible
+	}
+	return recoveryBias
 }
 
 func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states []state) []state {
@@ -90,8 +106,8 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 		if iteration >= instruction.MaxIterations {
 			break
 		}
-		result = b.concatenate(result, b.takeBranch(instruction, states, 0, iteration))
-		repeating := b.takeBranch(instruction, states, 1, iteration)
+		result = b.concatenate(result, b.takeBranch(instruction, states, 0, iteration, 0))
+		repeating := b.takeBranch(instruction, states, 1, iteration, 0)
 		b.release(states)
 		states = repeating
 	}

@@ -109,7 +109,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
 		b.advance(s, assign.None, labelIndex)
 		resumed := b.callers[s.caller]
-		if timeout != nil && f.call.Timeout > 0 {
+		if timeout != nil && f.call.Timeout > 0 && (b.mayFail || s.clock.canReach(resumed.clock.estimate()+f.call.Timeout)) {
 			lateProbability := float64(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), resumed.clock.estimate()+f.call.Timeout))
 			if logspace.Log(lateProbability) > -timeoutMargin {
 				late, expired := *s, resumed

@@ -86,9 +86,9 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 		return
 	}
 	earliest, _, latest := b.findSendRange(at, s)
+	b.scanCount += len(b.Window.lost) / 4
 	for _, lost := range b.Window.lost {
 		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.prefer(lost).IsPossible() {
-			b.scanCount++
 			b.matchLost(at, s, index, lost)
 		}
 	}

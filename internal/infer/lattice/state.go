@@ -99,6 +99,15 @@ func (s *state) hasConfiguration(other *state) bool {
 	return s.usedHash == other.usedHash && s.awaited == other.awaited && s.registers.resembles(&other.registers)
 }
 
+// hash is equal for registers that resemble each other.
+func (r *registers) hash() uint32 {
+	hash := uint32(r.clock[0].anchor)*0x9e3779b1 + uint32(r.clock[1].anchor)*0x85ebca6b + uint32(r.fork)<<20 + uint32(r.caller)<<10 + uint32(r.previous)
+	for _, value := range &r.slots {
+		hash += uint32(value) << 4
+	}
+	return hash
+}
+
 func (r *registers) resembles(other *registers) bool {
 	return r.fork == other.fork && r.caller == other.caller && r.clock.resembles(&other.clock) && r.variables == other.variables
 }
@@ -206,8 +215,7 @@ func (b *Builder) merge(states []state) []state {
 // findTwin returns the state with the configuration of s, or nil, in which case the caller must append s.
 // b.hashes is parallel to states.
 func (b *Builder) findTwin(states []state, s *state) *state {
-	hash := uint32(s.clock[0].anchor)*0x9e3779b1 + uint32(s.clock[1].anchor)*0x85ebca6b + uint32(s.fork)<<20 + uint32(s.caller)<<10 +
-		s.usedHash + uint32(s.previous)
+	hash := s.hash() + s.usedHash
 	for index, other := range b.hashes[:len(states)] {
 		if other == hash && states[index].hasConfiguration(s) {
 			return &states[index]
@@ -263,11 +271,12 @@ func (b *Builder) extract(states, extracted []state, predicate func(*state) bool
 
 // saveCaller returns the index of saved among the callers from mark on, appending it if it is absent.
 func (b *Builder) saveCaller(mark int, saved *registers) int32 {
-	for index := mark; index < len(b.callers); index++ {
-		if b.callers[index].resembles(saved) {
-			return int32(index)
+	hash := saved.hash()
+	for offset, other := range b.callerHashes[mark:] {
+		if other == hash && b.callers[mark+offset].resembles(saved) {
+			return int32(mark + offset)
 		}
 	}
-	b.callers = append(b.callers, *saved)
+	b.callers, b.callerHashes = append(b.callers, *saved), append(b.callerHashes, hash)
 	return int32(len(b.callers) - 1)
 }

@@ -100,7 +100,7 @@ func (w *Window) Add(source *wire.Event) {
 	}
 	switch {
 	case source.Kind == wire.KindReply:
-		if call := w.findEvent(source.Call); call != assign.None && w.Events[call].Partner == assign.None {
+		if call := w.FindEvent(source.Call); call != assign.None && w.Events[call].Partner == assign.None {
 			event.Partner, w.Events[call].Partner = call, index
 		} else if source.Call != nil && source.Call.Time >= source.Time {
 			w.early = append(w.early, index)
@@ -127,7 +127,8 @@ func (w *Window) Add(source *wire.Event) {
 	w.times = append(w.times[:index], source.Time)
 }
 
-func (w *Window) findEvent(reference *wire.Ref) int32 {
+// FindEvent returns the index of the referenced event, or assign.None.
+func (w *Window) FindEvent(reference *wire.Ref) int32 {
 	if reference == nil {
 		return assign.None
 	}
@@ -143,7 +144,7 @@ func (w *Window) findEvent(reference *wire.Ref) int32 {
 // Finish completes the index. duration is the total time that the events cover.
 func (w *Window) Finish(duration delay.Ticks) {
 	for _, reply := range w.early {
-		if call := w.findEvent(w.Events[reply].Source.Call); call != assign.None && w.Events[call].Partner == assign.None {
+		if call := w.FindEvent(w.Events[reply].Source.Call); call != assign.None && w.Events[call].Partner == assign.None {
 			w.Events[reply].Partner, w.Events[call].Partner = call, reply
 		}
 	}
