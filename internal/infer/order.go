@@ -14,9 +14,7 @@ import (
 // Independent delays cannot express that: they prefer one request that many others overtake.
 
 const (
-	// displacementScore is the score of each position by which an edge departs from first-in first-out order.
-	displacementScore = -1.25 * float32(logspace.Bit)
-	// maxDisplacement is the displacement at which that score saturates.
+	// maxDisplacement is the distance from first-in first-out order, in positions, at which its cost saturates.
 	maxDisplacement = 3
 	// maxQueuedStep is the median delay above which a step is taken to wait without occupying its component.
 	maxQueuedStep = 2 * delay.Millisecond
@@ -46,15 +44,25 @@ func (p *problem) addOrderEvidence() {
 	if p.solver.library.Disabled[program.Order] {
 		return
 	}
-	for _, queue := range p.listQueues() {
+	queues := p.listQueues()
+	if len(queues) == 0 {
+		return
+	}
+	costs := computeDisplacementCosts(p.countOvertakes())
+	for class, queue := range queues {
 		rankEdges(queue, 0)
 		rankEdges(queue, 1)
 		for _, next := range queue {
-			low, high := next.ends[1].before-next.ends[0].before, next.ends[1].upTo-next.ends[0].upTo
-			displacement := max(min(low, high), -max(low, high), 0)
-			next.edge.Score += logspace.Score(displacementScore * min(displacement, maxDisplacement))
+			next.edge.Score -= logspace.Score(float32(costs[class.component]) * next.measureDisplacement())
 		}
 	}
+}
+
+// measureDisplacement returns the difference of the edge's two ranks, each of which is a range.
+func (e *queuedEdge) measureDisplacement() float32 {
+	arrival, departure := e.ends[0], e.ends[1]
+	low, high := departure.before-arrival.before, departure.upTo-arrival.upTo
+	return min(max(min(low, high), -max(low, high), 0), maxDisplacement)
 }
 
 func (p *problem) listQueues() map[delayClass][]queuedEdge {
