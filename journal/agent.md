@@ -28,8 +28,25 @@ that collectors hold. The spool's last segment is the only state, so there is no
 
 ## Clock steps
 
-Subtracting steps from timestamps would keep every packet, but queries use the host's raw clock, and a host that booted with a
-wrong time would keep it. The agent records the step and gives up the ambiguous range instead.
+The first design recorded a step and gave up the ambiguous range, because queries use the host's raw clock. It dropped every packet
+until the clock passed its earlier value: a day, after one wrong jump of a day. The constraint is that each instant of a host has one
+immutable content. Options, of which only the last was built:
+
+| option | why not |
+|---|---|
+| Subtract every step | A host that boots with a wrong time keeps it. |
+| Use the collectors' clock whenever the host's differs | Unsynchronized collectors would silently shift every host's times, and one jump of their clock would reach the whole site. |
+| Slew back any lead | A lead of a day takes ten days at 10%, with copies that no longer join at the peers. |
+| Let the second pass replace the first | It changes complete answers, and hides acknowledged packets. |
+| The collectors' clock only decides whether a step is followed; short leads are slewed; a followed jump starts an epoch | Chosen. |
+
+Leaving a long skipped range without an owner is what makes a site-wide wrong jump recoverable: the epoch after the correction claims
+it. What cannot be stored is the second pass over time that was really captured. Those packets go to capture files beside the
+spool, and the catalog marks the time, so answers about it are partial.
+
+Two mistakes. The end-to-end test lost one packet of 150, in a segment that the new epoch owned only in part, so epochs now start and
+end at tile boundaries. And the first version took any timestamp 50 ms in the future for an unseen step, which broke the live stand-in,
+whose tap runs 400 ms ahead. Steps are tested with simulated clocks against real collectors; no machine's clock was stepped.
 
 ## CPU
 
@@ -50,4 +67,8 @@ of it. Agents in one row group ran side by side on the same 5,000 packets/s, thr
 | 3 | GOMAXPROCS 1, 50 ms blocks | 2.3 to 2.7 |
 | 3 | GOMAXPROCS 1, 100 ms blocks, built without cgo (chosen) | 2.0 to 2.2 |
 
-The target of 2% is missed narrowly. Longer blocks would delay every answer.
+Longer blocks would delay every answer. A later profile gave encoding 26%, the runtime's monitor thread 17%, the spool 12%, and allocation
+with garbage collection 11%. Three changes were then made and measured only together: one allocation for a tile's packets, 6 MiB of ballast,
+and no backlog polls while the spool is empty. Side by side, six intervals: 1.50 to 1.79% before, 1.31 to 1.60% after, for 5 MiB more.
+The build of group 3 took 1.46 to 1.75% in the same runs, so most of the difference from that group is the machine and the traffic.
+Before the changes, a one-core machine of the cluster gave 2.3% at 5,500 packets/s.

@@ -23,8 +23,13 @@ of voters where their logs end instead. That needs no leader, so losing the lead
 ## Storage
 
 We first meant to use the library's Bolt store. It has no checksums on values, so a flipped bit could give one replica another
-epoch owner. Our log is checksummed, and stopping at the first bad record turns corruption into the old-disk case. It has no
-snapshots, since the state keeps nearly all that the log holds.
+epoch owner. Our log is checksummed, and stopping at the first bad record turns corruption into the old-disk case.
+
+It first had no snapshots, on the guess that the state keeps nearly all that the log holds. That is wrong for released holds, repeated
+publications, elections and membership changes. A snapshot is now one more record of the same file, so corruption is still only the
+old-disk case; the library's snapshot files would have been a second thing that can be older than the log. The state machine may run
+ahead of the index that the library picks, so a snapshot is replayed from the previous one instead of copied from the current state.
+64 entries stay, because a follower that had dropped the entry before a repeated append would reject it for ever.
 
 ## Transport
 
@@ -33,7 +38,7 @@ from a follower that was down, so our transport retries every 50 ms without repo
 
 Followers first learned of commits from Raft's messages every 30 ms. An idle leader of three then used 14% of a core (57, 58 and 55
 ticks in 4 s). They now learn commits from the probes that they send anyway, and the interval is 200 ms: 9% (36, 37, 35). That is
-less gain than we expected from halving the messages; the rest was not investigated.
+less gain than we expected from halving the messages; [ingest.md](ingest.md) has the rest.
 
 ## Results
 

@@ -33,4 +33,4 @@ connections per peer instead of 64 showed none at this size either. It is there 
 
 We expected the decoding of each upload, which keeps unreadable segments from being acknowledged, to dominate. It was 9% of the
 profile before the columnar format. The profile is flat: system calls 25%, allocation 12%. One HTTP request per segment and copy
-is the remaining cost; coalescing the replicas for one peer into one request is the next thing to try.
+is the remaining cost; [ingest.md](ingest.md) continues from here, with another benchmark.
