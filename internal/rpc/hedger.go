@@ -35,6 +35,9 @@ func (e *Endpoint) NewHedger(minDelay time.Duration) *Hedger {
 // takes much longer than the other peers do and the budget allows a hedge. The time before readyAt, in
 // which the call may be waiting for its input, does not count.
 func (h *Hedger) Run(ctx context.Context, targets []api.Member, readyAt time.Time, startCall func(index int, responses chan<- Response)) iter.Seq[Response] {
+	if hasBatching(ctx) && time.Until(readyAt) < 2*batchDelay {
+		readyAt = time.Now().Add(2 * batchDelay)
+	}
 	return func(yield func(Response) bool) {
 		if h.debt.Load() > 0 {
 			h.debt.Add(-1)
