@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kilntrace/internal/api"
@@ -51,19 +52,41 @@ func (n *Node) rankHolders(state *catalog.State, host string, at int64) []api.Me
 	})
 }
 
-// collectSegments reads from this collector, then from a likely holder, then from all that are up. It tries
+// collectSegments reads from a likely holder and from this collector, then from all that are up. It tries
 // those that seem down only before it would report a range as unavailable.
 func (n *Node) collectSegments(ctx context.Context, state *catalog.State, builder *windowBuilder) error {
 	if builder.isComplete() {
 		return nil
 	}
-	response, err := n.readLocalSegments(ctx, builder.getRequest())
-	if err := builder.addResponse(n.Self(), response, err); err != nil || builder.isComplete() {
+	ranked := n.rankHolders(state, builder.host, builder.getRequest().Span.Start)
+	isLikelyHolder := slices.ContainsFunc(listLikelyHolders(ranked), n.isSelf)
+	if isLikelyHolder {
+		if err := n.readFromSelf(ctx, builder); err != nil || builder.isComplete() {
+			return err
+		}
+	}
+	up, down := n.splitPeers(ranked)
+	defer n.prefetchConfirmation(ctx, state, builder, ranked)()
+	if err := n.readFromHolder(ctx, listLikelyHolders(up), builder); err != nil || builder.isComplete() {
 		return err
 	}
-	ranked := n.rankHolders(state, builder.host, builder.getRequest().Span.Start)
-	var up, down []api.Member
-	for _, member := range ranked {
+	if !isLikelyHolder {
+		if err := n.readFromSelf(ctx, builder); err != nil || builder.isComplete() {
+			return err
+		}
+	}
+	if n.concludeNotFlushed(ctx, builder) {
+		return nil
+	}
+	if err := n.readFromAll(ctx, up, builder); err != nil || !builder.hasUnavailableRange() {
+		return err
+	}
+	return n.readFromAll(ctx, down, builder)
+}
+
+// splitPeers returns the other members that are up, and those that seem down but are worth a request.
+func (n *Node) splitPeers(members []api.Member) (up, down []api.Member) {
+	for _, member := range members {
 		switch peer := n.peers.get(member.ID); {
 		case n.isSelf(member):
 		case !peer.isDown():
@@ -72,14 +95,12 @@ func (n *Node) collectSegments(ctx context.Context, state *catalog.State, builde
 			down = append(down, member)
 		}
 	}
-	defer n.prefetchConfirmation(ctx, state, builder, ranked)()
-	if err := n.readFromHolder(ctx, listLikelyHolders(up), builder); err != nil || builder.isComplete() || n.concludeNotFlushed(ctx, builder) {
-		return err
-	}
-	if err := n.readFromAll(ctx, up, builder); err != nil || !builder.hasUnavailableRange() {
-		return err
-	}
-	return n.readFromAll(ctx, down, builder)
+	return up, down
+}
+
+func (n *Node) readFromSelf(ctx context.Context, builder *windowBuilder) error {
+	response, err := n.readLocalSegments(ctx, builder.getRequest())
+	return builder.addResponse(n.Self(), response, err)
 }
 
 func listLikelyHolders(ranked []api.Member) []api.Member {
