@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,7 @@ func expectEcho(t *testing.T, session *rpc.Session, target api.Member, request [
 
 func TestCallsShareWritesAndGetTheirOwnResults(t *testing.T) {
 	const callCount = 5000
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with idle processors, the number of writes depends on timing
 	for _, ctx := range []context.Context{t.Context(), rpc.WithBatching(t.Context())} {
 		endpoint, session := newSession(ctx, t)
 		target, responses := rpctest.StartPeer(t, rpctest.NewEndpoint(t, echoService)), make(chan rpc.Response, callCount)
