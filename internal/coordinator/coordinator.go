@@ -185,7 +185,7 @@ func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, reques
 	defer release()
 	answer, err := c.executePlan(ctx, engine, plan)
 	if err == nil {
-		c.addRepeatedRanges(answer, plan)
+		c.addRepeatedRanges(answer, plan.Query, plan.Window())
 	}
 	return answer, err
 }

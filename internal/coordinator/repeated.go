@@ -3,16 +3,15 @@ package coordinator
 import (
 	"slices"
 
-	"kilntrace/internal/query"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/trace"
 )
 
-// addRepeatedRanges makes answer partial if a host that the plan selects, or that is in one of the traces,
-// passed the plan's window twice after a backward clock step.
-func (c *Coordinator) addRepeatedRanges(answer *trace.Answer, plan *query.Plan) {
-	missing := c.node.ListRepeatedRanges(plan.Window(), func(host string) bool {
-		return plan.Query.Host == host || plan.Query.Host == "" && plan.Query.Trace == "" ||
+// addRepeatedRanges makes answer partial if a host that request selects, or that is in one of the traces,
+// passed window twice after a backward clock step.
+func (c *Coordinator) addRepeatedRanges(answer *trace.Answer, request trace.Query, window timeline.Range) {
+	missing := c.node.ListRepeatedRanges(window, func(host string) bool {
+		return request.Host == host || request.Host == "" && request.Trace == "" ||
 			slices.ContainsFunc(answer.Traces, func(found trace.Trace) bool {
 				return slices.ContainsFunc(found.Clocks, func(clock trace.Clock) bool { return clock.Host == host })
 			})

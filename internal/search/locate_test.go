@@ -1,0 +1,32 @@
+package search
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"kilntrace/internal/search/index"
+	"kilntrace/internal/timeline"
+)
+
+func TestMergeDependenciesEqualsTheUnionOfAll(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	located, all := map[index.Block]storedBlock{}, []timeline.Missing(nil)
+	for block := index.Block(1); block < 2000; block += index.Block(1 + random.IntN(8)/7) {
+		stored := storedBlock{Block: block}
+		for range random.IntN(4) {
+			start := (random.Int64N(4) - 1) * index.BlockLength / 2
+			missing := timeline.Missing{
+				Host: []string{"a", "b"}[random.IntN(2)], Reason: []timeline.Reason{timeline.NotCaptured, timeline.NotFlushed}[random.IntN(2)],
+				Range: timeline.Range{Start: start, End: start + (1+random.Int64N(4))*index.BlockLength/2},
+			}
+			stored.Dependencies = append(stored.Dependencies, index.Dependency{Missing: missing})
+			missing.Range = stored.getRange(index.Dependency{Missing: missing}).Intersect(block.Range())
+			all = append(all, missing)
+		}
+		located[block] = stored
+	}
+	if merged, expected := mergeDependencies(located, index.Block.Range), timeline.NormalizeMissing(all); !slices.Equal(merged, expected) {
+		t.Errorf("the %d merged ranges differ from the %d expected", len(merged), len(expected))
+	}
+}
