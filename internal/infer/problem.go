@@ -28,13 +28,15 @@ type problem struct {
 	parallelism int
 	core        timeline.Range
 	window      lattice.Window
-	trie        *delay.Trie
-	conditions  lattice.Conditions
-	builders    [batchCount]lattice.Builder
-	jobs        []job // scratch
-	assignment  assign.Problem
-	roots       []lattice.Root
-	labels      [][]*lattice.Label
+	// coreStart and coreEnd bound the indexes of the events in core.
+	coreStart, coreEnd int32
+	trie               *delay.Trie
+	conditions         lattice.Conditions
+	builders           [batchCount]lattice.Builder
+	jobs               []job // scratch
+	assignment         assign.Problem
+	roots              []lattice.Root
+	labels             [][]*lattice.Label
 	// widened holds the triggers and unexplained events for which lattices were rebuilt.
 	widened map[int32]bool
 	// eventRuns holds the run of each event. listSuspects fills it if it is empty.
@@ -50,7 +52,11 @@ type problem struct {
 
 // load indexes the events of a scope and lists the runs that can be active in its contested range.
 func (p *problem) load(host deployment.HostIndex, extent *scope) {
-	p.window.Reset(p.solver.library, host, extent.core.Start, extent.visible.End)
+	eventCount := 0
+	for _, observation := range extent.tiles {
+		eventCount += len(observation.Events)
+	}
+	p.window.Reset(p.solver.library, host, extent.core.Start, extent.visible.End, eventCount)
 	for _, tile := range slices.Sorted(maps.Keys(extent.tiles)) {
 		events := extent.tiles[tile].Events
 		for index := range events {
@@ -58,21 +64,19 @@ func (p *problem) load(host deployment.HostIndex, extent *scope) {
 		}
 	}
 	p.prepare(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
-	for index := range p.window.Events {
-		event := &p.window.Events[index]
-		if event.Source.Time >= extent.contested.End {
-			break
-		}
-		if event.Source.Kind == wire.KindReply {
-			continue
-		}
-		isEarly := event.Source.Time < extent.contested.Start
-		if isCause := isEarly && extent.causes[event.Source]; isCause || event.Source.Time >= extent.visible.Start {
-			p.addRoots(int32(index), func(handler *program.Program) bool {
+	isCause := make([]bool, eventCount)
+	for cause := range extent.causes {
+		isCause[p.window.FindEvent(new(cause.Ref()))] = true
+	}
+	firstVisible, _ := p.window.FindRange(extent.visible)
+	firstContested, end := p.window.FindRange(extent.contested)
+	for index := range end {
+		if event := &p.window.Events[index]; isCause[index] || index >= firstVisible {
+			p.addRoots(index, func(handler *program.Program) bool {
 				if event.Source.Kind == wire.KindEvent && p.isLeaf(event, handler) {
 					return false // unlike a call, it has no delay to calibrate with
 				}
-				return !isEarly || p.window.CanSendInFocus(event, handler, isCause)
+				return index >= firstContested || p.window.CanSendInFocus(event, handler, isCause[index])
 			})
 		}
 	}
@@ -83,22 +87,20 @@ func (p *problem) prepare(core, contested timeline.Range, duration int64) {
 	p.window.Finish(delay.FromNanoseconds(duration))
 	p.window.FocusStart, p.window.FocusEnd = p.window.ToTicks(contested.Start), p.window.ToTicks(contested.End)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
-	p.assignment.Reset()
+	p.assignment.Reset(len(p.window.Events))
 	p.eventRuns = p.eventRuns[:0]
-	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget, 0, false
-	for _, event := range p.window.Events {
-		if contested.Contains(event.Source.Time) {
-			p.budget += budgetPerEvent
-		}
-		entry := assign.Event{Owner: assign.None}
-		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && !event.IsFollower && contested.Contains(source.Time) {
+	p.coreStart, p.coreEnd = p.window.FindRange(core)
+	start, end := p.window.FindRange(contested)
+	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, false
+	for index := start; index < end; index++ {
+		event, entry := &p.window.Events[index], &p.assignment.Events[index]
+		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && !event.IsFollower {
 			entry.Unexplained = unmodeledScore
-			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && core.Contains(source.Time) && lacksRule(p.window.Host, source)
+			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && lacksRule(p.window.Host, source)
 			if source.Kind == wire.UnknownKind {
 				entry.Unexplained = unknownLossScore
 			}
 		}
-		p.assignment.Events = append(p.assignment.Events, entry)
 	}
 	p.trie = p.solver.loadTrie()
 	p.conditions = make(lattice.Conditions, len(p.window.Host.Components))
@@ -145,25 +147,25 @@ func (p *problem) canReceiveLost(receiver *program.Program, lost *wire.Event) bo
 	return lost.Kind == wire.KindCall || p.solver.library.FindSender(lost.Peer, receiver) != deployment.UnknownComponent
 }
 
-// listUnexplained returns the captured messages in span that a rule could have sent but no run did,
+// listUnexplained returns the captured messages of the core that a rule could have sent but no run did,
 // and the replies of long runs that could not be followed.
-func (p *problem) listUnexplained(span timeline.Range) []*wire.Event {
+func (p *problem) listUnexplained() []*wire.Event {
 	var unexplained []*wire.Event
-	for index, event := range p.window.Events {
-		if p.isUnexplained(index) && span.Contains(event.Source.Time) {
-			unexplained = append(unexplained, event.Source)
+	for index := p.coreStart; index < p.coreEnd; index++ {
+		if p.isUnexplained(index) {
+			unexplained = append(unexplained, p.window.Events[index].Source)
 		}
 	}
 	for run, root := range p.roots {
 		trigger := &p.window.Events[root.Event]
-		if p.deviates(run) && trigger.Source.Time < span.Start-visibility && trigger.Partner != assign.None && p.isInCore(trigger.Partner) {
+		if p.deviates(run) && trigger.Source.Time < p.core.Start-visibility && trigger.Partner != assign.None && p.isInCore(trigger.Partner) {
 			unexplained = append(unexplained, p.window.Events[trigger.Partner].Source)
 		}
 	}
 	return unexplained
 }
 
-func (p *problem) isUnexplained(event int) bool {
+func (p *problem) isUnexplained(event int32) bool {
 	entry := &p.assignment.Events[event]
 	return entry.Owner == assign.None && entry.Unexplained < 0 && p.window.Events[event].Stream >= 0
 }

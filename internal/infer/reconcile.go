@@ -97,7 +97,7 @@ func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *pro
 	span := timeline.Range{Start: events[0].Time, End: events[len(events)-1].Time + 1}
 	p := s.acquireProblem(1)
 	defer s.problems.Put(p)
-	p.window.Reset(s.library, host, span.Start, span.End+s.library.Model.Parameters.MaxActivation)
+	p.window.Reset(s.library, host, span.Start, span.End+s.library.Model.Parameters.MaxActivation, len(events))
 	for _, event := range events {
 		p.window.Add(event)
 	}

@@ -68,9 +68,8 @@ func (s *Solution) find(reference wire.Ref) (*wire.Event, *draft) {
 	return &s.events[index], &s.drafts[s.owners[index]-1]
 }
 
-func (p *problem) extractSolution(tile timeline.Tile, observation *wire.Observation) *Solution {
+func (p *problem) extractSolution(observation *wire.Observation) *Solution {
 	solution := &Solution{events: observation.Events, owners: make([]int32, len(observation.Events))}
-	firstEvent := int32(slices.IndexFunc(p.window.Events, func(event lattice.Event) bool { return event.Source.Time >= tile.Range().Start }))
 	var runs []int
 	for run, root := range p.roots {
 		if !p.isLeaf(&p.window.Events[root.Event], root.Programs[0]) && p.touchesCore(run) {
@@ -89,7 +88,7 @@ func (p *problem) extractSolution(tile timeline.Tile, observation *wire.Observat
 		}
 		for event := range p.iterateEvents(run) {
 			if p.isInCore(event) {
-				solution.owners[event-firstEvent] = int32(index + 1)
+				solution.owners[event-p.coreStart] = int32(index + 1)
 			}
 		}
 	}
@@ -97,7 +96,7 @@ func (p *problem) extractSolution(tile timeline.Tile, observation *wire.Observat
 }
 
 func (p *problem) isInCore(event int32) bool {
-	return p.core.Contains(p.window.Events[event].Source.Time)
+	return event >= p.coreStart && event < p.coreEnd
 }
 
 func (p *problem) touchesCore(run int) bool {

@@ -55,7 +55,7 @@ func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observ
 	if err != nil {
 		return nil, err
 	}
-	return p.extractSolution(tile, extent.tiles[tile]), nil
+	return p.extractSolution(extent.tiles[tile]), nil
 }
 
 // solveTile solves a tile, and adds earlier runs if messages stay unexplained that they may have sent.
@@ -66,7 +66,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	}
 	p.load(host, extent)
 	p.solve()
-	unexplained := p.listUnexplained(tile.Range())
+	unexplained := p.listUnexplained()
 	if len(unexplained) == 0 {
 		return extent, nil
 	}

@@ -29,9 +29,9 @@ func (p *problem) rebuildStrained() bool {
 func (p *problem) rebuildSuspects() bool {
 	isSuspect := make([]bool, len(p.roots))
 	p.eventRuns = p.eventRuns[:0]
-	for index := range p.window.Events {
-		if p.isUnexplained(index) && !p.widened[int32(index)] && p.isInCore(int32(index)) {
-			p.widened[int32(index)] = true
+	for index := p.coreStart; index < p.coreEnd; index++ {
+		if p.isUnexplained(index) && !p.widened[index] {
+			p.widened[index] = true
 			for _, found := range p.listSuspects(&p.window.Events[index]) {
 				isSuspect[found.run] = true
 			}

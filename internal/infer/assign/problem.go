@@ -81,9 +81,12 @@ type Problem struct {
 	candidates    []int32
 }
 
-// Reset empties p and keeps its memory.
-func (p *Problem) Reset() {
-	p.Lattices, p.Events, p.paths = p.Lattices[:0], p.Events[:0], p.paths[:0]
+// Reset removes the lattices, and leaves eventCount events without an owner. It keeps the memory of p.
+func (p *Problem) Reset(eventCount int) {
+	p.Lattices, p.Events, p.paths = p.Lattices[:0], slices.Grow(p.Events[:0], eventCount)[:eventCount], p.paths[:0]
+	for index := range p.Events {
+		p.Events[index] = Event{Owner: None}
+	}
 	p.exchangeCount, p.pathCount = 0, 0
 }
 

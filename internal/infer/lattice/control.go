@@ -55,21 +55,32 @@ func (b *Builder) copyStates(states []state, score logspace.Score) []state {
 	return copied
 }
 
-// takeBranch returns copies of the states that take a branch and stay within the beam. It keeps states.
-// bias applies to those that have neither failed nor replied, and that the run's reply waits for.
-func (b *Builder) takeBranch(instruction *program.Instruction, states []state, branch, iteration int, bias logspace.Score) []state {
-	taken, best := b.allocate(), b.findStratumBests(states)
-	margin := b.Beam.Margin
+// decision is a choice, or the end of a loop's iteration, with the states that have reached it.
+type decision struct {
+	instruction *program.Instruction
+	iteration   int
+	states      []state
+	bests       [stratumCount]logspace.Score
+}
+
+func (b *Builder) prepareDecision(instruction *program.Instruction, states []state, iteration int) decision {
+	return decision{instruction, iteration, states, b.findStratumBests(states)}
+}
+
+// takeBranch returns copies of the states that take a branch and stay within the beam. bias applies to
+// those that have not failed, and that the run's reply waits for.
+func (b *Builder) takeBranch(at *decision, branch int, bias logspace.Score) []state {
+	taken, margin := b.allocate(), b.Beam.Margin
 	if b.mayFail {
 		margin += failureMargin
 	}
-	for index := range states {
-		s := &states[index]
-		threshold := best[b.findStratum(s)] - margin
+	for index := range at.states {
+		s := &at.states[index]
+		threshold := at.bests[b.findStratum(s)] - margin
 		if s.bounded && !s.failed {
 			threshold -= bias
 		}
-		if score := instruction.ScoreBranches(s.failed, s.previous, iteration)[branch]; s.score+score >= threshold {
+		if score := at.instruction.ScoreBranches(s.failed, s.previous, at.iteration)[branch]; s.score+score >= threshold {
 			taken = append(taken, *s)
 			taken[len(taken)-1].addScore(score)
 		}
@@ -79,8 +90,9 @@ func (b *Builder) takeBranch(instruction *program.Instruction, states []state, b
 
 func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, states []state) []state {
 	var result []state
+	choice := b.prepareDecision(instruction, states, 0)
 	for branch, block := range instruction.Branches {
-		result = b.concatenate(result, b.executeBlock(f, block, b.takeBranch(instruction, states, branch, 0, b.anticipateReply(f, block))))
+		result = b.concatenate(result, b.executeBlock(f, block, b.takeBranch(&choice, branch, b.anticipateReply(f, block))))
 	}
 	b.release(states)
 	return b.merge(result)
@@ -106,8 +118,9 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 		if iteration >= instruction.MaxIterations {
 			break
 		}
-		result = b.concatenate(result, b.takeBranch(instruction, states, 0, iteration, 0))
-		repeating := b.takeBranch(instruction, states, 1, iteration, 0)
+		choice := b.prepareDecision(instruction, states, iteration)
+		result = b.concatenate(result, b.takeBranch(&choice, 0, 0))
+		repeating := b.takeBranch(&choice, 1, 0)
 		b.release(states)
 		states = repeating
 	}

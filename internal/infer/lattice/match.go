@@ -126,7 +126,7 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 	typical, under := s.clock.estimate(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
 	threshold, best := b.thresholds[b.findStratum(s)]-s.score, logspace.Impossible
 	// No timing scores above peak, which falls once the scan has passed the typical delay.
-	peak, fieldLimit := under.findPeak(), s.boundContentScore(at)
+	peak, fieldLimit := under.findPeak(), b.boundContentScore(at, s)
 	for _, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
 		if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive ||
 			normalizer+peak+fieldLimit < threshold {
@@ -162,16 +162,20 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 }
 
 // boundContentScore returns about the most that scoreContent can give any event.
-func (r *registers) boundContentScore(at *site) logspace.Score {
+func (b *Builder) boundContentScore(at *site, s *state) logspace.Score {
+	ratio := 1.0
+	if at.instruction.Destination.Slot != program.NoSlot {
+		ratio = float64(len(at.targets.Remote) + len(at.targets.Hidden))
+	}
 	for index := range at.instruction.Bindings {
-		if expected, _ := r.predict(&at.instruction.Bindings[index]); expected != 0 {
+		binding := &at.instruction.Bindings[index]
+		if expected, _ := s.predict(binding); expected < 0 {
 			return maxFieldScore
+		} else if expected > 0 {
+			ratio /= float64(b.Window.estimateFrequency(at.instruction.Type, binding.Field, expected))
 		}
 	}
-	if at.instruction.Destination.Slot == program.NoSlot {
-		return 0
-	}
-	return logspace.Log(float64(len(at.targets.Remote) + len(at.targets.Hidden)))
+	return min(logspace.Log(ratio), maxFieldScore)
 }
 
 func findFirstCandidate(candidates []candidate, time delay.Ticks) int {

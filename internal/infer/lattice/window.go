@@ -11,6 +11,7 @@ import (
 	"kilntrace/internal/infer/delay"
 	"kilntrace/internal/infer/logspace"
 	"kilntrace/internal/infer/program"
+	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
 
@@ -75,11 +76,17 @@ type Window struct {
 	valueCounts    []uint16 // hash table without collision handling
 }
 
-// Reset empties w and keeps its memory.
-func (w *Window) Reset(library *program.Library, host deployment.HostIndex, origin, horizon int64) {
+// Reset empties w, and prepares it for eventCount events.
+func (w *Window) Reset(library *program.Library, host deployment.HostIndex, origin, horizon int64, eventCount int) {
 	w.Library, w.Host, w.Origin = library, library.Host(host), origin
 	w.Horizon = w.ToTicks(horizon)
-	w.Events, w.lost, w.failureStreams = w.Events[:0], w.lost[:0], w.failureStreams[:0]
+	w.Events, w.lost, w.failureStreams = slices.Grow(w.Events[:0], eventCount), w.lost[:0], w.failureStreams[:0]
+	size := 256
+	for size < 8*eventCount {
+		size *= 2
+	}
+	w.valueCounts = slices.Grow(w.valueCounts[:0], size)[:size]
+	clear(w.valueCounts)
 	w.activities = map[activityKey]activity{}
 	w.streams = slices.Grow(w.streams[:0], len(w.Host.Streams))[:len(w.Host.Streams)]
 	for index := range w.streams {
@@ -123,8 +130,18 @@ func (w *Window) Add(source *wire.Event) {
 			}
 		}
 	}
+	if source.Outbound || source.Kind == wire.KindReply {
+		w.countValues(source)
+	}
 	w.Events = append(w.Events, event)
 	w.times = append(w.times[:index], source.Time)
+}
+
+// FindRange returns the indexes from which and before which the events have their wire.Message.Time in span.
+func (w *Window) FindRange(span timeline.Range) (start, end int32) {
+	first, _ := slices.BinarySearch(w.times[:len(w.Events)], span.Start)
+	last, _ := slices.BinarySearch(w.times[:len(w.Events)], span.End)
+	return int32(first), int32(last)
 }
 
 // FindEvent returns the index of the referenced event, or assign.None.
@@ -149,12 +166,6 @@ func (w *Window) Finish(duration delay.Ticks) {
 		}
 	}
 	w.early = w.early[:0]
-	size := 256
-	for size < 8*len(w.Events) {
-		size *= 2
-	}
-	w.valueCounts = slices.Grow(w.valueCounts[:0], size)[:size]
-	clear(w.valueCounts)
 	for index := range w.streams {
 		target := &w.streams[index]
 		target.sort()
@@ -176,16 +187,6 @@ func (w *Window) Finish(duration delay.Ticks) {
 		}
 		w.groupBursts(target, w.Host.Senders[index])
 	}
-	for _, event := range w.Events {
-		if !event.Source.Outbound && event.Source.Kind != wire.KindReply {
-			continue
-		}
-		for field, value := range event.Source.Fields {
-			for _, counter := range [...]*uint16{w.findCounter(event.Source.Type, field, makeToken(value)), w.findCounter(event.Source.Type, field, anyToken)} {
-				*counter = max(*counter, *counter+1)
-			}
-		}
-	}
 }
 
 // hasFailureAfter reports whether a failure message that one of the programs can send follows time.
@@ -196,6 +197,14 @@ func (w *Window) hasFailureAfter(time delay.Ticks, programs ...*program.Program)
 		}
 	}
 	return false
+}
+
+func (w *Window) countValues(source *wire.Event) {
+	for field := range source.Fields {
+		for _, counter := range [...]*uint16{w.findCounter(source.Type, field, makeToken(source.Fields[field])), w.findCounter(source.Type, field, anyToken)} {
+			*counter = max(*counter, *counter+1)
+		}
+	}
 }
 
 func (w *Window) findCounter(messageType wire.TypeIndex, field int, value token) *uint16 {
