@@ -37,6 +37,8 @@ func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Mat
 	if event == nil {
 		match, err = reader.explainAbsence(probe)
 	} else {
+		// Which of a run's events a query probes depends on timing, so the search adds no final absence.
+		reader.missing, reader.optionalMissing = slices.DeleteFunc(reader.missing, func(absent timeline.Missing) bool { return !isTransient(absent) }), nil
 		match, err = reader.matchEvent(event)
 	}
 	match.Missing = timeline.NormalizeMissing(reader.missing)
@@ -177,14 +179,14 @@ func sliceEvents(events []wire.Event, span timeline.Range) []wire.Event {
 	return events[:sort.Search(len(events), func(index int) bool { return events[index].Time >= span.End })]
 }
 
-// listPossibleLoss returns the ranges of possible loss near any of times.
+// listPossibleLoss returns the ranges of possible loss near any of times, and requires their coverage.
 func (r *hostReader) listPossibleLoss(times []int64) ([]timeline.Range, error) {
 	var ranges []timeline.Range
 	var observation *wire.Observation
 	for index, instant := range times {
 		if tile := timeline.TileAt(instant); index == 0 || tile != timeline.TileAt(times[index-1]) {
 			var err error
-			if observation, err = r.ReadObservation(tile, true); err != nil {
+			if observation, err = r.ReadObservation(tile, false); err != nil {
 				return nil, err
 			}
 		}
