@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,15 +47,15 @@ func TestConcurrentLoadsShareOnlySharedValues(t *testing.T) {
 	for name, test := range map[string]struct {
 		shared        bool
 		err           error
-		expectedCount int
+		expectedCount int64
 	}{"shared": {true, nil, 1}, "private": {false, nil, 5}, "failed": {true, errors.New("failed"), 5}} {
 		synctest.Test(t, func(t *testing.T) {
-			c, computeCount := New[string, block](100), 0
+			c, computeCount := New[string, block](100), new(atomic.Int64)
 			var callers sync.WaitGroup
 			for range 5 {
 				callers.Go(func() {
 					value, err := c.Load(t.Context(), "a", acceptAll, func() (block, bool, error) {
-						computeCount++
+						computeCount.Add(1)
 						time.Sleep(time.Second)
 						return 9, test.shared, test.err
 					})
@@ -63,8 +64,8 @@ func TestConcurrentLoadsShareOnlySharedValues(t *testing.T) {
 					}
 				})
 			}
-			if callers.Wait(); computeCount != test.expectedCount {
-				t.Errorf("%s: %d computations, expected %d", name, computeCount, test.expectedCount)
+			if callers.Wait(); computeCount.Load() != test.expectedCount {
+				t.Errorf("%s: %d computations, expected %d", name, computeCount.Load(), test.expectedCount)
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"kilntrace/internal/query"
@@ -14,11 +15,13 @@ const modelPollInterval = 250 * time.Millisecond
 
 // Run compiles the current model before a query needs it, and presolves tiles, until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
+	var presolving sync.WaitGroup
+	defer presolving.Wait()
 	if c.presolver != nil {
-		go func() {
+		presolving.Go(func() {
 			defer c.resources.Runs.Close()
 			c.presolver.Run(ctx)
-		}()
+		})
 	}
 	for wait.Sleep(ctx, modelPollInterval) {
 		_, _ = c.FindEngine("", time.Now().UnixNano()) // a query meets the error again

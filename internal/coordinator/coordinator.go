@@ -50,6 +50,7 @@ type Node interface {
 	RankOwners(host string, at int64) []api.Member
 	GetExtents(ctx context.Context) map[string]timeline.Range
 	DerivedDirectory() string
+	Retention() time.Duration
 	Lifetime() context.Context
 	LiveMembers() []api.Member
 	Handle(pattern string, required credentials.Role, handler http.Handler)

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kilntrace/internal/query"
+	"kilntrace/internal/model"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wait"
 )
@@ -32,7 +32,7 @@ const (
 type chunk struct {
 	host       string
 	span       timeline.Range
-	engine     *query.Engine
+	model      *model.Model
 	generation uint64
 }
 
@@ -61,16 +61,16 @@ func (s *Scheduler) listChunks(extents map[string]extent, previous map[chunk]*ch
 	states, generation := make(map[chunk]*chunkState, len(previous)), s.cluster.CoverageGeneration()
 	evictedEnd := s.runs.Statistics().EvictedEnd // earlier tiles would only evict later ones
 	for host, current := range extents {
-		span := timeline.Range{Start: max(current.Start, roundUp(max(current.End-backfillLength, evictedEnd))), End: current.End}
+		span := timeline.Range{Start: max(current.Start, roundUp(current.End-backfillLength)), End: current.End}
 		if current.isLive {
-			span.End = roundUp(span.End - liveMargin - chunkLength)
+			span = timeline.Range{Start: max(span.Start, roundUp(evictedEnd)), End: roundUp(span.End - liveMargin - chunkLength)}
 		}
 		for start := span.Start; start < span.End; start = roundUp(start + 1) {
 			if !s.cluster.OwnsHost(host, start) {
 				continue
 			}
-			if engine, err := s.cluster.FindEngine("", start); err == nil {
-				next := chunk{host, timeline.Range{Start: start, End: min(roundUp(start+1), span.End)}, engine, generation}
+			if applicable, err := s.cluster.FindModel("", start); err == nil {
+				next := chunk{host, timeline.Range{Start: start, End: min(roundUp(start+1), span.End)}, applicable, generation}
 				states[next] = cmp.Or(previous[next], &chunkState{chunk: next})
 			}
 		}

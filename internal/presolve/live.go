@@ -61,7 +61,7 @@ func (s *Scheduler) presolveLiveTile(ctx context.Context, host string, tile time
 	if now := time.Now(); errors.Is(err, errOverloaded) {
 		s.shedUntil.Store(new(now.Add(shedCycle - now.Sub(now.Truncate(shedCycle)))))
 	}
-	if err != nil && !errors.Is(err, errExcluded) {
+	if err != nil && !errors.Is(err, errExcluded) && !errors.Is(err, errPending) {
 		s.skippedCount.Add(1)
 	}
 }

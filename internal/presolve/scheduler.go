@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kilntrace/internal/model"
 	"kilntrace/internal/query"
 	"kilntrace/internal/runcache"
 	"kilntrace/internal/timeline"
@@ -39,6 +40,8 @@ const (
 type Cluster interface {
 	GetExtents(ctx context.Context) map[string]timeline.Range
 	CoverageGeneration() uint64
+	Retention() time.Duration
+	FindModel(version string, at int64) (*model.Model, error)
 	Logger() *slog.Logger
 	// OwnsHost reports whether queries send their work on host at the given time to this collector.
 	OwnsHost(host string, at int64) bool
@@ -96,7 +99,7 @@ func (s *Scheduler) pollExtents(ctx context.Context) {
 		previousErr error
 	)
 	for wait.Sleep(ctx, minPollInterval) {
-		diskErr := s.runs.CheckDiskSpace()
+		diskErr := s.runs.Maintain(s.cluster.Retention())
 		if diskErr != nil && previousErr == nil {
 			s.cluster.Logger().Warn("presolving is suspended", "error", diskErr)
 			s.extents.Store(&map[string]extent{})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kilntrace/internal/capture"
+	"kilntrace/internal/model"
 	"kilntrace/internal/query"
 	"kilntrace/internal/runcache"
 	"kilntrace/internal/sim/scenario"
@@ -47,6 +48,8 @@ func (c *replayCluster) GetExtents(context.Context) map[string]timeline.Range {
 }
 
 func (c *replayCluster) CoverageGeneration() uint64                      { return 1 }
+func (c *replayCluster) Retention() time.Duration                        { return time.Minute }
+func (c *replayCluster) FindModel(string, int64) (*model.Model, error)   { return c.Model, nil }
 func (c *replayCluster) Logger() *slog.Logger                            { return slog.Default() }
 func (c *replayCluster) FindEngine(string, int64) (*query.Engine, error) { return c.engine, nil }
 
@@ -69,7 +72,7 @@ func TestSchedulerFollowsOwnedHostsAndBackfillsInheritedOnes(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer resources.Runs.Close()
-		if err := resources.Runs.CheckDiskSpace(); err != nil {
+		if err := resources.Runs.Maintain(time.Hour); err != nil {
 			t.Skip(err)
 		}
 		cluster.engine = w.NewEngine(t, cluster, query.Options{Resources: resources})
@@ -91,5 +94,6 @@ func TestSchedulerFollowsOwnedHostsAndBackfillsInheritedOnes(t *testing.T) {
 		expectPresolvedHosts(7*time.Second, 3)
 		cluster.ownedCount.Store(5)
 		expectPresolvedHosts(30*time.Second, 5)
+		expectPresolvedHosts(2*time.Minute, 0)
 	})
 }

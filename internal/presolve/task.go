@@ -1,6 +1,7 @@
 package presolve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -21,6 +22,9 @@ const (
 
 // errExcluded says that a tile is not to be stored under the current model and coverage.
 var errExcluded = errors.New("the tile is excluded from presolving")
+
+// errPending says that a tile is stored, but that some of its runs await later coverage.
+var errPending = errors.New("the tile has unresolved events")
 
 // peerCache holds the current result of Cluster.NewPeers.
 type peerCache struct {
@@ -55,8 +59,11 @@ func (s *Scheduler) presolveTile(ctx context.Context, host string, tile timeline
 	_, generation := s.peers.getPeers(engine)
 	if !found {
 		return errExcluded
-	} else if engine.IsPresolved(hostIndex, tile, generation) {
+	}
+	if validity, found := s.runs.FindValidity(engine.GetRunKey(hostIndex, tile), generation); found && validity.RetryAt.IsZero() {
 		return nil
+	} else if found && time.Now().Before(validity.RetryAt) {
+		return errPending
 	}
 	ctx, cancel := context.WithTimeout(ctx, taskTimeout)
 	defer cancel()
@@ -77,14 +84,16 @@ func (s *Scheduler) presolveTile(ctx context.Context, host string, tile timeline
 		return err
 	}
 	if !presolver.HasEvents() {
-		if err == nil {
-			return errExcluded
-		}
+		return cmp.Or(err, errExcluded)
+	}
+	var retryAt time.Time
+	if err != nil {
+		retryAt, err = time.Now().Add(time.Duration(engine.Model().Parameters.MaxActivation)), errors.Join(errPending, err)
+	}
+	if err := presolver.StoreRuns(retryAt); err != nil {
 		return err
 	}
-	if err = presolver.StoreRuns(); err == nil {
-		s.storedCount.Add(1)
-	}
+	s.storedCount.Add(1)
 	return err
 }
 

@@ -30,14 +30,14 @@ type cachedReader struct {
 
 // newCachedReader returns nil if the run cache lacks tile.
 func (r *hostReader) newCachedReader(tile timeline.Tile) *cachedReader {
-	if runs := r.engine.resources.Runs; runs == nil || !runs.HasTile(r.engine.getRunKey(r.host, tile), r.Snapshot.generation) {
+	if runs := r.engine.resources.Runs; runs == nil || !runs.HasTile(r.engine.GetRunKey(r.host, tile), r.Snapshot.generation) {
 		return nil
 	}
 	return &cachedReader{r, map[wire.Ref]runcache.Entry{}}
 }
 
 func (r *cachedReader) readEvents(tile timeline.Tile, span timeline.Range, condition runcache.Condition, _ bool) ([]wire.Event, error) {
-	cached := r.engine.resources.Runs.FindTile(r.ctx, r.engine.getRunKey(r.host, tile), r.Snapshot.generation)
+	cached := r.engine.resources.Runs.FindTile(r.ctx, r.engine.GetRunKey(r.host, tile), r.Snapshot.generation)
 	if cached == nil {
 		return nil, errNotCached
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer"
@@ -43,7 +44,7 @@ func (e *Engine) NewPresolver(host deployment.HostIndex, tile timeline.Tile, cov
 
 // IsPresolved reports whether the run cache holds tile.
 func (e *Engine) IsPresolved(host deployment.HostIndex, tile timeline.Tile, coverageGeneration uint64) bool {
-	return e.resources.Runs != nil && e.resources.Runs.HasTile(e.getRunKey(host, tile), coverageGeneration)
+	return e.resources.Runs != nil && e.resources.Runs.HasTile(e.GetRunKey(host, tile), coverageGeneration)
 }
 
 // IsPresolvedAt reports whether the run cache holds the given time for any host.
@@ -56,7 +57,8 @@ func (e *Engine) IsPresolvedAt(at int64, coverageGeneration uint64) bool {
 	return false
 }
 
-func (e *Engine) getRunKey(host deployment.HostIndex, tile timeline.Tile) runcache.Key {
+// GetRunKey returns the key of tile in the run cache.
+func (e *Engine) GetRunKey(host deployment.HostIndex, tile timeline.Tile) runcache.Key {
 	return runcache.Key{ModelVersion: e.version, Host: host, Tile: tile}
 }
 
@@ -128,7 +130,7 @@ func (p *Presolver) resolveRun(reader *hostReader, event *wire.Event) error {
 			continue
 		}
 		index := infer.FindEventIndex(p.events, member.Ref())
-		if index < 0 {
+		if index < 0 || p.builder.IsResolved(index) {
 			continue
 		}
 		isUnanswered := false
@@ -146,8 +148,9 @@ func (p *Presolver) resolveRun(reader *hostReader, event *wire.Event) error {
 func (p *Presolver) HasEvents() bool { return p.builder != nil }
 
 // StoreRuns adds the tile to the run cache. A query computes the runs of the events that are still unresolved.
-func (p *Presolver) StoreRuns() error {
+// retryAt is as in runcache.Validity.
+func (p *Presolver) StoreRuns(retryAt time.Time) error {
 	engine, snapshot := p.session.engine, p.session.Snapshot
-	validity := runcache.Validity{IsComplete: !snapshot.isIncomplete.Load(), CoverageGeneration: snapshot.generation}
-	return engine.resources.Runs.AddTile(engine.getRunKey(p.host, p.tile), validity, p.builder)
+	validity := runcache.Validity{IsComplete: !snapshot.isIncomplete.Load(), CoverageGeneration: snapshot.generation, RetryAt: retryAt}
+	return engine.resources.Runs.AddTile(engine.GetRunKey(p.host, p.tile), validity, p.builder)
 }

@@ -53,7 +53,7 @@ func presolveSpan(t testing.TB, w *workloadtest.Workload, engine *query.Engine, 
 				if err := errors.Join(presolver.ReadInputs(t.Context(), peers), presolver.ResolveEvents(t.Context(), peers)); err != nil || !presolver.HasEvents() {
 					return err
 				}
-				return presolver.StoreRuns()
+				return presolver.StoreRuns(time.Time{})
 			})
 		}
 	}
@@ -64,16 +64,8 @@ func presolveSpan(t testing.TB, w *workloadtest.Workload, engine *query.Engine, 
 
 // compareRuns expects both engines to give the same run for each message of host in span.
 func compareRuns(t *testing.T, actual, expected *query.Engine, host deployment.HostIndex, span timeline.Range) {
-	plan, err := expected.CompileQuery(trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End)})
-	if err != nil {
-		t.Fatal(err)
-	}
 	actualSession, expectedSession := actual.NewSession(query.SessionOptions{}), expected.NewSession(query.SessionOptions{})
-	selection, err := expectedSession.SelectMessages(t.Context(), query.SelectRequest{Plan: plan, Host: host, Range: span})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, probe := range selection.Probes {
+	for _, probe := range listProbes(t, expected, host, span) {
 		actualMatch, actualErr := actualSession.FindRun(t.Context(), probe)
 		expectedMatch, expectedErr := expectedSession.FindRun(t.Context(), probe)
 		if err := errors.Join(actualErr, expectedErr); err != nil ||
@@ -148,7 +140,7 @@ func TestPresolverStoresOnlyFinalRuns(t *testing.T) {
 			if !presolver.HasEvents() {
 				continue
 			}
-			if err := presolver.StoreRuns(); err != nil {
+			if err := presolver.StoreRuns(time.Time{}); err != nil {
 				t.Fatal(err)
 			}
 			source.flushedEnd.Store(span.End + int64(time.Hour))

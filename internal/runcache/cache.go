@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
@@ -47,12 +48,15 @@ type Validity struct {
 	// CoverageGeneration.
 	IsComplete         bool
 	CoverageGeneration uint64
+	// RetryAt is zero, or the time from which the events that awaited later coverage can be resolved.
+	RetryAt time.Time
 }
 
 // Cache holds the most recently added tiles. It is safe for concurrent use.
 type Cache struct {
-	ring  ring
-	tiles *cache.Cache[*record, *Tile]
+	ring        ring
+	tiles       *cache.Cache[*record, *Tile]
+	isSuspended bool // used only by Maintain
 }
 
 // Create returns an empty Cache in the file at path, which grows to at most size bytes. A size of 0 selects
@@ -72,7 +76,7 @@ func Create(path string, size int64) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Cache{ring{file: file, capacity: size, records: map[Key]*record{}}, cache.New[*record, *Tile](memorySize)}, nil
+	return &Cache{ring: ring{file: file, capacity: size, records: map[Key]*record{}}, tiles: cache.New[*record, *Tile](memorySize)}, nil
 }
 
 // measureDisk returns the default cache size for the file system of path, and its free space, in bytes.
@@ -83,15 +87,22 @@ func measureDisk(path string) (share, available int64, err error) {
 }
 
 // Close releases the cache's disk space.
-func (c *Cache) Close() error { return errors.Join(c.ring.truncate(), c.ring.file.Close()) }
+func (c *Cache) Close() error { return errors.Join(c.ring.expireRecords(0), c.ring.file.Close()) }
 
-// CheckDiskSpace empties the cache and returns ErrDiskFull if segments may soon need its space.
-func (c *Cache) CheckDiskSpace() error {
-	share, available, err := measureDisk(c.ring.file.Name())
-	if err == nil && available < share {
-		return errors.Join(ErrDiskFull, c.ring.truncate())
+// Maintain evicts the tiles that were added more than retention ago. If segments may soon need the cache's
+// space, it empties the cache, and returns ErrDiskFull until all of it fits again. Calls must not overlap.
+func (c *Cache) Maintain(retention time.Duration) error {
+	required, available, err := measureDisk(c.ring.file.Name())
+	if err != nil {
+		return err
 	}
-	return err
+	if c.isSuspended {
+		required += c.ring.capacity
+	}
+	if c.isSuspended = available < required; c.isSuspended {
+		return errors.Join(ErrDiskFull, c.ring.expireRecords(0))
+	}
+	return c.ring.expireRecords(retention)
 }
 
 // AddTile stores the tile of builder, which must not be used afterwards.
@@ -112,6 +123,14 @@ func (c *Cache) findRecord(key Key, coverageGeneration uint64) *record {
 // HasTile reports whether FindTile would probably succeed. It does not read the disk.
 func (c *Cache) HasTile(key Key, coverageGeneration uint64) bool {
 	return c.findRecord(key, coverageGeneration) != nil
+}
+
+// FindValidity is HasTile, and also returns the validity of the tile.
+func (c *Cache) FindValidity(key Key, coverageGeneration uint64) (validity Validity, found bool) {
+	if stored := c.findRecord(key, coverageGeneration); stored != nil {
+		return stored.validity, true
+	}
+	return validity, false
 }
 
 // FindTile returns the tile of key that is valid in coverageGeneration, or nil.
@@ -137,7 +156,7 @@ func (c *Cache) FindTile(ctx context.Context, key Key, coverageGeneration uint64
 type Statistics struct {
 	TileCount int
 	Size      int64 // in bytes
-	// EvictedEnd is the time before which tiles have been evicted for lack of space, or 0.
+	// EvictedEnd is the end of the tile that was last evicted for lack of space, or 0.
 	EvictedEnd int64
 }
 

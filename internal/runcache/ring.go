@@ -4,17 +4,19 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// maxRecordCount bounds the memory of a ring's index, which takes about 130 bytes for each record.
+// maxRecordCount bounds the memory of a ring's index, which takes about 200 bytes for each record.
 const maxRecordCount = 1 << 20
 
 // record locates one compressed tile.
 type record struct {
 	key      Key
 	validity Validity
+	addedAt  time.Time
 	position int64 // counts on when the ring wraps
 	size     int64
 	// checksum also reveals a record that is not yet written, or was overwritten during a read.
@@ -31,7 +33,7 @@ type ring struct {
 	records map[Key]*record
 	queue   []*record // by position
 	end     int64     // the position of the next record
-	// evictedEnd is the time at which the latest of the evicted tiles ends.
+	// evictedEnd is Statistics.EvictedEnd.
 	evictedEnd int64
 }
 
@@ -66,12 +68,19 @@ func (r *ring) allocateRecord(added *record) {
 		r.end += remaining
 	}
 	added.position, r.end = r.end, r.end+added.size
-	for r.queue = append(r.queue, added); r.queue[0].position < r.end-r.capacity || len(r.queue) > maxRecordCount; r.queue = r.queue[1:] {
-		if oldest := r.queue[0]; r.records[oldest.key] == oldest {
-			delete(r.records, oldest.key)
-			r.evictedEnd = max(r.evictedEnd, oldest.key.Tile.Range().End)
-		}
+	added.addedAt = time.Now()
+	for r.queue = append(r.queue, added); r.queue[0].position < r.end-r.capacity || len(r.queue) > maxRecordCount; {
+		r.evictedEnd = r.evictOldest().key.Tile.Range().End
 	}
+}
+
+// evictOldest needs the mutex.
+func (r *ring) evictOldest() *record {
+	oldest := r.queue[0]
+	if r.queue[0], r.queue = nil, r.queue[1:]; r.records[oldest.key] == oldest {
+		delete(r.records, oldest.key)
+	}
+	return oldest
 }
 
 // readRecord returns the data of stored. If that is unreadable or damaged, it removes the record.
@@ -91,9 +100,17 @@ func (r *ring) readRecord(stored *record) ([]byte, error) {
 	return data, err
 }
 
-func (r *ring) truncate() error {
+// expireRecords evicts the records whose age is at least maxAge, and truncates the file if none remains.
+func (r *ring) expireRecords(maxAge time.Duration) error {
 	r.mutex.Lock()
-	r.records, r.queue = map[Key]*record{}, nil
+	isEmptied := false
+	for len(r.queue) > 0 && time.Since(r.queue[0].addedAt) >= maxAge {
+		r.evictOldest()
+		isEmptied = len(r.queue) == 0
+	}
 	r.mutex.Unlock()
-	return r.file.Truncate(0)
+	if isEmptied {
+		return r.file.Truncate(0)
+	}
+	return nil
 }
