@@ -13,6 +13,10 @@ import (
 // searched. On average, half of the last batch is not needed.
 const lookbackBatchSize = 4
 
+// maxPacketBatchSize bounds the tiles that are read at once during a backward search through packets, such as
+// that for a first transmission. Up to that, each batch is as long as the search has been.
+const maxPacketBatchSize = 16
+
 // stageInput is a stage of the tile at offset from another.
 type stageInput struct {
 	stage  Stage
@@ -21,7 +25,7 @@ type stageInput struct {
 
 // usualInputs holds, by stage, the inputs that it nearly always reads and that can wait for other nodes.
 var usualInputs = [observationStage + 1][]stageInput{
-	repairStage:      {{packetStage, -1}, {packetStage, 1}},
+	repairStage:      {{packetStage, -1}, {packetStage, 0}, {packetStage, 1}},
 	messageStage:     {{repairStage, -1}},
 	observationStage: {{messageStage, -1}, {repairStage, 0}, {repairStage, 1}},
 }
@@ -69,6 +73,11 @@ func (p *prefetcher) startInputs(key Key) {
 	for _, input := range usualInputs[key.Stage] {
 		p.startStage(input.stage, key.Tile+input.offset)
 	}
+	if key.Stage == packetStage && p.markStarted(packetStage, key.Tile) { // no stage announced this read
+		for distance := range min(p.firstDecoded-2-key.Tile, maxPacketBatchSize) {
+			p.startStage(packetStage, key.Tile-1-distance)
+		}
+	}
 	if key.Stage == messageStage && (p.firstDecoded-key.Tile)%lookbackBatchSize == 1 {
 		for distance := range timeline.Tile(lookbackBatchSize) {
 			p.startStage(repairStage, key.Tile-1-distance)
@@ -76,8 +85,14 @@ func (p *prefetcher) startInputs(key Key) {
 	}
 }
 
+// markStarted reports whether it is the first call with its arguments.
+func (p *prefetcher) markStarted(stage Stage, tile timeline.Tile) bool {
+	_, wasStarted := p.started.LoadOrStore(Key{tile, p.host, stage}, nil)
+	return !wasStarted
+}
+
 func (p *prefetcher) startStage(stage Stage, tile timeline.Tile) {
-	if _, isStarted := p.started.LoadOrStore(Key{tile, p.host, stage}, nil); !isStarted {
+	if p.markStarted(stage, tile) {
 		p.inputs.Go(func() { _ = p.loadStage(stage, tile) }) // a stage that needs the input meets its error again
 	}
 }
