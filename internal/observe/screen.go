@@ -110,19 +110,23 @@ func (r *reader) decodeRange(span timeline.Range, acceptsPeer func(deployment.Ho
 
 func acceptAnyPeer(deployment.HostIndex) bool { return true }
 
-// selectPackets returns the connections with the accepted peers that have segments in span, with only those.
+// selectPackets returns the connections with the accepted peers that have a payload in span, with only
+// the segments of span.
 func selectPackets(packets *decode.Packets, span timeline.Range, acceptsPeer func(deployment.HostIndex) bool) *decode.Packets {
 	var connections []decode.Connection
-	for _, connection := range packets.Connections {
-		if !acceptsPeer(connection.Peer) {
+	for i := range packets.Connections {
+		whole := &packets.Connections[i]
+		if !acceptsPeer(whole.Peer) {
 			continue
 		}
-		for _, direction := range directions {
-			connection.Segments[direction] = decode.SelectSegments(connection.Segments[direction], span)
-		}
-		if findFirstSegment(&connection) != nil {
-			connections = append(connections, connection)
+		inbound, outbound := decode.SelectSegments(whole.Segments[decode.Inbound], span), decode.SelectSegments(whole.Segments[decode.Outbound], span)
+		if slices.ContainsFunc(inbound, hasPayload) || slices.ContainsFunc(outbound, hasPayload) {
+			part := *whole
+			part.Segments[decode.Inbound], part.Segments[decode.Outbound] = inbound, outbound
+			connections = append(connections, part)
 		}
 	}
 	return decode.NewPackets(connections)
 }
+
+func hasPayload(segment decode.Segment) bool { return segment.Length > 0 }
