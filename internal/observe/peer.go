@@ -174,7 +174,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
 		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
-			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile})
+			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift})
 		}
 	}
 	if len(p.recovered) > earlierCount && p.isSkewed(tile, clock) {

@@ -38,9 +38,10 @@ func (p *repairedPackets) isChanged() bool { return p.size > 0 }
 // recoveredSegment is a segment of a peer's tap, on the host's clock.
 type recoveredSegment struct {
 	decode.RecoveredSegment
-	source   absentSegment
-	peer     deployment.HostIndex
-	peerTile timeline.Tile
+	source       absentSegment
+	peer         deployment.HostIndex
+	peerTile     timeline.Tile
+	comparedTile timeline.Tile // the middle one of the host's three tiles that lack it
 }
 
 // repair finds the packets of one tile that the host's tap missed.
@@ -83,7 +84,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	}
 	r.consultPeers(r.spreadSuspicions(suspected))
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
-	r.discardMisplaced()
+	r.discardMisplaced(bursts)
 	r.markUnknownDelivery(bursts)
 	return r.mergeRecovered(own)
 }

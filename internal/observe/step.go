@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -12,9 +11,9 @@ import (
 
 // discardMisplaced removes the recovered segments that only seem missed, because a step of one of the two
 // clocks has put the host's copies beyond the compared tiles. The times of the other segments from that peer
-// are then unreliable, so it removes those too.
-func (r *repair) discardMisplaced() {
-	first, last := r.findCopyRange()
+// are then unreliable, so it removes those too. bursts are ranges in which the tap is known to have missed packets.
+func (r *repair) discardMisplaced(bursts []timeline.Range) {
+	first, last := r.findCopyRange(bursts)
 	if first == last {
 		return
 	}
@@ -28,13 +27,14 @@ func (r *repair) discardMisplaced() {
 		segmentsByFlow[flow] = append(segmentsByFlow[flow], &r.recovered[i])
 	}
 	isMisplaced := map[deployment.HostIndex]bool{}
-	for tile := first; tile <= last; tile++ {
+	for tile := last; tile >= first; tile-- {
 		own := r.readPackets(tile)
 		for flow, segments := range segmentsByFlow {
 			bounds := measureSequences(flow.connection.Segments[flow.direction.Reverse()])
 			r.localIndex.build(bounds, flow.direction, own.FindConnection(flow.connection.Flow.Reverse()))
 			for _, segment := range segments {
-				if _, count := r.localIndex.findCopies(flow.connection, segment.source.Segment); count > 0 && segment.Length > 0 {
+				_, count := r.localIndex.findCopies(flow.connection, segment.source.Segment)
+				if count > 0 && segment.Length > 0 && r.localIndex.holds(flow.connection, segment.source.Segment) {
 					isMisplaced[segment.peer] = true
 				}
 			}
@@ -43,68 +43,75 @@ func (r *repair) discardMisplaced() {
 	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool { return isMisplaced[segment.peer] })
 }
 
-// findCopyRange returns the tiles in which the host's tap may hold copies of the recovered segments,
-// or twice r.tile. An own segment that precedes or follows one in both time and sequence rules
-// out a copy on that side. Reading later tiles delays the result by maxSkew, so that also takes a sign of a step:
-// a segment out of order, or a silent tap.
-func (r *repair) findCopyRange() (first, last timeline.Tile) {
-	first, last = r.tile, r.tile
+// findCopyRange returns the tiles in which the host's tap may hold copies of the recovered segments, or twice
+// r.tile. Reading later tiles delays the result by maxSkew, so a segment after which its flow merely does not
+// continue is trusted if it lies in one of bursts, or near a segment that the tap has certainly missed.
+func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Tile) {
+	first, last, bursts = r.tile, r.tile, slices.Clip(bursts)
 	radius := timeline.Tile(timeline.CountTiles(maxSkew) + 1)
+	var unfollowedTimes []int64
 	for i := range r.recovered {
 		segment := &r.recovered[i]
 		if segment.Length == 0 {
 			continue
 		}
-		before, after := r.findAdjacentSegments(segment)
-		if before != nil && decode.Subtract(before.Sequence, segment.Sequence) > 0 || after != nil && decode.Subtract(after.Sequence, segment.Sequence) < 0 {
+		position := r.locateInFlow(segment)
+		if position.isOutOfOrder {
 			return r.tile - radius, r.tile + radius
 		}
-		if before == nil {
+		if !position.isPreceded {
 			first = r.tile - radius
 		}
-		if after == nil && last == r.tile && r.isSilent(segment.Time) {
-			last = r.tile + radius
+		if segment.comparedTile != r.tile {
+			first, last = min(first, r.tile-1), r.tile+1
+		}
+		if position.isFollowed {
+			bursts = append(bursts, surround(segment.Time, burstRadius))
+		} else {
+			unfollowedTimes = append(unfollowedTimes, segment.Time)
+		}
+	}
+	for _, time := range unfollowedTimes {
+		if !slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(time) }) {
+			return r.tile - radius, r.tile + radius
 		}
 	}
 	return first, last
 }
 
-// findAdjacentSegments returns the host's own segments on the flow of recovered that certainly precede and follow
-// it most closely. Either is nil if r.tile and the adjacent tiles hold none.
-func (r *repair) findAdjacentSegments(recovered *recoveredSegment) (before, after *decode.Segment) {
-	for _, connection := range r.readLocalConnections(recovered.source.connection.Flow.Reverse(), r.tile) {
-		earlier, later := findEnclosingSegments(connection.Segments[recovered.source.direction], surround(recovered.Time, burstRadius))
-		before, after = cmp.Or(earlier, before), cmp.Or(after, later)
-	}
-	return before, after
+// flowPosition relates a recovered segment to the host's own segments of its flow in the repaired tile and
+// the two adjacent ones.
+type flowPosition struct {
+	isPreceded   bool // by a lower sequence number, which rules out a copy in an earlier tile
+	isFollowed   bool // by a higher one or by its acknowledgement, which rules out a copy in a later tile
+	isOutOfOrder bool // a higher one comes clearly earlier, or the next one that comes clearly later is lower
 }
 
-// isSilent reports whether time lies in a range of at least one tile length in which the host's own tap has no segment.
-func (r *repair) isSilent(time int64) bool {
-	silence := r.tile.Range().Widen(timeline.TileLength)
-	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
-		for _, connection := range r.readPackets(tile).Connections {
-			for _, segments := range connection.Segments {
-				before, after := findEnclosingSegments(segments, timeline.Range{Start: time, End: time})
-				if before != nil {
-					silence.Start = max(silence.Start, before.Time)
-				}
-				if after != nil {
-					silence.End = min(silence.End, after.Time)
-				}
-			}
+func (r *repair) locateInFlow(recovered *recoveredSegment) (position flowPosition) {
+	var before, after *decode.Segment
+	span, direction := surround(recovered.Time, burstRadius), recovered.source.direction
+	for _, connection := range r.readLocalConnections(recovered.source.connection.Flow.Reverse(), r.tile) {
+		if reverse := connection.Segments[direction.Reverse()]; len(reverse) > 0 && reverse[len(reverse)-1].Acknowledges(recovered.GetEnd()) {
+			position.isFollowed = true
+		}
+		segments := connection.Segments[direction]
+		if len(segments) == 0 {
+			continue
+		}
+		position.isPreceded = position.isPreceded || decode.Subtract(segments[0].Sequence, recovered.Sequence) <= 0
+		position.isFollowed = position.isFollowed || decode.Subtract(segments[len(segments)-1].Sequence, recovered.Sequence) > 0
+		if index := countSegmentsBefore(segments, span.Start); index > 0 {
+			before = &segments[index-1]
+		}
+		if index := countSegmentsBefore(segments, span.End); index < len(segments) && after == nil {
+			after = &segments[index]
 		}
 	}
-	return silence.End-silence.Start >= timeline.TileLength
+	position.isOutOfOrder = before != nil && decode.Subtract(before.Sequence, recovered.Sequence) > 0 ||
+		after != nil && decode.Subtract(after.Sequence, recovered.Sequence) < 0
+	return position
 }
 
-// findEnclosingSegments returns the last of segments before span and the first after it. Either may be nil.
-func findEnclosingSegments(segments []decode.Segment, span timeline.Range) (before, after *decode.Segment) {
-	if index := sort.Search(len(segments), func(i int) bool { return segments[i].Time >= span.Start }); index > 0 {
-		before = &segments[index-1]
-	}
-	if index := sort.Search(len(segments), func(i int) bool { return segments[i].Time >= span.End }); index < len(segments) {
-		after = &segments[index]
-	}
-	return before, after
+func countSegmentsBefore(segments []decode.Segment, time int64) int {
+	return sort.Search(len(segments), func(i int) bool { return segments[i].Time >= time })
 }

@@ -62,14 +62,14 @@ func countFalseRecoveries(t *testing.T, observer *observe.Observer, store observ
 }
 
 func TestClockStepDoesNotDuplicateMessages(t *testing.T) {
-	// At the low rate, other steps can leave no sign on a flow; docs/loss.md states that limit.
-	for hostRate, steps := range map[float64][]int64{100: {150, 1000, 1990, -150}, 1500: {150, 400, 1000, 1990, -150, -400, -1000, -1990}} {
-		w := workloadtest.Simulate(t, scenario.Options{Application: "random", HostCount: 8, HostRate: hostRate, Seed: 104, ProfileMessages: 3000})
+	for hostRate, application := range map[float64]string{100: "random", 400: "signalling", 1500: "random"} {
+		w := workloadtest.Simulate(t, scenario.Options{Application: application, HostCount: 8, HostRate: hostRate, Seed: 104, ProfileMessages: 3000})
 		observer, coverage := observe.NewObserver(w.Model), getCoverage(t, w)
-		for _, milliseconds := range steps {
+		for index, milliseconds := range []int64{150, 400, 1000, 1990, -150, -400, -1000, -1990} {
 			t.Run(fmt.Sprintf("rate %v step %d ms", hostRate, milliseconds), func(t *testing.T) {
 				t.Parallel()
-				source := stepFirstHost(w, coverage.Start+int64(2900*time.Millisecond), milliseconds*int64(time.Millisecond))
+				instant := coverage.Start + int64(2900-26*index)*int64(time.Millisecond) // at varying offsets in a tile
+				source := stepFirstHost(w, instant, milliseconds*int64(time.Millisecond))
 				store := observe.NewMemoryStore(t.Context(), observer, source)
 				var counts []int
 				for host := range deployment.HostIndex(len(w.Captures.Hosts())) {
