@@ -1,16 +1,13 @@
 package protocol
 
 import (
-	"bytes"
 	"encoding/json"
 	"maps"
-	"os"
-	"path/filepath"
 	"reflect"
-	"strings"
 	"testing"
 
 	"kilntrace/internal/input"
+	"kilntrace/internal/input/inputtest"
 )
 
 const validText = `protocols:
@@ -32,47 +29,23 @@ const validText = `protocols:
       - {id: 2, name: Result, kind: reply, fields: [{name: reason, offset: 8, size: 1, values: {3: Locked}, failure_values: [Locked]}]}
 `
 
-func loadText(t *testing.T, text string) (*Description, error) {
-	path := filepath.Join(t.TempDir(), "protocol.yaml")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return Load(path)
-}
+var loader = inputtest.Loader[Description]{FileName: "protocol.yaml", ValidText: validText, Load: Load}
 
 func TestByteOrderMarkCRLFAndJSONRoundTripKeepTheContent(t *testing.T) {
-	clean, cleanErr := loadText(t, validText)
-	saved, savedErr := loadText(t, "\ufeff"+strings.ReplaceAll(validText, "\n", "\r\n\r\n"))
-	expected, _ := json.Marshal(clean)
-	decoded := &Description{}
-	if err := json.Unmarshal(expected, decoded); cleanErr != nil || savedErr != nil || err != nil {
-		t.Fatal(cleanErr, savedErr, err)
-	}
-	for _, loaded := range []*Description{saved, decoded} {
-		if actual, _ := json.Marshal(loaded); !bytes.Equal(actual, expected) || !bytes.Contains(actual, []byte(`"hex":"0012"`)) {
-			t.Errorf("content is %s, expected %s", actual, expected)
-		}
-	}
+	loader.CheckEncodings(t, `"hex":"0012"`)
 }
 
 func TestInvalidFileGivesAnInputErrorWithItsLine(t *testing.T) {
-	for _, test := range []struct{ original, replacement, expected string }{
-		{"codec: binary", "codec: text", `:3: codec "text"`},
-		{"7000-7063", "7063-7000", `:5: port "7063-7000"`},
-		{"byte_order", "byteorder", `unknown field "byteorder"`},
-		{"0012", "012", ":7: magic hex"},
-		{"tcp", "udp", "lacks sequence"},
-		{"header_size: 8", "header_size: 7", ":14: call_id at offset 7"},
-		{"kind: call", "kind: timer", `:16: kind "timer"`},
-		{"id: 2", "id: 1", ":17: id 1"},
-		{"id: 2", "id: 256", ":17: id 256"},
-		{"[Locked]", "[Open]", `:17: failure_values: value "Open"`},
-	} {
-		_, err := loadText(t, strings.Replace(validText, test.original, test.replacement, 1))
-		if !input.IsError(err) || !strings.Contains(err.Error(), test.expected) {
-			t.Errorf("with %q the error is %v, expected %q", test.replacement, err, test.expected)
-		}
-	}
+	loader.CheckRejection(t, "codec: binary", "codec: text", `:3: codec "text"`)
+	loader.CheckRejection(t, "7000-7063", "7063-7000", `:5: port "7063-7000"`)
+	loader.CheckRejection(t, "byte_order", "byteorder", `unknown field "byteorder"`)
+	loader.CheckRejection(t, "0012", "012", ":7: magic hex")
+	loader.CheckRejection(t, "tcp", "udp", "lacks sequence")
+	loader.CheckRejection(t, "header_size: 8", "header_size: 7", ":14: call_id at offset 7")
+	loader.CheckRejection(t, "kind: call", "kind: timer", `:16: kind "timer"`)
+	loader.CheckRejection(t, "id: 2", "id: 1", ":17: id 1")
+	loader.CheckRejection(t, "id: 2", "id: 256", ":17: id 256")
+	loader.CheckRejection(t, "[Locked]", "[Open]", `:17: failure_values: value "Open"`)
 }
 
 // FuzzLoad checks that a description is either rejected as bad input or survives storage in a model.
@@ -80,7 +53,7 @@ func FuzzLoad(f *testing.F) {
 	f.Add(validText)
 	f.Add(httpText)
 	f.Fuzz(func(t *testing.T, text string) {
-		description, err := loadText(t, text)
+		description, err := loader.LoadText(t, text)
 		if input.IsError(err) {
 			return
 		}
@@ -104,7 +77,7 @@ const httpText = `protocols:
 `
 
 func TestRequestMatchesByMethodAndPath(t *testing.T) {
-	description, err := loadText(t, httpText)
+	description, err := loader.LoadText(t, httpText)
 	if err != nil {
 		t.Fatal(err)
 	}

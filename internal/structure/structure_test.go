@@ -2,13 +2,12 @@ package structure
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 
 	"kilntrace/internal/input"
+	"kilntrace/internal/input/inputtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/wire"
 )
@@ -43,11 +42,7 @@ digraph "calls" {
 }`
 
 func loadText(t testing.TB, name, text string) (*Structure, error) {
-	path := filepath.Join(t.TempDir(), name)
-	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
-		t.Fatal(err)
-	}
-	return Load(path, Names{
+	return Load(inputtest.WriteFile(t, name, text), Names{
 		Classes: map[string]bool{"RouteManager": true, "Point": true, "Recorder": true, "Signal": true},
 		Kinds:   map[string]wire.Kind{"SetRoute": wire.KindCall, "MovePoint": wire.KindCall, "RouteSet": wire.KindReply},
 	})
