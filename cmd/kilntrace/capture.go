@@ -1,11 +1,11 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/cli"
 	"kilntrace/internal/input"
 	"kilntrace/internal/inspect"
 	"kilntrace/internal/protocol"
@@ -23,7 +23,8 @@ func newCaptureCommand() *cobra.Command {
 }
 
 func newCaptureInspectCommand() *cobra.Command {
-	var protocolPath, format string
+	var protocolPath string
+	var format cli.Format
 	var options inspect.Options
 	command := &cobra.Command{
 		Use:     "inspect (FILE | DIRECTORY)",
@@ -31,9 +32,6 @@ func newCaptureInspectCommand() *cobra.Command {
 		Example: "  kilntrace capture inspect captures/ctl-001.pcap --protocol protocol.yaml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			if err := checkReportFormat(format); err != nil {
-				return err
-			}
 			if protocolPath != "" {
 				if options.Description, err = protocol.Load(protocolPath); err != nil {
 					return err
@@ -45,14 +43,11 @@ func newCaptureInspectCommand() *cobra.Command {
 			if err != nil && report.PacketCount == 0 {
 				return err
 			}
-			if format == "json" {
-				return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
-			}
-			return errors.Join(err, inspect.WriteReport(command.OutOrStdout(), report))
+			return errors.Join(err, cli.WriteReport(command.OutOrStdout(), format, report, inspect.WriteReport))
 		},
 	}
 	command.Flags().StringVar(&protocolPath, "protocol", "", "protocol description `FILE` with which to decode")
 	command.Flags().BoolVar(&options.ListMessages, "messages", false, "list every decoded message")
-	command.Flags().StringVar(&format, "format", "text", "output `FORMAT`: text or json")
+	format.Register(command)
 	return command
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -118,11 +117,7 @@ func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engin
 	if err != nil {
 		return err
 	}
-	if f.format == cli.JSON {
-		err = json.NewEncoder(command.OutOrStdout()).Encode(report)
-	} else {
-		err = report.WriteText(command.OutOrStdout())
-	}
+	err = cli.WriteReport(command.OutOrStdout(), f.format, report, drift.WriteReport)
 	if err == nil && f.strict && report.FindingCount > 0 {
 		return cli.ExitFailure
 	}

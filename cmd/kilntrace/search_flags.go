@@ -83,12 +83,10 @@ func (f *searchFlags) callCluster(command *cobra.Command, path string, result an
 }
 
 func printResult[Result any](command *cobra.Command, f *searchFlags, result Result, status trace.Status,
-	writeText func(io.Writer, Result, render.Options) error) (err error) {
-	if output := command.OutOrStdout(); f.format == cli.JSON {
-		err = json.NewEncoder(output).Encode(result)
-	} else {
-		err = writeText(output, result, render.Options{Location: f.location, Color: render.SupportsColor(output)})
-	}
+	writeText func(io.Writer, Result, render.Options) error) error {
+	err := cli.WriteReport(command.OutOrStdout(), f.format, result, func(output io.Writer, result Result) error {
+		return writeText(output, result, render.Options{Location: f.location, Color: render.SupportsColor(output)})
+	})
 	if err == nil && status == trace.Partial {
 		return cli.ExitPartial
 	}

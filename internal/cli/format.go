@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -35,4 +37,12 @@ func (f *Format) Set(value string) error {
 	}
 	*f = format
 	return nil
+}
+
+// WriteReport writes report as one line of JSON, or else calls writeText.
+func WriteReport[Report any](output io.Writer, format Format, report Report, writeText func(io.Writer, Report) error) error {
+	if format == JSON {
+		return json.NewEncoder(output).Encode(report)
+	}
+	return writeText(output, report)
 }

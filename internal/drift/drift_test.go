@@ -80,7 +80,7 @@ func TestCheck(t *testing.T) {
 		}
 	})
 	var text strings.Builder
-	requireSuccess(t, report.WriteText(&text))
+	requireSuccess(t, drift.WriteReport(&text, report))
 	if !slices.ContainsFunc(report.Flows, func(f drift.FlowReport) bool {
 		return f.IsFinding && f.From == "RouteManager" && f.Type == "RouteIndication"
 	}) {
