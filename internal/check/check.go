@@ -80,11 +80,6 @@ func NewChecker(site *deployment.Deployment) *Checker {
 	return checker
 }
 
-// Answer returns the first *Violation of answer, or nil.
-func Answer(answer *trace.Answer, site *deployment.Deployment) error {
-	return NewChecker(site).CheckAnswer(answer)
-}
-
 // CheckAnswer returns the first *Violation of answer, or nil.
 func (c *Checker) CheckAnswer(answer *trace.Answer) error {
 	if violation := checkStatus(answer); violation != nil {

@@ -78,7 +78,7 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 		fixture, site := tracetest.NewRefusal()
 		answer, current = fixture, &fixture.Traces[0]
 		testCase.mutate()
-		err := Answer(answer, site)
+		err := NewChecker(site).CheckAnswer(answer)
 		var actual Kind
 		if violation, found := errors.AsType[*Violation](err); found {
 			actual = violation.Kind
@@ -103,7 +103,7 @@ func BenchmarkCheckAnswer(b *testing.B) {
 		answer.Traces = append(answer.Traces, other.Traces[0])
 	}
 	for b.Loop() {
-		if err := Answer(answer, site); err != nil {
+		if err := NewChecker(site).CheckAnswer(answer); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"kilntrace/internal/trace"
 )
 
-var spanKinds = map[string]ptrace.SpanKind{"call": ptrace.SpanKindServer, "event": ptrace.SpanKindConsumer}
+var spanKinds = map[string]ptrace.SpanKind{trace.KindCall: ptrace.SpanKindServer, trace.KindEvent: ptrace.SpanKindConsumer}
 
 // otlpBuilder converts an answer to one span per step or lost message, and one resource per component.
 type otlpBuilder struct {
@@ -82,7 +82,7 @@ func (b *otlpBuilder) addSpan(component, host string) ptrace.Span {
 func (b *otlpBuilder) addStep(node *trace.Node) ptrace.Span {
 	step := node.Step
 	component, host := step.To, step.ToHost
-	if step.Kind == "reply" {
+	if step.Kind == trace.KindReply {
 		component, host = step.From, step.FromHost
 	}
 	span := b.addSpan(component, host)
@@ -90,7 +90,7 @@ func (b *otlpBuilder) addStep(node *trace.Node) ptrace.Span {
 	span.SetKind(cmp.Or(spanKinds[step.Kind], ptrace.SpanKindInternal))
 	end := max(node.Time, step.ReceiveTime)
 	for _, child := range node.Children {
-		if child.Step != nil && child.Step.Kind == "reply" {
+		if child.Step != nil && child.Step.Kind == trace.KindReply {
 			end = max(end, child.Time, child.Step.ReceiveTime)
 		}
 	}

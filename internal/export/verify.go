@@ -25,7 +25,6 @@ var ErrMismatch = errors.New("verification failed")
 // Verification describes a bundle that has passed Verify.
 type Verification struct {
 	Digest                 string // SHA-256 of the whole file
-	ModelVersion           string
 	HostCount, PacketCount int
 	Answers                []*trace.Answer
 }
@@ -54,7 +53,7 @@ func Verify(ctx context.Context, data []byte, expectedDigest string) (*Verificat
 	if len(recorded) > 0 {
 		return nil, fmt.Errorf("%w: %s has more lines than %s", ErrMismatch, answersName, queriesName)
 	}
-	result.ModelVersion, result.HostCount = content.model.Version(), len(content.captures)
+	result.HostCount = len(content.captures)
 	for _, captured := range content.captures {
 		result.PacketCount += len(captured.frames)
 	}

@@ -97,7 +97,7 @@ func BenchmarkWindowAnswer(b *testing.B) {
 		})
 	}
 	runStage("execute", func() error { _, err := engine.ExecutePlan(b.Context(), plan, executor); return err })
-	runStage("check", func() error { return check.Answer(answer, w.Model.Deployment) })
+	runStage("check", func() error { return check.NewChecker(w.Model.Deployment).CheckAnswer(answer) })
 	runStage("encode", func() error { return answer.WriteJSON(io.Discard) })
 	for _, name := range []string{"identity", "zstd"} {
 		encoding.Store(name)

@@ -8,7 +8,7 @@ import (
 	"kilntrace/internal/trace"
 )
 
-var outcomeDescriptions = map[string]string{"timeout": "timed out", "unanswered": "was never answered"}
+var outcomeDescriptions = map[string]string{trace.Timeout: "timed out", trace.Unanswered: "was never answered"}
 
 func getLabel(node *trace.Node) string {
 	if node.Step == nil {
@@ -32,7 +32,7 @@ func describeCause(node *trace.Node) string {
 		description += " on " + formatName(step.ToHost)
 	}
 	description = joinWords(description, cmp.Or(outcomeDescriptions[step.Outcome], Escape(step.Outcome)))
-	if step.Delivery == "not_delivered" {
+	if step.Delivery == trace.NotDelivered {
 		description += "; the network did not deliver it"
 	}
 	return description
@@ -59,7 +59,7 @@ func (t *tracePrinter) formatNode(node *trace.Node) string {
 	}
 	step := node.Step
 	endpoints := formatName(step.From) + " → " + formatName(step.To)
-	if step.Kind == "timer" {
+	if step.Kind == trace.KindTimer {
 		endpoints = formatName(step.From)
 	}
 	return joinWords(endpoints+" ", Escape(step.Type), FormatFields(step.Fields, step.ValueNames),
@@ -69,10 +69,10 @@ func (t *tracePrinter) formatNode(node *trace.Node) string {
 // formatFindings returns what went wrong with step. A timeout is a conclusion of inference.
 func (t *tracePrinter) formatFindings(step *trace.Step) string {
 	var failure, delivery string
-	if step.Failure && !(t.ObservedOnly && step.Outcome == "timeout") {
+	if step.Failure && !(t.ObservedOnly && step.Outcome == trace.Timeout) {
 		failure = "✗ " + Escape(strings.ToUpper(cmp.Or(step.Outcome, "failure")))
 	}
-	if step.Delivery == "not_delivered" {
+	if step.Delivery == trace.NotDelivered {
 		delivery = t.applyStyle(styleFailure, "NOT DELIVERED")
 	} else if step.Delivery != "" {
 		delivery = t.applyStyle(styleWarning, "(delivery "+Escape(step.Delivery)+")")
@@ -107,7 +107,7 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 	var notes []string
 	for _, gap := range node.TapGaps {
 		text := "gap: missed by the tap of "
-		if gap.Reason == "network_loss" {
+		if gap.Reason == trace.NetworkLoss {
 			text = "gap: lost in the network before "
 		}
 		notes = append(notes, t.applyStyle(styleWarning, text+formatName(gap.Host)))

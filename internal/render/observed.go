@@ -27,10 +27,10 @@ func SelectObserved(answer *trace.Answer) *trace.Answer {
 
 func removeInference(step trace.Step) trace.Step {
 	step.After, step.Cause, step.Alternatives, step.Confidence = []string{}, "", nil, 1
-	if step.Kind != "reply" {
+	if step.Kind != trace.KindReply {
 		step.Parent = nil
 	}
-	if step.Outcome == "timeout" {
+	if step.Outcome == trace.Timeout {
 		step.Failure, step.Outcome = false, ""
 	}
 	return step

@@ -9,22 +9,16 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// The outcomes of a failed call.
-const (
-	outcomeTimeout    = "timeout"
-	outcomeUnanswered = "unanswered"
-)
-
 // getOutcome says how a call failed. It is empty for any other node.
 func (n *node) getOutcome() string {
 	view := cmp.Or(n.sender, n.receiver)
 	switch {
 	case n.reply == nil && (n.sender.isUnanswered() || n.receiver.isUnanswered()):
-		return outcomeUnanswered
+		return trace.Unanswered
 	case view.TimedOut:
-		return outcomeTimeout
+		return trace.Timeout
 	case n.sender.isUnanswered(): // the reply did not arrive
-		return outcomeUnanswered
+		return trace.Unanswered
 	}
 	return ""
 }

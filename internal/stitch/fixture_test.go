@@ -150,7 +150,7 @@ func (f *fixture) stitchFrom(t *testing.T, source Source, probes ...Probe) []tra
 	for _, absent := range missing {
 		answer.Status, answer.Missing = trace.Partial, append(answer.Missing, trace.Missing{Host: absent.Host, End: 1, Reason: string(absent.Reason)})
 	}
-	if err = cmp.Or(err, check.Answer(answer, f.model.Deployment)); err != nil {
+	if err = cmp.Or(err, check.NewChecker(f.model.Deployment).CheckAnswer(answer)); err != nil {
 		t.Fatalf("%v\n%s", err, describeTraces(traces))
 	}
 	return traces

@@ -9,18 +9,6 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// The deliveries of a step other than the normal one.
-const (
-	notDelivered    = "not_delivered"
-	unknownDelivery = "unknown"
-)
-
-// The reasons of a gap.
-const (
-	captureLoss = "capture_loss"
-	networkLoss = "network_loss"
-)
-
 func formatGapID(number int) string { return "g" + strconv.Itoa(number) }
 
 // getDelivery says whether an observed message reached its receiver. It is empty if it did. A message that
@@ -38,9 +26,9 @@ func (s *Site) getDelivery(n *node) string {
 		call = n.parent
 	}
 	if n.receiver == nil && !n.hasEffect && len(n.sender.missing) == 0 && !n.sender.peerHasLoss && call.getOutcome() != "" {
-		return notDelivered
+		return trace.NotDelivered
 	}
-	return unknownDelivery
+	return trace.UnknownDelivery
 }
 
 // formatGaps returns a gap for each lost message, then one for each message that one tap missed.
@@ -59,8 +47,8 @@ func (t *tree) formatGaps() []trace.Gap {
 		if n.isObserved() {
 			gaps = t.appendTapGap(gaps, n, n.from, n.sender, n.receiver)
 			count := len(gaps)
-			if gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender); len(gaps) > count && t.getDelivery(n) == notDelivered {
-				gaps[count].Reason = networkLoss
+			if gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender); len(gaps) > count && t.getDelivery(n) == trace.NotDelivered {
+				gaps[count].Reason = trace.NetworkLoss
 			}
 		}
 	}
@@ -80,7 +68,7 @@ func (s *Site) appendTapGap(gaps []trace.Gap, n *node, tap party, own, opposite 
 
 func (s *Site) newGap(id string, n *node, tap party, event *wire.Event) trace.Gap {
 	return trace.Gap{
-		ID: id, Parent: n.parent.copyID(), Reason: captureLoss,
+		ID: id, Parent: n.parent.copyID(), Reason: trace.CaptureLoss,
 		From: s.getComponentName(n.from), To: s.getComponentName(n.to), Host: s.getHostName(tap),
 		Start: trace.Time(event.Time - event.Uncertainty), End: trace.Time(event.Time + event.Uncertainty + 1),
 	}

@@ -66,7 +66,7 @@ func (t *tree) formatStep(n *node) trace.Step {
 	}
 	t.addFields(&step, n.primary.Type, n.primary.Event.Fields)
 	step.Label, step.Wire, step.Evidence = trace.Observed, trace.NewWire(n.primary.Event.ID), t.formatEvidence(n)
-	if step.Delivery = t.getDelivery(n); step.Delivery == notDelivered {
+	if step.Delivery = t.getDelivery(n); step.Delivery == trace.NotDelivered {
 		step.ReceiveTime = 0
 	}
 	return step

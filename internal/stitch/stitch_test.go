@@ -106,8 +106,8 @@ func TestCallWithoutReply(t *testing.T) {
 	clear(f.missing)
 	caller.Unanswered = []int{1}
 	undelivered := f.expectTraces(t, "timer:tick>alpha(Request>beta[unanswered not_delivered missed by beta])")[0]
-	if reason := undelivered.Gaps[0].Reason; reason != networkLoss {
-		t.Errorf("gap reason %q, expected %q", reason, networkLoss)
+	if reason := undelivered.Gaps[0].Reason; reason != trace.NetworkLoss {
+		t.Errorf("gap reason %q, expected %q", reason, trace.NetworkLoss)
 	}
 	if cause := undelivered.Cause; cause == nil || cause.Step != "s2" {
 		t.Errorf("cause %+v, expected s2", cause)

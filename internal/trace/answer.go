@@ -36,6 +36,32 @@ const (
 	Inferred = "inferred"
 )
 
+// The kinds of a step.
+const (
+	KindCall  = "call"
+	KindReply = "reply"
+	KindEvent = "event"
+	KindTimer = "timer"
+)
+
+// The outcomes of a failed call.
+const (
+	Timeout    = "timeout"
+	Unanswered = "unanswered"
+)
+
+// The deliveries of a step other than the normal one.
+const (
+	NotDelivered    = "not_delivered"
+	UnknownDelivery = "unknown"
+)
+
+// The reasons of a gap.
+const (
+	CaptureLoss = "capture_loss"
+	NetworkLoss = "network_loss"
+)
+
 // Answer is the result of one query.
 type Answer struct {
 	ModelVersion string    `json:"model_version"`

@@ -40,3 +40,11 @@ func ConvertMissing(missing []timeline.Missing) []Missing {
 	}
 	return converted
 }
+
+// NewWire returns the external form of id.
+func NewWire(id wire.ID) *Wire {
+	return &Wire{
+		Transport: id.Flow.Transport.String(), Source: id.Flow.Source.String(), Destination: id.Flow.Destination.String(),
+		Sequence: id.Sequence, Ordinal: id.Ordinal,
+	}
+}
