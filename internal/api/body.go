@@ -42,7 +42,8 @@ func readAll(body io.Reader, length int64) ([]byte, error) {
 	return data, err
 }
 
-// ReadJSON decodes the body of r, of at most maxSize bytes, into target. An unknown key is an error.
+// ReadJSON decodes the body of r, of at most maxSize bytes, into target. An unknown key or a second value is
+// an error.
 func ReadJSON(w http.ResponseWriter, r *http.Request, maxSize int64, target any) error {
 	body, err := ReadBody(w, r, maxSize)
 	if err != nil {
@@ -52,6 +53,9 @@ func ReadJSON(w http.ResponseWriter, r *http.Request, maxSize int64, target any)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
 		return input.Errorf("request body: %w", err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return input.Errorf("request body: text follows the first JSON value")
 	}
 	return nil
 }

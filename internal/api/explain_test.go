@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -55,5 +56,19 @@ func TestExplainRejectsAnAnswerThatEndsBetweenFrames(t *testing.T) {
 	}
 	if body, _, err := client.ExplainJSON(t.Context(), trace.Query{}, ""); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("body %q and error %v, expected %v", body, err, io.ErrUnexpectedEOF)
+	}
+}
+
+func TestExplainRejectsABodyThatItWouldMisread(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	handler := api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) { return answer, nil })
+	const valid = `{"start": "2027-01-08T03:12:07Z", "end": "2027-01-08T03:12:08Z"}` + "\r\n"
+	overflowing := strings.ReplaceAll(valid, "2027", "2612") // its Unix nanoseconds wrap to 2027
+	for body, expected := range map[string]int{valid: http.StatusOK, valid + valid: http.StatusBadRequest, overflowing: http.StatusBadRequest} {
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, api.ExplainPath, strings.NewReader(body)))
+		if response.Code != expected {
+			t.Errorf("body %q gives status %d, expected %d", body, response.Code, expected)
+		}
 	}
 }
