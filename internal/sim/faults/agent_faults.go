@@ -68,6 +68,15 @@ func (i *injection) interruptImport(h *host) error {
 	return h.startAgent()
 }
 
+func (i *injection) importLateHost() error {
+	h := i.impairHosts(i.getLateHost())[0]
+	if err := h.importAfter(i.ctx, 0); err != nil {
+		return err
+	}
+	h.agent.WaitForExit(i.ctx)
+	return nil
+}
+
 func (i *injection) restartAgent() error {
 	h := i.stopCapture()
 	h.agent.Flush(i.ctx)

@@ -49,10 +49,10 @@ func WriteDefaultFixtures(ctx context.Context, kilntrace testbed.Program, direct
 // Job is one schedule to run. A Campaign passes it as JSON to the command `faults job` of Kilnsim.
 type Job struct {
 	ScheduleOptions
-	Seed      uint64
-	Kilntrace testbed.Program
-	Fixture   string
-	Directory string
+	Seed                uint64
+	Kilntrace, Previous testbed.Program
+	Fixture             string
+	Directory           string
 }
 
 // Run runs the job in the present process. See Schedule.Run.
@@ -66,15 +66,16 @@ func (j Job) Run(ctx context.Context) (*verify.Report, error) {
 		return nil, err
 	}
 	defer workload.Close()
-	return schedule.Run(ctx, j.Kilntrace, workload, j.Directory)
+	return schedule.Run(ctx, j.Kilntrace, j.Previous, workload, j.Directory)
 }
 
 // Campaign runs consecutive seeds, each in a process with namespaces of its own.
 type Campaign struct {
 	ScheduleOptions
 	Kilnsim, Kilntrace testbed.Program
-	Fixtures           []string // seeds take them in turn
-	Directory          string   // keeps the history and the logs of each schedule that fails
+	Previous           testbed.Program // as in probe.Config
+	Fixtures           []string        // seeds take them in turn
+	Directory          string          // keeps the history and the logs of each schedule that fails
 	FirstSeed          uint64
 	ScheduleCount      int
 	Parallelism        int
@@ -93,7 +94,7 @@ func (c Campaign) Run(ctx context.Context) (*verify.Report, error) {
 			return nil, err
 		}
 		label := fmt.Sprintf("seed-%d", seed)
-		job := Job{c.ScheduleOptions, seed, c.Kilntrace, c.Fixtures[seed%uint64(len(c.Fixtures))], filepath.Join(c.Directory, label)}
+		job := Job{c.ScheduleOptions, seed, c.Kilntrace, c.Previous, c.Fixtures[seed%uint64(len(c.Fixtures))], filepath.Join(c.Directory, label)}
 		group.Go(func() error {
 			report := c.runJob(ctx, job)
 			mutex.Lock()

@@ -7,6 +7,7 @@ const (
 	needsCapture     faultTraits = 1 << iota // the agents must capture from an interface
 	destroysData                             // one collector's copies may be gone
 	removesCollector                         // the collector does not return
+	restartsAll                              // needs every voter, until an absent one has been replaced
 	onlyFirst                                // too costly to be added to other faults
 )
 
@@ -23,11 +24,11 @@ var faultKinds = []*faultKind{
 	{"majority-kill", 0, (*injection).killMajority},
 	{"death", destroysData | removesCollector, (*injection).destroyCollector},
 	{"power-loss", 0, (*injection).cutPower},
-	{"power-loss-all", 0, (*injection).cutPowerOfAll},
+	{"power-loss-all", restartsAll, (*injection).cutPowerOfAll},
 	{"pause", 0, (*injection).pauseCollector},
 	{"leader-pause", 0, (*injection).pauseLeader},
 	{"rolling-restart", 0, (*injection).restartInTurn},
-	{"restart-all", 0, (*injection).restartAll},
+	{"restart-all", restartsAll, (*injection).restartAll},
 	{"full-disk", 0, (*injection).fillDisks},
 	{"slow-disk", 0, (*injection).slowDisk},
 	{"bit-flips", destroysData, (*injection).flipBits},
@@ -56,6 +57,12 @@ var faultKinds = []*faultKind{
 	{"model-publication", 0, (*injection).publishModel},
 	{"bad-input", 0, (*injection).sendBadInput},
 }
+
+// lateImport uploads the capture of a host that was absent while the collectors presolved the others.
+var lateImport = &faultKind{"late-import", 0, (*injection).importLateHost}
+
+// lateKindNames are the faults that follow presolving: each can make a run cache stale, damaged or unreachable.
+var lateKindNames = []string{"model-publication", "bit-flips", "full-disk", "kill", "power-loss-all", "restart-all", "old-disk", "partition"}
 
 // ListKinds returns the names of the kinds of fault.
 func ListKinds() (names []string) {

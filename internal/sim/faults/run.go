@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,13 +30,14 @@ const (
 
 // Run executes the schedule on workload and checks its history. The history and the logs go to
 // directory. The process must have private network and mount namespaces, and can run one schedule only.
-func (s *Schedule) Run(ctx context.Context, kilntrace testbed.Program, workload *fixture.Fixture, directory string) (*verify.Report, error) {
+// previous is as in probe.Config.
+func (s *Schedule) Run(ctx context.Context, kilntrace, previous testbed.Program, workload *fixture.Fixture, directory string) (*verify.Report, error) {
 	recorder, err := history.NewRecorder(directory)
 	if err != nil {
 		return nil, err
 	}
 	site := &site{schedule: s, stateDirectory: filepath.Join(directory, "state"), Config: &probe.Config{
-		Fixture: workload, Recorder: recorder, Kilntrace: kilntrace, LogDirectory: directory, Environment: []string{processorLimit},
+		Fixture: workload, Recorder: recorder, Kilntrace: kilntrace, Previous: previous, LogDirectory: directory, Environment: []string{processorLimit},
 	}}
 	if err := errors.Join(os.Mkdir(site.stateDirectory, 0o700), unix.Mount("tmpfs", site.stateDirectory, "tmpfs", 0, "")); err != nil {
 		return nil, fmt.Errorf("mount a tmpfs at %s: %w", site.stateDirectory, err)
@@ -58,7 +60,7 @@ func (s *Schedule) Run(ctx context.Context, kilntrace testbed.Program, workload 
 }
 
 func (s *site) runPhases(ctx context.Context) error {
-	for _, runPhase := range []func(context.Context) error{s.startCluster, s.startCapture, s.runLoad, s.finishRun} {
+	for _, runPhase := range []func(context.Context) error{s.startCluster, s.startCapture, s.runLoad, s.finishUploads, s.runLateFault, s.finishRun} {
 		if err := runPhase(ctx); err != nil {
 			return err
 		}
@@ -88,6 +90,9 @@ func (s *site) runLoad(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	random := newRandom(s.schedule.Seed, agentStream)
 	for _, h := range s.hosts {
+		if s.schedule.lateStep.kind == lateImport && h == s.getLateHost() {
+			continue
+		}
 		if s.schedule.Imports {
 			delay := drawDuration(random, 0, 3500*time.Millisecond) // spreads the imports over the faults
 			group.Go(func() error { return h.importAfter(ctx, delay) })
@@ -102,6 +107,11 @@ func (s *site) runLoad(ctx context.Context) error {
 	return group.Wait()
 }
 
+// getLateHost returns the host of lateImport.
+func (s *site) getLateHost() *host {
+	return s.hosts[newRandom(s.schedule.Seed, lateFaultStream).IntN(len(s.hosts))]
+}
+
 func (h *host) importAfter(ctx context.Context, delay time.Duration) error {
 	wait.Sleep(ctx, delay)
 	h.mutex.Lock()
@@ -112,17 +122,39 @@ func (h *host) importAfter(ctx context.Context, delay time.Duration) error {
 	return h.startAgent()
 }
 
-// finishRun lets the agents upload everything, and reads it back from every collector.
-func (s *site) finishRun(ctx context.Context) error {
+// finishUploads lets the agents upload everything.
+func (s *site) finishUploads(ctx context.Context) error {
 	var agents sync.WaitGroup
 	for _, h := range s.hosts {
-		if s.schedule.Imports {
-			agents.Go(func() { h.agent.WaitForExit(ctx) })
-		} else {
+		if !s.schedule.Imports {
 			agents.Go(func() { h.agent.Flush(ctx) })
+		} else if h.agent != nil {
+			agents.Go(func() { h.agent.WaitForExit(ctx) })
 		}
 	}
 	agents.Wait()
+	return waitAllReady(ctx, s.listMembers())
+}
+
+// runLateFault injects a fault into collectors with filled run caches, and queries them meanwhile.
+func (s *site) runLateFault(ctx context.Context) error {
+	if s.schedule.lateStep.kind == nil {
+		return nil
+	}
+	addresses := listAddresses(s.listMembers())
+	s.user.WaitForPresolving(ctx, addresses)
+	var isDone atomic.Bool
+	var group errgroup.Group
+	group.Go(func() error {
+		defer isDone.Store(true)
+		return s.injectFault(ctx, s.schedule.lateStep, newRandom(s.schedule.Seed, lateFaultStream))
+	})
+	s.user.SendQueriesUntil(ctx, newRandom(s.schedule.Seed, queryStream), addresses, queryInterval, &isDone)
+	return group.Wait()
+}
+
+// finishRun reads everything back from every collector.
+func (s *site) finishRun(ctx context.Context) error {
 	members := s.listMembers()
 	if err := waitAllReady(ctx, members); err != nil {
 		return err

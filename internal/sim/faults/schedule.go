@@ -4,6 +4,7 @@ package faults
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,7 @@ type Schedule struct {
 	ZoneCount      int  // 0: no zones
 	Imports        bool // agents read capture files instead of an interface
 	steps          []step
+	lateStep       step // starts once the captures are uploaded and presolved; its kind may be nil
 }
 
 // step is one fault of a schedule.
@@ -31,6 +33,7 @@ type step struct {
 type ScheduleOptions struct {
 	CollectorCount int
 	Kinds          []string // the faults of every schedule; NoFault gives none
+	LateKind       string   // the fault that follows presolving; the default is none if Kinds is set
 }
 
 // NoFault is a value of ScheduleOptions.Kinds.
@@ -42,6 +45,7 @@ const (
 	agentStream
 	queryStream
 	firstFaultStream
+	lateScheduleStream, lateFaultStream = -1, -2
 )
 
 func newRandom(seed uint64, stream int) *rand.Rand {
@@ -57,7 +61,7 @@ func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Durat
 func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 	random := newRandom(seed, scheduleStream)
 	s := &Schedule{Seed: seed, CollectorCount: []int{3, 3, 3, 4, 5, 6}[random.IntN(6)], ZoneCount: []int{0, 0, 2, 3}[random.IntN(4)], Imports: random.IntN(4) == 0}
-	kinds, err := findKinds(options.Kinds)
+	kinds, err := findKinds(options.Kinds, ListKinds())
 	if len(options.Kinds) == 0 {
 		kinds = drawKinds(random, faultKinds[seed%uint64(len(faultKinds))])
 	}
@@ -73,7 +77,43 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 		}
 	}
 	s.CollectorCount = cmp.Or(options.CollectorCount, s.CollectorCount)
-	return s, err
+	return s, errors.Join(err, s.addLateStep(options))
+}
+
+func (s *Schedule) addLateStep(options ScheduleOptions) error {
+	random := newRandom(s.Seed, lateScheduleStream)
+	s.lateStep.duration = drawDuration(random, time.Second/10, 2*time.Second)
+	switch {
+	case options.LateKind == lateImport.name:
+		if s.lateStep.kind, s.Imports = lateImport, true; s.hasTrait(needsCapture) {
+			return input.Errorf("%s needs agents that import files, and one of the faults %v needs a live capture", lateImport.name, options.Kinds)
+		}
+	case options.LateKind != "":
+		kinds, err := findKinds([]string{options.LateKind}, lateKindNames)
+		if len(kinds) > 0 {
+			s.lateStep.kind = kinds[0]
+		}
+		return err
+	case len(options.Kinds) == 0:
+		s.lateStep.kind = s.drawLateKind(random)
+	}
+	return nil
+}
+
+// drawLateKind never returns a second fault that destroys data.
+func (s *Schedule) drawLateKind(random *rand.Rand) *faultKind {
+	if s.Imports && random.IntN(2) == 0 {
+		return lateImport
+	}
+	kinds, _ := findKinds(lateKindNames, lateKindNames) // every name is allowed
+	kinds = slices.DeleteFunc(kinds, func(kind *faultKind) bool {
+		return s.hasTrait(kind.traits&destroysData) || kind.traits&restartsAll != 0 && s.hasTrait(removesCollector)
+	})
+	return kinds[random.IntN(len(kinds))]
+}
+
+func (s *Schedule) hasTrait(trait faultTraits) bool {
+	return slices.ContainsFunc(s.steps, func(next step) bool { return next.kind.traits&trait != 0 })
 }
 
 // drawKinds returns first and up to two more kinds, of which at most one destroys data, as P1 allows.
@@ -87,12 +127,12 @@ func drawKinds(random *rand.Rand, first *faultKind) []*faultKind {
 	return kinds
 }
 
-func findKinds(names []string) (kinds []*faultKind, err error) {
+func findKinds(names, allowedNames []string) (kinds []*faultKind, err error) {
 	for _, name := range names {
-		if index := slices.Index(ListKinds(), name); index >= 0 {
-			kinds = append(kinds, faultKinds[index])
+		if slices.Contains(allowedNames, name) {
+			kinds = append(kinds, faultKinds[slices.Index(ListKinds(), name)])
 		} else if name != NoFault {
-			return nil, input.Errorf("unknown fault %q; expected %s or one of %v", name, NoFault, ListKinds())
+			return nil, input.Errorf("unknown fault %q; expected %s or one of %v", name, NoFault, allowedNames)
 		}
 	}
 	return kinds, nil
@@ -102,6 +142,9 @@ func (s *Schedule) String() string {
 	text := fmt.Sprintf("collectors=%d zones=%d imports=%t", s.CollectorCount, s.ZoneCount, s.Imports)
 	for _, next := range s.steps {
 		text += fmt.Sprintf(" %s@%v+%v", next.kind.name, next.start, next.duration)
+	}
+	if s.lateStep.kind != nil {
+		text += fmt.Sprintf(" %s@presolved+%v", s.lateStep.kind.name, s.lateStep.duration)
 	}
 	return text
 }

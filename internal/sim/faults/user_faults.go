@@ -14,13 +14,6 @@ const overloadDuration = 1500 * time.Millisecond
 
 func (i *injection) drawAddress() string { return i.shuffleMembers()[0].address.String() }
 
-// getInnerWindow returns a window of the given length that is far enough from the start of the captures
-// for a complete answer.
-func (i *injection) getInnerWindow(length time.Duration) timeline.Range {
-	start := i.user.Span.Start + int64(1500*time.Millisecond)
-	return timeline.Range{Start: start, End: start + int64(length)}
-}
-
 func (i *injection) queryWindow(address string, window timeline.Range) {
 	i.user.SendQuery(i.ctx, history.Query{Collector: address, Query: trace.Query{Start: trace.Time(window.Start), End: trace.Time(window.End)}})
 }
@@ -28,7 +21,7 @@ func (i *injection) queryWindow(address string, window timeline.Range) {
 func (i *injection) overloadCollector() error {
 	i.sleep(3 * time.Second) // until the window has been captured
 	i.event.Overload, i.event.Interval.Start = true, history.Now()
-	i.user.Overload(i.ctx, i.drawAddress(), i.getInnerWindow(time.Second), overloadDuration)
+	i.user.Overload(i.ctx, i.drawAddress(), i.user.GetInnerWindow(time.Second), overloadDuration)
 	return nil
 }
 
@@ -43,10 +36,10 @@ func (i *injection) publishModel() error {
 	published := make(chan error)
 	addresses := listAddresses(i.shuffleMembers())
 	go func() { published <- i.user.PublishModel(i.ctx, fixture.SecondModelFile, addresses) }()
-	i.queryWindow(addresses[0], i.getInnerWindow(time.Second))
+	i.queryWindow(addresses[0], i.user.GetInnerWindow(time.Second))
 	err := <-published
 	for _, address := range addresses { // no collector may use the first model from now on
-		i.queryWindow(address, i.getInnerWindow(time.Millisecond))
+		i.queryWindow(address, i.user.GetInnerWindow(time.Millisecond))
 	}
 	return err
 }

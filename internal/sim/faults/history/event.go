@@ -44,6 +44,7 @@ type History struct {
 	Faults       []Fault       `json:"faults,omitempty"`
 	Exits        []Exit        `json:"exits,omitempty"`
 	Audits       []Audit       `json:"audits,omitempty"`
+	Lookups      []Lookups     `json:"lookups,omitempty"`
 }
 
 // Replay lists frames that were written to the interface of a host.
@@ -112,9 +113,14 @@ type Fault struct {
 	Overload   bool           `json:"overload,omitempty"`   // queries exceed the capacity
 	// StopsCapture means that the agents of Hosts may miss packets during Interval.
 	StopsCapture bool `json:"stops_capture,omitempty"`
+	// ExceedsSkew means that the clocks of Hosts are over 2 s from the others during Interval.
+	ExceedsSkew bool `json:"exceeds_skew,omitempty"`
 	// RepairedAt is when the segments of a destroyed collector were seen to have CopyCount copies again.
 	RepairedAt int64 `json:"repaired_at,omitempty"`
 }
+
+// IsHarmless reports whether f is only an action of a user, which excuses no delay.
+func (f Fault) IsHarmless() bool { return len(f.Collectors) == 0 && len(f.Hosts) == 0 && !f.Overload }
 
 // Exit describes a process that has ended.
 type Exit struct {
@@ -129,6 +135,12 @@ type Audit struct {
 	Host      string      `json:"host"`
 	Copies    []SegmentID `json:"copies"` // on its own disk
 	Pieces    []Piece     `json:"pieces"` // read from the whole cluster
+}
+
+// Lookups counts the runs that the final queries found in a run cache, and those that they computed.
+type Lookups struct {
+	HitCount  int `json:"hit_count"`
+	MissCount int `json:"miss_count"`
 }
 
 // Piece is a range and the segment that the cluster serves for it.

@@ -95,4 +95,5 @@ func (h *History) Add(events History) {
 	h.Faults = append(h.Faults, events.Faults...)
 	h.Exits = append(h.Exits, events.Exits...)
 	h.Audits = append(h.Audits, events.Audits...)
+	h.Lookups = append(h.Lookups, events.Lookups...)
 }

@@ -3,6 +3,7 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -23,17 +25,25 @@ const tapName = "plant"
 
 // Config is what all probes of a run share.
 type Config struct {
-	Fixture      *fixture.Fixture
-	Recorder     *history.Recorder
-	Collectors   []string // IP:PORT of every collector that may ever be in the cluster
-	Kilntrace    testbed.Program
+	Fixture    *fixture.Fixture
+	Recorder   *history.Recorder
+	Collectors []string // IP:PORT of every collector that may ever be in the cluster
+	Kilntrace  testbed.Program
+	// Previous, unless empty, is an earlier release. Each process runs it until its first restart.
+	Previous     testbed.Program
 	LogDirectory string
 	Environment  []string // NAME=VALUE, added for each process
+
+	startedNames sync.Map
 }
 
 // StartProcess starts kilntrace in namespace, with the log name.log.
 func (c *Config) StartProcess(name string, namespace *network.Namespace, args ...string) (*testbed.Process, error) {
-	command := c.Kilntrace.NewCommand(args...)
+	program := c.Kilntrace
+	if _, isRestart := c.startedNames.LoadOrStore(name, true); !isRestart {
+		program = cmp.Or(c.Previous, program)
+	}
+	command := program.NewCommand(args...)
 	command.Env = append(os.Environ(), c.Environment...)
 	return testbed.StartProcess(command, filepath.Join(c.LogDirectory, name+".log"), namespace.Enter)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ const (
 	overloadFactor = 10
 	// minOverloadInterval applies if the measured queries failed at once, which says nothing about capacity.
 	minOverloadInterval = 500 * time.Microsecond
+	// finalWindowLength is the part of a 6 s workload whose traces reach neither of its ends.
+	finalWindowLength = 3 * time.Second
 )
 
 var answerCompressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
@@ -109,37 +112,73 @@ func (u *User) drawQuery(random *rand.Rand, starts timeline.Range) trace.Query {
 	return query
 }
 
-// SendQueries sends a query to a random collector at each interval, whether or not earlier ones have
-// been answered, for the length of Span. Half of them ask about the two seconds that are being flushed.
+// SendQueries sends a query to a random collector at each interval, for the length of Span. Half of them
+// ask about the two seconds that are being flushed.
 func (u *User) SendQueries(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration) {
-	var queries sync.WaitGroup
-	defer queries.Wait()
 	shift := u.Span.Start - history.Now()
-	for wait.Sleep(ctx, interval) && history.Now()+shift < u.Span.End {
-		starts := timeline.Range{Start: u.Span.Start, End: history.Now() + shift}
+	u.sendQueryStream(ctx, random, collectors, interval, func() (starts timeline.Range, isDone bool) {
+		starts = timeline.Range{Start: u.Span.Start, End: history.Now() + shift}
 		if random.IntN(2) == 0 {
 			starts.Start = max(starts.Start, starts.End-int64(2*time.Second))
+		}
+		return starts, starts.End >= u.Span.End
+	})
+}
+
+// SendQueriesUntil is like SendQueries, with queries about all of Span until isDone is set.
+func (u *User) SendQueriesUntil(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration, isDone *atomic.Bool) {
+	u.sendQueryStream(ctx, random, collectors, interval, func() (timeline.Range, bool) { return u.Span, isDone.Load() })
+}
+
+// sendQueryStream sends a query at each interval, whether or not earlier ones have been answered.
+func (u *User) sendQueryStream(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration, getStarts func() (starts timeline.Range, isDone bool)) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	for wait.Sleep(ctx, interval) {
+		starts, isDone := getStarts()
+		if isDone {
+			return
 		}
 		event := history.Query{Collector: collectors[random.IntN(len(collectors))], Query: u.drawQuery(random, starts)}
 		queries.Go(func() { u.SendQuery(ctx, event) })
 	}
 }
 
-// SendFinalQueries sends the same queryCount queries, spread over Span, to each of collectors.
+// GetInnerWindow returns a window of the given length that is far enough from the start of the captures
+// for a complete answer.
+func (u *User) GetInnerWindow(length time.Duration) timeline.Range {
+	start := u.Span.Start + int64(1500*time.Millisecond)
+	return timeline.Range{Start: start, End: start + int64(length)}
+}
+
+// SendFinalQueries sends each of collectors the same queries: queryCount that are spread over Span, and one
+// for every message of finalWindowLength. It repeats them once presolving has ended.
 func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collectors []string, queryCount int64) {
-	var queries sync.WaitGroup
-	defer queries.Wait()
+	window := u.GetInnerWindow(finalWindowLength)
+	queries := []trace.Query{{Start: trace.Time(window.Start), End: trace.Time(window.End)}}
 	stride := (u.Span.End - u.Span.Start) / queryCount
 	for index := range queryCount {
-		query := u.drawQuery(random, timeline.Range{Start: u.Span.Start + index*stride, End: u.Span.Start + (index+1)*stride})
-		queries.Go(func() {
-			for _, collector := range collectors {
-				u.SendQuery(ctx, history.Query{Collector: collector, Query: query, Final: true})
-			}
-		})
-		if index%8 == 7 { // more at once would be an overload
-			queries.Wait()
+		queries = append(queries, u.drawQuery(random, timeline.Range{Start: u.Span.Start + index*stride, End: u.Span.Start + (index+1)*stride}))
+	}
+	u.recordLookups(ctx, collectors, func() {
+		u.broadcastQueries(ctx, collectors, queries)
+		u.WaitForPresolving(ctx, collectors)
+		u.broadcastQueries(ctx, collectors, queries)
+	})
+}
+
+func (u *User) broadcastQueries(ctx context.Context, collectors []string, queries []trace.Query) {
+	const maxConcurrency = 8 // more would be an overload
+	for batch := range slices.Chunk(queries, maxConcurrency) {
+		var requests sync.WaitGroup
+		for _, query := range batch {
+			requests.Go(func() {
+				for _, collector := range collectors {
+					u.SendQuery(ctx, history.Query{Collector: collector, Query: query, Final: true})
+				}
+			})
 		}
+		requests.Wait()
 	}
 }
 

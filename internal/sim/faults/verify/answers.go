@@ -23,29 +23,34 @@ import (
 
 // oracle answers offline with one model, from the agents' own captures.
 type oracle struct {
-	model  *model.Model
-	source capture.Source
-	engine *query.Engine
-	scorer score.Scorer
+	model    *model.Model
+	versions []string // of model, in each solver revision
+	source   capture.Source
+	engine   *query.Engine
+	scorer   score.Scorer
 }
 
 func newOracle(modelPath string, source capture.Source) (o *oracle, err error) {
 	o = &oracle{source: source}
-	if o.model, err = model.Load(modelPath); err == nil {
-		o.engine, err = query.NewEngine(o.model, source, query.Options{})
+	if o.model, err = model.Load(modelPath); err != nil {
+		return nil, err
 	}
+	for revision := range model.SolverRevision {
+		o.versions = append(o.versions, o.model.ComputeVersion(revision+1))
+	}
+	o.engine, err = query.NewEngine(o.model, source, query.Options{})
 	return o, err
 }
 
 // answerChecker checks the content of answers.
 type answerChecker struct {
 	*checker
-	oracles map[string]*oracle // by model version
+	oracles []*oracle
 	truth   *score.Oracle
 }
 
 func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) error {
-	a := &answerChecker{checker: c, oracles: map[string]*oracle{}}
+	a := &answerChecker{checker: c}
 	truthFile, err := truth.Load(files.GetPath(workload.TruthFile))
 	if err != nil {
 		return err
@@ -59,10 +64,23 @@ func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) erro
 		if err != nil {
 			return err
 		}
-		a.oracles[next.model.Version()] = next
+		a.oracles = append(a.oracles, next)
+	}
+	for index, publication := range c.Publications { // an earlier release gives the same model another version
+		if o := a.findOracle(publication.Version); o != nil {
+			c.Publications[index].Version = o.model.Version()
+		}
 	}
 	defer a.collectTraceViolations()
 	return a.checkDistinctAnswers(ctx)
+}
+
+// findOracle returns the oracle whose model has the given version in any release, or nil.
+func (a *answerChecker) findOracle(version string) *oracle {
+	if index := slices.IndexFunc(a.oracles, func(o *oracle) bool { return slices.Contains(o.versions, version) }); index >= 0 {
+		return a.oracles[index]
+	}
+	return nil
 }
 
 // checkDistinctAnswers goes backwards, so that the oracle's caches fill in another order than the cluster's.
@@ -99,18 +117,23 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 		a.checkRefusals(events, answer.Reason)
 		return nil
 	}
-	o := a.oracles[answer.ModelVersion]
+	o := a.findOracle(answer.ModelVersion)
 	if o == nil {
 		return fmt.Errorf("the answer has the unknown model version %q", answer.ModelVersion)
 	}
 	o.scorer.AddAnswer(a.truth, &truth.Query{File: describeQuery(events[0])}, answer)
 	for _, event := range events {
-		a.checkModelVersion(event, answer.ModelVersion)
+		a.checkModelVersion(event, o.model.Version())
+		a.checkNamedRanges(event, answer.Missing)
+		if answer.ModelVersion != o.model.Version() { // the oracle has only the present solver
+			a.report.Counts["answers of an earlier release"]++
+			continue
+		}
 		if answer.Status == trace.Partial {
-			err = errors.Join(err, a.checkPartial(ctx, o, event, answer.Missing))
+			err = errors.Join(err, a.checkPartial(ctx, o, event, answer.Missing, encoded))
 		}
 		if answer.Status == trace.Complete || event.Final {
-			err = errors.Join(err, a.compareWithOracle(ctx, o, event, &answer.Answer, encoded))
+			err = errors.Join(err, a.compareWithOracle(ctx, o, event, encoded))
 		}
 	}
 	return err
@@ -135,17 +158,22 @@ func (c *checker) checkModelVersion(event history.Query, version string) {
 	}
 }
 
-// compareWithOracle requires equal bytes of a complete answer, and of a partial one that lacks the same ranges.
-func (a *answerChecker) compareWithOracle(ctx context.Context, o *oracle, event history.Query, answer *trace.Answer, encoded []byte) error {
+// compareWithOracle requires the bytes of the oracle's answer.
+func (a *answerChecker) compareWithOracle(ctx context.Context, o *oracle, event history.Query, encoded []byte) error {
 	expected, err := o.engine.Explain(ctx, event.Query)
-	if err != nil || answer.Status == trace.Partial && !slices.Equal(answer.Missing, expected.Missing) {
+	if err != nil {
 		return err
 	}
-	a.report.Counts[ComparedTraces] += len(answer.Traces)
-	if expectedBytes := expected.AppendJSON(nil); !bytes.Equal(encoded, expectedBytes) {
-		a.report.AddViolation(WrongAnswer, "%s: %s", describeQuery(event), describeDifference(encoded, expectedBytes))
-	}
+	a.compareAnswers(event, encoded, expected)
 	return nil
+}
+
+func (c *checker) compareAnswers(event history.Query, encoded []byte, expected *trace.Answer) {
+	c.report.Counts[ComparedTraces] += len(expected.Traces)
+	c.report.Counts["answers "+string(expected.Status)+" and compared"]++
+	if expectedBytes := expected.AppendJSON(nil); !bytes.Equal(encoded, expectedBytes) {
+		c.report.AddViolation(WrongAnswer, "%s: %s", describeQuery(event), describeDifference(encoded, expectedBytes))
+	}
 }
 
 func describeDifference(actual, expected []byte) string {
@@ -158,8 +186,8 @@ func describeDifference(actual, expected []byte) string {
 }
 
 func (a *answerChecker) collectTraceViolations() {
-	for _, version := range slices.Sorted(maps.Keys(a.oracles)) {
-		violations := a.oracles[version].scorer.Report.Violations
+	for _, o := range a.oracles {
+		violations := o.scorer.Report.Violations
 		for _, kind := range slices.Sorted(maps.Keys(violations)) {
 			a.report.AddViolation(TraceInvariant, "%s, %d times: %s", kind, violations[kind].Count, violations[kind].Examples[0])
 		}

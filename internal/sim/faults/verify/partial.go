@@ -12,8 +12,12 @@ import (
 	"kilntrace/internal/trace"
 )
 
-// maxOrdinaryWindow is the longest window that a collector may not refuse for its size alone.
-const maxOrdinaryWindow = 10 * time.Second
+const (
+	// maxOrdinaryWindow is the longest window that a collector may not refuse for its size alone.
+	maxOrdinaryWindow = 10 * time.Second
+	// maxInjectedSkew is how far from a fault with ExceedsSkew the ranges that it affects can lie.
+	maxInjectedSkew = int64(10 * time.Second)
+)
 
 // hostRanges maps a host to ranges.
 type hostRanges = map[string][]timeline.Range
@@ -25,14 +29,13 @@ func getMissingRange(missing trace.Missing) timeline.Range {
 func groupMissing(list []trace.Missing) hostRanges {
 	ranges := hostRanges{}
 	for _, missing := range list {
-		ranges[missing.Host] = append(ranges[missing.Host], getMissingRange(missing))
+		ranges[missing.Host] = timeline.MergeRanges(append(ranges[missing.Host], getMissingRange(missing)))
 	}
 	return ranges
 }
 
-// checkPartial checks that a partial answer names neither too much nor too little.
-func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing) error {
-	c.checkNamedRanges(event, missing)
+// checkPartial checks that the partial answer encoded, which names the ranges in missing, names enough.
+func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing, encoded []byte) error {
 	named, unsent := groupMissing(missing), hostRanges{}
 	for host := range c.byHost {
 		sent := c.listRanges(host, func(e *entry) bool { return e.seenAt <= event.Interval.End })
@@ -43,23 +46,39 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 	if getDuration(event.Query.Range()) > maxOrdinaryWindow || !c.areEpochsRegistered(event.Interval.Start) {
 		return nil
 	}
-	return c.checkDependenciesNamed(ctx, o, event, named, unsent)
+	expected, err := o.explainWithout(ctx, event.Query, unsent)
+	if err != nil {
+		return err
+	}
+	if maps.EqualFunc(named, groupMissing(expected.Missing), slices.Equal) {
+		expected.Missing = missing // the same ranges, with the cluster's reasons
+		c.compareAnswers(event, encoded, expected)
+		return nil
+	}
+	return c.checkDependenciesNamed(ctx, o, event, expected, named, unsent)
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
 func (c *checker) checkNamedRanges(event history.Query, list []trace.Missing) {
-	mustReachData := event.Final || c.mustReachData(event.Collector, event.Interval)
 	for _, missing := range list {
 		flushed := c.listRanges(missing.Host, func(e *entry) bool { return !e.Uncovered && e.storedAt < event.Interval.Start })
-		wrong := intersectRanges(getMissingRange(missing), flushed)
-		rule := Availability
-		if missing.Reason == string(timeline.NotCaptured) {
-			rule = WrongMissing // no fault excuses this
-		}
-		if len(wrong) > 0 && (mustReachData || rule == WrongMissing) {
-			c.report.AddViolation(rule, "%s names %s of host %s as %s, but it was acknowledged before",
+		if wrong := intersectRanges(getMissingRange(missing), flushed); len(wrong) > 0 && !c.isExcused(event, missing) {
+			c.report.AddViolation(WrongMissing, "%s names %s of host %s as %s, but it was acknowledged before",
 				describeQuery(event), formatRange(wrong[0]), missing.Host, missing.Reason)
 		}
+	}
+}
+
+// isExcused reports whether a fault allows the answer to event to name acknowledged data in missing.
+func (c *checker) isExcused(event history.Query, missing trace.Missing) bool {
+	switch timeline.Reason(missing.Reason) {
+	case timeline.NotCaptured:
+		return false
+	case timeline.ClockSkew:
+		nearby := timeline.Range{Start: int64(missing.Start) - maxInjectedSkew, End: int64(missing.End) + maxInjectedSkew}
+		return slices.ContainsFunc(c.listFaults(nearby), func(fault history.Fault) bool { return fault.ExceedsSkew })
+	default:
+		return !event.Final && !c.mustReachData(event.Collector, event.Interval)
 	}
 }
 
@@ -85,34 +104,43 @@ func (c *checker) areEpochsRegistered(deadline int64) bool {
 }
 
 // checkDependenciesNamed checks that the answer names each unsent range that it needs. A named range may
-// have arrived during the query, so a range counts as needed if the oracle needs it both without the
-// named ranges and with those of them that were sent.
-func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, named, unsent hostRanges) error {
-	c.report.Counts["partial answers recomputed"]++
-	sentSource, omitted := maskedSource{o.source, unsent}, subtractByHost(unsent, named)
-	for _, source := range []maskedSource{{sentSource, named}, sentSource} {
-		needed, err := o.findUnavailable(ctx, source, event.Query)
-		if omitted = subtractByHost(omitted, subtractByHost(omitted, needed)); err != nil || len(omitted) == 0 {
-			return err
-		}
+// have arrived during the query, so it must name all that the oracle needs either with those of the named
+// ranges that were sent, which gives withSent, or without any of them.
+func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, withSent *trace.Answer, named, unsent hostRanges) error {
+	c.report.Counts["answers partial and recomputed"]++
+	unnamed := subtractByHost(unsent, named)
+	if len(findNeeded(withSent, unnamed)) == 0 {
+		return nil
 	}
-	host := slices.Min(slices.Collect(maps.Keys(omitted)))
-	c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
-		describeQuery(event), formatRange(omitted[host][0]), host)
+	withoutNamed, err := o.explainWithout(ctx, event.Query, unsent, named)
+	if err != nil {
+		return err
+	}
+	if omitted := findNeeded(withoutNamed, unnamed); len(omitted) > 0 {
+		host := slices.Min(slices.Collect(maps.Keys(omitted)))
+		c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
+			describeQuery(event), formatRange(omitted[host][0]), host)
+	}
 	return nil
 }
 
-// findUnavailable returns the captured ranges that request needs and source lacks.
-func (o *oracle) findUnavailable(ctx context.Context, source maskedSource, request trace.Query) (hostRanges, error) {
+// explainWithout answers request while the ranges of masks are unavailable.
+func (o *oracle) explainWithout(ctx context.Context, request trace.Query, masks ...hostRanges) (*trace.Answer, error) {
+	source := o.source
+	for _, mask := range masks {
+		source = maskedSource{source, mask}
+	}
 	engine, err := query.NewEngine(o.model, source, query.Options{})
 	if err != nil {
 		return nil, err
 	}
-	answer, err := engine.Explain(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return groupMissing(slices.DeleteFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Reason == string(timeline.NotCaptured) })), nil
+	return engine.Explain(ctx, request)
+}
+
+// findNeeded returns the captured parts of candidates that answer names as missing.
+func findNeeded(answer *trace.Answer, candidates hostRanges) hostRanges {
+	needed := groupMissing(slices.DeleteFunc(slices.Clone(answer.Missing), func(missing trace.Missing) bool { return missing.Reason == string(timeline.NotCaptured) }))
+	return subtractByHost(candidates, subtractByHost(candidates, needed))
 }
 
 // subtractByHost returns the parts of from outside removed, for the hosts that have any.

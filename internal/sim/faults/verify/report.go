@@ -31,8 +31,11 @@ const (
 	Incomplete     Rule = "incomplete" // the run could not be finished, or recorded too little
 )
 
-// ComparedTraces is the key in Report.Counts of the traces whose bytes were compared.
-const ComparedTraces = "traces compared with the oracle"
+// The keys in Report.Counts that show whether a run has tested anything.
+const (
+	ComparedTraces = "traces compared with the oracle"
+	CachedRuns     = "final runs from the run cache"
+)
 
 // The names of the samples.
 const (

@@ -46,6 +46,10 @@ func newChecker(events *history.History) (*checker, error) {
 	for _, fault := range events.Faults {
 		c.report.Faults[fault.Kind]++
 	}
+	for _, lookups := range events.Lookups {
+		c.report.Counts[CachedRuns] += lookups.HitCount
+		c.report.Counts["final runs computed"] += lookups.MissCount
+	}
 	return c, err
 }
 
@@ -100,9 +104,9 @@ func (c *checker) checkBadRequest(request history.BadRequest) {
 	}
 }
 
-// listFaults returns the faults that overlap interval.
+// listFaults returns the faults that overlap interval, without the harmless ones.
 func (c *checker) listFaults(interval timeline.Range) []history.Fault {
-	return slices.DeleteFunc(slices.Clone(c.Faults), func(fault history.Fault) bool { return !fault.Interval.Overlaps(interval) })
+	return slices.DeleteFunc(slices.Clone(c.Faults), func(fault history.Fault) bool { return fault.IsHarmless() || !fault.Interval.Overlaps(interval) })
 }
 
 // listImpaired returns the collectors that a fault impaired at some time in interval.

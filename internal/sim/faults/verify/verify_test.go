@@ -141,9 +141,10 @@ func TestNamedRangesDependOnFaults(t *testing.T) {
 		expected Rule
 	}{
 		"not acknowledged":        {nil, makeRange(3, 4), timeline.NotFlushed, ""},
-		"one other impaired":      {[]string{"b"}, makeRange(2, 4), timeline.Unavailable, Availability},
+		"one other impaired":      {[]string{"b"}, makeRange(2, 4), timeline.Unavailable, WrongMissing},
 		"two impaired":            {[]string{"b", "c"}, makeRange(2, 4), timeline.Unavailable, ""},
 		"coordinator impaired":    {[]string{"a"}, makeRange(2, 4), timeline.Unavailable, ""},
+		"skew without a step":     {[]string{"b", "c"}, makeRange(2, 4), timeline.ClockSkew, WrongMissing},
 		"said to be not captured": {[]string{"b", "c"}, makeRange(2, 4), timeline.NotCaptured, WrongMissing},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,58 @@
+package probe
+
+import (
+	"context"
+	"net/http"
+	"regexp"
+	"strconv"
+	"time"
+
+	"kilntrace/internal/sim/faults/history"
+	"kilntrace/internal/wait"
+)
+
+const (
+	// presolveIdleTime exceeds the pause between two tiles of a collector that still has some to presolve.
+	presolveIdleTime = 1200 * time.Millisecond
+	presolveTimeout  = 8 * time.Second
+)
+
+// sumPresolveMetric returns the sum of kilntrace_presolve_<name> over those of collectors that report it.
+func (u *User) sumPresolveMetric(ctx context.Context, collectors []string, name string) (sum int) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	pattern := regexp.MustCompile(`(?m)^kilntrace_presolve_` + name + ` (\S+)$`)
+	for _, collector := range collectors {
+		metrics, _ := u.GetClient(collector).Call(ctx, http.MethodGet, "/metrics", nil)
+		if match := pattern.FindSubmatch(metrics); match != nil {
+			value, _ := strconv.ParseFloat(string(match[1]), 64)
+			sum += int(value)
+		}
+	}
+	return sum
+}
+
+// WaitForPresolving waits until collectors have stored tiles in their run caches and add no more, or else
+// for presolveTimeout.
+func (u *User) WaitForPresolving(ctx context.Context, collectors []string) {
+	ctx, cancel := context.WithTimeout(ctx, presolveTimeout)
+	defer cancel()
+	for previousCount := 0; ctx.Err() == nil; wait.Sleep(ctx, presolveIdleTime) {
+		tileCount := u.sumPresolveMetric(ctx, collectors, "stored_tiles_total")
+		if tileCount > 0 && tileCount == previousCount {
+			return
+		}
+		previousCount = tileCount
+	}
+}
+
+// recordLookups records how many runs the queries of sendQueries took from the run caches of collectors.
+func (u *User) recordLookups(ctx context.Context, collectors []string, sendQueries func()) {
+	countLookups := func() (hitCount, missCount int) {
+		return u.sumPresolveMetric(ctx, collectors, "hits_total"), u.sumPresolveMetric(ctx, collectors, "misses_total")
+	}
+	previousHitCount, previousMissCount := countLookups()
+	sendQueries()
+	hitCount, missCount := countLookups()
+	u.config.Recorder.Record(history.History{Lookups: []history.Lookups{{HitCount: hitCount - previousHitCount, MissCount: missCount - previousMissCount}}})
+}
