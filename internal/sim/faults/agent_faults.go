@@ -69,7 +69,7 @@ func (i *injection) interruptImport(h *host) error {
 }
 
 func (i *injection) importLateHost() error {
-	h := i.impairHosts(i.getLateHost())[0]
+	h := i.getLateHost()
 	if err := h.importAfter(i.ctx, 0); err != nil {
 		return err
 	}

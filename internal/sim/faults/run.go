@@ -18,6 +18,7 @@ import (
 	"kilntrace/internal/sim/faults/probe"
 	"kilntrace/internal/sim/faults/verify"
 	"kilntrace/internal/sim/testbed"
+	"kilntrace/internal/stitch"
 	"kilntrace/internal/wait"
 )
 
@@ -97,7 +98,7 @@ func (s *site) runLoad(ctx context.Context) error {
 			delay := drawDuration(random, 0, 3500*time.Millisecond) // spreads the imports over the faults
 			group.Go(func() error { return h.importAfter(ctx, delay) })
 		} else {
-			group.Go(func() error { return h.Replay(ctx, s.user.Span.Start) })
+			group.Go(func() error { return h.replayCapture(ctx) })
 		}
 	}
 	for index, next := range s.schedule.steps {
@@ -107,9 +108,19 @@ func (s *site) runLoad(ctx context.Context) error {
 	return group.Wait()
 }
 
-// getLateHost returns the host of lateImport.
+// getLateHost returns the host of lateImport and of Schedule.Skew.
 func (s *site) getLateHost() *host {
 	return s.hosts[newRandom(s.schedule.Seed, lateFaultStream).IntN(len(s.hosts))]
+}
+
+func (h *host) replayCapture(ctx context.Context) error {
+	span := h.site.user.Span
+	if skew := int64(h.site.schedule.Skew); h == h.site.getLateHost() {
+		if span.Start += skew; skew > stitch.MaxSkew {
+			h.site.Recorder.Record(history.History{Faults: []history.Fault{{Kind: "clock-skew", Interval: span, Hosts: []string{h.Name}, ExceedsSkew: true}}})
+		}
+	}
+	return h.Replay(ctx, span.Start)
 }
 
 func (h *host) importAfter(ctx context.Context, delay time.Duration) error {

@@ -17,8 +17,9 @@ import (
 type Schedule struct {
 	Seed           uint64
 	CollectorCount int
-	ZoneCount      int  // 0: no zones
-	Imports        bool // agents read capture files instead of an interface
+	ZoneCount      int           // 0: no zones
+	Imports        bool          // agents read capture files instead of an interface
+	Skew           time.Duration // delays the replay of one host, whose packets then look as if its clock were ahead
 	steps          []step
 	lateStep       step // starts once the captures are uploaded and presolved; its kind may be nil
 }
@@ -45,7 +46,7 @@ const (
 	agentStream
 	queryStream
 	firstFaultStream
-	lateScheduleStream, lateFaultStream = -1, -2
+	lateScheduleStream, lateFaultStream, skewStream = -1, -2, -3
 )
 
 func newRandom(seed uint64, stream int) *rand.Rand {
@@ -77,8 +78,15 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 		}
 	}
 	s.CollectorCount = cmp.Or(options.CollectorCount, s.CollectorCount)
-	return s, errors.Join(err, s.addLateStep(options))
+	err = errors.Join(err, s.addLateStep(options))
+	if !s.Imports && len(options.Kinds) == 0 {
+		s.Skew = skews[newRandom(seed, skewStream).IntN(len(skews))]
+	}
+	return s, err
 }
+
+// skews is mostly 0. The other values lie on both sides of stitch.MaxSkew.
+var skews = [12]time.Duration{300 * time.Millisecond, 1900 * time.Millisecond, 2500 * time.Millisecond}
 
 func (s *Schedule) addLateStep(options ScheduleOptions) error {
 	random := newRandom(s.Seed, lateScheduleStream)
@@ -139,7 +147,7 @@ func findKinds(names, allowedNames []string) (kinds []*faultKind, err error) {
 }
 
 func (s *Schedule) String() string {
-	text := fmt.Sprintf("collectors=%d zones=%d imports=%t", s.CollectorCount, s.ZoneCount, s.Imports)
+	text := fmt.Sprintf("collectors=%d zones=%d imports=%t skew=%v", s.CollectorCount, s.ZoneCount, s.Imports, s.Skew)
 	for _, next := range s.steps {
 		text += fmt.Sprintf(" %s@%v+%v", next.kind.name, next.start, next.duration)
 	}

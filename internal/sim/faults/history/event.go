@@ -53,7 +53,7 @@ type Replay struct {
 	Packets []Packet `json:"packets"`
 }
 
-// Packet is a frame that reached the interface within Duration of Time, by the host's own clock.
+// Packet is a frame that reached the interface within Duration of Time, both by the host's clock and by Now.
 type Packet struct {
 	Checksum uint32 `json:"checksum"`
 	Time     int64  `json:"time"`

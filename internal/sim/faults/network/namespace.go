@@ -32,12 +32,23 @@ func NewNamespace() (*Namespace, error) {
 		if n.handle, err = netns.New(); err != nil {
 			return err
 		}
-		// IPv6 would send packets of its own on every new interface.
-		if err := os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0); !errors.Is(err, os.ErrNotExist) {
-			return errors.Join(err, netlink.LinkSetUp(loopback))
-		}
-		return netlink.LinkSetUp(loopback)
+		return configureNamespace()
 	})
+}
+
+// configureNamespace prepares the new namespace of the calling thread.
+func configureNamespace() error {
+	// IPv6 would send packets of its own on every new interface.
+	if err := setParameter("ipv6/conf/default/disable_ipv6", "1"); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	// A namespace inherits arp_ignore, and with 1 a point-to-point address gets no ARP reply.
+	return errors.Join(setParameter("ipv4/conf/all/arp_ignore", "0"), setParameter("ipv4/conf/default/arp_ignore", "0"), netlink.LinkSetUp(loopback))
+}
+
+// setParameter sets a sysctl below net, in the namespace of the calling thread.
+func setParameter(name, value string) error {
+	return os.WriteFile("/proc/sys/net/"+name, []byte(value), 0)
 }
 
 var loopback = &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1, Name: "lo"}}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
@@ -28,7 +27,7 @@ func NewRouter() (*Router, error) {
 	} else if len(routes) > 0 {
 		return nil, fmt.Errorf("the network namespace has %d routes, expected a new one without any", len(routes))
 	}
-	return &Router{}, errors.Join(netlink.LinkSetUp(loopback), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	return &Router{}, errors.Join(configureNamespace(), setParameter("ipv4/ip_forward", "1"))
 }
 
 // AddNode returns a new namespace that is connected to the router, and its address.

@@ -3,6 +3,7 @@ package probe
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -72,14 +73,21 @@ func (h *Host) writeFrames(ctx context.Context, frames []capture.Packet, start i
 		if !sleepUntil(ctx, frame.Time+shift) {
 			return ctx.Err()
 		}
-		before := time.Now().UnixNano()
-		if _, err := h.tap.Write(frame.Data); err != nil {
+		packet, err := h.writeFrame(frame.Data)
+		if err != nil {
 			return err
 		}
-		after := time.Now().UnixNano() // less than before if the clock has just stepped back
-		written = append(written, history.Packet{Checksum: history.HashPacket(frame.Data), Time: min(before, after), Duration: max(after-before, before-after)})
+		written = append(written, packet)
 	}
 	return nil
+}
+
+// writeFrame reads the clock both with and without its steps, since an agent may follow a step or ignore it.
+func (h *Host) writeFrame(data []byte) (history.Packet, error) {
+	times := []int64{history.Now(), time.Now().UnixNano()}
+	_, err := h.tap.Write(data)
+	times = append(times, time.Now().UnixNano(), history.Now())
+	return history.Packet{Checksum: history.HashPacket(data), Time: slices.Min(times), Duration: slices.Max(times) - slices.Min(times)}, err
 }
 
 // sleepUntil reports whether deadline came before the end of ctx. It ends with nanosleep, because the

@@ -28,8 +28,8 @@ const (
 	overloadFactor = 10
 	// minOverloadInterval applies if the measured queries failed at once, which says nothing about capacity.
 	minOverloadInterval = 500 * time.Microsecond
-	// finalWindowLength is the part of a 6 s workload whose traces reach neither of its ends.
-	finalWindowLength = 3 * time.Second
+	// finalWindowLength is the time of which the final queries select every message.
+	finalWindowLength = 2 * time.Second
 )
 
 var answerCompressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
@@ -151,34 +151,37 @@ func (u *User) GetInnerWindow(length time.Duration) timeline.Range {
 	return timeline.Range{Start: start, End: start + int64(length)}
 }
 
-// SendFinalQueries sends each of collectors the same queries: queryCount that are spread over Span, and one
-// for every message of finalWindowLength. It repeats them once presolving has ended.
+// SendFinalQueries sends the same queryCount queries, spread over Span, to each of collectors, and asks each
+// for every message of its share of finalWindowLength. It repeats all that once presolving has ended.
 func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collectors []string, queryCount int64) {
-	window := u.GetInnerWindow(finalWindowLength)
-	queries := []trace.Query{{Start: trace.Time(window.Start), End: trace.Time(window.End)}}
+	var events []history.Query
 	stride := (u.Span.End - u.Span.Start) / queryCount
 	for index := range queryCount {
-		queries = append(queries, u.drawQuery(random, timeline.Range{Start: u.Span.Start + index*stride, End: u.Span.Start + (index+1)*stride}))
+		query := u.drawQuery(random, timeline.Range{Start: u.Span.Start + index*stride, End: u.Span.Start + (index+1)*stride})
+		for _, collector := range collectors {
+			events = append(events, history.Query{Collector: collector, Query: query, Final: true})
+		}
+	}
+	share := trace.Time(finalWindowLength) / trace.Time(len(collectors))
+	for index, collector := range collectors {
+		start := trace.Time(u.GetInnerWindow(finalWindowLength).Start) + trace.Time(index)*share
+		events = append(events, history.Query{Collector: collector, Query: trace.Query{Start: start, End: start + share}, Final: true})
 	}
 	u.recordLookups(ctx, collectors, func() {
-		u.broadcastQueries(ctx, collectors, queries)
+		u.sendConcurrently(ctx, events)
 		u.WaitForPresolving(ctx, collectors)
-		u.broadcastQueries(ctx, collectors, queries)
+		u.sendConcurrently(ctx, events)
 	})
 }
 
-func (u *User) broadcastQueries(ctx context.Context, collectors []string, queries []trace.Query) {
+func (u *User) sendConcurrently(ctx context.Context, events []history.Query) {
 	const maxConcurrency = 8 // more would be an overload
-	for batch := range slices.Chunk(queries, maxConcurrency) {
-		var requests sync.WaitGroup
-		for _, query := range batch {
-			requests.Go(func() {
-				for _, collector := range collectors {
-					u.SendQuery(ctx, history.Query{Collector: collector, Query: query, Final: true})
-				}
-			})
+	for batch := range slices.Chunk(events, maxConcurrency) {
+		var queries sync.WaitGroup
+		for _, event := range batch {
+			queries.Go(func() { u.SendQuery(ctx, event) })
 		}
-		requests.Wait()
+		queries.Wait()
 	}
 }
 

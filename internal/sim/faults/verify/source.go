@@ -19,15 +19,20 @@ type piece struct {
 // agentSource serves the agents' own captures: the segments that live agents sent, and otherwise the
 // files that they imported. It takes no packet from a collector.
 type agentSource struct {
-	pieces map[string][]piece // by host; sorted and disjoint
-	files  capture.Source
+	pieces     map[string][]piece // by host; sorted and disjoint
+	uncaptured hostRanges         // before the first segment, and the acknowledged downtime
+	files      capture.Source
 }
 
 func (c *checker) buildSource(files capture.Source) *agentSource {
-	source := &agentSource{map[string][]piece{}, files}
+	source := &agentSource{map[string][]piece{}, hostRanges{}, files}
 	for host := range c.byHost {
 		if len(c.listReplayed(host)) > 0 {
 			source.pieces[host] = c.listPieces(host)
+			source.uncaptured[host] = c.listRanges(host, func(e *entry) bool { return e.Uncovered && e.storedAt != never })
+			if stored := c.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
+				source.uncaptured[host] = append(source.uncaptured[host], timeline.Range{End: stored[0].Start})
+			}
 		}
 	}
 	return source
@@ -59,7 +64,8 @@ func (c *checker) listPieces(host string) (pieces []piece) {
 	return pieces
 }
 
-// ReadWindow implements capture.Source. The time after a live agent's last segment is not flushed.
+// ReadWindow implements capture.Source. Time that no segment of a live host describes is not flushed:
+// it follows the last one, or was in a lost spool.
 func (s *agentSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (window capture.Window, err error) {
 	pieces, isLive := s.pieces[host]
 	if !isLive {
@@ -67,9 +73,7 @@ func (s *agentSource) ReadWindow(ctx context.Context, host string, span timeline
 	}
 	var covered []timeline.Range
 	var frames packet.Frames
-	unflushed := span
 	for _, next := range pieces {
-		unflushed.Start = max(span.Start, next.End)
 		if part := next.Intersect(span); !part.IsEmpty() {
 			covered = append(covered, part)
 			frames = appendFrames(frames, next.segment, part)
@@ -79,12 +83,14 @@ func (s *agentSource) ReadWindow(ctx context.Context, host string, span timeline
 		}
 	}
 	window.Frames = frames
-	for _, absent := range subtractFrom(span, append(covered, unflushed)) {
+	unflushed := subtractFrom(span, slices.Concat(covered, s.uncaptured[host]))
+	for _, absent := range unflushed {
+		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.NotFlushed})
+	}
+	for _, absent := range subtractFrom(span, slices.Concat(covered, unflushed)) {
 		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.NotCaptured})
 	}
-	if !unflushed.IsEmpty() {
-		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: unflushed, Reason: timeline.NotFlushed})
-	}
+	window.Missing = timeline.NormalizeMissing(window.Missing)
 	return window, nil
 }
 
