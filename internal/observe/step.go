@@ -6,7 +6,9 @@ import (
 
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/packet"
 	"kilntrace/internal/timeline"
+	"kilntrace/internal/wire"
 )
 
 // discardMisplaced removes the recovered segments that only seem missed, because a step of one of the two
@@ -49,6 +51,9 @@ func (r *repair) discardMisplaced(bursts []timeline.Range) {
 func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Tile) {
 	first, last, bursts = r.tile, r.tile, slices.Clip(bursts)
 	radius := timeline.Tile(timeline.CountTiles(maxSkew) + 1)
+	if len(r.recovered) > 0 && (r.isOverlaid(r.tile) || r.isOverlaid(r.tile-1)) {
+		first = r.tile - radius
+	}
 	var unfollowedTimes []int64
 	for i := range r.recovered {
 		segment := &r.recovered[i]
@@ -77,6 +82,22 @@ func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Ti
 		}
 	}
 	return first, last
+}
+
+// isOverlaid reports whether an acknowledgement or datagram number that the host sent in tile is lower than the
+// one before it, as happens where a backward step of its clock has given two periods the same times.
+func (r *reader) isOverlaid(tile timeline.Tile) bool {
+	for _, connection := range r.readPackets(tile).Connections {
+		sent := connection.Segments[decode.Outbound]
+		for i := 1; i < len(sent); i++ {
+			previous, next := &sent[i-1], &sent[i]
+			if previous.Flags&next.Flags&packet.ACK != 0 && !next.Acknowledges(previous.Acknowledgement) ||
+				connection.Flow.Transport != wire.TCP && decode.Subtract(next.Sequence, previous.Sequence) < 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // flowPosition relates a recovered segment to the host's own segments of its flow in the repaired tile and
