@@ -136,23 +136,46 @@ func (m *httpMessage) skipChunks(s *stream) bool {
 	}
 }
 
-// findHTTPStart returns the next offset in data, above 0, at which a message can start, or len(data).
+// findHTTPStart returns the next offset in data, above 0, at which a start line begins, or len(data).
 func findHTTPStart(data []byte, isRequest bool) int {
-	for from := 1; from < len(data); {
-		index := bytes.Index(data[from:], httpVersion)
-		if index < 0 {
-			break
+	findStartLine, end := findStatusLine, 1
+	if isRequest {
+		findStartLine = findRequestLine
+	}
+	for line := range bytes.Lines(data[end:]) {
+		end += len(line)
+		start := end - min(len(line), MaxHTTPHeadSize)
+		line, _ = cutLine(data[start:end])
+		if offset := findStartLine(line); offset >= 0 {
+			return start + offset
 		}
-		if !isRequest {
-			return from + index
-		}
-		lineStart := from + bytes.LastIndexByte(data[from:from+index], '\n') + 1
-		if match := standardMethod.FindIndex(data[lineStart : from+index]); match != nil {
-			return lineStart + match[0]
-		}
-		from += index + len(httpVersion)
 	}
 	return len(data)
+}
+
+// findRequestLine returns the offset of the longest suffix of line that is a request line, or -1.
+func findRequestLine(line []byte) int {
+	if !bytes.Contains(line, httpVersion) { // far faster than standardMethod
+		return -1
+	}
+	// If the first method starts no request line, then no later one does.
+	if match := standardMethod.FindIndex(line); match != nil && new(httpMessage).parseRequestLine(line[match[0]:]) {
+		return match[0]
+	}
+	return -1
+}
+
+// findStatusLine is findRequestLine for a status line.
+func findStatusLine(line []byte) int {
+	for offset := 0; ; offset += len(httpVersion) {
+		distance := bytes.Index(line[offset:], httpVersion)
+		if distance < 0 {
+			return -1
+		}
+		if offset += distance; new(httpMessage).parseStatusLine(line[offset:]) {
+			return offset
+		}
+	}
 }
 
 // frameHTTP returns the requests or the responses whose start lines s holds.
