@@ -167,11 +167,10 @@ func (c *connectionDecoder) setType(event *wire.Event, message *protocol.Message
 	}
 }
 
-func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time int64) *Signal {
+func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time int64) {
 	c.tap.Signals = append(c.tap.Signals, Signal{
 		Kind: kind, Time: time, Flow: c.flows[direction], Peer: c.current.Peer, Outbound: direction == Outbound,
 	})
-	return &c.tap.Signals[len(c.tap.Signals)-1]
 }
 
 // addSignals adds the signals of the transport layer.

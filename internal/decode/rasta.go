@@ -114,7 +114,7 @@ func (r rastaCodec) addSignals(c *connectionDecoder) (hasData bool) {
 			case pdu.kind == heartbeatPDU:
 				c.addSignal(Heartbeat, direction, pdu.when.first)
 			case pdu.kind == disconnectionPDU && len(pdu.body) >= 4:
-				c.addSignal(Disconnect, direction, pdu.when.first).Reason = uint16(readInteger(pdu.body[2:4], true))
+				c.addSignal(Disconnect, direction, pdu.when.first)
 			case pdu.isData():
 				telegrams, undecodedCount := pdu.splitTelegrams()
 				for _, telegram := range telegrams {

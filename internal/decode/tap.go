@@ -67,7 +67,6 @@ type Signal struct {
 	Flow     wire.Flow
 	Time     int64
 	Peer     deployment.HostIndex
-	Reason   uint16 // Disconnect only
 	Kind     SignalKind
 	Outbound bool // the direction of Flow
 }
