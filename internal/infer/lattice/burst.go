@@ -18,6 +18,9 @@ import (
 // maxBurstSpread is the median spread of a fanout up to which it is taken to be atomic.
 const maxBurstSpread = 30 * delay.Microsecond
 
+// maxBurstStall is the longest time for which a process is taken to be suspended in the middle of a fanout.
+const maxBurstStall = 30 * delay.Millisecond
+
 // listFanoutPeers returns the remote receivers of a fanout. Where the deployment does not list them, they are
 // the instances that receive any message of the stream.
 func (w *Window) listFanoutPeers(targets *program.Targets) []deployment.ComponentIndex {
@@ -56,7 +59,7 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius delay.Ticks) {
 	peers := w.listFanoutPeers(&fanouts[0].Targets)
 	var members []int32
-	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius) {
+	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius, maxBurstStall) {
 		members = append(members[:0], leader.event)
 		for _, peer := range peers[1:] {
 			for _, other := range neighbors {
@@ -82,7 +85,7 @@ func (w *Window) groupNearest(target *stream, fanouts []program.Sender, radius d
 	peers, spread := w.listFanoutPeers(&fanouts[0].Targets), w.boundSpread(fanouts)
 	coreSize := max(minCoreSize, len(peers)-2)
 	members, times := make([]int32, len(peers)), make([]delay.Ticks, len(peers))
-	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius) {
+	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius, 0) {
 		isComplete := true
 		for index := 0; index < len(peers) && isComplete; index++ {
 			nearest := delay.MaxTicks
@@ -112,8 +115,9 @@ func (w *Window) boundSpread(fanouts []program.Sender) delay.Ticks {
 	return 40*delay.Microsecond + 2*fanouts[0].Spread.Median*delay.Ticks(len(w.listFanoutPeers(&fanouts[0].Targets)))
 }
 
-// iterateLeaders yields each message to firstPeer that is in no burst yet, with the messages within radius of it.
-func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIndex, radius delay.Ticks) iter.Seq2[candidate, []candidate] {
+// iterateLeaders yields each message to firstPeer that is in no burst yet, with the messages within radius of it,
+// and those up to maxStall after it that precede the next message to firstPeer.
+func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIndex, radius, maxStall delay.Ticks) iter.Seq2[candidate, []candidate] {
 	return func(yield func(candidate, []candidate) bool) {
 		start, end := 0, 0
 		for index, leader := range target.candidates {
@@ -124,6 +128,9 @@ func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIn
 				start++
 			}
 			for end < len(target.candidates) && target.candidates[end].time <= leader.time+radius {
+				end++
+			}
+			for end < len(target.candidates) && target.candidates[end].to != firstPeer && target.candidates[end].time <= leader.time+maxStall {
 				end++
 			}
 			if !yield(leader, target.candidates[max(start, index-maxScan):min(end, index+maxScan)]) {
