@@ -74,6 +74,15 @@ func TestLostMessageTakesItsTypeFromTheRule(t *testing.T) {
 	}
 }
 
+func TestRunOutlastsALossThatSeemedToHoldItsReply(t *testing.T) {
+	h := newTestHost(t, time.Second)
+	trigger, call := h.addEvent(10_000, request, nil, 1), h.addEvent(10_600, movePoint, nil, 1)
+	h.markLost(h.addEvent(20_000, granted, trigger))
+	if run := h.findRun(t, h.addEvent(90_000, moved, call)); !run.holds(trigger) {
+		t.Errorf("run %q lacks its trigger", h.formatRun(run))
+	}
+}
+
 func TestUnknownMessageStaysUnmodeledAndLowersConfidence(t *testing.T) {
 	h := newTestHost(t, time.Second)
 	events, unknown := h.addGrant(1000, 600, 5000, 1), h.addEvent(1200, gossip, nil)

@@ -26,15 +26,18 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	label := f.newLabel(Transmit, instruction, reply.Source.To)
 	label.Event = b.reply
 	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
+	result := b.allocate()
 	for index := range states {
 		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
 			timing := s.clock.measure(reply)
 			found := match{state: int32(index), timing: timing.Score(f.conditions.At(s.clock[0].anchor))}
 			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply.Source)
 			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
+		} else if reply.Source.Origin == wire.Lost {
+			result = append(result, *s) // a later loss holds the reply
 		}
 	}
-	result, excess := b.allocate(), b.findExcess(states)
+	excess := b.findExcess(states)
 	for _, entry := range b.applyBeam(2 * b.Beam.Width) {
 		found := &b.matches[entry.index]
 		s := &states[found.state]
