@@ -18,6 +18,8 @@ const (
 	unknownConfidence = 0.5
 	// strainedConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
 	strainedConfidence = 0.9
+	// faultCorrelation is how much likelier than in the profile a hidden fault is in a run that received a failure.
+	faultCorrelation = 10
 	// minAlternativeProbability and maxAlternatives select the rivals that a step lists.
 	minAlternativeProbability = 0.02
 	maxAlternatives           = 3
@@ -32,6 +34,8 @@ type estimate struct {
 	path      float32   // probability of the chosen path, given the run's events
 	totalOdds float32   // of the chosen solution and all rivals
 	ceiling   float32
+	// receivedFailure: a wire call of the run failed, which masks any hidden failure beside it.
+	receivedFailure bool
 }
 
 func (p *problem) estimateConfidence(run int) estimate {
@@ -41,12 +45,25 @@ func (p *problem) estimateConfidence(run int) estimate {
 	for _, rival := range chosen.Rivals {
 		result.totalOdds += rival.Odds
 	}
+	for index := range p.iterateEvents(run) {
+		event := p.window.Events[index].Source
+		result.receivedFailure = result.receivedFailure || event.Failure && !event.Outbound
+	}
+	result.path = float32(result.discountForFaults(path))
 	if !chosen.Examined || p.deviates(run) {
 		result.ceiling = unknownConfidence
 	} else if p.hasTimingBelow(run, strainedTiming-5*logspace.Bit) {
 		result.ceiling = min(result.ceiling, strainedConfidence)
 	}
 	return result
+}
+
+// discountForFaults lowers the probability of hidden steps whose alternative may be a masked failure.
+func (e *estimate) discountForFaults(probability float64) float64 {
+	if !e.receivedFailure {
+		return probability
+	}
+	return min(probability, max(1-float64(faultCorrelation*(1-probability)), strainedConfidence))
 }
 
 // computeEventConfidence returns the probability that the run has the right events in this tile, given
@@ -107,7 +124,7 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
 			alternatives = addAlternative(alternatives, e.describeRival(rival, share))
 		}
 	}
-	confidence := e.ceiling * float32(min(probability, 1)) * min(agreeingOdds/e.totalOdds, e.boundOwnership(edge))
+	confidence := e.ceiling * float32(min(e.discountForFaults(probability), 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
 	if len(alternatives) == 0 {
 		return confidence, nil
 	}
@@ -115,21 +132,21 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
 	return confidence, new(alternatives[:min(len(alternatives), maxAlternatives)])
 }
 
-// boundOwnership bounds the probability that the event of an edge belongs to the run, from its posterior
-// under the prices. That also reflects long chains of exchanges, which the rivals lack.
-func (e *estimate) boundOwnership(edge int32) float32 {
-	chosen := &e.assignment.Lattices[e.run]
-	event := chosen.Edges[edge].Event
-	if event == assign.None || len(chosen.Posterior) == 0 || chosen.Posterior[edge] > 0.99 {
+// boundByPrices bounds the probability that competition for events leaves the run the step on an edge, from its
+// posterior under the prices. That also reflects long chains of exchanges, which the rivals lack.
+// ownProbability is that of the step given the run's events.
+func (e *estimate) boundByPrices(edge int32, ownProbability float32) float32 {
+	chosen, labels := &e.assignment.Lattices[e.run], e.labels[e.run]
+	if len(chosen.Posterior) == 0 || chosen.Posterior[edge] > ownProbability-0.01 {
 		return 1
 	}
-	foreign := float32(1)
+	deficit, event := ownProbability, chosen.Edges[edge].Event
 	for other, posterior := range chosen.Posterior {
-		if chosen.Edges[other].Event == event {
-			foreign -= posterior
+		if chosen.Edges[other].Event == event && (event != assign.None || isSameStep(labels[edge], labels[other])) {
+			deficit -= posterior
 		}
 	}
-	return 1 - float32(foreign*foreign*max(foreign, 0)/2)
+	return 1 - float32(deficit*max(deficit, 0)/2)
 }
 
 func addAlternative(alternatives []Alternative, next Alternative) []Alternative {

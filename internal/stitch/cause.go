@@ -68,7 +68,11 @@ func (t *tree) findCause() *trace.Cause {
 		cause.Path, chain = append(cause.Path, n.id), append(chain, n)
 	}
 	slices.Reverse(cause.Path)
-	cause.Confidence = roundDown(t.combineConfidences(chain))
+	confidence := t.combineConfidences(chain)
+	if origin.sender != nil && origin.sender.Failure && origin.sender.Rule == infer.UnmodeledRule {
+		confidence *= conflictConfidence // no rule says whether it propagates another failure
+	}
+	cause.Confidence = roundDown(confidence)
 	return cause
 }
 

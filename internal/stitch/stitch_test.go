@@ -10,10 +10,19 @@ import (
 	"testing"
 
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/infer"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/trace"
 	"kilntrace/internal/wire"
 )
+
+func TestUnmodeledFailureIsAnUncertainCause(t *testing.T) {
+	f := newFixture()
+	f.startRun(alpha, f.newMessage(desk, alpha, requestType)).addStep(0, f.newMessage(alpha, desk, refusedType)).Rule = infer.UnmodeledRule
+	if cause := f.expectTraces(t, "Request>alpha(Refused>desk)")[0].Cause; cause == nil || cause.Confidence > conflictConfidence {
+		t.Errorf("cause %+v, expected a confidence of at most %v", cause, conflictConfidence)
+	}
+}
 
 func TestCauseCrossesHostsToHiddenStep(t *testing.T) {
 	f := newFixture()
