@@ -116,7 +116,7 @@ func (w *Window) boundSpread(fanouts []program.Sender) delay.Ticks {
 }
 
 // iterateLeaders yields each message to firstPeer that is in no burst yet, with the messages within radius of it,
-// and those up to maxStall after it that precede the next message to firstPeer.
+// and those up to maxStall after it that precede the next message to firstPeer, unless the tap missed some.
 func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIndex, radius, maxStall delay.Ticks) iter.Seq2[candidate, []candidate] {
 	return func(yield func(candidate, []candidate) bool) {
 		start, end := 0, 0
@@ -130,8 +130,10 @@ func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIn
 			for end < len(target.candidates) && target.candidates[end].time <= leader.time+radius {
 				end++
 			}
-			for end < len(target.candidates) && target.candidates[end].to != firstPeer && target.candidates[end].time <= leader.time+maxStall {
-				end++
+			for ; end < len(target.candidates) && w.Events[leader.event].Uncertainty == 0; end++ {
+				if next := target.candidates[end]; next.to == firstPeer || next.time > leader.time+maxStall || w.Events[next.event].Uncertainty > 0 {
+					break
+				}
 			}
 			if !yield(leader, target.candidates[max(start, index-maxScan):min(end, index+maxScan)]) {
 				return
