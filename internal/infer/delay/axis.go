@@ -78,9 +78,7 @@ func findMagnitudeBin(t Ticks) int {
 func locate(t Ticks) (bin int, fraction float32) {
 	t = min(max(t, binCenters[0]), binCenters[binCount-1]-1)
 	bin = findBin(t)
-	if t < binCenters[bin] {
-		bin--
-	}
+	bin += int((t - binCenters[bin]) >> 31) // a branch would be mispredicted half the time
 	return bin, float32(float32(t-binCenters[bin]) * inverseSpacing[bin])
 }
 

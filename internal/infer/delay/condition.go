@@ -139,7 +139,7 @@ func (c *Chain) Curve(condition Condition) Curve {
 }
 
 func (c Curve) normalize(t Ticks) Ticks {
-	return Ticks(min(max(float32(t-c.overhead)*c.speed, -float32(MaxTicks)), float32(MaxTicks)))
+	return Ticks(min(max(int64(float32(t-c.overhead)*c.speed), -int64(MaxTicks)), int64(MaxTicks)))
 }
 
 // Limits returns the delays that are exceeded with probability 0.003 and 0.00002.
@@ -165,8 +165,8 @@ func (c Curve) Density(t, uncertainty Ticks) float32 {
 	normalized := c.normalize(t)
 	bin, fraction := locate(normalized)
 	density := c.table.density[bin] + float32(fraction*(c.table.density[bin+1]-c.table.density[bin]))
-	if t >= 0 && normalized < c.table.median {
-		density = max(density, c.table.floor)
+	if density < c.table.floor && t >= 0 && normalized < c.table.median {
+		density = c.table.floor
 	}
 	return float32(c.speed * density)
 }
