@@ -50,7 +50,8 @@ func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStal
 	latest := addTicks(start.Time+start.Uncertainty, bound.lastSend)
 	if !start.Source.Outbound && start.Partner != assign.None && w.Events[start.Partner].Source.Origin != wire.Lost {
 		reply := &w.Events[start.Partner]
-		if handler.Summary.SendsLate {
+		// A reply that is later than its bound shows a stall, which may have delayed any step.
+		if handler.Summary.SendsLate || bound.lastSend != never && reply.Time-start.Time > bound.reply {
 			latest = max(latest, reply.Time)
 		}
 		if reply.Time-start.Time < bound.minTimeout-bound.minTimeout/8 {
