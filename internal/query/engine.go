@@ -9,7 +9,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -81,20 +80,6 @@ func (e *Engine) Explain(ctx context.Context, query trace.Query) (*trace.Answer,
 		return ConvertRefusal(e.version, err)
 	}
 	return answer, nil
-}
-
-// ErrCoverageChanged says that the hosts of a partial answer were read at different times, and disagree.
-var ErrCoverageChanged = Refusef("coverage changed during the query; repeat it")
-
-// ConvertRefusal returns a refused answer if err is a Refusal, and otherwise err.
-func ConvertRefusal(modelVersion string, err error) (*trace.Answer, error) {
-	refusal, found := errors.AsType[*Refusal](err)
-	if !found {
-		return nil, err
-	}
-	return &trace.Answer{
-		ModelVersion: modelVersion, Status: trace.Refused, Reason: refusal.Reason, Missing: []trace.Missing{}, Traces: []trace.Trace{},
-	}, nil
 }
 
 // ExecutePlan returns the complete or partial answer of plan, which has passed the checker.

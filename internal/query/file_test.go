@@ -2,14 +2,13 @@ package query
 
 import (
 	"encoding/json"
-	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"kilntrace/internal/input"
+	"kilntrace/internal/input/inputtest"
 	"kilntrace/internal/timespec"
 	"kilntrace/internal/trace"
 )
@@ -19,11 +18,7 @@ const validLine = `{"start":"2027-01-08T00:00:01Z","end":"2027-01-08T00:00:02.5Z
 var utcParser = timespec.Parser{Location: time.UTC}
 
 func readQueryText(t *testing.T, text string) ([]trace.Query, error) {
-	path := filepath.Join(t.TempDir(), "queries.jsonl")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	queries, _, err := ReadQueries(path, utcParser)
+	queries, _, err := ReadQueries(inputtest.WriteFile(t, "queries.jsonl", text), utcParser)
 	return queries, err
 }
 

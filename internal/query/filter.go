@@ -75,13 +75,8 @@ func newFieldFilter(types []wire.Type, name, text string) (fieldFilter, error) {
 	return conditions, nil
 }
 
-// Match reports whether message matches every filter. call is the call of a reply, or nil. With the
-// failures filter it accepts only failure messages; for a call that was never answered, use MatchContent.
-func (f *Filter) Match(message, call *wire.Message) bool {
-	return (message.Failure || !f.failures) && f.MatchContent(message, call)
-}
-
-// MatchContent is Match without the failures filter.
+// MatchContent reports whether message matches the type, component and field filters. call is the call of a
+// reply, or nil.
 func (f *Filter) MatchContent(message, call *wire.Message) bool {
 	if !f.matchHeader(message) {
 		return false

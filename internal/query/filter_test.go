@@ -31,7 +31,7 @@ func newTestFilter(t *testing.T, query trace.Query) *Filter {
 	return filter
 }
 
-func TestFilterMatch(t *testing.T) {
+func TestFilterMatchContent(t *testing.T) {
 	call := &wire.Message{Type: 0, From: 0, To: 1, Fields: []wire.Value{wire.NewNumberValue(12), wire.NewNumberValue(7)}}
 	reply := &wire.Message{Type: 1, From: 1, To: 0, Fields: []wire.Value{wire.NewNumberValue(3)}, Failure: true}
 	for _, test := range []struct {
@@ -39,7 +39,6 @@ func TestFilterMatch(t *testing.T) {
 		matchesCall, matchesReply bool
 	}{
 		{trace.Query{}, true, true},
-		{trace.Query{Failures: true}, false, true},
 		{trace.Query{Type: "Move"}, true, false},
 		{trace.Query{Component: "point"}, true, true},
 		{trace.Query{Component: "signal"}, false, false},
@@ -48,8 +47,8 @@ func TestFilterMatch(t *testing.T) {
 		{trace.Query{Fields: trace.FieldFilters{"route": "12", "reason": "locked"}}, false, true},
 		{trace.Query{Fields: trace.FieldFilters{"route": "13", "reason": "3"}}, false, false},
 	} {
-		if filter := newTestFilter(t, test.query); filter.Match(call, nil) != test.matchesCall || filter.Match(reply, call) != test.matchesReply {
-			t.Errorf("%+v: call %t, reply %t", test, filter.Match(call, nil), filter.Match(reply, call))
+		if filter := newTestFilter(t, test.query); filter.MatchContent(call, nil) != test.matchesCall || filter.MatchContent(reply, call) != test.matchesReply {
+			t.Errorf("%+v: call %t, reply %t", test, filter.MatchContent(call, nil), filter.MatchContent(reply, call))
 		}
 	}
 }

@@ -12,15 +12,6 @@ import (
 // errNotCached ends an operation that the run cache cannot answer alone.
 var errNotCached = errors.New("the run cache lacks a tile or an event")
 
-// eventReader serves the events of one host to a search.
-type eventReader interface {
-	// readEvents returns, in time order, the events of tile in span. It may omit those that do not satisfy
-	// condition. optional is as in infer.Observations.
-	readEvents(tile timeline.Tile, span timeline.Range, condition runcache.Condition, optional bool) ([]wire.Event, error)
-	// isUnanswered reports whether the captures prove that call, a result of readEvents, has no reply.
-	isUnanswered(call *wire.Event) (bool, error)
-}
-
 // cachedReader is the eventReader over the run cache. What that holds lacks no coverage which an answer
 // would name, so its results equal those of a hostReader, with nothing missing.
 type cachedReader struct {
@@ -30,7 +21,7 @@ type cachedReader struct {
 
 // newCachedReader returns nil if the run cache lacks tile.
 func (r *hostReader) newCachedReader(tile timeline.Tile) *cachedReader {
-	if runs := r.engine.resources.Runs; runs == nil || !runs.HasTile(r.engine.GetRunKey(r.host, tile), r.Snapshot.generation) {
+	if !r.engine.IsPresolved(r.host, tile, r.Snapshot.generation) {
 		return nil
 	}
 	return &cachedReader{r, map[wire.Ref]runcache.Entry{}}

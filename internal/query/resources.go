@@ -1,7 +1,6 @@
 package query
 
 import (
-	"fmt"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -96,11 +95,3 @@ func (r *reservation) release() {
 	r.resources.stepCount.Add(-r.stepCount)
 	r.stepCount = 0
 }
-
-// Refusal is an error that ends a query with status refused.
-type Refusal struct{ Reason string }
-
-func (r *Refusal) Error() string { return r.Reason }
-
-// Refusef formats a Refusal.
-func Refusef(format string, args ...any) error { return &Refusal{fmt.Sprintf(format, args...)} }
