@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sys/unix"
 
 	"kilntrace/internal/cache"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/store"
 	"kilntrace/internal/timeline"
 )
 
@@ -65,7 +65,7 @@ func Create(path string, size int64) (*Cache, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	share, _, err := measureDisk(filepath.Dir(path))
+	share, _, err := measureDisk(path)
 	if err != nil {
 		return nil, err
 	}
@@ -81,9 +81,8 @@ func Create(path string, size int64) (*Cache, error) {
 
 // measureDisk returns the default cache size for the file system of path, and its free space, in bytes.
 func measureDisk(path string) (share, available int64, err error) {
-	var status unix.Statfs_t
-	err = unix.Statfs(path, &status)
-	return min(int64(status.Blocks)*status.Bsize/diskDivisor, maxDefaultSize), int64(status.Bavail) * status.Bsize, err
+	available, total, err := store.Directory(filepath.Dir(path)).GetCapacity()
+	return min(total/diskDivisor, maxDefaultSize), available, err
 }
 
 // Close releases the cache's disk space.
