@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
@@ -63,8 +64,9 @@ func presolveSpan(t testing.TB, w *workloadtest.Workload, engine *query.Engine, 
 }
 
 // compareRuns expects both engines to give the same run for each message of host in span.
-func compareRuns(t *testing.T, actual, expected *query.Engine, host deployment.HostIndex, span timeline.Range) {
-	actualSession, expectedSession := actual.NewSession(query.SessionOptions{}), expected.NewSession(query.SessionOptions{})
+func compareRuns(t *testing.T, actual, expected *query.Engine, coverageGeneration uint64, host deployment.HostIndex, span timeline.Range) {
+	actualSession := actual.NewSession(query.SessionOptions{Snapshot: query.NewSnapshot(coverageGeneration)})
+	expectedSession := expected.NewSession(query.SessionOptions{})
 	for _, probe := range listProbes(t, expected, host, span) {
 		actualMatch, actualErr := actualSession.FindRun(t.Context(), probe)
 		expectedMatch, expectedErr := expectedSession.FindRun(t.Context(), probe)
@@ -88,7 +90,7 @@ func TestPresolvingChangesNoAnswer(t *testing.T) {
 			presolveSpan(t, w, presolved, span)
 			for _, name := range w.Captures.Hosts() {
 				host, _ := w.Model.Deployment.FindHost(name)
-				compareRuns(t, presolved, onDemand, host, span)
+				compareRuns(t, presolved, onDemand, 0, host, span)
 			}
 			if hitCount, missCount := resources.CachedRunCount.Load(), resources.ComputedRunCount.Load(); hitCount < missCount {
 				t.Errorf("the run cache answered %d lookups and missed %d", hitCount, missCount)
@@ -144,11 +146,48 @@ func TestPresolverStoresOnlyFinalRuns(t *testing.T) {
 				t.Fatal(err)
 			}
 			source.flushedEnd.Store(span.End + int64(time.Hour))
-			compareRuns(t, presolved, onDemand, host, tile.Range())
+			compareRuns(t, presolved, onDemand, 0, host, tile.Range())
 		}
 	}
 	if resources.CachedRunCount.Load() == 0 {
 		t.Error("the run cache answered no lookup")
+	}
+}
+
+// importedSource reports everything after importedEnd as not captured.
+type importedSource struct {
+	capture.Source
+	importedEnd atomic.Int64
+}
+
+func (s *importedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	if span.Start >= s.importedEnd.Load() {
+		return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotCaptured}}}, nil
+	}
+	return s.Source.ReadWindow(ctx, host, span)
+}
+
+func TestImportInvalidatesRunsThatLackedCoverage(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 500, Seed: 3, ProfileMessages: 10_000})
+	onDemand, span := w.NewEngine(t, w.Captures, query.Options{}), getSpan(t, w)
+	source := &importedSource{Source: w.Captures}
+	source.importedEnd.Store(span.Start + int64(3*time.Second))
+	presolved, _ := newPresolvingEngine(t, w, source)
+	presolveSpan(t, w, presolved, span)
+
+	source.importedEnd.Store(math.MaxInt64)
+	invalidatedCount := 0
+	for _, name := range w.Captures.Hosts() {
+		host, _ := w.Model.Deployment.FindHost(name)
+		compareRuns(t, presolved, onDemand, 1, host, span)
+		for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
+			if presolved.IsPresolved(host, tile, 0) && !presolved.IsPresolved(host, tile, 1) {
+				invalidatedCount++
+			}
+		}
+	}
+	if invalidatedCount == 0 {
+		t.Error("the import invalidated no tile")
 	}
 }
 
