@@ -34,8 +34,8 @@ type estimate struct {
 	path      float32   // probability of the chosen path, given the run's events
 	totalOdds float32   // of the chosen solution and all rivals
 	ceiling   float32
-	// receivedFailure: a wire call of the run failed, which masks any hidden failure beside it.
-	receivedFailure bool
+	// mayMaskFault: the hidden steps are in doubt, and a failed wire call would mask a failure among them.
+	mayMaskFault bool
 }
 
 func (p *problem) estimateConfidence(run int) estimate {
@@ -45,10 +45,7 @@ func (p *problem) estimateConfidence(run int) estimate {
 	for _, rival := range chosen.Rivals {
 		result.totalOdds += rival.Odds
 	}
-	for index := range p.iterateEvents(run) {
-		event := p.window.Events[index].Source
-		result.receivedFailure = result.receivedFailure || event.Failure && !event.Outbound
-	}
+	result.mayMaskFault = path < 0.9999 && p.hasFailedCall(run)
 	result.path = float32(result.discountForFaults(path))
 	if !chosen.Examined || p.deviates(run) {
 		result.ceiling = unknownConfidence
@@ -58,9 +55,18 @@ func (p *problem) estimateConfidence(run int) estimate {
 	return result
 }
 
+func (p *problem) hasFailedCall(run int) bool {
+	for index := range p.iterateEvents(run) {
+		if event := p.window.Events[index].Source; event.Failure && event.Kind == wire.KindReply && !event.Outbound {
+			return true
+		}
+	}
+	return false
+}
+
 // discountForFaults lowers the probability of hidden steps whose alternative may be a masked failure.
 func (e *estimate) discountForFaults(probability float64) float64 {
-	if !e.receivedFailure {
+	if !e.mayMaskFault {
 		return probability
 	}
 	return min(probability, max(1-float64(faultCorrelation*(1-probability)), strainedConfidence))

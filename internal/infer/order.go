@@ -73,7 +73,7 @@ func (p *problem) listQueues() map[delayClass][]queuedEdge {
 			if min(posterior, 1-posterior) < minOrderDoubt || label == nil {
 				continue
 			}
-			if chain := label.Timing.Chain(); chain != nil && chain.LongestStep <= maxQueuedStep {
+			if chain := label.Timing.Chain(); label.Timing.IsExact() && chain.LongestStep <= maxQueuedStep {
 				class, time := p.classify(label).delayClass, p.window.Events[label.Event].Time
 				queues[class] = append(queues[class], queuedEdge{edge, posterior, [2]queuePosition{{time: time - label.Timing.Delay()}, {time: time}}})
 			}
