@@ -113,7 +113,7 @@ func (n *Node) recordFailure(member api.Member, err error) {
 }
 
 func (n *Node) fetchHeartbeat(ctx context.Context, member api.Member) (report heartbeat, err error) {
-	if member.ID == n.Self().ID {
+	if n.isSelf(member) {
 		return n.describeSelf(), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)

@@ -21,7 +21,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/catalog"
@@ -159,13 +158,10 @@ func (n *Node) openStorage(address string) error {
 		_, err = store.CreateDirectory(n.DerivedDirectory())
 	}
 	if err == nil {
-		n.lockFile, err = os.Open(directory)
+		n.lockFile, err = store.Directory(directory).Lock("collector")
 	}
 	if err != nil {
 		return input.Errorf("--data-dir: %w", err)
-	}
-	if err := unix.Flock(int(n.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return input.Errorf("--data-dir %s is in use by another collector: %w", directory, err)
 	}
 	if n.store, err = store.Open(segments, store.Options{MaxBytes: n.config.MaxStoredBytes, SyncInterval: groupCommitInterval, Logger: n.logger}); err != nil {
 		return err
@@ -230,8 +226,8 @@ func (n *Node) PeerClient(member api.Member) *api.Client { return n.clients.quer
 func (n *Node) Endpoint() *rpc.Endpoint { return n.endpoint }
 
 // OnStored registers a function that is called, and must not block, whenever a new segment is
-// durable on this collector. first says that this collector took it from the agent. Call it before Run.
-func (n *Node) OnStored(observe func(header segment.Header, first bool)) {
+// durable on this collector. isFirst says that this collector took it from the agent. Call it before Run.
+func (n *Node) OnStored(observe func(header segment.Header, isFirst bool)) {
 	n.observers = append(n.observers, observe)
 }
 

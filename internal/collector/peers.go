@@ -58,7 +58,7 @@ func (n *Node) LiveMembers() []api.Member {
 	roster := n.catalog.GetState().Roster.Members
 	members := append(make([]api.Member, 0, len(roster)), n.Self())
 	for _, member := range roster {
-		if state := n.peers.get(member.ID); member.ID != n.Self().ID && state.Joined && !state.isDown() {
+		if state := n.peers.get(member.ID); !n.isSelf(member) && state.Joined && !state.isDown() {
 			members = append(members, member)
 		}
 	}
@@ -89,7 +89,7 @@ func gather[Request, Response any](ctx context.Context, n *Node, members []api.M
 	for result := range hedge.RunAll(ctx, members, func(member api.Member) (response Response, err error) {
 		ctx, cancel := n.bindToPeer(ctx, member, 5*time.Second)
 		defer cancel()
-		if member.ID == n.Self().ID {
+		if n.isSelf(member) {
 			return handleLocally(ctx, request)
 		}
 		err = n.PeerClient(member).CallJSON(ctx, http.MethodPost, path, request, &response)
@@ -106,7 +106,7 @@ func gather[Request, Response any](ctx context.Context, n *Node, members []api.M
 func (n *Node) listClocks() []time.Time {
 	clocks := []time.Time{time.Now().Round(0)}
 	for _, member := range n.catalog.GetState().Roster.Members {
-		if state := n.peers.get(member.ID); member.ID != n.Self().ID && !state.isDown() && !state.receivedAt.IsZero() {
+		if state := n.peers.get(member.ID); !n.isSelf(member) && !state.isDown() && !state.receivedAt.IsZero() {
 			clocks = append(clocks, state.Time.Add(time.Since(state.receivedAt)))
 		}
 	}

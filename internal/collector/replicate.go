@@ -97,7 +97,7 @@ func (n *Node) writeCopies(ctx context.Context, header replicaHeader, segments [
 				outcomes[i] = outcome
 			}
 		}
-		if result.Target.ID != n.Self().ID && slices.Index(targets, result.Target) < initialCount && copyCount.Load() < placement.AcknowledgeCount {
+		if !n.isSelf(result.Target) && slices.Index(targets, result.Target) < initialCount && copyCount.Load() < placement.AcknowledgeCount {
 			n.ingest.latency.Observe(time.Since(start))
 		}
 		switch copyCount.Add(1) {
@@ -127,7 +127,7 @@ func (n *Node) writeCopy(ctx context.Context, target api.Member, header replicaH
 		return nil, err
 	}
 	defer release()
-	if target.ID == n.Self().ID {
+	if n.isSelf(target) {
 		return n.storeUpload(header, segments, true)
 	}
 	if !header.Report.Backlog { // live segments are small, and those of many agents arrive together

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -47,9 +48,14 @@ func (s *Service) findBlockOwner(block index.Block) api.Member {
 	return s.node.RankOwners("", block.Range().Start)[0]
 }
 
-// requestBlock has the owner of block bring it up to date.
+// requestBlock has the owner of block bring it up to date. If the owner runs another version, and so lacks
+// the route or the model, this node builds it.
 func (t task) requestBlock(ctx context.Context, block index.Block) (storedBlock, error) {
-	return callMember(ctx, t, t.findBlockOwner(block), buildPath, task.ensureBlock, block)
+	stored, err := callMember(ctx, t, t.findBlockOwner(block), buildPath, task.ensureBlock, block)
+	if status := api.GetStatusCode(err); status == http.StatusBadRequest || status == http.StatusNotFound || status == http.StatusMethodNotAllowed {
+		return t.ensureBlock(ctx, block)
+	}
+	return stored, err
 }
 
 // ensureBlock builds block on this node, unless its stored content is current.

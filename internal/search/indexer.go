@@ -91,8 +91,8 @@ func (s *Service) CountQueuedBlocks() int {
 }
 
 // NotifyStored schedules the block of a segment that this collector has taken from an agent.
-func (s *Service) NotifyStored(header segment.Header, first bool) {
-	if first {
+func (s *Service) NotifyStored(header segment.Header, isFirst bool) {
+	if isFirst {
 		s.queue.scheduleBlock(index.BlockAt(header.Range.Start), settleDelay)
 	}
 }

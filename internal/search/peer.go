@@ -11,11 +11,12 @@ import (
 	"kilntrace/internal/search/index"
 )
 
-// The routes between collectors. Their bodies are gob-encoded.
+// The routes between collectors. Their bodies are gob-encoded, and gob accepts other versions of a
+// type, so a change of meaning needs a new path.
 const (
 	entriesPath = "/peer/v1/search/entries"
-	buildPath   = "/peer/v1/search/build"
-	listPath    = "/peer/v1/search/list"
+	buildPath   = "/peer/v2/search/build"
+	listPath    = "/peer/v2/search/list"
 	scanPath    = "/peer/v1/search/scan"
 )
 

@@ -100,7 +100,7 @@ func WriteTimeline(output io.Writer, result *Timeline, options render.Options) e
 	var lines []line
 	for _, request := range result.Requests {
 		for index, step := range request.Steps {
-			if index == 0 || step.To == result.Component && step.Kind != "reply" {
+			if index == 0 || step.To == result.Component && step.Kind != trace.KindReply {
 				lines = append(lines, line{step.SendTime, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", render.FormatTime(step.SendTime, options.Location),
 					render.Escape(request.Trace), render.Escape(step.From), formatStep(step), formatReply(step, request.Steps))})
 			}
@@ -127,7 +127,7 @@ func formatStep(step trace.Step) string {
 
 func formatReply(call trace.Step, steps []trace.Step) string {
 	for _, reply := range steps {
-		if reply.Kind == "reply" && reply.Parent != nil && *reply.Parent == call.ID {
+		if reply.Kind == trace.KindReply && reply.Parent != nil && *reply.Parent == call.ID {
 			text := fmt.Sprint(formatStep(reply), " after ", time.Duration(reply.SendTime-call.SendTime).Round(10*time.Microsecond))
 			if reply.Failure || call.Failure {
 				text += " ✗ " + render.Escape(cmp.Or(call.Outcome, "failure"))

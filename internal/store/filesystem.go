@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -48,6 +49,19 @@ func CreateDirectory(path string) (Directory, error) {
 		return "", err
 	}
 	return Directory(path), parent.SyncDirectory()
+}
+
+// Lock excludes other processes that call it, until the returned file is closed.
+func (d Directory) Lock(programName string) (*os.File, error) {
+	file, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s is in use by another %s: %w", d, programName, err)
+	}
+	return file, nil
 }
 
 func (d Directory) join(name string) string { return filepath.Join(string(d), name) }

@@ -20,14 +20,10 @@ func LockDirectory(path string) (*Directory, error) {
 	files, err := store.CreateDirectory(path)
 	d := &Directory{Directory: files}
 	if err == nil {
-		d.lockFile, err = os.Open(path)
+		d.lockFile, err = files.Lock("agent")
 	}
 	if err != nil {
 		return nil, input.Errorf("spool directory: %w", err)
-	}
-	if err := unix.Flock(int(d.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		d.Close()
-		return nil, input.Errorf("spool directory %s is in use by another agent: %w", path, err)
 	}
 	if err := unix.Access(path, unix.W_OK); err != nil {
 		d.Close()

@@ -11,8 +11,9 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// maxSkew bounds the difference between the two capture times of one message.
-const maxSkew = int64(time.Second)
+// maxSkew bounds the difference between the two capture times of one message. It is the documented
+// limit of clock skew; any more would make each block wait for another slot.
+const maxSkew = int64(2 * time.Second)
 
 // EntryReader returns the entries of hosts for slot.
 type EntryReader func(slot placement.Slot, hosts []deployment.HostIndex) (EntrySet, error)
@@ -43,7 +44,7 @@ func Rollup(rules *Rules, block Block, readEntries EntryReader) (*Content, error
 	for host := range deployment.HostIndex(len(hosts)) {
 		if hosts[host].IsCaptured() {
 			r.histories[host] = &hostHistory{host: host, span: timeline.Range{Start: span.Start, End: span.Start}, unpaired: map[uint64][]*Record{}}
-			r.requireHistory(host, span.Start-2*maxSkew, span.End+2*maxSkew)
+			r.requireHistory(host, span.Start-maxSkew, span.End+maxSkew)
 		}
 	}
 	var findings []Finding
@@ -140,13 +141,21 @@ func (h *hostHistory) findCoverageEnd(start int64) int64 {
 	return end
 }
 
-// listSightings returns each tap's findings within maxSkew of the block.
+// listSightings returns each tap's findings in the block, and the other tap's copies of them outside it.
 func (r *rollup) listSightings() []Finding {
-	span := timeline.Range{Start: r.block.Range().Start - maxSkew, End: r.block.Range().End + maxSkew}
+	span, keys := r.block.Range(), map[uint64]bool{}
+	sightings := r.classifyRecords(span, func(*Record) bool { return true })
+	for index := range sightings {
+		keys[sightings[index].Key] = true
+	}
+	return append(sightings, r.classifyRecords(span.Widen(maxSkew), func(record *Record) bool { return !span.Contains(record.Time) && keys[record.Key] })...)
+}
+
+func (r *rollup) classifyRecords(span timeline.Range, isSelected func(*Record) bool) []Finding {
 	var sightings []Finding
 	addRecords := func(records []Record, classify func(*Record) (Finding, bool)) {
 		for index := range records {
-			if record := &records[index]; span.Contains(record.Time) {
+			if record := &records[index]; span.Contains(record.Time) && isSelected(record) {
 				if finding, found := classify(record); found {
 					sightings = append(sightings, finding)
 				}

@@ -65,9 +65,10 @@ func newTestModel(t testing.TB, hostCount int) *model.Model {
 }
 
 // testTaps holds what the taps of hosts 0 and 1 saw. Times are milliseconds from the start of testBlock,
-// and the clock of host 1 is 3 ms ahead.
+// and the clock of host 1 is ahead by 3 ms plus skew.
 type testTaps struct {
 	records      []Record
+	skew         int64
 	holes        [2][]Hole
 	coverageEnds [2]int64 // 0: unlimited
 }
@@ -81,7 +82,7 @@ func (s *testTaps) send(typeIndex wire.TypeIndex, milliseconds int64, taps ...de
 		record.From, record.To, record.Fields = 0, 1, []wire.Value{wire.NewNumberValue(12)}
 	}
 	for _, tap := range taps {
-		record.Host, record.Peer, record.Outbound, record.Time = tap, 1-tap, int(tap) == int(record.From), convertTime(milliseconds+3*int64(tap))
+		record.Host, record.Peer, record.Outbound, record.Time = tap, 1-tap, int(tap) == int(record.From), convertTime(milliseconds+(3+s.skew)*int64(tap))
 		s.records = append(s.records, record)
 	}
 }
@@ -148,6 +149,10 @@ func TestRollupJoinsBothTaps(t *testing.T) {
 		{"failure missed by its sender's tap", "failure at 110 with its call", func() { s.send(moveType, 100, 0, 1); s.send(jammedType, 110, 0) }},
 		{"call known only to the other tap", "failure at 113 with its call", func() { s.send(moveType, 100, 0); s.send(jammedType, 110, 0, 1) }},
 		{"sightings in different blocks", "failure at 10002 with its call", func() { s.send(moveType, 9990, 0, 1); s.send(jammedType, 9999, 0, 1) }},
+		{"sender's clock 1.5 s ahead", "failure at 10513 with its call", func() { s.skew = 1500; s.send(moveType, 9000, 0, 1); s.send(jammedType, 9010, 0, 1) }},
+		{"sender's clock 1.9 s behind", "failure at -1787 with its call", func() { s.skew = -1900; s.send(moveType, 100, 0); s.send(jammedType, 110, 0, 1) }},
+		{"no reply, with 1.9 s of skew", "unanswered at 9000 for 40000", func() { s.skew = 1900; s.send(moveType, 9000, 0, 1) }},
+		{"reply missed by one tap, with 1.9 s of skew", "", func() { s.skew = -1900; s.send(moveType, 1500, 0, 1); s.send(movedType, 1510, 1) }},
 		{"late reply", "timeout at 100 for 80", func() { s.send(moveType, 100, 0, 1); s.send(movedType, 180, 0, 1) }},
 		{"failure two blocks after its call", "timeout at -9000 for 25000, failure at 16003 with its call", func() {
 			s.send(moveType, -9000, 0, 1)
