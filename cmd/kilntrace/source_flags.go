@@ -87,10 +87,7 @@ func (s *fileSource) findExtent() (extent timeline.Range, err error) {
 			return extent, err
 		}
 		for _, covered := range recording.Coverage() {
-			if extent.IsEmpty() {
-				extent = covered
-			}
-			extent = timeline.Range{Start: min(extent.Start, covered.Start), End: max(extent.End, covered.End)}
+			extent = extent.Hull(covered)
 		}
 	}
 	return extent, nil

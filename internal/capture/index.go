@@ -92,7 +92,7 @@ func (x *fileIndexer) readRecords() error {
 			return err
 		}
 		if time := x.reader.packet.Time; isPacket {
-			x.current.span = computeHull(x.current.span, timeline.Range{Start: time, End: time + 1})
+			x.current.span = x.current.span.Hull(timeline.Range{Start: time, End: time + 1})
 			x.current.packetCount++
 			if !tileRange.Contains(time) {
 				tileRange = timeline.TileAt(time).Range()
@@ -124,7 +124,7 @@ func (x *fileIndexer) finishChunk() (err error) {
 		x.current.storage, x.current.offset, err = x.spill.storeChunk(x.records)
 	}
 	x.chunks = append(x.chunks, x.current)
-	x.covered = computeHull(x.covered, x.current.span)
+	x.covered = x.covered.Hull(x.current.span)
 	return err
 }
 
@@ -133,7 +133,7 @@ func (x *fileIndex) applyMetadata(metadata *fileMetadata) {
 	// resolution, which dates them in January 1970. Such a range must not count as covered.
 	isPlausible := metadata.declared.Start > x.covered.Start/2
 	if isPlausible {
-		x.covered = computeHull(x.covered, metadata.declared)
+		x.covered = x.covered.Hull(metadata.declared)
 	}
 	for _, drop := range metadata.drops {
 		drop.End = cmp.Or(drop.End, x.covered.End)

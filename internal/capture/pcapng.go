@@ -227,10 +227,10 @@ func (f *pcapngFormat) parseStatistics(body []byte) error {
 		}
 	}
 	if total.Start != 0 {
-		f.metadata.declared = computeHull(f.metadata.declared, timeline.Range{Start: total.Start, End: total.Start + 1})
+		f.metadata.declared = f.metadata.declared.Hull(timeline.Range{Start: total.Start, End: total.Start + 1})
 	}
 	if total.End != 0 {
-		f.metadata.declared = computeHull(f.metadata.declared, timeline.Range{Start: total.End - 1, End: total.End})
+		f.metadata.declared = f.metadata.declared.Hull(timeline.Range{Start: total.End - 1, End: total.End})
 	}
 	f.recordDrops(id, total)
 	return nil
@@ -262,14 +262,3 @@ func (f *pcapngFormat) iterateOptions(data []byte) iter.Seq2[uint16, []byte] {
 }
 
 func padLength(length int) int { return (length + 3) &^ 3 }
-
-// computeHull returns the smallest range that contains a and b.
-func computeHull(a, b timeline.Range) timeline.Range {
-	if a.IsEmpty() {
-		return b
-	}
-	if b.IsEmpty() {
-		return a
-	}
-	return timeline.Range{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
-}

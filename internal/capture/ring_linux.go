@@ -237,7 +237,7 @@ func (r *ring) locateDrops(drop Drop) {
 		}
 	}
 	drop.Start -= int64(isolatedDropMargin)
-	r.isolatedDrop = Drop{computeHull(r.isolatedDrop.Range, drop.Range), r.isolatedDrop.Count + drop.Count}
+	r.isolatedDrop = Drop{r.isolatedDrop.Range.Hull(drop.Range), r.isolatedDrop.Count + drop.Count}
 }
 
 // waitForBlock waits briefly for a retired block. It returns a time at which the socket was still bound.

@@ -18,6 +18,17 @@ func (r Range) Intersect(other Range) Range {
 	return Range{max(r.Start, other.Start), min(r.End, other.End)}
 }
 
+// Hull returns the smallest range that contains r and other.
+func (r Range) Hull(other Range) Range {
+	switch {
+	case r.IsEmpty():
+		return other
+	case other.IsEmpty():
+		return r
+	}
+	return Range{min(r.Start, other.Start), max(r.End, other.End)}
+}
+
 // Overlaps reports whether r and other share an instant.
 func (r Range) Overlaps(other Range) bool { return !r.Intersect(other).IsEmpty() }
 
