@@ -106,9 +106,9 @@ type Builder struct {
 	freeLists                  [][]state
 	ranking                    []ranked
 	hashes                     []uint32
-	// thresholds holds, by stratum, the score that a match needs to stay in the beam.
-	thresholds [stratumCount]logspace.Score
-	matches    []match
+	// thresholds holds, by stratum, the score that a match needs to stay in the beam. It starts from floors.
+	thresholds, floors [stratumCount]logspace.Score
+	matches            []match
 	// order, scans and scanned are the scratch memory of findMatches.
 	order   []int64
 	scans   []scan
@@ -150,7 +150,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
 	b.usedEvents, b.workLimit = b.usedEvents[:0], workLimit
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
-	b.callerHashes = append(b.callerHashes[:0], 0)
+	b.callerHashes, b.floors = append(b.callerHashes[:0], 0), noScores
 	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
 	if b.Beam.Exhaustive {
 		b.reorder = maxReorder

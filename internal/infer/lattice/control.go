@@ -92,10 +92,22 @@ func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, stat
 	var result []state
 	choice := b.prepareDecision(instruction, states, 0)
 	for branch, block := range instruction.Branches {
+		if len(result) > 0 && isWireSend(f, block) {
+			// The merge below would drop any match that scores lower.
+			for stratum, best := range b.findStratumBests(result) {
+				b.floors[stratum] = best - b.Beam.Margin
+			}
+		}
 		result = b.concatenate(result, b.executeBlock(f, block, b.takeBranch(&choice, branch, b.anticipateReply(f, block))))
+		b.floors = noScores
 	}
 	b.release(states)
 	return b.merge(result)
+}
+
+// isWireSend reports whether block only sends one event to another host.
+func isWireSend(f *frame, block []program.Instruction) bool {
+	return len(block) == 1 && block[0].Operation == program.Send && !block[0].FanoutAll && len(f.program.Targets[block[0].Index].Hidden) == 0
 }
 
 // anticipateReply returns the bias that a block will incur if it begins with a failure reply.

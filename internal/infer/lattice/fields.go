@@ -1,6 +1,7 @@
 package lattice
 
 import (
+	"cmp"
 	"math"
 
 	"kilntrace/internal/deployment"
@@ -29,6 +30,24 @@ func makeToken(value wire.Value) token {
 		return token(value.Number + 1)
 	}
 	return token(value.Number*0x9e3779b97f4a7c15>>34 | directLimit)
+}
+
+// valueFilter is a Bloom filter of the values in a message's fields. It rejects most events without reading them.
+type valueFilter uint64
+
+func hashValue(field int, value token) valueFilter {
+	return 1 << ((uint32(value) + uint32(field)<<24) * 0x9e3779b1 >> 26)
+}
+
+// makeValueFilter returns the filter of event. An absent field agrees with any value.
+func makeValueFilter(event *wire.Event) (filter valueFilter) {
+	for field := range event.Fields {
+		if !event.Fields[field].Present {
+			return math.MaxUint64
+		}
+		filter |= hashValue(field, makeToken(event.Fields[field]))
+	}
+	return cmp.Or(filter, math.MaxUint64)
 }
 
 // scoreFields returns the log likelihood of an event's fields in a state, relative to their frequency.

@@ -11,15 +11,6 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// maxScan bounds the events that one state examines at one instruction.
-const maxScan = 256
-
-// maxFieldScore is about the most that equal fields add to a match.
-const maxFieldScore = 12 * logspace.Bit
-
-// plausibleScore is the score of a match that makes a search of the far tail unnecessary.
-const plausibleScore = -4 * logspace.Bit
-
 // site is an instruction that sends to another host: to the given receiver, or to any if that is unknown.
 type site struct {
 	*frame
@@ -37,7 +28,7 @@ type match struct {
 
 // findMatches fills b.matches and b.ranking with the events that each state can send at a site.
 func (b *Builder) findMatches(at *site, states []state) {
-	b.matches, b.ranking, b.thresholds = b.matches[:0], b.ranking[:0], noScores
+	b.matches, b.ranking, b.thresholds = b.matches[:0], b.ranking[:0], b.floors
 	stream := &b.Window.streams[at.targets.Stream]
 	// Scores are relative to the density of the event in its stream.
 	normalizer := -stream.rate
@@ -57,13 +48,6 @@ func (b *Builder) findMatches(at *site, states []state) {
 			b.matchState(at, &states[index], index, normalizer)
 		}
 	}
-}
-
-// scan holds, in Builder.scanned from start to before end, the events that a state can send at the current site.
-type scan struct {
-	state      *state
-	anchor     delay.Ticks
-	start, end int32
 }
 
 func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspace.Score) {
@@ -92,102 +76,6 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 			b.matchLost(at, s, index, lost)
 		}
 	}
-}
-
-// findScan returns the scan of an earlier state that scores every event as s does, or nil.
-func (b *Builder) findScan(s *state, stratum int) *scan {
-	for index := range b.scans {
-		if next := &b.scans[index]; next.anchor == s.clock[0].anchor {
-			if other := next.state; other.clock == s.clock && other.slots == s.slots && other.bounded == s.bounded && b.findStratum(other) == stratum {
-				return next
-			}
-		}
-	}
-	return nil
-}
-
-// findSendRange returns the times between which a state can send, and the one before which it usually does.
-func (b *Builder) findSendRange(at *site, s *state) (earliest, usual, latest delay.Ticks) {
-	usual, latest = s.clock.findLimits(at.conditions.At(s.clock[0].anchor))
-	if s.bounded {
-		latest = min(latest, b.deadline)
-	}
-	return s.clock.findEarliest(b.reorder), usual, latest
-}
-
-// scanStream appends to b.scanned the captured events that would keep a state in the beam, used ones included.
-func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
-	stream := &b.Window.streams[at.targets.Stream]
-	first := findFirstCandidate(stream.candidates, s.clock.findEarliest(b.reorder)-2*stream.maxUncertainty)
-	if first == len(stream.candidates) {
-		return
-	}
-	earliest, usual, latest := b.findSendRange(at, s)
-	typical, under := s.clock.estimate(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
-	threshold, best := b.thresholds[b.findStratum(s)]-s.score, logspace.Impossible
-	// No timing scores above peak, which falls once the scan has passed the typical delay.
-	peak, fieldLimit := under.findPeak(), b.boundContentScore(at, s)
-	for _, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
-		if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive ||
-			normalizer+peak+fieldLimit < threshold {
-			break
-		}
-		b.scanCount++
-		event := &b.Window.Events[entry.event]
-		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
-			continue
-		}
-		preference := b.prefer(entry.event)
-		if !preference.IsPossible() {
-			continue
-		}
-		timing := s.clock.measure(event)
-		found := match{event: entry.event, to: entry.to, score: normalizer, timing: timing.score(&under)}
-		if entry.time > typical+(typical-earliest) && event.Uncertainty == 0 {
-			peak = min(peak, found.timing+2*logspace.Bit)
-		}
-		if preference+normalizer+found.timing+fieldLimit < threshold {
-			continue
-		}
-		found.score += b.scoreContent(at, s, &found)
-		total := found.score + found.timing
-		if total+preference < threshold || !total.IsPossible() {
-			continue
-		}
-		b.scanned = append(b.scanned, found)
-		if total > best && !slices.Contains(b.listUsed(s), found.event) {
-			best, threshold = total, max(threshold, total+preference-b.Beam.Margin)
-		}
-	}
-}
-
-// boundContentScore returns about the most that scoreContent can give any event.
-func (b *Builder) boundContentScore(at *site, s *state) logspace.Score {
-	ratio := 1.0
-	if at.instruction.Destination.Slot != program.NoSlot {
-		ratio = float64(len(at.targets.Remote) + len(at.targets.Hidden))
-	}
-	for index := range at.instruction.Bindings {
-		binding := &at.instruction.Bindings[index]
-		if expected, _ := s.predict(binding); expected < 0 {
-			return maxFieldScore
-		} else if expected > 0 {
-			ratio /= float64(b.Window.estimateFrequency(at.instruction.Type, binding.Field, expected))
-		}
-	}
-	return min(logspace.Log(ratio), maxFieldScore)
-}
-
-func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
-	low, high := 0, len(candidates)
-	for low < high {
-		if middle := (low + high) / 2; candidates[middle].time < time {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low
 }
 
 // matchAwaited matches the first event of a timer's run, whose density is the timer's rate.

@@ -36,9 +36,10 @@ type Event struct {
 
 // candidate is an entry of a stream.
 type candidate struct {
-	time  delay.Ticks
-	event int32
-	to    deployment.ComponentIndex
+	time   delay.Ticks
+	event  int32
+	to     deployment.ComponentIndex
+	values valueFilter
 }
 
 // stream indexes the events of a program.Stream.
@@ -121,7 +122,7 @@ func (w *Window) Add(source *wire.Event) {
 			}
 			if _, isPeer := slices.BinarySearch(w.Host.Receivers[streamIndex], source.To); isPeer {
 				target := &w.streams[streamIndex]
-				target.candidates = append(target.candidates, candidate{event.Time, index, source.To})
+				target.candidates = append(target.candidates, candidate{event.Time, index, source.To, makeValueFilter(source)})
 				target.maxUncertainty = max(target.maxUncertainty, event.Uncertainty)
 				event.Stream = int32(streamIndex)
 				if source.Failure {
