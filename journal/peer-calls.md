@@ -71,3 +71,8 @@ It is set by the later capture that a solution reads.
 `SyncCatalog` needs no leader, and the last row of the first table includes it. It costs the cluster 2.2 ms of CPU time, also for a
 query that is then refused, so beyond 100 a second queries share a check. It stays on HTTP, or a new collector could never become
 ready among voters of the first release.
+
+## Rolling upgrade
+
+We first accepted that the two releases cannot read from each other. The fault harness showed what that means: the first upgraded
+collector of three reported acknowledged data as unavailable. Reads now fall back to the first release's HTTP routes.

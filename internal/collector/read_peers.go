@@ -30,13 +30,15 @@ type readState struct {
 }
 
 func (n *Node) initializeReads() {
-	registerService := func(name string, service rpc.Service) *rpc.Session {
+	registerService := func(name string, service rpc.Service, fallback rpc.Fallback) *rpc.Session {
 		n.endpoint.RegisterService(name, service)
-		return n.endpoint.NewSession(context.Background(), name, nil)
+		session := n.endpoint.NewSession(context.Background(), name, nil)
+		session.Fallback = fallback
+		return session
 	}
-	n.reads.segments = registerService("read", rpc.NewService(n.servePeerRead))
-	n.reads.confirmations = registerService("confirm", rpc.NewJSONService(n.confirmLocally))
-	n.reads.watermarks = registerService("progress", rpc.NewJSONService(n.getLocalProgress))
+	n.reads.segments = registerService("read", rpc.NewService(n.servePeerRead), n.readOverHTTP)
+	n.reads.confirmations = registerService("confirm", rpc.NewJSONService(n.confirmLocally), n.confirmOverHTTP)
+	n.reads.watermarks = registerService("progress", rpc.NewJSONService(n.getLocalProgress), n.fetchProgressOverHTTP)
 	n.reads.hedger, n.reads.limiter = n.endpoint.NewHedger(readHedgeDelay), newReadLimiter()
 	n.OnStored(n.reads.arrivals.signalArrival)
 	n.poller.initialize()

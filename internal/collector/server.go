@@ -21,6 +21,7 @@ const (
 	heartbeatPath = "/peer/v1/heartbeat"
 	replicatePath = "/peer/v1/replicate"
 	progressPath  = "/peer/v1/progress"
+	confirmPath   = "/peer/v1/confirm"
 	callsPath     = "/peer/v1/calls"
 	coveragePath  = "/peer/v1/coverage"
 	findPath      = "/peer/v1/find"
@@ -59,6 +60,7 @@ func (n *Node) registerRoutes() {
 		credentials.Collector: {
 			"GET " + heartbeatPath: n.serveHeartbeat,
 			"POST " + progressPath: n.serveProgress,
+			"POST " + confirmPath:  n.serveConfirm,
 			"POST " + coveragePath: n.serveCoverage,
 			"POST " + findPath:     n.serveFind,
 			"POST " + repairPath:   n.serveRepair,

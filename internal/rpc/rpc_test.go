@@ -121,6 +121,16 @@ func TestCallIsResentAfterItsConnectionBreaks(t *testing.T) {
 	expectEcho(t, session, target, []byte("echo"))
 }
 
+func TestPeerWithoutAnEndpointIsCalledThroughTheFallback(t *testing.T) {
+	_, session := newSession(t.Context(), t)
+	session.Fallback = func(_ api.Member, request []byte) ([]byte, error) { return request, nil }
+	withPages := http.NewServeMux()
+	withPages.Handle("GET /", http.NotFoundHandler())
+	for _, handler := range []http.Handler{http.NotFoundHandler(), withPages} {
+		expectEcho(t, session, rpctest.StartPeer(t, handler), []byte("echo"))
+	}
+}
+
 func TestSilentPeerIsSuspectButABusyOneIsNot(t *testing.T) {
 	silent := rpctest.StartPeer(t, rpctest.SilentHandler)
 	busy := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) {

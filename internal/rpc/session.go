@@ -12,16 +12,22 @@ import (
 // Session is a group of calls to one service that share a header and are cancelled together. The header
 // travels with the first call to each peer, and again after a pause. A Session is safe for concurrent use.
 type Session struct {
+	// Fallback may be set before the first call.
+	Fallback Fallback
+
 	endpoint     *Endpoint
 	ctx          context.Context
 	service      string
 	encodeHeader func() []byte
 }
 
+// Fallback runs a call in another way, for a peer whose release has no Endpoint.
+type Fallback func(target api.Member, request []byte) ([]byte, error)
+
 // NewSession returns a Session whose calls are cancelled on the peers when ctx ends. encodeHeader may be nil,
 // and must not block.
 func (e *Endpoint) NewSession(ctx context.Context, service string, encodeHeader func() []byte) *Session {
-	return &Session{e, ctx, service, encodeHeader}
+	return &Session{endpoint: e, ctx: ctx, service: service, encodeHeader: encodeHeader}
 }
 
 func (s *Session) encodeOpenFrame(sessionID uint32) frame {
