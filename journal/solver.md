@@ -58,8 +58,5 @@ Built and dropped, since neither changed `root-cause` or `exact` beyond noise:
 
 ## Speed
 
-The roofline is roughly 5 states and 10 edges per outbound event at 100 ns each, or about 1,000,000 events/s. The solver
-reaches a tenth of that on signalling. Half of the time builds lattices, and runs that cross a tile edge are built twice.
-Applications with hidden service times of tens of milliseconds have dozens of candidates per step and run at 4,000 to
-50,000 events/s, and their hot hosts near 1,000; the lattices of such a tile are built on up to 7 cores. The next step would be a backward bound from the
-run's own reply, so that the beam drops doomed states early.
+The roofline is roughly 5 states and 10 edges per outbound event at 100 ns each, or about 1,000,000 events/s.
+[solver-speed.md](solver-speed.md) has the measurements.
