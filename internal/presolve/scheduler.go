@@ -93,10 +93,10 @@ func (s *Scheduler) Run(ctx context.Context) {
 
 func (s *Scheduler) pollExtents(ctx context.Context) {
 	var (
-		previous    map[string]timeline.Range
-		generation  uint64
-		nextPoll    time.Time
-		previousErr error
+		previous           map[string]timeline.Range
+		generation         uint64
+		polledAt, nextPoll time.Time
+		previousErr        error
 	)
 	for wait.Sleep(ctx, minPollInterval) {
 		diskErr := s.runs.Maintain(s.cluster.Retention())
@@ -112,14 +112,16 @@ func (s *Scheduler) pollExtents(ctx context.Context) {
 		extents, isImporting := make(map[string]extent, len(ranges)), current != generation
 		for host, span := range ranges {
 			isLive := now.Sub(time.Unix(0, span.End)).Abs() < maxLiveOffset
-			extents[host], isImporting = extent{Range: span, polledAt: now, isLive: isLive}, isImporting || !isLive && span != previous[host]
+			extents[host] = extent{Range: span, polledAt: now, isLive: isLive}
+			// A live agent with a wrong clock also moves its extent, but only in real time.
+			isImporting = isImporting || !isLive && time.Duration(span.End-previous[host].End)/2 > now.Sub(polledAt)
 		}
 		if isImporting { // ingest comes first, and a tile depends on the captures of other hosts
 			maps.DeleteFunc(extents, func(_ string, e extent) bool { return !e.isLive })
 		} else {
 			nextPoll = now.Add(maxPollInterval)
 		}
-		previous, generation = ranges, current
+		previous, generation, polledAt = ranges, current, now
 		s.extents.Store(&extents)
 	}
 }
