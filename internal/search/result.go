@@ -104,6 +104,14 @@ func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[
 		b.scanned = append(b.scanned, clipBlock(block))
 	}
 	b.missing = append(b.missing, mergeDependencies(scanned, clipBlock)...)
+	b.missing = append(b.missing, tally.Pending...)
+	// A call at the end of the window becomes a finding only after a silence.
+	last, following := scanned[index.BlockAt(b.scan.Span.End-1)], timeline.Range{Start: b.scan.Span.End, End: b.scan.Span.End + index.MinSilence}
+	for _, dependency := range last.Dependencies {
+		if dependency.Range = last.getRange(dependency).Intersect(following); dependency.IsTransient() {
+			b.missing = append(b.missing, dependency.Missing)
+		}
+	}
 	for group, count := range tally.Groups {
 		b.result.Total += count
 		b.types[TypeCount{Kind: group.Kind.String(), Type: getType(m, group.Type).Name}] += count

@@ -91,7 +91,22 @@ type scanRequest struct {
 	Blocks []index.Block
 }
 
+// scanBlocks builds again the blocks that it cannot read, as far as maxRebuildTime allows.
 func (t task) scanBlocks(ctx context.Context, request scanRequest) (*index.Tally, error) {
+	const maxRebuildTime = 2 * time.Second
+	tally, err := t.store.ScanBlocks(ctx, request.Scan, request.Blocks)
+	if err != nil || len(tally.AbsentBlocks) == 0 {
+		return tally, err
+	}
+	t.node.Logger().Warn("rebuilding unreadable search index blocks", "count", len(tally.AbsentBlocks))
+	buildCtx, cancel := context.WithTimeout(ctx, maxRebuildTime)
+	defer cancel()
+	for _, block := range tally.AbsentBlocks {
+		if _, err := t.ensureBlock(buildCtx, block); err != nil {
+			t.logBuildFailure(buildCtx, block, err)
+			break
+		}
+	}
 	return t.store.ScanBlocks(ctx, request.Scan, request.Blocks)
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/model"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -33,6 +34,8 @@ type Tally struct {
 	Traffic      []Traffic // by host, of the whole blocks
 	Findings     []Finding // the first Scan.Limit after Scan.After, sorted
 	AbsentBlocks []Block   // could not be read
+	// Pending is absent coverage, possibly outside Scan.Span, whose arrival could change a finding.
+	Pending []timeline.Missing
 }
 
 // Add merges other into t, and keeps the first limit findings.
@@ -51,6 +54,7 @@ func (t *Tally) Add(other *Tally, limit int) {
 	t.Findings = append(t.Findings, other.Findings...)
 	slices.SortFunc(t.Findings, func(a, b Finding) int { return a.Position().Compare(b.Position()) })
 	t.Findings = t.Findings[:min(limit, len(t.Findings))]
+	t.Pending = timeline.NormalizeMissing(append(t.Pending, other.Pending...))
 	t.AbsentBlocks = append(t.AbsentBlocks, other.AbsentBlocks...)
 }
 
@@ -76,7 +80,7 @@ func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Ta
 	for worker := range tallies {
 		group.Go(func() {
 			tallies[worker] = s.NewTally(scan)
-			current := &scanner{Scan: scan, matcher: matcher, tally: tallies[worker], limits: limits}
+			current := &scanner{Scan: scan, model: s.Model, matcher: matcher, tally: tallies[worker], limits: limits}
 			for index := nextIndex.Add(1) - 1; index < int64(len(blocks)) && ctx.Err() == nil; index = nextIndex.Add(1) - 1 {
 				current.block = blocks[index]
 				if readSections(s.getBlockPath(current.block), current.scanFile) != nil {
@@ -107,31 +111,43 @@ type groupRows struct {
 // scanner scans one block at a time, and reuses its buffers.
 type scanner struct {
 	*Scan
+	model   *model.Model
 	matcher *matcher
 	limits  dimensions
 	tally   *Tally
 
-	block   Block
-	section []byte
-	traffic []Traffic
-	groups  []groupRows
-	finding Finding
+	block                      Block
+	dependencySection, section []byte
+	traffic                    []Traffic
+	groups                     []groupRows
+	openGroups                 []groupRows // those that satisfy mayChangeMatch
+	finding                    Finding
 }
 
 // scanFile changes the tally only after every section that it needs has passed its checksum.
 func (s *scanner) scanFile(file *sectionReader) (err error) {
-	for range summarySection + 1 {
-		if s.section, err = file.readSection(s.section); err != nil {
-			return err
-		}
+	if s.dependencySection, err = file.readSection(s.dependencySection); err != nil {
+		return err
+	}
+	if s.section, err = file.readSection(s.section); err != nil {
+		return err
 	}
 	if err := s.decodeSummary(); err != nil {
 		return err
 	}
+	transient, err := s.listTransientDependencies()
+	if err != nil {
+		return err
+	}
 	span := s.block.Range()
 	isListed := span.End > s.After.Time && s.acceptsPosition(Position{Time: span.Start})
-	if slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
+	if len(transient) > 0 || slices.ContainsFunc(s.groups, func(group groupRows) bool { return isListed || !group.countsWhole }) {
 		if s.section, err = file.readSection(s.section); err != nil {
+			return err
+		}
+	}
+	if len(transient) > 0 {
+		if err := s.addPendingRanges(transient); err != nil {
 			return err
 		}
 	}
@@ -152,7 +168,7 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 // decodeSummary fills in s.traffic, and s.groups with the groups that may hold a match.
 func (s *scanner) decodeSummary() error {
 	d, span := decoder{data: s.section}, s.block.Range()
-	s.traffic, s.groups = s.traffic[:0], s.groups[:0]
+	s.traffic, s.groups, s.openGroups = s.traffic[:0], s.groups[:0], s.openGroups[:0]
 	for range d.readIndex(s.limits.hostCount + 1) {
 		traffic := Traffic{MessageCount: d.readInteger(), HoleCount: d.readInteger()}
 		if offset := d.readInteger(); offset >= 0 {
@@ -169,31 +185,44 @@ func (s *scanner) decodeSummary() error {
 		}}
 		group.rowCount = d.readInteger()
 		offset += d.readInteger()
+		if group.end = offset; (group.Kind == Unanswered || group.Kind == Stopped) && s.mayChangeMatch(group.Group) {
+			s.openGroups = append(s.openGroups, group)
+		}
 		if matchesSome, matchesAll := s.matcher.matchGroup(group.Group); matchesSome {
-			group.end, group.countsWhole = offset, matchesAll && inOneBucket
+			group.countsWhole = matchesAll && inOneBucket
 			s.groups = append(s.groups, group)
 		}
 	}
 	return d.err
 }
 
-func (s *scanner) scanRows(group groupRows) error {
+// visitRows reads each row of group into s.finding, and calls visit if it lies in s.Span.
+func (s *scanner) visitRows(group groupRows, visit func()) error {
 	if group.start < 0 || group.end < group.start || group.end > int64(len(s.section)) {
 		return errCorrupt
 	}
-	d, start, matchCount := decoder{data: s.section[group.start:group.end]}, s.block.Range().Start, int64(0)
+	d, start := decoder{data: s.section[group.start:group.end]}, s.block.Range().Start
 	for len(d.data) > 0 {
-		d.readRow(&s.finding, group.Group, start, &s.limits)
-		if d.err == nil && s.Span.Contains(s.finding.Time) && s.matcher.matchFinding(&s.finding) {
+		if d.readRow(&s.finding, group.Group, start, &s.limits); d.err == nil && s.Span.Contains(s.finding.Time) {
+			visit()
+		}
+	}
+	return d.err
+}
+
+func (s *scanner) scanRows(group groupRows) error {
+	var matchCount int64
+	err := s.visitRows(group, func() {
+		if s.matcher.matchFinding(&s.finding) {
 			matchCount++
 			s.tally.Buckets[s.BucketAt(s.finding.Time)][group.Kind]++
 			s.listFinding()
 		}
-	}
+	})
 	if matchCount > 0 {
 		s.tally.Groups[group.Group] += matchCount
 	}
-	return d.err
+	return err
 }
 
 // acceptsPosition reports whether the page has room, or ends at or after position.

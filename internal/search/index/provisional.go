@@ -1,0 +1,51 @@
+package index
+
+import (
+	"slices"
+
+	"kilntrace/internal/timeline"
+)
+
+// IsTransient reports whether the absent coverage can still arrive.
+func (d Dependency) IsTransient() bool { return d.Reason != timeline.NotCaptured }
+
+// mayChangeMatch reports whether a group of absent messages matches now, or could after a late reply.
+func (s *scanner) mayChangeMatch(group Group) bool {
+	matchesNow, _ := s.matcher.matchGroup(group)
+	matchesAsTimeout, _ := s.matcher.matchGroup(Group{Timeout, group.Type, group.Component})
+	return matchesNow || group.Kind == Unanswered && matchesAsTimeout
+}
+
+// listTransientDependencies returns those of the block's dependencies that could change one of s.openGroups.
+func (s *scanner) listTransientDependencies() ([]Dependency, error) {
+	if len(s.openGroups) == 0 {
+		return nil, nil
+	}
+	dependencies, err := decodeDependencies(s.dependencySection, s.block)
+	return slices.DeleteFunc(dependencies, func(dependency Dependency) bool { return !dependency.IsTransient() }), err
+}
+
+// addPendingRanges adds to the tally the dependencies that may hold the message whose absence a finding in
+// s.Span reports. It modifies dependencies.
+func (s *scanner) addPendingRanges(dependencies []Dependency) error {
+	hosts := s.model.Deployment.Hosts
+	for _, group := range s.openGroups {
+		err := s.visitRows(group, func() {
+			reach := timeline.Range{Start: s.finding.Time, End: s.finding.Time + s.model.Parameters.MaxActivation}
+			if group.Kind == Stopped {
+				reach.End = reach.Start + max(MinSilence, missedPeriods*s.finding.Duration)
+			}
+			dependencies = slices.DeleteFunc(dependencies, func(dependency Dependency) bool {
+				isPending := dependency.Overlaps(reach.Widen(maxSkew)) && (dependency.Host == hosts[s.finding.Host].Name || dependency.Host == hosts[s.finding.Peer].Name)
+				if isPending {
+					s.tally.Pending = append(s.tally.Pending, dependency.Missing)
+				}
+				return isPending
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
