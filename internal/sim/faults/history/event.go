@@ -39,6 +39,7 @@ type History struct {
 	Discarded    []SegmentID   `json:"discarded,omitempty"` // were in a spool that a fault destroyed
 	Uploads      []Upload      `json:"uploads,omitempty"`
 	Queries      []Query       `json:"queries,omitempty"`
+	Searches     []Search      `json:"searches,omitempty"`
 	Publications []Publication `json:"publications,omitempty"`
 	BadRequests  []BadRequest  `json:"bad_requests,omitempty"`
 	Faults       []Fault       `json:"faults,omitempty"`
@@ -85,6 +86,16 @@ type Query struct {
 	Answer     []byte         `json:"answer,omitempty"`      // Zstandard; only the first query with AnswerHash has it
 	Error      string         `json:"error,omitempty"`
 	StatusCode int            `json:"status_code,omitempty"` // of Error; 0 if there was no response
+}
+
+// Search is a search and its result.
+type Search struct {
+	Interval   timeline.Range `json:"interval"`
+	Collector  string         `json:"collector"`
+	Parameters string         `json:"parameters"`      // of the URL
+	Final      bool           `json:"final,omitempty"` // as in Query
+	Result     []byte         `json:"result,omitempty"`
+	Error      string         `json:"error,omitempty"`
 }
 
 // Publication is an attempt, with its retries, to publish a model for all time.

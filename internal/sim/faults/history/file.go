@@ -90,6 +90,7 @@ func (h *History) Add(events History) {
 	h.Discarded = append(h.Discarded, events.Discarded...)
 	h.Uploads = append(h.Uploads, events.Uploads...)
 	h.Queries = append(h.Queries, events.Queries...)
+	h.Searches = append(h.Searches, events.Searches...)
 	h.Publications = append(h.Publications, events.Publications...)
 	h.BadRequests = append(h.BadRequests, events.BadRequests...)
 	h.Faults = append(h.Faults, events.Faults...)

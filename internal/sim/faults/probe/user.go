@@ -28,6 +28,10 @@ const (
 	overloadFactor = 10
 	// minOverloadInterval applies if the measured queries failed at once, which says nothing about capacity.
 	minOverloadInterval = 500 * time.Microsecond
+	queriesPerSearch    = 10
+	searchRadius        = int64(500 * time.Millisecond)
+	// edgeMargin is the distance from the ends of the captures at which an answer can be complete.
+	edgeMargin = int64(1500 * time.Millisecond)
 	// finalWindowLength is the time of which the final queries select every message.
 	finalWindowLength = 2 * time.Second
 )
@@ -130,29 +134,34 @@ func (u *User) SendQueriesUntil(ctx context.Context, random *rand.Rand, collecto
 	u.sendQueryStream(ctx, random, collectors, interval, func() (timeline.Range, bool) { return u.Span, isDone.Load() })
 }
 
-// sendQueryStream sends a query at each interval, whether or not earlier ones have been answered.
+// sendQueryStream sends a query at each interval, whether or not earlier ones have been answered, and
+// sometimes a search around it.
 func (u *User) sendQueryStream(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration, getStarts func() (starts timeline.Range, isDone bool)) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
-	for wait.Sleep(ctx, interval) {
+	for queryCount := 1; wait.Sleep(ctx, interval); queryCount++ {
 		starts, isDone := getStarts()
 		if isDone {
 			return
 		}
 		event := history.Query{Collector: collectors[random.IntN(len(collectors))], Query: u.drawQuery(random, starts)}
 		queries.Go(func() { u.SendQuery(ctx, event) })
+		if queryCount%queriesPerSearch == 0 {
+			queries.Go(func() { u.sendSearch(ctx, event.Collector, event.Query.Range().Widen(searchRadius), false) })
+		}
 	}
 }
 
 // GetInnerWindow returns a window of the given length that is far enough from the start of the captures
 // for a complete answer.
 func (u *User) GetInnerWindow(length time.Duration) timeline.Range {
-	start := u.Span.Start + int64(1500*time.Millisecond)
+	start := u.Span.Start + edgeMargin
 	return timeline.Range{Start: start, End: start + int64(length)}
 }
 
 // SendFinalQueries sends the same queryCount queries, spread over Span, to each of collectors, and asks each
-// for every message of its share of finalWindowLength. It repeats all that once presolving has ended.
+// for every message of its share of finalWindowLength. It sends each a search, and repeats the queries
+// once presolving has ended.
 func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collectors []string, queryCount int64) {
 	var events []history.Query
 	stride := (u.Span.End - u.Span.Start) / queryCount
@@ -169,6 +178,9 @@ func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collecto
 	}
 	u.recordLookups(ctx, collectors, func() {
 		u.sendConcurrently(ctx, events)
+		for _, collector := range collectors {
+			u.sendSearch(ctx, collector, u.Span.Widen(-edgeMargin), true)
+		}
 		u.WaitForPresolving(ctx, collectors)
 		u.sendConcurrently(ctx, events)
 	})

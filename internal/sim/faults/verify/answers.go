@@ -61,6 +61,9 @@ func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) erro
 	source := c.buildSource(files.Captures)
 	for _, entry := range []string{fixture.FirstModelFile, fixture.SecondModelFile} {
 		next, err := newOracle(files.GetPath(entry), source)
+		if err == nil {
+			err = c.checkSearchResults(ctx, next, files.Captures)
+		}
 		if err != nil {
 			return err
 		}

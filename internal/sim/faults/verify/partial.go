@@ -50,8 +50,7 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 	if err != nil {
 		return err
 	}
-	if maps.EqualFunc(named, groupMissing(expected.Missing), slices.Equal) {
-		expected.Missing = missing // the same ranges, with the cluster's reasons
+	if slices.Equal(missing, expected.Missing) {
 		c.compareAnswers(event, encoded, expected)
 		return nil
 	}
@@ -104,19 +103,19 @@ func (c *checker) areEpochsRegistered(deadline int64) bool {
 }
 
 // checkDependenciesNamed checks that the answer names each unsent range that it needs. A named range may
-// have arrived during the query, so it must name all that the oracle needs either with those of the named
-// ranges that were sent, which gives withSent, or without any of them.
+// have arrived during the query, so a range counts as needed if the oracle needs it both with those of the
+// named ranges that were sent, which gives withSent, and without any of them.
 func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, withSent *trace.Answer, named, unsent hostRanges) error {
 	c.report.Counts["answers partial and recomputed"]++
-	unnamed := subtractByHost(unsent, named)
-	if len(findNeeded(withSent, unnamed)) == 0 {
+	omitted := findNeeded(withSent, subtractByHost(unsent, named))
+	if len(omitted) == 0 {
 		return nil
 	}
 	withoutNamed, err := o.explainWithout(ctx, event.Query, unsent, named)
 	if err != nil {
 		return err
 	}
-	if omitted := findNeeded(withoutNamed, unnamed); len(omitted) > 0 {
+	if omitted = findNeeded(withoutNamed, omitted); len(omitted) > 0 {
 		host := slices.Min(slices.Collect(maps.Keys(omitted)))
 		c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
 			describeQuery(event), formatRange(omitted[host][0]), host)
@@ -124,7 +123,7 @@ func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event h
 	return nil
 }
 
-// explainWithout answers request while the ranges of masks are unavailable.
+// explainWithout answers request while the ranges of masks are not flushed.
 func (o *oracle) explainWithout(ctx context.Context, request trace.Query, masks ...hostRanges) (*trace.Answer, error) {
 	source := o.source
 	for _, mask := range masks {

@@ -19,10 +19,11 @@ const (
 	SilentLoss     Rule = "silent-loss"     // P3
 	TraceInvariant Rule = "trace-invariant" // P3 to P6
 	WrongAnswer    Rule = "wrong-answer"    // P7 and P8
-	StaleModel     Rule = "stale-model"     // P7
-	WrongMissing   Rule = "wrong-missing"   // P8
-	Availability   Rule = "availability"    // P8
-	QueryTime      Rule = "query-time"      // P8
+	WrongSearch    Rule = "wrong-search"
+	StaleModel     Rule = "stale-model"   // P7
+	WrongMissing   Rule = "wrong-missing" // P8
+	Availability   Rule = "availability"  // P8
+	QueryTime      Rule = "query-time"    // P8
 	RecoveryTime   Rule = "recovery-time"
 	Balance        Rule = "balance"
 	BadInput       Rule = "bad-input"

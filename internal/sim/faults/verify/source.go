@@ -103,7 +103,7 @@ func appendFrames(frames packet.Frames, e *entry, part timeline.Range) packet.Fr
 	return frames
 }
 
-// maskedSource is a Source in which some ranges are unavailable.
+// maskedSource is a Source in which some ranges are not flushed.
 type maskedSource struct {
 	source capture.Source
 	masks  map[string][]timeline.Range // by host
@@ -122,7 +122,7 @@ func (s maskedSource) ReadWindow(ctx context.Context, host string, span timeline
 			return capture.Window{}, err
 		}
 		window.Frames = slices.DeleteFunc(slices.Clone(packet.Frames(frames)), func(frame capture.Packet) bool { return mask.Contains(frame.Time) })
-		window.Missing = timeline.NormalizeMissing(append(slices.Clone(window.Missing), timeline.Missing{Host: host, Range: mask, Reason: timeline.Unavailable}))
+		window.Missing = timeline.NormalizeMissing(append(slices.Clone(window.Missing), timeline.Missing{Host: host, Range: mask, Reason: timeline.NotFlushed}))
 	}
 	return window, err
 }

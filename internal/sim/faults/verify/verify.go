@@ -78,6 +78,9 @@ func (c *checker) checkRequests() {
 			c.report.AddViolation(Availability, "%s failed with status %d: %s", describeQuery(query), query.StatusCode, query.Error)
 		}
 	}
+	for _, event := range c.Searches {
+		c.checkSearchRequest(event)
+	}
 	for _, request := range c.BadRequests {
 		c.checkBadRequest(request)
 	}

@@ -1,0 +1,99 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+
+	"kilntrace/internal/capture"
+	"kilntrace/internal/search"
+	"kilntrace/internal/sim/faults/history"
+	"kilntrace/internal/timeline"
+	"kilntrace/internal/trace"
+)
+
+// oracleNode is a search.Node over the source of an oracle.
+type oracleNode struct {
+	*search.FileNode
+	*ledger
+}
+
+// GetExtents implements search.Node.
+func (n oracleNode) GetExtents(context.Context) map[string]timeline.Range {
+	extents := map[string]timeline.Range{}
+	for host := range n.byHost {
+		if stored := n.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
+			extents[host] = timeline.Range{Start: stored[0].Start, End: stored[len(stored)-1].End}
+		}
+	}
+	return extents
+}
+
+// searchResult is the part of a search.Result that is checked.
+type searchResult struct {
+	ModelVersion string          `json:"model_version"`
+	Status       trace.Status    `json:"status"`
+	Findings     json.RawMessage `json:"findings"`
+}
+
+func describeSearch(event history.Search) string {
+	return fmt.Sprintf("search on %s during %s", event.Collector, formatRange(event.Interval))
+}
+
+// checkSearchRequest checks everything about a search but its result.
+func (c *checker) checkSearchRequest(event history.Search) {
+	c.report.Counts["searches"]++
+	if duration := getDuration(event.Interval); duration > MaxQueryDuration {
+		c.report.AddViolation(QueryTime, "%s took %v", describeSearch(event), duration)
+	}
+	if event.Error != "" && (event.Final || c.mustAnswer(event.Collector, event.Interval)) {
+		c.report.AddViolation(Availability, "%s failed: %s", describeSearch(event), event.Error)
+	}
+}
+
+// checkSearchResults compares the complete and the final results that have the model of o with an offline search.
+func (c *checker) checkSearchResults(ctx context.Context, o *oracle, captures *capture.Directory) error {
+	files, err := search.NewFileNode(ctx, o.engine, captures)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	files.Source = o.source
+	service := search.NewService(ctx, oracleNode{files, c.ledger})
+	defer service.Close()
+	for _, event := range c.Searches {
+		var result searchResult
+		if event.Error == "" {
+			err = json.Unmarshal(event.Result, &result)
+		}
+		if err == nil && result.ModelVersion == o.model.Version() && (event.Final || result.Status == trace.Complete) {
+			err = c.compareSearch(ctx, service, event, result)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", describeSearch(event), err)
+		}
+	}
+	return nil
+}
+
+func (c *checker) compareSearch(ctx context.Context, service *search.Service, event history.Search, result searchResult) error {
+	parameters, queryErr := url.ParseQuery(event.Parameters)
+	request, requestErr := search.ParseRequest(parameters)
+	expected, err := service.Search(ctx, request, nil)
+	if err := errors.Join(queryErr, requestErr, err); err != nil {
+		return err
+	}
+	c.report.Counts["searches "+string(expected.Status)+" and compared"]++
+	c.report.Counts["findings compared with the oracle"] += len(expected.Findings)
+	actualFindings, _ := json.Marshal(result.Findings) // escapes as the next line does
+	expectedFindings, err := json.Marshal(expected.Findings)
+	if result.Status != expected.Status {
+		c.report.AddViolation(WrongSearch, "%s is %s, and the oracle's is %s", describeSearch(event), result.Status, expected.Status)
+	} else if !bytes.Equal(actualFindings, expectedFindings) {
+		c.report.AddViolation(WrongSearch, "%s: %s", describeSearch(event), describeDifference(actualFindings, expectedFindings))
+	}
+	return err
+}
