@@ -2,8 +2,6 @@ package faults_test
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 
@@ -14,12 +12,12 @@ import (
 	"kilntrace/internal/sim/testbed"
 )
 
-// timingRules hold only on a machine with spare capacity, so `kilnsim faults` alone enforces them.
-var timingRules = []verify.Rule{verify.QueryTime, verify.RecoveryTime, verify.RefusalTime, verify.Availability}
-
 func prepareCampaign(t *testing.T) faults.Campaign {
-	if err := faults.CheckSupport(); err != nil || testing.Short() {
-		t.Skipf("skipped with -short or without support: %v", err)
+	if testing.Short() {
+		t.Skip("fault schedules take too long for -short")
+	}
+	if err := faults.CheckSupport(); err != nil {
+		t.Skip(err)
 	}
 	campaign := faults.Campaign{Fixtures: []string{t.TempDir()}, ScheduleCount: 1, Parallelism: 1}
 	var simulatorErr, productErr error
@@ -32,14 +30,14 @@ func prepareCampaign(t *testing.T) faults.Campaign {
 	return campaign
 }
 
+// runSchedule injects the last of kinds after presolving.
 func runSchedule(t *testing.T, campaign faults.Campaign, seed uint64, kinds ...string) *verify.Report {
 	campaign.FirstSeed, campaign.Directory, campaign.Progress = seed, t.TempDir(), t.Output()
-	campaign.ScheduleOptions = faults.ScheduleOptions{CollectorCount: 3, Kinds: kinds}
+	campaign.ScheduleOptions = faults.ScheduleOptions{CollectorCount: 3, Kinds: kinds[:len(kinds)-1], LateKind: kinds[len(kinds)-1]}
 	report, err := campaign.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	maps.DeleteFunc(report.Violations, func(rule verify.Rule, _ int) bool { return slices.Contains(timingRules, rule) })
 	return report
 }
 
@@ -47,13 +45,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	campaign := prepareCampaign(t)
 	for index, kinds := range [][]string{
 		{"power-loss-all", "agent-kill", "model-publication"},
-		{"isolated-disk-loss", "agent-pause", "bad-input"},
-		{"old-disk", "leader-partition", "lost-acknowledgements"}, // the agents of seed 3 import files
+		{"isolated-disk-loss", "agent-pause", "bad-input", "full-disk"},
+		{"old-disk", "leader-partition", "lost-acknowledgements", "late-import"}, // the agents of seed 3 import files
 	} {
 		t.Run(strings.Join(kinds, ","), func(t *testing.T) {
 			report := runSchedule(t, campaign, uint64(index+1), kinds...)
-			if report.CountViolations() > 0 || report.Counts[verify.ComparedTraces] == 0 {
-				t.Errorf("expected compared traces and no violation:\n%v", report)
+			if report.CountViolations() > 0 || report.Counts[verify.ComparedTraces] == 0 || report.Counts[verify.CachedRuns] == 0 {
+				t.Errorf("expected compared traces, cached runs and no violation:\n%v", report)
 			}
 		})
 	}
@@ -62,7 +60,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		if campaign.Kilntrace, err = faults.BuildMutant(t.Context(), "skip-fsync", t.TempDir()); err != nil {
 			t.Fatal(err)
 		}
-		if report := runSchedule(t, campaign, 1, "power-loss-all"); report.Violations[verify.LostSegment] == 0 {
+		if report := runSchedule(t, campaign, 1, "power-loss-all", faults.NoFault); report.Violations[verify.LostSegment] == 0 {
 			t.Errorf("expected lost segments:\n%v", report)
 		}
 	})

@@ -25,6 +25,9 @@ func TestSchedulesAreSeededAndWithinThePromises(t *testing.T) {
 			}
 			traits |= next.kind.traits
 		}
+		if late := schedule.lateStep.kind; late.traits&traits&destroysData != 0 || late == lateImport && !schedule.Imports {
+			t.Errorf("seed %d has an incompatible late fault: %v", seed, schedule)
+		}
 	}
 	if expected := len(faultKinds) * len(defaultWorkloads); len(combinations) != expected {
 		t.Errorf("500 seeds have %d combinations of fault and workload, expected %d", len(combinations), expected)

@@ -13,8 +13,9 @@ import (
 
 const (
 	// presolveIdleTime exceeds the pause between two tiles of a collector that still has some to presolve.
-	presolveIdleTime = 1200 * time.Millisecond
-	presolveTimeout  = 8 * time.Second
+	presolveIdleTime  = 1200 * time.Millisecond
+	presolveTimeout   = 8 * time.Second
+	storedTilesMetric = "stored_tiles_total"
 )
 
 // sumPresolveMetric returns the sum of kilntrace_presolve_<name> over those of collectors that report it.
@@ -35,24 +36,40 @@ func (u *User) sumPresolveMetric(ctx context.Context, collectors []string, name 
 // WaitForPresolving waits until collectors have stored tiles in their run caches and add no more, or else
 // for presolveTimeout.
 func (u *User) WaitForPresolving(ctx context.Context, collectors []string) {
+	u.waitForTiles(ctx, collectors, 0)
+}
+
+// waitForTiles is WaitForPresolving for the tiles that follow the first ignoredCount.
+func (u *User) waitForTiles(ctx context.Context, collectors []string, ignoredCount int) {
 	ctx, cancel := context.WithTimeout(ctx, presolveTimeout)
 	defer cancel()
 	for previousCount := 0; ctx.Err() == nil; wait.Sleep(ctx, presolveIdleTime) {
-		tileCount := u.sumPresolveMetric(ctx, collectors, "stored_tiles_total")
-		if tileCount > 0 && tileCount == previousCount {
+		tileCount := u.sumPresolveMetric(ctx, collectors, storedTilesMetric)
+		if tileCount > ignoredCount && tileCount == previousCount {
 			return
 		}
 		previousCount = tileCount
 	}
 }
 
-// recordLookups records how many runs the queries of sendQueries took from the run caches of collectors.
-func (u *User) recordLookups(ctx context.Context, collectors []string, sendQueries func()) {
-	countLookups := func() (hitCount, missCount int) {
+// repeatAfterPresolving calls sendQueries now and once presolving has ended, and records how many runs the
+// queries took from the run caches.
+func (u *User) repeatAfterPresolving(ctx context.Context, collectors []string, sendQueries func()) {
+	tileCount := u.sumPresolveMetric(ctx, collectors, storedTilesMetric)
+	first := u.countLookups(ctx, collectors, sendQueries)
+	if first.HitCount > 0 { // otherwise the stored tiles are obsolete, as after a publication
+		tileCount = 0
+	}
+	u.waitForTiles(ctx, collectors, tileCount)
+	u.config.Recorder.Record(history.History{Lookups: []history.Lookups{first, u.countLookups(ctx, collectors, sendQueries)}})
+}
+
+func (u *User) countLookups(ctx context.Context, collectors []string, sendQueries func()) history.Lookups {
+	readCounts := func() (hitCount, missCount int) {
 		return u.sumPresolveMetric(ctx, collectors, "hits_total"), u.sumPresolveMetric(ctx, collectors, "misses_total")
 	}
-	previousHitCount, previousMissCount := countLookups()
+	previousHitCount, previousMissCount := readCounts()
 	sendQueries()
-	hitCount, missCount := countLookups()
-	u.config.Recorder.Record(history.History{Lookups: []history.Lookups{{HitCount: hitCount - previousHitCount, MissCount: missCount - previousMissCount}}})
+	hitCount, missCount := readCounts()
+	return history.Lookups{HitCount: hitCount - previousHitCount, MissCount: missCount - previousMissCount}
 }

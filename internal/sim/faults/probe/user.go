@@ -160,7 +160,7 @@ func (u *User) GetInnerWindow(length time.Duration) timeline.Range {
 }
 
 // SendFinalQueries sends the same queryCount queries, spread over Span, to each of collectors, and asks each
-// for every message of its share of finalWindowLength. It sends each a search, and repeats the queries
+// for every message of its share of finalWindowLength. It sends each a search, and repeats all that
 // once presolving has ended.
 func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collectors []string, queryCount int64) {
 	var events []history.Query
@@ -176,13 +176,11 @@ func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collecto
 		start := trace.Time(u.GetInnerWindow(finalWindowLength).Start) + trace.Time(index)*share
 		events = append(events, history.Query{Collector: collector, Query: trace.Query{Start: start, End: start + share}, Final: true})
 	}
-	u.recordLookups(ctx, collectors, func() {
+	u.repeatAfterPresolving(ctx, collectors, func() {
 		u.sendConcurrently(ctx, events)
 		for _, collector := range collectors {
 			u.sendSearch(ctx, collector, u.Span.Widen(-edgeMargin), true)
 		}
-		u.WaitForPresolving(ctx, collectors)
-		u.sendConcurrently(ctx, events)
 	})
 }
 

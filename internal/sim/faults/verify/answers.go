@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,6 @@ type oracle struct {
 	versions []string // of model, in each solver revision
 	source   capture.Source
 	engine   *query.Engine
-	scorer   score.Scorer
 }
 
 func newOracle(modelPath string, source capture.Source) (o *oracle, err error) {
@@ -46,11 +46,12 @@ func newOracle(modelPath string, source capture.Source) (o *oracle, err error) {
 type answerChecker struct {
 	*checker
 	oracles []*oracle
+	scorers map[string]*score.Scorer // by model version
 	truth   *score.Oracle
 }
 
 func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) error {
-	a := &answerChecker{checker: c}
+	a := &answerChecker{checker: c, scorers: map[string]*score.Scorer{}}
 	truthFile, err := truth.Load(files.GetPath(workload.TruthFile))
 	if err != nil {
 		return err
@@ -124,7 +125,8 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 	if o == nil {
 		return fmt.Errorf("the answer has the unknown model version %q", answer.ModelVersion)
 	}
-	o.scorer.AddAnswer(a.truth, &truth.Query{File: describeQuery(events[0])}, answer)
+	a.scorers[answer.ModelVersion] = cmp.Or(a.scorers[answer.ModelVersion], &score.Scorer{})
+	a.scorers[answer.ModelVersion].AddAnswer(a.truth, &truth.Query{File: describeQuery(events[0])}, answer)
 	for _, event := range events {
 		a.checkModelVersion(event, o.model.Version())
 		a.checkNamedRanges(event, answer.Missing)
@@ -189,8 +191,8 @@ func describeDifference(actual, expected []byte) string {
 }
 
 func (a *answerChecker) collectTraceViolations() {
-	for _, o := range a.oracles {
-		violations := o.scorer.Report.Violations
+	for _, version := range slices.Sorted(maps.Keys(a.scorers)) {
+		violations := a.scorers[version].Report.Violations
 		for _, kind := range slices.Sorted(maps.Keys(violations)) {
 			a.report.AddViolation(TraceInvariant, "%s, %d times: %s", kind, violations[kind].Count, violations[kind].Examples[0])
 		}

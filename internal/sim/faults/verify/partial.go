@@ -26,17 +26,20 @@ func getMissingRange(missing trace.Missing) timeline.Range {
 	return timeline.Range{Start: int64(missing.Start), End: int64(missing.End)}
 }
 
-func groupMissing(list []trace.Missing) hostRanges {
+// groupMissing returns the ranges of list that do not have the reason excluded.
+func groupMissing(list []trace.Missing, excluded timeline.Reason) hostRanges {
 	ranges := hostRanges{}
 	for _, missing := range list {
-		ranges[missing.Host] = timeline.MergeRanges(append(ranges[missing.Host], getMissingRange(missing)))
+		if missing.Reason != string(excluded) {
+			ranges[missing.Host] = append(ranges[missing.Host], getMissingRange(missing))
+		}
 	}
 	return ranges
 }
 
 // checkPartial checks that the partial answer encoded, which names the ranges in missing, names enough.
 func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing, encoded []byte) error {
-	named, unsent := groupMissing(missing), hostRanges{}
+	named, unsent := groupMissing(missing, timeline.ClockSkew), hostRanges{} // a skewed range is not absent
 	for host := range c.byHost {
 		sent := c.listRanges(host, func(e *entry) bool { return e.seenAt <= event.Interval.End })
 		unsent[host] = subtractFrom(timeline.Range{End: never}, sent)
@@ -138,7 +141,7 @@ func (o *oracle) explainWithout(ctx context.Context, request trace.Query, masks 
 
 // findNeeded returns the captured parts of candidates that answer names as missing.
 func findNeeded(answer *trace.Answer, candidates hostRanges) hostRanges {
-	needed := groupMissing(slices.DeleteFunc(slices.Clone(answer.Missing), func(missing trace.Missing) bool { return missing.Reason == string(timeline.NotCaptured) }))
+	needed := groupMissing(answer.Missing, timeline.NotCaptured)
 	return subtractByHost(candidates, subtractByHost(candidates, needed))
 }
 
