@@ -95,5 +95,6 @@ func TestBrowserInvestigation(t *testing.T) {
 
 	browser.Open(url + "/#/coverage?since=8s")
 	browser.WaitUntil(`document.querySelectorAll(".strip").length === 10 && document.querySelector(".strip .reason-not_captured")`)
+	browser.WaitUntil(`[...document.querySelectorAll(".legend .marker")].every(marker => getComputedStyle(marker).backgroundColor !== "rgba(0, 0, 0, 0)")`)
 	browser.SaveScreenshot("coverage")
 }

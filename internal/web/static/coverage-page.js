@@ -3,7 +3,7 @@
 /** @import { Missing, SearchResult, Site } from "../types.js" */
 import { createBlock, createElement, createShape, createSpan, createTable } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatTime, measureDuration } from "./format.js";
-import { allHosts, reasonLabels } from "./missing.js";
+import { allHosts, searchReasonLabels } from "./missing.js";
 import { buildLink, getTimeZone } from "./route.js";
 import { createTimeAxis, locateRange } from "./time-axis.js";
 import { createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
@@ -49,7 +49,7 @@ function createCoverageMap(site, result) {
   });
   const table = createTable(["Host", "", "Missing", "Messages", "Sequence holes", "Last message"], rows);
   table.rows[0].cells[1].append(createTimeAxis(result));
-  const legend = Object.entries({ covered: "captured", ...reasonLabels }).map(([reason, label]) =>
+  const legend = Object.entries({ covered: "captured", ...searchReasonLabels }).map(([reason, label]) =>
     createSpan("", createSpan(`marker reason-${reason}`), label),
   );
   const coveredCount = hosts.filter((host) => host.missingDuration === 0).length;
@@ -68,7 +68,7 @@ function createCoverageMap(site, result) {
 function createStrip(result, missing) {
   const timeZone = getTimeZone();
   const rectangles = missing.map((range) => {
-    const title = `${reasonLabels[range.reason]}: ${formatTime(range.start, timeZone)} to ${formatTime(range.end, timeZone)}`;
+    const title = `${searchReasonLabels[range.reason]}: ${formatTime(range.start, timeZone)} to ${formatTime(range.end, timeZone)}`;
     return createShape(
       "rect",
       { class: `reason-${range.reason}`, ...locateRange(result, range), height: stripHeight },

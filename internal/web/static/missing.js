@@ -9,14 +9,19 @@ const maxListedRanges = 200;
 /** The host of a missing range that applies to every host. */
 export const allHosts = "*";
 
-/** @type {Record<string, string>} */
-export const reasonLabels = {
+/**
+ * The reasons that a search can give.
+ * @type {Record<string, string>}
+ */
+export const searchReasonLabels = {
   not_captured: "not captured",
   not_flushed: "not delivered by the agent",
   unavailable: "no reachable collector has it",
-  clock_skew: "its clock and a peer's differ by more than 2 s",
   not_indexed: "not indexed yet",
 };
+
+/** @type {Record<string, string>} */
+const reasonLabels = { ...searchReasonLabels, clock_skew: "its clock and a peer's differ by more than 2 s" };
 
 /**
  * @param {Missing[]} missing
