@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"kilntrace/internal/query"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/timespec"
+	"kilntrace/internal/trace"
 )
 
 // maxCheckSample limits --sample.
@@ -114,7 +116,9 @@ func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engin
 	}
 	progress := cli.NewProgressBar(command.ErrOrStderr(), "checking", int64(len(samples)))
 	report, err := drift.Check(command.Context(), engine, samples, func() { _ = progress.Add(1) })
-	if err != nil {
+	if errors.Is(err, drift.ErrNoTraffic) {
+		return input.Errorf("window %s to %s: %w; choose another with --start and --end, or raise --sample", trace.Time(span.Start), trace.Time(span.End), err)
+	} else if err != nil {
 		return err
 	}
 	err = cli.WriteReport(command.OutOrStdout(), f.format, report, drift.WriteReport)

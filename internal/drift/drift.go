@@ -4,6 +4,7 @@ package drift
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/infer"
-	"kilntrace/internal/input"
 	"kilntrace/internal/model"
 	"kilntrace/internal/observe"
 	"kilntrace/internal/query"
@@ -24,6 +24,9 @@ import (
 
 // maxSkippedTime bounds the search of a Sample for traffic, in nanoseconds.
 const maxSkippedTime = int64(10 * time.Second)
+
+// ErrNoTraffic is returned by Check if its samples hold nothing to check.
+var ErrNoTraffic = errors.New("the sampled times hold no fully covered message on the protocol's ports")
 
 // Sample is the first tile of Host from Tile to LastTile with traffic on the protocol's ports, or else LastTile.
 type Sample struct {
@@ -85,7 +88,7 @@ func Check(ctx context.Context, engine *query.Engine, samples []Sample, onProgre
 	}
 	report := a.buildReport()
 	if report.CheckedCount+report.FindingCount == 0 {
-		return nil, input.Errorf("the sampled times hold no fully covered message on the protocol's ports; change the window or raise --sample")
+		return nil, ErrNoTraffic
 	}
 	return report, nil
 }
