@@ -13,9 +13,9 @@ func newTimelineCommand() *cobra.Command {
 	var options searchFlags
 	command := &cobra.Command{
 		Use:   "timeline (--server ADDRESS | --model FILE --captures DIR) --around TIME --component NAME [--field NAME=VALUE] [--type NAME]",
-		Short: "List the requests that carried a field value through one component",
-		Long: `List the requests that carried a field value through one component, such as the earlier request
-that took a lock. They are related by that value; no message shows that one caused another.`,
+		Short: "List the requests that passed through one component",
+		Long: `List the requests that passed through one component, such as the earlier request that took a lock.
+They are only related; no message shows that one caused another.`,
 		Example: "  kilntrace timeline --server 127.0.0.1:7400 --around 03:12:07 --component lock-01 --field route=12",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
