@@ -12,7 +12,7 @@ import (
 	"kilntrace/internal/input"
 	"kilntrace/internal/learn"
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/describe"
+	"kilntrace/internal/render/describe"
 )
 
 type modelBuildOptions struct {

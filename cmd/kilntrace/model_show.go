@@ -8,7 +8,7 @@ import (
 
 	"kilntrace/internal/input"
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/describe"
+	"kilntrace/internal/render/describe"
 )
 
 func newModelShowCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"kilntrace/internal/model/describe"
 	"kilntrace/internal/render"
+	"kilntrace/internal/render/describe"
 )
 
 // WriteReport writes r as tables. It marks each finding with "!".

@@ -7,7 +7,7 @@ import (
 
 	"kilntrace/internal/infer/program"
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/describe"
+	"kilntrace/internal/render/describe"
 )
 
 // FuzzParse checks that every accepted model survives a round trip, prints and compiles.

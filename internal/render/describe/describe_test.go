@@ -32,7 +32,7 @@ const expectedPaths = `3 paths never exercised by the profile
 `
 
 func TestWriteModel(t *testing.T) {
-	m, err := model.Load("../testdata/site.model")
+	m, err := model.Load("../../model/testdata/site.model")
 	if err != nil {
 		t.Fatal(err)
 	}
