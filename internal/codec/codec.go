@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/bits"
 
+	"kilntrace/internal/varint"
 	"kilntrace/internal/wire"
 )
 
@@ -16,10 +17,10 @@ var errMalformed = errors.New("malformed encoding")
 // Coder encodes or decodes values as a sequence of varints and strings. Each type has one function that
 // visits its fields and serves both directions, so the two cannot disagree. Encoding writes to no value.
 type Coder struct {
-	data      []byte // the output so far, or the input that remains
-	lastTime  int64  // from which the next time is coded as a difference
-	decoding  bool
-	malformed bool
+	output   []byte
+	input    varint.Reader
+	lastTime int64 // from which the next time is coded as a difference
+	decoding bool
 }
 
 // Encode returns the encoding of value.
@@ -29,23 +30,21 @@ func Encode[Value any](value *Value, code func(*Coder, *Value)) []byte {
 
 // Append appends the encoding of value to data.
 func Append[Value any](data []byte, value *Value, code func(*Coder, *Value)) []byte {
-	c := Coder{data: data}
+	c := Coder{output: data}
 	code(&c, value)
-	return c.data
+	return c.output
 }
 
 // NewDecoder returns the inverse of Encode.
 func NewDecoder[Value any](code func(*Coder, *Value)) func([]byte) (Value, error) {
 	return func(data []byte) (value Value, err error) {
-		c := Coder{data: data, decoding: true}
-		if code(&c, &value); c.malformed || len(c.data) > 0 {
+		c := Coder{input: varint.NewReader(data), decoding: true}
+		if code(&c, &value); !c.input.IsConsumed() {
 			return value, errMalformed
 		}
 		return value, nil
 	}
 }
-
-func (c *Coder) markMalformed() { c.data, c.malformed = nil, true }
 
 type integer interface {
 	~int | ~int32 | ~int64 | ~uint8 | ~uint32 | ~uint64
@@ -54,11 +53,9 @@ type integer interface {
 // CodeInteger codes an integer as a signed varint.
 func CodeInteger[Integer integer](c *Coder, value *Integer) {
 	if !c.decoding {
-		c.data = binary.AppendVarint(c.data, int64(*value))
-	} else if decoded, size := binary.Varint(c.data); size > 0 {
-		*value, c.data = Integer(decoded), c.data[size:]
+		c.output = binary.AppendVarint(c.output, int64(*value))
 	} else {
-		c.markMalformed()
+		*value = Integer(c.input.ReadSigned())
 	}
 }
 
@@ -72,9 +69,8 @@ func (c *Coder) codeTime(value *int64) {
 
 // codeLength codes a count of elements, each of which takes at least one byte.
 func (c *Coder) codeLength(length int) int {
-	if CodeInteger(c, &length); c.decoding && (length < 0 || length > len(c.data)) {
-		c.markMalformed()
-		return 0
+	if CodeInteger(c, &length); c.decoding {
+		return c.input.CheckCount(int64(length), 1)
 	}
 	return length
 }
@@ -103,9 +99,9 @@ func (c *Coder) codeFloat(value *float64) {
 
 func (c *Coder) codeString(value *string) {
 	if length := c.codeLength(len(*value)); c.decoding {
-		*value, c.data = string(c.data[:length]), c.data[length:]
+		*value = string(c.input.ReadBytes(length))
 	} else {
-		c.data = append(c.data, *value...)
+		c.output = append(c.output, *value...)
 	}
 }
 
@@ -113,11 +109,9 @@ func (c *Coder) codeEndpoint(value *wire.Endpoint) {
 	if !c.decoding {
 		encoded, _ := value.AppendBinary(make([]byte, 0, 18)) // never fails
 		c.codeLength(len(encoded))
-		c.data = append(c.data, encoded...)
-	} else if length := c.codeLength(0); value.UnmarshalBinary(c.data[:length]) == nil {
-		c.data = c.data[length:]
-	} else {
-		c.markMalformed()
+		c.output = append(c.output, encoded...)
+	} else if value.UnmarshalBinary(c.input.ReadBytes(c.codeLength(0))) != nil {
+		c.input.MarkFailed()
 	}
 }
 

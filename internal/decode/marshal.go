@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/packet"
 	"kilntrace/internal/timeline"
+	"kilntrace/internal/varint"
 	"kilntrace/internal/wire"
 )
 
@@ -17,21 +18,21 @@ import (
 func (p *Packets) MarshalBinary() ([]byte, error) {
 	data := appendIntegers(make([]byte, 0, p.Size()), int64(len(p.Missing)))
 	for _, missing := range p.Missing {
-		data = appendBytes(appendBytes(data, []byte(missing.Host)), []byte(missing.Reason))
+		data = appendByteString(appendByteString(data, []byte(missing.Host)), []byte(missing.Reason))
 		data = appendIntegers(data, missing.Start, missing.End)
 	}
 	data = appendIntegers(data, int64(len(p.Connections)))
 	for i := range p.Connections {
 		connection := &p.Connections[i]
 		for _, endpoint := range []wire.Endpoint{connection.Flow.Source, connection.Flow.Destination} {
-			data = appendIntegers(appendBytes(data, endpoint.Addr().AsSlice()), int64(endpoint.Port()))
+			data = appendIntegers(appendByteString(data, endpoint.Addr().AsSlice()), int64(endpoint.Port()))
 		}
 		data = appendIntegers(data, int64(connection.Flow.Transport), int64(connection.Peer), int64(connection.Protocol),
 			int64(connection.SequenceUnit), int64(len(connection.Rejections)))
 		for _, rejection := range connection.Rejections {
 			data = appendIntegers(data, rejection.Time, int64(rejection.Direction))
 		}
-		data = appendBytes(data, connection.payloads)
+		data = appendByteString(data, connection.payloads)
 		data = appendSegments(appendSegments(data, connection.Segments[Inbound]), connection.Segments[Outbound])
 	}
 	return data, nil
@@ -58,19 +59,19 @@ func appendIntegers(data []byte, values ...int64) []byte {
 	return data
 }
 
-func appendBytes(data, value []byte) []byte {
+func appendByteString(data, value []byte) []byte {
 	return append(appendIntegers(data, int64(len(value))), value...)
 }
 
 // UnmarshalBinary decodes the output of MarshalBinary.
 func (p *Packets) UnmarshalBinary(data []byte) error {
-	r := &byteReader{data: data}
+	r := &packetsReader{varint.NewReader(data)}
 	missing := readList(r, func() timeline.Missing {
-		host, reason := string(r.readBytes()), timeline.Reason(r.readBytes())
+		host, reason := string(r.readByteString()), timeline.Reason(r.readByteString())
 		return timeline.Missing{Host: host, Reason: reason, Range: timeline.Range{Start: r.readInteger(), End: r.readInteger()}}
 	})
 	connections := readList(r, r.readConnection)
-	if r.failed || r.offset < len(data) {
+	if !r.IsConsumed() {
 		return errors.New("malformed encoding of packets")
 	}
 	*p = *NewPackets(connections)
@@ -78,58 +79,31 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// byteReader consumes data. After a failure its results are arbitrary.
-type byteReader struct {
-	data   []byte
-	offset int
-	failed bool
-}
+// packetsReader consumes the output of MarshalBinary.
+type packetsReader struct{ varint.Reader }
 
-func (r *byteReader) readInteger() int64 {
-	value, size := binary.Uvarint(r.data[r.offset:])
-	if size <= 0 {
-		r.failed = true
-		return 0
-	}
-	r.offset += size
-	return int64(value)
-}
+func (r *packetsReader) readInteger() int64     { return int64(r.ReadUnsigned()) }
+func (r *packetsReader) readByteString() []byte { return r.ReadBytes(int(r.readInteger())) }
 
-// readCount returns the length of a list whose elements take at least elementSize bytes each.
-func (r *byteReader) readCount(elementSize int) int {
-	count := uint64(r.readInteger())
-	if count > uint64((len(r.data)-r.offset)/elementSize) {
-		r.failed = true
-		return 0
-	}
-	return int(count)
-}
-
-func (r *byteReader) readBytes() []byte {
-	size := r.readCount(1)
-	r.offset += size
-	return r.data[r.offset-size : r.offset]
-}
-
-func readList[T any](r *byteReader, readElement func() T) (list []T) {
-	for count := r.readInteger(); count > 0 && !r.failed; count-- {
+func readList[T any](r *packetsReader, readElement func() T) (list []T) {
+	for count := r.readInteger(); count > 0 && !r.HasFailed(); count-- {
 		list = append(list, readElement())
 	}
 	return list
 }
 
-func (r *byteReader) readEndpoint() wire.Endpoint {
-	address, _ := netip.AddrFromSlice(r.readBytes())
+func (r *packetsReader) readEndpoint() wire.Endpoint {
+	address, _ := netip.AddrFromSlice(r.readByteString())
 	return wire.NewEndpoint(netip.AddrPortFrom(address, uint16(r.readInteger())))
 }
 
-func (r *byteReader) readConnection() Connection {
+func (r *packetsReader) readConnection() Connection {
 	connection := Connection{
 		Flow: wire.Flow{Source: r.readEndpoint(), Destination: r.readEndpoint(), Transport: wire.Transport(r.readInteger())},
 		Peer: deployment.HostIndex(r.readInteger()), Protocol: int32(r.readInteger()), SequenceUnit: uint32(r.readInteger()),
 	}
 	connection.Rejections = readList(r, func() Rejection { return Rejection{r.readInteger(), Direction(r.readInteger() & 1)} })
-	connection.payloads = slices.Clone(r.readBytes())
+	connection.payloads = slices.Clone(r.readByteString())
 	for direction := range directionCount {
 		connection.Segments[direction] = r.readSegments(len(connection.payloads))
 	}
@@ -137,16 +111,18 @@ func (r *byteReader) readConnection() Connection {
 }
 
 // readSegments is the inverse of appendSegments, for a connection with payloadSize bytes.
-func (r *byteReader) readSegments(payloadSize int) []Segment {
+func (r *packetsReader) readSegments(payloadSize int) []Segment {
 	const minEncodedSize = 7
-	segments, previous := make([]Segment, r.readCount(minEncodedSize)), &Segment{}
+	segments, previous := make([]Segment, r.CheckCount(r.readInteger(), minEncodedSize)), &Segment{}
 	for i := range segments {
 		s := &segments[i]
 		s.Time, s.Sequence, s.Length = previous.Time+r.readInteger(), previous.GetEnd()+uint32(r.readInteger()), uint32(r.readInteger())
 		s.Acknowledgement, s.Flags = previous.Acknowledgement+uint32(r.readInteger()), packet.Flags(r.readInteger())
 		s.payloadStart = previous.payloadEnd + uint32(r.readInteger())
 		s.payloadEnd = s.payloadStart + uint32(r.readInteger())
-		r.failed = r.failed || s.payloadStart > s.payloadEnd || int(s.payloadEnd) > payloadSize
+		if s.payloadStart > s.payloadEnd || int(s.payloadEnd) > payloadSize {
+			r.MarkFailed()
+		}
 		previous = s
 	}
 	return segments

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"kilntrace/internal/varint"
+
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -30,55 +32,24 @@ const (
 // columnWriter is a column under construction.
 type columnWriter []byte
 
-func (w *columnWriter) writeNumber(value uint64) { *w = binary.AppendUvarint(*w, value) }
-func (w *columnWriter) writeSigned(value int32)  { *w = binary.AppendVarint(*w, int64(value)) }
-func (w *columnWriter) writeBytes(data []byte)   { *w = append(*w, data...) }
+func (w *columnWriter) writeUnsigned(value uint64) { *w = binary.AppendUvarint(*w, value) }
+func (w *columnWriter) writeInt32(value int32)     { *w = binary.AppendVarint(*w, int64(value)) }
+func (w *columnWriter) writeBytes(data []byte)     { *w = append(*w, data...) }
 
-// columnReader consumes a column. Reading past its end sets hasFailed and yields zeros or nil.
-type columnReader struct {
-	data      []byte
-	offset    int
-	hasFailed bool
-}
-
-func (r *columnReader) readNumber() uint64 {
-	var value uint64
-	for shift := uint(0); r.offset < len(r.data); shift += 7 {
-		next := r.data[r.offset]
-		r.offset++
-		if value |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
-			return value
-		}
-	}
-	r.hasFailed = true
-	return 0
-}
+// columnReader consumes a column.
+type columnReader struct{ varint.Reader }
 
 // readSize reads a number and clamps it, so that sums of sizes cannot overflow.
-func (r *columnReader) readSize() int { return int(min(r.readNumber(), MaxSize+1)) }
+func (r *columnReader) readSize() int { return int(min(r.ReadUnsigned(), MaxSize+1)) }
 
-func (r *columnReader) readSigned() int32 {
-	value := uint32(r.readNumber())
-	return int32(value>>1) ^ -int32(value&1)
-}
-
-func (r *columnReader) readBytes(size int) []byte {
-	if size > len(r.data)-r.offset {
-		r.hasFailed = true
-		return nil
-	}
-	r.offset += size
-	return r.data[r.offset-size : r.offset]
-}
+func (r *columnReader) readInt32() int32 { return int32(r.ReadSigned()) }
 
 func (r *columnReader) readUint16() uint16 {
-	if data := r.readBytes(2); len(data) == 2 {
+	if data := r.ReadBytes(2); len(data) == 2 {
 		return binary.LittleEndian.Uint16(data)
 	}
 	return 0
 }
-
-func (r *columnReader) isConsumed() bool { return !r.hasFailed && r.offset == len(r.data) }
 
 // newCompressor and newDecompressor can fail only for invalid options.
 func newCompressor() *zstd.Encoder {
@@ -111,7 +82,7 @@ func (d *decoder) loadColumns(body *columnReader) (err error) {
 	totalSize := 0
 	for index := range d.columns {
 		size := body.readSize()
-		column := body.readBytes(body.readSize())
+		column := body.ReadBytes(body.readSize())
 		if totalSize += size; totalSize > MaxSize {
 			return newMalformedError("columns exceed the limit of %d bytes", MaxSize)
 		}
@@ -125,10 +96,10 @@ func (d *decoder) loadColumns(body *columnReader) (err error) {
 			d.buffers[index] = append(d.buffers[index][:0], column...)
 			column = d.buffers[index]
 		}
-		d.columns[index] = columnReader{data: column}
+		d.columns[index] = columnReader{varint.NewReader(column)}
 	}
-	if !body.isConsumed() {
-		return newMalformedError("column sizes do not add up to the body's %d bytes", len(body.data))
+	if !body.IsConsumed() {
+		return newMalformedError("column sizes do not add up to the body's %d bytes", body.Size())
 	}
 	return nil
 }

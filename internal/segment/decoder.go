@@ -6,6 +6,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kilntrace/internal/packet"
+	"kilntrace/internal/varint"
 )
 
 // decoder holds the reusable state of visitPackets.
@@ -56,8 +57,8 @@ func (part *Part) visitPackets(visit func(*decoder, *storedPacket)) error {
 	}
 	d := decoders.Get().(*decoder)
 	defer d.release()
-	reader, p, packetCount := columnReader{data: part.body}, &d.current, int(part.PacketCount)
-	d.remainingSize, p.time, d.timeUnit = reader.readSize(), part.Range.Start+int64(reader.readNumber()), int64(reader.readNumber())
+	reader, p, packetCount := columnReader{varint.NewReader(part.body)}, &d.current, int(part.PacketCount)
+	d.remainingSize, p.time, d.timeUnit = reader.readSize(), part.Range.Start+int64(reader.ReadUnsigned()), int64(reader.ReadUnsigned())
 	if d.remainingSize+packetCount*packetOverhead > MaxDecodedSize {
 		return newMalformedError("decoded size exceeds the limit of %d bytes", MaxDecodedSize)
 	}
@@ -78,7 +79,7 @@ func (part *Part) visitPackets(visit func(*decoder, *storedPacket)) error {
 		}
 	}
 	for index := range d.columns {
-		if !d.columns[index].isConsumed() {
+		if !d.columns[index].IsConsumed() {
 			return newMalformedError("column %d does not hold exactly %d packets", index, packetCount)
 		}
 	}
@@ -95,7 +96,7 @@ func (d *decoder) getHeader(t *template) []byte { return d.headers[t.headerOffse
 
 // readInterval returns the time since the previous packet.
 func (d *decoder) readInterval() int64 {
-	high := int64(d.columns[timeHighColumn].readNumber())
+	high := int64(d.columns[timeHighColumn].ReadUnsigned())
 	if d.timeUnit != 1 {
 		return high * d.timeUnit
 	}
@@ -107,7 +108,7 @@ func (d *decoder) readPacket(p *storedPacket) (isValid bool) {
 	if reference == wholeFrameReference {
 		p.template, p.wholeFrame = nil, d.readLiteralFrame()
 		p.frameSize = len(p.wholeFrame.Data)
-		p.wholeFrame.Length = uint32(p.frameSize) + uint32(d.columns[literalColumn].readSigned())
+		p.wholeFrame.Length = uint32(p.frameSize) + uint32(d.columns[literalColumn].readInt32())
 		return true
 	}
 	index := d.resolveReference(reference)
@@ -118,12 +119,12 @@ func (d *decoder) readPacket(p *storedPacket) (isValid bool) {
 	flow := &d.flows[t.flowIndex]
 	p.template, d.previousFlow, flow.latestTemplate = t, t.flowIndex, int32(index)
 	if payloadSize := d.columns[lengthColumn].readSize(); payloadSize <= maxShortPayloadSize {
-		p.payload = d.columns[shortPayloadColumn].readBytes(payloadSize)
+		p.payload = d.columns[shortPayloadColumn].ReadBytes(payloadSize)
 		flow.addPrefix(p.payload)
 	} else {
-		p.payload = d.columns[longPayloadColumn].readBytes(payloadSize)
+		p.payload = d.columns[longPayloadColumn].ReadBytes(payloadSize)
 	}
-	mask := d.columns[maskColumn].readNumber()
+	mask := d.columns[maskColumn].ReadUnsigned()
 	d.readFields(p, flow, mask)
 	return d.readTrailer(p, mask)
 }
@@ -135,7 +136,7 @@ func (d *decoder) readTrailer(p *storedPacket, mask uint64) (isValid bool) {
 	if mask&zeroPaddingBit != 0 {
 		p.frameSize = minEthernetSize
 	} else if mask&trailerBit != 0 {
-		p.trailer = d.columns[literalColumn].readBytes(int(max(0, d.columns[residualColumn].readSigned())))
+		p.trailer = d.columns[literalColumn].ReadBytes(int(max(0, d.columns[residualColumn].readInt32())))
 		p.frameSize += len(p.trailer)
 	}
 	return p.frameSize >= payloadEnd
@@ -143,8 +144,8 @@ func (d *decoder) readTrailer(p *storedPacket, mask uint64) (isValid bool) {
 
 func (d *decoder) readLiteralFrame() packet.Frame {
 	literals := &d.columns[literalColumn]
-	linkType := packet.LinkType(literals.readNumber())
-	return packet.Frame{LinkType: linkType, Data: literals.readBytes(literals.readSize())}
+	linkType := packet.LinkType(literals.ReadUnsigned())
+	return packet.Frame{LinkType: linkType, Data: literals.ReadBytes(literals.readSize())}
 }
 
 // resolveReference returns the index of a template, which it first adds if the reference defines it.
@@ -228,5 +229,5 @@ func (d *decoder) readResidual(maskedBit uint64) uint32 {
 	if maskedBit == 0 {
 		return 0
 	}
-	return uint32(d.columns[residualColumn].readSigned())
+	return uint32(d.columns[residualColumn].readInt32())
 }

@@ -74,9 +74,9 @@ func (e *encoder) encodeTimes(packets []packet.Frame) int64 {
 		interval := uint64(packets[index].Time - previousTime)
 		if unit == 1 {
 			e.columns[timeLowColumn] = binary.LittleEndian.AppendUint16(e.columns[timeLowColumn], uint16(interval))
-			e.columns[timeHighColumn].writeNumber(interval >> 16)
+			e.columns[timeHighColumn].writeUnsigned(interval >> 16)
 		} else {
-			e.columns[timeHighColumn].writeNumber(interval / microsecond)
+			e.columns[timeHighColumn].writeUnsigned(interval / microsecond)
 		}
 		previousTime = packets[index].Time
 	}
@@ -110,8 +110,8 @@ func (e *encoder) encodePacket(frame *packet.Frame) {
 	}
 	e.writeResidual(checksumBit, int32(checksumResidual))
 	e.encodeTrailer(frame.Data[payloadEnd:], len(frame.Data))
-	e.columns[maskColumn].writeNumber(e.mask)
-	e.columns[lengthColumn].writeNumber(uint64(len(payload)))
+	e.columns[maskColumn].writeUnsigned(e.mask)
+	e.columns[lengthColumn].writeUnsigned(uint64(len(payload)))
 	if len(payload) <= maxShortPayloadSize {
 		column := &e.columns[shortPayloadColumn]
 		column.writeBytes(payload)
@@ -122,14 +122,14 @@ func (e *encoder) encodePacket(frame *packet.Frame) {
 }
 
 func (e *encoder) encodeWholeFrame(frame *packet.Frame) {
-	e.columns[referenceColumn].writeNumber(wholeFrameReference)
+	e.columns[referenceColumn].writeUnsigned(wholeFrameReference)
 	e.writeLiteralFrame(frame.LinkType, frame.Data)
-	e.columns[literalColumn].writeSigned(int32(frame.Length - uint32(len(frame.Data))))
+	e.columns[literalColumn].writeInt32(int32(frame.Length - uint32(len(frame.Data))))
 }
 
 func (e *encoder) writeLiteralFrame(linkType packet.LinkType, data []byte) {
-	e.columns[literalColumn].writeNumber(uint64(linkType))
-	e.columns[literalColumn].writeNumber(uint64(len(data)))
+	e.columns[literalColumn].writeUnsigned(uint64(linkType))
+	e.columns[literalColumn].writeUnsigned(uint64(len(data)))
 	e.columns[literalColumn].writeBytes(data)
 }
 
@@ -161,9 +161,9 @@ func (e *encoder) encodeTemplate(headers *layout, template []byte) int32 {
 		e.templateFlows = append(e.templateFlows, e.defineTemplate(headers, template))
 		e.templateIndexes[key] = index
 	case index == e.flows[e.previousFlow^1].latestTemplate:
-		e.columns[referenceColumn].writeNumber(replyReference)
+		e.columns[referenceColumn].writeUnsigned(replyReference)
 	default:
-		e.columns[referenceColumn].writeNumber(uint64(firstTemplateReference + index))
+		e.columns[referenceColumn].writeUnsigned(uint64(firstTemplateReference + index))
 	}
 	e.previousFlow = e.templateFlows[index]
 	e.flows[e.previousFlow].latestTemplate = index
@@ -176,8 +176,8 @@ func (e *encoder) defineTemplate(headers *layout, template []byte) int32 {
 	reversed := buffer[:copy(buffer[:], template)]
 	headers.reverseHeader(reversed)
 	if original, found := e.templateIndexes[templateKey{string(reversed), headers.linkType}]; found {
-		e.columns[referenceColumn].writeNumber(newReverseReference)
-		e.columns[referenceColumn].writeNumber(uint64(len(e.templateFlows) - 1 - int(original)))
+		e.columns[referenceColumn].writeUnsigned(newReverseReference)
+		e.columns[referenceColumn].writeUnsigned(uint64(len(e.templateFlows) - 1 - int(original)))
 		return e.templateFlows[original] ^ 1
 	}
 	flowIndex, found := e.flowIndexes[string(headers.getEndpoints(template))]
@@ -190,9 +190,9 @@ func (e *encoder) defineTemplate(headers *layout, template []byte) int32 {
 		flowIndex, e.flowIndexes[string(headers.getEndpoints(template))] = flowCount, flowCount
 		e.flows = append(e.flows, flowState{}, flowState{})
 	}
-	e.columns[referenceColumn].writeNumber(newTemplateReference)
+	e.columns[referenceColumn].writeUnsigned(newTemplateReference)
 	e.writeLiteralFrame(headers.linkType, template)
-	e.columns[literalColumn].writeNumber(uint64(flowCount - flowIndex))
+	e.columns[literalColumn].writeUnsigned(uint64(flowCount - flowIndex))
 	return flowIndex
 }
 
@@ -226,6 +226,6 @@ func (e *encoder) encodeTrailer(trailer []byte, frameSize int) {
 func (e *encoder) writeResidual(maskBit uint64, residual int32) {
 	if residual != 0 {
 		e.mask |= maskBit
-		e.columns[residualColumn].writeSigned(residual)
+		e.columns[residualColumn].writeInt32(residual)
 	}
 }

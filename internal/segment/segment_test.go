@@ -201,7 +201,7 @@ func TestDecodeRefusesDecompressionBombWithinBoundedMemory(t *testing.T) {
 	for _, declaredSize := range []uint64{10, MaxSize, 256 << 20} {
 		var body columnWriter
 		for _, number := range []uint64{100, 0, 1, declaredSize, uint64(bomb.Len())} {
-			body.writeNumber(number)
+			body.writeUnsigned(number)
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

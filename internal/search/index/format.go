@@ -8,6 +8,7 @@ import (
 
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/timeline"
+	"kilntrace/internal/varint"
 	"kilntrace/internal/wire"
 )
 
@@ -43,50 +44,30 @@ func appendString(buffer []byte, text string) []byte {
 	return append(appendIntegers(buffer, int64(len(text))), text...)
 }
 
-// decoder reads a section. After malformed input it returns zeros, and err is set.
-type decoder struct {
-	data []byte
-	err  error
-}
+// decoder reads a section.
+type decoder struct{ varint.Reader }
 
-func (d *decoder) fail() { d.data, d.err = nil, errCorrupt }
-
-func (d *decoder) readInteger() int64 {
-	value, size := binary.Varint(d.data)
-	if size <= 0 {
-		d.fail()
-		return 0
+func (d *decoder) getError() error {
+	if d.HasFailed() {
+		return errCorrupt
 	}
-	d.data = d.data[size:]
-	return value
+	return nil
 }
 
 // readIndex reads an integer in [-1, count), and returns -1 for any other.
 func (d *decoder) readIndex(count int) int32 {
-	value := d.readInteger()
-	if value < -1 || value >= int64(count) || d.err != nil {
-		d.fail()
+	value := d.ReadSigned()
+	if value < -1 || value >= int64(count) || d.HasFailed() {
+		d.MarkFailed()
 		return -1
 	}
 	return int32(value)
 }
 
 // readLength reads a count of elements that take at least one byte each.
-func (d *decoder) readLength() int {
-	length := d.readInteger()
-	if length < 0 || length > int64(len(d.data)) {
-		d.fail()
-		return 0
-	}
-	return int(length)
-}
+func (d *decoder) readLength() int { return d.CheckCount(d.ReadSigned(), 1) }
 
-func (d *decoder) readString() string {
-	length := d.readLength()
-	text := string(d.data[:length])
-	d.data = d.data[length:]
-	return text
-}
+func (d *decoder) readString() string { return string(d.ReadBytes(d.readLength())) }
 
 // encodeContent returns the sections of a block file. It reorders content.Findings.
 func encodeContent(content *Content) [][]byte {
@@ -118,13 +99,13 @@ func encodeContent(content *Content) [][]byte {
 
 func decodeDependencies(section []byte, block Block) ([]Dependency, error) {
 	var dependencies []Dependency
-	d, start := decoder{data: section}, block.Range().Start
-	for len(d.data) > 0 {
+	d, start := decoder{varint.NewReader(section)}, block.Range().Start
+	for d.Len() > 0 {
 		missing := timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString())}
-		missing.Range = timeline.Range{Start: start + d.readInteger(), End: start + d.readInteger()}
-		dependencies = append(dependencies, Dependency{missing, uint64(d.readInteger())})
+		missing.Range = timeline.Range{Start: start + d.ReadSigned(), End: start + d.ReadSigned()}
+		dependencies = append(dependencies, Dependency{missing, uint64(d.ReadSigned())})
 	}
-	return dependencies, d.err
+	return dependencies, d.getError()
 }
 
 func appendRow(rows []byte, finding *Finding, start int64) []byte {
@@ -140,12 +121,12 @@ func appendRow(rows []byte, finding *Finding, start int64) []byte {
 
 // readRow overwrites finding, and reuses its field slices.
 func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *dimensions) {
-	finding.Kind, finding.Type, finding.Time = group.Kind, group.Type, start+d.readInteger()
+	finding.Kind, finding.Type, finding.Time = group.Kind, group.Type, start+d.ReadSigned()
 	responsible, other := finding.getRoles()
 	*responsible, *other = group.Component, deployment.ComponentIndex(d.readIndex(limits.componentCount))
 	finding.Host = deployment.HostIndex(max(0, d.readIndex(limits.hostCount)))
 	finding.Peer = deployment.HostIndex(max(0, d.readIndex(limits.hostCount)))
-	finding.Outbound, finding.Key, finding.Duration = d.readInteger() == 1, uint64(d.readInteger()), d.readInteger()
+	finding.Outbound, finding.Key, finding.Duration = d.ReadSigned() == 1, uint64(d.ReadSigned()), d.ReadSigned()
 	finding.Fields = d.readValues(finding.Fields[:0])
 	finding.CallType = wire.TypeIndex(d.readIndex(limits.typeCount))
 	finding.CallFields = d.readValues(finding.CallFields[:0])
@@ -169,9 +150,9 @@ func appendValues(buffer []byte, values []wire.Value) []byte {
 func (d *decoder) readValues(values []wire.Value) []wire.Value {
 	for range d.readLength() {
 		var value wire.Value
-		encoding := d.readInteger()
+		encoding := d.ReadSigned()
 		if value.Present = encoding != absentValue; value.Present {
-			value.Number = uint64(d.readInteger())
+			value.Number = uint64(d.ReadSigned())
 		}
 		if encoding == textValue {
 			value.Text = d.readString()

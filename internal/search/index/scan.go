@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/model"
 	"kilntrace/internal/timeline"
+	"kilntrace/internal/varint"
 	"kilntrace/internal/wire"
 )
 
@@ -167,24 +168,24 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 
 // decodeSummary fills in s.traffic, and s.groups with the groups that may hold a match.
 func (s *scanner) decodeSummary() error {
-	d, span := decoder{data: s.section}, s.block.Range()
+	d, span := decoder{varint.NewReader(s.section)}, s.block.Range()
 	s.traffic, s.groups, s.openGroups = s.traffic[:0], s.groups[:0], s.openGroups[:0]
 	for range d.readIndex(s.limits.hostCount + 1) {
-		traffic := Traffic{MessageCount: d.readInteger(), HoleCount: d.readInteger()}
-		if offset := d.readInteger(); offset >= 0 {
+		traffic := Traffic{MessageCount: d.ReadSigned(), HoleCount: d.ReadSigned()}
+		if offset := d.ReadSigned(); offset >= 0 {
 			traffic.LastMessage = span.Start + offset
 		}
 		s.traffic = append(s.traffic, traffic)
 	}
 	inOneBucket := s.Span.Intersect(span) == span && s.BucketAt(span.Start) == s.BucketAt(span.End-1)
-	for offset := int64(0); len(d.data) > 0; {
+	for offset := int64(0); d.Len() > 0; {
 		group := groupRows{start: offset, Group: Group{
 			Kind(max(0, d.readIndex(len(KindNames)))),
 			wire.TypeIndex(d.readIndex(s.limits.typeCount)),
 			deployment.ComponentIndex(d.readIndex(s.limits.componentCount)),
 		}}
-		group.rowCount = d.readInteger()
-		offset += d.readInteger()
+		group.rowCount = d.ReadSigned()
+		offset += d.ReadSigned()
 		if group.end = offset; (group.Kind == Unanswered || group.Kind == Stopped) && s.mayChangeMatch(group.Group) {
 			s.openGroups = append(s.openGroups, group)
 		}
@@ -193,7 +194,7 @@ func (s *scanner) decodeSummary() error {
 			s.groups = append(s.groups, group)
 		}
 	}
-	return d.err
+	return d.getError()
 }
 
 // visitRows reads each row of group into s.finding, and calls visit if it lies in s.Span.
@@ -201,13 +202,13 @@ func (s *scanner) visitRows(group groupRows, visit func()) error {
 	if group.start < 0 || group.end < group.start || group.end > int64(len(s.section)) {
 		return errCorrupt
 	}
-	d, start := decoder{data: s.section[group.start:group.end]}, s.block.Range().Start
-	for len(d.data) > 0 {
-		if d.readRow(&s.finding, group.Group, start, &s.limits); d.err == nil && s.Span.Contains(s.finding.Time) {
+	d, start := decoder{varint.NewReader(s.section[group.start:group.end])}, s.block.Range().Start
+	for d.Len() > 0 {
+		if d.readRow(&s.finding, group.Group, start, &s.limits); !d.HasFailed() && s.Span.Contains(s.finding.Time) {
 			visit()
 		}
 	}
-	return d.err
+	return d.getError()
 }
 
 func (s *scanner) scanRows(group groupRows) error {
