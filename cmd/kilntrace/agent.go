@@ -64,7 +64,7 @@ func newAgentCommand() *cobra.Command {
 	flags.DurationVar(&options.flushTimeout, "flush-timeout", 3*time.Second, "how long to continue uploading after SIGINT or SIGTERM")
 	flags.DurationVar(&options.connectTimeout, "connect-timeout", 0, "with --read, fail if no collector has ever responded after this long (default: no limit)")
 	flags.StringVar(&options.metricsAddress, "metrics-listen", "", "loopback `ADDRESS` at which to serve Prometheus metrics")
-	options.log.register(command)
+	options.log.registerFlags(command)
 	addCredentialsFlag(command, &options.credentialsPath)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("host"), command.MarkFlagRequired("collectors")))
 	command.MarkFlagsOneRequired("interface", "read")

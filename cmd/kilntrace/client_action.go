@@ -13,7 +13,7 @@ import (
 // setClientAction gives command the server flags, and makes it run action with a client.
 func setClientAction(command *cobra.Command, action func(client *api.Client, args []string) error) {
 	var server serverFlags
-	server.register(command)
+	server.registerFlags(command)
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		client, err := server.newClient()
 		if err != nil {

@@ -22,7 +22,7 @@ type coordinatorFlags struct {
 	computeLocally                    bool
 }
 
-func (f *coordinatorFlags) register(command *cobra.Command) {
+func (f *coordinatorFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.cacheSize, "cache-size", "1GiB", "`SIZE` of the cache of decoded and solved tiles")
 	command.Flags().StringVar(&f.presolve, "presolve", string(presolve.All), "the `TILES` to solve as they arrive: none, failures or all")
 	command.Flags().StringVar(&f.runCacheSize, "run-cache-size", "0", "`SIZE` of the presolved tiles on disk; 0 uses 5% of the disk, up to 32GiB")

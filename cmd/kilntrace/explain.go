@@ -45,8 +45,8 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 			return options.explainFromFiles(command)
 		},
 	}
-	options.source.register(command)
-	options.queries.register(command)
+	options.source.registerFlags(command)
+	options.queries.registerFlags(command)
 	options.format.Register(command)
 	command.Flags().BoolVar(&options.text.ObservedOnly, "observed-only", false, "print what the taps captured and nothing that was inferred")
 	return command
@@ -67,7 +67,7 @@ func (f *explainFlags) explainFromCluster(command *cobra.Command) error {
 }
 
 func (f *explainFlags) explainFromFiles(command *cobra.Command) error {
-	source, err := f.source.files.open()
+	source, err := f.source.files.openSource()
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (f *explainFlags) explainFromFiles(command *cobra.Command) error {
 
 func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, findNow func() (time.Time, error),
 	explain func(context.Context, trace.Query) ([]byte, trace.Status, error)) error {
-	queries, location, err := f.queries.resolve(findNow)
+	queries, location, err := f.queries.resolveQueries(findNow)
 	if err != nil {
 		return err
 	}

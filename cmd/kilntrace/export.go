@@ -45,8 +45,8 @@ func newExportCommand() *cobra.Command {
 			return options.exportFromFiles(command, format)
 		},
 	}
-	options.source.register(command)
-	options.queries.register(command)
+	options.source.registerFlags(command)
+	options.queries.registerFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.path, "output", "", "`FILE` to write")
 	flags.StringVar(&options.formatName, "format", "",
@@ -78,7 +78,7 @@ func (f *exportFlags) exportFromCluster(command *cobra.Command, format export.Fo
 }
 
 func (f *exportFlags) exportFromFiles(command *cobra.Command, format export.Format) error {
-	source, err := f.source.files.open()
+	source, err := f.source.files.openSource()
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (f *exportFlags) exportFromFiles(command *cobra.Command, format export.Form
 
 // answerQueries fills in the queries and answers of subject, all under the model of the first.
 func (f *exportFlags) answerQueries(command *cobra.Command, subject *export.Subject, findNow func() (time.Time, error), explain api.ExplainFunc) (err error) {
-	if subject.Queries, _, err = f.queries.resolve(findNow); err != nil {
+	if subject.Queries, _, err = f.queries.resolveQueries(findNow); err != nil {
 		return err
 	} else if len(subject.Queries) == 0 {
 		return input.Errorf("%s holds no query", f.queries.queriesPath)

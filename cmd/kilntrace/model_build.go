@@ -50,7 +50,7 @@ func newModelBuildCommand() *cobra.Command {
 	return command
 }
 
-func (o *modelBuildOptions) validate() error {
+func (o *modelBuildOptions) validateOptions() error {
 	if o.maxActivation <= 0 || o.maxActivation > model.MaxActivationLimit {
 		return input.Errorf("--max-activation %v is outside (0s, %v]", o.maxActivation, model.MaxActivationLimit)
 	}
@@ -70,7 +70,7 @@ func (o *modelBuildOptions) validate() error {
 }
 
 func (o *modelBuildOptions) buildModel(command *cobra.Command) error {
-	if err := o.validate(); err != nil {
+	if err := o.validateOptions(); err != nil {
 		return err
 	}
 	o.parameters.MaxActivation = int64(o.maxActivation)

@@ -46,7 +46,7 @@ shifted delays. The default window is all of the capture files, or the last minu
 			return options.checkFiles(command)
 		},
 	}
-	options.source.register(command)
+	options.source.registerFlags(command)
 	options.format.Register(command)
 	options.window.AddFlags(command.Flags(), "30s")
 	command.Flags().StringSliceVar(&options.hosts, "host", nil, "check only the hosts with these `NAMES`")
@@ -58,7 +58,7 @@ shifted delays. The default window is all of the capture files, or the last minu
 }
 
 func (f *modelCheckFlags) checkFiles(command *cobra.Command) error {
-	source, err := f.source.files.open()
+	source, err := f.source.files.openSource()
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func newModelShowCommand() *cobra.Command {
 			return describe.WriteModel(command.OutOrStdout(), shown, options)
 		},
 	}
-	server.register(command)
+	server.registerFlags(command)
 	command.Flags().StringArrayVar(&options.Rules, "rule", nil, "print only the rules of this class, trigger or Class/Trigger; repeatable")
 	command.Flags().BoolVar(&options.UnexercisedOnly, "unexercised", false, "print only the paths that the profile never exercised")
 	return command

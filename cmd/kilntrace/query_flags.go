@@ -21,7 +21,7 @@ type queryFlags struct {
 	lineNumbers []int // of the file's queries; set by resolve
 }
 
-func (f *queryFlags) register(command *cobra.Command) {
+func (f *queryFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	f.window.AddFlags(flags, "1s")
 	flags.StringVar(&f.query.Host, "host", "", "select the messages that the tap of host `NAME` captured")
@@ -36,9 +36,9 @@ func (f *queryFlags) register(command *cobra.Command) {
 	}
 }
 
-// resolve returns the queries and the zone of text output. It calls findNow, which may be slow, only if the
+// resolveQueries returns the queries and the zone of text output. It calls findNow, which may be slow, only if the
 // window is relative to the present. If findNow is nil, the present is the system's time.
-func (f *queryFlags) resolve(findNow func() (time.Time, error)) (queries []trace.Query, location *time.Location, err error) {
+func (f *queryFlags) resolveQueries(findNow func() (time.Time, error)) (queries []trace.Query, location *time.Location, err error) {
 	if location, err = timespec.ParseLocation(f.window.Timezone); err != nil {
 		return nil, nil, fmt.Errorf("--timezone: %w", err)
 	}

@@ -37,7 +37,7 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 			return printResult(command, &options, result, result.Status, writeSearchText)
 		},
 	}
-	options.register(command, timespec.DefaultRadius)
+	options.registerFlags(command, timespec.DefaultRadius)
 	flags := command.Flags()
 	flags.StringVar(&options.request.Kinds, "kind", "", "only these `KINDS`, separated by commas: failure, timeout, unanswered, reset, stopped")
 	flags.StringVar(&options.request.Host, "host", "", "only what host `NAME` sent or received")

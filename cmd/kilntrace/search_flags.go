@@ -27,8 +27,8 @@ type searchFlags struct {
 	location *time.Location // set by fetchResult
 }
 
-func (f *searchFlags) register(command *cobra.Command, defaultRadius string) {
-	f.source.register(command)
+func (f *searchFlags) registerFlags(command *cobra.Command, defaultRadius string) {
+	f.source.registerFlags(command)
 	f.format.Register(command)
 	flags := command.Flags()
 	f.request.AddFlags(flags, defaultRadius)
@@ -101,7 +101,7 @@ type indexedFiles struct {
 }
 
 func openIndexedFiles(ctx context.Context, flags *fileFlags) (*indexedFiles, error) {
-	source, err := flags.open()
+	source, err := flags.openSource()
 	if err != nil {
 		return nil, err
 	}

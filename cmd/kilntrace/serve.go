@@ -37,8 +37,8 @@ func newServeCommand() *cobra.Command {
 			return serveUntilCanceled(command, address, api.GuardOrigin(mux))
 		},
 	}
-	source.server.register(command)
-	source.files.register(command)
+	source.server.registerFlags(command)
+	source.files.registerFlags(command)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:7480", "loopback `ADDRESS` (HOST:PORT); port 0 picks a free one")
 	return command
 }

@@ -16,7 +16,7 @@ type serverFlags struct {
 	credentialsPath string
 }
 
-func (f *serverFlags) register(command *cobra.Command) {
+func (f *serverFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.address, "server", "", "`ADDRESS` (HOST:PORT) of any collector")
 	addCredentialsFlag(command, &f.credentialsPath)
 }

@@ -17,7 +17,7 @@ type logFlags struct {
 	level  slog.Level
 }
 
-func (f *logFlags) register(command *cobra.Command) {
+func (f *logFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.format, "log-format", "text", "`FORMAT` of the log on standard error: text or json")
 	command.Flags().TextVar(&f.level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
 }

@@ -21,10 +21,10 @@ type sourceFlags struct {
 	files        fileFlags
 }
 
-func (f *sourceFlags) register(command *cobra.Command) {
-	f.server.register(command)
+func (f *sourceFlags) registerFlags(command *cobra.Command) {
+	f.server.registerFlags(command)
 	command.Flags().StringVar(&f.modelVersion, "model-version", "", "published model `VERSION` (default: the one that applies at the start of the window)")
-	f.files.register(command)
+	f.files.registerFlags(command)
 }
 
 // usesCluster reports whether the flags name a cluster rather than capture files.
@@ -39,7 +39,7 @@ func (f *sourceFlags) usesCluster() (bool, error) {
 // fileFlags name a model and capture files.
 type fileFlags struct{ modelPath, capturesPath string }
 
-func (f *fileFlags) register(command *cobra.Command) {
+func (f *fileFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.modelPath, "model", "", "model `FILE` from 'kilntrace model build'")
 	command.Flags().StringVar(&f.capturesPath, "captures", "", "`DIR` with one capture file, or one subdirectory of rotated files, per host")
 }
@@ -50,7 +50,7 @@ type fileSource struct {
 	captures *capture.Directory
 }
 
-func (f *fileFlags) open() (*fileSource, error) {
+func (f *fileFlags) openSource() (*fileSource, error) {
 	if f.modelPath == "" || f.capturesPath == "" {
 		return nil, input.Errorf("--model and --captures are both required")
 	}

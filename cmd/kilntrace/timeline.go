@@ -28,7 +28,7 @@ They are only related; no message shows that one caused another.`,
 			return printResult(command, &options, result, result.Status, search.WriteTimeline)
 		},
 	}
-	options.register(command, search.DefaultTimelineRadius)
+	options.registerFlags(command, search.DefaultTimelineRadius)
 	cobra.CheckErr(command.MarkFlagRequired("component"))
 	return command
 }

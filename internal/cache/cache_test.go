@@ -17,7 +17,7 @@ func (b block) Size() int { return int(b) }
 
 func acceptAll(block) bool { return true }
 
-func load(t *testing.T, c *Cache[string, block], key string, computed block) block {
+func loadBlock(t *testing.T, c *Cache[string, block], key string, computed block) block {
 	value, _ := c.Load(t.Context(), key, acceptAll, func() (block, bool, error) { return computed, true, nil })
 	return value
 }
@@ -28,7 +28,7 @@ func TestEvictsLeastRecentlyUsedBytes(t *testing.T) {
 		key                string
 		computed, expected block
 	}{{"a", 40, 40}, {"b", 40, 40}, {"a", 1, 40}, {"c", 40, 40}, {"a", 1, 40}, {"b", 2, 2}, {"huge", 500, 500}, {"huge", 3, 3}} {
-		if actual := load(t, c, step.key, step.computed); actual != step.expected || c.Statistics().Size > 100 {
+		if actual := loadBlock(t, c, step.key, step.computed); actual != step.expected || c.Statistics().Size > 100 {
 			t.Fatalf("step %d: value %d, expected %d; statistics %+v", index, actual, step.expected, c.Statistics())
 		}
 	}
@@ -36,7 +36,7 @@ func TestEvictsLeastRecentlyUsedBytes(t *testing.T) {
 
 func TestReplacesInvalidValue(t *testing.T) {
 	c := New[string, block](100)
-	load(t, c, "a", 40)
+	loadBlock(t, c, "a", 40)
 	value, _ := c.Load(t.Context(), "a", func(b block) bool { return b != 40 }, func() (block, bool, error) { return 7, true, nil })
 	if value != 7 || c.Statistics().Size != 7 {
 		t.Errorf("value %d and size %d, expected 7", value, c.Statistics().Size)

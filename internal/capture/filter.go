@@ -55,8 +55,8 @@ func compileBranch(test bpf.JumpTest, value uint32, body program) program {
 	return slices.Concat(program{bpf.JumpIf{Cond: test, Val: value, SkipTrue: 1}, bpf.Jump{Skip: uint32(len(body))}}, body)
 }
 
-// compile returns the classic BPF program for frames of linkType, which is LinkEthernet or LinkRaw.
-func (f Filter) compile(linkType LinkType) program {
+// compileProgram returns the classic BPF program for frames of linkType, which is LinkEthernet or LinkRaw.
+func (f Filter) compileProgram(linkType LinkType) program {
 	fallback := acceptPacket
 	if len(f.Ports) > 0 {
 		fallback = rejectPacket

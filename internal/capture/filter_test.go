@@ -65,7 +65,7 @@ func TestFilterSelectsPortsAndExcludesEndpoints(t *testing.T) {
 }
 
 func runFilter(t *testing.T, filter Filter, linkType LinkType, data []byte) bool {
-	machine, err := bpf.NewVM(filter.compile(linkType))
+	machine, err := bpf.NewVM(filter.compileProgram(linkType))
 	requireNoError(t, err)
 	size, err := machine.Run(data)
 	requireNoError(t, err)

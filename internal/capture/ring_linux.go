@@ -48,7 +48,7 @@ type ring struct {
 	poller syscall.RawConn
 
 	blockIndex     int    // the oldest block that the kernel has not got back
-	isBlockLent    bool   // the caller holds the packets of blockIndex
+	isBlockInUse   bool   // the caller holds the packets of blockIndex
 	drops          []Drop // by block: the overflow that ended when the kernel got that block back
 	isolatedDrop   Drop   // for the next batch
 	collectTime    int64  // of the last collectDrops
@@ -120,7 +120,7 @@ func (r *ring) mapRing(blockCount int) (err error) {
 }
 
 func (r *ring) SetFilter(filter Filter) error {
-	instructions, err := bpf.Assemble(filter.compile(r.linkType))
+	instructions, err := bpf.Assemble(filter.compileProgram(r.linkType))
 	if err == nil {
 		r.socketMutex.Lock()
 		defer r.socketMutex.Unlock()
@@ -182,7 +182,7 @@ func (r *ring) readBlock() (Batch, error) {
 			return Batch{}, nil
 		}
 	}
-	r.isBlockLent = true
+	r.isBlockInUse = true
 	r.parseBlock(block, header)
 	nextDrop := &r.drops[(r.blockIndex+1)%len(r.drops)]
 	batch := Batch{Packets: r.packets, Watermark: min(r.lastPacketTime, time.Now().UnixNano()), Drop: *nextDrop}
@@ -192,7 +192,7 @@ func (r *ring) readBlock() (Batch, error) {
 
 // releaseBlock returns the lent block to the kernel, which ends any overflow.
 func (r *ring) releaseBlock() error {
-	if !r.isBlockLent {
+	if !r.isBlockInUse {
 		return nil
 	}
 	_, header := r.getBlock(r.blockIndex)
@@ -200,7 +200,7 @@ func (r *ring) releaseBlock() error {
 	atomic.StoreUint32(&header.Block_status, unix.TP_STATUS_KERNEL)
 	err := r.collectDrops()
 	r.drops[r.blockIndex].End = r.collectTime
-	r.blockIndex, r.isBlockLent = (r.blockIndex+1)%len(r.drops), false
+	r.blockIndex, r.isBlockInUse = (r.blockIndex+1)%len(r.drops), false
 	return err
 }
 

@@ -55,8 +55,8 @@ func checkUniqueMessages(traces []trace.Trace, hashes []uint64) *Violation {
 	return nil
 }
 
-// loneSighting is the only evidence of a step between two hosts that both have a tap.
-type loneSighting struct {
+// unpairedSighting is the only evidence of a step between two hosts that both have a tap.
+type unpairedSighting struct {
 	trace.Evidence
 	hasGap bool // a gap says that the other tap missed the message
 }
@@ -64,14 +64,14 @@ type loneSighting struct {
 // checkJoinedEnds verifies that the sender's and the receiver's sighting of one message are not two steps.
 // That needs absent coverage: if gaps explain both steps, their sequence number has wrapped.
 func (c *Checker) checkJoinedEnds(traces []trace.Trace) *Violation {
-	seen := map[trace.Wire][]loneSighting{}
+	seen := map[trace.Wire][]unpairedSighting{}
 	for _, current := range traces {
 		for index := range current.Steps {
 			step := &current.Steps[index]
 			if len(step.Evidence) != 1 || !c.capturedHosts[step.FromHost] || !c.capturedHosts[step.ToHost] {
 				continue
 			}
-			lone := loneSighting{step.Evidence[0], slices.ContainsFunc(current.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID })}
+			lone := unpairedSighting{step.Evidence[0], slices.ContainsFunc(current.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID })}
 			for _, other := range seen[*step.Wire] {
 				distance := max(lone.CaptureTime-other.CaptureTime, other.CaptureTime-lone.CaptureTime)
 				if other.Direction != lone.Direction && distance <= maxSkew && (!lone.hasGap || !other.hasGap) {

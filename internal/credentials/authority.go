@@ -57,8 +57,8 @@ func Initialize(directory string, request Request) ([]string, error) {
 		return nil, err
 	}
 	err := errors.Join(i.ensureCollector(request.ServerNames),
-		i.ensureClient(i.join("admin.pem"), Holder{Admin, "admin"}),
-		i.ensureClient(i.join("reader.pem"), Holder{Reader, "reader"}),
+		i.ensureClient(i.joinPath("admin.pem"), Holder{Admin, "admin"}),
+		i.ensureClient(i.joinPath("reader.pem"), Holder{Reader, "reader"}),
 		i.ensureBrowserArchive())
 	for _, host := range request.AgentHosts {
 		if err == nil {
@@ -68,7 +68,7 @@ func Initialize(directory string, request Request) ([]string, error) {
 	return i.writtenPaths, err
 }
 
-func (i *issuer) join(name string) string { return filepath.Join(i.directory, name) }
+func (i *issuer) joinPath(name string) string { return filepath.Join(i.directory, name) }
 
 func isAbsent(path string) bool {
 	_, err := os.Stat(path)
@@ -76,21 +76,21 @@ func isAbsent(path string) bool {
 }
 
 func (i *issuer) openAuthority() (err error) {
-	if isAbsent(i.join(authorityName)) {
-		if !isAbsent(i.join("ca.pem")) {
-			return input.Errorf("%s is missing; without it no credentials can be added to this cluster", i.join(authorityName))
+	if isAbsent(i.joinPath(authorityName)) {
+		if !isAbsent(i.joinPath("ca.pem")) {
+			return input.Errorf("%s is missing; without it no credentials can be added to this cluster", i.joinPath(authorityName))
 		}
-		if err := i.issue(i.join(authorityName), &x509.Certificate{
+		if err := i.issueCertificate(i.joinPath(authorityName), &x509.Certificate{
 			Subject: pkix.Name{CommonName: "Kilntrace " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
 			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 		}); err != nil {
 			return err
 		}
 	}
-	if i.authority, err = loadKeyPair(i.join(authorityName)); err != nil || !isAbsent(i.join("ca.pem")) {
+	if i.authority, err = loadKeyPair(i.joinPath(authorityName)); err != nil || !isAbsent(i.joinPath("ca.pem")) {
 		return err
 	}
-	return i.write(i.join("ca.pem"), encodePEM("CERTIFICATE", i.authority.Leaf.Raw))
+	return i.writeFile(i.joinPath("ca.pem"), encodePEM("CERTIFICATE", i.authority.Leaf.Raw))
 }
 
 func newTemplate(holder Holder) *x509.Certificate {
@@ -104,11 +104,11 @@ func (i *issuer) ensureClient(path string, holder Holder) error {
 	if !isAbsent(path) {
 		return nil
 	}
-	return i.issue(path, newTemplate(holder))
+	return i.issueCertificate(path, newTemplate(holder))
 }
 
 func (i *issuer) ensureCollector(names []string) error {
-	path, template := i.join("collector.pem"), newTemplate(Holder{Collector, "collector"})
+	path, template := i.joinPath("collector.pem"), newTemplate(Holder{Collector, "collector"})
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	names = append([]string{serverName, "localhost", "127.0.0.1", "::1"}, names...)
 	if !isAbsent(path) {
@@ -130,15 +130,15 @@ func (i *issuer) ensureCollector(names []string) error {
 			template.DNSNames = append(template.DNSNames, name)
 		}
 	}
-	return i.issue(path, template)
+	return i.issueCertificate(path, template)
 }
 
 // ensureBrowserArchive writes the reader's credentials as PKCS #12, which browsers import.
 func (i *issuer) ensureBrowserArchive() error {
-	if !isAbsent(i.join("reader.p12")) {
+	if !isAbsent(i.joinPath("reader.p12")) {
 		return nil
 	}
-	reader, err := loadKeyPair(i.join("reader.pem"))
+	reader, err := loadKeyPair(i.joinPath("reader.pem"))
 	if err != nil {
 		return err
 	}
@@ -147,11 +147,11 @@ func (i *issuer) ensureBrowserArchive() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(i.write(i.join("reader.p12.password"), []byte(password+"\n")), i.write(i.join("reader.p12"), archive))
+	return errors.Join(i.writeFile(i.joinPath("reader.p12.password"), []byte(password+"\n")), i.writeFile(i.joinPath("reader.p12"), archive))
 }
 
-// issue writes a new key with its certificate, which is self-signed if there is no authority yet.
-func (i *issuer) issue(path string, template *x509.Certificate) error {
+// issueCertificate writes a new key with its certificate, which is self-signed if there is no authority yet.
+func (i *issuer) issueCertificate(path string, template *x509.Certificate) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -170,14 +170,14 @@ func (i *issuer) issue(path string, template *x509.Certificate) error {
 	if err != nil {
 		return err
 	}
-	return i.write(path, slices.Concat(encodePEM("CERTIFICATE", certificate), encodePEM("PRIVATE KEY", encodedKey), chain))
+	return i.writeFile(path, slices.Concat(encodePEM("CERTIFICATE", certificate), encodePEM("PRIVATE KEY", encodedKey), chain))
 }
 
 func encodePEM(kind string, data []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data})
 }
 
-func (i *issuer) write(path string, data []byte) error {
+func (i *issuer) writeFile(path string, data []byte) error {
 	i.writtenPaths = append(i.writtenPaths, path)
 	return os.WriteFile(path, data, 0o600)
 }

@@ -59,7 +59,7 @@ func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Directio
 	s.reset(lowest)
 	s.addSegments(c.previous, previous[len(previous)-contextSegmentCount:])
 	s.addSegments(c.current, c.getSegments(0, direction))
-	s.finish()
+	s.copyPieces()
 	b.frameStream(c, direction, s)
 	return !b.needsLaterTile(c, direction, 0)
 }

@@ -37,7 +37,7 @@ func TestStreamYieldsExactlyTheWholeMessages(t *testing.T) {
 			end, now = min(len(data), start+1+random.IntN(200)), now+time.Duration(random.Int64N(int64(2*meanGap)))
 			delays := [][]time.Duration{{}, {3 * millisecond}, {0, 0}, {0, 204 * millisecond}, {0, 204 * millisecond, 612 * millisecond}, {0}}[min(random.IntN(30), 5)]
 			for _, delay := range delays {
-				tap.add(now+delay, Inbound, base+uint32(start), 1, data[start:end])
+				tap.addPacket(now+delay, Inbound, base+uint32(start), 1, data[start:end])
 				copy(isCaptured[start:end], slices.Repeat([]bool{true}, end-start))
 			}
 		}
@@ -64,11 +64,11 @@ func TestRetransmissionBurstAcrossTilesRepeatsNoMessage(t *testing.T) {
 	boundary := time.Duration((timeline.TileAt(capturetest.StartTime) + 3).Range().Start - capturetest.StartTime)
 	for _, at := range []time.Duration{0, boundary - millisecond} {
 		for number := range 20 {
-			tap.add(at+time.Duration(number)*millisecond/10, Inbound, uint32(10*number), 1, encodeReport(number, nil))
+			tap.addPacket(at+time.Duration(number)*millisecond/10, Inbound, uint32(10*number), 1, encodeReport(number, nil))
 		}
 	}
-	tap.add(boundary, Outbound, 1, 100, nil)
-	tap.add(boundary+2*millisecond, Outbound, 1, 200, nil)
+	tap.addPacket(boundary, Outbound, 1, 100, nil)
+	tap.addPacket(boundary+2*millisecond, Outbound, 1, 200, nil)
 	if actual := listCallIDs(tap.decodeAll()); len(actual) != 20 {
 		t.Errorf("messages are %v, expected each of 20 once", actual)
 	}

@@ -14,12 +14,12 @@ const millisecond = time.Millisecond
 func TestRetransmissionsWithBackoffAreOneMessage(t *testing.T) {
 	tap := newServerTap(t, streamPort)
 	first, second := encodeReport(1, nil), encodeReport(2, nil)
-	tap.add(0, Inbound, 100, 1, first)
-	tap.add(millisecond, Inbound, 110, 1, second)
+	tap.addPacket(0, Inbound, 100, 1, first)
+	tap.addPacket(millisecond, Inbound, 110, 1, second)
 	for _, at := range []time.Duration{200, 600, 1400, 3000} {
-		tap.add(at*millisecond, Inbound, 100, 1, first)
+		tap.addPacket(at*millisecond, Inbound, 100, 1, first)
 	}
-	tap.add(6200*millisecond, Inbound, 100, 1, slices.Concat(first, second))
+	tap.addPacket(6200*millisecond, Inbound, 100, 1, slices.Concat(first, second))
 	if actual := listCallIDs(tap.decodeAll()); !slices.Equal(actual, []int{1, 2}) {
 		t.Errorf("messages are %v, expected 1 and 2", actual)
 	}
@@ -27,11 +27,11 @@ func TestRetransmissionsWithBackoffAreOneMessage(t *testing.T) {
 
 func TestMessageBehindNetworkLossIsReadableOnlyAfterTheRetransmission(t *testing.T) {
 	tap := newServerTap(t, streamPort)
-	tap.add(200*millisecond, Inbound, 100, 1, encodeReport(1, nil))
-	tap.add(202*millisecond, Inbound, 120, 1, encodeReport(3, nil))
-	tap.add(203*millisecond, Outbound, 1, 110, nil)
-	tap.add(810*millisecond, Inbound, 110, 1, encodeReport(2, nil))
-	tap.add(811*millisecond, Outbound, 1, 130, nil)
+	tap.addPacket(200*millisecond, Inbound, 100, 1, encodeReport(1, nil))
+	tap.addPacket(202*millisecond, Inbound, 120, 1, encodeReport(3, nil))
+	tap.addPacket(203*millisecond, Outbound, 1, 110, nil)
+	tap.addPacket(810*millisecond, Inbound, 110, 1, encodeReport(2, nil))
+	tap.addPacket(811*millisecond, Outbound, 1, 130, nil)
 	result := tap.decodeAll()
 	if !slices.Equal(listCallIDs(result), []int{1, 3, 2}) || result.Events[1].EffectiveTime != result.Events[2].Time || len(result.Holes) > 0 {
 		t.Errorf("result is %+v", result)
@@ -42,9 +42,9 @@ func TestHoleIsAlignedWithMessageBoundaries(t *testing.T) {
 	tap := newServerTap(t, streamPort)
 	body := make([]byte, 10)
 	data := slices.Concat(encodeReport(1, body), encodeReport(2, body), encodeReport(3, body))
-	tap.add(0, Inbound, 0, 1, data[:15])
-	tap.add(millisecond, Inbound, 25, 1, data[25:])
-	tap.add(2*millisecond, Outbound, 1, 80, nil)
+	tap.addPacket(0, Inbound, 0, 1, data[:15])
+	tap.addPacket(millisecond, Inbound, 25, 1, data[25:])
+	tap.addPacket(2*millisecond, Outbound, 1, 80, nil)
 	result := tap.decodeAll()
 	if len(result.Events) != 2 || result.Events[0].Origin != wire.Lost || result.Events[0].Kind != wire.KindEvent || result.Events[1].CallID != 3 {
 		t.Errorf("events are %+v, expected message 1 as lost, and message 3", result.Events)
@@ -67,7 +67,7 @@ func TestDatagramsWrapAndRevealHoles(t *testing.T) {
 		}
 		expected = append(expected, number, number+1)
 		for _, delay := range []time.Duration{0, 3 * millisecond} {
-			tap.add(time.Duration(number)*millisecond+delay, Inbound, 0, 0, slices.Concat(encodeReport(number, nil), encodeReport(number+1, nil)))
+			tap.addPacket(time.Duration(number)*millisecond+delay, Inbound, 0, 0, slices.Concat(encodeReport(number, nil), encodeReport(number+1, nil)))
 		}
 	}
 	result := tap.decodeAll()
@@ -81,7 +81,7 @@ func TestFieldsAndUndescribedMessages(t *testing.T) {
 	tap := newServerTap(t, streamPort)
 	unknownType, unknownSender := encodeReport(2, nil), encodeReport(3, nil)
 	unknownType[4], unknownSender[5] = 99, 99
-	tap.add(0, Inbound, 0, 1, slices.Concat(encodeReport(1, []byte("\xff\xfe\xd3W17 \x00x")), unknownType, unknownSender, encodeReport(4, []byte{0, 7})))
+	tap.addPacket(0, Inbound, 0, 1, slices.Concat(encodeReport(1, []byte("\xff\xfe\xd3W17 \x00x")), unknownType, unknownSender, encodeReport(4, []byte{0, 7})))
 	result := tap.decodeAll()
 	if !slices.Equal(listCallIDs(result), []int{1, 2, 4}) || result.UnknownComponentCount != 1 || result.Events[1].Type != wire.UnknownType {
 		t.Fatalf("result is %+v", result)

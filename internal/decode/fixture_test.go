@@ -47,8 +47,8 @@ func newServerTap(t testing.TB, port uint16) *serverTap {
 	return &serverTap{TB: t, decoder: NewDecoder(description, site), port: port}
 }
 
-// add captures a packet. UDP ignores sequence and acknowledgement.
-func (s *serverTap) add(at time.Duration, direction Direction, sequence, acknowledgement uint32, payload []byte) {
+// addPacket captures a packet. UDP ignores sequence and acknowledgement.
+func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, acknowledgement uint32, payload []byte) {
 	hosts, ports := [2]byte{2, 1}, [2]uint16{clientPort, s.port}
 	source, destination := ports[direction], ports[direction.Reverse()]
 	var transport gopacket.SerializableLayer = &layers.TCP{SrcPort: layers.TCPPort(source), DstPort: layers.TCPPort(destination), Seq: sequence, Ack: acknowledgement, ACK: true}

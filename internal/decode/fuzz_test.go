@@ -24,7 +24,7 @@ func fuzzConnection(f *testing.F, port uint16, inbound, outbound []byte) {
 			data := [2][]byte{inbound, outbound}[direction]
 			start := min(max(0, positions[direction]+int(int8(schedule[2]))), len(data))
 			now, positions[direction] = now+time.Duration(schedule[0])*millisecond, min(start+int(schedule[1]), len(data))
-			tap.add(now, direction, uint32(start), uint32(positions[direction.Reverse()]), data[start:positions[direction]])
+			tap.addPacket(now, direction, uint32(start), uint32(positions[direction.Reverse()]), data[start:positions[direction]])
 		}
 		result := tap.decodeAll()
 		for _, event := range result.Events {
@@ -57,7 +57,7 @@ func FuzzRaSTA(f *testing.F) {
 
 func FuzzUnmarshalPackets(f *testing.F) {
 	tap := newServerTap(f, streamPort)
-	tap.add(0, Inbound, 1, 2, twoReports)
+	tap.addPacket(0, Inbound, 1, 2, twoReports)
 	seed, _ := tap.parseFrames(tap.frames).MarshalBinary()
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

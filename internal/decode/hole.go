@@ -76,8 +76,8 @@ type holeScanner struct {
 	holes     []Hole
 }
 
-// advance records that every sequence number before sequence had been sent at time.
-func (s *holeScanner) advance(sequence uint32, time int64) {
+// advanceSequence records that every sequence number before sequence had been sent at time.
+func (s *holeScanner) advanceSequence(sequence uint32, time int64) {
 	distance := Subtract(sequence, s.frontier)
 	switch {
 	case !s.isStarted || distance > s.maxJump || distance < -s.maxJump:
@@ -94,12 +94,12 @@ func (s *holeScanner) advance(sequence uint32, time int64) {
 	s.frontier = sequence
 }
 
-// scan processes the segments of the flow and those of its reverse direction in time order.
-func (s *holeScanner) scan(segments, reverse []Segment) {
+// scanSegments processes the segments of the flow and those of its reverse direction in time order.
+func (s *holeScanner) scanSegments(segments, reverse []Segment) {
 	for len(segments) > 0 || len(reverse) > 0 {
 		if len(segments) == 0 || len(reverse) > 0 && reverse[0].Time < segments[0].Time {
 			if reverse[0].Flags&packet.ACK != 0 {
-				s.advance(reverse[0].Acknowledgement, reverse[0].Time)
+				s.advanceSequence(reverse[0].Acknowledgement, reverse[0].Time)
 			}
 			reverse = reverse[1:]
 			continue
@@ -109,7 +109,7 @@ func (s *holeScanner) scan(segments, reverse []Segment) {
 		if segment.Flags&packet.SYN != 0 {
 			s.isStarted = false
 		}
-		s.advance(segment.Sequence, segment.Time)
+		s.advanceSequence(segment.Sequence, segment.Time)
 		end := segment.GetEnd()
 		if segment.Flags&packet.FIN != 0 {
 			end++
@@ -157,7 +157,7 @@ func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 		return nil
 	}
 	for offset := -1; offset <= 0; offset++ {
-		scanner.scan(h.getSegments(offset, direction), h.getSegments(offset, direction.Reverse()))
+		scanner.scanSegments(h.getSegments(offset, direction), h.getSegments(offset, direction.Reverse()))
 	}
 	var holes []Hole
 	for _, hole := range scanner.holes {

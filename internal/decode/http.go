@@ -51,7 +51,7 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 	}
 	c.findRoles()
 	for last := 0; ; {
-		c.assemble(first, last)
+		c.assembleMessages(first, last)
 		if c.needsEarlierTiles(first) {
 			first *= 2
 		} else if c.needsLaterTile(last) {
@@ -82,8 +82,8 @@ func (c *httpConnection) findRoles() {
 	}
 }
 
-// assemble frames and pairs the messages of the tiles at the offsets first to last.
-func (c *httpConnection) assemble(first, last int) {
+// assembleMessages frames and pairs the messages of the tiles at the offsets first to last.
+func (c *httpConnection) assembleMessages(first, last int) {
 	var bases [2]uint32
 	for direction := range directionCount {
 		if segments := c.getSegments(0, direction); len(segments) > 0 {

@@ -22,9 +22,9 @@ func (s *serverTap) decodeAlone(packets *Packets) []wire.Event {
 func TestMarshallingKeepsConnections(t *testing.T) {
 	for _, port := range []uint16{streamPort, datagramPort} {
 		tap := newServerTap(t, port)
-		tap.add(0, Inbound, 1<<32-4, 7, twoReports)
-		tap.add(1, Outbound, 7, 20, encodeReport(3, nil))
-		tap.add(2, Inbound, 1<<32-30, 3, encodeReport(4, nil))
+		tap.addPacket(0, Inbound, 1<<32-4, 7, twoReports)
+		tap.addPacket(1, Outbound, 7, 20, encodeReport(3, nil))
+		tap.addPacket(2, Inbound, 1<<32-30, 3, encodeReport(4, nil))
 		original, decoded := tap.parseFrames(tap.frames).SelectPeer(1), &Packets{}
 		encoded, _ := original.MarshalBinary()
 		capturetest.RequireNoError(t, decoded.UnmarshalBinary(encoded))
@@ -41,8 +41,8 @@ func TestMarshallingKeepsConnections(t *testing.T) {
 
 func TestRecoveredSegmentAppearsOnlyInTheClone(t *testing.T) {
 	tap := newServerTap(t, streamPort)
-	tap.add(0, Inbound, 0, 1, encodeReport(0, nil))
-	tap.add(20, Inbound, 20, 1, encodeReport(2, nil))
+	tap.addPacket(0, Inbound, 0, 1, encodeReport(0, nil))
+	tap.addPacket(20, Inbound, 20, 1, encodeReport(2, nil))
 	own := tap.parseFrames(tap.frames)
 	clone := own.Connections[0].Clone()
 	clone.InsertRecovered(Inbound, RecoveredSegment{

@@ -43,7 +43,7 @@ var windowParsers = sync.Pool{New: func() any { return &windowParser{indexByFlow
 // After an error it is empty.
 func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) (*Packets, error) {
 	w := windowParsers.Get().(*windowParser)
-	defer w.release()
+	defer w.returnToPool()
 	if err := window.ParseInto(&w.table); err != nil {
 		return &Packets{}, err
 	}
@@ -71,7 +71,7 @@ func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) 
 	return packets, nil
 }
 
-func (w *windowParser) release() {
+func (w *windowParser) returnToPool() {
 	w.table.Reset()
 	clear(w.indexByFlow)
 	w.Decoder, w.connections, w.builders = nil, w.connections[:0], w.builders[:0]

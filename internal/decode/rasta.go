@@ -86,8 +86,8 @@ type sciMessage struct {
 
 func (m *sciMessage) getCallID() uint64 { return uint64(m.sequence)<<16 | uint64(m.ordinal) }
 
-// confirms reports whether the sender of m had accepted command when it sent m.
-func (m *sciMessage) confirms(command *sciMessage) bool {
+// confirmsCommand reports whether the sender of m had accepted command when it sent m.
+func (m *sciMessage) confirmsCommand(command *sciMessage) bool {
 	return !isAfter(command.sequence, m.confirmed)
 }
 
@@ -166,9 +166,9 @@ func findCommand(status *sciMessage, earlier []sciMessage) *sciMessage {
 			unpaired = append(unpaired, other)
 		}
 		isCall := other.asRequest != nil && other.asRequest.Kind == wire.KindCall
-		if isCall && other.sender == status.receiver && other.receiver == status.sender && status.confirms(other) {
+		if isCall && other.sender == status.receiver && other.receiver == status.sender && status.confirmsCommand(other) {
 			index := len(unpaired) - 1
-			for index >= 0 && !unpaired[index].confirms(other) {
+			for index >= 0 && !unpaired[index].confirmsCommand(other) {
 				index--
 			}
 			if index < 0 {

@@ -28,10 +28,10 @@ func encodePDU(direction Direction, kind uint16, sequence, confirmed uint32, typ
 func TestStatusAnswersOnlyAConfirmedCommand(t *testing.T) {
 	const command, status = 1, 2
 	tap := newServerTap(t, rastaPort)
-	tap.add(0, Outbound, 0, 0, encodePDU(Outbound, dataPDU, 10, 49, command))
-	tap.add(millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 50, 9, status))
-	tap.add(400*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 51, 10, status, status))
-	tap.add(450*millisecond, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 53, 10))
+	tap.addPacket(0, Outbound, 0, 0, encodePDU(Outbound, dataPDU, 10, 49, command))
+	tap.addPacket(millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 50, 9, status))
+	tap.addPacket(400*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 51, 10, status, status))
+	tap.addPacket(450*millisecond, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 53, 10))
 	result := tap.decodeAll()
 	var kinds []wire.Kind
 	for _, event := range result.Events {
@@ -47,11 +47,11 @@ func TestStatusAnswersOnlyAConfirmedCommand(t *testing.T) {
 
 func TestRejectedPDUsAreNeitherMessagesNorHoles(t *testing.T) {
 	tap := newServerTap(t, rastaPort)
-	tap.add(0, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 1, 9))
-	tap.add(200*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 3, 9, 1))
-	tap.add(260*millisecond, Outbound, 0, 0, encodePDU(Outbound, retransmissionRequestPDU, 10, 1))
-	tap.add(261*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmissionResponsePDU, 4, 10))
-	tap.add(262*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmittedDataPDU, 5, 10, 1))
+	tap.addPacket(0, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 1, 9))
+	tap.addPacket(200*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 3, 9, 1))
+	tap.addPacket(260*millisecond, Outbound, 0, 0, encodePDU(Outbound, retransmissionRequestPDU, 10, 1))
+	tap.addPacket(261*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmissionResponsePDU, 4, 10))
+	tap.addPacket(262*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmittedDataPDU, 5, 10, 1))
 	if result := tap.decodeAll(); len(result.Events) != 1 || result.Events[0].ID.Sequence != 5 || len(result.Holes) > 0 {
 		t.Errorf("result is %+v, expected only the retransmission", result)
 	}

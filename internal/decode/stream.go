@@ -41,7 +41,7 @@ func (s *stream) reset(base uint32) {
 
 func (s *stream) getSequence(position int) uint32 { return s.base + uint32(position) }
 
-// addSegments adds the bytes that s lacks. Segments must be added in time order, and before finish.
+// addSegments adds the bytes that s lacks. Segments must be added in time order, and before copyPieces.
 func (s *stream) addSegments(connection *Connection, segments []Segment) {
 	for i := range segments {
 		segment := &segments[i]
@@ -74,8 +74,8 @@ func (s *stream) insertPiece(added piece) {
 	}
 }
 
-// finish copies the captured bytes of the pieces into s.data.
-func (s *stream) finish() {
+// copyPieces copies the captured bytes of the pieces into s.data.
+func (s *stream) copyPieces() {
 	s.data = s.data[:0]
 	var readable int64
 	for i := range s.pieces {
@@ -206,7 +206,7 @@ func (c *connectionDecoder) assembleStream(direction Direction, base uint32, fir
 		connection := c.getConnection(offset)
 		s.addSegments(connection, connection.Segments[direction])
 	}
-	s.finish()
+	s.copyPieces()
 	return s
 }
 

@@ -14,7 +14,7 @@ func Load(path string) (*Deployment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.validate().LocateErr(path, text); err != nil {
+	if err := d.validateFields().LocateErr(path, text); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -26,10 +26,10 @@ func (d *Deployment) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, (*plain)(d)); err != nil {
 		return err
 	}
-	return d.validate().Err()
+	return d.validateFields().Err()
 }
 
-func (d *Deployment) validate() *input.Validator {
+func (d *Deployment) validateFields() *input.Validator {
 	v := &input.Validator{}
 	v.Require(len(d.Hosts) > 0, "$.hosts", "hosts is empty")
 	v.Require(len(d.Components) > 0, "$.components", "components is empty")

@@ -43,7 +43,7 @@ func (d *Deployment) buildIndex() {
 		tables.componentByID[component.ID] = ComponentIndex(i)
 	}
 	for i, component := range d.Components {
-		host, _ := lookUp(tables.hostByName, component.Host, UnknownHost)
+		host, _ := getOrDefault(tables.hostByName, component.Host, UnknownHost)
 		tables.hostOfComponent = append(tables.hostOfComponent, host)
 		tables.componentsOfHost[host] = append(tables.componentsOfHost[host], ComponentIndex(i))
 		tables.componentsOfClass[component.Class] = append(tables.componentsOfClass[component.Class], ComponentIndex(i))
@@ -53,7 +53,7 @@ func (d *Deployment) buildIndex() {
 // normalizeAddress returns address in the form in which packets carry it.
 func normalizeAddress(address netip.Addr) netip.Addr { return address.Unmap().WithZone("") }
 
-func lookUp[K comparable, V any](table map[K]V, key K, absent V) (V, bool) {
+func getOrDefault[K comparable, V any](table map[K]V, key K, absent V) (V, bool) {
 	if value, found := table[key]; found {
 		return value, true
 	}
@@ -62,22 +62,22 @@ func lookUp[K comparable, V any](table map[K]V, key K, absent V) (V, bool) {
 
 // FindHost returns the host with name, or UnknownHost and false.
 func (d *Deployment) FindHost(name string) (HostIndex, bool) {
-	return lookUp(d.getIndex().hostByName, name, UnknownHost)
+	return getOrDefault(d.getIndex().hostByName, name, UnknownHost)
 }
 
 // FindHostByAddress returns the host that has address, or UnknownHost and false.
 func (d *Deployment) FindHostByAddress(address netip.Addr) (HostIndex, bool) {
-	return lookUp(d.getIndex().hostByAddress, normalizeAddress(address), UnknownHost)
+	return getOrDefault(d.getIndex().hostByAddress, normalizeAddress(address), UnknownHost)
 }
 
 // FindComponent returns the component with name, or UnknownComponent and false.
 func (d *Deployment) FindComponent(name string) (ComponentIndex, bool) {
-	return lookUp(d.getIndex().componentByName, name, UnknownComponent)
+	return getOrDefault(d.getIndex().componentByName, name, UnknownComponent)
 }
 
 // FindComponentByID returns the component with id, or UnknownComponent and false.
 func (d *Deployment) FindComponentByID(id uint64) (ComponentIndex, bool) {
-	return lookUp(d.getIndex().componentByID, id, UnknownComponent)
+	return getOrDefault(d.getIndex().componentByID, id, UnknownComponent)
 }
 
 // GetComponentHost returns the host of component, or UnknownHost for UnknownComponent.

@@ -38,7 +38,7 @@ func newOwner(t testing.TB, name string, run func(context.Context) error) http.H
 	})
 }
 
-func succeed(context.Context) error { return nil }
+func returnSuccess(context.Context) error { return nil }
 
 func expectResult(t testing.TB, router *Router, owners []api.Member, expected string) {
 	actual, err := Run(context.Background(), router, Task[string]{
@@ -53,7 +53,7 @@ func expectResult(t testing.TB, router *Router, owners []api.Member, expected st
 }
 
 func TestFirstOwnerRunsTheTask(t *testing.T) {
-	router, owners := newTestRouter(t, newOwner(t, "first", succeed), newOwner(t, "second", succeed))
+	router, owners := newTestRouter(t, newOwner(t, "first", returnSuccess), newOwner(t, "second", returnSuccess))
 	router.ReadyAt = time.Now().Add(time.Hour)
 	expectResult(t, router, owners, "first header task")
 }
@@ -68,7 +68,7 @@ func TestFailover(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			router, owners := newTestRouter(t, faulty, newOwner(t, "second", succeed))
+			router, owners := newTestRouter(t, faulty, newOwner(t, "second", returnSuccess))
 			expectResult(t, router, owners, "second header task")
 			router, owners = newTestRouter(t, faulty)
 			expectResult(t, router, owners, "local")
@@ -78,7 +78,7 @@ func TestFailover(t *testing.T) {
 
 func TestFailedCollectorIsSkipped(t *testing.T) {
 	for _, faulty := range []http.Handler{http.NotFoundHandler(), rpctest.SilentHandler} {
-		router, owners := newTestRouter(t, faulty, newOwner(t, "second", succeed))
+		router, owners := newTestRouter(t, faulty, newOwner(t, "second", returnSuccess))
 		router.ReadyAt = time.Now().Add(time.Hour)
 		expectResult(t, router, owners, "second header task")
 		if targets := router.listTargets(owners); targets[0] != owners[1] {
@@ -94,7 +94,7 @@ func BenchmarkFanOut(b *testing.B) {
 		b.Run(strconv.Itoa(taskCount), func(b *testing.B) {
 			var handlers []http.Handler
 			for range 11 {
-				handlers = append(handlers, newOwner(b, name, succeed))
+				handlers = append(handlers, newOwner(b, name, returnSuccess))
 			}
 			router, owners := newTestRouter(b, handlers...)
 			router.ReadyAt = time.Now().Add(time.Hour)

@@ -108,10 +108,10 @@ func (b *otlpBuilder) addStep(node *trace.Node) ptrace.Span {
 			"host": tap.Host, "direction": tap.Direction, "capture_time": tap.CaptureTime.String(), "filter": tap.Filter,
 		})
 	}
-	for _, rival := range step.Alternatives {
+	for _, alternative := range step.Alternatives {
 		attributes := addEvent(span, "alternative")
-		putStrings(attributes, "kilntrace.", map[string]string{"rule": rival.Rule, "type": rival.Type, "from": rival.From})
-		attributes.PutDouble("kilntrace.confidence", rival.Confidence)
+		putStrings(attributes, "kilntrace.", map[string]string{"rule": alternative.Rule, "type": alternative.Type, "from": alternative.From})
+		attributes.PutDouble("kilntrace.confidence", alternative.Confidence)
 	}
 	return span
 }

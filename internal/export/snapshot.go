@@ -60,7 +60,7 @@ func (r *recorder) ReadWindow(_ context.Context, host string, span timeline.Rang
 			return capture.Window{}, err
 		}
 	}
-	combined.normalize()
+	combined.mergeTiles()
 	return combined.clipWindow(host, span), nil
 }
 
@@ -103,7 +103,7 @@ func (r *recorder) takeSnapshot() (snapshot, error) {
 		}
 	}
 	for _, captured := range result {
-		captured.normalize()
+		captured.mergeTiles()
 	}
 	return result, nil
 }
@@ -124,8 +124,8 @@ type hostCapture struct {
 	ranges  []timeline.Range
 }
 
-// normalize removes the traces of tile boundaries.
-func (h *hostCapture) normalize() {
+// mergeTiles removes the traces of tile boundaries.
+func (h *hostCapture) mergeTiles() {
 	h.ranges = timeline.MergeRanges(h.ranges)
 	h.Missing = timeline.NormalizeMissing(h.Missing)
 	slices.SortFunc(h.Drops, func(a, b capture.Drop) int {

@@ -28,12 +28,12 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	if err != nil {
 		return nil, err
 	}
-	if start.draft != nil {
-		run, err := whole.assemble(start)
-		if err != nil || run.holds(event) {
+	if start.partialRun != nil {
+		run, err := whole.assembleRun(start)
+		if err != nil || run.containsEvent(event) {
 			return run, err
 		}
-		if run.holds(request) {
+		if run.containsEvent(request) {
 			request = event // a second reply to one call
 		}
 	}
@@ -46,20 +46,20 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 		}
 		run.addUnmodeled(reply, 0)
 	}
-	if !run.holds(event) {
+	if !run.containsEvent(event) {
 		run.Steps = nil
 		run.addUnmodeled(event, NoStep)
 	}
 	return run, nil
 }
 
-// part is a draft with its tile.
+// part is a partial run with its tile.
 type part struct {
-	*draft
+	*partialRun
 	tile timeline.Tile
 }
 
-// findStart returns event, or its call if it is a reply, and the draft from which its run starts.
+// findStart returns event, or its call if it is a reply, and the partial run from which its run starts.
 func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, start part, err error) {
 	reference := event.Ref()
 	if event.Call != nil {
@@ -71,7 +71,7 @@ func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, sta
 		if err != nil {
 			return nil, part{}, err
 		}
-		found, owner := solution.find(reference)
+		found, owner := solution.findEventAndRun(reference)
 		request = cmp.Or(request, found, event)
 		if owner == nil || owner.link == nil {
 			return request, part{owner, tile}, nil
@@ -88,13 +88,13 @@ type assembly struct {
 	solutions Solutions
 	parts     []part
 	tiles     []timeline.Tile // that the run may reach, sorted
-	// members holds the trigger and the outbound calls and events, each from the draft of its own tile.
+	// members holds the trigger and the outbound calls and events, each from the partial run of its own tile.
 	members  []move
 	moves    []move // of the whole run
 	replayer replayer
 }
 
-func (a *assembly) assemble(start part) (*Run, error) {
+func (a *assembly) assembleRun(start part) (*Run, error) {
 	a.parts, a.tiles, a.members = a.parts[:0], a.tiles[:0], a.members[:0]
 	if err := a.addPart(start); err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (a *assembly) assemble(start part) (*Run, error) {
 			return nil, err
 		}
 		for _, index := range solution.continuations {
-			if continuation := &solution.drafts[index]; a.findMember(continuation.link) != nil {
+			if continuation := &solution.partialRuns[index]; a.findMember(continuation.link) != nil {
 				if err := a.addPart(part{continuation, tile}); err != nil {
 					return nil, err
 				}
@@ -150,10 +150,10 @@ func (a *assembly) addPart(next part) error {
 	for _, span := range next.resumptions {
 		a.addTiles(span.Start, span.End)
 	}
-	// The draft's confidences assume that the run has its link, and the earlier events that it chose.
-	ceiling := float32(1)
+	// The partial run's confidences assume that the run has its link, and the earlier events that it chose.
+	maxConfidence := float32(1)
 	if link := a.findMember(next.link); link != nil && link.event.Outbound {
-		ceiling = link.confidence
+		maxConfidence = link.confidence
 	}
 	for _, member := range next.moves {
 		if !isRequest(&member) {
@@ -162,12 +162,12 @@ func (a *assembly) addPart(next part) error {
 		a.addTiles(member.event.Time, member.event.Time)
 		if tile := timeline.TileAt(member.event.Time); tile != next.tile {
 			if tile < next.tile && a.findMember(member.event) == nil {
-				ceiling = min(ceiling, strainedConfidence)
+				maxConfidence = min(maxConfidence, approximateConfidence)
 			}
 			continue
 		}
-		member.confidence = min(member.confidence, ceiling)
-		// The draft has weighed what can follow a reply that it knows.
+		member.confidence = min(member.confidence, maxConfidence)
+		// The partial run has weighed what can follow a reply that it knows.
 		isWeighed := member.reply != nil && !member.reply.Failure && next.moves[len(next.moves)-1].action != lattice.Deviate
 		if (member.reply == nil || member.reply.Origin == wire.Lost) && member.event.Kind == wire.KindCall {
 			var err error
@@ -190,12 +190,12 @@ func (a *assembly) addTimeoutTiles(call *move) {
 		return
 	}
 	if expiry := call.event.Time + call.instruction.Timeout.Nanoseconds(); call.reply == nil || call.reply.Time > expiry {
-		a.addTiles(expiry, expiry+halo)
+		a.addTiles(expiry, expiry+contestedMargin)
 	}
 }
 
 func (a *assembly) buildRun() *Run {
-	whole := a.reconcile()
+	whole := a.reconcileParts()
 	confidence := whole.pathConfidence
 	for _, next := range a.parts {
 		confidence *= next.eventConfidence
@@ -216,12 +216,12 @@ func (a *assembly) buildRun() *Run {
 			confidence = min(confidence, member.confidence)
 		}
 	}
-	run := &Run{Steps: a.replayer.replay(moves)}
+	run := &Run{Steps: a.replayer.replayMoves(moves)}
 	for _, member := range a.members {
-		if !run.holds(member.event) {
+		if !run.containsEvent(member.event) {
 			run.addUnmodeled(member.event, min(len(run.Steps)-1, 0))
 		}
-		if member.reply != nil && !run.holds(member.reply) {
+		if member.reply != nil && !run.containsEvent(member.reply) {
 			run.addUnmodeled(member.reply, run.findStep(member.event))
 		}
 	}
@@ -241,7 +241,7 @@ func (r *Run) findStep(event *wire.Event) int {
 	return NoStep
 }
 
-func (r *Run) holds(event *wire.Event) bool { return r.findStep(event) != NoStep }
+func (r *Run) containsEvent(event *wire.Event) bool { return r.findStep(event) != NoStep }
 
 // addUnmodeled appends a step that no rule explains, unless event is nil. A reply's parent is certain.
 func (r *Run) addUnmodeled(event *wire.Event, parent int) {

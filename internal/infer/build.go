@@ -25,15 +25,15 @@ const (
 	minParallelWork = 1000
 )
 
-// effort is the beam of a round, and the one that takes over when its budget is spent.
-type effort struct{ full, reduced lattice.Beam }
+// beamPair is the beam of a round, and the one that takes over when its budget is spent.
+type beamPair struct{ full, reduced lattice.Beam }
 
 var (
-	narrowEffort = effort{
+	narrowBeams = beamPair{
 		lattice.Beam{Width: 40, OuterWidth: 8, Margin: 13 * logspace.Bit},
 		lattice.Beam{Width: 10, OuterWidth: 4, Margin: 11 * logspace.Bit},
 	}
-	wideEffort = effort{
+	wideBeams = beamPair{
 		lattice.Beam{Width: 64, OuterWidth: 16, Margin: 22 * logspace.Bit, Exhaustive: true},
 		lattice.Beam{Width: 10, OuterWidth: 4, Margin: 18 * logspace.Bit, Exhaustive: true},
 	}
@@ -46,12 +46,12 @@ type job struct {
 
 	lattice assign.Lattice
 	labels  []*lattice.Label
-	// ceiling is the highest confidence that the search justifies.
-	ceiling float32
+	// maxConfidence is the highest confidence that the search justifies.
+	maxConfidence float32
 }
 
 // buildLattices completes p.jobs, in parallel if they are much work, and returns that work.
-func (p *problem) buildLattices(beams effort, budget int) int {
+func (p *problem) buildLattices(beams beamPair, budget int) int {
 	var lastBatch, total atomic.Int64
 	buildRemaining := func(builder *lattice.Builder) {
 		for batch := lastBatch.Add(1); batch < batchCount; batch = lastBatch.Add(1) {
@@ -72,22 +72,22 @@ func (p *problem) buildLattices(beams effort, budget int) int {
 
 // buildBatch completes every batchCount-th job within its share of budget, and returns the work. It calls
 // onBusy once that has reached minParallelWork.
-func (p *problem) buildBatch(builder *lattice.Builder, batch int, beams effort, budget int, onBusy func()) (total int) {
+func (p *problem) buildBatch(builder *lattice.Builder, batch int, beams beamPair, budget int, onBusy func()) (total int) {
 	builder.Window, builder.Trie, builder.Conditions = &p.window, p.trie, p.conditions
 	for index := batch; index < len(p.jobs); index += batchCount {
 		next, share := &p.jobs[index], budget/min(batchCount, len(p.jobs))
 		// Half of the share is available at once, and the rest in proportion to the progress.
 		available := share * (len(p.jobs) + index) / (2 * len(p.jobs))
-		builder.Beam, builder.Preference, next.ceiling = beams.full, next.preference, 1
+		builder.Beam, builder.Preference, next.maxConfidence = beams.full, next.preference, 1
 		if total > available {
-			builder.Beam, next.ceiling = beams.reduced, strainedConfidence
+			builder.Beam, next.maxConfidence = beams.reduced, approximateConfidence
 		}
 		next.lattice, next.labels = builder.Build(p.roots[next.run], min(max(maxOverrun*available-total, budgetPerEvent), maxLatticeWork))
-		work, isCut, isExhausted := builder.Work()
+		work, isCut, isExhausted := builder.GetWork()
 		if total += work; isExhausted {
-			next.ceiling = unknownConfidence
+			next.maxConfidence = unknownConfidence
 		} else if !isCut {
-			next.ceiling = 1
+			next.maxConfidence = 1
 		}
 		if total >= minParallelWork {
 			onBusy()
@@ -97,17 +97,17 @@ func (p *problem) buildBatch(builder *lattice.Builder, batch int, beams effort, 
 }
 
 // buildAll replaces every lattice.
-func (p *problem) buildAll(beams effort) {
+func (p *problem) buildAll(beams beamPair) {
 	for index := range p.builders {
 		p.builders[index].Reset()
 	}
-	p.assignment.Lattices, p.labels, p.ceilings = p.assignment.Lattices[:0], p.labels[:0], p.ceilings[:0]
+	p.assignment.Lattices, p.labels, p.maxConfidences = p.assignment.Lattices[:0], p.labels[:0], p.maxConfidences[:0]
 	p.buildMissing(beams)
 	p.assignment.ResetPrices()
 }
 
 // buildMissing builds the lattices of the last roots, which have none yet.
-func (p *problem) buildMissing(beams effort) {
+func (p *problem) buildMissing(beams beamPair) {
 	p.jobs = p.jobs[:0]
 	for run := len(p.labels); run < len(p.roots); run++ {
 		p.jobs = append(p.jobs, job{run: run})
@@ -116,6 +116,6 @@ func (p *problem) buildMissing(beams effort) {
 	for index := range p.jobs {
 		done := &p.jobs[index]
 		p.assignment.Lattices = append(p.assignment.Lattices, done.lattice)
-		p.labels, p.ceilings = append(p.labels, done.labels), append(p.ceilings, done.ceiling)
+		p.labels, p.maxConfidences = append(p.labels, done.labels), append(p.maxConfidences, done.maxConfidence)
 	}
 }

@@ -34,7 +34,7 @@ type sample struct {
 	interval int
 }
 
-func (p *problem) classify(label *lattice.Label) sample {
+func (p *problem) classifyDelay(label *lattice.Label) sample {
 	class := delayClass{slices.Index(p.window.Host.Components, label.Program.Component), label.Timing.Chain()}
 	return sample{&label.Timing, class, lattice.FindInterval(p.window.Events[label.Event].Time - label.Timing.Delay())}
 }
@@ -48,7 +48,7 @@ func (p *problem) drawSamples() []sample {
 			if label := labels[edge]; posterior > 0.01 && label != nil && label.Timing.IsExact() {
 				if mass += posterior; mass >= 1 {
 					mass--
-					samples = append(samples, p.classify(label))
+					samples = append(samples, p.classifyDelay(label))
 				}
 			}
 		}
@@ -70,36 +70,36 @@ func groupSamples[K comparable](samples []sample, key func(sample) K) map[K][]sa
 	return groups
 }
 
-// calibrate fits a condition to the host, from there one to each component, and from there one to each
+// calibrateDelays fits a condition to the host, from there one to each component, and from there one to each
 // congested interval and each frequent class of delays. It reports whether a component's delays are so much
 // longer than assumed that the lattices lack candidates.
-func (p *problem) calibrate() bool {
+func (p *problem) calibrateDelays() bool {
 	samples := p.drawSamples()
 	if len(samples) < minCalibrationSamples {
 		return false
 	}
 	conditions, exceeded := p.conditions, false
 	shared := fitCondition(samples, delay.Condition{Noise: 3, Overhead: 36 * delay.Microsecond})
-	usual, byClass := make([]delay.Condition, len(conditions)), map[delayClass]delay.Condition{}
+	baseline, byClass := make([]delay.Condition, len(conditions)), map[delayClass]delay.Condition{}
 	byComponent := groupSamples(samples, func(s sample) int { return s.component })
 	for component := range conditions {
-		usual[component] = fitCondition(byComponent[component], shared)
-		exceeded = exceeded || usual[component].Exceeds(conditions[component][lattice.IntervalCount-1])
-		conditions[component : component+1].Fill(usual[component])
+		baseline[component] = fitCondition(byComponent[component], shared)
+		exceeded = exceeded || baseline[component].Exceeds(conditions[component][lattice.IntervalCount-1])
+		conditions[component : component+1].Fill(baseline[component])
 		for interval, group := range groupSamples(byComponent[component], func(s sample) int { return s.interval }) {
-			if !p.solver.library.Disabled[program.Queueing] && isCongested(group, usual[component]) {
-				conditions[component][interval] = fitCondition(group, usual[component])
+			if !p.solver.library.Disabled[program.Queueing] && isCongested(group, baseline[component]) {
+				conditions[component][interval] = fitCondition(group, baseline[component])
 			}
 		}
 	}
 	for class, group := range groupSamples(samples, func(s sample) delayClass { return s.delayClass }) {
 		if len(group) >= minClassSamples {
-			byClass[class] = fitCondition(group, usual[class.component])
+			byClass[class] = fitCondition(group, baseline[class.component])
 		}
 	}
 	p.rescoreTimings(func(at sample) delay.Condition {
 		local := conditions[at.component][at.interval]
-		if fitted, found := byClass[at.delayClass]; found && local == usual[at.component] {
+		if fitted, found := byClass[at.delayClass]; found && local == baseline[at.component] {
 			return fitted
 		}
 		return local
@@ -108,10 +108,10 @@ func (p *problem) calibrate() bool {
 }
 
 // isCongested reports whether a third of the samples, and at least 3, are among the longest tenth.
-func isCongested(samples []sample, usual delay.Condition) bool {
+func isCongested(samples []sample, baseline delay.Condition) bool {
 	count := 0
 	for _, next := range samples {
-		if next.chain.Curve(usual).Survival(next.timing.Delay()) < 0.1 {
+		if next.chain.Curve(baseline).Survival(next.timing.Delay()) < 0.1 {
 			count++
 		}
 	}
@@ -152,7 +152,7 @@ func (p *problem) rescoreTimings(findCondition func(sample) delay.Condition) {
 		edges := p.assignment.Lattices[run].Edges
 		for edge, label := range labels {
 			if label != nil && label.Timing.Chain() != nil {
-				score := label.Timing.Score(findCondition(p.classify(label)))
+				score := label.Timing.Score(findCondition(p.classifyDelay(label)))
 				edges[edge].Score += score - label.TimingScore
 				label.TimingScore = score
 			}

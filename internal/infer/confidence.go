@@ -16,11 +16,11 @@ const (
 	// unknownConfidence is the most that is stated where the alternatives were not weighed: the work budget
 	// ran out, the run deviates from its rule, or tiles disagree.
 	unknownConfidence = 0.5
-	// strainedConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
-	strainedConfidence = 0.9
+	// approximateConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
+	approximateConfidence = 0.9
 	// faultCorrelation is how much likelier than in the profile a hidden fault is in a run that received a failure.
 	faultCorrelation = 10
-	// minAlternativeProbability and maxAlternatives select the rivals that a step lists.
+	// minAlternativeProbability and maxAlternatives select the alternatives that a step lists.
 	minAlternativeProbability = 0.02
 	maxAlternatives           = 3
 )
@@ -29,28 +29,28 @@ const (
 // which events the run has, and the hidden path through them.
 type estimate struct {
 	*problem
-	run       int
-	marginals []float64 // of the edges, given the run's events
-	path      float32   // probability of the chosen path, given the run's events
-	totalOdds float32   // of the chosen solution and all rivals
-	ceiling   float32
-	// mayMaskFault: the hidden steps are in doubt, and a failed wire call would mask a failure among them.
+	run           int
+	marginals     []float64 // of the edges, given the run's events
+	path          float32   // probability of the chosen path, given the run's events
+	totalOdds     float32   // of the chosen solution and all alternatives
+	maxConfidence float32
+	// mayMaskFault: the hidden steps are uncertain, and a failed wire call would mask a failure among them.
 	mayMaskFault bool
 }
 
 func (p *problem) estimateConfidence(run int) estimate {
 	marginals, path := p.assignment.ComputeOwnMarginals(run)
-	result := estimate{problem: p, run: run, marginals: marginals, path: float32(path), totalOdds: 1, ceiling: p.ceilings[run]}
+	result := estimate{problem: p, run: run, marginals: marginals, path: float32(path), totalOdds: 1, maxConfidence: p.maxConfidences[run]}
 	chosen := &p.assignment.Lattices[run]
-	for _, rival := range chosen.Rivals {
-		result.totalOdds += rival.Odds
+	for _, alternative := range chosen.Alternatives {
+		result.totalOdds += alternative.Odds
 	}
 	result.mayMaskFault = path < 0.9999 && p.hasFailedCall(run)
 	result.path = float32(result.discountForFaults(path))
-	if !chosen.Examined || p.deviates(run) {
-		result.ceiling = unknownConfidence
-	} else if p.hasTimingBelow(run, strainedTiming-5*logspace.Bit) {
-		result.ceiling = min(result.ceiling, strainedConfidence)
+	if !chosen.Examined || p.deviatesFromRule(run) {
+		result.maxConfidence = unknownConfidence
+	} else if p.hasTimingBelow(run, extremeTimingScore-5*logspace.Bit) {
+		result.maxConfidence = min(result.maxConfidence, approximateConfidence)
 	}
 	return result
 }
@@ -69,7 +69,7 @@ func (e *estimate) discountForFaults(probability float64) float64 {
 	if !e.mayMaskFault {
 		return probability
 	}
-	return min(probability, max(1-float64(faultCorrelation*(1-probability)), strainedConfidence))
+	return min(probability, max(1-float64(faultCorrelation*(1-probability)), approximateConfidence))
 }
 
 // computeEventConfidence returns the probability that the run has the right events in this tile, given
@@ -77,13 +77,13 @@ func (e *estimate) discountForFaults(probability float64) float64 {
 func (e *estimate) computeEventConfidence() float32 {
 	chosen := &e.assignment.Lattices[e.run]
 	odds := float32(1)
-	for _, rival := range chosen.Rivals {
-		first := min(findFirstDifference(chosen, chosen.Path, rival.Path), findFirstDifference(chosen, rival.Path, chosen.Path))
+	for _, alternative := range chosen.Alternatives {
+		first := min(findFirstDifference(chosen, chosen.Path, alternative.Path), findFirstDifference(chosen, alternative.Path, chosen.Path))
 		if int(first) < len(e.window.Events) && e.isInCore(first) {
-			odds += rival.Odds
+			odds += alternative.Odds
 		}
 	}
-	return e.ceiling / odds
+	return e.maxConfidence / odds
 }
 
 // findFirstDifference returns the earliest event that path consumes and other does not, or math.MaxInt32.
@@ -105,7 +105,7 @@ func isSameStep(a, b *lattice.Label) bool {
 	return a.Signature == b.Signature || a.Event != assign.None && a.Depth == 0 && b.Depth == 0
 }
 
-// computeStepConfidence returns the probability of the step on an edge of the chosen path, and its rivals.
+// computeStepConfidence returns the probability of the step on an edge of the chosen path, and its alternatives.
 func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
 	labels, chosen := e.labels[e.run], &e.assignment.Lattices[e.run]
 	step := labels[edge]
@@ -119,18 +119,18 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
 			}
 		}
 		if probability < 1-minAlternativeProbability {
-			alternatives = append(alternatives, Alternative{Rule: e.findRivalRule(), Probability: 1 - probability})
+			alternatives = append(alternatives, Alternative{Rule: e.findAlternativeRule(), Probability: 1 - probability})
 		}
 	}
 	agreeingOdds := float32(1)
-	for _, rival := range chosen.Rivals {
-		if slices.ContainsFunc(rival.Path, func(other int32) bool { return isSameStep(step, labels[other]) }) {
-			agreeingOdds += rival.Odds
-		} else if share := float64(rival.Odds / e.totalOdds); share >= minAlternativeProbability {
-			alternatives = addAlternative(alternatives, e.describeRival(rival, share))
+	for _, alternative := range chosen.Alternatives {
+		if slices.ContainsFunc(alternative.Path, func(other int32) bool { return isSameStep(step, labels[other]) }) {
+			agreeingOdds += alternative.Odds
+		} else if share := float64(alternative.Odds / e.totalOdds); share >= minAlternativeProbability {
+			alternatives = addAlternative(alternatives, e.describeAlternative(alternative, share))
 		}
 	}
-	confidence := e.ceiling * float32(min(e.discountForFaults(probability), 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
+	confidence := e.maxConfidence * float32(min(e.discountForFaults(probability), 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
 	if len(alternatives) == 0 {
 		return confidence, nil
 	}
@@ -139,7 +139,7 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
 }
 
 // boundByPrices bounds the probability that competition for events leaves the run the step on an edge, from its
-// posterior under the prices. That also reflects long chains of exchanges, which the rivals lack.
+// posterior under the prices. That also reflects long chains of exchanges, which the alternatives lack.
 // ownProbability is that of the step given the run's events.
 func (e *estimate) boundByPrices(edge int32, ownProbability float32) float32 {
 	chosen, labels := &e.assignment.Lattices[e.run], e.labels[e.run]
@@ -165,11 +165,11 @@ func addAlternative(alternatives []Alternative, next Alternative) []Alternative 
 	return append(alternatives, next)
 }
 
-func (e *estimate) describeRival(rival assign.Rival, probability float64) Alternative {
-	if rival.Partner == assign.None {
+func (e *estimate) describeAlternative(other assign.Alternative, probability float64) Alternative {
+	if other.Partner == assign.None {
 		return Alternative{Rule: UnmodeledRule, Probability: probability}
 	}
-	root := e.roots[rival.Partner]
+	root := e.roots[other.Partner]
 	alternative := Alternative{Rule: root.Programs[0].Name, Probability: probability}
 	if trigger := e.window.Events[root.Event].Source; !trigger.Outbound {
 		alternative.Trigger = trigger
@@ -177,9 +177,9 @@ func (e *estimate) describeRival(rival assign.Rival, probability float64) Altern
 	return alternative
 }
 
-// findRivalRule returns the rule of the most probable message that the chosen path lacks, or the run's
+// findAlternativeRule returns the rule of the most probable message that the chosen path lacks, or the run's
 // rule if the likeliest alternative only omits steps.
-func (e *estimate) findRivalRule() string {
+func (e *estimate) findAlternativeRule() string {
 	labels := e.labels[e.run]
 	rule, best := e.roots[e.run].Programs[0].Name, minAlternativeProbability
 	for edge, label := range labels {
@@ -191,17 +191,17 @@ func (e *estimate) findRivalRule() string {
 	return rule
 }
 
-// estimateDoubts returns, for the runs of the tile, the probability that they lack an unexplained message.
+// estimateOmissionProbabilities returns, for the runs of the tile, the probability that they lack an unexplained message.
 // If a rule can send the message, it probably belongs to a run that was active just before it. Otherwise
 // the model is stale, and any run through the sender may have sent it.
-func (p *problem) estimateDoubts(runs []int) map[int]float32 {
-	doubts, unmodeledCounts := map[int]float32{}, map[deployment.ComponentIndex]int{}
+func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
+	omissionProbabilities, unmodeledCounts := map[int]float32{}, map[deployment.ComponentIndex]int{}
 	for index := range p.window.Events {
 		switch event := &p.window.Events[index]; {
 		case p.assignment.Events[index].Owner != assign.None || p.assignment.Events[index].Unexplained == 0 || !p.isInCore(int32(index)):
 		case event.Stream >= 0:
 			for rank, found := range p.listSuspects(event) {
-				doubts[found.run] = max(doubts[found.run], 0.4/float32(1+4*rank))
+				omissionProbabilities[found.run] = max(omissionProbabilities[found.run], 0.4/float32(1+4*rank))
 			}
 		case event.Source.Kind != wire.UnknownKind:
 			unmodeledCounts[event.Source.From]++
@@ -214,8 +214,8 @@ func (p *problem) estimateDoubts(runs []int) map[int]float32 {
 			})
 		})
 		for _, run := range suspects {
-			doubts[run] = max(doubts[run], min(float32(count)/float32(len(suspects)), unknownConfidence))
+			omissionProbabilities[run] = max(omissionProbabilities[run], min(float32(count)/float32(len(suspects)), unknownConfidence))
 		}
 	}
-	return doubts
+	return omissionProbabilities
 }

@@ -30,7 +30,7 @@ func (s *Solver) ScoreRuns(host deployment.HostIndex, tile timeline.Tile, observ
 func (p *problem) scoreRun(members []*wire.Event) float64 {
 	const decisivePrice = 200 * logspace.Bit
 	builder := &p.builders[0]
-	p.roots, builder.Beam = p.roots[:0], wideEffort.full
+	p.roots, builder.Beam = p.roots[:0], wideBeams.full
 	for index, event := range p.window.Events {
 		p.assignment.Events[index].Price = -decisivePrice
 		if slices.Contains(members, event.Source) {

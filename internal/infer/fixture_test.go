@@ -190,7 +190,7 @@ func (h *testHost) expectRun(t *testing.T, expected string, events ...*wire.Even
 	t.Helper()
 	for _, event := range events {
 		run = h.findRun(t, event)
-		if actual := h.formatRun(run); actual != expected || slices.ContainsFunc(events, func(e *wire.Event) bool { return !run.holds(e) }) {
+		if actual := h.formatRun(run); actual != expected || slices.ContainsFunc(events, func(e *wire.Event) bool { return !run.containsEvent(e) }) {
 			t.Fatalf("run of event %d is %q, expected %q with the given events", event.ID.Sequence, actual, expected)
 		}
 	}

@@ -36,15 +36,15 @@ func (f *fieldCells) addFields(event *wire.Event, fieldCount int) []cell {
 	return f.cells[len(f.cells)-fieldCount:]
 }
 
-// minShownFidelity is how reliable a copy must be for its value to be shown on a hidden message.
-const minShownFidelity = 0.98
+// minShownMatchProbability is how reliable a copy must be for its value to be shown on a hidden message.
+const minShownMatchProbability = 0.98
 
 // bindSent returns the cell of a sent field.
 func (f *fieldCells) bindSent(slot *cell, own cell, binding *program.Binding) cell {
 	switch {
 	case *slot == 0 || binding.Fresh:
 		*slot = own
-	case binding.Fidelity < minShownFidelity:
+	case binding.MatchProbability < minShownMatchProbability:
 		return own
 	case f.values[*slot] == nil:
 		f.values[*slot] = f.values[own]

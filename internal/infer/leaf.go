@@ -15,7 +15,7 @@ import (
 // explanation and competes for no event, so it is found without solving a tile.
 
 // unmodeledRadius is the number of events after a trigger, and before its reply, among which a message without a
-// rule casts doubt on a leaf run.
+// rule lowers the confidence of a leaf run.
 const unmodeledRadius = 16
 
 // StartsLeafRun reports whether FindRun usually needs no solution for a message that component receives.
@@ -84,7 +84,7 @@ func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
 			}
 		}
 	}
-	return &Run{Steps: a.replayer.replay(a.moves), Confidence: 1}, nil
+	return &Run{Steps: a.replayer.replayMoves(a.moves), Confidence: 1}, nil
 }
 
 // lacksRule reports whether event is a sent call or event of a type that no rule of its host sends.
@@ -93,7 +93,7 @@ func lacksRule(host *program.Host, event *wire.Event) bool {
 		!slices.ContainsFunc(host.Streams, func(stream program.Stream) bool { return stream.Type == event.Type })
 }
 
-// isLeaf reports whether findLeafRun finds the run of a trigger, which then needs no draft.
+// isLeaf reports whether findLeafRun finds the run of a trigger, which then needs no partial run.
 func (p *problem) isLeaf(trigger *lattice.Event, handler *program.Program) bool {
 	if !handler.IsLeaf || p.hasUnmodeled || trigger.Source.Origin == wire.Lost || trigger.Source.DeliveryUnknown {
 		return false

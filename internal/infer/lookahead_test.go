@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestRepliesBeyondTheVisibleTilesSeparateRivalRuns(t *testing.T) {
+func TestRepliesBeyondTheVisibleTilesSeparateCompetingRuns(t *testing.T) {
 	h := newTestHost(t, 5*time.Second)
 	slow, fast := h.addGrant(1000, 900, 600_000, 1), h.addGrant(1300, 400, 900_000, 1)
 	h.expectRun(t, grantedRun, slow...)

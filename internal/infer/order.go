@@ -20,8 +20,8 @@ const (
 	maxQueuedStep = 2 * delay.Millisecond
 	// orderResolution is the jitter of a quiet tap. Times that are closer have no order.
 	orderResolution = 3 * delay.Microsecond
-	// minOrderDoubt is the least distance of a posterior from 0 and 1 at which order can still matter.
-	minOrderDoubt = 0.02
+	// minOrderUncertainty is the least distance of a posterior from 0 and 1 at which order can still matter.
+	minOrderUncertainty = 0.02
 )
 
 // queuedEdge is an edge seen as a passage through a queue.
@@ -70,11 +70,11 @@ func (p *problem) listQueues() map[delayClass][]queuedEdge {
 	for run, labels := range p.labels {
 		for index, posterior := range p.assignment.Lattices[run].Posterior {
 			edge, label := &p.assignment.Lattices[run].Edges[index], labels[index]
-			if min(posterior, 1-posterior) < minOrderDoubt || label == nil {
+			if min(posterior, 1-posterior) < minOrderUncertainty || label == nil {
 				continue
 			}
 			if chain := label.Timing.Chain(); label.Timing.IsExact() && chain.LongestStep <= maxQueuedStep {
-				class, time := p.classify(label).delayClass, p.window.Events[label.Event].Time
+				class, time := p.classifyDelay(label).delayClass, p.window.Events[label.Event].Time
 				queues[class] = append(queues[class], queuedEdge{edge, posterior, [2]queuePosition{{time: time - label.Timing.Delay()}, {time: time}}})
 			}
 		}

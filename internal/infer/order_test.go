@@ -14,7 +14,7 @@ func TestRequestBehindASlowStepKeepsItsOrder(t *testing.T) {
 	h.expectRun(t, grantedRun, slow...)
 	h.expectRun(t, grantedRun, queued...)
 	h.solver.library.Disabled[program.Order] = true
-	if !h.findRun(t, slow[0]).holds(queued[1]) {
+	if !h.findRun(t, slow[0]).containsEvent(queued[1]) {
 		t.Error("the delays alone do not prefer overtaking, so the case does not test order")
 	}
 }
@@ -37,6 +37,6 @@ func TestOrderCountsLessWhereRequestsAreSeenToOvertake(t *testing.T) {
 		return h.expectRun(t, grantedRun, first...).Confidence
 	}
 	if ordered, overtaking := findConfidence(1, 2), findConfidence(2, 1); 1-overtaking < 3*(1-ordered) {
-		t.Errorf("confidence is %v among ordered requests and %v among overtaking ones, expected at least three times the doubt", ordered, overtaking)
+		t.Errorf("confidence is %v among ordered requests and %v among overtaking ones, expected at least three times the uncertainty", ordered, overtaking)
 	}
 }

@@ -80,7 +80,7 @@ func (p *problem) listCertainLabels() []*lattice.Label {
 	certain := make([]*lattice.Label, len(p.window.Events))
 	for run, labels := range p.labels {
 		for index, posterior := range p.assignment.Lattices[run].Posterior {
-			if label := labels[index]; posterior > 1-minOrderDoubt && label != nil && label.Timing.IsExact() && label.Timing.Chain().LongestStep <= maxQueuedStep {
+			if label := labels[index]; posterior > 1-minOrderUncertainty && label != nil && label.Timing.IsExact() && label.Timing.Chain().LongestStep <= maxQueuedStep {
 				certain[label.Event] = label
 			}
 		}

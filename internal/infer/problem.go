@@ -43,15 +43,15 @@ type problem struct {
 	eventRuns []int32
 	// hasUnmodeled: lacksRule holds for an event of the core.
 	hasUnmodeled bool
-	// ceilings holds the highest confidence that the search for each run justifies.
-	ceilings []float32
+	// maxConfidences holds the highest confidence that the search for each run justifies.
+	maxConfidences []float32
 	// budget is the work of one round, and wideningWork what widening has used of it.
 	budget, wideningWork int
 	moves                []move // scratch
 }
 
-// load indexes the events of a scope and lists the runs that can be active in its contested range.
-func (p *problem) load(host deployment.HostIndex, extent *scope) {
+// loadScope indexes the events of a scope and lists the runs that can be active in its contested range.
+func (p *problem) loadScope(host deployment.HostIndex, extent *scope) {
 	eventCount := 0
 	for _, observation := range extent.tiles {
 		eventCount += len(observation.Events)
@@ -63,7 +63,7 @@ func (p *problem) load(host deployment.HostIndex, extent *scope) {
 			p.window.Add(&events[index])
 		}
 	}
-	p.prepare(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
+	p.resetForWindow(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
 	isCause := make([]bool, eventCount)
 	for cause := range extent.causes {
 		isCause[p.window.FindEvent(new(cause.Ref()))] = true
@@ -82,8 +82,8 @@ func (p *problem) load(host deployment.HostIndex, extent *scope) {
 	}
 }
 
-// prepare resets the problem for the events in the window.
-func (p *problem) prepare(core, contested timeline.Range, duration int64) {
+// resetForWindow resets the problem for the events in the window.
+func (p *problem) resetForWindow(core, contested timeline.Range, duration int64) {
 	p.window.Finish(delay.FromNanoseconds(duration))
 	p.window.FocusStart, p.window.FocusEnd = p.window.ToTicks(contested.Start), p.window.ToTicks(contested.End)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
@@ -158,7 +158,7 @@ func (p *problem) listUnexplained() []*wire.Event {
 	}
 	for run, root := range p.roots {
 		trigger := &p.window.Events[root.Event]
-		if p.deviates(run) && trigger.Source.Time < p.core.Start-visibility && trigger.Partner != assign.None && p.isInCore(trigger.Partner) {
+		if p.deviatesFromRule(run) && trigger.Source.Time < p.core.Start-visibility && trigger.Partner != assign.None && p.isInCore(trigger.Partner) {
 			unexplained = append(unexplained, p.window.Events[trigger.Partner].Source)
 		}
 	}

@@ -12,19 +12,19 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// reconcile returns a draft whose wire messages are members. Nearly always one tile has seen exactly these.
-func (a *assembly) reconcile() draft {
+// reconcileParts returns a partial run whose wire messages are members. Nearly always one tile has seen exactly these.
+func (a *assembly) reconcileParts() partialRun {
 	if index := slices.IndexFunc(a.parts, a.isComplete); index >= 0 {
-		return *a.parts[index].draft
+		return *a.parts[index].partialRun
 	}
 	parsed := a.solver.parseAgain(a.host, a.members, a.parts[0].moves[0].program)
 	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
 		return parsed
 	}
-	return a.splice()
+	return a.spliceParts()
 }
 
-func (a *assembly) countMembers(candidate *draft) (count int) {
+func (a *assembly) countMembers(candidate *partialRun) (count int) {
 	for index := range candidate.moves {
 		if next := &candidate.moves[index]; isRequest(next) && a.findMember(next.event) != nil {
 			count++
@@ -33,9 +33,9 @@ func (a *assembly) countMembers(candidate *draft) (count int) {
 	return count
 }
 
-// splice combines tiles whose views form no legal run. It takes the hidden steps of the last view, drops
+// spliceParts combines tiles whose views form no legal run. It takes the hidden steps of the last view, drops
 // the messages that belong to other runs, and adds each other member to the activation that can send it.
-func (a *assembly) splice() draft {
+func (a *assembly) spliceParts() partialRun {
 	moves := slices.Clone(a.parts[len(a.parts)-1].moves)
 	moves[0] = a.parts[0].moves[0]
 	if moves[0].program != a.parts[len(a.parts)-1].moves[0].program {
@@ -64,10 +64,10 @@ func (a *assembly) splice() draft {
 	for index := range moves {
 		moves[index].confidence *= unknownConfidence
 	}
-	return draft{moves: moves, pathConfidence: unknownConfidence * unknownConfidence}
+	return partialRun{moves: moves, pathConfidence: unknownConfidence * unknownConfidence}
 }
 
-// isComplete reports whether a draft has exactly the members, and saw all their replies.
+// isComplete reports whether a partial run has exactly the members, and saw all their replies.
 func (a *assembly) isComplete(candidate part) bool {
 	count := 0
 	for index := range candidate.moves {
@@ -84,7 +84,7 @@ func (a *assembly) isComplete(candidate part) bool {
 
 // parseAgain finds the best path of root through exactly the given messages, for a run that no single
 // tile saw whole or about which tiles disagree.
-func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *program.Program) draft {
+func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *program.Program) partialRun {
 	var events []*wire.Event
 	lowestConfidence := float32(1)
 	for _, member := range members {
@@ -101,7 +101,7 @@ func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *pro
 	for _, event := range events {
 		p.window.Add(event)
 	}
-	p.prepare(span, span, visibility)
+	p.resetForWindow(span, span, visibility)
 	for index, event := range p.window.Events {
 		isTrigger := !event.Source.Outbound && event.Source.Kind != wire.KindReply
 		if isTrigger || root.Kind == wire.KindTimer && event.Stream >= 0 && root.Summary.StartDelay[event.Stream] > 0 {
@@ -109,12 +109,12 @@ func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *pro
 		}
 	}
 	p.conditions.Fill(delay.Congested)
-	p.buildAll(wideEffort)
-	p.assign()
-	var best draft
+	p.buildAll(wideBeams)
+	p.assignEvents()
+	var best partialRun
 	for run := range p.roots {
-		var next draft
-		if p.extractDraft(run, &next); len(next.moves) > len(best.moves) {
+		var next partialRun
+		if p.extractPartialRun(run, &next); len(next.moves) > len(best.moves) {
 			best = next
 		}
 	}

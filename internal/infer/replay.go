@@ -48,7 +48,7 @@ func newWireStep(event *wire.Event, parent int, rule string) Step {
 	}
 }
 
-func (r *replayer) replay(moves []move) []Step {
+func (r *replayer) replayMoves(moves []move) []Step {
 	capacity := len(moves)
 	for index := range moves {
 		if moves[index].reply != nil {
@@ -60,9 +60,9 @@ func (r *replayer) replay(moves []move) []Step {
 	for index := range moves {
 		switch next := &moves[index]; next.action {
 		case lattice.Start:
-			r.start(next)
+			r.replayStart(next)
 		case lattice.Transmit:
-			r.transmit(next)
+			r.replayTransmission(next)
 		case lattice.Expire:
 			r.steps[r.stack[next.depth+1]].TimedOut = true
 		}
@@ -78,8 +78,8 @@ func (r *replayer) replay(moves []move) []Step {
 	return r.steps
 }
 
-// add appends a step of the given type, which the rule supplies for a hidden or lost message.
-func (r *replayer) add(step Step, messageType wire.TypeIndex, more detail) int {
+// addStep appends a step of the given type, which the rule supplies for a hidden or lost message.
+func (r *replayer) addStep(step Step, messageType wire.TypeIndex, more detail) int {
 	if step.Event == nil || step.Event.Origin == wire.Lost && messageType >= 0 {
 		description := &r.library.Model.Types[messageType]
 		step.Type, step.Kind, step.Failure = messageType, description.Kind, description.Failure
@@ -89,7 +89,7 @@ func (r *replayer) add(step Step, messageType wire.TypeIndex, more detail) int {
 	return len(r.steps) - 1
 }
 
-func (r *replayer) start(m *move) {
+func (r *replayer) replayStart(m *move) {
 	step := Step{Parent: NoStep, From: m.to, Rule: m.program.Name, Cause: NoStep}
 	if m.event != nil {
 		step = newWireStep(m.event, NoStep, m.program.Name)
@@ -101,10 +101,10 @@ func (r *replayer) start(m *move) {
 		}
 	}
 	step.To = m.to
-	r.add(step, m.program.Trigger, detail{receiver: m.program})
+	r.addStep(step, m.program.Trigger, detail{receiver: m.program})
 }
 
-func (r *replayer) transmit(m *move) {
+func (r *replayer) replayTransmission(m *move) {
 	parent := r.stack[m.depth]
 	r.details[parent].receiver = m.program
 	step := Step{Parent: parent, Rule: m.instruction.Name, Cause: NoStep}
@@ -124,7 +124,7 @@ func (r *replayer) transmit(m *move) {
 	}
 	more := detail{instruction: m.instruction, iteration: m.iteration}
 	r.linkPredecessors(&step, &more)
-	index := r.add(step, m.instruction.Type, more)
+	index := r.addStep(step, m.instruction.Type, more)
 	if !isReply {
 		r.stack[m.depth+1] = index
 	}
@@ -132,7 +132,7 @@ func (r *replayer) transmit(m *move) {
 	if m.reply != nil {
 		reply := newWireStep(m.reply, index, m.instruction.Name)
 		reply.From, reply.To, reply.After = step.To, step.From, r.storeAfter(index)
-		replyIndex := r.add(reply, m.outcome, detail{})
+		replyIndex := r.addStep(reply, m.outcome, detail{})
 		r.details[index].reply = replyIndex
 	}
 }

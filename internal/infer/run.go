@@ -45,9 +45,9 @@ type Step struct {
 	Alternatives []Alternative
 }
 
-// Alternative is a close rival to a step's explanation.
+// Alternative is another probable explanation of a step.
 type Alternative struct {
-	Trigger     *wire.Event // trigger of the rival run; nil for a timer, or another path of the same run
+	Trigger     *wire.Event // trigger of the competing run; nil for a timer, or another path of the same run
 	Rule        string
 	Probability float64
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// visibility is how far on both sides of a tile the solver always reads.
 	visibility = int64(250 * time.Millisecond)
-	// halo is how far on both sides of a tile every outbound message must be explained.
-	halo = int64(30 * time.Millisecond)
+	// contestedMargin is how far on both sides of a tile every outbound message must be explained.
+	contestedMargin = int64(30 * time.Millisecond)
 	// maxLookback bounds the search for the start of a long run.
 	maxLookback = int64(120 * time.Second)
 	// maxTiles bounds the tiles that this search reads, and maxScans the events that it examines.
@@ -30,7 +30,7 @@ type scope struct {
 	observations Observations
 	tiles        map[timeline.Tile]*wire.Observation
 	core         timeline.Range
-	contested    timeline.Range // core and halo
+	contested    timeline.Range // core, widened by contestedMargin
 	visible      timeline.Range
 	// causes holds events before contested that may start a run which is still active.
 	causes     map[*wire.Event]bool
@@ -63,7 +63,7 @@ func readScope(host *program.Host, tile timeline.Tile, observations Observations
 	s := &scope{
 		host: host, observations: observations, core: core,
 		tiles:        map[timeline.Tile]*wire.Observation{},
-		contested:    timeline.Range{Start: core.Start - halo, End: core.End + halo},
+		contested:    timeline.Range{Start: core.Start - contestedMargin, End: core.End + contestedMargin},
 		visible:      timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
 		causes:       map[*wire.Event]bool{},
 		replyTimes:   map[callKey]int64{},
@@ -172,12 +172,12 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event,
 func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []program.Cause) ([]*wire.Event, error) {
 	timeout := causes[0].Timeout.Nanoseconds()
 	end := event.Time - timeout
-	var usual, reach int64
+	var typicalReach, reach int64
 	for _, cause := range causes {
-		usual, reach = max(usual, 2*cause.Typical.Nanoseconds()), max(reach, cause.Reach.Nanoseconds())
+		typicalReach, reach = max(typicalReach, 2*cause.Typical.Nanoseconds()), max(reach, cause.Reach.Nanoseconds())
 	}
 	if timeout > 0 {
-		reach = min(reach, 2*usual+halo) + timeout/32
+		reach = min(reach, 2*typicalReach+contestedMargin) + timeout/32
 	}
 	count := 0
 	for tile := timeline.TileAt(end); tile >= timeline.TileAt(end-reach); tile-- {
@@ -199,11 +199,11 @@ func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []pr
 				}
 			}
 			found, count = append(found, candidate), count+1
-			if count >= minCauses && distance > usual || count == maxCauses {
+			if count >= minCauses && distance > typicalReach || count == maxCauses {
 				return found, nil
 			}
 			// What is much earlier than a possible cause is improbable.
-			reach = min(reach, max(usual, 4*distance+int64(2*time.Millisecond)))
+			reach = min(reach, max(typicalReach, 4*distance+int64(2*time.Millisecond)))
 		}
 	}
 	return found, nil

@@ -15,26 +15,26 @@ const (
 	priceIterations = 16
 )
 
-// solve assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
+// solveAssignment assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
 // more widely for the runs that are left without a good explanation.
-func (p *problem) solve() {
-	p.buildAll(narrowEffort)
+func (p *problem) solveAssignment() {
+	p.buildAll(narrowBeams)
 	if p.solver.greedy {
 		p.assignment.Decode()
 		return
 	}
 	for round := 1; ; round++ {
 		p.assignment.BalancePrices(priceIterations / 2)
-		if p.solver.library.Disabled[program.LoadCondition] || !p.calibrate() || round == maxCalibrations {
+		if p.solver.library.Disabled[program.LoadCondition] || !p.calibrateDelays() || round == maxCalibrations {
 			break
 		}
-		p.buildAll(narrowEffort)
+		p.buildAll(narrowBeams)
 	}
 	p.learnAssociations()
 	p.addOrderEvidence()
-	p.assign()
+	p.assignEvents()
 	p.widened = map[int32]bool{}
-	p.widen()
+	p.widenSearch()
 }
 
 // addRuns adds to a solved problem the runs that events of its window can start, unless it has them.
@@ -53,37 +53,37 @@ func (p *problem) addRuns(starts []*wire.Event) {
 	if len(p.roots) == oldCount {
 		return
 	}
-	p.buildMissing(narrowEffort)
+	p.buildMissing(narrowBeams)
 	if p.solver.greedy {
 		p.assignment.Decode()
 		return
 	}
 	p.assignment.DecodeAdded(oldCount)
-	p.improve()
-	p.widen()
+	p.improveAssignment()
+	p.widenSearch()
 }
 
-func (p *problem) improve() {
+func (p *problem) improveAssignment() {
 	p.assignment.BalancePrices(priceIterations / 2)
 	p.assignment.Improve()
 }
 
-func (p *problem) widen() {
-	for _, rebuild := range [...]func() bool{p.rebuildStrained, p.rebuildSuspects, p.rebuildSuspects} {
+func (p *problem) widenSearch() {
+	for _, rebuild := range [...]func() bool{p.rebuildImplausible, p.rebuildSuspects, p.rebuildSuspects} {
 		if rebuild() {
-			p.improve()
+			p.improveAssignment()
 		}
 	}
 	p.eventRuns = p.eventRuns[:0]
 }
 
-func (p *problem) assign() {
+func (p *problem) assignEvents() {
 	p.assignment.BalancePrices(priceIterations)
 	p.assignment.Decode()
 	p.assignment.Improve()
 }
 
-func (p *problem) deviates(run int) bool {
+func (p *problem) deviatesFromRule(run int) bool {
 	path := p.assignment.Lattices[run].Path
 	last := p.labels[run][path[len(path)-1]]
 	return last != nil && last.Action == lattice.Deviate

@@ -18,16 +18,16 @@ const minResumptionPosterior = 1e-3
 // Solution is the result of solving one tile. It is immutable. It alone decides to which run each event
 // of its tile belongs, so that no event can be in two runs.
 type Solution struct {
-	events []wire.Event
-	owners []int32 // by event: 1 + the index into drafts, or 0
-	drafts []draft
-	// continuations lists the drafts that have a link.
+	events      []wire.Event
+	owners      []int32 // by event: 1 + the index into partial runs, or 0
+	partialRuns []partialRun
+	// continuations lists the partial runs that have a link.
 	continuations []int32
 	moveCount     int
 }
 
-// draft is one tile's view of a run. It is authoritative only for the events of that tile.
-type draft struct {
+// partialRun is one tile's view of a run. It is authoritative only for the events of that tile.
+type partialRun struct {
 	moves []move
 	// link is an event of the run in another tile, or nil if the run starts in this one.
 	link *wire.Event
@@ -53,11 +53,11 @@ type move struct {
 
 // Size returns the approximate memory use in bytes, with the events that the solution keeps reachable.
 func (s *Solution) Size() int {
-	return 2*len(s.events)*int(unsafe.Sizeof(wire.Event{})) + len(s.drafts)*int(unsafe.Sizeof(draft{})) + s.moveCount*int(unsafe.Sizeof(move{}))
+	return 2*len(s.events)*int(unsafe.Sizeof(wire.Event{})) + len(s.partialRuns)*int(unsafe.Sizeof(partialRun{})) + s.moveCount*int(unsafe.Sizeof(move{}))
 }
 
-// find returns the referenced event and the draft that holds it. Either may be nil.
-func (s *Solution) find(reference wire.Ref) (*wire.Event, *draft) {
+// findEventAndRun returns the referenced event and the partial run that holds it. Either may be nil.
+func (s *Solution) findEventAndRun(reference wire.Ref) (*wire.Event, *partialRun) {
 	index := FindEventIndex(s.events, reference)
 	switch {
 	case index < 0:
@@ -65,23 +65,23 @@ func (s *Solution) find(reference wire.Ref) (*wire.Event, *draft) {
 	case s.owners[index] == 0:
 		return &s.events[index], nil
 	}
-	return &s.events[index], &s.drafts[s.owners[index]-1]
+	return &s.events[index], &s.partialRuns[s.owners[index]-1]
 }
 
 func (p *problem) extractSolution(observation *wire.Observation) *Solution {
 	solution := &Solution{events: observation.Events, owners: make([]int32, len(observation.Events))}
 	var runs []int
 	for run, root := range p.roots {
-		if !p.isLeaf(&p.window.Events[root.Event], root.Programs[0]) && p.touchesCore(run) {
+		if !p.isLeaf(&p.window.Events[root.Event], root.Programs[0]) && p.overlapsCore(run) {
 			runs = append(runs, run)
 		}
 	}
-	doubts := p.estimateDoubts(runs)
-	solution.drafts = make([]draft, len(runs))
+	omissionProbabilities := p.estimateOmissionProbabilities(runs)
+	solution.partialRuns = make([]partialRun, len(runs))
 	for index, run := range runs {
-		extracted := &solution.drafts[index]
-		p.extractDraft(run, extracted)
-		extracted.eventConfidence *= 1 - doubts[run]
+		extracted := &solution.partialRuns[index]
+		p.extractPartialRun(run, extracted)
+		extracted.eventConfidence *= 1 - omissionProbabilities[run]
 		solution.moveCount += len(extracted.moves)
 		if extracted.link = p.findLink(run); extracted.link != nil {
 			solution.continuations = append(solution.continuations, int32(index))
@@ -99,7 +99,7 @@ func (p *problem) isInCore(event int32) bool {
 	return event >= p.coreStart && event < p.coreEnd
 }
 
-func (p *problem) touchesCore(run int) bool {
+func (p *problem) overlapsCore(run int) bool {
 	for event := range p.iterateEvents(run) {
 		if p.isInCore(event) {
 			return true
@@ -116,7 +116,7 @@ func (p *problem) findLink(run int) *wire.Event {
 		if p.core.Contains(root.Source.Time) {
 			return nil
 		}
-		if root.Partner != assign.None || root.Source.Time >= p.core.Start-halo {
+		if root.Partner != assign.None || root.Source.Time >= p.core.Start-contestedMargin {
 			return root.Source
 		}
 	}
@@ -131,8 +131,8 @@ func (p *problem) findLink(run int) *wire.Event {
 	return link
 }
 
-// extractDraft fills target from the chosen path of a run.
-func (p *problem) extractDraft(run int, target *draft) {
+// extractPartialRun fills target from the chosen path of a run.
+func (p *problem) extractPartialRun(run int, target *partialRun) {
 	moves := p.moves[:0]
 	estimate := p.estimateConfidence(run)
 	target.pathConfidence, target.eventConfidence = estimate.path, estimate.computeEventConfidence()

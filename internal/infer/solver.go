@@ -64,17 +64,17 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	if err != nil {
 		return nil, err
 	}
-	p.load(host, extent)
-	p.solve()
+	p.loadScope(host, extent)
+	p.solveAssignment()
 	unexplained := p.listUnexplained()
 	if len(unexplained) == 0 {
 		return extent, nil
 	}
 	extent.explained = map[*wire.Event]bool{}
 	for run := range p.roots {
-		isSound := !p.isStrained(run)
+		isPlausible := !p.isImplausible(run)
 		for event := range p.iterateEvents(run) {
-			extent.explained[p.window.Events[event].Source] = isSound
+			extent.explained[p.window.Events[event].Source] = isPlausible
 		}
 	}
 	tileCount := len(extent.tiles)
@@ -82,8 +82,8 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	if len(extent.tiles) == tileCount {
 		p.addRuns(starts)
 	} else if len(starts) > 0 {
-		p.load(host, extent)
-		p.solve()
+		p.loadScope(host, extent)
+		p.solveAssignment()
 	}
 	return extent, err
 }

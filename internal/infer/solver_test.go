@@ -74,11 +74,11 @@ func TestLostMessageTakesItsTypeFromTheRule(t *testing.T) {
 	}
 }
 
-func TestRunOutlastsALossThatSeemedToHoldItsReply(t *testing.T) {
+func TestRunContinuesPastALossThatCouldContainItsReply(t *testing.T) {
 	h := newTestHost(t, time.Second)
 	trigger, call := h.addEvent(10_000, request, nil, 1), h.addEvent(10_600, movePoint, nil, 1)
 	h.markLost(h.addEvent(20_000, granted, trigger))
-	if run := h.findRun(t, h.addEvent(90_000, moved, call)); !run.holds(trigger) {
+	if run := h.findRun(t, h.addEvent(90_000, moved, call)); !run.containsEvent(trigger) {
 		t.Errorf("run %q lacks its trigger", h.formatRun(run))
 	}
 }
@@ -111,7 +111,7 @@ func TestEveryEventIsInExactlyOneRunAcrossATileBoundary(t *testing.T) {
 			runs[index] = h.findRun(t, &h.events[index])
 		}
 		for index, run := range runs {
-			if !run.holds(&h.events[index]) {
+			if !run.containsEvent(&h.events[index]) {
 				t.Fatalf("seed %d: the run of event %d lacks it", seed, index)
 			}
 			for _, step := range run.Steps {

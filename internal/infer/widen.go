@@ -10,22 +10,22 @@ import (
 )
 
 const (
-	// takingBias makes a wide search prefer the run's own events and unexplained ones.
-	takingBias = 6 * logspace.Bit
+	// reassignmentPenalty makes a wide search prefer the run's own events and unexplained ones.
+	reassignmentPenalty = 6 * logspace.Bit
 	// maxSuspects is the number of runs that are searched again for one unexplained message.
 	maxSuspects = 4
 	// maxSuspectScan bounds the earlier events among which they are sought.
 	maxSuspectScan = 4096
-	// strainedTiming is the log density per tick of an extreme delay: once in 10,000 per millisecond.
-	strainedTiming = -25 * logspace.Bit
+	// extremeTimingScore is the log density per tick of an extreme delay: once in 10,000 per millisecond.
+	extremeTimingScore = -25 * logspace.Bit
 )
 
-// rebuildStrained widens the lattices of the runs without a sound path. It reports whether it replaced any.
-func (p *problem) rebuildStrained() bool {
-	return p.rebuild(make([]bool, len(p.roots)))
+// rebuildImplausible widens the lattices of the runs without a plausible path. It reports whether it replaced any.
+func (p *problem) rebuildImplausible() bool {
+	return p.rebuildLattices(make([]bool, len(p.roots)))
 }
 
-// rebuildSuspects is rebuildStrained, and also widens the runs that were active shortly before an unexplained message.
+// rebuildSuspects is rebuildImplausible, and also widens the runs that were active shortly before an unexplained message.
 func (p *problem) rebuildSuspects() bool {
 	isSuspect := make([]bool, len(p.roots))
 	p.eventRuns = p.eventRuns[:0]
@@ -37,28 +37,28 @@ func (p *problem) rebuildSuspects() bool {
 			}
 		}
 	}
-	return p.rebuild(isSuspect)
+	return p.rebuildLattices(isSuspect)
 }
 
-func (p *problem) rebuild(isSuspect []bool) bool {
+func (p *problem) rebuildLattices(isSuspect []bool) bool {
 	p.jobs = p.jobs[:0]
 	for run, root := range p.roots {
-		strained := p.isStrained(run) && !p.widened[root.Event]
-		if strained {
+		isImplausible := p.isImplausible(run) && !p.widened[root.Event]
+		if isImplausible {
 			p.widened[root.Event] = true
 		}
-		if strained || isSuspect[run] {
-			p.roots[run].MayFail = strained
-			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, strained)})
+		if isImplausible || isSuspect[run] {
+			p.roots[run].MayFail = isImplausible
+			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, isImplausible)})
 		}
 	}
-	p.wideningWork += p.buildLattices(wideEffort, (p.budget-p.wideningWork)/maxOverrun)
+	p.wideningWork += p.buildLattices(wideBeams, (p.budget-p.wideningWork)/maxOverrun)
 	rebuilt := false
 	for _, done := range p.jobs {
-		if done.ceiling == unknownConfidence {
-			p.ceilings[done.run] = min(p.ceilings[done.run], strainedConfidence)
+		if done.maxConfidence == unknownConfidence {
+			p.maxConfidences[done.run] = min(p.maxConfidences[done.run], approximateConfidence)
 		} else if p.assignment.Replace(done.run, done.lattice) {
-			p.labels[done.run], p.ceilings[done.run], rebuilt = done.labels, done.ceiling, true
+			p.labels[done.run], p.maxConfidences[done.run], rebuilt = done.labels, done.maxConfidence, true
 		}
 	}
 	return rebuilt
@@ -78,18 +78,18 @@ func (p *problem) makePreference(run int, mayTakeAny bool) func(int32) logspace.
 		case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
 			return 0
 		case mayTakeAny || entry.Owner == assign.None || inLattice[event/64]>>(event%64)&1 != 0:
-			return -takingBias
+			return -reassignmentPenalty
 		}
 		return logspace.Impossible
 	}
 }
 
-// isStrained reports whether the chosen path of a run deviates from its rule, or needs an extreme delay that is
+// isImplausible reports whether the chosen path of a run deviates from its rule, or needs an extreme delay that is
 // not long past.
-func (p *problem) isStrained(run int) bool {
-	return p.deviates(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+func (p *problem) isImplausible(run int) bool {
+	return p.deviatesFromRule(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
 		label := p.labels[run][edge]
-		return label != nil && label.TimingScore < strainedTiming && p.window.Events[label.Event].Time >= p.window.FocusStart
+		return label != nil && label.TimingScore < extremeTimingScore && p.window.Events[label.Event].Time >= p.window.FocusStart
 	})
 }
 

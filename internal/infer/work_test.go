@@ -58,7 +58,7 @@ func TestLeafRunNeedsNoSolution(t *testing.T) {
 	h.expectRun(t, "Granted:unmodeled", h.addEvent(900_100, granted, trigger))
 }
 
-func TestLeafRunIsDoubtfulWithoutItsReplyOrNearAnUnknownMessage(t *testing.T) {
+func TestLeafRunIsUncertainWithoutItsReplyOrNearAnUnknownMessage(t *testing.T) {
 	h := newEditedHost(t, keepOnlyReply)
 	trigger, unanswered := h.addEvent(1000, request, nil, 7), h.addEvent(600_000, request, nil, 8)
 	h.addEvent(1100, gossip, nil)
@@ -130,16 +130,16 @@ func TestBuildingLatticesStopsAtItsBudget(t *testing.T) {
 		t.Fatal(err)
 	}
 	p := h.solver.acquireProblem(1)
-	p.load(0, extent)
+	p.loadScope(0, extent)
 	for run := range p.roots {
 		p.jobs = append(p.jobs, job{run: run})
 	}
-	if work, limit := p.buildLattices(narrowEffort, budget), (maxOverrun+1)*budget; work > limit {
+	if work, limit := p.buildLattices(narrowBeams, budget), (maxOverrun+1)*budget; work > limit {
 		t.Errorf("work %d exceeds %d", work, limit)
 	}
 	for _, done := range p.jobs {
-		if len(done.lattice.Edges) == 1 && done.ceiling > unknownConfidence {
-			t.Fatalf("run %d has no path, but a confidence of up to %v", done.run, done.ceiling)
+		if len(done.lattice.Edges) == 1 && done.maxConfidence > unknownConfidence {
+			t.Fatalf("run %d has no path, but a confidence of up to %v", done.run, done.maxConfidence)
 		}
 	}
 }

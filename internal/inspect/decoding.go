@@ -147,7 +147,7 @@ func (d *streamDecoder) describeEvent(event *wire.Event) Message {
 	return message
 }
 
-func (d *streamDecoder) finish() *DecodingReport {
+func (d *streamDecoder) buildReport() *DecodingReport {
 	d.decodeBefore(math.MaxInt64)
 	return d.report
 }

@@ -54,9 +54,9 @@ func InspectCapture(path string, options Options) (*Report, error) {
 			i.report.SkippedCounts[packet.SkipReason(reason).String()] = int(count)
 		}
 	}
-	i.report.TransportReport = i.transport.finish()
+	i.report.TransportReport = i.transport.buildReport()
 	if i.decoder != nil {
-		i.report.Decoding = i.decoder.finish()
+		i.report.Decoding = i.decoder.buildReport()
 		err = cmp.Or(err, i.decoder.err)
 	}
 	return i.report, err

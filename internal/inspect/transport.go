@@ -39,7 +39,7 @@ type byteSet struct {
 	last        int64
 }
 
-func (s *byteSet) add(sequence uint32, length int) {
+func (s *byteSet) addRange(sequence uint32, length int) {
 	s.last += int64(decode.Subtract(sequence, uint32(s.last)))
 	if s.ranges = append(s.ranges, timeline.Range{Start: s.last, End: s.last + int64(length)}); len(s.ranges) > 2*s.mergedCount+16 {
 		s.ranges = timeline.MergeRanges(s.ranges)
@@ -79,7 +79,7 @@ func (c *transportCounter) addPacket(parsed *packet.Packet) {
 		if c.flows[parsed.Flow] == nil {
 			c.flows[parsed.Flow] = &byteSet{}
 		}
-		c.flows[parsed.Flow].add(sequence, length)
+		c.flows[parsed.Flow].addRange(sequence, length)
 		c.report.TCPByteCount += length
 	}
 }
@@ -94,7 +94,7 @@ func (c *transportCounter) closeFlow(flow packet.Flow) {
 	delete(c.flows, flow)
 }
 
-func (c *transportCounter) finish() TransportReport {
+func (c *transportCounter) buildReport() TransportReport {
 	for flow := range c.flows {
 		c.closeFlow(flow)
 	}

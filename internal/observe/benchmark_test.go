@@ -64,7 +64,7 @@ func BenchmarkReadTiles(b *testing.B) {
 
 // BenchmarkFindReply searches the reply to each call of one tile in turn.
 func BenchmarkFindReply(b *testing.B) {
-	w := simulate(b, "full")
+	w := simulateWorkload(b, "full")
 	observer := observe.NewObserver(w.Model)
 	store, tile := observe.NewMemoryStore(b.Context(), observer, w.Captures), timeline.TileAt(getCoverage(b, w).Start)+8
 	calls := slices.DeleteFunc(slices.Clone(requireValue(observer.ReadObservation(store, 0, tile))(b).Events),

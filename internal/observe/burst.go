@@ -17,7 +17,7 @@ func (r *reader) listBursts(span timeline.Range) []timeline.Range {
 	var bursts []timeline.Range
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
 		for _, time := range r.readRepaired(tile).lossTimes {
-			bursts = append(bursts, surround(time, burstMargin).Intersect(span))
+			bursts = append(bursts, newRangeAround(time, burstMargin).Intersect(span))
 		}
 	}
 	for _, hole := range r.listHoles(span) {
@@ -45,9 +45,9 @@ func (r *reader) narrowSpan(span timeline.Range) timeline.Range {
 	return span.Intersect(timeline.Range{Start: bursts[0].Start, End: bursts[len(bursts)-1].End})
 }
 
-// listConcealingBursts returns the bursts in span in which every tap can have missed the call or the reply
+// listMaskingBursts returns the bursts in span in which every tap can have missed the call or the reply
 // of event without a hole on its flow.
-func (r *reader) listConcealingBursts(event *wire.Event, span timeline.Range) []timeline.Range {
+func (r *reader) listMaskingBursts(event *wire.Event, span timeline.Range) []timeline.Range {
 	holes := r.listHoles(span)
 	return slices.DeleteFunc(r.listBursts(span), func(burst timeline.Range) bool {
 		isShared := slices.ContainsFunc(holes, func(hole decode.Hole) bool { return r.isCaptured(hole.Peer) && hole.Span.Overlaps(burst) })

@@ -41,7 +41,7 @@ func acquireCallTable(events []wire.Event) *callTable {
 	return t
 }
 
-func (t *callTable) release() {
+func (t *callTable) returnToPool() {
 	t.events = nil
 	callTables.Put(t)
 }

@@ -59,15 +59,15 @@ func (r *repair) compareFlow(result *comparison, connection *decode.Connection, 
 		return
 	}
 	bounds, earlierAnchorCount := measureSequences(segments), len(result.anchors)
-	r.peerIndex.build(bounds, direction.Reverse(), connection)
-	r.localIndex.build(bounds, direction, local[:]...)
+	r.peerIndex.indexSegments(bounds, direction.Reverse(), connection)
+	r.localIndex.indexSegments(bounds, direction, local[:]...)
 	for i := range segments {
 		segment := &segments[i]
 		match, count := r.localIndex.findCopies(connection, segment)
 		if _, peerCount := r.peerIndex.findCopies(connection, segment); count == 1 && peerCount == 1 {
 			result.anchors = append(result.anchors, anchor{segment.Time, match.Time - segment.Time, direction})
 		}
-		if (count == 0 || match.Length < segment.Length) && !r.localIndex.holds(connection, segment) {
+		if (count == 0 || match.Length < segment.Length) && !r.localIndex.containsPayload(connection, segment) {
 			result.absent = append(result.absent, absentSegment{segment, connection, direction})
 		}
 	}

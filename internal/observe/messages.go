@@ -48,7 +48,7 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 // pairEvents pairs each reply with the latest earlier call that has its key and no reply.
 func (m *messages) pairEvents() {
 	open := acquireCallTable(m.Events)
-	defer open.release()
+	defer open.returnToPool()
 	references := make([]wire.Ref, 0, countReplies(m.Events))
 	for i := range m.Events {
 		switch event := &m.Events[i]; event.Kind {

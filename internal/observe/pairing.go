@@ -93,13 +93,13 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		if link, found := s.scanCalls(tile); found {
 			return link
 		}
-		if distance == timeline.CountTiles(lostCallLookback) && s.isUsuallyPrompt() {
+		if distance == timeline.CountTiles(lostCallLookback) && s.hasRecentSameTileReply() {
 			if link, found := s.findLoss(timeline.Range{Start: s.reply.Time - timeline.TileLength, End: s.upper}); found {
 				return link
 			}
 		}
 		if s.isUncovered(tile) {
-			if s.fallback.IsEmpty() && distance > timeline.CountTiles(lostCallLookback) && s.isUsuallyPrompt() {
+			if s.fallback.IsEmpty() && distance > timeline.CountTiles(lostCallLookback) && s.hasRecentSameTileReply() {
 				// A loss without a sign is more probable than a call from before the capture.
 				s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
 			}
@@ -116,7 +116,7 @@ func (s *callSearch) findCall(skipCount int) callLink {
 // pairingHorizon is in no observation, so it counts as lost.
 func (s *callSearch) linkCall(call *wire.Event) callLink {
 	if call.DeliveryUnknown && s.tile > timeline.TileAt(call.Time+pairingHorizon) {
-		return callLink{lossSpan: surround(call.Time, call.Uncertainty)}
+		return callLink{lossSpan: newRangeAround(call.Time, call.Uncertainty)}
 	}
 	return callLink{call: new(call.Ref())}
 }
@@ -197,14 +197,14 @@ func (s *callSearch) findLoss(span timeline.Range) (link callLink, found bool) {
 			return callLink{lossSpan: hole.Span.Intersect(span), hole: hole}, true
 		}
 	}
-	if bursts := s.listConcealingBursts(s.reply, span); len(bursts) > 0 {
+	if bursts := s.listMaskingBursts(s.reply, span); len(bursts) > 0 {
 		return callLink{lossSpan: bursts[len(bursts)-1]}, true
 	}
 	return link, false
 }
 
-// isUsuallyPrompt reports whether a recent reply of the same type lies in the tile of its call.
-func (s *callSearch) isUsuallyPrompt() bool {
+// hasRecentSameTileReply reports whether a recent reply of the same type lies in the tile of its call.
+func (s *callSearch) hasRecentSameTileReply() bool {
 	for distance := range timeline.CountTiles(lostCallLookback) + 1 {
 		decoded := s.readMessages(s.tile - timeline.Tile(distance))
 		for i := range decoded.Events {

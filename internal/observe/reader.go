@@ -157,7 +157,7 @@ func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (require
 	return required, optional
 }
 
-// surround returns the range of the instants at most radius from time.
-func surround(time, radius int64) timeline.Range {
+// newRangeAround returns the range of the instants at most radius from time.
+func newRangeAround(time, radius int64) timeline.Range {
 	return timeline.Range{Start: time - radius, End: time + radius + 1}
 }

@@ -58,7 +58,7 @@ func readFirstHost(t *testing.T, observer *observe.Observer, source capture.Sour
 }
 
 func TestRecoveredTimeIsWithinItsUncertainty(t *testing.T) {
-	w := simulate(t, "full")
+	w := simulateWorkload(t, "full")
 	observer, span := observe.NewObserver(w.Model), getCoverage(t, w).Widen(-int64(1500*time.Millisecond))
 	expected := readFirstHost(t, observer, w.Captures, span)
 	for _, skew := range []time.Duration{0, 130 * time.Millisecond, -400 * time.Millisecond, 1300 * time.Millisecond} {
@@ -90,7 +90,7 @@ func TestRecoveredTimeIsWithinItsUncertainty(t *testing.T) {
 }
 
 func TestObservationDoesNotDependOnEarlierReads(t *testing.T) {
-	w := simulate(t, "loss")
+	w := simulateWorkload(t, "loss")
 	observer, span := observe.NewObserver(w.Model), getCoverage(t, w)
 	warm := observe.NewMemoryStore(t.Context(), observer, w.Captures)
 	for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start); tile-- {
@@ -103,21 +103,21 @@ func TestObservationDoesNotDependOnEarlierReads(t *testing.T) {
 
 // TestEveryFailedOrUnflushedReadIsReported spoils each read of one observation in turn.
 func TestEveryFailedOrUnflushedReadIsReported(t *testing.T) {
-	w := simulate(t, "loss")
+	w := simulateWorkload(t, "loss")
 	observer, impaired := observe.NewObserver(w.Model), impairFirstHost(w, 0)
 	tile := timeline.TileAt(getCoverage(t, w).Start + int64(3*time.Second))
 	for _, failure := range []error{nil, errors.New("read failed")} {
-		for spoiled, readCount := 1, 1; spoiled <= readCount; spoiled++ {
+		for failingRead, readCount := 1, 1; failingRead <= readCount; failingRead++ {
 			readCount = 0
 			source := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
-				if readCount++; readCount == spoiled {
+				if readCount++; readCount == failingRead {
 					return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, failure
 				}
 				return impaired.ReadWindow(t.Context(), host, span)
 			})
 			observation, err := observer.ReadObservation(observe.NewMemoryStore(t.Context(), observer, source), 0, tile)
-			if readCount >= spoiled && (!errors.Is(err, failure) || err == nil && len(observation.Missing) == 0) {
-				t.Fatalf("read %d was spoiled with error %v, but the result has error %v and no missing range", spoiled, failure, err)
+			if readCount >= failingRead && (!errors.Is(err, failure) || err == nil && len(observation.Missing) == 0) {
+				t.Fatalf("read %d was spoiled with error %v, but the result has error %v and no missing range", failingRead, failure, err)
 			}
 			if err != nil {
 				readCount++
@@ -127,7 +127,7 @@ func TestEveryFailedOrUnflushedReadIsReported(t *testing.T) {
 }
 
 func TestPrefetchDoesNotChangeObservations(t *testing.T) {
-	w := simulate(t, "loss")
+	w := simulateWorkload(t, "loss")
 	observer, span := observe.NewObserver(w.Model), getCoverage(t, w)
 	serial := observe.NewMemoryStore(t.Context(), observer, w.Captures)
 	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End); tile++ {

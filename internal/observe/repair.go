@@ -54,8 +54,8 @@ type repair struct {
 	localIndex, peerIndex segmentIndex       // buffers of compareTaps
 }
 
-// suspicions holds, by peer, the ranges in which the tap may have missed packets.
-type suspicions map[deployment.HostIndex][]timeline.Range
+// suspectedLosses holds, by peer, the ranges in which the tap may have missed packets.
+type suspectedLosses map[deployment.HostIndex][]timeline.Range
 
 func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
 	return readStage(r, repairStage, tile, repairTile)
@@ -74,24 +74,24 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 		return &repairedPackets{Packets: *own}
 	}
 	holes := selectHoles(slices.Concat(r.readTapHoles(tile), r.readTapHoles(tile+1)), r.span)
-	evident := r.findSuspicions(holes)
-	r.prefetchExchanges(evident)
-	r.consultPeers(evident)
+	detected := r.findSuspectedLosses(holes)
+	r.prefetchExchanges(detected)
+	r.consultPeers(detected)
 	bursts := slices.Concat(own.Drops, r.findUnfilled(holes))
 	suspected := slices.Clone(bursts)
 	for i := range r.recovered {
-		suspected = append(suspected, surround(r.recovered[i].Time, burstRadius))
+		suspected = append(suspected, newRangeAround(r.recovered[i].Time, burstRadius))
 	}
-	r.consultPeers(r.spreadSuspicions(suspected))
+	r.consultPeers(r.propagateSuspectedLosses(suspected))
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
-	r.discardMisplaced(bursts)
+	r.discardTimeShifted(bursts)
 	r.markUnknownDelivery(bursts)
 	return r.mergeRecovered(own)
 }
 
-// findSuspicions returns the ranges of holes, and those before an ACK that is the first sign of its connection.
-func (r *repair) findSuspicions(holes []decode.Hole) suspicions {
-	found := suspicions{}
+// findSuspectedLosses returns the ranges of holes, and those before an ACK that is the first sign of its connection.
+func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
+	found := suspectedLosses{}
 	for _, hole := range holes {
 		found[hole.Peer] = append(found[hole.Peer], hole.Span)
 	}
@@ -126,8 +126,8 @@ func (r *repair) isQuiet() bool {
 	return int64(own.PacketCount-own.UnrelatedPacketCount)*int64(time.Second)/timeline.TileLength < quietPacketRate
 }
 
-// spreadSuspicions returns the parts of spans that lie in the tile, for every peer that can be concerned.
-func (r *repair) spreadSuspicions(spans []timeline.Range) suspicions {
+// propagateSuspectedLosses returns the parts of spans that lie in the tile, for every peer that can be concerned.
+func (r *repair) propagateSuspectedLosses(spans []timeline.Range) suspectedLosses {
 	if r.isQuiet() {
 		spans = append(spans, r.span)
 	}
@@ -137,7 +137,7 @@ func (r *repair) spreadSuspicions(spans []timeline.Range) suspicions {
 	if spans = timeline.MergeRanges(spans); len(spans) == 0 {
 		return nil
 	}
-	spread := suspicions{}
+	spread := suspectedLosses{}
 	for _, peer := range r.listConsultedNeighbours() {
 		spread[peer] = spans
 	}
@@ -151,22 +151,22 @@ func (r *repair) spreadSuspicions(spans []timeline.Range) suspicions {
 }
 
 // prefetchExchanges reads in one batch the tiles that both calls of consultPeers need if the clocks agree.
-func (r *repair) prefetchExchanges(evident suspicions) {
+func (r *repair) prefetchExchanges(detected suspectedLosses) {
 	certain := slices.Clone(r.readPackets(r.tile).Drops) // ranges whose loss cannot lie in another tile
 	var tiles []peerTile
-	for _, same := range r.listSameTiles(evident) {
-		tiles = append(append(tiles, same), same.tap.coverSpans(evident[same.tap.peer], 0, 0)...)
-		for _, span := range evident[same.tap.peer] {
+	for _, same := range r.listSameTiles(detected) {
+		tiles = append(append(tiles, same), same.tap.coverSpans(detected[same.tap.peer], 0, 0)...)
+		for _, span := range detected[same.tap.peer] {
 			if span.Intersect(r.span) == span {
 				certain = append(certain, span)
 			}
 		}
 	}
-	r.fetchExchanges(append(tiles, r.listSameTiles(r.spreadSuspicions(certain))...))
+	r.fetchExchanges(append(tiles, r.listSameTiles(r.propagateSuspectedLosses(certain))...))
 }
 
 // listSameTiles returns r.tile of each captured one of the suspected peers, in index order.
-func (r *repair) listSameTiles(suspected suspicions) (tiles []peerTile) {
+func (r *repair) listSameTiles(suspected suspectedLosses) (tiles []peerTile) {
 	for _, peer := range slices.Sorted(maps.Keys(suspected)) {
 		if !r.isCaptured(peer) {
 			continue
@@ -181,7 +181,7 @@ func (r *repair) listSameTiles(suspected suspicions) (tiles []peerTile) {
 
 // consultPeers recovers what the captured ones of the suspected peers hold, with at most two batches of reads:
 // the tile itself, which gives the clock difference, and then the tiles into which that moves the ranges.
-func (r *repair) consultPeers(suspected suspicions) {
+func (r *repair) consultPeers(suspected suspectedLosses) {
 	var coveringTiles []peerTile
 	sameTiles := r.listSameTiles(suspected)
 	r.fetchExchanges(sameTiles)
@@ -273,14 +273,14 @@ func (r *repair) copyConnection(own *decode.Packets, atPeer *decode.Connection) 
 // insertSegment inserts recovered in time order, and marks the TCP segments around it that the peer lacks.
 func (r *repair) insertSegment(connection *decode.Connection, recovered *recoveredSegment) {
 	source := recovered.source
-	near := decode.SelectSegments(connection.Segments[source.direction], surround(recovered.Time, burstRadius))
+	near := decode.SelectSegments(connection.Segments[source.direction], newRangeAround(recovered.Time, burstRadius))
 	if source.connection.Flow.Transport == wire.TCP && len(near) > 0 {
 		atPeer, peerDirection := *source.connection, source.direction.Reverse()
-		atPeer.Segments[peerDirection] = decode.SelectSegments(atPeer.Segments[peerDirection], surround(source.Time, 2*burstRadius))
-		r.peerIndex.build(measureSequences(near), peerDirection, &atPeer)
+		atPeer.Segments[peerDirection] = decode.SelectSegments(atPeer.Segments[peerDirection], newRangeAround(source.Time, 2*burstRadius))
+		r.peerIndex.indexSegments(measureSequences(near), peerDirection, &atPeer)
 		comparedSpan := recovered.peerTile.Range().Widen(-recovered.Uncertainty)
 		for i := range near {
-			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) && !r.peerIndex.holds(connection, &near[i]) {
+			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) && !r.peerIndex.containsPayload(connection, &near[i]) {
 				near[i].MissedByPeer = true
 			}
 		}

@@ -136,7 +136,7 @@ func (r *reader) inferLostReply(call *wire.Event, searched timeline.Range) *wire
 		}
 	}
 	searched.End = min(searched.End, call.Time+pairingHorizon)
-	if bursts := r.listConcealingBursts(call, searched); len(bursts) > 0 {
+	if bursts := r.listMaskingBursts(call, searched); len(bursts) > 0 {
 		return new(newCounterpart(call, bursts[0]))
 	}
 	return nil

@@ -50,7 +50,7 @@ func checkScreen(t *testing.T, w *workloadtest.Workload) {
 
 func TestScreenExcludesNoRelevantMessage(t *testing.T) {
 	for _, name := range []string{"loss", "controller-death"} {
-		t.Run(name, func(t *testing.T) { checkScreen(t, simulate(t, name)) })
+		t.Run(name, func(t *testing.T) { checkScreen(t, simulateWorkload(t, name)) })
 	}
 	t.Run("sample", func(t *testing.T) { checkScreen(t, workloadtest.Open(t, "../../../shared/workloads/sample")) })
 }

@@ -44,8 +44,8 @@ type indexEntry struct {
 	tileIndex, segmentIndex int32
 }
 
-// build replaces the content of x with the segments of direction in at most three tiles that touch bounds.
-func (x *segmentIndex) build(bounds sequenceRange, direction decode.Direction, tiles ...*decode.Connection) {
+// indexSegments replaces the content of x with the segments of direction in at most three tiles that touch bounds.
+func (x *segmentIndex) indexSegments(bounds sequenceRange, direction decode.Direction, tiles ...*decode.Connection) {
 	entries, isSorted, previousStart := x.entries[:0], true, math.MinInt
 	for tileIndex, connection := range tiles {
 		segments := connection.Segments[direction]
@@ -108,8 +108,8 @@ func haveEqualPrefix(a, b []byte) bool {
 	return bytes.Equal(a[:size], b[:size])
 }
 
-// holds reports whether x has the whole payload of a segment of connection.
-func (x *segmentIndex) holds(connection *decode.Connection, segment *decode.Segment) bool {
+// containsPayload reports whether x has the whole payload of a segment of connection.
+func (x *segmentIndex) containsPayload(connection *decode.Connection, segment *decode.Segment) bool {
 	if connection.Flow.Transport != wire.TCP {
 		_, count := x.findCopies(connection, segment)
 		return count > 0

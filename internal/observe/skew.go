@@ -143,14 +143,14 @@ func (t *skewTest) compareTiles(a, b deployment.HostIndex, first, last timeline.
 	for index, receiver := range taps {
 		sender := taps[1-index]
 		for _, received := range receiver.received {
-			if !surround(t.instant, maxSkew).Contains(received.time) {
+			if !newRangeAround(t.instant, maxSkew).Contains(received.time) {
 				continue
 			}
 			side := &sides[0]
 			if received.time >= t.instant {
 				side = &sides[1]
 			}
-			if slices.ContainsFunc(sender.sendTimes[received.packetKey], surround(received.time, maxCopyDistance).Contains) {
+			if slices.ContainsFunc(sender.sendTimes[received.packetKey], newRangeAround(received.time, maxCopyDistance).Contains) {
 				side.hasCopy = true
 			} else if !slices.ContainsFunc(sender.missing, func(m timeline.Missing) bool { return m.Contains(received.time) }) {
 				side.missedTimes = append(side.missedTimes, received.time)

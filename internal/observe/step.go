@@ -11,10 +11,10 @@ import (
 	"kilntrace/internal/wire"
 )
 
-// discardMisplaced removes the recovered segments that only seem missed, because a step of one of the two
+// discardTimeShifted removes the recovered segments that only seem missed, because a step of one of the two
 // clocks has put the host's copies beyond the compared tiles. The times of the other segments from that peer
 // are then unreliable, so it removes those too. bursts are ranges in which the tap is known to have missed packets.
-func (r *repair) discardMisplaced(bursts []timeline.Range) {
+func (r *repair) discardTimeShifted(bursts []timeline.Range) {
 	first, last := r.findCopyRange(bursts)
 	if first == last {
 		return
@@ -33,10 +33,10 @@ func (r *repair) discardMisplaced(bursts []timeline.Range) {
 		own := r.readPackets(tile)
 		for flow, segments := range segmentsByFlow {
 			bounds := measureSequences(flow.connection.Segments[flow.direction.Reverse()])
-			r.localIndex.build(bounds, flow.direction, own.FindConnection(flow.connection.Flow.Reverse()))
+			r.localIndex.indexSegments(bounds, flow.direction, own.FindConnection(flow.connection.Flow.Reverse()))
 			for _, segment := range segments {
 				_, count := r.localIndex.findCopies(flow.connection, segment.source.Segment)
-				if count > 0 && segment.Length > 0 && r.localIndex.holds(flow.connection, segment.source.Segment) {
+				if count > 0 && segment.Length > 0 && r.localIndex.containsPayload(flow.connection, segment.source.Segment) {
 					isMisplaced[segment.peer] = true
 				}
 			}
@@ -71,7 +71,7 @@ func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Ti
 			first, last = min(first, r.tile-1), r.tile+1
 		}
 		if position.isFollowed {
-			bursts = append(bursts, surround(segment.Time, burstRadius))
+			bursts = append(bursts, newRangeAround(segment.Time, burstRadius))
 		} else {
 			unfollowedTimes = append(unfollowedTimes, segment.Time)
 		}
@@ -110,7 +110,7 @@ type flowPosition struct {
 
 func (r *repair) locateInFlow(recovered *recoveredSegment) (position flowPosition) {
 	var before, after *decode.Segment
-	span, direction := surround(recovered.Time, burstRadius), recovered.source.direction
+	span, direction := newRangeAround(recovered.Time, burstRadius), recovered.source.direction
 	for _, connection := range r.readLocalConnections(recovered.source.connection.Flow.Reverse(), r.tile) {
 		if reverse := connection.Segments[direction.Reverse()]; len(reverse) > 0 && reverse[len(reverse)-1].Acknowledges(recovered.GetEnd()) {
 			position.isFollowed = true

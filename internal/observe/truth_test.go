@@ -102,8 +102,8 @@ func auditWorkload(t *testing.T, w *workloadtest.Workload) *audit {
 	return a
 }
 
-// expect counts an error unless condition holds, and returns condition.
-func (a *audit) expect(condition bool, name string, details ...any) bool {
+// checkCondition counts an error unless condition holds, and returns condition.
+func (a *audit) checkCondition(condition bool, name string, details ...any) bool {
 	if !condition {
 		if a.errors[name]++; a.errors[name] <= 3 {
 			for _, detail := range details {
@@ -121,19 +121,19 @@ func getWire(id wire.ID) truth.Wire {
 func (a *audit) addObservation(host deployment.HostIndex, tile timeline.Tile) {
 	observation := requireValue(a.observer.ReadObservation(a.store, host, tile))(a)
 	a.totals["tiles"]++
-	a.expect(len(observation.Missing) == 0 || !a.span.Overlaps(tile.Range()), "missing coverage", observation.Missing)
+	a.checkCondition(len(observation.Missing) == 0 || !a.span.Overlaps(tile.Range()), "missing coverage", observation.Missing)
 	for i := range observation.Events {
 		event := &observation.Events[i]
 		a.totals[[]string{"captured", "recovered", "lost"}[event.Origin]]++
-		a.expect(tile.Range().Contains(event.Time) && (i == 0 || observation.Events[i-1].Time <= event.Time), "out of order", event)
+		a.checkCondition(tile.Range().Contains(event.Time) && (i == 0 || observation.Events[i-1].Time <= event.Time), "out of order", event)
 		if event.Call != nil {
 			others := requireValue(a.observer.ReadObservation(a.store, host, timeline.TileAt(event.Call.Time)))(a).Events
 			first, _ := slices.BinarySearchFunc(others, event.Call.Time, func(e wire.Event, time int64) int { return int(e.Time - time) })
-			a.expect(slices.ContainsFunc(others[first:], func(e wire.Event) bool { return e.Ref() == *event.Call }), "dangling call", event, event.Call)
+			a.checkCondition(slices.ContainsFunc(others[first:], func(e wire.Event) bool { return e.Ref() == *event.Call }), "dangling call", event, event.Call)
 		}
 		if key := (eventKey{host, getWire(event.ID)}); event.Origin == wire.Lost {
 			a.lost[host] = append(a.lost[host], event)
-		} else if a.expect(a.events[key] == nil, "duplicate", event) {
+		} else if a.checkCondition(a.events[key] == nil, "duplicate", event) {
 			a.events[key] = event
 		}
 	}
@@ -151,14 +151,14 @@ func (a *audit) checkEvents(flows []truth.Flow) {
 		return a.span.Contains(event.Time) && a.model.Deployment.Hosts[event.Peer].IsCaptured()
 	}
 	for key, event := range a.events {
-		a.expect(observed[key.wire], "in no capture", event)
-		if hasCounterpart(event) && a.events[eventKey{event.Peer, key.wire}] == nil && a.expect(event.Outbound, "absent at sender", event) {
+		a.checkCondition(observed[key.wire], "in no capture", event)
+		if hasCounterpart(event) && a.events[eventKey{event.Peer, key.wire}] == nil && a.checkCondition(event.Outbound, "absent at sender", event) {
 			a.totals["absent at receiver, "+key.wire.Transport+" "+event.Kind.String()]++
 		}
 	}
 	for _, events := range a.lost {
 		for _, event := range events {
-			a.expect(!hasCounterpart(event) || slices.ContainsFunc(a.lost[event.Peer], func(e *wire.Event) bool { return e.ID == event.ID }), "lost at one host", event)
+			a.checkCondition(!hasCounterpart(event) || slices.ContainsFunc(a.lost[event.Peer], func(e *wire.Event) bool { return e.ID == event.ID }), "lost at one host", event)
 		}
 	}
 }
@@ -173,7 +173,7 @@ func (a *audit) checkStep(steps []truth.Step, step *truth.Step, componentName st
 	}
 	event := a.events[eventKey{host, *step.Wire}]
 	if componentName == step.To && step.ReceiveTime == nil {
-		a.expect(event == nil || event.DeliveryUnknown || event.Origin == wire.Captured, "network loss taken for tap loss", event)
+		a.checkCondition(event == nil || event.DeliveryUnknown || event.Origin == wire.Captured, "network loss taken for tap loss", event)
 		return
 	}
 	a.totals["steps "+step.Label]++
@@ -181,7 +181,7 @@ func (a *audit) checkStep(steps []truth.Step, step *truth.Step, componentName st
 		a.checkLostStep(steps, step, host)
 		return
 	}
-	if !a.expect(event != nil, "absent", componentName, step.Wire, step) {
+	if !a.checkCondition(event != nil, "absent", componentName, step.Wire, step) {
 		return
 	}
 	messageType := &a.model.Types[event.Type]
@@ -189,14 +189,14 @@ func (a *audit) checkStep(steps []truth.Step, step *truth.Step, componentName st
 	for i, value := range event.Fields {
 		fields[messageType.Fields[i].Name] = value.Number
 	}
-	a.expect(messageType.Name == step.Type && site.Components[event.From].Name == step.From && site.Components[event.To].Name == step.To &&
+	a.checkCondition(messageType.Name == step.Type && site.Components[event.From].Name == step.From && site.Components[event.To].Name == step.To &&
 		maps.Equal(fields, step.Fields), "content", event, step)
 	isCaptured := slices.ContainsFunc(step.Evidence, func(e truth.Evidence) bool { return e.Host == site.Hosts[host].Name })
-	a.expect(isCaptured == (event.Origin == wire.Captured), "origin", event, step)
-	if step.Kind == wire.KindReply.String() && a.expect(event.Call != nil, "no call", event, steps[*step.Parent]) {
+	a.checkCondition(isCaptured == (event.Origin == wire.Captured), "origin", event, step)
+	if step.Kind == wire.KindReply.String() && a.checkCondition(event.Call != nil, "no call", event, steps[*step.Parent]) {
 		call := &steps[*step.Parent]
 		isLost := slices.ContainsFunc(a.lost[host], func(e *wire.Event) bool { return e.Ref() == *event.Call })
-		a.expect(call.Label == truth.Lost && isLost || call.Label == truth.Observed && !isLost && getWire(event.Call.ID) == *call.Wire, "wrong call", event, call)
+		a.checkCondition(call.Label == truth.Lost && isLost || call.Label == truth.Observed && !isLost && getWire(event.Call.ID) == *call.Wire, "wrong call", event, call)
 	}
 }
 
@@ -204,14 +204,14 @@ func (a *audit) checkLostStep(steps []truth.Step, step *truth.Step, host deploym
 	if step.Kind == wire.KindReply.String() {
 		if call := a.events[eventKey{host, *steps[*step.Parent].Wire}]; call != nil {
 			reply, _, err := a.observer.NewReplyFinder(a.store, host).FindReply(call)
-			a.expect(err == nil && reply != nil && reply.Origin == wire.Lost, "lost reply not found", call, step)
+			a.checkCondition(err == nil && reply != nil && reply.Origin == wire.Lost, "lost reply not found", call, step)
 			return
 		}
 	}
 	from, _ := a.model.Deployment.FindComponent(step.From)
 	to, _ := a.model.Deployment.FindComponent(step.To)
 	const maxClockError = int64(60 * time.Millisecond)
-	a.expect(slices.ContainsFunc(a.lost[host], func(e *wire.Event) bool {
+	a.checkCondition(slices.ContainsFunc(a.lost[host], func(e *wire.Event) bool {
 		actual := getWire(e.ID)
 		return actual.Source == step.Wire.Source && actual.Destination == step.Wire.Destination &&
 			max(e.EffectiveTime-step.SendTime, step.SendTime-e.EffectiveTime) < e.Uncertainty+maxClockError &&
@@ -247,7 +247,7 @@ func TestSampleWorkloadMatchesTruth(t *testing.T) {
 	a.requireNoErrors(slices.Sorted(maps.Keys(a.errors))...)
 }
 
-func simulate(t testing.TB, name string) *workloadtest.Workload {
+func simulateWorkload(t testing.TB, name string) *workloadtest.Workload {
 	return workloadtest.Simulate(t, scenario.Options{Scenario: name, HostCount: 6, HostRate: 600, Seed: 2, QueryCount: 20, ProfileMessages: 5000})
 }
 
@@ -255,7 +255,7 @@ func TestScenariosMatchTruth(t *testing.T) {
 	for _, name := range []string{"loss", "storm", "few-fields", "wrap", "clock-steps", "controller-death", "long-activations"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a := auditWorkload(t, simulate(t, name))
+			a := auditWorkload(t, simulateWorkload(t, name))
 			if a.requireNoErrors(strictErrors...); a.totals["recovered"] == 0 || a.totals["steps observed"] == 0 {
 				t.Error("the workload has no recovered message or no step")
 			}

@@ -147,7 +147,7 @@ func Load(path string) (*Description, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := resolve(d).LocateErr(path, text); err != nil {
+	if err := resolveDescription(d).LocateErr(path, text); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -160,7 +160,7 @@ func (d *Description) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, (*plain)(d)); err != nil {
 		return err
 	}
-	return resolve(d).Err()
+	return resolveDescription(d).Err()
 }
 
 // Types returns the distinct message types in file order, by wire.TypeIndex.

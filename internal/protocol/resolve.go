@@ -18,7 +18,7 @@ type resolver struct {
 	typeByName  map[string]wire.TypeIndex
 }
 
-func resolve(description *Description) *input.Validator {
+func resolveDescription(description *Description) *input.Validator {
 	r := &resolver{description: description, typeByName: map[string]wire.TypeIndex{}}
 	r.Require(len(description.Protocols) > 0, "$.protocols", "protocols is empty")
 	for i := range description.Protocols {

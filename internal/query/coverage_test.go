@@ -32,7 +32,7 @@ func (s *maskedSource) ReadWindow(ctx context.Context, host string, span timelin
 // TestMissingTileIsReportedOrIrrelevant hides each tile near a query in turn. The answer must either name
 // that tile or be unchanged, and must recover when the tile arrives.
 func TestMissingTileIsReportedOrIrrelevant(t *testing.T) {
-	w := simulate(t, "full")
+	w := simulateWorkload(t, "full")
 	request := w.ReadQueries(t, workload.QueriesFile)[0]
 	expected := workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), request)
 	reasons, center := []timeline.Reason{timeline.NotFlushed, timeline.NotCaptured, timeline.Unavailable}, timeline.TileAt(int64(request.Start))
@@ -79,7 +79,7 @@ func explainInGeneration(t *testing.T, engine *query.Engine, request trace.Query
 }
 
 func TestPartialAnswerHoldsWhatThePeersSaw(t *testing.T) {
-	w := simulate(t, "full")
+	w := simulateWorkload(t, "full")
 	host := w.Captures.Hosts()[1]
 	source := &maskedSource{w.Captures, timeline.Missing{Host: host, Range: timeline.Range{End: 1 << 62}, Reason: timeline.NotFlushed}}
 	answer := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}), w.ReadQueries(t, workload.WindowQueriesFile)[0])
@@ -112,7 +112,7 @@ func (s *flushingSource) ReadWindow(ctx context.Context, host string, span timel
 }
 
 func TestSessionKeepsItsVersionOfATileAcrossAFlush(t *testing.T) {
-	w := simulate(t, "full")
+	w := simulateWorkload(t, "full")
 	name, tile := w.Captures.Hosts()[0], timeline.TileAt(int64(w.ReadQueries(t, workload.QueriesFile)[0].Start))
 	source := &flushingSource{maskedSource: maskedSource{w.Captures, timeline.Missing{Host: name, Range: tile.Range(), Reason: timeline.NotFlushed}}}
 	engine := w.NewEngine(t, source, query.Options{})

@@ -16,7 +16,7 @@ import (
 	"kilntrace/internal/trace"
 )
 
-func simulate(t *testing.T, scenarioName string) *workloadtest.Workload {
+func simulateWorkload(t *testing.T, scenarioName string) *workloadtest.Workload {
 	return workloadtest.Simulate(t, scenario.Options{Scenario: scenarioName, HostCount: 8, HostRate: 400, Seed: 5, QueryCount: 20, ProfileMessages: 10_000})
 }
 
@@ -25,7 +25,7 @@ func TestAnswersAreCompleteAndHaveNoViolation(t *testing.T) {
 		"sample": func(t *testing.T) *workloadtest.Workload {
 			return workloadtest.Open(t, "../../../shared/workloads/sample")
 		},
-		"simulated": func(t *testing.T) *workloadtest.Workload { return simulate(t, "full") },
+		"simulated": func(t *testing.T) *workloadtest.Workload { return simulateWorkload(t, "full") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := open(t)
@@ -41,7 +41,7 @@ func TestAnswersAreCompleteAndHaveNoViolation(t *testing.T) {
 }
 
 func TestAnswersDoNotDependOnCacheOrQueryOrder(t *testing.T) {
-	w := simulate(t, "loss")
+	w := simulateWorkload(t, "loss")
 	queries := w.ReadQueries(t, workload.QueriesFile)
 	large := w.NewEngine(t, w.Captures, query.Options{})
 	var expected [][]byte
@@ -62,7 +62,7 @@ func TestAnswersDoNotDependOnCacheOrQueryOrder(t *testing.T) {
 }
 
 func TestTraceIDOpensTheSameTrace(t *testing.T) {
-	w := simulate(t, "full")
+	w := simulateWorkload(t, "full")
 	engine, other := w.NewEngine(t, w.Captures, query.Options{}), w.NewEngine(t, w.Captures, query.Options{})
 	traces := workloadtest.Explain(t, engine, w.ReadQueries(t, workload.WindowQueriesFile)[0]).Traces
 	if len(traces) < 50 {
@@ -76,7 +76,7 @@ func TestTraceIDOpensTheSameTrace(t *testing.T) {
 }
 
 func TestInvalidAndOversizedQueries(t *testing.T) {
-	w := simulate(t, "full")
+	w := simulateWorkload(t, "full")
 	engine := w.NewEngine(t, w.Captures, query.Options{Resources: query.NewResources(query.DefaultCacheSize, 1000)})
 	window, hosts := w.ReadQueries(t, workload.WindowQueriesFile)[0], w.Model.Deployment.Hosts
 	for expected, request := range map[string]trace.Query{

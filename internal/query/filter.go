@@ -82,9 +82,9 @@ func (f *Filter) MatchContent(message, call *wire.Message) bool {
 		return false
 	}
 	for _, conditions := range f.fields {
-		present, equal := conditions.compare(message)
+		present, equal := conditions.compareField(message)
 		if !present && call != nil {
-			_, equal = conditions.compare(call)
+			_, equal = conditions.compareField(call)
 		}
 		if !equal {
 			return false
@@ -96,7 +96,7 @@ func (f *Filter) MatchContent(message, call *wire.Message) bool {
 // canMatchContent reports whether MatchContent holds for message and some call.
 func (f *Filter) canMatchContent(message *wire.Message) bool {
 	return f.matchHeader(message) && !slices.ContainsFunc(f.fields, func(conditions fieldFilter) bool {
-		present, equal := conditions.compare(message)
+		present, equal := conditions.compareField(message)
 		return !equal && (present || message.Kind != wire.KindReply)
 	})
 }
@@ -120,8 +120,8 @@ func (f *Filter) matchHeader(message *wire.Message) bool {
 		(f.component == deployment.UnknownComponent || message.From == f.component || message.To == f.component)
 }
 
-// compare reports whether message has the field, and whether that has the expected value.
-func (f fieldFilter) compare(message *wire.Message) (present, equal bool) {
+// compareField reports whether message has the field, and whether that has the expected value.
+func (f fieldFilter) compareField(message *wire.Message) (present, equal bool) {
 	condition, found := f[message.Type]
 	if !found || condition.index >= len(message.Fields) || !message.Fields[condition.index].Present {
 		return false, false

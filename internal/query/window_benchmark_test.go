@@ -31,16 +31,16 @@ type memoizedExecutor struct {
 }
 
 func (e *memoizedExecutor) SelectMessages(ctx context.Context, request query.SelectRequest) (query.Selection, error) {
-	return e.selections.load(request, func() (query.Selection, error) { return e.Executor.SelectMessages(ctx, request) })
+	return e.selections.loadOrCompute(request, func() (query.Selection, error) { return e.Executor.SelectMessages(ctx, request) })
 }
 
 func (e *memoizedExecutor) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
-	return e.matches.load(probe, func() (stitch.Match, error) { return e.Executor.FindRun(ctx, probe) })
+	return e.matches.loadOrCompute(probe, func() (stitch.Match, error) { return e.Executor.FindRun(ctx, probe) })
 }
 
 type memo[Key comparable, Value any] struct{ values sync.Map }
 
-func (m *memo[Key, Value]) load(key Key, compute func() (Value, error)) (Value, error) {
+func (m *memo[Key, Value]) loadOrCompute(key Key, compute func() (Value, error)) (Value, error) {
 	if value, found := m.values.Load(key); found {
 		return value.(Value), nil
 	}

@@ -119,13 +119,13 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 		}
 		return notes
 	}
-	for _, rival := range node.Step.Alternatives {
-		note := "rival (" + formatConfidence(rival.Confidence) + "): " + Escape(rival.Rule)
-		if rival.Type != "" {
-			note += ", triggered by " + Escape(rival.Type) + " from " + formatName(rival.From)
+	for _, alternative := range node.Step.Alternatives {
+		note := "rival (" + formatConfidence(alternative.Confidence) + "): " + Escape(alternative.Rule)
+		if alternative.Type != "" {
+			note += ", triggered by " + Escape(alternative.Type) + " from " + formatName(alternative.From)
 		}
-		if rival.Wire != nil {
-			note += fmt.Sprintf(" (sequence %d)", rival.Wire.Sequence)
+		if alternative.Wire != nil {
+			note += fmt.Sprintf(" (sequence %d)", alternative.Wire.Sequence)
 		}
 		notes = append(notes, t.applyStyle(styleWarning, note))
 	}

@@ -17,10 +17,10 @@ const (
 
 // Hedger runs one kind of call on ranked targets. It is safe for concurrent use.
 type Hedger struct {
-	endpoint  *Endpoint
-	minDelay  time.Duration
-	latencies peakLatencies
-	debt      atomic.Int64 // the calls that are yet to pay for past hedges
+	endpoint    *Endpoint
+	minDelay    time.Duration
+	latencies   peakLatencies
+	spentBudget atomic.Int64 // the calls that are yet to pay for past hedges
 }
 
 // NewHedger returns a Hedger for calls that are not worth duplicating before minDelay.
@@ -39,8 +39,8 @@ func (h *Hedger) Run(ctx context.Context, targets []api.Member, readyAt time.Tim
 		readyAt = time.Now().Add(2 * batchDelay)
 	}
 	return func(yield func(Response) bool) {
-		if h.debt.Load() > 0 {
-			h.debt.Add(-1)
+		if h.spentBudget.Load() > 0 {
+			h.spentBudget.Add(-1)
 		}
 		responses := make(chan Response, len(targets))
 		latestIndex, startedAt := -1, readyAt
@@ -88,8 +88,8 @@ func (h *Hedger) admitHedge(target api.Member, elapsed time.Duration) bool {
 	if elapsed < h.minDelay || elapsed < h.latencies.getOutlierLimit(target.ID) {
 		return false
 	}
-	if h.debt.Add(callsPerHedge) > maxSavedHedges*callsPerHedge {
-		h.debt.Add(-callsPerHedge)
+	if h.spentBudget.Add(callsPerHedge) > maxSavedHedges*callsPerHedge {
+		h.spentBudget.Add(-callsPerHedge)
 		return false
 	}
 	h.endpoint.HedgeCount.Add(1)

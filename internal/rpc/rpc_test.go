@@ -49,7 +49,7 @@ func TestCallsShareWritesAndGetTheirOwnResults(t *testing.T) {
 	}
 }
 
-func TestLargeResponsesWaitForRoom(t *testing.T) {
+func TestLargeResponsesWaitForQueueCapacity(t *testing.T) {
 	const callCount = 8
 	result := make([]byte, 12<<20)
 	target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) { return result, nil })))

@@ -97,7 +97,7 @@ func (c *serverConnection) serveCall(session *serverSession, call frame) {
 	if err != nil {
 		response = frame{errorFrame, call.callID, uint32(api.ChooseStatusCode(err)), []byte(err.Error())}
 	}
-	if c.writer.waitForRoom(); session.ctx.Err() == nil {
+	if c.writer.waitUntilNotFull(); session.ctx.Err() == nil {
 		c.writer.enqueueFrame(response, call.kind == batchedCallFrame)
 	}
 }

@@ -46,7 +46,7 @@ type frameWriter struct {
 	batchTimer    *time.Timer
 
 	mutex    sync.Mutex
-	hasRoom  sync.Cond
+	notFull  sync.Cond
 	queue    []byte
 	isClosed bool
 }
@@ -54,12 +54,12 @@ type frameWriter struct {
 // newFrameWriter returns a frameWriter that discards every frame once ctx has ended.
 func newFrameWriter(ctx context.Context) *frameWriter {
 	w := &frameWriter{flushRequests: newSignal()}
-	w.hasRoom.L, w.batchTimer = &w.mutex, time.AfterFunc(batchDelay, w.flushRequests.notify)
+	w.notFull.L, w.batchTimer = &w.mutex, time.AfterFunc(batchDelay, w.flushRequests.notify)
 	context.AfterFunc(ctx, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.queue, w.isClosed = nil, true
-		w.hasRoom.Broadcast()
+		w.notFull.Broadcast()
 	})
 	return w
 }
@@ -71,12 +71,12 @@ func (w *frameWriter) isFull() bool {
 	return len(w.queue) >= maxQueueSize
 }
 
-// waitForRoom blocks while the queue is full.
-func (w *frameWriter) waitForRoom() {
+// waitUntilNotFull blocks while the queue is full.
+func (w *frameWriter) waitUntilNotFull() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for len(w.queue) >= maxQueueSize {
-		w.hasRoom.Wait()
+		w.notFull.Wait()
 	}
 }
 
@@ -108,7 +108,7 @@ func (w *frameWriter) swapQueue(spare []byte) (queued []byte) {
 	}
 	w.batchTimer.Stop()
 	queued, w.queue = w.queue, spare[:0]
-	w.hasRoom.Broadcast()
+	w.notFull.Broadcast()
 	return queued
 }
 

@@ -142,15 +142,15 @@ type Builder struct {
 // RunOffset identifies a run of a Builder.
 type RunOffset int
 
-// usualEventSize is the size in bytes of an encoded tile, for each of its events.
-const usualEventSize = 192
+// typicalEventSize is the size in bytes of an encoded tile, for each of its events.
+const typicalEventSize = 192
 
 // buffers holds the data of the Builders that have been stored.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // NewBuilder returns a Builder in which each of events, which lie in tile in time order, is unresolved.
 func NewBuilder(tile timeline.Tile, events []wire.Event) *Builder {
-	data := slices.Grow((*buffers.Get().(*[]byte))[:0], (1+len(events))*usualEventSize)[:(1+columnCount*len(events))*valueSize]
+	data := slices.Grow((*buffers.Get().(*[]byte))[:0], (1+len(events))*typicalEventSize)[:(1+columnCount*len(events))*valueSize]
 	clear(data)
 	binary.LittleEndian.PutUint32(data, uint32(len(events)))
 	b := &Builder{parseTile(tile, data), events}

@@ -56,7 +56,7 @@ func (part *Part) visitPackets(visit func(*decoder, *storedPacket)) error {
 		return nil
 	}
 	d := decoders.Get().(*decoder)
-	defer d.release()
+	defer d.returnToPool()
 	reader, p, packetCount := columnReader{varint.NewReader(part.body)}, &d.current, int(part.PacketCount)
 	d.remainingSize, p.time, d.timeUnit = reader.readSize(), part.Range.Start+int64(reader.ReadUnsigned()), int64(reader.ReadUnsigned())
 	if d.remainingSize+packetCount*packetOverhead > MaxDecodedSize {
@@ -86,7 +86,7 @@ func (part *Part) visitPackets(visit func(*decoder, *storedPacket)) error {
 	return nil
 }
 
-func (d *decoder) release() {
+func (d *decoder) returnToPool() {
 	clear(d.columns[:])
 	d.templates, d.headers, d.flows, d.previousFlow, d.current = d.templates[:0], d.headers[:0], d.flows[:0], 0, storedPacket{}
 	decoders.Put(d)

@@ -39,7 +39,7 @@ var encoders = sync.Pool{New: func() any {
 
 func appendBody(encoded []byte, startTime int64, packets []packet.Frame) []byte {
 	e := encoders.Get().(*encoder)
-	defer e.release()
+	defer e.returnToPool()
 	timeUnit, dataSize := e.encodeTimes(packets), 0
 	for index := range packets {
 		e.encodePacket(&packets[index])
@@ -54,7 +54,7 @@ func appendBody(encoded []byte, startTime int64, packets []packet.Frame) []byte 
 	return slices.Concat(encoded, e.body)
 }
 
-func (e *encoder) release() {
+func (e *encoder) returnToPool() {
 	for index := range e.columns {
 		e.columns[index] = e.columns[index][:0]
 	}

@@ -104,10 +104,10 @@ func splitSegment(encoded []byte) (Header, []byte, error) {
 		Final:       flags&finalFlag != 0,
 		Hash:        [16]byte(encoded[hashOffset:]),
 	}
-	return header, rest[hostLength:], header.validate()
+	return header, rest[hostLength:], header.validateFields()
 }
 
-func (h *Header) validate() error {
+func (h *Header) validateFields() error {
 	switch {
 	case h.Host == "" || len(h.Host) > MaxHostLength:
 		return newMalformedError("host name has %d bytes, expected 1 to %d", len(h.Host), MaxHostLength)

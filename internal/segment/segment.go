@@ -35,7 +35,7 @@ func MeasurePacket(frame *packet.Frame) int { return len(frame.Data) + packetOve
 // It ignores header.PacketCount and header.Hash. Equal arguments give equal bytes.
 func Encode(header Header, packets []packet.Frame) ([]byte, error) {
 	header.PacketCount = uint32(len(packets))
-	if err := errors.Join(header.validate(), validatePackets(&header, packets)); err != nil {
+	if err := errors.Join(header.validateFields(), validatePackets(&header, packets)); err != nil {
 		return nil, err
 	}
 	encoded := appendHeader(nil, &header)

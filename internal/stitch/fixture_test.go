@@ -211,11 +211,11 @@ func describeNodes(nodes []*trace.Node) string {
 		if step := node.Step; step == nil {
 			text = "gap>" + node.Gap.To
 		} else {
-			remarks := strings.Fields(step.Outcome + " " + step.Delivery)
+			annotations := strings.Fields(step.Outcome + " " + step.Delivery)
 			for _, gap := range node.TapGaps {
-				remarks = append(remarks, "missed by "+gap.Host)
+				annotations = append(annotations, "missed by "+gap.Host)
 			}
-			text = strings.TrimSuffix(fmt.Sprintf("%s>%s%v", step.Type, step.To, remarks), "[]")
+			text = strings.TrimSuffix(fmt.Sprintf("%s>%s%v", step.Type, step.To, annotations), "[]")
 		}
 		parts = append(parts, strings.TrimSuffix(text+"("+describeNodes(node.Children)+")", "()"))
 	}

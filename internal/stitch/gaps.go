@@ -40,7 +40,7 @@ func (t *tree) formatGaps() []trace.Gap {
 			if n.receiver != nil && n.receiver.Event.Uncertainty < witness.Event.Uncertainty {
 				witness = n.receiver
 			}
-			gaps = append(gaps, t.newGap(n.id, n, party{host: witness.vertex.host}, witness.Event))
+			gaps = append(gaps, t.newGap(n.id, n, participant{host: witness.vertex.host}, witness.Event))
 		}
 	}
 	for _, n := range t.nodes {
@@ -55,9 +55,9 @@ func (t *tree) formatGaps() []trace.Gap {
 	return gaps
 }
 
-// appendTapGap appends a gap if the tap of one party of n, whose end is own, missed n. Absent coverage is
+// appendTapGap appends a gap if the tap of one participant of n, whose end is own, missed n. Absent coverage is
 // not tap loss: the answer reports it as missing.
-func (s *Site) appendTapGap(gaps []trace.Gap, n *node, tap party, own, opposite *end) []trace.Gap {
+func (s *Site) appendTapGap(gaps []trace.Gap, n *node, tap participant, own, opposite *end) []trace.Gap {
 	if _, captured := findCaptureTime(own, opposite); captured || !s.hasTap(tap.host) || own == nil && len(opposite.missing) > 0 {
 		return gaps
 	}
@@ -66,7 +66,7 @@ func (s *Site) appendTapGap(gaps []trace.Gap, n *node, tap party, own, opposite 
 	return append(gaps, gap)
 }
 
-func (s *Site) newGap(id string, n *node, tap party, event *wire.Event) trace.Gap {
+func (s *Site) newGap(id string, n *node, tap participant, event *wire.Event) trace.Gap {
 	return trace.Gap{
 		ID: id, Parent: n.parent.copyID(), Reason: trace.CaptureLoss,
 		From: s.getComponentName(n.from), To: s.getComponentName(n.to), Host: s.getHostName(tap),

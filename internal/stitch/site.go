@@ -44,15 +44,15 @@ func (s *Site) getTypeName(index wire.TypeIndex) string {
 	return s.types[index].Name
 }
 
-// party is the sender or the receiver of a message. address is valid for a wire message.
-type party struct {
+// participant is the sender or the receiver of a message. address is valid for a wire message.
+type participant struct {
 	component deployment.ComponentIndex
 	host      deployment.HostIndex
 	address   netip.Addr
 }
 
 // getHostName returns the name of p's host, or its address if the deployment lacks the host.
-func (s *Site) getHostName(p party) string {
+func (s *Site) getHostName(p participant) string {
 	if p.host == deployment.UnknownHost {
 		return p.address.String()
 	}
@@ -60,16 +60,16 @@ func (s *Site) getHostName(p party) string {
 }
 
 // getComponentName returns the name of p's component, or that of its host if the component is unknown.
-func (s *Site) getComponentName(p party) string {
+func (s *Site) getComponentName(p participant) string {
 	if p.component == deployment.UnknownComponent {
 		return s.getHostName(p)
 	}
 	return s.deployment.Components[p.component].Name
 }
 
-// completeParties fills in unknown components from the pairs that the deployment allows between two
+// completeParticipants fills in unknown components from the pairs that the deployment allows between two
 // hosts. It takes the first pair, and reports whether that was the only one.
-func (s *Site) completeParties(from, to *party) (unique bool) {
+func (s *Site) completeParticipants(from, to *participant) (unique bool) {
 	senders, receivers, pairCount := s.listCandidates(*from), s.listCandidates(*to), 0
 	for _, sender := range senders {
 		for _, receiver := range receivers {
@@ -83,7 +83,7 @@ func (s *Site) completeParties(from, to *party) (unique bool) {
 	return pairCount <= 1
 }
 
-func (s *Site) listCandidates(p party) []deployment.ComponentIndex {
+func (s *Site) listCandidates(p participant) []deployment.ComponentIndex {
 	if p.component == deployment.UnknownComponent {
 		return s.deployment.ListHostComponents(p.host)
 	}

@@ -82,7 +82,7 @@ func (s *Site) formatAlternative(alternative infer.Alternative) trace.Alternativ
 	result := trace.Alternative{Rule: alternative.Rule, Confidence: roundDown(alternative.Probability)}
 	if trigger := alternative.Trigger; trigger != nil && trigger.Origin != wire.Lost {
 		result.Type, result.Wire = s.getTypeName(trigger.Type), trace.NewWire(trigger.ID)
-		result.From = s.getComponentName(party{trigger.From, trigger.Peer, trigger.ID.Flow.Source.Addr()})
+		result.From = s.getComponentName(participant{trigger.From, trigger.Peer, trigger.ID.Flow.Source.Addr()})
 	}
 	return result
 }

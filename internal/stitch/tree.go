@@ -21,7 +21,7 @@ type node struct {
 	parent     *node
 	reply      *node // of a call
 	after      []*node
-	from, to   party
+	from, to   participant
 	times      clock.Interval
 	confidence float64
 	id         string
@@ -120,17 +120,17 @@ func (t *tree) addNode(current, opposite *end, parent *node) {
 			parent.reply = n
 		}
 	}
-	t.assignParties(n)
+	t.assignParticipants(n)
 	current.node, t.nodes = n, append(t.nodes, n)
 	if opposite != nil && opposite.vertex.root == t.root {
 		opposite.node = n
 	}
 }
 
-// assignParties takes each component from the run of its own host, where the wire may not identify it.
-func (t *tree) assignParties(n *node) {
+// assignParticipants takes each component from the run of its own host, where the wire may not identify it.
+func (t *tree) assignParticipants(n *node) {
 	primary := n.primary
-	n.from, n.to = party{component: primary.From, host: primary.vertex.host}, party{component: primary.To, host: primary.vertex.host}
+	n.from, n.to = participant{component: primary.From, host: primary.vertex.host}, participant{component: primary.To, host: primary.vertex.host}
 	event := primary.Event
 	if event == nil {
 		return
@@ -152,7 +152,7 @@ func (t *tree) assignParties(n *node) {
 	if primary.Kind == wire.KindReply {
 		initiator, target = target, initiator
 	}
-	if min(n.from.component, n.to.component) == deployment.UnknownComponent && !t.completeParties(initiator, target) {
+	if min(n.from.component, n.to.component) == deployment.UnknownComponent && !t.completeParticipants(initiator, target) {
 		n.confidence = conflictConfidence
 	}
 }

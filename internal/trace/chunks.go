@@ -22,7 +22,7 @@ var chunkPool = sync.Pool{New: func() any { return &chunk{done: make(chan error,
 // ChunkFunc appends the output for the traces with indexes in [start, end) to buffer.
 type ChunkFunc func(buffer []byte, start, end int) []byte
 
-func (c *chunk) format(appendChunk ChunkFunc, start, end int) (err error) {
+func (c *chunk) formatRange(appendChunk ChunkFunc, start, end int) (err error) {
 	defer panics.Recover(&err)
 	c.data = appendChunk(c.data[:0], start, end)
 	return nil
@@ -36,7 +36,7 @@ func WriteChunks(output io.Writer, traces []Trace, appendChunk ChunkFunc) error 
 	startChunk := func() {
 		next, start, end := chunkPool.Get().(*chunk), startedCount, startedCount+countChunkTraces(traces[startedCount:])
 		pending, startedCount = append(pending, next), end
-		go func() { next.done <- next.format(appendChunk, start, end) }()
+		go func() { next.done <- next.formatRange(appendChunk, start, end) }()
 	}
 	for startChunk(); len(pending) > 0; pending = pending[1:] {
 		for startedCount < len(traces) && len(pending) < 2*runtime.GOMAXPROCS(0) {

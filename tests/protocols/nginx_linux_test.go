@@ -111,9 +111,9 @@ func writeServiceProfile(w *profileWriter, messages []labelledMessage) {
 		hop, id := hops[message.port], message.requestID
 		if message.isResponse {
 			name := map[bool]string{false: "Ok", true: "ServerError"}[message.isFailure]
-			w.add(profileMessage{calls[id+hop.callee], "reply", name, hop.callee, hop.caller, message.time, nil})
+			w.writeMessage(profileMessage{calls[id+hop.callee], "reply", name, hop.callee, hop.caller, message.time, nil})
 		} else {
-			calls[id+hop.callee] = w.add(profileMessage{calls[id+hop.caller], "call", hop.name, hop.caller, hop.callee, message.time, map[string]any{"train": message.train}})
+			calls[id+hop.callee] = w.writeMessage(profileMessage{calls[id+hop.caller], "call", hop.name, hop.caller, hop.callee, message.time, map[string]any{"train": message.train}})
 		}
 	}
 }

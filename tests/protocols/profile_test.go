@@ -39,8 +39,8 @@ func newProfileWriter(t *testing.T, deploymentPath string) *profileWriter {
 	return &profileWriter{t: t, deploymentPath: deploymentPath, site: site}
 }
 
-// add writes message and returns its id.
-func (w *profileWriter) add(message profileMessage) string {
+// writeMessage writes message and returns its id.
+func (w *profileWriter) writeMessage(message profileMessage) string {
 	w.count++
 	line := map[string]any{
 		"id": strconv.Itoa(w.count), "parent": message.parent, "kind": message.kind, "type": message.name,

@@ -24,7 +24,7 @@ func writeInterlockingProfile(w *profileWriter) {
 		now := capturetest.StartTime + int64(cycle)*int64(time.Second)
 		add := func(parent any, kind, name, from, to string, fields map[string]any) string {
 			now += int64(50*time.Microsecond) + int64(random.ExpFloat64()*float64(300*time.Microsecond))
-			return w.add(profileMessage{parent, kind, name, from, to, now, fields})
+			return w.writeMessage(profileMessage{parent, kind, name, from, to, now, fields})
 		}
 		indicateAspect := func(parent string, aspect int) {
 			fields := map[string]any{"aspect": aspect}

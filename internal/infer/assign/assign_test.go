@@ -68,8 +68,8 @@ func TestSolutionsAndOddsAgreeWithEnumeration(t *testing.T) {
 		first := p.Lattices[0].Edges[p.Lattices[0].Path[0]]
 		_, rest := enumerateMatchings(scores[1:], 1<<first.Event)
 		odds := 1.0
-		for _, rival := range p.Lattices[0].Rivals {
-			odds += float64(rival.Odds)
+		for _, alternative := range p.Lattices[0].Alternatives {
+			odds += float64(alternative.Odds)
 		}
 		totalError += math.Abs(1/odds - first.Score.Exp()*rest/total)
 	}

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// maxTakers is the number of lattices in one exchange that may take events from others.
-	maxTakers = 4
+	// maxReassignmentDepth is the number of lattices in one exchange that may take events from others.
+	maxReassignmentDepth = 4
 	// maxChanges is the number of changed lattices at which an exchange stops offering freed events.
 	maxChanges = 8
-	// forcedBonus makes the best path pass through an edge.
-	forcedBonus = 1 << 20
-	// takingPenalty prefers the current owner of an event, since prices are approximate.
-	takingPenalty = 2 * logspace.Bit
+	// forcedEdgeBias makes the best path pass through an edge.
+	forcedEdgeBias = 1 << 20
+	// reassignmentPenalty prefers the current owner of an event, since prices are approximate.
+	reassignmentPenalty = 2 * logspace.Bit
 )
 
 // change records the path that a lattice had before an exchange.
@@ -26,10 +26,10 @@ type change struct {
 // request asks for a lattice to be decoded again, through edge unless that is None.
 type request struct{ lattice, edge int32 }
 
-// exchange moves a lattice to its best path through edge. Lattices that lose an event, and bidders for an
+// exchangePaths moves a lattice to its best path through edge. Lattices that lose an event, and bidders for an
 // event that becomes free, are decoded again in turn. It returns the change of the objective, and leaves
 // the new paths in place and the old ones in p.changes.
-func (p *Problem) exchange(lattice, edge int32) logspace.Score {
+func (p *Problem) exchangePaths(lattice, edge int32) logspace.Score {
 	p.exchangeCount++
 	p.changes, p.queue = p.changes[:0], append(p.queue[:0], request{lattice, edge})
 	var gain logspace.Score
@@ -47,18 +47,18 @@ func (p *Problem) decodeAgain(next request, position int) logspace.Score {
 	scores := p.scoreEdges(lattice, func(event *Event) logspace.Score {
 		switch {
 		case event.Owner == None || event.Owner == next.lattice:
-			if position >= maxTakers {
+			if position >= maxReassignmentDepth {
 				return -event.Unexplained
 			}
 			// An event that the lattice gives up may or may not find another owner.
-			return event.Price + min(-event.Unexplained-event.Price, keepBonus(position))
-		case event.lockedAt == p.exchangeCount || position >= maxTakers:
+			return event.Price + min(-event.Unexplained-event.Price, getStabilityBias(position))
+		case event.lockedAt == p.exchangeCount || position >= maxReassignmentDepth:
 			return logspace.Impossible
 		}
-		return event.Price - takingPenalty
+		return event.Price - reassignmentPenalty
 	})
 	if next.edge != None && scores[next.edge].IsPossible() {
-		scores[next.edge] += forcedBonus
+		scores[next.edge] += forcedEdgeBias
 	}
 	path := p.findBestPath(lattice, scores)
 	p.changes = append(p.changes, change{next.lattice, lattice.Path})
@@ -82,8 +82,8 @@ func (p *Problem) decodeAgain(next request, position int) logspace.Score {
 	return gain
 }
 
-// keepBonus is how much a lattice at a position of an exchange prefers events that need no further change.
-func keepBonus(position int) logspace.Score {
+// getStabilityBias is how much a lattice at a position of an exchange prefers events that need no further change.
+func getStabilityBias(position int) logspace.Score {
 	if position == 0 {
 		return 0
 	}

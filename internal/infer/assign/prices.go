@@ -54,7 +54,7 @@ type weightedEdge struct {
 // BalancePrices adjusts the prices until each event is used once in expectation (Sinkhorn scaling), or
 // for at most iterationLimit iterations. It recomputes only lattices with an event whose price changed.
 func (p *Problem) BalancePrices(iterationLimit int) {
-	p.posteriors = resize(p.posteriors, p.quoteContestedEvents())
+	p.posteriors = resizeZeroed(p.posteriors, p.quoteContestedEvents())
 	p.bidders, p.edges = p.bidders[:0], p.edges[:0]
 	remaining := p.posteriors
 	for index := range p.Lattices {
@@ -165,7 +165,7 @@ func (p *Problem) weighEdges(lattice *Lattice, edges []weightedEdge) (isConteste
 
 // sumForward returns the total weight of the paths to each node. The result is valid until the next call.
 func (p *Problem) sumForward(nodeCount int32, edges []weightedEdge) []pathSums {
-	p.sums = resize(p.sums, int(nodeCount))
+	p.sums = resizeZeroed(p.sums, int(nodeCount))
 	sums, quotes := p.sums, p.quotes
 	sums[StartNode].forward = 1
 	for index := range edges {

@@ -30,9 +30,9 @@ type Lattice struct {
 	NodeCount int32
 	// Path is the chosen path, as indexes into Edges.
 	Path []int32
-	// Rivals holds the alternatives with other events; it is complete only if Examined is set.
-	Rivals   []Rival
-	Examined bool
+	// Alternatives holds the alternatives with other events; it is complete only if Examined is set.
+	Alternatives []Alternative
+	Examined     bool
 
 	// Posterior is the probability of each edge under the prices.
 	Posterior []float32
@@ -90,8 +90,8 @@ func (p *Problem) Reset(eventCount int) {
 	p.exchangeCount, p.pathCount = 0, 0
 }
 
-// resize returns buffer with the given length and zeroed content.
-func resize[T any](buffer []T, length int) []T {
+// resizeZeroed returns buffer with the given length and zeroed content.
+func resizeZeroed[T any](buffer []T, length int) []T {
 	buffer = slices.Grow(buffer[:0], length)[:length]
 	clear(buffer)
 	return buffer

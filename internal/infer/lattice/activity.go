@@ -35,11 +35,11 @@ func addTicks(a, b delay.Ticks) delay.Ticks {
 	return min(a+b, delay.MaxTicks)
 }
 
-func (p progress) wait(duration delay.Ticks) progress {
+func (p progress) addDelay(duration delay.Ticks) progress {
 	return progress{addTicks(p.sinceTrigger, duration), addTicks(p.sinceReply, duration)}
 }
 
-func (p progress) join(other progress) progress {
+func (p progress) joinBranch(other progress) progress {
 	return progress{max(p.sinceTrigger, other.sinceTrigger), max(p.sinceReply, other.sinceReply)}
 }
 
@@ -80,8 +80,8 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 			return progress{never, never}
 		case program.Loop:
 			// Only the last iteration matters.
-			first := w.boundBlock(key, bound, instruction.Branches[0], at).join(at)
-			at = at.wait(delay.Ticks(min(int64(first.sinceTrigger-at.sinceTrigger)*int64(max(instruction.MaxIterations-1, 0)), int64(delay.MaxTicks))))
+			first := w.boundBlock(key, bound, instruction.Branches[0], at).joinBranch(at)
+			at = at.addDelay(delay.Ticks(min(int64(first.sinceTrigger-at.sinceTrigger)*int64(max(instruction.MaxIterations-1, 0)), int64(delay.MaxTicks))))
 		case program.Parallel:
 			if instruction.Replies {
 				at.sinceReply = max(at.sinceReply, 0)
@@ -91,7 +91,7 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 		}
 		start := at
 		for _, branch := range instruction.Branches {
-			at = at.join(w.boundBlock(key, bound, branch, start))
+			at = at.joinBranch(w.boundBlock(key, bound, branch, start))
 		}
 	}
 	return at
@@ -99,9 +99,9 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 
 func (w *Window) boundMessage(key activityKey, bound *activity, instruction *program.Instruction, at progress) progress {
 	if key.withStalls {
-		at = at.wait(instruction.Delay.Longest)
+		at = at.addDelay(instruction.Delay.Longest)
 	} else {
-		at = at.wait(min(instruction.Delay.Longest, 4*instruction.Delay.Median))
+		at = at.addDelay(min(instruction.Delay.Longest, 4*instruction.Delay.Median))
 	}
 	if instruction.Operation == program.Reply {
 		bound.reply = max(bound.reply, at.sinceTrigger)
@@ -117,7 +117,7 @@ func (w *Window) boundMessage(key activityKey, bound *activity, instruction *pro
 	}
 	for _, receiver := range targets.Hidden {
 		hidden := w.boundActivity(activityKey{receiver, key.withStalls})
-		last := at.wait(hidden.lastSend)
+		last := at.addDelay(hidden.lastSend)
 		bound.lastSend, bound.tail = max(bound.lastSend, last.sinceTrigger), max(bound.tail, last.sinceReply, hidden.tail)
 		bound.minTimeout, duration = min(bound.minTimeout, hidden.minTimeout), max(duration, hidden.reply)
 		if instruction.Operation == program.Send {
@@ -135,7 +135,7 @@ func (w *Window) boundMessage(key activityKey, bound *activity, instruction *pro
 	if instruction.Timeout > 0 {
 		duration = min(duration, instruction.Timeout)
 	}
-	return at.wait(duration)
+	return at.addDelay(duration)
 }
 
 func (w *Window) hasEventInFocus(target *stream) bool {

@@ -20,8 +20,8 @@ const (
 	// startResolution and maxStartTimes divide the range in which a lost trigger can lie.
 	startResolution = 250 * delay.Microsecond
 	maxStartTimes   = 32
-	// doubtfulTriggerScore is the log odds that a message of unknown kind or delivery starts an activation.
-	doubtfulTriggerScore = 2 * logspace.Bit
+	// uncertainTriggerScore is the log odds that a message of unknown kind or delivery starts an activation.
+	uncertainTriggerScore = 2 * logspace.Bit
 	// wrongGuessScore is the log odds that a call with a lost reply is in fact still open.
 	wrongGuessScore = -5 * logspace.Bit
 )
@@ -167,7 +167,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 		b.mayFail = b.mayFail || reply.Source.Failure || reply.Source.Origin == wire.Lost
 	}
 	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown {
-		b.connect(&state{}, assign.EndNode, assign.None, noLabel)
+		b.addStateEdge(&state{}, assign.EndNode, assign.None, noLabel)
 	} else {
 		b.addDeviation(&state{})
 	}
@@ -182,21 +182,21 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 			}
 			if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Origin == wire.Lost {
 				s.addScore(wrongGuessScore)
-				b.connect(s, assign.EndNode, assign.None, noLabel)
+				b.addStateEdge(s, assign.EndNode, assign.None, noLabel)
 			} else if b.reply != assign.None && !s.replied {
 				b.addDeviation(s)
 			} else {
-				b.connect(s, assign.EndNode, assign.None, noLabel)
+				b.addStateEdge(s, assign.EndNode, assign.None, noLabel)
 			}
 		}
-		b.release(states)
+		b.releaseStates(states)
 	}
-	return b.compact()
+	return b.compactLattice()
 }
 
-// Work returns the work of the last Build, whether the beam's width dropped a state, and whether the work
+// GetWork returns the work of the last Build, whether the beam's width dropped a state, and whether the work
 // limit ended the search.
-func (b *Builder) Work() (work int, isCut, isExhausted bool) {
+func (b *Builder) GetWork() (work int, isCut, isExhausted bool) {
 	return b.work, b.isCut, b.work > b.workLimit
 }
 
@@ -226,22 +226,22 @@ func (b *Builder) startRun(activation *frame, root Root) []state {
 	}
 	if event.Source.Origin == wire.Lost {
 		total := 0
-		for _, rival := range root.Programs {
-			total += rival.Count + 1
+		for _, other := range root.Programs {
+			total += other.Count + 1
 		}
 		s.addScore(logspace.Log(float64(handler.Count+1) / float64(total)))
 	}
 	if !event.Source.Outbound && (event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown) {
-		s.addScore(doubtfulTriggerScore)
+		s.addScore(uncertainTriggerScore)
 	}
-	b.advance(&s, assign.None, b.addLabel(&Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature}))
+	b.advanceState(&s, assign.None, b.addLabel(&Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature}))
 	// All threads of the run share its start time, so an uncertain one is split into alternatives.
 	start, count := s.clock[0], delay.Ticks(1)
 	if b.trigger != assign.None {
 		count = min(start.uncertainty/startResolution+1, maxStartTimes)
 	}
 	s.addScore(-logspace.Log(float64(count)))
-	states := b.allocate()
+	states := b.allocateStates()
 	for index := range count {
 		s.clock[0].uncertainty = start.uncertainty / count
 		s.clock[0].anchor = start.anchor + (2*index+1-count)*s.clock[0].uncertainty
@@ -250,8 +250,8 @@ func (b *Builder) startRun(activation *frame, root Root) []state {
 	return states
 }
 
-// connect adds an edge from the state's node that carries its pending score.
-func (b *Builder) connect(s *state, to, event, label int32) {
+// addStateEdge adds an edge from the state's node that carries its pending score.
+func (b *Builder) addStateEdge(s *state, to, event, label int32) {
 	b.edges = append(b.edges, edge{assign.Edge{From: s.node, To: to, Event: event, Score: s.pending}, label, s.bias})
 }
 
@@ -260,15 +260,15 @@ func (b *Builder) addLabel(label *Label) int32 {
 	return int32(len(b.labels) - 1)
 }
 
-// advance moves a state to a new node.
-func (b *Builder) advance(s *state, event, label int32) {
-	b.connect(s, b.nodeCount, event, label)
+// advanceState moves a state to a new node.
+func (b *Builder) advanceState(s *state, event, label int32) {
+	b.addStateEdge(s, b.nodeCount, event, label)
 	s.node, s.pending, s.bias = b.nodeCount, 0, 0
 	b.nodeCount++
 }
 
 func (b *Builder) addDeviation(s *state) {
-	b.connect(s, assign.EndNode, assign.None, deviationLabel)
+	b.addStateEdge(s, assign.EndNode, assign.None, deviationLabel)
 	b.edges[len(b.edges)-1].Score += deviationScore
 	if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Failure {
 		b.edges[len(b.edges)-1].Score += failureDeviationScore

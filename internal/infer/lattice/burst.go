@@ -168,17 +168,17 @@ func (w *Window) removeFollowers(target *stream) {
 	for index := range target.candidates {
 		target.candidates[index].time = w.Events[target.candidates[index].event].Time
 	}
-	target.sort()
+	target.sortEvents()
 }
 
-// minSharedFidelity is how reliable a copy must be for all messages of a burst to have its value.
-const minSharedFidelity = 0.99
+// minSharedMatchProbability is how reliable a copy must be for all messages of a burst to have its value.
+const minSharedMatchProbability = 0.99
 
 func (w *Window) shareFields(bindings []program.Binding, a, b int32) bool {
 	left, right := w.Events[a].Source.Fields, w.Events[b].Source.Fields
 	for index := range bindings {
 		binding := &bindings[index]
-		isShared := binding.Slot != program.NoSlot && !binding.Fresh && binding.Fidelity >= minSharedFidelity
+		isShared := binding.Slot != program.NoSlot && !binding.Fresh && binding.MatchProbability >= minSharedMatchProbability
 		if isShared && binding.Field < min(len(left), len(right)) && left[binding.Field].Number != right[binding.Field].Number {
 			return false
 		}
@@ -271,11 +271,11 @@ func (b *Builder) consumeBurst(s *state, label *Label) bool {
 			continue
 		case outcome.Type == program.Timeout:
 			s.clock = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}
-			s.expire(call, outcome)
+			s.expireCall(call, outcome)
 		default:
 			reply := &b.Window.Events[event.Partner]
 			s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
-			b.takeKnownReply(s, outcome, event, reply)
+			b.consumeKnownReply(s, outcome, event, reply)
 		}
 		if s.clock[0].anchor > end[0].anchor {
 			end = s.clock

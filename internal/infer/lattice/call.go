@@ -28,7 +28,7 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
 		if (reply.Time >= expiry-slack || reply.Source != nil && reply.Source.DeliveryUnknown) && expiry-slack < b.Window.Horizon {
 			expired := *s
-			expired.expire(instruction, timeout)
+			expired.expireCall(instruction, timeout)
 			label.Outcome = program.Timeout
 			result = b.addSuccessor(result, &expired, label.Event, label)
 			if reply.Time > expiry+slack && (reply.Source != nil || !b.Beam.Exhaustive) {
@@ -54,7 +54,7 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 		s.addScore(undetectedLossScore / 2)
 	}
 	s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
-	return b.takeReply(instruction, s, reply, label, result)
+	return b.consumeReply(instruction, s, reply, label, result)
 }
 
 // assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.
@@ -62,17 +62,17 @@ func (b *Builder) assumeTimeout(s *state, instruction *program.Instruction, call
 	outcome := instruction.AssumedTimeout
 	s.clock = clock{{b.Trie.AfterOutbound, (call.Time + b.deadline) / 2, max(b.deadline-call.Time, 0) / 2}}
 	s.addScore(outcome.Score)
-	s.takeOutcome(outcome, true, b.deadline)
+	s.applyOutcome(outcome, true, b.deadline)
 }
 
 var noReply = Event{Time: delay.MaxTicks}
 
 var undetectedReply = wire.Event{Message: wire.Message{Type: wire.UnknownType}, Origin: wire.Lost}
 
-// takeReply appends the state after a reply; if its type is not known, one for each type.
-func (b *Builder) takeReply(call *program.Instruction, s *state, reply *Event, label *Label, result []state) []state {
+// consumeReply appends the state after a reply; if its type is not known, one for each type.
+func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event, label *Label, result []state) []state {
 	if outcome := call.FindOutcome(reply.Source.Type); outcome != nil {
-		b.takeKnownReply(s, outcome, &b.Window.Events[label.Event], reply)
+		b.consumeKnownReply(s, outcome, &b.Window.Events[label.Event], reply)
 		label.Outcome = outcome.Type
 		return b.addSuccessor(result, s, label.Event, label)
 	}
@@ -80,7 +80,7 @@ func (b *Builder) takeReply(call *program.Instruction, s *state, reply *Event, l
 		if outcome := &call.Outcomes[index]; outcome.Type != program.Timeout {
 			guessed := *s
 			guessed.addScore(outcome.Score)
-			guessed.takeOutcome(outcome, outcome.Failure, reply.Time)
+			guessed.applyOutcome(outcome, outcome.Failure, reply.Time)
 			label.Outcome = outcome.Type
 			result = b.addSuccessor(result, &guessed, label.Event, label)
 		}
@@ -88,9 +88,9 @@ func (b *Builder) takeReply(call *program.Instruction, s *state, reply *Event, l
 	return result
 }
 
-func (b *Builder) takeKnownReply(s *state, outcome *program.Outcome, call, reply *Event) {
+func (b *Builder) consumeKnownReply(s *state, outcome *program.Outcome, call, reply *Event) {
 	s.addScore(b.scoreEcho(&s.registers, outcome.Bindings, call.Source, reply.Source))
-	if s.takeOutcome(outcome, reply.Source.Failure, reply.Time) {
+	if s.applyOutcome(outcome, reply.Source.Failure, reply.Time) {
 		s.assignFields(outcome.Bindings, reply.Source)
 	}
 }

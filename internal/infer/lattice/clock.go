@@ -22,20 +22,20 @@ type front struct {
 // and the second, which only a join creates, may be absent.
 type clock [2]front
 
-func (c *clock) wait(duration *delay.Delay) {
+func (c *clock) addDelay(duration *delay.Delay) {
 	c[0].chain = c[0].chain.Append(duration)
 	if c[1].chain != nil {
 		c[1].chain = c[1].chain.Append(duration)
 	}
 }
 
-// resembles reports whether timing could hardly tell two clocks apart. Merging such states keeps their
+// isSimilarTo reports whether timing could hardly tell two clocks apart. Merging such states keeps their
 // number small where many hidden paths lead to the same point.
-func (c *clock) resembles(other *clock) bool {
-	return c[0].resembles(&other[0]) && c[1].resembles(&other[1])
+func (c *clock) isSimilarTo(other *clock) bool {
+	return c[0].isSimilarTo(&other[0]) && c[1].isSimilarTo(&other[1])
 }
 
-func (f *front) resembles(other *front) bool {
+func (f *front) isSimilarTo(other *front) bool {
 	if f.anchor != other.anchor || f.chain == other.chain || f.chain == nil || other.chain == nil {
 		return f.anchor == other.anchor && f.chain == other.chain
 	}
@@ -43,8 +43,8 @@ func (f *front) resembles(other *front) bool {
 	return max(a-b, b-a) <= a/6
 }
 
-// estimate returns the typical time.
-func (c *clock) estimate() delay.Ticks {
+// estimateTime returns the typical time.
+func (c *clock) estimateTime() delay.Ticks {
 	typical := c[0].anchor + c[0].chain.Typical
 	if c[1].chain != nil {
 		typical = max(typical, c[1].anchor+c[1].chain.Typical)
@@ -61,15 +61,15 @@ func (c *clock) findEarliest(reorder delay.Ticks) delay.Ticks {
 }
 
 // findLimits returns the times that correspond to delay.Curve.Limits.
-func (c *clock) findLimits(condition delay.Condition) (usual, latest delay.Ticks) {
-	usual, latest = -delay.MaxTicks, -delay.MaxTicks
+func (c *clock) findLimits(condition delay.Condition) (softLimit, latest delay.Ticks) {
+	softLimit, latest = -delay.MaxTicks, -delay.MaxTicks
 	for _, next := range c {
 		if next.chain != nil {
 			long, tail := next.chain.Curve(condition).Limits()
-			usual, latest = max(usual, next.anchor+next.uncertainty+long), max(latest, next.anchor+next.uncertainty+tail)
+			softLimit, latest = max(softLimit, next.anchor+next.uncertainty+long), max(latest, next.anchor+next.uncertainty+tail)
 		}
 	}
-	return usual, latest
+	return softLimit, latest
 }
 
 // canReach reports whether c can be as late as time without a stall. It needs no table.
@@ -86,8 +86,8 @@ func (c *clock) computeSurvival(condition delay.Condition, time delay.Ticks) flo
 	return survival
 }
 
-// join makes c the later of c and other, two branches that started at fork.
-func (c *clock) join(other, fork *clock) {
+// joinBranch makes c the later of c and other, two branches that started at fork.
+func (c *clock) joinBranch(other, fork *clock) {
 	if c[0].chain == nil {
 		*c = *other
 		return
@@ -132,7 +132,7 @@ func (f front) estimateLate(factor int64) int64 {
 // Its anchors are the delays, and its uncertainties include the event's.
 type Timing clock
 
-func (c *clock) measure(event *Event) Timing {
+func (c *clock) measureTiming(event *Event) Timing {
 	timing := Timing(*c)
 	for index := range timing {
 		timing[index].anchor = event.Time - timing[index].anchor
@@ -168,10 +168,10 @@ func (c *curves) findPeak() logspace.Score { return logspace.Log(float64(c[0].Pe
 
 // Score returns the log density of the timing under condition.
 func (t *Timing) Score(condition delay.Condition) logspace.Score {
-	return t.score(new((*clock)(t).findCurves(condition)))
+	return t.scoreWithCurves(new((*clock)(t).findCurves(condition)))
 }
 
-func (t *Timing) score(under *curves) logspace.Score {
+func (t *Timing) scoreWithCurves(under *curves) logspace.Score {
 	density := under[0].Density(t[0].anchor, t[0].uncertainty)
 	if t[1].chain != nil {
 		density = float32(density*(1-under[1].Survival(t[1].anchor+t[1].uncertainty))) +

@@ -21,7 +21,7 @@ func (b *Builder) Reset() {
 	b.output.edges, b.output.edgeLabels, b.output.labels = b.output.edges[:0], b.output.edgeLabels[:0], b.output.labels[:0]
 }
 
-func fill[T any](buffer []T, length int32, value T) []T {
+func resizeFilled[T any](buffer []T, length int32, value T) []T {
 	buffer = slices.Grow(buffer[:0], int(length))[:length]
 	for index := range buffer {
 		buffer[index] = value
@@ -29,11 +29,11 @@ func fill[T any](buffer []T, length int32, value T) []T {
 	return buffer
 }
 
-// compact copies the edges that lie on a complete path near the best one, and renumbers their nodes.
-func (b *Builder) compact() (assign.Lattice, []*Label) {
+// compactLattice copies the edges that lie on a complete path near the best one, and renumbers their nodes.
+func (b *Builder) compactLattice() (assign.Lattice, []*Label) {
 	out := &b.output
-	out.forward, out.backward = fill(out.forward, b.nodeCount, logspace.Impossible), fill(out.backward, b.nodeCount, logspace.Impossible)
-	out.nodes = fill(out.nodes, b.nodeCount, assign.None)
+	out.forward, out.backward = resizeFilled(out.forward, b.nodeCount, logspace.Impossible), resizeFilled(out.backward, b.nodeCount, logspace.Impossible)
+	out.nodes = resizeFilled(out.nodes, b.nodeCount, assign.None)
 	out.forward[assign.StartNode], out.backward[assign.EndNode] = 0, 0
 	out.nodes[assign.StartNode], out.nodes[assign.EndNode] = assign.StartNode, assign.EndNode
 	for index := len(b.edges) - 1; index >= 0; index-- {

@@ -21,10 +21,10 @@ func (b *Builder) executeBlock(f *frame, block []program.Instruction, states []s
 		}
 		states = b.executeInstruction(f, &block[index], states)
 		if index < len(block)-1 {
-			states, stopped = b.extract(states, stopped, isStopped)
+			states, stopped = b.extractStates(states, stopped, isStopped)
 		}
 	}
-	return b.concatenate(stopped, states)
+	return b.concatenateStates(stopped, states)
 }
 
 func (b *Builder) executeInstruction(f *frame, instruction *program.Instruction, states []state) []state {
@@ -48,7 +48,7 @@ func (b *Builder) executeInstruction(f *frame, instruction *program.Instruction,
 
 // copyStates returns a copy of states in which each has the given additional score.
 func (b *Builder) copyStates(states []state, score logspace.Score) []state {
-	copied := append(b.allocate(), states...)
+	copied := append(b.allocateStates(), states...)
 	for index := range copied {
 		copied[index].addScore(score)
 	}
@@ -67,10 +67,10 @@ func (b *Builder) prepareDecision(instruction *program.Instruction, states []sta
 	return decision{instruction, iteration, states, b.findStratumBests(states)}
 }
 
-// takeBranch returns copies of the states that take a branch and stay within the beam. bias applies to
+// enterBranch returns copies of the states that take a branch and stay within the beam. bias applies to
 // those that have not failed, and that the run's reply waits for.
-func (b *Builder) takeBranch(at *decision, branch int, bias logspace.Score) []state {
-	taken, margin := b.allocate(), b.Beam.Margin
+func (b *Builder) enterBranch(at *decision, branch int, bias logspace.Score) []state {
+	taken, margin := b.allocateStates(), b.Beam.Margin
 	if b.mayFail {
 		margin += failureMargin
 	}
@@ -98,11 +98,11 @@ func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, stat
 				b.floors[stratum] = best - b.Beam.Margin
 			}
 		}
-		result = b.concatenate(result, b.executeBlock(f, block, b.takeBranch(&choice, branch, b.anticipateReply(f, block))))
+		result = b.concatenateStates(result, b.executeBlock(f, block, b.enterBranch(&choice, branch, b.predictReplyBias(f, block))))
 		b.floors = noScores
 	}
-	b.release(states)
-	return b.merge(result)
+	b.releaseStates(states)
+	return b.mergeStates(result)
 }
 
 // isWireSend reports whether block only sends one event to another host.
@@ -110,8 +110,8 @@ func isWireSend(f *frame, block []program.Instruction) bool {
 	return len(block) == 1 && block[0].Operation == program.Send && !block[0].FanoutAll && len(f.program.Targets[block[0].Index].Hidden) == 0
 }
 
-// anticipateReply returns the bias that a block will incur if it begins with a failure reply.
-func (b *Builder) anticipateReply(f *frame, block []program.Instruction) logspace.Score {
+// predictReplyBias returns the bias that a block will incur if it begins with a failure reply.
+func (b *Builder) predictReplyBias(f *frame, block []program.Instruction) logspace.Score {
 	switch {
 	case b.mayFail || len(block) == 0 || block[0].Operation != program.Reply || !block[0].Failure:
 		return 0
@@ -126,17 +126,17 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 	body := *f
 	for iteration := 1; len(states) > 0; iteration++ {
 		body.iteration = f.iteration*7 + uint8(iteration-1)
-		states, result = b.extract(b.executeBlock(&body, instruction.Branches[0], states), result, isStopped)
+		states, result = b.extractStates(b.executeBlock(&body, instruction.Branches[0], states), result, isStopped)
 		if iteration >= instruction.MaxIterations {
 			break
 		}
 		choice := b.prepareDecision(instruction, states, iteration)
-		result = b.concatenate(result, b.takeBranch(&choice, 0, 0))
-		repeating := b.takeBranch(&choice, 1, 0)
-		b.release(states)
+		result = b.concatenateStates(result, b.enterBranch(&choice, 0, 0))
+		repeating := b.enterBranch(&choice, 1, 0)
+		b.releaseStates(states)
 		states = repeating
 	}
-	return b.merge(b.concatenate(result, states))
+	return b.mergeStates(b.concatenateStates(result, states))
 }
 
 // fork is the progress of a parallel step or a fanout, whose branches are expanded one after another.
@@ -156,7 +156,7 @@ type forkVariables struct {
 // saveFork is saveCaller for forks.
 func (b *Builder) saveFork(mark int, saved *fork) int32 {
 	for index := mark; index < len(b.forks); index++ {
-		if other := &b.forks[index]; other.end.resembles(&saved.end) && other.start.resembles(&saved.start) && other.forkVariables == saved.forkVariables {
+		if other := &b.forks[index]; other.end.isSimilarTo(&saved.end) && other.start.isSimilarTo(&saved.start) && other.forkVariables == saved.forkVariables {
 			return int32(index)
 		}
 	}
@@ -179,7 +179,7 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 		s := &states[index]
 		progress := b.forks[s.fork]
 		s.sentBurst = false
-		progress.end.join(&s.clock, &progress.start)
+		progress.end.joinBranch(&s.clock, &progress.start)
 		progress.status, progress.failed = max(progress.status, s.status), progress.failed || s.failed
 		if !isLast {
 			s.fork = b.saveFork(mark, &progress)
@@ -194,7 +194,7 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 			s.forkFailure, s.forkFailureTime = program.NoMessage, 0
 		}
 	}
-	return b.merge(states)
+	return b.mergeStates(states)
 }
 
 func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, states []state) []state {

@@ -18,8 +18,8 @@ const (
 	anyToken token = math.MinInt32
 	// directLimit is the value from which tokens are hashes.
 	directLimit = 1 << 30
-	// echoFidelity is the probability that a reply agrees with a trace-wide variable.
-	echoFidelity = 0.995
+	// echoMatchProbability is the probability that a reply agrees with a trace-wide variable.
+	echoMatchProbability = 0.995
 )
 
 func makeToken(value wire.Value) token {
@@ -59,14 +59,14 @@ func (b *Builder) scoreFields(r *registers, bindings []program.Binding, event *w
 			continue
 		}
 		value := event.Fields[binding.Field]
-		expected, fidelity := r.predict(binding)
+		expected, matchProbability := r.predictField(binding)
 		actual := makeToken(value)
 		switch {
 		case expected == 0:
 		case expected == actual:
-			ratio *= float64(1 - fidelity + fidelity/b.Window.estimateFrequency(event.Type, binding.Field, actual))
+			ratio *= float64(1 - matchProbability + matchProbability/b.Window.estimateFrequency(event.Type, binding.Field, actual))
 		case expected > 0:
-			ratio *= float64(1 - fidelity)
+			ratio *= float64(1 - matchProbability)
 		default:
 			distribution := &b.Window.Library.ValueDistributions[-expected]
 			ratio *= float64(distribution.Unseen + distribution.Shares[value.Number]/b.Window.estimateFrequency(event.Type, binding.Field, actual))
@@ -75,17 +75,17 @@ func (b *Builder) scoreFields(r *registers, bindings []program.Binding, event *w
 	return logspace.Log(ratio)
 }
 
-// lookupFidelity is the probability that a profiled lookup table holds in production.
-const lookupFidelity = 0.8
+// lookupMatchProbability is the probability that a profiled lookup table holds in production.
+const lookupMatchProbability = 0.8
 
-// predict returns what is known about a field that is about to be sent.
-func (r *registers) predict(binding *program.Binding) (expected token, fidelity float32) {
+// predictField returns what is known about a field that is about to be sent.
+func (r *registers) predictField(binding *program.Binding) (expected token, matchProbability float32) {
 	if binding.Slot != program.NoSlot && !binding.Fresh && r.slots[binding.Slot] != 0 {
-		return r.slots[binding.Slot], binding.Fidelity
+		return r.slots[binding.Slot], binding.MatchProbability
 	}
 	if binding.KeySlot != program.NoSlot && r.slots[binding.KeySlot] > 0 {
 		if value, found := binding.Lookup[uint64(r.slots[binding.KeySlot]-1)]; found {
-			return makeToken(wire.Value{Number: value, Present: true}), lookupFidelity
+			return makeToken(wire.Value{Number: value, Present: true}), lookupMatchProbability
 		}
 	}
 	return token(-binding.Source), 0
@@ -114,7 +114,7 @@ func (b *Builder) scoreEcho(r *registers, bindings []program.Binding, call, repl
 		case actual == r.slots[binding.Slot]:
 			score -= logspace.Log(float64(b.Window.estimateFrequency(reply.Type, binding.Field, actual)))
 		default:
-			score += logspace.Log(1 - echoFidelity)
+			score += logspace.Log(1 - echoMatchProbability)
 		}
 	}
 	return score
@@ -169,9 +169,9 @@ func (r *registers) scoreDestination(binding *program.Binding, to deployment.Com
 	if binding.Slot == program.NoSlot || binding.Fresh || r.slots[binding.Slot] <= 0 || to == deployment.UnknownComponent {
 		return 0
 	}
-	ratio := 1 - binding.Fidelity
+	ratio := 1 - binding.MatchProbability
 	if r.slots[binding.Slot] == token(to+1) {
-		ratio += float32(binding.Fidelity * float32(peerCount))
+		ratio += float32(binding.MatchProbability * float32(peerCount))
 	}
 	return logspace.Log(float64(ratio))
 }
@@ -198,7 +198,7 @@ func (r *registers) findAssociation(at *site, event *wire.Event) Association {
 	}
 	for index := range at.instruction.Bindings {
 		if binding := &at.instruction.Bindings[index]; binding.KeySlot != program.NoSlot && binding.Field < len(event.Fields) {
-			if expected, _ := r.predict(binding); expected <= 0 {
+			if expected, _ := r.predictField(binding); expected <= 0 {
 				return associate(binding.KeySlot, makeToken(event.Fields[binding.Field]))
 			}
 		}

@@ -33,24 +33,24 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 		s := &states[index]
 		s.addScore(s.scoreDestination(&instruction.Destination, receiver.Component, len(targets.Remote)+len(targets.Hidden)))
 		s.assignDestination(&instruction.Destination, receiver.Component)
-		b.advance(s, assign.None, labelIndex)
+		b.advanceState(s, assign.None, labelIndex)
 		b.enterActivation(s, &callee, mark)
 	}
 	states = b.executeBlock(&callee, receiver.Body, states)
 	label.Action = Expire
 	for index := range states {
 		if s := &states[index]; b.leaveActivation(s, &callee) {
-			b.advance(s, assign.None, b.addLabel(&label))
+			b.advanceState(s, assign.None, b.addLabel(&label))
 		}
 	}
-	return b.merge(states)
+	return b.mergeStates(states)
 }
 
 func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 	call := callee.call
 	entered := registers{s.clock, variables{previous: program.NoMessage, forkFailure: program.NoMessage, failed: call.Failure}}
 	entered.bounded = s.bounded && call.Operation == program.Call && (call.Timeout == 0 || s.clock[0].anchor+call.Timeout > b.deadline)
-	entered.clock.wait(b.Window.Library.Transit)
+	entered.clock.addDelay(b.Window.Library.Transit)
 	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
 	passFields(&s.registers, call.Bindings, &entered, callee.program.Bindings)
 	s.previous = call.Type
@@ -67,7 +67,7 @@ func (b *Builder) leaveActivation(s *state, callee *frame) bool {
 	returnFields(&resumed, call.Bindings, &s.registers, callee.program.Bindings)
 	if call.Operation == program.Call && !s.replied {
 		if outcome := call.FindOutcome(program.Timeout); outcome != nil && call.Timeout > 0 {
-			resumed.expire(call, outcome)
+			resumed.expireCall(call, outcome)
 		} else {
 			resumed.clock, resumed.status = s.clock, suspended
 		}
@@ -80,12 +80,12 @@ func (b *Builder) executeReply(f *frame, instruction *program.Instruction, state
 	if f.program.Kind != wire.KindCall {
 		return states
 	}
-	states, repeated := b.extract(states, nil, func(s *state) bool { return s.replied })
+	states, repeated := b.extractStates(states, nil, func(s *state) bool { return s.replied })
 	states = b.beginMessage(instruction, states)
 	if f.call == nil {
-		return b.concatenate(repeated, b.replyOnWire(f, instruction, states))
+		return b.concatenateStates(repeated, b.replyOnWire(f, instruction, states))
 	}
-	return b.concatenate(repeated, b.replyHidden(f, instruction, states))
+	return b.concatenateStates(repeated, b.replyHidden(f, instruction, states))
 }
 
 // replyHidden prepares the registers with which the caller resumes: after the reply, or after its timeout.
@@ -107,13 +107,13 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		}
 		s.hasHiddenFailure = s.hasHiddenFailure || outcome.Failure && !s.failed
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
-		b.advance(s, assign.None, labelIndex)
+		b.advanceState(s, assign.None, labelIndex)
 		resumed := b.callers[s.caller]
-		if timeout != nil && f.call.Timeout > 0 && (b.mayFail || s.clock.canReach(resumed.clock.estimate()+f.call.Timeout)) {
-			lateProbability := float64(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), resumed.clock.estimate()+f.call.Timeout))
+		if timeout != nil && f.call.Timeout > 0 && (b.mayFail || s.clock.canReach(resumed.clock.estimateTime()+f.call.Timeout)) {
+			lateProbability := float64(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), resumed.clock.estimateTime()+f.call.Timeout))
 			if logspace.Log(lateProbability) > -timeoutMargin {
 				late, expired := *s, resumed
-				expired.expire(f.call, timeout)
+				expired.expireCall(f.call, timeout)
 				late.caller = b.saveCaller(mark, &expired)
 				late.hasHiddenFailure = true
 				late.addScore(logspace.Log(lateProbability))
@@ -123,8 +123,8 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 			}
 		}
 		resumed.clock = s.clock
-		resumed.clock.wait(b.Window.Library.Transit)
-		if resumed.takeOutcome(outcome, outcome.Failure, resumed.clock.estimate()) {
+		resumed.clock.addDelay(b.Window.Library.Transit)
+		if resumed.applyOutcome(outcome, outcome.Failure, resumed.clock.estimateTime()) {
 			passFields(&s.registers, instruction.Bindings, &resumed, outcome.Bindings)
 		}
 		s.caller = b.saveCaller(mark, &resumed)

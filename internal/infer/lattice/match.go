@@ -72,7 +72,7 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 	earliest, _, latest := b.findSendRange(at, s)
 	b.scanCount += len(b.Window.lost) / 4
 	for _, lost := range b.Window.lost {
-		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.prefer(lost).IsPossible() {
+		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.scorePreference(lost).IsPossible() {
 			b.matchLost(at, s, index, lost)
 		}
 	}
@@ -95,7 +95,7 @@ func (b *Builder) matchLost(at *site, s *state, index, lost int32) {
 		event.Source.From != deployment.UnknownComponent && event.Source.From != at.program.Component {
 		return
 	}
-	timing := s.clock.measure(event)
+	timing := s.clock.measureTiming(event)
 	score := logspace.Log(float64(2*event.Uncertainty + delay.Microsecond))
 	if at.to == deployment.UnknownComponent {
 		score -= logspace.Log(float64(len(at.targets.Remote)))
@@ -109,7 +109,7 @@ func (b *Builder) matchLost(at *site, s *state, index, lost int32) {
 	}
 }
 
-func (b *Builder) prefer(event int32) logspace.Score {
+func (b *Builder) scorePreference(event int32) logspace.Score {
 	if b.Preference == nil {
 		return 0
 	}
@@ -138,7 +138,7 @@ func (b *Builder) scoreContent(at *site, s *state, found *match) logspace.Score 
 
 func (b *Builder) rankMatch(s *state, found match) {
 	found.score += found.timing
-	entry := ranked{s.score + found.score + b.prefer(found.event), int32(len(b.matches)), int32(b.findStratum(s))}
+	entry := ranked{s.score + found.score + b.scorePreference(found.event), int32(len(b.matches)), int32(b.findStratum(s))}
 	if threshold := &b.thresholds[entry.stratum]; entry.score >= *threshold && entry.score.IsPossible() {
 		*threshold = max(*threshold, entry.score-b.Beam.Margin)
 		b.ranking, b.matches = append(b.ranking, entry), append(b.matches, found)

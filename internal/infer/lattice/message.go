@@ -9,7 +9,7 @@ import (
 
 func waitAll(states []state, duration *delay.Delay) {
 	for index := range states {
-		states[index].clock.wait(duration)
+		states[index].clock.addDelay(duration)
 	}
 }
 
@@ -24,7 +24,7 @@ func (b *Builder) beginMessage(instruction *program.Instruction, states []state)
 		for index := range states {
 			states[index].previous = program.NoMessage
 		}
-		states = b.merge(states)
+		states = b.mergeStates(states)
 	}
 	waitAll(states, instruction.Delay)
 	return states
@@ -62,10 +62,10 @@ func (b *Builder) sendToOne(f *frame, instruction *program.Instruction, states [
 		result = b.sendOnWire(f, instruction, deployment.UnknownComponent, b.copyStates(states, share+logspace.Log(float64(len(targets.Remote)))))
 	}
 	for _, receiver := range targets.Hidden {
-		result = b.concatenate(result, b.sendHidden(f, instruction, receiver, b.copyStates(states, share)))
+		result = b.concatenateStates(result, b.sendHidden(f, instruction, receiver, b.copyStates(states, share)))
 	}
-	b.release(states)
-	return b.merge(result)
+	b.releaseStates(states)
+	return b.mergeStates(result)
 }
 
 // sendToAll expands a fanout. Its first wire message fixes the time of the others.
@@ -82,11 +82,11 @@ func (b *Builder) sendToAll(f *frame, instruction *program.Instruction, states [
 		if index > 0 {
 			waitAll(states, instruction.Spread)
 		}
-		states, sentBurst = b.extract(b.sendOnWire(f, instruction, peer, states), sentBurst, func(s *state) bool { return s.sentBurst })
+		states, sentBurst = b.extractStates(b.sendOnWire(f, instruction, peer, states), sentBurst, func(s *state) bool { return s.sentBurst })
 		states = b.endBranch(states, index == peerCount-1, true)
 	}
 	if sentBurst != nil {
-		states = b.concatenate(b.endBranch(sentBurst, len(targets.Hidden) == 0, true), states)
+		states = b.concatenateStates(b.endBranch(sentBurst, len(targets.Hidden) == 0, true), states)
 	}
 	for index, receiver := range targets.Hidden {
 		waitAll(states, instruction.Spread)
@@ -99,7 +99,7 @@ func (b *Builder) executeCases(f *frame, instruction *program.Instruction, state
 	var result []state
 	for branch, block := range instruction.Branches {
 		var matched []state
-		states, matched = b.extract(states, nil, func(s *state) bool {
+		states, matched = b.extractStates(states, nil, func(s *state) bool {
 			if s.matchedCase != int32(branch+1) {
 				return false
 			}
@@ -107,15 +107,15 @@ func (b *Builder) executeCases(f *frame, instruction *program.Instruction, state
 			return s.status == running
 		})
 		if matched != nil {
-			result = b.concatenate(result, b.executeBlock(f, block, matched))
+			result = b.concatenateStates(result, b.executeBlock(f, block, matched))
 		}
 	}
-	return b.concatenate(result, states)
+	return b.concatenateStates(result, states)
 }
 
-// takeOutcome records how a call ended at time. It reports whether the reply's fields assign their slots:
+// applyOutcome records how a call ended at time. It reports whether the reply's fields assign their slots:
 // within a fork, those of the earliest failure stay.
-func (r *registers) takeOutcome(outcome *program.Outcome, isFailure bool, time delay.Ticks) bool {
+func (r *registers) applyOutcome(outcome *program.Outcome, isFailure bool, time delay.Ticks) bool {
 	r.previous, r.failed = outcome.Type, r.failed || isFailure
 	if outcome.Case >= 0 && (r.matchedCase == 0 || int32(outcome.Case+1) < r.matchedCase) {
 		r.matchedCase = int32(outcome.Case + 1)
@@ -129,15 +129,15 @@ func (r *registers) takeOutcome(outcome *program.Outcome, isFailure bool, time d
 	return true
 }
 
-// expire ends a call by its timeout. The clock must hold the time of the send.
-func (r *registers) expire(call *program.Instruction, outcome *program.Outcome) {
+// expireCall ends a call by its timeout. The clock must hold the time of the send.
+func (r *registers) expireCall(call *program.Instruction, outcome *program.Outcome) {
 	for index := range r.clock {
 		if r.clock[index].chain != nil {
 			r.clock[index].anchor = min(r.clock[index].anchor+call.Timeout, delay.MaxTicks)
 			r.clock[index].uncertainty += timerUncertainty + call.Timeout/128
 		}
 	}
-	r.takeOutcome(outcome, true, r.clock.estimate())
+	r.applyOutcome(outcome, true, r.clock.estimateTime())
 }
 
 // timerUncertainty is the least error with which a timeout fires.

@@ -15,7 +15,7 @@ const replyBonus = (16 + 8) * logspace.Bit
 func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states []state) []state {
 	if b.reply == assign.None {
 		for index := range states {
-			b.suspend(f, instruction, &states[index], 1e-4)
+			b.suspendThread(f, instruction, &states[index], 1e-4)
 		}
 		return states
 	}
@@ -26,10 +26,10 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	label := f.newLabel(Transmit, instruction, reply.Source.To)
 	label.Event = b.reply
 	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
-	result := b.allocate()
+	result := b.allocateStates()
 	for index := range states {
 		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
-			timing := s.clock.measure(reply)
+			timing := s.clock.measureTiming(reply)
 			found := match{state: int32(index), timing: timing.Score(f.conditions.At(s.clock[0].anchor))}
 			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply.Source)
 			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
@@ -41,7 +41,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	for _, entry := range b.applyBeam(2 * b.Beam.Width) {
 		found := &b.matches[entry.index]
 		s := &states[found.state]
-		label.Timing, label.TimingScore = s.clock.measure(reply), found.timing
+		label.Timing, label.TimingScore = s.clock.measureTiming(reply), found.timing
 		s.addScore(found.score)
 		s.addBias(-excess)
 		s.assignFields(instruction.Bindings, reply.Source)
@@ -52,6 +52,6 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
 		result = b.addSuccessor(result, s, assign.None, &label)
 	}
-	b.release(states)
+	b.releaseStates(states)
 	return result
 }

@@ -38,12 +38,12 @@ func (b *Builder) findScan(s *state, stratum int) *scan {
 }
 
 // findSendRange returns the times between which a state can send, and the one before which it usually does.
-func (b *Builder) findSendRange(at *site, s *state) (earliest, usual, latest delay.Ticks) {
-	usual, latest = s.clock.findLimits(at.conditions.At(s.clock[0].anchor))
+func (b *Builder) findSendRange(at *site, s *state) (earliest, softLimit, latest delay.Ticks) {
+	softLimit, latest = s.clock.findLimits(at.conditions.At(s.clock[0].anchor))
 	if s.bounded {
 		latest = min(latest, b.deadline)
 	}
-	return s.clock.findEarliest(b.reorder), usual, latest
+	return s.clock.findEarliest(b.reorder), softLimit, latest
 }
 
 // scanStream appends to b.scanned the captured events that would keep a state in the beam, used ones included.
@@ -53,13 +53,13 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 	if first == len(stream.candidates) {
 		return
 	}
-	earliest, usual, latest := b.findSendRange(at, s)
-	typical, under := s.clock.estimate(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
+	earliest, softLimit, latest := b.findSendRange(at, s)
+	typical, under := s.clock.estimateTime(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
 	threshold, best := b.thresholds[b.findStratum(s)]-s.score, logspace.Impossible
 	// No timing scores above peak, which falls once the scan has passed the typical delay.
 	peak, content := under.findPeak(), b.boundContentScore(at, s)
 	for position, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
-		if entry.time > latest+stream.maxUncertainty || entry.time > usual && best > plausibleScore && !b.Beam.Exhaustive ||
+		if entry.time > latest+stream.maxUncertainty || entry.time > softLimit && best > plausibleScore && !b.Beam.Exhaustive ||
 			normalizer+peak+content.highest < threshold {
 			break
 		}
@@ -74,12 +74,12 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
 			continue
 		}
-		preference := b.prefer(entry.event)
+		preference := b.scorePreference(entry.event)
 		if !preference.IsPossible() {
 			continue
 		}
-		timing := s.clock.measure(event)
-		found := match{event: entry.event, to: entry.to, score: normalizer, timing: timing.score(&under)}
+		timing := s.clock.measureTiming(event)
+		found := match{event: entry.event, to: entry.to, score: normalizer, timing: timing.scoreWithCurves(&under)}
 		if entry.time > typical+(typical-earliest) && event.Uncertainty == 0 {
 			peak = min(peak, found.timing+2*logspace.Bit)
 		}
@@ -111,11 +111,11 @@ func (b *Builder) boundContentScore(at *site, s *state) (bound contentBound) {
 	}
 	for index := range at.instruction.Bindings {
 		binding := &at.instruction.Bindings[index]
-		if expected, fidelity := s.predict(binding); expected < 0 {
+		if expected, matchProbability := s.predictField(binding); expected < 0 {
 			return contentBound{highest: maxFieldScore}
 		} else if expected > 0 {
 			frequency := b.Window.estimateFrequency(at.instruction.Type, binding.Field, expected)
-			ratio, penalty = ratio/float64(frequency), max(penalty, float64((1-fidelity)*frequency))
+			ratio, penalty = ratio/float64(frequency), max(penalty, float64((1-matchProbability)*frequency))
 			bound.expected |= hashValue(binding.Field, expected)
 		}
 	}

@@ -19,7 +19,7 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	at := &site{f, instruction, &f.program.Targets[instruction.Index], to}
 	b.findMatches(at, states)
 	b.work, b.scanCount = b.work+b.scanCount/4, 0
-	result, forkMark, excess := b.allocate(), len(b.forks), b.findExcess(states)
+	result, forkMark, excess := b.allocateStates(), len(b.forks), b.findExcess(states)
 	width := b.Beam.Width
 	if !slices.ContainsFunc(b.matches, b.isInFocus) {
 		width = b.Beam.OuterWidth
@@ -27,8 +27,8 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	for _, entry := range b.applyBeam(width) {
 		found := &b.matches[entry.index]
 		s := states[found.state]
-		s.addBias(b.prefer(found.event) - excess)
-		result = b.consume(at, &s, found, forkMark, result)
+		s.addBias(b.scorePreference(found.event) - excess)
+		result = b.consumeMatch(at, &s, found, forkMark, result)
 	}
 	if b.Beam.Exhaustive {
 		for index := range result {
@@ -45,11 +45,11 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 			result[len(result)-1].previous = instruction.Type
 			result[len(result)-1].addScore(undetectedLossScore)
 		}
-		if !s.bounded && b.suspend(f, instruction, s, 0) {
+		if !s.bounded && b.suspendThread(f, instruction, s, 0) {
 			result = append(result, *s)
 		}
 	}
-	b.release(states)
+	b.releaseStates(states)
 	return result
 }
 
@@ -58,8 +58,8 @@ func (b *Builder) isInFocus(found match) bool {
 	return time >= b.Window.FocusStart && time <= b.Window.FocusEnd
 }
 
-// suspend stops a thread whose next message may lie beyond the horizon, and reports whether it may.
-func (b *Builder) suspend(f *frame, instruction *program.Instruction, s *state, minProbability float32) bool {
+// suspendThread stops a thread whose next message may lie beyond the horizon, and reports whether it may.
+func (b *Builder) suspendThread(f *frame, instruction *program.Instruction, s *state, minProbability float32) bool {
 	probability := max(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), b.Window.Horizon-s.clock[0].uncertainty), minProbability)
 	if probability < 1e-3 && minProbability == 0 {
 		return false
@@ -70,17 +70,17 @@ func (b *Builder) suspend(f *frame, instruction *program.Instruction, s *state, 
 	label.Latest = min(label.Latest, delay.Ticks(min(s.clock[0].estimateLate(4), int64(delay.MaxTicks))))
 	s.status = suspended
 	s.addScore(logspace.Log(float64(probability)))
-	b.advance(s, assign.None, b.addLabel(&label))
+	b.advanceState(s, assign.None, b.addLabel(&label))
 	return true
 }
 
-// consume appends to result the successors of a state that sends a matched event.
-func (b *Builder) consume(at *site, s *state, found *match, forkMark int, result []state) []state {
+// consumeMatch appends to result the successors of a state that sends a matched event.
+func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, result []state) []state {
 	event, instruction := &b.Window.Events[found.event], at.instruction
 	label := at.newLabel(Transmit, instruction, found.to)
 	label.Event, label.TimingScore = found.event, found.timing
 	if s.awaited == 0 {
-		label.Timing = s.clock.measure(event)
+		label.Timing = s.clock.measureTiming(event)
 	}
 	label.Association = s.findAssociation(at, event.Source)
 	s.awaited = 0
@@ -116,11 +116,11 @@ func (b *Builder) consume(at *site, s *state, found *match, forkMark int, result
 
 // addSuccessor adds the edge that consumes event, to the node of an equal state if result has one.
 func (b *Builder) addSuccessor(result []state, s *state, event int32, label *Label) []state {
-	if twin := b.findTwin(result, s); twin != nil {
-		b.connect(s, twin.node, event, b.addLabel(label))
-		twin.absorb(s)
+	if equivalent := b.findEquivalentState(result, s); equivalent != nil {
+		b.addStateEdge(s, equivalent.node, event, b.addLabel(label))
+		equivalent.mergePath(s)
 		return result
 	}
-	b.advance(s, event, b.addLabel(label))
+	b.advanceState(s, event, b.addLabel(label))
 	return append(result, *s)
 }

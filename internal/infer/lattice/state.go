@@ -88,19 +88,19 @@ func (b *Builder) findExcess(states []state) logspace.Score {
 	return max(after-before, 0)
 }
 
-// absorb accounts for the path of other, which has merged into s.
-func (s *state) absorb(other *state) {
+// mergePath accounts for the path of other, which has merged into s.
+func (s *state) mergePath(other *state) {
 	if other.score > s.score {
 		s.score, s.hasHiddenFailure = other.score, other.hasHiddenFailure
 	}
 }
 
 func (s *state) hasConfiguration(other *state) bool {
-	return s.usedHash == other.usedHash && s.awaited == other.awaited && s.registers.resembles(&other.registers)
+	return s.usedHash == other.usedHash && s.awaited == other.awaited && s.registers.isSimilarTo(&other.registers)
 }
 
-// hash is equal for registers that resemble each other.
-func (r *registers) hash() uint32 {
+// computeHash is equal for registers that resemble each other.
+func (r *registers) computeHash() uint32 {
 	hash := uint32(r.clock[0].anchor)*0x9e3779b1 + uint32(r.clock[1].anchor)*0x85ebca6b + uint32(r.fork)<<20 + uint32(r.caller)<<10 + uint32(r.previous)
 	for _, value := range &r.slots {
 		hash += uint32(value) << 4
@@ -108,8 +108,8 @@ func (r *registers) hash() uint32 {
 	return hash
 }
 
-func (r *registers) resembles(other *registers) bool {
-	return r.fork == other.fork && r.caller == other.caller && r.clock.resembles(&other.clock) && r.variables == other.variables
+func (r *registers) isSimilarTo(other *registers) bool {
+	return r.fork == other.fork && r.caller == other.caller && r.clock.isSimilarTo(&other.clock) && r.variables == other.variables
 }
 
 // stratumCount is the number of groups of states that the beam prunes separately.
@@ -185,8 +185,8 @@ func (b *Builder) applyBeam(width int) []ranked {
 	return b.ranking
 }
 
-// merge prunes states to the beam and joins equal configurations at one node. It consumes states.
-func (b *Builder) merge(states []state) []state {
+// mergeStates prunes states to the beam and joins equal configurations at one node. It consumes states.
+func (b *Builder) mergeStates(states []state) []state {
 	if len(states) < 2 {
 		return states
 	}
@@ -194,28 +194,28 @@ func (b *Builder) merge(states []state) []state {
 	for index := range states {
 		b.ranking = append(b.ranking, ranked{states[index].score, int32(index), int32(b.findStratum(&states[index]))})
 	}
-	merged, firstNewNode := b.allocate(), b.nodeCount
+	merged, firstNewNode := b.allocateStates(), b.nodeCount
 	for _, entry := range b.applyBeam(b.Beam.Width) {
 		s := &states[entry.index]
-		twin := b.findTwin(merged, s)
-		if twin == nil {
+		equivalent := b.findEquivalentState(merged, s)
+		if equivalent == nil {
 			merged = append(merged, *s)
 			continue
 		}
-		if twin.node < firstNewNode {
-			b.advance(twin, assign.None, noLabel)
+		if equivalent.node < firstNewNode {
+			b.advanceState(equivalent, assign.None, noLabel)
 		}
-		b.connect(s, twin.node, assign.None, noLabel)
-		twin.absorb(s)
+		b.addStateEdge(s, equivalent.node, assign.None, noLabel)
+		equivalent.mergePath(s)
 	}
-	b.release(states)
+	b.releaseStates(states)
 	return merged
 }
 
-// findTwin returns the state with the configuration of s, or nil, in which case the caller must append s.
+// findEquivalentState returns the state with the configuration of s, or nil, in which case the caller must append s.
 // b.hashes is parallel to states.
-func (b *Builder) findTwin(states []state, s *state) *state {
-	hash := s.hash() + s.usedHash
+func (b *Builder) findEquivalentState(states []state, s *state) *state {
+	hash := s.computeHash() + s.usedHash
 	for index, other := range b.hashes[:len(states)] {
 		if other == hash && states[index].hasConfiguration(s) {
 			return &states[index]
@@ -225,8 +225,8 @@ func (b *Builder) findTwin(states []state, s *state) *state {
 	return nil
 }
 
-// allocate returns an empty list of states. release makes a list available again.
-func (b *Builder) allocate() []state {
+// allocateStates returns an empty list of states. releaseStates makes a list available again.
+func (b *Builder) allocateStates() []state {
 	if len(b.freeLists) == 0 {
 		return make([]state, 0, 16)
 	}
@@ -235,10 +235,10 @@ func (b *Builder) allocate() []state {
 	return list[:0]
 }
 
-func (b *Builder) release(list []state) { b.freeLists = append(b.freeLists, list) }
+func (b *Builder) releaseStates(list []state) { b.freeLists = append(b.freeLists, list) }
 
-// concatenate appends more to states and releases more. states may be nil.
-func (b *Builder) concatenate(states, more []state) []state {
+// concatenateStates appends more to states and releases more. states may be nil.
+func (b *Builder) concatenateStates(states, more []state) []state {
 	if states == nil {
 		return more
 	}
@@ -246,17 +246,17 @@ func (b *Builder) concatenate(states, more []state) []state {
 		states, more = more, states
 	}
 	states = append(states, more...)
-	b.release(more)
+	b.releaseStates(more)
 	return states
 }
 
-// extract moves the states that satisfy predicate to extracted, which may be nil.
-func (b *Builder) extract(states, extracted []state, predicate func(*state) bool) (remaining, result []state) {
+// extractStates moves the states that satisfy predicate to extracted, which may be nil.
+func (b *Builder) extractStates(states, extracted []state, predicate func(*state) bool) (remaining, result []state) {
 	count := 0
 	for index := range states {
 		if predicate(&states[index]) {
 			if extracted == nil {
-				extracted = b.allocate()
+				extracted = b.allocateStates()
 			}
 			extracted = append(extracted, states[index])
 			continue
@@ -271,9 +271,9 @@ func (b *Builder) extract(states, extracted []state, predicate func(*state) bool
 
 // saveCaller returns the index of saved among the callers from mark on, appending it if it is absent.
 func (b *Builder) saveCaller(mark int, saved *registers) int32 {
-	hash := saved.hash()
+	hash := saved.computeHash()
 	for offset, other := range b.callerHashes[mark:] {
-		if other == hash && b.callers[mark+offset].resembles(saved) {
+		if other == hash && b.callers[mark+offset].isSimilarTo(saved) {
 			return int32(mark + offset)
 		}
 	}

@@ -52,7 +52,7 @@ type stream struct {
 	rate           logspace.Score // events per tick
 }
 
-func (s *stream) sort() {
+func (s *stream) sortEvents() {
 	slices.SortFunc(s.candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.event, b.event)) })
 }
 
@@ -169,7 +169,7 @@ func (w *Window) Finish(duration delay.Ticks) {
 	w.early = w.early[:0]
 	for index := range w.streams {
 		target := &w.streams[index]
-		target.sort()
+		target.sortEvents()
 		if target.lastFailure != never {
 			w.failureStreams = append(w.failureStreams, index)
 		}

@@ -20,7 +20,7 @@ func (l *Library) compileBindings(messageType wire.TypeIndex, sources []model.Bi
 }
 
 func (l *Library) compileBinding(source *model.Binding) Binding {
-	binding := Binding{Slot: NoSlot, KeySlot: NoSlot, Fresh: source.Fresh, Fidelity: estimateFidelity(source.Matches, source.Trials)}
+	binding := Binding{Slot: NoSlot, KeySlot: NoSlot, Fresh: source.Fresh, MatchProbability: estimateMatchProbability(source.Matches, source.Trials)}
 	if !l.Disabled[FieldCopies] {
 		binding.Slot = findSlot(source.Variable)
 	}
@@ -34,14 +34,14 @@ func (l *Library) compileBinding(source *model.Binding) Binding {
 	return binding
 }
 
-// estimateFidelity returns the probability that a field is a copy. Code that has always copied a field probably
-// does so unconditionally, so the doubt then falls with the square of the trials.
-func estimateFidelity(matches, trials int) float32 {
-	doubt := (float32(trials-matches) + 0.05) / (float32(trials) + 0.45)
+// estimateMatchProbability returns the probability that a field is a copy. Code that has always copied a field probably
+// does so unconditionally, so the probability of a mismatch then falls with the square of the trials.
+func estimateMatchProbability(matches, trials int) float32 {
+	mismatchProbability := (float32(trials-matches) + 0.05) / (float32(trials) + 0.45)
 	if matches == trials {
-		doubt = min(doubt, max(2*doubt/float32(trials+2), 1e-4))
+		mismatchProbability = min(mismatchProbability, max(2*mismatchProbability/float32(trials+2), 1e-4))
 	}
-	return 1 - doubt
+	return 1 - mismatchProbability
 }
 
 // estimateValues reserves the Good-Turing share, and a little more, for values that only production has.

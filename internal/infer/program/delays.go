@@ -42,17 +42,17 @@ func (l *Library) compileDelay(handler *Handler, step *model.Step) *delay.Delay 
 		return delay.NewDelay(own)
 	}
 	prior := l.pooledDelay
-	if step.Operation == model.Reply && len(handler.usualReplyDelay) > 0 {
-		prior = prior.Mix(delay.Smooth(handler.usualReplyDelay), 0.6)
+	if step.Operation == model.Reply && len(handler.typicalReplyDelay) > 0 {
+		prior = prior.Mix(delay.Smooth(handler.typicalReplyDelay), 0.6)
 	}
 	return delay.NewDelay(own.Mix(prior, 1/float32(count+1)))
 }
 
-func findUsualReplyDelay(rule *model.Rule) (usual model.Histogram) {
+func findTypicalReplyDelay(rule *model.Rule) (typical model.Histogram) {
 	for step := range model.WalkSteps(rule.Steps) {
-		if step.Operation == model.Reply && step.Delay.Total() > usual.Total() {
-			usual = step.Delay
+		if step.Operation == model.Reply && step.Delay.Total() > typical.Total() {
+			typical = step.Delay
 		}
 	}
-	return usual
+	return typical
 }

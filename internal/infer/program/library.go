@@ -87,7 +87,7 @@ func (l *Library) compileRule(rule *model.Rule) *Handler {
 	if periodCount > 0 {
 		handler.Period = max(delay.FromNanoseconds(totalPeriod/periodCount), delay.Microsecond)
 	}
-	handler.usualReplyDelay = findUsualReplyDelay(rule)
+	handler.typicalReplyDelay = findTypicalReplyDelay(rule)
 	handler.Body = l.compileBlock(handler, rule.Steps)
 	handler.IsLeaf = !slices.ContainsFunc(handler.Messages, func(message *Instruction) bool {
 		isRepeated := slices.ContainsFunc(handler.Messages[:message.Index], func(earlier *Instruction) bool { return earlier.Type == message.Type })

@@ -64,7 +64,7 @@ func (l *Library) linkHost(hostIndex deployment.HostIndex) *Host {
 			program.Targets = append(program.Targets, l.resolveTargets(host, program.Component, instruction))
 		}
 	}
-	summarize(host)
+	summarizePrograms(host)
 	host.indexCauses(l.Transit)
 	for _, program := range host.Programs {
 		program.findFutures(program.Body, 0)

@@ -47,7 +47,7 @@ type Handler struct {
 	// Messages lists the Call, Send and Reply instructions by Instruction.Index.
 	Messages []*Instruction
 
-	usualReplyDelay model.Histogram
+	typicalReplyDelay model.Histogram
 }
 
 // Instruction is a compiled model.Step.
@@ -123,10 +123,10 @@ const (
 
 // Binding is a compiled model.Binding.
 type Binding struct {
-	Field         int // index into the type's fields
-	Slot, KeySlot Slot
-	Fresh         bool
-	Fidelity      float32 // probability that a sent field equals the assigned slot
+	Field            int // index into the type's fields
+	Slot, KeySlot    Slot
+	Fresh            bool
+	MatchProbability float32 // probability that a sent field equals the assigned slot
 	// Source identifies Values among all bindings; it is 0 if the distribution of values is not known.
 	Source int32
 	Lookup map[uint64]uint64

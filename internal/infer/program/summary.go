@@ -16,9 +16,9 @@ type Summary struct {
 	canBeSilent bool
 }
 
-// summarize computes the summaries of a host's programs, hidden receivers first. A recursive reference
+// summarizePrograms computes the summaries of a host's programs, hidden receivers first. A recursive reference
 // sees the summary of the previous pass.
-func summarize(host *Host) {
+func summarizePrograms(host *Host) {
 	for range 2 {
 		analysis := analysis{streamCount: len(host.Streams), visited: map[*Program]bool{}}
 		for _, program := range host.Programs {

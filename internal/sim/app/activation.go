@@ -23,8 +23,8 @@ func (n *Node) newActivation(component int, trigger *Message) *activation {
 	}
 }
 
-// takeIn copies the fields of a received message into the activation's variables.
-func (a *activation) takeIn(message *Message) {
+// storeFields copies the fields of a received message into the activation's variables.
+func (a *activation) storeFields(message *Message) {
 	for i := range message.Type.Fields {
 		if variable := message.Type.Fields[i].Variable; variable != ReasonVariable {
 			a.values[variable] = message.Values[variable]

@@ -42,16 +42,18 @@ type Protocol struct {
 	SequenceSize int // bytes; 0 if the header has no sequence number
 }
 
-func (p *Protocol) sequenceOffset() int { return callIDOffset + p.CallIDSize }
-func (p *Protocol) headerSize() int     { return p.sequenceOffset() + p.SequenceSize }
+func (p *Protocol) getSequenceOffset() int { return callIDOffset + p.CallIDSize }
+func (p *Protocol) getHeaderSize() int     { return p.getSequenceOffset() + p.SequenceSize }
 
 // WrapSequence reduces sequence to the range of the header's field.
-func (p *Protocol) WrapSequence(sequence uint64) uint64 { return truncate(sequence, p.SequenceSize) }
+func (p *Protocol) WrapSequence(sequence uint64) uint64 {
+	return truncateToSize(sequence, p.SequenceSize)
+}
 
-func truncate(value uint64, size int) uint64 { return value & (1<<(8*size) - 1) }
+func truncateToSize(value uint64, size int) uint64 { return value & (1<<(8*size) - 1) }
 
-// bitOffset returns the position, within an integer of size bytes, of the byte at index.
-func (p *Protocol) bitOffset(index, size int) int {
+// getBitOffset returns the position, within an integer of size bytes, of the byte at index.
+func (p *Protocol) getBitOffset(index, size int) int {
 	if p.LittleEndian {
 		return 8 * index
 	}
@@ -60,20 +62,20 @@ func (p *Protocol) bitOffset(index, size int) int {
 
 func (p *Protocol) appendInteger(buffer []byte, value uint64, size int) []byte {
 	for i := range size {
-		buffer = append(buffer, byte(value>>p.bitOffset(i, size)))
+		buffer = append(buffer, byte(value>>p.getBitOffset(i, size)))
 	}
 	return buffer
 }
 
 func (p *Protocol) readInteger(data []byte, offset, size int) (value uint64) {
 	for i := range size {
-		value |= uint64(data[offset+i]) << p.bitOffset(i, size)
+		value |= uint64(data[offset+i]) << p.getBitOffset(i, size)
 	}
 	return value
 }
 
-func (t *MessageType) minimumSize() int {
-	size := t.Protocol.headerSize()
+func (t *MessageType) getMinimumSize() int {
+	size := t.Protocol.getHeaderSize()
 	for i := range t.Fields {
 		size += t.Fields[i].Size
 	}
@@ -86,7 +88,7 @@ func AppendMessage(buffer []byte, message *Message, sequence uint64, random *ran
 	protocol := message.Type.Protocol
 	opaqueSize := 4 + random.IntN(maxOpaqueSize-3)
 	buffer = append(buffer, protocol.Magic[:]...)
-	for _, word := range [...]int{message.Type.minimumSize() + opaqueSize, message.Type.id, message.From + 1, message.To + 1} {
+	for _, word := range [...]int{message.Type.getMinimumSize() + opaqueSize, message.Type.id, message.From + 1, message.To + 1} {
 		buffer = protocol.appendInteger(buffer, uint64(word), wordSize)
 	}
 	buffer = protocol.appendInteger(buffer, message.CallID, protocol.CallIDSize)
@@ -110,24 +112,24 @@ func AppendMessage(buffer []byte, message *Message, sequence uint64, random *ran
 // DecodeMessage decodes the first message of data, and returns it with its sequence field and its size
 // in bytes. The size is 0 if data ends before the message does.
 func (s *System) DecodeMessage(protocol *Protocol, data []byte) (message *Message, sequence uint64, size int, err error) {
-	if len(data) < protocol.headerSize() {
+	if len(data) < protocol.getHeaderSize() {
 		return nil, 0, 0, nil
 	}
 	readWord := func(offset int) int { return int(protocol.readInteger(data, offset, wordSize)) }
 	size, typeID, from, to := readWord(lengthOffset), readWord(typeOffset), readWord(sourceOffset), readWord(destinationOffset)
 	if !bytes.HasPrefix(data, protocol.Magic[:]) || min(typeID, from, to) < 1 || typeID > len(s.Types) ||
-		max(from, to) > len(s.Components) || s.Types[typeID-1].Protocol != protocol || size < s.Types[typeID-1].minimumSize() {
-		return nil, 0, 0, fmt.Errorf("protocol %s: invalid header %x", protocol.Name, data[:protocol.headerSize()])
+		max(from, to) > len(s.Components) || s.Types[typeID-1].Protocol != protocol || size < s.Types[typeID-1].getMinimumSize() {
+		return nil, 0, 0, fmt.Errorf("protocol %s: invalid header %x", protocol.Name, data[:protocol.getHeaderSize()])
 	}
 	if len(data) < size {
 		return nil, 0, 0, nil
 	}
 	message = &Message{Type: s.Types[typeID-1], From: from - 1, To: to - 1}
 	message.CallID = protocol.readInteger(data, callIDOffset, protocol.CallIDSize)
-	offset := protocol.headerSize()
+	offset := protocol.getHeaderSize()
 	for _, field := range message.Type.Fields {
 		message.Values[field.Variable] = protocol.readInteger(data, offset, field.Size)
 		offset += field.Size
 	}
-	return message, protocol.readInteger(data, protocol.sequenceOffset(), protocol.SequenceSize), size, nil
+	return message, protocol.readInteger(data, protocol.getSequenceOffset(), protocol.SequenceSize), size, nil
 }

@@ -60,7 +60,7 @@ func (s *System) assignSlots() error {
 		component := &s.Components[i]
 		component.slot = counts[component.Host]
 		if counts[component.Host]++; counts[component.Host] > PortCount {
-			return fmt.Errorf("host %s has more than %d components", s.HostOf(i).Name, PortCount)
+			return fmt.Errorf("host %s has more than %d components", s.GetComponentHost(i).Name, PortCount)
 		}
 	}
 	return nil

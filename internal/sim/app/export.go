@@ -43,14 +43,14 @@ func (p *Protocol) appendFraming(text []byte) []byte {
 	text = fmt.Appendf(text, "  - name: %s\n    codec: binary\n    transport: %s\n    ports: [\"%d-%d\"]\n",
 		p.Name, p.Transport, p.BasePort, p.BasePort+PortCount-1)
 	text = fmt.Appendf(text, "    byte_order: %s\n    magic: {offset: 0, hex: \"%x\"}\n    header_size: %d\n    header:\n",
-		byteOrder, p.Magic, p.headerSize())
+		byteOrder, p.Magic, p.getHeaderSize())
 	for _, field := range []struct {
 		name         string
 		offset, size int
 	}{
 		{"length", lengthOffset, wordSize}, {"type", typeOffset, wordSize},
 		{"source", sourceOffset, wordSize}, {"destination", destinationOffset, wordSize},
-		{"call_id", callIDOffset, p.CallIDSize}, {"sequence", p.sequenceOffset(), p.SequenceSize},
+		{"call_id", callIDOffset, p.CallIDSize}, {"sequence", p.getSequenceOffset(), p.SequenceSize},
 	} {
 		if field.size > 0 {
 			text = fmt.Appendf(text, "      %s: {offset: %d, size: %d}\n", field.name, field.offset, field.size)
@@ -65,7 +65,7 @@ func formatType(messageType *MessageType) string {
 		text += ", failure: true"
 	}
 	var fields []string
-	offset := messageType.Protocol.headerSize()
+	offset := messageType.Protocol.getHeaderSize()
 	for _, field := range messageType.Fields {
 		if field.Name != "" {
 			fields = append(fields, formatField(field, offset))
@@ -104,7 +104,7 @@ func (s *System) FormatDeployment() []byte {
 	for i, component := range s.Components {
 		peers := formatList(component.Peers, func(peer int) string { return s.Components[peer].Name })
 		text = fmt.Appendf(text, "  - {id: %d, name: %s, class: %s, host: %s, peers: %s}\n",
-			i+1, component.Name, component.Class, s.HostOf(i).Name, peers)
+			i+1, component.Name, component.Class, s.GetComponentHost(i).Name, peers)
 	}
 	return text
 }

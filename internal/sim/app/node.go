@@ -112,7 +112,7 @@ func (n *Node) Deliver(message *Message) {
 		n.findInstance(message.To).acceptReply(message)
 	} else if handler := n.system.FindHandler(n.system.Components[message.To].Class, message.Type.Name); handler != nil {
 		current := n.newActivation(message.To, message)
-		current.takeIn(message)
+		current.storeFields(message)
 		current.assignVariables(handler.Assign)
 		current.runSteps(handler.Steps, func() {})
 	}

@@ -78,7 +78,7 @@ func (a *activation) newMessage(step *Step, receiver int) *Message {
 	message := &Message{Type: step.messageType, From: a.instance.index, To: receiver, Parent: a.trigger, Unmodeled: step.Unmodeled}
 	for i := range message.Type.Fields {
 		field := &message.Type.Fields[i]
-		message.Values[field.Variable] = truncate(a.values[field.Variable], field.Size)
+		message.Values[field.Variable] = truncateToSize(a.values[field.Variable], field.Size)
 	}
 	if message.Type.Failure {
 		message.Cause, message.LockHolder = a.firstFailure, a.lockHolder
@@ -112,12 +112,12 @@ func (a *activation) allocateCallID(call *Message) uint64 {
 	size := call.Type.Protocol.CallIDSize
 	for range maxCallIDAttempts {
 		id++
-		if _, used := a.instance.openCalls[callKey{call.To, truncate(id, size)}]; !used {
+		if _, used := a.instance.openCalls[callKey{call.To, truncateToSize(id, size)}]; !used {
 			break
 		}
 	}
 	a.instance.lastCallID[call.To] = id
-	return truncate(id, size)
+	return truncateToSize(id, size)
 }
 
 // acceptReply resumes the activation that waits for reply. A reply after the timeout is ignored.
@@ -129,7 +129,7 @@ func (i *instance) acceptReply(reply *Message) {
 	}
 	delete(i.openCalls, key)
 	group := call.group
-	group.activation.takeIn(reply)
+	group.activation.storeFields(reply)
 	if reply.Type.Failure {
 		group.failureCount++
 	}

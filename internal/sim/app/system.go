@@ -161,8 +161,8 @@ func (m *Message) DescribeFields() map[string]uint64 {
 	return fields
 }
 
-// HostOf returns the host of a component.
-func (s *System) HostOf(component int) *Host { return &s.Hosts[s.Components[component].Host] }
+// GetComponentHost returns the host of a component.
+func (s *System) GetComponentHost(component int) *Host { return &s.Hosts[s.Components[component].Host] }
 
 // IsLocal reports whether message stays on one host, as hidden messages and timers do.
 func (s *System) IsLocal(message *Message) bool {
@@ -171,7 +171,7 @@ func (s *System) IsLocal(message *Message) bool {
 
 // Endpoint returns the address on which a component listens for protocol.
 func (s *System) Endpoint(component int, protocol *Protocol) netip.AddrPort {
-	return netip.AddrPortFrom(s.HostOf(component).Address, protocol.BasePort+uint16(s.Components[component].slot))
+	return netip.AddrPortFrom(s.GetComponentHost(component).Address, protocol.BasePort+uint16(s.Components[component].slot))
 }
 
 // CountCapturedHosts returns the number of hosts with a tap.

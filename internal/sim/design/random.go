@@ -69,8 +69,8 @@ type cost struct {
 	service                  float64 // milliseconds on the longest path, before scaling
 }
 
-// add adds count executions of other, which run concurrently with each other.
-func (c *cost) add(other cost, count float64) {
+// addConcurrent adds count executions of other, which run concurrently with each other.
+func (c *cost) addConcurrent(other cost, count float64) {
 	c.messages += float64(count * other.messages)
 	c.hidden += float64(count * other.hidden)
 	c.calls += float64(count * other.calls)

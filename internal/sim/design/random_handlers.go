@@ -78,7 +78,7 @@ func (h *handlerBuilder) generateCallHandler(budget float64) (steps []app.Step, 
 		steps, total = h.generateSteps(budget)
 		step, stepCost := h.addressTarget(h.lastCallee, false)
 		steps = append(steps, h.propagateFailures(step, h.lastCallee), reply)
-		total.add(stepCost, 1)
+		total.addConcurrent(stepCost, 1)
 	case budget < 1:
 		steps, total = h.generateLeaf(reply)
 	case budget < 10 && h.sampleEvent(0.15): // it replies first, and then works
@@ -154,7 +154,7 @@ func (h *handlerBuilder) generateSteps(budget float64) (steps []app.Step, total 
 		}
 		construct, constructCost := h.generateConstruct(share * (budget - total.messages))
 		steps = append(steps, construct...)
-		total.add(constructCost, 1)
+		total.addConcurrent(constructCost, 1)
 	}
 	if len(steps) > 0 && h.hiddenDepth < maxHiddenDepth && h.sampleEvent(0.1) {
 		target := h.addEndpoint(h.sampleClass(true), app.KindEvent, 0, h.hiddenDepth+1)
@@ -173,7 +173,7 @@ func (h *handlerBuilder) generateConstruct(budget float64) (steps []app.Step, to
 	case selector == 4:
 		repeat, maxIterations := h.sampleBetween(0.1, 0.5), 2+h.random.IntN(3)
 		step, target, stepCost := h.generateInteraction(budget*(1-repeat), true)
-		total.add(stepCost, 1/(1-repeat))
+		total.addConcurrent(stepCost, 1/(1-repeat))
 		total.service *= 2
 		return []app.Step{newLoop(maxIterations, repeat, h.propagateFailures(step, target))}, total
 	default:
@@ -190,7 +190,7 @@ func (h *handlerBuilder) generateParallel(budget float64) (steps []app.Step, tot
 	for i := range branches {
 		step, target, stepCost := h.generateInteraction(budget/float64(len(branches)), false)
 		branches[i], canFail = step, canFail || target.failure != "" || step.Timeout > 0
-		total.add(stepCost, 1)
+		total.addConcurrent(stepCost, 1)
 		longestService = max(longestService, stepCost.service)
 	}
 	total.service, steps = longestService, []app.Step{newParallel(branches...)}
@@ -206,7 +206,7 @@ func (h *handlerBuilder) generateChoice(budget float64) (steps []app.Step, total
 	for branch := h.random.IntN(2); branch < 2; branch++ {
 		step, target, stepCost := h.generateInteraction(min(budget, 20), branch == 1)
 		choice.Branches[branch] = []app.Step{h.propagateFailures(step, target)}
-		total.add(stepCost, choice.Weights[branch])
+		total.addConcurrent(stepCost, choice.Weights[branch])
 	}
 	return []app.Step{choice}, total
 }
@@ -254,12 +254,12 @@ func (h *handlerBuilder) addressTarget(target *endpoint, fanout bool) (step app.
 	if peers.local {
 		hiddenCount = count / float64(peers.count)
 	}
-	total.add(target.cost, count)
+	total.addConcurrent(target.cost, count)
 	if step.Operation == app.Call {
 		total.hidden += hiddenCount // the replies
 	}
-	total.add(cost{hidden: 1, hiddenFaults: target.cost.ownFault}, hiddenCount)
-	total.add(cost{wireFaults: target.cost.ownFault}, count-hiddenCount)
+	total.addConcurrent(cost{hidden: 1, hiddenFaults: target.cost.ownFault}, hiddenCount)
+	total.addConcurrent(cost{wireFaults: target.cost.ownFault}, count-hiddenCount)
 	return step, total
 }
 

@@ -117,7 +117,7 @@ func (l *Log) countSend(message *app.Message, index Index) {
 	l.counters.Messages++
 	if l.system.IsLocal(message) {
 		l.counters.HiddenMessages++
-	} else if message.Type.Failure && !l.system.HostOf(message.To).Captured {
+	} else if message.Type.Failure && !l.system.GetComponentHost(message.To).Captured {
 		l.refusals = append(l.refusals, index)
 	}
 }

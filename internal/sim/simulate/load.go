@@ -45,7 +45,7 @@ func (l Load) AddStep(step *Step, weight float64) {
 func (l Load) FindBusyConcurrency() float64 {
 	var requests []float64
 	for component, value := range l.Requests {
-		if l.system.HostOf(component).Captured {
+		if l.system.GetComponentHost(component).Captured {
 			requests = append(requests, value)
 		}
 	}

@@ -69,7 +69,7 @@ func (c *counters) countGap(queueing, processing int64) {
 	}
 }
 
-func (s *simulator) spanSeconds() float64 { return float64(s.Span.End-s.Span.Start) / 1e9 }
+func (s *simulator) getSpanSeconds() float64 { return float64(s.Span.End-s.Span.Start) / 1e9 }
 
 func (s *simulator) countStep(step *Step, local bool) {
 	c, kind := &s.counters, step.Type.Kind
@@ -77,7 +77,7 @@ func (s *simulator) countStep(step *Step, local bool) {
 		return
 	}
 	c.messages++
-	c.load.AddStep(step, 1/s.spanSeconds())
+	c.load.AddStep(step, 1/s.getSpanSeconds())
 	if kind == app.KindEvent {
 		c.events++
 	}
@@ -97,13 +97,13 @@ func computeShare(count, total int) float64 { return float64(count) / float64(ma
 func (s *simulator) measureProperties() Properties {
 	c, classes := &s.counters, map[string]bool{}
 	for index, component := range s.system.Components {
-		if s.system.HostOf(index).Captured {
+		if s.system.GetComponentHost(index).Captured {
 			classes[component.Class] = true
 		}
 	}
 	p := Properties{
 		HostCount: len(c.load.Messages), ClassCount: len(classes), MessageCount: c.messages,
-		MeanHostRate: computeShare(c.messages, len(c.load.Messages)) / s.spanSeconds(), MaxHostRate: slices.Max(c.load.Messages),
+		MeanHostRate: computeShare(c.messages, len(c.load.Messages)) / s.getSpanSeconds(), MaxHostRate: slices.Max(c.load.Messages),
 		HiddenShare: computeShare(c.hidden, c.messages), EventShare: computeShare(c.events, c.messages),
 		UDPShare: computeShare(c.udp, c.messages-c.hidden), MaxHiddenDepth: int(c.maxHiddenDepth),
 		BusyConcurrency: c.load.FindBusyConcurrency(),

@@ -17,7 +17,7 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 		Workload: plan.Application + "-" + plan.Scenario, Seed: plan.Seed, ComponentHosts: map[string]string{},
 	}}
 	for index, component := range system.Components {
-		file.Header.ComponentHosts[component.Name] = system.HostOf(index).Name
+		file.Header.ComponentHosts[component.Name] = system.GetComponentHost(index).Name
 	}
 	referenced := map[int]*simulate.Trace{}
 	referenceSteps := func(steps []*simulate.Step) (references []truth.StepRef) {

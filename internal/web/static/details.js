@@ -71,12 +71,12 @@ function createStepSections(tree, step, { timeZone, buildTimelineLink }) {
       buildTimelineLink && createElement("a", { href: buildTimelineLink(step, field), class: "related" }, "related");
     return createList({ [field]: createSpan("", createElement("code", {}, formatValue(step, field)), " ", link) });
   });
-  const alternatives = (step.alternatives ?? []).map((rival) => {
+  const alternatives = (step.alternatives ?? []).map((other) => {
     const trigger =
-      rival.type &&
-      `triggered by ${rival.type} from ${rival.from ?? "?"}${rival.wire ? `, sequence ${rival.wire.sequence}` : ""}`;
+      other.type &&
+      `triggered by ${other.type} from ${other.from ?? "?"}${other.wire ? `, sequence ${other.wire.sequence}` : ""}`;
     return createList({
-      [formatConfidence(rival.confidence)]: createSpan("", createElement("code", {}, rival.rule), " ", trigger),
+      [formatConfidence(other.confidence)]: createSpan("", createElement("code", {}, other.rule), " ", trigger),
     });
   });
   const times = createList({

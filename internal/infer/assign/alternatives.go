@@ -8,18 +8,18 @@ import (
 )
 
 const (
-	// minRivalPosterior is the posterior under the prices below which an edge is not tried. The odds of an
+	// minAlternativePosterior is the posterior under the prices below which an edge is not tried. The odds of an
 	// exchange between two lattices are about the square of this posterior.
-	minRivalPosterior = 5e-4
-	// minRivalGain is the change of the objective below which an exchange is not recorded.
-	minRivalGain = -15 * logspace.Bit
-	maxSweeps    = 4
+	minAlternativePosterior = 5e-4
+	// minAlternativeGain is the change of the objective below which an exchange is not recorded.
+	minAlternativeGain = -15 * logspace.Bit
+	maxSweeps          = 4
 	// exchangeBudget is the number of edge visits, per edge of the problem, that exchanges may spend.
 	exchangeBudget = 100
 )
 
-// Rival is another path of a lattice, which it takes in an exchange that was not accepted.
-type Rival struct {
+// Alternative is another path of a lattice, which it takes in an exchange that was not accepted.
+type Alternative struct {
 	Path []int32
 	// Odds is the probability of the exchange relative to the chosen solution.
 	Odds float32
@@ -29,29 +29,29 @@ type Rival struct {
 }
 
 // Improve tries the probable unchosen edges of each lattice that is not examined yet. It accepts the
-// exchanges that improve the objective, and records the others in Lattice.Rivals.
+// exchanges that improve the objective, and records the others in Lattice.Alternatives.
 func (p *Problem) Improve() {
 	p.collectBids()
 	for range maxSweeps {
 		for index := range p.Lattices {
 			if !p.Lattices[index].Examined && p.Budget > 0 {
-				p.examine(int32(index))
+				p.examineLattice(int32(index))
 			}
 		}
 	}
 }
 
-func (p *Problem) examine(index int32) {
+func (p *Problem) examineLattice(index int32) {
 	lattice := &p.Lattices[index]
-	candidates := p.listRivalEdges(lattice, index)
+	candidates := p.listAlternativeEdges(lattice, index)
 	for attempt := 0; len(candidates) > 0 && attempt < 8+len(lattice.Path); attempt++ {
 		pathsMark := len(p.paths)
-		gain := p.exchange(index, candidates[0])
+		gain := p.exchangePaths(index, candidates[0])
 		if gain > 0 {
 			for _, changed := range p.changes {
-				p.Lattices[changed.lattice].Rivals, p.Lattices[changed.lattice].Examined = nil, false
+				p.Lattices[changed.lattice].Alternatives, p.Lattices[changed.lattice].Examined = nil, false
 			}
-			candidates = p.listRivalEdges(lattice, index)
+			candidates = p.listAlternativeEdges(lattice, index)
 			continue
 		}
 		// One exchange stands for every edge that takes one of the same events.
@@ -61,15 +61,15 @@ func (p *Problem) examine(index int32) {
 			return event == tried
 		})
 		p.undoExchange()
-		if gain < minRivalGain || !p.recordRivals(gain) {
+		if gain < minAlternativeGain || !p.recordAlternatives(gain) {
 			p.paths = p.paths[:pathsMark]
 		}
 	}
 	lattice.Examined = true
 }
 
-// listRivalEdges returns the probable edges that consume an event of another owner, most probable first.
-func (p *Problem) listRivalEdges(lattice *Lattice, owner int32) []int32 {
+// listAlternativeEdges returns the probable edges that consume an event of another owner, most probable first.
+func (p *Problem) listAlternativeEdges(lattice *Lattice, owner int32) []int32 {
 	p.candidates = p.candidates[:0]
 	for index, edge := range lattice.Edges {
 		if edge.Event == None {
@@ -77,7 +77,7 @@ func (p *Problem) listRivalEdges(lattice *Lattice, owner int32) []int32 {
 		}
 		event := &p.Events[edge.Event]
 		isUnexplained := event.Owner == None && event.Unexplained < 0
-		if event.Owner != owner && (lattice.Posterior[index] >= minRivalPosterior || isUnexplained) {
+		if event.Owner != owner && (lattice.Posterior[index] >= minAlternativePosterior || isUnexplained) {
 			p.candidates = append(p.candidates, int32(index))
 		}
 	}
@@ -87,9 +87,9 @@ func (p *Problem) listRivalEdges(lattice *Lattice, owner int32) []int32 {
 	return p.candidates
 }
 
-// recordRivals adds the undone exchange to the lattices that it changed. It reports whether any of them
+// recordAlternatives adds the undone exchange to the lattices that it changed. It reports whether any of them
 // did not have it yet.
-func (p *Problem) recordRivals(gain logspace.Score) bool {
+func (p *Problem) recordAlternatives(gain logspace.Score) bool {
 	var hash uint64
 	p.changes = slices.DeleteFunc(p.changes, func(changed change) bool {
 		lattice := &p.Lattices[changed.lattice]
@@ -100,12 +100,12 @@ func (p *Problem) recordRivals(gain logspace.Score) bool {
 	recorded := false
 	for position, changed := range p.changes {
 		lattice := &p.Lattices[changed.lattice]
-		rival := Rival{Path: changed.oldPath, Odds: float32(gain.Exp()), Partner: None, hash: hash}
+		alternative := Alternative{Path: changed.oldPath, Odds: float32(gain.Exp()), Partner: None, hash: hash}
 		if len(p.changes) > 1 {
-			rival.Partner = p.changes[(position+len(p.changes)-1)%len(p.changes)].lattice
+			alternative.Partner = p.changes[(position+len(p.changes)-1)%len(p.changes)].lattice
 		}
-		if !slices.ContainsFunc(lattice.Rivals, func(other Rival) bool { return other.hash == hash }) {
-			lattice.Rivals, recorded = append(lattice.Rivals, rival), true
+		if !slices.ContainsFunc(lattice.Alternatives, func(other Alternative) bool { return other.hash == hash }) {
+			lattice.Alternatives, recorded = append(lattice.Alternatives, alternative), true
 		}
 	}
 	return recorded
