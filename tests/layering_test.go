@@ -13,15 +13,15 @@ const internalPrefix = "kilntrace/internal/"
 
 // packagesByLayer lists the layers of docs/architecture.md. A package imports only from its own and earlier ones.
 var packagesByLayer = [][]string{
-	{"input", "interval", "wait", "panics", "cache", "hedge", "heap", "varint"},          // Utilities
-	{"timeline", "timespec", "deployment", "wire", "trace"},                              // Types
-	{"packet", "capture", "segment"},                                                     // Packets
-	{"protocol", "model", "structure", "profile", "learn"},                               // Model
-	{"decode", "observe", "infer", "clock", "stitch", "check"},                           // Reconstruction
-	{"store", "placement", "credentials", "api", "rpc", "catalog", "collector", "agent"}, // Storage
-	{"codec", "runcache", "query", "presolve", "dispatch", "coordinator"},                // Queries
-	{"render", "statustext", "web", "export"},                                            // Output
-	{"search", "inspect", "drift", "userapi", "cli"},                                     // Tools
+	{"input", "interval", "wait", "panics", "cache", "hedge", "heap", "varint", "require"}, // Utilities
+	{"timeline", "timespec", "deployment", "wire", "trace"},                                // Types
+	{"packet", "capture", "segment"},                                                       // Packets
+	{"protocol", "model", "structure", "profile", "learn"},                                 // Model
+	{"decode", "observe", "infer", "clock", "stitch", "check"},                             // Reconstruction
+	{"store", "placement", "credentials", "api", "rpc", "catalog", "collector", "agent"},   // Storage
+	{"codec", "runcache", "query", "presolve", "dispatch", "coordinator"},                  // Queries
+	{"render", "statustext", "web", "export"},                                              // Output
+	{"search", "inspect", "drift", "userapi", "cli"},                                       // Tools
 	{"sim"}, // Stand-in
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/capture"
 	"kilntrace/internal/capture/capturetest"
+	"kilntrace/internal/require"
 	"kilntrace/internal/segment"
 	"kilntrace/internal/timeline"
 )
@@ -16,7 +17,7 @@ const (
 	millisecond = int64(time.Millisecond)
 )
 
-var requireNoError = capturetest.RequireNoError
+var requireNoError = require.NoError
 
 func selectPackets(packets []capture.Packet, span timeline.Range) []capture.Packet {
 	selected := slices.DeleteFunc(slices.Clone(packets), func(frame capture.Packet) bool { return !span.Contains(frame.Time) })

@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/input"
 	"kilntrace/internal/packet"
+	"kilntrace/internal/require"
 	"kilntrace/internal/segment"
 )
 
@@ -60,9 +61,9 @@ func countCorpusFile(name string, frames []Packet) corpusCounts {
 func TestCorpusFilesGiveExpectedCountsAndSurviveSegmentEncoding(t *testing.T) {
 	directory := capturetest.FindShared(t, "captures")
 	text, err := os.ReadFile(filepath.Join(directory, "expected.json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var corpus []corpusCounts
-	requireNoError(t, json.Unmarshal(text, &corpus))
+	require.NoError(t, json.Unmarshal(text, &corpus))
 	expectedErrors := map[string]string{
 		"format/pcap-big-endian-netlink.pcap": "netlink.pcap: unsupported link type 253",
 		"nginx/last-record-truncated.pcap":    "truncated.pcap: offset ",
@@ -70,25 +71,25 @@ func TestCorpusFilesGiveExpectedCountsAndSurviveSegmentEncoding(t *testing.T) {
 	for _, expected := range corpus {
 		t.Run(expected.File, func(t *testing.T) {
 			reader, err := OpenFile(filepath.Join(directory, expected.File))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer reader.Close()
 			frames, err := readAllPackets(reader)
 			if message, found := expectedErrors[expected.File]; found {
 				requireInputError(t, err, message)
 			} else {
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			if actual := countCorpusFile(expected.File, frames); actual != expected {
 				t.Errorf("counted %+v, expected %+v", actual, expected)
 			}
 			SortPackets(frames)
 			encoded, err := segment.Encode(segment.Header{Host: "host", Range: allTime}, frames)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			_, decoded, err := segment.Decode(encoded)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			capturetest.RequireEqualFrames(t, decoded, frames)
 			part, err := segment.NewPart(encoded, allTime)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			capturetest.RequireEqualTables(t, segment.Parts{part}, packet.Frames(frames))
 		})
 	}

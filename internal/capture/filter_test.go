@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/packet"
+	"kilntrace/internal/require"
 )
 
 func buildFlowFrame(t *testing.T, protocol layers.IPProtocol, source, destination netip.AddrPort) []byte {
@@ -30,7 +31,7 @@ func buildFlowFrame(t *testing.T, protocol layers.IPProtocol, source, destinatio
 
 func TestFilterSelectsPortsAndExcludesEndpoints(t *testing.T) {
 	ports, err := ParsePortRanges([]string{"7000-7400", "53"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	excluded := []netip.AddrPort{netip.MustParseAddrPort("198.51.100.9:7400"), netip.MustParseAddrPort("[2001:db8::9]:7400")}
 	const tcp, udp, gre = layers.IPProtocolTCP, layers.IPProtocolUDP, layers.IPProtocolGRE
 	for _, test := range []struct {
@@ -66,9 +67,9 @@ func TestFilterSelectsPortsAndExcludesEndpoints(t *testing.T) {
 
 func runFilter(t *testing.T, filter Filter, linkType LinkType, data []byte) bool {
 	machine, err := bpf.NewVM(filter.compileProgram(linkType))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	size, err := machine.Run(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return size > 0
 }
 

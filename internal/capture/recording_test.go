@@ -14,12 +14,12 @@ import (
 
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/input"
+	"kilntrace/internal/require"
 	"kilntrace/internal/timeline"
 )
 
 var (
-	allTime        = timeline.Range{End: math.MaxInt64}
-	requireNoError = capturetest.RequireNoError
+	allTime = timeline.Range{End: math.MaxInt64}
 )
 
 func writePcap(t testing.TB, directory, name string, frames []Packet) string {
@@ -30,19 +30,19 @@ func encodePcapng(t testing.TB, frames []Packet, statistics ...Drop) []byte {
 	var content bytes.Buffer
 	writer := NewWriter(&content)
 	for index, frame := range frames {
-		requireNoError(t, writer.WritePacket("eth0", frame, fmt.Sprint("packet ", index)))
+		require.NoError(t, writer.WritePacket("eth0", frame, fmt.Sprint("packet ", index)))
 	}
 	for _, total := range statistics {
-		requireNoError(t, writer.WriteStatistics("eth0", total.Range, total.Count))
+		require.NoError(t, writer.WriteStatistics("eth0", total.Range, total.Count))
 	}
-	requireNoError(t, writer.Flush())
+	require.NoError(t, writer.Flush())
 	return content.Bytes()
 }
 
 func openTestRecording(t testing.TB, path string) *Recording {
 	t.Helper()
 	recording, err := OpenRecording(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { recording.Close() })
 	return recording
 }
@@ -50,7 +50,7 @@ func openTestRecording(t testing.TB, path string) *Recording {
 func readTestWindow(t testing.TB, source Source, host string, span timeline.Range) Window {
 	t.Helper()
 	window, err := source.ReadWindow(t.Context(), host, span)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return window
 }
 
@@ -82,7 +82,7 @@ func TestDirectoryWindowsHoldExactlyThePacketsOfTheirRange(t *testing.T) {
 		capturetest.WriteFile(t, filepath.Join(path, name), []byte(content))
 	}
 	directory, err := OpenDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer directory.Close()
 	directory.spill.memoryLimit = 4 * chunkSize
 	if expected := []string{"compressed", "plain.example", "rotated", "unordered"}; !slices.Equal(directory.Hosts(), expected) {
@@ -106,7 +106,7 @@ func TestDirectoryReportsMissingCoverageAndReadsHostsLazily(t *testing.T) {
 	writePcap(t, path, "a.pcap", frames)
 	capturetest.WriteFile(t, filepath.Join(path, "broken.pcap"), bytes.Repeat([]byte("text"), 10))
 	directory, err := OpenDirectory(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	covered := getSpan(frames)
 	for host, ranges := range map[string][]timeline.Range{"a": {{End: covered.Start}, {Start: covered.End, End: allTime.End}}, "absent": {allTime}} {
 		actual := readTestWindow(t, directory, host, allTime).Missing
@@ -119,7 +119,7 @@ func TestDirectoryReportsMissingCoverageAndReadsHostsLazily(t *testing.T) {
 	_, err = directory.ReadWindow(t.Context(), "broken", allTime)
 	requireInputError(t, err, "broken.pcap: not a pcap or pcapng file")
 
-	requireNoError(t, os.Truncate(filepath.Join(path, "a.pcap"), 100))
+	require.NoError(t, os.Truncate(filepath.Join(path, "a.pcap"), 100))
 	if _, err = ReadFrames(t.Context(), directory, "a", allTime); err == nil {
 		t.Error("a file that shrank after indexing gave no error")
 	}
@@ -177,7 +177,7 @@ func TestTruncatedFileYieldsWholePacketsThenAnError(t *testing.T) {
 		content, offset := encode(frames), len(encode(frames[:2]))
 		for size := offset + 1; size < len(content); size++ {
 			reader, err := NewReader(bytes.NewReader(content[:size]), "cut")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			actual, err := readAllPackets(reader)
 			capturetest.RequireEqualFrames(t, actual, frames[:2])
 			requireInputError(t, err, fmt.Sprintf("cut: offset %d: %v", offset, ErrTruncated))
@@ -185,7 +185,7 @@ func TestTruncatedFileYieldsWholePacketsThenAnError(t *testing.T) {
 	}
 	path := writePcap(t, t.TempDir(), "a.pcap.gz", frames)
 	info, err := os.Stat(path)
-	requireNoError(t, errors.Join(err, os.Truncate(path, info.Size()-4)))
+	require.NoError(t, errors.Join(err, os.Truncate(path, info.Size()-4)))
 	if _, err := OpenRecording(path); !errors.Is(err, ErrTruncated) {
 		t.Errorf("a gzip file without its trailer gave %v, expected ErrTruncated", err)
 	}
@@ -198,7 +198,7 @@ func TestTsharkReadsWrittenFile(t *testing.T) {
 	frames := capturetest.GenerateTraffic(t, 1, 1000)
 	path := capturetest.WriteFile(t, filepath.Join(t.TempDir(), "a.pcapng"), encodePcapng(t, frames, Drop{getSpan(frames), 1}))
 	output, err := exec.Command("tshark", "-n", "-r", path, "-T", "fields", "-e", "frame.time_epoch", "-e", "frame.interface_name", "-e", "frame.comment").Output()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected := fmt.Sprintf("%d.%09d\teth0\tpacket 0\n", frames[0].Time/1e9, frames[0].Time%1e9); string(output) != expected {
 		t.Errorf("tshark printed %q, expected %q", output, expected)
 	}
@@ -232,7 +232,7 @@ func BenchmarkRecording(b *testing.B) {
 		b.Run("open/"+name, func(b *testing.B) {
 			for b.Loop() {
 				recording, err := OpenRecording(path)
-				requireNoError(b, err)
+				require.NoError(b, err)
 				recording.Close()
 			}
 			capturetest.ReportPacketRate(b, len(frames))

@@ -17,6 +17,7 @@ import (
 
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/packet"
+	"kilntrace/internal/require"
 	"kilntrace/internal/timeline"
 )
 
@@ -31,19 +32,19 @@ func runInNamespace(t *testing.T, body func()) {
 
 func openTestTap(t *testing.T, options TapOptions) Tap {
 	tap, err := OpenTap(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { tap.Close() })
 	return tap
 }
 
 func sendFrames(t *testing.T, interfaceName string, frames ...Packet) {
 	device, err := net.InterfaceByName(interfaceName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer unix.Close(socket)
 	for _, frame := range frames {
-		requireNoError(t, unix.Sendto(socket, frame.Data, 0, &unix.SockaddrLinklayer{Ifindex: device.Index}))
+		require.NoError(t, unix.Sendto(socket, frame.Data, 0, &unix.SockaddrLinklayer{Ifindex: device.Index}))
 	}
 }
 
@@ -51,7 +52,7 @@ func sendFrames(t *testing.T, interfaceName string, frames ...Packet) {
 func drainTap(t *testing.T, tap Tap) (packets []Packet, drops []Drop) {
 	for now := time.Now().UnixNano(); ; {
 		batch, err := tap.ReadBatch()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, frame := range batch.Packets {
 			frame.Data = bytes.Clone(frame.Data)
 			packets = append(packets, frame)
@@ -125,15 +126,15 @@ func TestTapCapturesRawIPInterface(t *testing.T) {
 			t.Skipf("cannot open /dev/net/tun: %v", err)
 		}
 		request, err := unix.NewIfreq("tunnel")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-		requireNoError(t, unix.IoctlIfreq(tunnel, unix.TUNSETIFF, request))
+		require.NoError(t, unix.IoctlIfreq(tunnel, unix.TUNSETIFF, request))
 		capturetest.RunIP(t, "link set tunnel up")
 		tap := openTestTap(t, TapOptions{Interface: "tunnel", Filter: Filter{Ports: []PortRange{{First: 7000, Last: 7000}}}})
 		selected, other := capturetest.GenerateTraffic(t, 1, 1)[0].Data[14:], buildTaggedFrame(t, 100).Data[18:]
 		for _, data := range [][]byte{other, selected} {
 			_, err = unix.Write(tunnel, data)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		if actual, _ := drainTap(t, tap); len(actual) != 1 || actual[0].LinkType != packet.LinkRaw || !bytes.Equal(actual[0].Data, selected) {
 			t.Fatalf("captured %v, expected the raw IP packet %v", actual, selected)
@@ -149,7 +150,7 @@ func TestTapAcceptsLargestFilter(t *testing.T) {
 		if errors.Is(err, unix.ENOMEM) {
 			t.Skip("net.core.optmem_max is too small for the largest filter")
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 }
 

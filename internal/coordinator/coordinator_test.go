@@ -3,6 +3,7 @@ package coordinator
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -73,11 +74,9 @@ func TestClusterLifecycle(t *testing.T) {
 	}
 	waitUntilPresolved := func(hostCount int) {
 		t.Helper()
-		for deadline := time.Now().Add(time.Minute); len(hosts)-len(slices.DeleteFunc(slices.Clone(hosts), isPresolved)) < hostCount; time.Sleep(50 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("fewer than %d hosts are presolved", hostCount)
-			}
-		}
+		collectortest.WaitUntil(t, fmt.Sprintf("%d hosts are presolved", hostCount), func() bool {
+			return len(hosts)-len(slices.DeleteFunc(slices.Clone(hosts), isPresolved)) >= hostCount
+		})
 	}
 	w.ImportHosts(t, cluster.Addresses, hosts[1:])
 	waitUntilPresolved(1) // the import of the last host must invalidate these tiles

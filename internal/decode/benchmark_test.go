@@ -10,6 +10,7 @@ import (
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/decode"
 	"kilntrace/internal/deployment"
+	"kilntrace/internal/require"
 	"kilntrace/internal/segment"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
@@ -35,19 +36,19 @@ func readSampleTiles(b testing.TB, w *workloadtest.Workload, decoder *decode.Dec
 	hosts, empty := w.Model.Deployment.Hosts, &decode.Packets{}
 	for index := 0; index < len(hosts); index += (len(hosts) + sampleHostCount - 1) / sampleHostCount {
 		recording, err := w.Captures.Recording(hosts[index].Name)
-		capturetest.RequireNoError(b, err)
+		require.NoError(b, err)
 		parsed := map[timeline.Tile]*decode.Packets{}
 		sample := sampleTile{host: deployment.HostIndex(index), name: hosts[index].Name}
 		sample.read = func(tile timeline.Tile) *decode.Packets { return cmp.Or(parsed[tile], empty) }
 		for span := range recording.SplitBusyRanges(timeline.Range{End: api.OpenEnd}) {
 			window, err := recording.ReadWindow(b.Context(), sample.name, span)
-			capturetest.RequireNoError(b, err)
+			require.NoError(b, err)
 			frames := capturetest.ReadFrames(b, window.Frames)
 			encoded, err := segment.Encode(segment.Header{Host: sample.name, Range: span}, frames)
-			capturetest.RequireNoError(b, err)
+			require.NoError(b, err)
 			sample.tile, sample.stored = timeline.TileAt(span.Start), api.EncodedWindow{Pieces: []api.Piece{{Range: span}}, Segments: [][]byte{encoded}}
 			sample.packets, err = decoder.ParseWindow(sample.host, window)
-			capturetest.RequireNoError(b, err)
+			require.NoError(b, err)
 			parsed[sample.tile], samples = sample.packets, append(samples, sample)
 		}
 	}
@@ -56,12 +57,7 @@ func readSampleTiles(b testing.TB, w *workloadtest.Workload, decoder *decode.Dec
 
 // BenchmarkStages times each step from a capture file or a stored segment to events.
 func BenchmarkStages(b *testing.B) {
-	var w *workloadtest.Workload
-	if *workloadFlag != "" {
-		w = workloadtest.Open(b, *workloadFlag)
-	} else {
-		w = workloadtest.Simulate(b, scenario.Options{HostCount: sampleHostCount, Seed: 1})
-	}
+	w := workloadtest.OpenOrSimulate(b, *workloadFlag, scenario.Options{HostCount: sampleHostCount, Seed: 1})
 	decoder := decode.NewDecoder(w.Model.Protocol, w.Model.Deployment)
 	samples := readSampleTiles(b, w, decoder)
 	// runStage returns the size of its result in bytes.

@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/packet"
 	"kilntrace/internal/protocol"
+	"kilntrace/internal/require"
 	"kilntrace/internal/timeline"
 )
 
@@ -37,7 +38,7 @@ type serverTap struct {
 
 func newServerTap(t testing.TB, port uint16) *serverTap {
 	description, err := protocol.Load("testdata/protocol.yaml")
-	capturetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	site := &deployment.Deployment{}
 	for i, name := range []string{"server", "client"} {
 		address, _ := netip.AddrFromSlice(capturetest.NewIPv4(byte(i+1), 0, 0).SrcIP)
@@ -63,7 +64,7 @@ func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, a
 
 func (s *serverTap) parseFrames(frames packet.Frames) *Packets {
 	packets, err := s.decoder.ParseWindow(0, capture.Window{Frames: frames})
-	capturetest.RequireNoError(s, err)
+	require.NoError(s, err)
 	return packets
 }
 

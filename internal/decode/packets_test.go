@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kilntrace/internal/capture/capturetest"
+	"kilntrace/internal/require"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wire"
 )
@@ -27,7 +28,7 @@ func TestMarshallingKeepsConnections(t *testing.T) {
 		tap.addPacket(2, Inbound, 1<<32-30, 3, encodeReport(4, nil))
 		original, decoded := tap.parseFrames(tap.frames).SelectPeer(1), &Packets{}
 		encoded, _ := original.MarshalBinary()
-		capturetest.RequireNoError(t, decoded.UnmarshalBinary(encoded))
+		require.NoError(t, decoded.UnmarshalBinary(encoded))
 		for size := range encoded {
 			if new(Packets).UnmarshalBinary(encoded[:size]) == nil {
 				t.Errorf("port %d: the first %d of %d bytes decode", port, size, len(encoded))

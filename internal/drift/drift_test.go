@@ -13,17 +13,11 @@ import (
 	"kilntrace/internal/learn"
 	"kilntrace/internal/model"
 	"kilntrace/internal/query"
+	"kilntrace/internal/require"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/timeline"
 )
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // checkEditedModel checks the captures of a workload against its model after edit.
 func checkEditedModel(t *testing.T, directory string, edit func(*model.Model)) *drift.Report {
@@ -31,35 +25,35 @@ func checkEditedModel(t *testing.T, directory string, edit func(*model.Model)) *
 		Protocol: filepath.Join(directory, "protocol.yaml"), Deployment: filepath.Join(directory, "deployment.yaml"),
 		Structure: filepath.Join(directory, "structure.yaml"), Profiles: []string{filepath.Join(directory, "profile.jsonl")},
 	}, model.Parameters{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	edit(built)
 	data, err := built.Marshal()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	edited, err := model.Parse(data)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	captures, err := capture.OpenDirectory(filepath.Join(directory, "captures"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer captures.Close()
 	engine, err := query.NewEngine(edited, captures, query.Options{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	var samples []drift.Sample
 	for _, name := range captures.Hosts() {
 		recording, err := captures.Recording(name)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		host, _ := edited.Deployment.FindHost(name)
 		samples = append(samples, drift.SelectSamples(host, recording.Coverage()[0], int64(3*time.Second))...)
 	}
 	report, err := drift.Check(t.Context(), engine, samples, func() {})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return report
 }
 
 func TestCheck(t *testing.T) {
 	plan, err := scenario.Build(scenario.Options{HostCount: 6, HostRate: 800, Seed: 1, ProfileMessages: 20_000})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	directory := filepath.Join(t.TempDir(), "workload")
 	_, err = workload.Write(t.Context(), plan, directory)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 
 	report := checkEditedModel(t, directory, func(*model.Model) {})
 	if report.FindingCount != 0 || report.CheckedCount < 1000 || len(report.Delays) == 0 {
@@ -80,7 +74,7 @@ func TestCheck(t *testing.T) {
 		}
 	})
 	var text strings.Builder
-	requireSuccess(t, drift.WriteReport(&text, report))
+	require.NoError(t, drift.WriteReport(&text, report))
 	if !slices.ContainsFunc(report.Flows, func(f drift.FlowReport) bool {
 		return f.IsFinding && f.From == "RouteManager" && f.Type == "RouteIndication"
 	}) {

@@ -13,6 +13,7 @@ import (
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/input"
 	"kilntrace/internal/protocol"
+	"kilntrace/internal/require"
 )
 
 type corpusFile struct {
@@ -33,15 +34,15 @@ type corpusFile struct {
 
 func loadCorpus(t *testing.T) (corpus []corpusFile) {
 	text, err := os.ReadFile(capturetest.FindShared(t, "captures/expected.json"))
-	capturetest.RequireNoError(t, err)
-	capturetest.RequireNoError(t, json.Unmarshal(text, &corpus))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &corpus))
 	return corpus
 }
 
 func inspectShared(t *testing.T, name, protocolPath string) *Report {
 	t.Helper()
 	description, err := protocol.Load(protocolPath)
-	capturetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	report, err := InspectCapture(capturetest.FindShared(t, "captures/"+name), Options{Description: description, ListMessages: true})
 	if isBad := strings.Contains(name, "netlink") || strings.Contains(name, "last-record"); isBad != (err != nil) || isBad && !input.IsError(err) {
 		t.Fatalf("%s: error is %v", name, err)
@@ -147,7 +148,7 @@ func TestLostResponseDoesNotShiftLaterResponses(t *testing.T) {
 
 func TestTextReportNamesTruncation(t *testing.T) {
 	var text strings.Builder
-	capturetest.RequireNoError(t, WriteReport(&text, inspectShared(t, "nginx/snaplen-128.pcap", "testdata/http.yaml")))
+	require.NoError(t, WriteReport(&text, inspectShared(t, "nginx/snaplen-128.pcap", "testdata/http.yaml")))
 	for _, expected := range []string{"21 (cut by the snapshot length", "tcp port 80", "path=small.txt"} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("report lacks %q:\n%s", expected, &text)

@@ -18,12 +18,7 @@ import (
 // BenchmarkReadTiles derives every tile of every host from frames in memory: the host's own messages
 // (tap), and its events after recovery and pairing (observation).
 func BenchmarkReadTiles(b *testing.B) {
-	var w *workloadtest.Workload
-	if *workloadFlag != "" {
-		w = workloadtest.Open(b, *workloadFlag)
-	} else {
-		w = workloadtest.Simulate(b, scenario.Options{HostCount: 40, Seed: 1})
-	}
+	w := workloadtest.OpenOrSimulate(b, *workloadFlag, scenario.Options{HostCount: 40, Seed: 1})
 	site, coverage := w.Model.Deployment, getCoverage(b, w)
 	windows, packetCount := map[observe.Key]capture.Window{}, 0
 	var keys []observe.Key

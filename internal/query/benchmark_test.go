@@ -14,12 +14,7 @@ import (
 var workloadDirectory = flag.String("workload", "", "directory from kilnsim simulate for the benchmarks (default: 60 simulated hosts)")
 
 func openBenchmarkWorkload(b *testing.B) *workloadtest.Workload {
-	var w *workloadtest.Workload
-	if *workloadDirectory != "" {
-		w = workloadtest.Open(b, *workloadDirectory)
-	} else {
-		w = workloadtest.Simulate(b, scenario.Options{HostCount: 60, Seed: 1})
-	}
+	w := workloadtest.OpenOrSimulate(b, *workloadDirectory, scenario.Options{HostCount: 60, Seed: 1})
 	for _, host := range w.Captures.Hosts() {
 		if _, err := w.Captures.Recording(host); err != nil {
 			b.Fatal(err)

@@ -54,12 +54,7 @@ func (m *memo[Key, Value]) loadOrCompute(key Key, compute func() (Value, error))
 // BenchmarkWindowAnswer times what follows the lookups of one window query. execute includes check, and
 // transfer includes encode.
 func BenchmarkWindowAnswer(b *testing.B) {
-	var w *workloadtest.Workload
-	if *workloadDirectory != "" {
-		w = workloadtest.Open(b, *workloadDirectory)
-	} else {
-		w = workloadtest.Simulate(b, scenario.Options{HostCount: 60, Seed: 1})
-	}
+	w := workloadtest.OpenOrSimulate(b, *workloadDirectory, scenario.Options{HostCount: 60, Seed: 1})
 	engine := w.NewEngine(b, w.Captures, query.Options{})
 	plan, err := engine.PlanQuery(w.ReadQueries(b, workload.WindowQueriesFile)[0], query.DefaultMaxScannedTiles)
 	if err != nil {

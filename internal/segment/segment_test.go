@@ -17,13 +17,13 @@ import (
 
 	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/packet"
+	"kilntrace/internal/require"
 	"kilntrace/internal/timeline"
 )
 
 var (
-	update         = flag.Bool("update", false, "rewrite testdata/version1.segment")
-	requireNoError = capturetest.RequireNoError
-	testHeader     = Header{
+	update     = flag.Bool("update", false, "rewrite testdata/version1.segment")
+	testHeader = Header{
 		Host: "ctl-001", Epoch: 1 << 63, Sequence: 2, Final: true, DropCount: 3, ClockStep: -4,
 		Range: timeline.Range{Start: capturetest.StartTime, End: capturetest.StartTime + 60e9},
 	}
@@ -32,14 +32,14 @@ var (
 func encodeTestSegment(t testing.TB, frames []packet.Frame) []byte {
 	t.Helper()
 	encoded, err := Encode(testHeader, frames)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 
 func requireContent(t testing.TB, encoded []byte, frames []packet.Frame) {
 	t.Helper()
 	header, decoded, err := Decode(encoded)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := testHeader
 	if expected.PacketCount, expected.Hash = uint32(len(frames)), header.Hash; header != expected {
 		t.Fatalf("header is %+v, expected %+v", header, expected)
@@ -56,7 +56,7 @@ func requireContent(t testing.TB, encoded []byte, frames []packet.Frame) {
 func requirePart(t testing.TB, encoded []byte, span timeline.Range, frames packet.Frames) {
 	t.Helper()
 	whole, err := NewPart(encoded, testHeader.Range)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, expected := Parts{whole}.Clip(span), frames.Clip(span)
 	capturetest.RequireEqualTables(t, actual, expected)
 	capturetest.RequireEqualFrames(t, capturetest.ReadFrames(t, actual), capturetest.ReadFrames(t, expected))
@@ -128,13 +128,13 @@ func TestStoredSegmentStaysReadable(t *testing.T) {
 		capturetest.WriteFile(t, path, encodeTestSegment(t, frames))
 	}
 	encoded, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireContent(t, encoded, frames)
 }
 
 func compressPcap(t testing.TB, frames []packet.Frame) []byte {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return compressor.EncodeAll(capturetest.EncodePcap(t, frames), nil)
 }
 
@@ -195,9 +195,9 @@ func TestDecodeRefusesDecompressionBombWithinBoundedMemory(t *testing.T) {
 	compressor.Reset(&bomb) // a stream does not declare its size
 	for range 256 {
 		_, err := compressor.Write(make([]byte, 1<<20))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
-	requireNoError(t, compressor.Close())
+	require.NoError(t, compressor.Close())
 	for _, declaredSize := range []uint64{10, MaxSize, 256 << 20} {
 		var body columnWriter
 		for _, number := range []uint64{100, 0, 1, declaredSize, uint64(bomb.Len())} {
@@ -216,7 +216,7 @@ func TestDecodeRefusesDecompressionBombWithinBoundedMemory(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	for seed := range uint64(8) {
 		header, body, err := splitSegment(encodeTestSegment(f, generateIrregularTraffic(f, 1+int(seed*seed), seed)))
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(body, uint8(header.PacketCount))
 	}
 	f.Fuzz(func(t *testing.T, body []byte, packetCount uint8) {
@@ -267,7 +267,7 @@ func BenchmarkDecode(b *testing.B) {
 	for b.Loop() {
 		for _, encoded := range segments {
 			_, _, err := Decode(encoded)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	}
 	capturetest.ReportPacketRate(b, len(frames))

@@ -11,19 +11,13 @@ import (
 	"kilntrace/internal/api"
 	"kilntrace/internal/export"
 	"kilntrace/internal/query"
+	"kilntrace/internal/require"
 	"kilntrace/internal/search"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
 	"kilntrace/internal/web/browsertest"
 )
-
-func failOnError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func startServer(t *testing.T, mux *http.ServeMux) (url string) {
 	server := httptest.NewServer(api.GuardOrigin(mux))
@@ -33,7 +27,7 @@ func startServer(t *testing.T, mux *http.ServeMux) (url string) {
 
 func serveFiles(t *testing.T, w *workloadtest.Workload) (url string) {
 	node, err := search.NewFileNode(t.Context(), w.NewEngine(t, w.Captures, query.Options{}), w.Captures)
-	failOnError(t, err)
+	require.NoError(t, err)
 	service, mux := search.NewService(t.Context(), node), http.NewServeMux()
 	t.Cleanup(func() { service.Close(); node.Close() })
 	RegisterRoutes(mux.Handle, node, service, node.Explain)
@@ -43,10 +37,10 @@ func serveFiles(t *testing.T, w *workloadtest.Workload) (url string) {
 func fetchURL(t *testing.T, url string) (status int, body []byte) {
 	t.Helper()
 	response, err := http.Get(url)
-	failOnError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err = io.ReadAll(response.Body)
-	failOnError(t, err)
+	require.NoError(t, err)
 	return response.StatusCode, body
 }
 
@@ -79,7 +73,7 @@ func TestBrowserInvestigation(t *testing.T) {
 	browser.SaveScreenshot("trace")
 	_, bundle := fetchURL(t, browser.Evaluate(`document.querySelector("[href*='format=bundle']").href`))
 	_, err := export.Verify(t.Context(), bundle, "")
-	failOnError(t, err)
+	require.NoError(t, err)
 
 	browser.Click("label:has([value=all])")
 	shownCount := browser.Evaluate(`document.querySelector(".row-count").textContent`)

@@ -16,6 +16,7 @@ import (
 	"kilntrace/internal/collector/collectortest"
 	"kilntrace/internal/coordinator"
 	"kilntrace/internal/export"
+	"kilntrace/internal/require"
 	"kilntrace/internal/search"
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/scenario"
@@ -42,7 +43,7 @@ func checkAlertMetrics(t *testing.T, cluster *collectortest.Cluster) {
 		}
 	}
 	alerts, err := os.ReadFile("../../deploy/prometheus/alerts.yaml")
-	failOnError(t, err)
+	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`kilntrace_\w+`).FindAllString(string(alerts), -1) {
 		if !bytes.Contains(served, []byte("# TYPE "+name+" ")) {
 			t.Errorf("no collector serves the metric %s", name)
@@ -64,9 +65,9 @@ func TestClusterMatchesFiles(t *testing.T) {
 		return nil
 	}})
 	modelData, err := w.Model.Marshal()
-	failOnError(t, err)
+	require.NoError(t, err)
 	_, err = cluster.Client(0).PublishModel(t.Context(), modelData, time.Time{})
-	failOnError(t, err)
+	require.NoError(t, err)
 	filesURL, hosts := serveFiles(t, w), w.Captures.Hosts()
 	expectFileBytes := func(baseURL, path string) []byte {
 		t.Helper()
@@ -111,7 +112,7 @@ func TestClusterMatchesFiles(t *testing.T) {
 	}
 	_, bundle := fetchURL(t, proxyURL+tracePath+"?format=bundle")
 	_, err = export.Verify(t.Context(), bundle, "")
-	failOnError(t, err)
+	require.NoError(t, err)
 
 	checkAlertMetrics(t, cluster)
 

@@ -17,9 +17,9 @@ import (
 
 	"kilntrace/internal/api"
 	"kilntrace/internal/capture"
-	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/credentials"
 	"kilntrace/internal/placement"
+	"kilntrace/internal/require"
 	"kilntrace/internal/segment"
 	"kilntrace/internal/sim/testbed"
 	"kilntrace/internal/timeline"
@@ -37,8 +37,6 @@ var (
 // warmUpLength is enough slots for an agent to have used every collector.
 const warmUpLength = 30 * placement.SlotLength
 
-var requireNoError = capturetest.RequireNoError
-
 // liveAgent uploads one segment per tile, as an agent on an interface does.
 type liveAgent struct {
 	uploader    *api.Uploader
@@ -51,17 +49,17 @@ type liveAgent struct {
 // prepareAgent encodes the segments. It also uploads earlier, empty ones, which opens the connections.
 func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStart int64, span timeline.Range) *liveAgent {
 	identity, err := credentials.Load(credentials.GetAgentPath(cluster.Directory, host))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	a := &liveAgent{epoch: api.Epoch{Host: host, ID: 1, Start: epochStart, End: api.OpenEnd}}
 	a.uploader, err = api.NewUploader(strings.Split(cluster.JoinAddresses(), ","), identity)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	recording := openRecording(b, host)
 	defer recording.Close()
 	encodeRange := func(part timeline.Range) []byte {
 		frames, err := capture.ReadFrames(b.Context(), recording, host, part)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		encoded, err := segment.Encode(segment.Header{Host: host, Epoch: a.epoch.ID, Range: part, Final: part.End == span.End}, frames)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		a.packetCount += len(frames)
 		return encoded
 	}
@@ -70,7 +68,7 @@ func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStar
 		emptySegments = append(emptySegments, encodeRange(timeline.Range{Start: start, End: start + placement.SlotLength}))
 	}
 	_, err = a.uploader.Upload(b.Context(), a.epoch, emptySegments, api.AgentReport{})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for tile := timeline.TileAt(span.Start); tile < timeline.TileAt(span.End); tile++ {
 		a.segments = append(a.segments, encodeRange(tile.Range()))
 	}
@@ -79,7 +77,7 @@ func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStar
 
 func openRecording(b *testing.B, host string) *capture.Recording {
 	recording, err := capture.OpenRecording(filepath.Join(*captureDirectory, host+".pcap"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return recording
 }
 
@@ -114,12 +112,12 @@ func listCaptures(b *testing.B) ([]string, timeline.Range) {
 func startCluster(b *testing.B, hosts []string) *testbed.Cluster {
 	directory, program := b.TempDir(), testbed.Program(*programPath)
 	_, err := credentials.Initialize(directory, credentials.Request{AgentHosts: hosts})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	identity, err := credentials.Load(filepath.Join(directory, "admin.pem"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	if program == "" {
 		program, err = testbed.BuildProgram(b.Context(), "kilntrace", directory)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	args := []string{"--credentials", filepath.Join(directory, "collector.pem")}
 	if usage, _ := program.Run(b.Context(), "collector", "--help"); strings.Contains(string(usage), "--presolve") {
@@ -128,13 +126,13 @@ func startCluster(b *testing.B, hosts []string) *testbed.Cluster {
 	cluster, err := testbed.StartCluster(b.Context(), testbed.Config{
 		Kilntrace: program, Directory: directory, CollectorCount: *collectorCount, CollectorArgs: args, Identity: identity, Environment: []string{"GOMAXPROCS=8"},
 	})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.Cleanup(cluster.Close)
 	if *modelPath != "" {
 		content, err := os.ReadFile(*modelPath)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		_, err = cluster.Collectors[0].Client.PublishModel(b.Context(), content, time.Time{})
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	return cluster
 }
@@ -196,7 +194,7 @@ func BenchmarkLiveIngest(b *testing.B) {
 			return agent.uploadSegments(b, start.Add(ringPhaseRange*time.Duration(index)/time.Duration(len(agents))))
 		})
 	}
-	requireNoError(b, uploads.Wait())
+	require.NoError(b, uploads.Wait())
 	end := time.Now()
 	waitForIndex(cluster)
 	seconds := sumCPUSeconds(cluster) - startSeconds - idleCores*time.Since(end).Seconds()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kilntrace/internal/api"
+	"kilntrace/internal/require"
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/testbed"
 	"kilntrace/internal/timeline"
@@ -23,8 +24,8 @@ var retainedStore = flag.String("retained-store", "", "`DIR` that BenchmarkFullR
 const siteCollectorCount = 12
 
 func linkFile(b *testing.B, source, target string) {
-	requireNoError(b, os.MkdirAll(filepath.Dir(target), 0o700))
-	requireNoError(b, os.Link(source, target))
+	require.NoError(b, os.MkdirAll(filepath.Dir(target), 0o700))
+	require.NoError(b, os.Link(source, target))
 }
 
 // linkBlocks fills span with the largest block that the cluster has built.
@@ -41,7 +42,7 @@ func linkBlocks(b *testing.B, cluster *testbed.Cluster, span timeline.Range) {
 	for block := index.BlockAt(span.Start); block < index.BlockAt(span.End); block++ {
 		start, holder := block.Range().Start, cluster.Collectors[int(block)%len(cluster.Collectors)]
 		target := filepath.Join(holder.DataDirectory, "derived", blockDirectory, strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
-		requireNoError(b, os.RemoveAll(target))
+		require.NoError(b, os.RemoveAll(target))
 		linkFile(b, source, target)
 	}
 }
@@ -59,7 +60,7 @@ func BenchmarkFullRetention(b *testing.B) {
 	}
 	measureTime := func(name string, run func(context.Context) error) {
 		start := time.Now()
-		requireNoError(b, run(b.Context()))
+		require.NoError(b, run(b.Context()))
 		b.ReportMetric(time.Since(start).Seconds(), name+"-s")
 	}
 	measureTime("restart", func(ctx context.Context) (err error) {
@@ -73,7 +74,7 @@ func BenchmarkFullRetention(b *testing.B) {
 	})
 	countBacklog := func() float64 {
 		status, err := cluster.Collectors[0].Client.GetStatus(b.Context(), time.Time{}, time.Time{})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		return float64(status.Collectors[0].RepairBacklog)
 	}
 	time.Sleep(2 * time.Second)
@@ -88,7 +89,7 @@ func BenchmarkFullRetention(b *testing.B) {
 	for _, host := range hosts {
 		agent := prepareAgent(b, cluster, host, history.Start, span)
 		_, err := agent.uploader.Upload(b.Context(), agent.epoch, agent.segments, api.AgentReport{Backlog: true})
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	measureCommand := func(name string, args ...string) {
 		measureTime(name, func(ctx context.Context) error {

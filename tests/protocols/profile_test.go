@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/learn"
 	"kilntrace/internal/model"
 	"kilntrace/internal/query"
+	"kilntrace/internal/require"
 )
 
 // profileWriter collects the lines of a profile whose components are placed as in production.
@@ -35,7 +36,7 @@ type profileMessage struct {
 
 func newProfileWriter(t *testing.T, deploymentPath string) *profileWriter {
 	site, err := deployment.Load(deploymentPath)
-	capturetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	return &profileWriter{t: t, deploymentPath: deploymentPath, site: site}
 }
 
@@ -50,7 +51,7 @@ func (w *profileWriter) writeMessage(message profileMessage) string {
 		index, _ := w.site.FindComponent(name)
 		line[key], line[key+"_class"], line[key+"_host"] = name, w.site.Components[index].Class, w.site.Components[index].Host
 	}
-	capturetest.RequireNoError(w.t, json.NewEncoder(&w.lines).Encode(line))
+	require.NoError(w.t, json.NewEncoder(&w.lines).Encode(line))
 	return strconv.Itoa(w.count)
 }
 
@@ -58,11 +59,11 @@ func (w *profileWriter) writeMessage(message profileMessage) string {
 func (w *profileWriter) newEngine(protocolPath, captureDirectory string) *query.Engine {
 	profilePath := capturetest.WriteFile(w.t, filepath.Join(w.t.TempDir(), "profile.jsonl"), w.lines.Bytes())
 	learned, _, err := learn.BuildFromFiles(learn.Files{Protocol: protocolPath, Deployment: w.deploymentPath, Profiles: []string{profilePath}}, model.Parameters{})
-	capturetest.RequireNoError(w.t, err)
+	require.NoError(w.t, err)
 	captures, err := capture.OpenDirectory(captureDirectory)
-	capturetest.RequireNoError(w.t, err)
+	require.NoError(w.t, err)
 	w.t.Cleanup(func() { captures.Close() })
 	engine, err := query.NewEngine(learned, captures, query.Options{})
-	capturetest.RequireNoError(w.t, err)
+	require.NoError(w.t, err)
 	return engine
 }

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"kilntrace/internal/capture/capturetest"
 	"kilntrace/internal/input"
+	"kilntrace/internal/require"
 	"kilntrace/internal/segment"
 	"kilntrace/internal/store"
 	"kilntrace/internal/timeline"
@@ -18,7 +18,7 @@ import (
 // testMaxSize makes room for 32 segments, 4 per file.
 const testMaxSize = 32 * minSegmentCharge
 
-var requireNoError = capturetest.RequireNoError
+var requireNoError = require.NoError
 
 func openSpool(t *testing.T, files store.FileSystem) *Spool {
 	t.Helper()

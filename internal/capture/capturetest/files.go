@@ -16,21 +16,14 @@ import (
 	"github.com/gopacket/gopacket/pcapgo"
 
 	"kilntrace/internal/packet"
+	"kilntrace/internal/require"
 )
-
-// RequireNoError ends the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // ReadFrames returns the frames of sequence, and fails the test on an error.
 func ReadFrames(t testing.TB, sequence packet.FrameSequence) []packet.Frame {
 	t.Helper()
 	frames, err := sequence.ReadFrames()
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	return frames
 }
 
@@ -38,8 +31,8 @@ func ReadFrames(t testing.TB, sequence packet.FrameSequence) []packet.Frame {
 func RequireEqualTables(t testing.TB, actual, expected packet.FrameSequence) {
 	t.Helper()
 	var actualTable, expectedTable packet.Table
-	RequireNoError(t, actual.ParseInto(&actualTable))
-	RequireNoError(t, expected.ParseInto(&expectedTable))
+	require.NoError(t, actual.ParseInto(&actualTable))
+	require.NoError(t, expected.ParseInto(&expectedTable))
 	if actualTable.FrameCount != expectedTable.FrameCount || len(actualTable.Rows) != len(expectedTable.Rows) {
 		t.Fatalf("%d frames give %d rows, expected %d and %d", actualTable.FrameCount, len(actualTable.Rows), expectedTable.FrameCount, len(expectedTable.Rows))
 	}
@@ -82,7 +75,7 @@ func RequireEqualFrames(t testing.TB, actual, expected []packet.Frame) {
 func FindShared(t testing.TB, name string) string {
 	t.Helper()
 	root, err := os.Getwd()
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	for ; root != filepath.Dir(root); root = filepath.Dir(root) {
 		if _, err := os.Stat(filepath.Join(root, "go.mod")); err == nil {
 			break
@@ -100,7 +93,7 @@ func EncodePcap(t testing.TB, frames []packet.Frame) []byte {
 	t.Helper()
 	var content bytes.Buffer
 	writer := pcapgo.NewWriterNanos(&content)
-	RequireNoError(t, writer.WriteFileHeader(1<<18, layers.LinkTypeEthernet))
+	require.NoError(t, writer.WriteFileHeader(1<<18, layers.LinkTypeEthernet))
 	for _, frame := range frames {
 		info := gopacket.CaptureInfo{Timestamp: time.Unix(0, frame.Time), CaptureLength: len(frame.Data), Length: int(frame.Length)}
 		if err := writer.WritePacket(info, frame.Data); err != nil {
@@ -117,12 +110,12 @@ func WriteFile(t testing.TB, path string, content []byte) string {
 		var compressed bytes.Buffer
 		writer := gzip.NewWriter(&compressed)
 		_, err := writer.Write(content)
-		RequireNoError(t, err)
-		RequireNoError(t, writer.Close())
+		require.NoError(t, err)
+		require.NoError(t, writer.Close())
 		content = compressed.Bytes()
 	}
-	RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	RequireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 

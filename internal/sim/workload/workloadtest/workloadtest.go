@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/learn"
 	"kilntrace/internal/model"
 	"kilntrace/internal/query"
+	"kilntrace/internal/require"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
@@ -29,21 +30,14 @@ type Workload struct {
 	Captures  *capture.Directory
 }
 
-func failOnError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // Simulate writes a workload to a temporary directory and opens it.
 func Simulate(t testing.TB, options scenario.Options) *Workload {
 	t.Helper()
 	plan, err := scenario.Build(options)
-	failOnError(t, err)
+	require.NoError(t, err)
 	directory := t.TempDir()
 	_, err = workload.Write(t.Context(), plan, directory)
-	failOnError(t, err)
+	require.NoError(t, err)
 	return Open(t, directory)
 }
 
@@ -61,11 +55,20 @@ func Open(t testing.TB, directory string) *Workload {
 		files.Structure = ""
 	}
 	built, _, err := learn.BuildFromFiles(files, model.Parameters{})
-	failOnError(t, err)
+	require.NoError(t, err)
 	captures, err := capture.OpenDirectory(filepath.Join(directory, workload.CaptureDirectory))
-	failOnError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { captures.Close() })
 	return &Workload{directory, built, captures}
+}
+
+// OpenOrSimulate is Open, or Simulate if directory is "".
+func OpenOrSimulate(t testing.TB, directory string, options scenario.Options) *Workload {
+	t.Helper()
+	if directory == "" {
+		return Simulate(t, options)
+	}
+	return Open(t, directory)
 }
 
 // ReadQueries returns the queries in one of the workload's files.
@@ -82,12 +85,12 @@ func (w *Workload) ReadQueries(t testing.TB, fileName string) []trace.Query {
 func (w *Workload) ImportHosts(t testing.TB, addresses, hosts []string) {
 	t.Helper()
 	uploader, err := api.NewUploader(addresses, nil)
-	failOnError(t, err)
+	require.NoError(t, err)
 	defer uploader.Close()
 	for _, host := range hosts {
 		recording, err := w.Captures.Recording(host)
-		failOnError(t, err)
-		failOnError(t, agent.Import(t.Context(), recording, agent.ImportConfig{Config: agent.Config{Host: host, Uploader: uploader}}))
+		require.NoError(t, err)
+		require.NoError(t, agent.Import(t.Context(), recording, agent.ImportConfig{Config: agent.Config{Host: host, Uploader: uploader}}))
 	}
 }
 
@@ -95,7 +98,7 @@ func (w *Workload) ImportHosts(t testing.TB, addresses, hosts []string) {
 func (w *Workload) NewEngine(t testing.TB, source capture.Source, options query.Options) *query.Engine {
 	t.Helper()
 	engine, err := query.NewEngine(w.Model, source, options)
-	failOnError(t, err)
+	require.NoError(t, err)
 	return engine
 }
 
@@ -104,12 +107,12 @@ func (w *Workload) ScoreQueries(t testing.TB, engine *query.Engine, fileName str
 	t.Helper()
 	var answers bytes.Buffer
 	for _, request := range w.ReadQueries(t, fileName) {
-		failOnError(t, Explain(t, engine, request).WriteJSON(&answers))
+		require.NoError(t, Explain(t, engine, request).WriteJSON(&answers))
 	}
 	truthFile, err := truth.Load(filepath.Join(w.Directory, workload.TruthFile))
-	failOnError(t, err)
+	require.NoError(t, err)
 	var scorer score.Scorer
-	failOnError(t, scorer.AddAnswers(truthFile, fileName, &answers, "answers"))
+	require.NoError(t, scorer.AddAnswers(truthFile, fileName, &answers, "answers"))
 	return &scorer.Report
 }
 
@@ -117,6 +120,6 @@ func (w *Workload) ScoreQueries(t testing.TB, engine *query.Engine, fileName str
 func Explain(t testing.TB, engine *query.Engine, request trace.Query) *trace.Answer {
 	t.Helper()
 	answer, err := engine.Explain(t.Context(), request)
-	failOnError(t, err)
+	require.NoError(t, err)
 	return answer
 }
