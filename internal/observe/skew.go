@@ -26,7 +26,7 @@ const (
 
 // ExceedsMaxSkew reports whether the clocks of host and peer differ by more than maxSkew at instant, so that a
 // packet which only one of their taps holds is no sign of loss. missing lists the absent coverage on which the
-// result depends.
+// result depends. It reads the stages of both hosts, so store must not belong to a call of Store.Memoize.
 //
 // A packet that one tap received has passed the other tap. The clocks count as too far apart if the other tap
 // lacks every such packet on one side of instant, in at least minSkewEvidence separate bursts. Two hosts with
@@ -90,20 +90,12 @@ func (t *skewTest) listPeers(host deployment.HostIndex, tile timeline.Tile) []de
 	})
 }
 
-// readConnections bypasses Store.Memoize, which serves one host to a computation.
 func (t *skewTest) readConnections(host deployment.HostIndex, tile timeline.Tile) []decode.Connection {
-	if t.err != nil {
-		return nil
-	}
-	window, err := t.store.ReadWindow(host, tile)
-	if t.missing, t.err = append(t.missing, window.Missing...), err; err != nil {
-		return nil
-	}
-	packets, err := t.decoder.ParseWindow(host, window)
-	if t.err = err; err != nil {
-		return nil
-	}
-	return packets.Connections
+	r := t.newReader(t.store, host)
+	r.err = t.err
+	connections := r.readPackets(tile).Connections
+	t.missing, t.err = append(t.missing, r.missing...), r.err
+	return connections
 }
 
 // compareHosts returns the number of losses on those sides of t.instant on which the taps of a and b share

@@ -50,8 +50,11 @@ func (r *hostReader) explainAbsence(probe stitch.Probe) (stitch.Match, error) {
 	if probe.Outbound {
 		peerEndpoint = probe.ID.Flow.Destination
 	}
-	if peer, found := site.FindHostByAddress(peerEndpoint.Addr()); found && site.Hosts[peer].IsCaptured() {
-		exceeds, missing, err := r.engine.observer.ExceedsMaxSkew(r.store, r.host, peer, probe.Time)
+	isUncovered := slices.ContainsFunc(r.missing, func(absent timeline.Missing) bool {
+		return absent.Host == site.Hosts[r.host].Name && absent.Contains(probe.Time)
+	})
+	if peer, found := site.FindHostByAddress(peerEndpoint.Addr()); found && site.Hosts[peer].IsCaptured() && !isUncovered {
+		exceeds, missing, err := r.engine.observer.ExceedsMaxSkew(exchangeSharingStore{r.store}, r.host, peer, probe.Time)
 		if err != nil {
 			return stitch.Match{}, err
 		}

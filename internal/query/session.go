@@ -110,6 +110,28 @@ func (s store) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Pack
 	})
 }
 
+// exchangeSharingStore reads each exchange once for a whole query. It serves computations that are not cached.
+type exchangeSharingStore struct{ store }
+
+func (s exchangeSharingStore) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
+	return mapConcurrently(requests, func(request observe.ExchangeRequest) (*decode.Packets, error) {
+		unlock, err := s.Snapshot.lockKey(s.ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+		if packets, found := s.Snapshot.exchanges.Load(request); found {
+			return packets.(*decode.Packets), nil
+		}
+		packets, err := s.store.ReadExchanges([]observe.ExchangeRequest{request})
+		if err != nil {
+			return nil, err
+		}
+		s.Snapshot.exchanges.Store(request, packets[0])
+		return packets[0], nil
+	})
+}
+
 func (s store) Memoize(key observe.Key, compute computeFunc) (observe.Result, error) {
 	result, err := s.loadResult(resultKey{engine: s.engine, Key: key}, compute)
 	if s.inputs != nil {

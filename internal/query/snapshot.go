@@ -17,8 +17,9 @@ import (
 // were derived from a later version of them. It is safe for concurrent use.
 type Snapshot struct {
 	generation uint64
-	locks      sync.Map // from resultKey to a channel that holds a token while the key is being loaded
+	locks      sync.Map // from a key to a channel that holds a token while the key is being loaded
 	prepared   sync.Map // from a resultKey of prepareProbe to the function that loads it once
+	exchanges  sync.Map // from observe.ExchangeRequest to its result, for exchangeSharingStore
 	// slots holds a token for each tile that the query is scanning or solving. Each pins megabytes of inputs,
 	// which are evicted before their use if too many tiles are in progress.
 	slots        chan struct{}
@@ -45,7 +46,7 @@ func NewSnapshot(coverageGeneration uint64) *Snapshot {
 }
 
 // lockKey lets one goroutine of the query at a time load key.
-func (s *Snapshot) lockKey(ctx context.Context, key resultKey) (unlock func(), err error) {
+func (s *Snapshot) lockKey(ctx context.Context, key any) (unlock func(), err error) {
 	entry, _ := s.locks.LoadOrStore(key, make(chan struct{}, 1))
 	return acquireToken(ctx, entry.(chan struct{}))
 }
