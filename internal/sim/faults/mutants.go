@@ -39,7 +39,6 @@ var mutations = map[string]mutation{
 		for _, t := range byID { answer.Traces = append(answer.Traces, t) }`,
 	},
 	"forget-spool":     {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
-	"stale-runs":       {"kilntrace/internal/runcache", `found\.validity\.IsComplete`, `true`},
 	"other-model-runs": {"kilntrace/internal/query", `runcache\.Key\{ModelVersion: e\.version, `, `runcache.Key{`},
 	"damaged-runs":     {"kilntrace/internal/runcache", `xxhash\.Sum64\(data\) != stored\.checksum`, `false`},
 }

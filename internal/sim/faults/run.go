@@ -104,6 +104,12 @@ func (s *site) runLoad(ctx context.Context) error {
 	for index, next := range s.schedule.steps {
 		group.Go(func() error { return s.injectFault(ctx, next, newRandom(s.schedule.Seed, firstFaultStream+index)) })
 	}
+	if s.schedule.AddsHolds {
+		group.Go(func() error {
+			s.user.AddHolds(ctx, s.Collectors[:s.schedule.CollectorCount])
+			return nil
+		})
+	}
 	s.user.SendQueries(ctx, newRandom(s.schedule.Seed, queryStream), listAddresses(s.listMembers()), queryInterval)
 	return group.Wait()
 }

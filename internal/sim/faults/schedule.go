@@ -20,6 +20,7 @@ type Schedule struct {
 	ZoneCount      int           // 0: no zones
 	Imports        bool          // agents read capture files instead of an interface
 	Skew           time.Duration // delays the replay of one host, whose packets then look as if its clock were ahead
+	AddsHolds      bool          // so many that the catalog is compacted, and a returning collector needs a snapshot
 	steps          []step
 	lateStep       step // starts once the captures are uploaded and presolved; its kind may be nil
 }
@@ -46,7 +47,7 @@ const (
 	agentStream
 	queryStream
 	firstFaultStream
-	lateScheduleStream, lateFaultStream, skewStream = -1, -2, -3
+	lateScheduleStream, lateFaultStream, variationStream = -1, -2, -3
 )
 
 func newRandom(seed uint64, stream int) *rand.Rand {
@@ -79,8 +80,11 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 	}
 	s.CollectorCount = cmp.Or(options.CollectorCount, s.CollectorCount)
 	err = errors.Join(err, s.addLateStep(options))
-	if !s.Imports && len(options.Kinds) == 0 {
-		s.Skew = skews[newRandom(seed, skewStream).IntN(len(skews))]
+	if random := newRandom(seed, variationStream); len(options.Kinds) == 0 {
+		s.Skew, s.AddsHolds = skews[random.IntN(len(skews))], random.IntN(3) == 0
+	}
+	if s.Imports {
+		s.Skew = 0
 	}
 	return s, err
 }
@@ -147,7 +151,7 @@ func findKinds(names, allowedNames []string) (kinds []*faultKind, err error) {
 }
 
 func (s *Schedule) String() string {
-	text := fmt.Sprintf("collectors=%d zones=%d imports=%t skew=%v", s.CollectorCount, s.ZoneCount, s.Imports, s.Skew)
+	text := fmt.Sprintf("collectors=%d zones=%d imports=%t skew=%v holds=%t", s.CollectorCount, s.ZoneCount, s.Imports, s.Skew, s.AddsHolds)
 	for _, next := range s.steps {
 		text += fmt.Sprintf(" %s@%v+%v", next.kind.name, next.start, next.duration)
 	}

@@ -41,6 +41,8 @@ type History struct {
 	Queries      []Query       `json:"queries,omitempty"`
 	Searches     []Search      `json:"searches,omitempty"`
 	Publications []Publication `json:"publications,omitempty"`
+	Holds        []string      `json:"holds,omitempty"` // the ids of those that were acknowledged
+	HoldLists    []HoldList    `json:"hold_lists,omitempty"`
 	BadRequests  []BadRequest  `json:"bad_requests,omitempty"`
 	Faults       []Fault       `json:"faults,omitempty"`
 	Exits        []Exit        `json:"exits,omitempty"`
@@ -102,6 +104,12 @@ type Search struct {
 type Publication struct {
 	Interval timeline.Range `json:"interval"`
 	Version  string         `json:"version"`
+}
+
+// HoldList is the holds that one collector lists at the end of a run.
+type HoldList struct {
+	Collector string   `json:"collector"`
+	IDs       []string `json:"ids"`
 }
 
 // BadRequest is a request that the product has to refuse.

@@ -92,6 +92,8 @@ func (h *History) Add(events History) {
 	h.Queries = append(h.Queries, events.Queries...)
 	h.Searches = append(h.Searches, events.Searches...)
 	h.Publications = append(h.Publications, events.Publications...)
+	h.Holds = append(h.Holds, events.Holds...)
+	h.HoldLists = append(h.HoldLists, events.HoldLists...)
 	h.BadRequests = append(h.BadRequests, events.BadRequests...)
 	h.Faults = append(h.Faults, events.Faults...)
 	h.Exits = append(h.Exits, events.Exits...)

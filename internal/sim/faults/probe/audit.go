@@ -49,6 +49,9 @@ func (u *User) areCopiesRestored(ctx context.Context, collectors []string, end i
 func (u *User) Audit(ctx context.Context, collectors []string) error {
 	u.WaitForCopies(ctx, collectors, u.Span.End+auditMargin)
 	for _, collector := range collectors {
+		if err := u.recordHoldList(ctx, collector); err != nil {
+			return fmt.Errorf("list the holds of collector %s: %w", collector, err)
+		}
 		for _, host := range u.config.Fixture.Hosts {
 			audit, err := u.readAudit(ctx, collector, host)
 			if err != nil {

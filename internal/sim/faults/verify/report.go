@@ -14,6 +14,7 @@ type Rule string
 const (
 	LostSegment    Rule = "lost-segment"    // P1
 	CopiesRestored Rule = "copies-restored" // P1
+	LostHold       Rule = "lost-hold"
 	Resend         Rule = "resend"          // P2
 	Duplicate      Rule = "duplicate"       // P2
 	SilentLoss     Rule = "silent-loss"     // P3

@@ -84,6 +84,12 @@ func (c *checker) checkRequests() {
 	for _, request := range c.BadRequests {
 		c.checkBadRequest(request)
 	}
+	c.report.Counts["holds acknowledged"] += len(c.Holds)
+	for _, list := range c.HoldLists {
+		if index := slices.IndexFunc(c.Holds, func(id string) bool { return !slices.Contains(list.IDs, id) }); index >= 0 {
+			c.report.AddViolation(LostHold, "%s does not list the acknowledged hold %s", list.Collector, c.Holds[index])
+		}
+	}
 	for _, exit := range c.Exits {
 		if exit.PeakMemory > 0 {
 			c.report.addSample(collectorMemory, float64(exit.PeakMemory>>20))

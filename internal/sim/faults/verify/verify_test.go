@@ -115,6 +115,8 @@ func TestSegmentAndRequestRules(t *testing.T) {
 		"slow recovery": {RecoveryTime, func(h *history.History) {
 			h.Faults, h.Uploads[2].Interval = []history.Fault{{Interval: makeRange(2, 9), Collectors: []string{"a"}, Crash: true}}, makeRange(3, 5)
 		}},
+		"hold lost":             {LostHold, addEvents(history.History{Holds: []string{"1"}, HoldLists: []history.HoldList{{}}})},
+		"failed search":         {Availability, addEvents(history.History{Searches: []history.Search{{Error: "timeout"}}})},
 		"late answer":           {QueryTime, addEvents(history.History{Queries: []history.Query{{Interval: makeRange(0, 11)}}})},
 		"failed query":          {Availability, addEvents(history.History{Queries: failedQuery})},
 		"query of a dead node":  {"", addEvents(history.History{Queries: failedQuery, Faults: []history.Fault{crash}})},
