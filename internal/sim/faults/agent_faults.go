@@ -20,7 +20,7 @@ func (i *injection) setFlags(duration time.Duration, flags ...*atomic.Bool) {
 		flag.Store(true)
 		defer flag.Store(false)
 	}
-	i.sleep(duration)
+	i.waitFor(duration)
 }
 
 // stopCapture impairs a host whose agent will miss packets.
@@ -35,9 +35,9 @@ func (i *injection) crashWithBacklog(h *host) {
 	flag := []*atomic.Bool{&h.DelayRequests, &h.DropResponses}[i.random.IntN(2)]
 	flag.Store(true)
 	defer flag.Store(false)
-	i.sleep(backlogDuration)
+	i.waitFor(backlogDuration)
 	h.agent.Crash()
-	i.sleep(i.duration / 3)
+	i.waitFor(i.duration / 3)
 }
 
 func (i *injection) resumeCapture(h *host, args ...string) error {
@@ -62,7 +62,7 @@ func (i *injection) interruptImport(h *host) error {
 	if err := h.startAgent(); err != nil {
 		return err
 	}
-	i.sleep(i.duration / 10)
+	i.waitFor(i.duration / 10)
 	h.agent.Crash()
 	h.DropResponses.Store(false)
 	return h.startAgent()
@@ -92,7 +92,7 @@ func (i *injection) pauseAgent() error { return i.pauseCapture(i.stopCapture(), 
 
 func (i *injection) pauseCapture(h *host, duration time.Duration) error {
 	h.agent.Pause()
-	i.sleep(duration)
+	i.waitFor(duration)
 	h.agent.Resume()
 	return h.WaitForCapture(i.ctx)
 }
@@ -129,7 +129,7 @@ func (i *injection) runSecondAgent(h *host, task func() error) error {
 
 func (i *injection) duplicateAgent() error {
 	return i.runSecondAgent(i.impairAnyHost(), func() error {
-		i.sleep(time.Second + i.duration)
+		i.waitFor(time.Second + i.duration)
 		return nil
 	})
 }

@@ -19,15 +19,15 @@ func (i *injection) crashCollectors(changeDisk func(*collector) error, collector
 		c.process.Pause()
 	}
 	if isSilent {
-		i.sleep(i.duration)
+		i.waitFor(i.duration)
 	}
 	for _, c := range collectors {
-		if c.kill(); changeDisk != nil {
+		if c.killProcess(); changeDisk != nil {
 			err = errors.Join(err, changeDisk(c))
 		}
 	}
 	if !isSilent {
-		i.sleep(i.duration)
+		i.waitFor(i.duration)
 	}
 	return errors.Join(err, startCollectors(i.ctx, collectors...))
 }
@@ -45,14 +45,14 @@ func (i *injection) destroyCollector() error {
 	c := i.impairAny()
 	c.isMember.Store(false)
 	if c.process.Pause(); i.random.IntN(2) == 0 {
-		c.kill()
+		c.killProcess()
 	}
 	i.event.Crash, i.event.Interval.End = true, math.MaxInt64
 	if !i.schedule.Imports {
 		i.user.WaitForCopies(i.ctx, listAddresses(i.listMembers()), i.event.Interval.Start)
 		i.event.RepairedAt = history.Now()
 	}
-	c.kill()
+	c.killProcess()
 	return nil
 }
 
@@ -62,14 +62,14 @@ func (i *injection) pauseLeader() error { return i.pauseProcess(i.impairLeader()
 
 func (i *injection) pauseProcess(c *collector) error {
 	c.process.Pause()
-	i.sleep(i.duration)
+	i.waitFor(i.duration)
 	c.process.Resume()
 	return i.waitForRecovery(c)
 }
 
 // waitForRecovery ends a fault that collectors have survived without a restart.
 func (i *injection) waitForRecovery(collectors ...*collector) error {
-	i.sleep(detectionDelay)
+	i.waitFor(detectionDelay)
 	return waitAllReady(i.ctx, collectors)
 }
 
@@ -92,7 +92,7 @@ func (i *injection) restartAll() error {
 
 func (i *injection) restartCollectors(collectors []*collector) error {
 	for _, c := range collectors {
-		c.stop()
+		c.stopProcess()
 	}
 	return startCollectors(i.ctx, collectors...)
 }

@@ -17,7 +17,7 @@ func (i *injection) cutPowerOfAll() error {
 	for _, c := range collectors {
 		c.disk.SetSyncDelay(drawDuration(i.random, 0, 200*time.Millisecond))
 	}
-	i.sleep(400 * time.Millisecond)
+	i.waitFor(400 * time.Millisecond)
 	return i.crashCollectors(func(c *collector) error {
 		c.disk.SetSyncDelay(0)
 		return i.dropUnsyncedWrites(c)
@@ -34,7 +34,7 @@ func (i *injection) fillDisks() error {
 	for _, c := range members {
 		c.disk.SetFull(true)
 	}
-	i.sleep(i.duration)
+	i.waitFor(i.duration)
 	for _, c := range members {
 		c.disk.SetFull(false)
 	}
@@ -44,7 +44,7 @@ func (i *injection) fillDisks() error {
 func (i *injection) slowDisk() error {
 	c := i.impairAny()
 	c.disk.SetSyncDelay(drawDuration(i.random, 100*time.Millisecond, detectionDelay))
-	i.sleep(i.duration)
+	i.waitFor(i.duration)
 	c.disk.SetSyncDelay(0)
 	return i.waitForRecovery(c)
 }
@@ -72,7 +72,7 @@ func (i *injection) restoreOldDisk() (err error) {
 	snapshot := c.firstSnapshot
 	if i.random.IntN(2) == 0 {
 		snapshot, err = c.disk.TakeSnapshot()
-		i.sleep(time.Second)
+		i.waitFor(time.Second)
 		i.event.Interval.Start = history.Now()
 	}
 	return errors.Join(err, i.crashCollectors(func(c *collector) error { return c.disk.Restore(snapshot) }, c))
@@ -82,8 +82,8 @@ func (i *injection) restoreOldDisk() (err error) {
 func (i *injection) eraseIsolatedDisk() error {
 	c := i.impairAny()
 	err := i.cutLinks(listBothWays([]*collector{c}, i.collectors), anyPort, func() {
-		i.sleep(max(i.duration, time.Second))
-		c.kill()
+		i.waitFor(max(i.duration, time.Second))
+		c.killProcess()
 	})
 	return errors.Join(err, c.disk.Restore(nil), startCollectors(i.ctx, c), i.waitForRecovery(c))
 }

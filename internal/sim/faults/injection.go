@@ -113,4 +113,4 @@ func (i *injection) impairAnyHost() *host {
 	return i.impairHosts(i.hosts[i.random.IntN(len(i.hosts))])[0]
 }
 
-func (i *injection) sleep(duration time.Duration) { wait.Sleep(i.ctx, duration) }
+func (i *injection) waitFor(duration time.Duration) { wait.Sleep(i.ctx, duration) }

@@ -49,7 +49,7 @@ func (i *injection) cutLinks(links []link, port uint16, task func()) (err error)
 }
 
 func (i *injection) partitionNetwork(links []link, port uint16, impaired ...*collector) error {
-	return errors.Join(i.cutLinks(links, port, func() { i.sleep(i.duration) }), i.waitForRecovery(impaired...))
+	return errors.Join(i.cutLinks(links, port, func() { i.waitFor(i.duration) }), i.waitForRecovery(impaired...))
 }
 
 func (i *injection) splitCluster() error {

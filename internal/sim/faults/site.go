@@ -116,7 +116,7 @@ func (s *site) killProcesses() {
 		h.Close()
 	}
 	for _, c := range s.collectors {
-		c.kill()
+		c.killProcess()
 	}
 }
 
@@ -182,14 +182,14 @@ func (c *collector) endProcess(end func(*testbed.Process) error) {
 	}
 }
 
-func (c *collector) kill() {
+func (c *collector) killProcess() {
 	c.endProcess(func(process *testbed.Process) error {
 		defer process.Kill()
 		return process.CheckRunning()
 	})
 }
 
-func (c *collector) stop() {
+func (c *collector) stopProcess() {
 	c.endProcess(func(process *testbed.Process) error { return errors.Join(process.CheckRunning(), process.Stop()) })
 }
 

@@ -19,7 +19,7 @@ func (i *injection) queryWindow(address string, window timeline.Range) {
 }
 
 func (i *injection) overloadCollector() error {
-	i.sleep(3 * time.Second) // until the window has been captured
+	i.waitFor(3 * time.Second) // until the window has been captured
 	i.event.Overload, i.event.Interval.Start = true, history.Now()
 	i.user.Overload(i.ctx, i.drawAddress(), i.user.GetInnerWindow(time.Second), overloadDuration)
 	return nil

@@ -138,8 +138,10 @@ type Fault struct {
 	RepairedAt int64 `json:"repaired_at,omitempty"`
 }
 
-// IsHarmless reports whether f is only an action of a user, which excuses no delay.
-func (f Fault) IsHarmless() bool { return len(f.Collectors) == 0 && len(f.Hosts) == 0 && !f.Overload }
+// IsUserRequest reports whether f impairs no machine, and so permits no delay.
+func (f Fault) IsUserRequest() bool {
+	return len(f.Collectors) == 0 && len(f.Hosts) == 0 && !f.Overload
+}
 
 // Exit describes a process that has ended.
 type Exit struct {

@@ -64,15 +64,15 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 func (c *checker) checkNamedRanges(event history.Query, list []trace.Missing) {
 	for _, missing := range list {
 		flushed := c.listRanges(missing.Host, func(e *entry) bool { return !e.Uncovered && e.storedAt < event.Interval.Start })
-		if wrong := intersectRanges(getMissingRange(missing), flushed); len(wrong) > 0 && !c.isExcused(event, missing) {
+		if wrong := intersectRanges(getMissingRange(missing), flushed); len(wrong) > 0 && !c.mayNameAcknowledged(event, missing) {
 			c.report.AddViolation(WrongMissing, "%s names %s of host %s as %s, but it was acknowledged before",
 				describeQuery(event), formatRange(wrong[0]), missing.Host, missing.Reason)
 		}
 	}
 }
 
-// isExcused reports whether a fault allows the answer to event to name acknowledged data in missing.
-func (c *checker) isExcused(event history.Query, missing trace.Missing) bool {
+// mayNameAcknowledged reports whether a fault allows the answer to event to name acknowledged data in missing.
+func (c *checker) mayNameAcknowledged(event history.Query, missing trace.Missing) bool {
 	switch timeline.Reason(missing.Reason) {
 	case timeline.NotCaptured:
 		return false

@@ -113,9 +113,9 @@ func (c *checker) checkBadRequest(request history.BadRequest) {
 	}
 }
 
-// listFaults returns the faults that overlap interval, without the harmless ones.
+// listFaults returns the faults that overlap interval, without the mere requests of users.
 func (c *checker) listFaults(interval timeline.Range) []history.Fault {
-	return slices.DeleteFunc(slices.Clone(c.Faults), func(fault history.Fault) bool { return fault.IsHarmless() || !fault.Interval.Overlaps(interval) })
+	return slices.DeleteFunc(slices.Clone(c.Faults), func(fault history.Fault) bool { return fault.IsUserRequest() || !fault.Interval.Overlaps(interval) })
 }
 
 // listImpaired returns the collectors that a fault impaired at some time in interval.
