@@ -200,8 +200,8 @@ func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
 		switch event := &p.window.Events[index]; {
 		case p.assignment.Events[index].Owner != assign.None || p.assignment.Events[index].Unexplained == 0 || !p.isInCore(int32(index)):
 		case event.Stream >= 0:
-			for rank, found := range p.listSuspects(event) {
-				omissionProbabilities[found.run] = max(omissionProbabilities[found.run], 0.4/float32(1+4*rank))
+			for rank, run := range p.listSuspects(event) {
+				omissionProbabilities[run] = max(omissionProbabilities[run], 0.4/float32(1+4*rank))
 			}
 		case event.Source.Kind != wire.UnknownKind:
 			unmodeledCounts[event.Source.From]++

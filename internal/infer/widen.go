@@ -32,8 +32,8 @@ func (p *problem) rebuildSuspects() bool {
 	for index := p.coreStart; index < p.coreEnd; index++ {
 		if p.isUnexplained(index) && !p.widened[index] {
 			p.widened[index] = true
-			for _, found := range p.listSuspects(&p.window.Events[index]) {
-				isSuspect[found.run] = true
+			for _, run := range p.listSuspects(&p.window.Events[index]) {
+				isSuspect[run] = true
 			}
 		}
 	}
@@ -99,21 +99,18 @@ func (p *problem) hasTimingBelow(run int, limit logspace.Score) bool {
 	})
 }
 
-// suspect is a run that could have sent a message.
-type suspect struct{ run int }
-
 // listSuspects returns the runs that can send an unexplained message, those with the latest event before it first.
-func (p *problem) listSuspects(unexplained *lattice.Event) []suspect {
+func (p *problem) listSuspects(unexplained *lattice.Event) []int {
 	if len(p.eventRuns) == 0 {
 		p.indexEventRuns()
 	}
-	var suspects []suspect
+	var suspects []int
 	latest := unexplained.Source.EffectiveTime + unexplained.Source.Uncertainty
 	end := sort.Search(len(p.eventRuns), func(index int) bool { return p.window.Events[index].Source.Time > latest })
 	for index := end - 1; index >= max(end-maxSuspectScan, 0) && len(suspects) < maxSuspects; index-- {
-		found := suspect{int(p.eventRuns[index])}
-		if found.run >= 0 && p.roots[found.run].Programs[0].Summary.Sends[unexplained.Stream] > 0 && !slices.Contains(suspects, found) {
-			suspects = append(suspects, found)
+		run := int(p.eventRuns[index])
+		if run >= 0 && p.roots[run].Programs[0].Summary.Sends[unexplained.Stream] > 0 && !slices.Contains(suspects, run) {
+			suspects = append(suspects, run)
 		}
 	}
 	return suspects

@@ -23,8 +23,8 @@ type stageInput struct {
 	offset timeline.Tile
 }
 
-// usualInputs holds, by stage, the inputs that it nearly always reads and that can wait for other nodes.
-var usualInputs = [observationStage + 1][]stageInput{
+// prefetchedInputs holds, by stage, the inputs that it nearly always reads and that can wait for other nodes.
+var prefetchedInputs = [observationStage + 1][]stageInput{
 	repairStage:      {{packetStage, -1}, {packetStage, 0}, {packetStage, 1}},
 	messageStage:     {{repairStage, -1}},
 	observationStage: {{messageStage, -1}, {repairStage, 0}, {repairStage, 1}},
@@ -70,7 +70,7 @@ func (p *prefetcher) loadStage(stage Stage, tile timeline.Tile) error {
 
 // startInputs starts loading the inputs of the result with key.
 func (p *prefetcher) startInputs(key Key) {
-	for _, input := range usualInputs[key.Stage] {
+	for _, input := range prefetchedInputs[key.Stage] {
 		p.startStage(input.stage, key.Tile+input.offset)
 	}
 	if key.Stage == packetStage && p.markStarted(packetStage, key.Tile) { // no stage announced this read

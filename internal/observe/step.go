@@ -28,7 +28,7 @@ func (r *repair) discardTimeShifted(bursts []timeline.Range) {
 		flow := peerFlow{r.recovered[i].source.connection, r.recovered[i].source.direction}
 		segmentsByFlow[flow] = append(segmentsByFlow[flow], &r.recovered[i])
 	}
-	isMisplaced := map[deployment.HostIndex]bool{}
+	isTimeShifted := map[deployment.HostIndex]bool{}
 	for tile := last; tile >= first; tile-- {
 		own := r.readPackets(tile)
 		for flow, segments := range segmentsByFlow {
@@ -37,12 +37,12 @@ func (r *repair) discardTimeShifted(bursts []timeline.Range) {
 			for _, segment := range segments {
 				_, count := r.localIndex.findCopies(flow.connection, segment.source.Segment)
 				if count > 0 && segment.Length > 0 && r.localIndex.containsPayload(flow.connection, segment.source.Segment) {
-					isMisplaced[segment.peer] = true
+					isTimeShifted[segment.peer] = true
 				}
 			}
 		}
 	}
-	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool { return isMisplaced[segment.peer] })
+	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool { return isTimeShifted[segment.peer] })
 }
 
 // findCopyRange returns the tiles in which the host's tap may hold copies of the recovered segments, or twice

@@ -22,8 +22,8 @@ const (
 	maxStartTimes   = 32
 	// uncertainTriggerScore is the log odds that a message of unknown kind or delivery starts an activation.
 	uncertainTriggerScore = 2 * logspace.Bit
-	// wrongGuessScore is the log odds that a call with a lost reply is in fact still open.
-	wrongGuessScore = -5 * logspace.Bit
+	// stillOpenScore is the log odds that a call with a lost reply is in fact still open.
+	stillOpenScore = -5 * logspace.Bit
 )
 
 // Action is what an edge stands for.
@@ -181,7 +181,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 				continue
 			}
 			if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Origin == wire.Lost {
-				s.addScore(wrongGuessScore)
+				s.addScore(stillOpenScore)
 				b.addStateEdge(s, assign.EndNode, assign.None, noLabel)
 			} else if b.reply != assign.None && !s.replied {
 				b.addDeviation(s)

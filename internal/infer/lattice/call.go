@@ -14,7 +14,7 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 		reply = &b.Window.Events[call.Partner]
 		if reply.Source.Origin == wire.Lost {
 			open := *s
-			open.addScore(wrongGuessScore)
+			open.addScore(stillOpenScore)
 			result = b.endCall(at, &open, &noReply, new(*label), result)
 		}
 	}

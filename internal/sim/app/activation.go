@@ -9,7 +9,7 @@ type activation struct {
 	trigger    *Message // nil in a client handler
 	values     Values
 	affinity   uint32 // selects the peer of SamePeer steps
-	// failureCount counts the failures taken in, less those of calls that were retried. firstFailure stays.
+	// failureCount counts the failures received, less those of calls that were retried. firstFailure stays.
 	failureCount         int
 	lastCallFailureCount int // of the Call step that ended last
 	firstFailure         *Message

@@ -59,7 +59,7 @@ const (
 	Random Condition = iota
 	// OnFault holds with Probability, which System.FaultFactor can raise.
 	OnFault
-	// OnFailure holds if the activation has taken in a failure that no retry has cleared. A loop with
+	// OnFailure holds if the activation has received a failure that no retry has cleared. A loop with
 	// this condition is a retry: its body is one call without cases, repeated while it fails.
 	OnFailure
 	// OnConflict tries to take Step.Lock, and holds if that is refused.

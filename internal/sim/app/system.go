@@ -109,7 +109,7 @@ type Variable uint8
 // The variables that the interpreter knows. An application defines the others.
 const (
 	KeyVariable       Variable = iota // the subject of a request, such as the route
-	ReasonVariable                    // the reason of the first failure that an activation took in
+	ReasonVariable                    // the reason of the first failure that an activation received
 	FirstFreeVariable                 // the first one without a fixed meaning
 )
 
@@ -131,7 +131,7 @@ type Message struct {
 	// Parent is the message, as passed to Node.Deliver, that started the sending activation. It is nil
 	// for a root.
 	Parent *Message
-	// Cause, on a failure message, is the failure message (as delivered) that the activation took in
+	// Cause, on a failure message, is the failure message (as delivered) that the activation received
 	// first, or its own call (as sent) that timed out. It is nil if the failure originates here.
 	Cause *Message
 	// LockHolder is set on a refusal by a lock.

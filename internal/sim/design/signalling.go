@@ -87,10 +87,10 @@ func (b *Blueprint) addSignallingClients(parameters Parameters) {
 	desk := b.addClient("Workstation", routeShare, newCall(routeManager, "SetRoute"), sampleKey, sampleTrain)
 	b.addClient("RadioGateway", authorityShare, newCall(radioBlock, "RequestAuthority"), sampleKey, sampleTrain)
 	b.addClient("PositionGateway", reportShare, newSend(radioBlock, "PositionReport"), sampleKey, sampleTrain, lookUpSection)
-	const spareRoute = HotKey + keyCount + 1 // no source requests it or its opposing route
+	const unusedRoute = HotKey + keyCount + 1 // no source requests it or its opposing route
 	b.provocation = &app.Provocation{
-		First:    app.Request{Trigger: desk.trigger, Key: spareRoute},
-		Second:   app.Request{Trigger: desk.trigger, Key: spareRoute + keyCount/2},
+		First:    app.Request{Trigger: desk.trigger, Key: unusedRoute},
+		Second:   app.Request{Trigger: desk.trigger, Key: unusedRoute + keyCount/2},
 		Interval: 50 * time.Millisecond, RefusalType: "RouteRefused", KeyField: routeField.Name,
 	}
 }

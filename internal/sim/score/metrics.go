@@ -137,7 +137,7 @@ func (c *comparison) countConfidence(answered *answeredTrace) {
 	}
 	countClaim(Confident, ConfidentTracesWrong, &c.Report.TraceCalibration, answered.Confidence, c.oracle.trees[answered.tree])
 	for index := range answered.Steps {
-		if step := answered.getStep(index); c.oracle.canJudgeLink(step.node, answered) {
+		if step := answered.getStep(index); c.oracle.canScoreLink(step.node, answered) {
 			countClaim(ConfidentSteps, ConfidentStepsWrong, &c.Report.StepCalibration, step.Confidence, c.oracle.links[step.node.link])
 		}
 	}

@@ -102,9 +102,9 @@ func (o *Oracle) isInFlow(wire truth.Wire) bool {
 
 func (o *Oracle) hasMessage(n *node) bool { return n != nil && o.observed[n.key].node != nil }
 
-// canJudgeLink reports whether the true traces hold an observed message of n's link. A link without
-// observed messages is judged if they hold any message of its trace.
-func (o *Oracle) canJudgeLink(n *node, answered *answeredTrace) bool {
+// canScoreLink reports whether the true traces hold an observed message of n's link. A link without
+// observed messages is scored if they hold any message of its trace.
+func (o *Oracle) canScoreLink(n *node, answered *answeredTrace) bool {
 	if n.anchor == nil && n.label != truth.Observed {
 		return slices.ContainsFunc(answered.nodes, o.hasMessage)
 	}
