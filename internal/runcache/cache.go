@@ -29,12 +29,6 @@ const (
 // ErrDiskFull says that the cache has released its space, since the disk is nearly full.
 var ErrDiskFull = errors.New("the disk is too full for the run cache")
 
-// Neither constructor fails with constant options.
-var (
-	encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17))
-	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
-)
-
 // Key identifies a Tile.
 type Key struct {
 	ModelVersion string
@@ -56,6 +50,8 @@ type Validity struct {
 type Cache struct {
 	ring        ring
 	tiles       *cache.Cache[*record, *Tile]
+	encoder     *zstd.Encoder
+	decoder     *zstd.Decoder
 	isSuspended bool // used only by Maintain
 }
 
@@ -76,7 +72,11 @@ func Create(path string, size int64) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Cache{ring: ring{file: file, capacity: size, records: map[Key]*record{}}, tiles: cache.New[*record, *Tile](memorySize)}, nil
+	c := &Cache{ring: ring{file: file, capacity: size, records: map[Key]*record{}}, tiles: cache.New[*record, *Tile](memorySize)}
+	// Neither constructor fails with constant options.
+	c.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17))
+	c.decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+	return c, nil
 }
 
 // measureDisk returns the default cache size for the file system of path, and its free space, in bytes.
@@ -109,7 +109,7 @@ func (c *Cache) AddTile(key Key, validity Validity, builder *Builder) error {
 	data := builder.encodeTile()
 	builder.tile = nil
 	defer buffers.Put(&data)
-	return c.ring.writeRecord(key, validity, encoder.EncodeAll(data, make([]byte, 0, len(data)/3)))
+	return c.ring.writeRecord(key, validity, c.encoder.EncodeAll(data, make([]byte, 0, len(data)/3)))
 }
 
 func (c *Cache) findRecord(key Key, coverageGeneration uint64) *record {
@@ -141,7 +141,7 @@ func (c *Cache) FindTile(ctx context.Context, key Key, coverageGeneration uint64
 	tile, _ := c.tiles.Load(ctx, stored, func(*Tile) bool { return true }, func() (*Tile, bool, error) { // an error is a miss
 		data, err := c.ring.readRecord(stored)
 		if err == nil {
-			data, err = decoder.DecodeAll(data, nil)
+			data, err = c.decoder.DecodeAll(data, nil)
 		}
 		if err != nil {
 			return nil, false, err
