@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -41,11 +42,16 @@ func newOwner(t testing.TB, name string, run func(context.Context) error) http.H
 func returnSuccess(context.Context) error { return nil }
 
 func expectResult(t testing.TB, router *Router, owners []api.Member, expected string) {
+	expectResultWithLocalError(t, router, owners, nil, expected)
+}
+
+// expectResultWithLocalError is expectResult for a task that returns localErr when it runs in this process.
+func expectResultWithLocalError(t testing.TB, router *Router, owners []api.Member, localErr error, expected string) {
 	actual, err := Run(context.Background(), router, Task[string]{
 		Owners:       owners,
 		Request:      []byte("task"),
 		DecodeResult: func(data []byte) (string, error) { return string(data), nil },
-		RunLocally:   func() (string, error) { return "local", nil },
+		RunLocally:   func() (string, error) { return "local", localErr },
 	})
 	if actual != expected || err != nil {
 		t.Errorf("result %q and error %v, expected %q", actual, err, expected)
@@ -61,7 +67,6 @@ func TestFirstOwnerRunsTheTask(t *testing.T) {
 func TestFailover(t *testing.T) {
 	for name, faulty := range map[string]http.Handler{
 		"task error":    newOwner(t, "first", func(context.Context) error { return errors.New("failed") }),
-		"slow task":     newOwner(t, "first", func(ctx context.Context) error { <-ctx.Done(); return nil }),
 		"unknown route": http.NotFoundHandler(),
 		"no upgrade":    http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
 		"silence":       rpctest.SilentHandler,
@@ -69,11 +74,24 @@ func TestFailover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			router, owners := newTestRouter(t, faulty, newOwner(t, "second", returnSuccess))
+			router.ReadyAt = time.Now().Add(time.Hour) // disables hedging
 			expectResult(t, router, owners, "second header task")
 			router, owners = newTestRouter(t, faulty)
 			expectResult(t, router, owners, "local")
 		})
 	}
+}
+
+func TestSlowTaskIsHedged(t *testing.T) {
+	slow := newOwner(t, "first", func(ctx context.Context) error { <-ctx.Done(); return nil })
+	router, owners := newTestRouter(t, slow, newOwner(t, "second", returnSuccess))
+	if actual, expected := router.listTargets(owners), append(owners, testCluster{}.Self()); !slices.Equal(actual, expected) {
+		t.Errorf("targets %v, expected %v", actual, expected)
+	}
+	// On a busy machine the call to the second owner is hedged too, so the local run must not win.
+	expectResultWithLocalError(t, router, owners, errors.New("failed locally"), "second header task")
+	router, owners = newTestRouter(t, slow)
+	expectResult(t, router, owners, "local")
 }
 
 func TestFailedCollectorIsSkipped(t *testing.T) {
