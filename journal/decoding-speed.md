@@ -56,3 +56,17 @@ Rebuilding frames, which only exports still need, became slower: 4.1, 3.6 and 3.
 | Frame a stream with a hole from six earlier segments instead of the whole previous tile | Streams were framed 1.5 times over, and 3 times under heavy loss. But a hole inside a long message that began earlier would then count as a lost message |
 | A 16-byte `wire.Value` | Released search indexes store it with gob, and it would save 10 of 156 bytes per event |
 | Leave small columns uncompressed | Building Huffman tables is 12% of a verification, but equal packets would no longer give the bytes of a stored segment |
+
+## One varint reader
+
+Segments, packet exchanges, index files and the task codec each had a reader with its own bounds checks. Package `varint`
+replaces them with the segment decoder's loop, which the compiler inlines; the other three called `encoding/binary`.
+The table gives the fastest of 20 to 300 iterations in each of three alternating runs. The load average was about 160 on
+32 cores, so only the gain of the index scan is clearly beyond the noise.
+
+| Benchmark | Before | After |
+|---|---|---|
+| Decode 40 segments, ms | 15.8, 13.0, 11.8 | 12.5, 16.0, 13.5 |
+| Encode and decode exchanges, ms | 0.87, 0.95, 1.74 | 0.77, 0.69, 1.33 |
+| Scan a block of 20,000 findings by field, ms | 3.2, 2.2, 2.1 | 1.4, 1.6, 1.5 |
+| Decode 20,000 integers with `codec`, µs | 118, 188, 193 | 168, 126, 90 |
