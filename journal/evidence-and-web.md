@@ -15,6 +15,22 @@ Coverage and drop counts go in the manifest, because pcapng cannot say why a ran
 Member hashes do not cover a ZIP archive's headers, so the archive comment holds a digest of every earlier byte. Signing was
 left out: a key on the exporting machine proves little, and a digest recorded elsewhere serves the same end.
 
+## Equal bundles
+
+Two speed changes left answers equal but made the set of tiles that a query reads depend on timing: speculative prefetching, and
+skipping the second lookup of a joined message. Two exports of one query then differed, which `TestBundle` showed in 11 of 20 runs, and
+`verify` could have read a tile that the export had not. `query.Options.ReproducibleReads` turns both off for `export` and `verify`.
+
+| Turned off | Queries whose three exports differ, of 24 | Time of the 72 exports |
+|---|--:|--:|
+| Neither | 17 | 17.2 s |
+| Prefetching | 1 | 16.1 s |
+| Both (chosen) | 0 | 16.5 s |
+
+The queries are 15 ms windows at tile boundaries in the files of `kilnsim simulate --hosts 12 --host-rate 600 --scenario clock-steps
+--duration 12s --seed 5`, with the builds alternating on four shared cores. `TestBundle` alone passed without the second change. The
+cost for an export from a distant cluster, where prefetching saves round trips, was not measured.
+
 ## Sequence diagram
 
 A failing trace of the stand-in has about 160 steps on 45 hosts. At a readable width per component, the diagram is several

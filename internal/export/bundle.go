@@ -98,7 +98,7 @@ func getCaptureName(host string) string { return "captures/" + url.PathEscape(ho
 
 // explainQueries answers queries with a new engine, so that every packet they depend on is read from source.
 func explainQueries(ctx context.Context, m *model.Model, source capture.Source, queries []trace.Query) ([]*trace.Answer, error) {
-	engine, err := query.NewEngine(m, source, query.Options{})
+	engine, err := query.NewEngine(m, source, query.Options{ReproducibleReads: true})
 	if err != nil {
 		return nil, err
 	}

@@ -33,6 +33,9 @@ type Executor interface {
 // Options configures an Engine. The zero value suits capture files.
 type Options struct {
 	Resources *Resources
+	// ReproducibleReads makes the set of tiles that a query reads independent of timing, as an evidence bundle
+	// needs. It is off otherwise because it gives up prefetching and repeats lookups; see journal/evidence-and-web.md.
+	ReproducibleReads bool
 }
 
 // Engine answers queries under one model. It is safe for concurrent use.
@@ -45,6 +48,8 @@ type Engine struct {
 	solver    *infer.Solver
 	site      *stitch.Site
 	checker   *check.Checker
+
+	reproducibleReads bool
 }
 
 // NewEngine returns an Engine that reads every packet through source.
@@ -58,7 +63,7 @@ func NewEngine(interactionModel *model.Model, source capture.Source, options Opt
 	}
 	return &Engine{
 		model: interactionModel, version: interactionModel.Version(), source: source, resources: options.Resources,
-		observer: observe.NewObserver(interactionModel), solver: solver,
+		observer: observe.NewObserver(interactionModel), solver: solver, reproducibleReads: options.ReproducibleReads,
 		site: stitch.NewSite(interactionModel), checker: check.NewChecker(interactionModel.Deployment),
 	}, nil
 }
@@ -95,6 +100,7 @@ func (e *Engine) ExecutePlan(ctx context.Context, plan *Plan, executor Executor)
 		}
 		return err
 	})
+	stitcher.LooksUpEveryEnd = e.reproducibleReads
 	selectionMissing, err := plan.selectMessages(ctx, executor, stitcher.Select)
 	if err != nil {
 		cancel(err)

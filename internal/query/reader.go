@@ -154,11 +154,19 @@ func (r *hostReader) prepareProbe(probe stitch.Probe) error {
 		if key.solved {
 			_, _ = r.loadSolution(key.Tile)
 		} else {
-			_ = r.engine.observer.PrefetchObservations(r.store, r.host, key.Tile, key.Tile)
+			_ = r.prefetchObservations(key.Tile, key.Tile)
 		}
 	}))
 	load.(func())()
 	return context.Cause(r.ctx)
+}
+
+// prefetchObservations loads the tiles first to last, and speculatively some earlier ones.
+func (r *hostReader) prefetchObservations(first, last timeline.Tile) error {
+	if r.engine.reproducibleReads {
+		return nil
+	}
+	return r.engine.observer.PrefetchObservations(r.store, r.host, first, last)
 }
 
 // loadObservation prefers the copy that a cached solution holds, which outlives the stages of its tile.

@@ -53,7 +53,7 @@ func (r *hostReader) selectInTile(request SelectRequest, tile timeline.Tile) (pr
 		return nil, err
 	}
 	if _, isSolved := r.findResult(r.getSolutionKey(tile)); !isSolved {
-		if err := r.engine.observer.PrefetchObservations(r.store, r.host, tile, tile); err != nil {
+		if err := r.prefetchObservations(tile, tile); err != nil {
 			return nil, err
 		}
 	}

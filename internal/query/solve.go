@@ -30,7 +30,7 @@ func (s store) solveTile(host deployment.HostIndex, tile timeline.Tile) (_ *solv
 func (r *hostReader) solveForQuery(tile timeline.Tile) (*infer.Solution, error) {
 	resources, visible := r.engine.resources, infer.ListVisibleTiles(tile)
 	resources.lastSolveTime.Store(new(time.Now()))
-	if err := r.engine.observer.PrefetchObservations(r.store, r.host, visible[0], visible[len(visible)-1]); err != nil {
+	if err := r.prefetchObservations(visible[0], visible[len(visible)-1]); err != nil {
 		return nil, err
 	}
 	if err := resources.solveSlots.Acquire(r.ctx, 1); err != nil {

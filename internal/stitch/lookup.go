@@ -59,7 +59,7 @@ func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *e
 	if origin != nil {
 		origin.missing, origin.peerHasLoss = match.Missing, len(match.PossibleLoss) > 0
 	}
-	pairs := listUniquePairs(origin, found)
+	pairs := s.listUniquePairs(origin, found)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lacksCoverage = s.lacksCoverage || len(match.Missing) > 0
@@ -73,7 +73,7 @@ func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *e
 	v.previousVersion = s.versions[v.runKey]
 	known := v.previousVersion.findEnd(found)
 	if known != nil {
-		found, pairs = known, listUniquePairs(origin, known)
+		found, pairs = known, s.listUniquePairs(origin, known)
 	} else if err := s.addVertex(v); err != nil {
 		return nil, err
 	}
@@ -114,8 +114,8 @@ func (v *vertex) findEnd(other *end) *end {
 
 // listUniquePairs returns origin with found, and their counterparts, each where the lookups of the pair could
 // have no other result. The other elements are zero.
-func listUniquePairs(origin, found *end) (pairs [2][2]*end) {
-	if origin == nil || found == nil {
+func (s *Stitcher) listUniquePairs(origin, found *end) (pairs [2][2]*end) {
+	if origin == nil || found == nil || s.LooksUpEveryEnd {
 		return pairs
 	}
 	for index, pair := range [...][2]*end{{origin, found}, {origin.counterpart, found.counterpart}} {

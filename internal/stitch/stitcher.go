@@ -15,6 +15,10 @@ import (
 
 // Stitcher collects the traces of one query.
 type Stitcher struct {
+	// LooksUpEveryEnd keeps the lookups that an earlier match has made unnecessary, so that the set of lookups
+	// does not depend on their order. It must be set before the first call of Select.
+	LooksUpEveryEnd bool
+
 	ctx          context.Context
 	site         *Site
 	source       Source
