@@ -78,14 +78,14 @@ func (s *tapSimulation) runFor(duration int64) {
 	}
 }
 
-func (s *tapSimulation) collectDrafts() []draft {
+func (s *tapSimulation) collectPendingSegments() []pendingSegment {
 	s.advanceTime(60 * second)
 	s.ring = append(s.ring, capture.Batch{Watermark: s.reading.wall})
 	s.drainRing()
-	return s.sealer.takeDrafts()
+	return s.sealer.takePendingSegments()
 }
 
-func TestCoveredDraftsHoldEveryPacketOfTheirRange(t *testing.T) {
+func TestCoveredSegmentsHoldEveryPacketOfTheirRange(t *testing.T) {
 	for seed := range uint64(30) {
 		random, s, expectedStep := rand.New(rand.NewPCG(seed, 0)), newTapSimulation(0), int64(0)
 		for range 400 {
@@ -109,20 +109,20 @@ func TestCoveredDraftsHoldEveryPacketOfTheirRange(t *testing.T) {
 			s.ring = append(s.ring, batch)
 			s.drainRing()
 		}
-		drafts := s.collectDrafts()
+		pendingSegments := s.collectPendingSegments()
 		end, keptCount, dropCount, totalStep := startTime, 0, 0, int64(0)
-		for _, sealed := range drafts {
+		for _, sealed := range pendingSegments {
 			crossesTile := sealed.Range.End > timeline.TileAt(sealed.Range.Start).Range().End
 			if sealed.Range.Start != end || sealed.Range.IsEmpty() || len(sealed.packets) > 0 && (crossesTile || sealed.Uncovered) {
-				t.Fatalf("seed %d: draft %+v with %d packets follows the end %d", seed, sealed.Header, len(sealed.packets), end)
+				t.Fatalf("seed %d: segment %+v with %d packets follows the end %d", seed, sealed.Header, len(sealed.packets), end)
 			}
 			if !sealed.Uncovered {
 				capturetest.RequireEqualFrames(t, sealed.packets, selectPackets(s.sent, sealed.Range))
 			}
 			end, keptCount, dropCount, totalStep = sealed.Range.End, keptCount+len(sealed.packets), dropCount+int(sealed.DropCount), totalStep+sealed.ClockStep
 		}
-		if keptCount+dropCount != len(s.sent) || keptCount < len(s.sent)*9/10 || totalStep != expectedStep || len(drafts) > 400 {
-			t.Errorf("seed %d: %d drafts keep %d and drop %d of %d packets, with steps of %d for %d", seed, len(drafts), keptCount, dropCount, len(s.sent), totalStep, expectedStep)
+		if keptCount+dropCount != len(s.sent) || keptCount < len(s.sent)*9/10 || totalStep != expectedStep || len(pendingSegments) > 400 {
+			t.Errorf("seed %d: %d segments keep %d and drop %d of %d packets, with steps of %d for %d", seed, len(pendingSegments), keptCount, dropCount, len(s.sent), totalStep, expectedStep)
 		}
 	}
 }
@@ -133,7 +133,7 @@ func TestLargeClockStepsLoseNoPacket(t *testing.T) {
 		hostOffset    int64
 		steps         []int64
 		isSiteWide    bool    // the collectors' clock steps too
-		expectedJumps []int64 // between drafts
+		expectedJumps []int64 // between segments
 	}{
 		{name: "wrong jump ahead", steps: []int64{day, -day}},
 		{name: "wrong jump back", steps: []int64{-day, day + 3*millisecond}},
@@ -158,7 +158,7 @@ func TestLargeClockStepsLoseNoPacket(t *testing.T) {
 			var jumps []int64
 			var kept []capture.Packet
 			end := startTime + test.hostOffset
-			for _, sealed := range s.collectDrafts() {
+			for _, sealed := range s.collectPendingSegments() {
 				if sealed.Range.Start != end {
 					jumps = append(jumps, sealed.Range.Start-end)
 				}

@@ -41,7 +41,7 @@ type importer struct {
 	startTime time.Time
 
 	nextSequence uint64
-	batch        []draft
+	batch        []pendingSegment
 	batchSize    int
 
 	hasResponse   atomic.Bool
@@ -96,7 +96,7 @@ func (i *importer) readRecording(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		parts, err := splitDraft(draft{segment.Header{Range: busy}, frames})
+		parts, err := splitSegment(pendingSegment{segment.Header{Range: busy}, frames})
 		if err != nil {
 			return &input.Error{Err: err}
 		}
@@ -115,15 +115,15 @@ func (i *importer) readRecording(ctx context.Context) error {
 // addIdleRange adds one segment for each covered and each uncovered part of span, which has no packets.
 func (i *importer) addIdleRange(ctx context.Context, span timeline.Range) {
 	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, i.recording.Coverage()) {
-		i.addDraft(ctx, draft{Header: segment.Header{Range: timeline.Range{Start: span.Start, End: uncovered.Start}}})
-		i.addDraft(ctx, draft{Header: segment.Header{Range: uncovered, Uncovered: true}})
+		i.addDraft(ctx, pendingSegment{Header: segment.Header{Range: timeline.Range{Start: span.Start, End: uncovered.Start}}})
+		i.addDraft(ctx, pendingSegment{Header: segment.Header{Range: uncovered, Uncovered: true}})
 		span.Start = uncovered.End
 	}
-	i.addDraft(ctx, draft{Header: segment.Header{Range: span}})
+	i.addDraft(ctx, pendingSegment{Header: segment.Header{Range: span}})
 }
 
 // addDraft numbers next, unless its range is empty, and passes a full batch to a worker.
-func (i *importer) addDraft(ctx context.Context, next draft) {
+func (i *importer) addDraft(ctx context.Context, next pendingSegment) {
 	if next.Range.IsEmpty() {
 		return
 	}
@@ -137,7 +137,7 @@ func (i *importer) addDraft(ctx context.Context, next draft) {
 	}
 }
 
-func (i *importer) storeBatch(ctx context.Context, batch []draft) (err error) {
+func (i *importer) storeBatch(ctx context.Context, batch []pendingSegment) (err error) {
 	segments, packetCount := make([][]byte, len(batch)), 0
 	for index, next := range batch {
 		if segments[index], err = segment.Encode(next.Header, next.packets); err != nil {

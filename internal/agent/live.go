@@ -66,23 +66,23 @@ func Capture(ctx context.Context, config CaptureConfig) error {
 	uploadContext, stopUploads := context.WithCancel(excludeConnections(context.WithoutCancel(ctx), a.Tap, a.Filter, a.Logger))
 	defer stopUploads()
 	group, uploadContext := errgroup.WithContext(uploadContext)
-	drafts := make(chan draft, draftQueueLength)
+	pendingSegments := make(chan pendingSegment, draftQueueLength)
 	group.Go(func() error { return a.uploadRecent(uploadContext) })
 	group.Go(func() error { return a.uploadBacklog(uploadContext) })
 	group.Go(func() error {
 		defer stopUploads()
-		writer.writeDrafts(drafts)
+		writer.writeSegments(pendingSegments)
 		a.waitForUploads(uploadContext)
 		return nil
 	})
 	isStopping := func() bool { return ctx.Err() != nil || uploadContext.Err() != nil }
-	tapError := a.readTap(clock, isStopping, drafts)
-	close(drafts)
+	tapError := a.readTap(clock, isStopping, pendingSegments)
+	close(pendingSegments)
 	return errors.Join(tapError, group.Wait())
 }
 
-// readTap sends sealed drafts until everything captured before isStopping became true is sealed.
-func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, drafts chan<- draft) error {
+// readTap sends sealed segments until everything captured before isStopping became true is sealed.
+func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, pendingSegments chan<- pendingSegment) error {
 	sealer := newSealer(clock.getTime())
 	var stopTime, drainDeadline int64 // in capture and in monotonic time; 0 until the stop
 	for {
@@ -98,13 +98,13 @@ func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, drafts 
 		if isLast {
 			sealer.finish()
 		}
-		for _, sealed := range sealer.takeDrafts() {
-			parts, err := splitDraft(sealed)
+		for _, sealed := range sealer.takePendingSegments() {
+			parts, err := splitSegment(sealed)
 			if err != nil {
 				return err
 			}
 			for _, part := range parts {
-				drafts <- part
+				pendingSegments <- part
 			}
 		}
 		if isLast {

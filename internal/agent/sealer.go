@@ -21,17 +21,17 @@ const (
 	maxUnsealedSize = 16 << 20
 )
 
-// sealer is the state machine that cuts a tap's batches into adjacent drafts. It performs no I/O.
+// sealer is the state machine that cuts a tap's batches into adjacent segments. It performs no I/O.
 type sealer struct {
-	startTime int64            // what the tap queued before it is outside the coverage, not dropped
-	sealedEnd int64            // the end of the last draft; only jumpTo decreases it
-	watermark int64            // the greatest of the tap's watermarks
-	packets   []capture.Packet // unsealed; each Time >= sealedEnd
-	size      int              // measurePackets(packets)
-	drops     []capture.Drop   // each counts in the first draft that ends after its Start, and as 1 in the others that it overlaps
-	clockStep int64            // goes to the next draft
-	lateCount uint64           // packets that arrived for sealed time; goes to the next draft
-	drafts    []draft
+	startTime       int64            // what the tap queued before it is outside the coverage, not dropped
+	sealedEnd       int64            // the end of the last segment; only jumpTo decreases it
+	watermark       int64            // the greatest of the tap's watermarks
+	packets         []capture.Packet // unsealed; each Time >= sealedEnd
+	size            int              // measurePackets(packets)
+	drops           []capture.Drop   // each counts in the first segment that ends after its Start, and as 1 in the others that it overlaps
+	clockStep       int64            // goes to the next segment
+	lateCount       uint64           // packets that arrived for sealed time; goes to the next segment
+	pendingSegments []pendingSegment
 }
 
 func newSealer(start int64) *sealer { return &sealer{startTime: start, sealedEnd: start} }
@@ -78,11 +78,11 @@ func (s *sealer) jumpTo(end, start int64) {
 // finish seals the part of the current tile that is known to be whole.
 func (s *sealer) finish() { s.sealUntil(s.watermark - sealDelay) }
 
-// takeDrafts returns the drafts sealed since the last call. They may exceed segment.MaxDecodedSize.
-func (s *sealer) takeDrafts() []draft {
-	drafts := s.drafts
-	s.drafts = nil
-	return drafts
+// takePendingSegments returns the segments sealed since the last call. They may exceed segment.MaxDecodedSize.
+func (s *sealer) takePendingSegments() []pendingSegment {
+	pendingSegments := s.pendingSegments
+	s.pendingSegments = nil
+	return pendingSegments
 }
 
 func (s *sealer) copyPackets(packets []capture.Packet) {
@@ -104,7 +104,7 @@ func (s *sealer) copyPackets(packets []capture.Packet) {
 	}
 }
 
-// sealUntil seals the time before end. A draft with packets or drops stays within one tile.
+// sealUntil seals the time before end. A segment with packets or drops stays within one tile.
 func (s *sealer) sealUntil(end int64) {
 	if end > s.sealedEnd {
 		capture.SortPackets(s.packets)
@@ -118,7 +118,7 @@ func (s *sealer) sealUntil(end int64) {
 			nextEvent = min(nextEvent, drop.Start)
 		}
 		idleEnd := timeline.TileAt(nextEvent).Range().Start
-		s.drafts = append(s.drafts, s.cutDraft(min(end, max(idleEnd, timeline.TileAt(s.sealedEnd).Range().End))))
+		s.pendingSegments = append(s.pendingSegments, s.cutSegment(min(end, max(idleEnd, timeline.TileAt(s.sealedEnd).Range().End))))
 	}
 }
 
@@ -126,16 +126,16 @@ func (s *sealer) sealUntil(end int64) {
 func (s *sealer) skipUntil(end int64) {
 	if end > s.sealedEnd {
 		capture.SortPackets(s.packets)
-		skipped := s.cutDraft(end)
+		skipped := s.cutSegment(end)
 		skipped.Uncovered, skipped.DropCount, skipped.packets = true, skipped.DropCount+uint64(len(skipped.packets)), nil
-		s.drafts = append(s.drafts, skipped)
+		s.pendingSegments = append(s.pendingSegments, skipped)
 	}
 }
 
-// cutDraft removes and returns everything before end. s.packets must be sorted.
-func (s *sealer) cutDraft(end int64) draft {
+// cutSegment removes and returns everything before end. s.packets must be sorted.
+func (s *sealer) cutSegment(end int64) pendingSegment {
 	count := sort.Search(len(s.packets), func(index int) bool { return s.packets[index].Time >= end })
-	sealed := draft{
+	sealed := pendingSegment{
 		Header:  segment.Header{Range: timeline.Range{Start: s.sealedEnd, End: end}, DropCount: s.lateCount, ClockStep: s.clockStep},
 		packets: s.packets[:count:count],
 	}

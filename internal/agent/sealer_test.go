@@ -29,8 +29,8 @@ func TestShortOverflowIsCountedInItsOwnTile(t *testing.T) {
 	tile := (timeline.TileAt(startTime) + 5).Range()
 	s := newSealer(startTime)
 	s.addBatch(capture.Batch{Watermark: startTime + 60e9, Drop: capture.Drop{Range: timeline.Range{Start: tile.Start, End: tile.Start + millisecond}, Count: 9}}, 0)
-	if drafts := s.takeDrafts(); len(drafts) != 3 || drafts[1].Header != (segment.Header{Range: tile, DropCount: 9}) {
-		t.Errorf("drafts are %+v, expected 9 drops in %v between two idle ranges", drafts, tile)
+	if pendingSegments := s.takePendingSegments(); len(pendingSegments) != 3 || pendingSegments[1].Header != (segment.Header{Range: tile, DropCount: 9}) {
+		t.Errorf("segments are %+v, expected 9 drops in %v between two idle ranges", pendingSegments, tile)
 	}
 }
 
@@ -42,7 +42,7 @@ func TestEveryTileThatMayLackAPacketHasADropCount(t *testing.T) {
 		batch.Watermark = startTime + 60e9
 		s.addBatch(batch, 0)
 		var counts []uint64
-		for _, sealed := range s.takeDrafts() {
+		for _, sealed := range s.takePendingSegments() {
 			counts = append(counts, sealed.DropCount)
 		}
 		if expected := []uint64{0, 9, 1, 0}; !slices.Equal(counts, expected) {
@@ -62,12 +62,12 @@ func TestSealerBoundsUnsealedBytes(t *testing.T) {
 	}
 }
 
-func TestSplitDraftKeepsEqualTimesTogether(t *testing.T) {
-	whole, data := draft{Header: segment.Header{Host: "a", Range: timeline.Range{End: 100}}}, make([]byte, segment.MaxDecodedSize/8)
+func TestSplitSegmentKeepsEqualTimesTogether(t *testing.T) {
+	whole, data := pendingSegment{Header: segment.Header{Host: "a", Range: timeline.Range{End: 100}}}, make([]byte, segment.MaxDecodedSize/8)
 	for index := range int64(30) {
 		whole.packets = append(whole.packets, capture.Packet{Time: index / 3, Data: data})
 	}
-	parts, err := splitDraft(whole)
+	parts, err := splitSegment(whole)
 	requireNoError(t, err)
 	for _, part := range parts {
 		capturetest.RequireEqualFrames(t, part.packets, selectPackets(whole.packets, part.Range))
@@ -78,7 +78,7 @@ func TestSplitDraftKeepsEqualTimesTogether(t *testing.T) {
 		t.Errorf("got %d parts, expected 5 that end at 100", len(parts))
 	}
 	whole.packets = slices.Repeat(whole.packets[:1], 8)
-	if _, err := splitDraft(whole); err == nil {
+	if _, err := splitSegment(whole); err == nil {
 		t.Error("packets of one timestamp above MaxDecodedSize gave no error")
 	}
 }

@@ -16,17 +16,17 @@ import (
 // owner, so that a later epoch can claim it if the host's clock turns out to be wrong.
 const maxClaimedGap = int64(5 * time.Minute)
 
-// spoolWriter numbers and encodes drafts and appends them to the spool. Time that did not reach the
+// spoolWriter numbers and encodes segments and appends them to the spool. Time that did not reach the
 // spool, because of downtime, a clock step, a full spool or a disk error, becomes one uncovered segment.
 // Where capture time jumps backward or far ahead, it starts a new epoch.
 type spoolWriter struct {
 	agent        *liveAgent
-	epoch        api.Epoch // zero if the next draft starts one
+	epoch        api.Epoch // zero if the next segment starts one
 	nextSequence uint64
 	end          int64          // of the last spooled segment
-	draftEnd     int64          // of the last draft, spooled or discarded
+	sealedEnd    int64          // of the last segment, spooled or discarded
 	hasJumped    bool           // since the last spooled segment
-	discarded    segment.Header // the DropCount and ClockStep of the drafts discarded since then
+	discarded    segment.Header // the DropCount and ClockStep of the segments discarded since then
 	warning      rate.Sometimes
 }
 
@@ -34,7 +34,7 @@ type spoolWriter struct {
 func newSpoolWriter(agent *liveAgent) *spoolWriter {
 	w := &spoolWriter{agent: agent, warning: rate.Sometimes{Interval: warningInterval}}
 	if last, epochStart, found := agent.Spool.GetRecovered(); found {
-		w.nextSequence, w.end, w.draftEnd = last.Sequence+1, last.Range.End, last.Range.End
+		w.nextSequence, w.end, w.sealedEnd = last.Sequence+1, last.Range.End, last.Range.End
 		if !last.Final {
 			w.epoch = api.Epoch{Host: agent.Host, ID: last.Epoch, Start: epochStart, End: api.OpenEnd}
 		}
@@ -42,12 +42,12 @@ func newSpoolWriter(agent *liveAgent) *spoolWriter {
 	return w
 }
 
-// writeDrafts runs until drafts is closed. The adjacent drafts that wait during one sync share the next.
-func (w *spoolWriter) writeDrafts(drafts <-chan draft) {
-	for first := range drafts {
-		batch := []draft{first}
-		for range len(drafts) {
-			next := <-drafts
+// writeSegments runs until pendingSegments is closed. The adjacent segments that wait during one sync share the next.
+func (w *spoolWriter) writeSegments(pendingSegments <-chan pendingSegment) {
+	for first := range pendingSegments {
+		batch := []pendingSegment{first}
+		for range len(pendingSegments) {
+			next := <-pendingSegments
 			if next.Range.Start != batch[len(batch)-1].Range.End {
 				w.writeBatch(batch)
 				batch = nil
@@ -58,9 +58,9 @@ func (w *spoolWriter) writeDrafts(drafts <-chan draft) {
 	}
 }
 
-func (w *spoolWriter) writeBatch(batch []draft) {
-	gap := batch[0].Range.Start - w.draftEnd
-	w.hasJumped, w.draftEnd = w.hasJumped || gap < 0 || gap > maxClaimedGap, batch[len(batch)-1].Range.End
+func (w *spoolWriter) writeBatch(batch []pendingSegment) {
+	gap := batch[0].Range.Start - w.sealedEnd
+	w.hasJumped, w.sealedEnd = w.hasJumped || gap < 0 || gap > maxClaimedGap, batch[len(batch)-1].Range.End
 	for _, next := range batch {
 		w.countDrops(next.DropCount)
 	}
@@ -69,7 +69,7 @@ func (w *spoolWriter) writeBatch(batch []draft) {
 	}
 }
 
-func (w *spoolWriter) appendBatch(batch []draft) error {
+func (w *spoolWriter) appendBatch(batch []pendingSegment) error {
 	start := batch[0].Range.Start
 	if w.hasJumped && w.epoch.Host != "" {
 		if err := w.endEpoch(start); err != nil {
@@ -84,9 +84,9 @@ func (w *spoolWriter) appendBatch(batch []draft) error {
 		epoch = api.Epoch{Host: w.agent.Host, ID: rand.Uint64(), Start: gap.Range.Start, End: api.OpenEnd}
 	}
 	if !gap.Range.IsEmpty() {
-		batch = slices.Concat([]draft{{Header: gap}}, batch)
+		batch = slices.Concat([]pendingSegment{{Header: gap}}, batch)
 	}
-	err := w.appendDrafts(epoch, batch)
+	err := w.appendSegments(epoch, batch)
 	if err == nil {
 		w.epoch, w.hasJumped, w.discarded = epoch, false, segment.Header{}
 	}
@@ -98,14 +98,14 @@ func (w *spoolWriter) appendBatch(batch []draft) error {
 func (w *spoolWriter) endEpoch(nextStart int64) error {
 	last := segment.Header{Range: timeline.Range{Start: w.end, End: (timeline.TileAt(w.end) + 1).Range().End}, Uncovered: true, Final: true}
 	last.ClockStep = min(0, nextStart-last.Range.End)
-	err := w.appendDrafts(w.epoch, []draft{{Header: last}})
+	err := w.appendSegments(w.epoch, []pendingSegment{{Header: last}})
 	if err == nil {
 		w.epoch = api.Epoch{}
 	}
 	return err
 }
 
-func (w *spoolWriter) appendDrafts(epoch api.Epoch, batch []draft) (err error) {
+func (w *spoolWriter) appendSegments(epoch api.Epoch, batch []pendingSegment) (err error) {
 	segments := make([][]byte, len(batch))
 	for index, next := range batch {
 		next.Host, next.Epoch, next.Sequence = epoch.Host, epoch.ID, w.nextSequence+uint64(index)
@@ -125,7 +125,7 @@ func (w *spoolWriter) appendDrafts(epoch api.Epoch, batch []draft) (err error) {
 	return nil
 }
 
-func (w *spoolWriter) reportBatch(epochStart int64, batch []draft) {
+func (w *spoolWriter) reportBatch(epochStart int64, batch []pendingSegment) {
 	logger, metrics := w.agent.Logger, w.agent.metrics
 	for _, next := range batch {
 		if next.Final {
@@ -143,7 +143,7 @@ func (w *spoolWriter) reportBatch(epochStart int64, batch []draft) {
 	w.agent.updateBacklogMetrics()
 }
 
-func (w *spoolWriter) discardBatch(batch []draft, cause error) {
+func (w *spoolWriter) discardBatch(batch []pendingSegment, cause error) {
 	w.warning.Do(func() { w.agent.Logger.Error("cannot write to the spool; dropping new packets", "error", cause) })
 	for _, next := range batch {
 		w.countDrops(uint64(len(next.packets)))

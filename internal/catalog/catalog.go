@@ -80,7 +80,7 @@ func Open(config Config) (*Catalog, error) {
 	}
 	c := &Catalog{config: config, log: log, isNew: log.nodeID == ""}
 	if c.isNew {
-		err = log.write(logRecord{NodeID: generateID()})
+		err = log.writeRecord(logRecord{NodeID: generateID()})
 	}
 	c.self = api.Member{ID: log.nodeID, Address: config.Address, Zone: config.Zone}
 	switch isEmpty := log.getLastPosition().Index == 0; {

@@ -30,8 +30,8 @@ type voteFloor struct {
 	Position logPosition `json:"position"` // it helped to commit no later entry
 }
 
-// permits reports whether a replica that had reached the floor could have granted request.
-func (f *voteFloor) permits(request any) bool {
+// permitsVote reports whether a replica that had reached the floor could have granted request.
+func (f *voteFloor) permitsVote(request any) bool {
 	switch r := request.(type) {
 	case *raft.RequestVoteRequest:
 		return r.Term > f.Term && !logPosition{r.LastLogTerm, r.LastLogIndex}.isBefore(f.Position)

@@ -54,7 +54,7 @@ func TestFloorRefusesOldTermsAndShortLogs(t *testing.T) {
 		{Term: 4, LastLogTerm: 1, LastLogIndex: 20}: false,
 		{Term: 4, LastLogTerm: 2, LastLogIndex: 9}:  true,
 	} {
-		if floor.permits(request) != expected {
+		if floor.permitsVote(request) != expected {
 			t.Errorf("permits(%+v) = %t", request, !expected)
 		}
 	}

@@ -67,7 +67,7 @@ func openLogStore(directory string) (*logStore, error) {
 	data, err := io.ReadAll(file)
 	if err == nil {
 		s.allocated = int64(len(data))
-		err = s.replay(data)
+		err = s.replayRecords(data)
 	}
 	if err == nil { // erase what follows the valid records, so that it cannot reappear after new ones
 		_, err = file.WriteAt(make([]byte, s.allocated-s.size), s.size)
@@ -79,7 +79,7 @@ func openLogStore(directory string) (*logStore, error) {
 	return s, nil
 }
 
-func (s *logStore) replay(data []byte) error {
+func (s *logStore) replayRecords(data []byte) error {
 	for len(data) > logHeaderSize {
 		end := logHeaderSize + int64(binary.LittleEndian.Uint32(data))
 		var record logRecord
@@ -87,7 +87,7 @@ func (s *logStore) replay(data []byte) error {
 			json.Unmarshal(data[logHeaderSize:end], &record) != nil {
 			break
 		}
-		if err := s.apply(record); err != nil {
+		if err := s.applyRecord(record); err != nil {
 			return err
 		}
 		s.size, data = s.size+end, data[end:]
@@ -95,7 +95,7 @@ func (s *logStore) replay(data []byte) error {
 	return nil
 }
 
-func (s *logStore) apply(record logRecord) error {
+func (s *logStore) applyRecord(record logRecord) error {
 	if record.Key != "" {
 		s.stableRecords[record.Key] = record
 	}
@@ -129,8 +129,8 @@ func encodeRecords(records ...logRecord) (data []byte, err error) {
 	return data, nil
 }
 
-// write appends record and applies it. Only a commit mark skips the fsync.
-func (s *logStore) write(record logRecord) error {
+// writeRecord appends record and applies it. Only a commit mark skips the fsync.
+func (s *logStore) writeRecord(record logRecord) error {
 	data, err := encodeRecords(record)
 	if err != nil {
 		return err
@@ -151,7 +151,7 @@ func (s *logStore) write(record logRecord) error {
 		}
 	}
 	s.size = end
-	return s.apply(record)
+	return s.applyRecord(record)
 }
 
 // beginCompaction reports whether the file has doubled since it last did so, or since rewriteFile.
@@ -218,23 +218,25 @@ func (s *logStore) markCommitted(index uint64) error {
 	if isMarked {
 		return nil
 	}
-	return s.write(logRecord{Committed: index})
+	return s.writeRecord(logRecord{Committed: index})
 }
 
 func (s *logStore) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log{entry}) }
 
-func (s *logStore) StoreLogs(entries []*raft.Log) error { return s.write(logRecord{Entries: entries}) }
+func (s *logStore) StoreLogs(entries []*raft.Log) error {
+	return s.writeRecord(logRecord{Entries: entries})
+}
 
 func (s *logStore) DeleteRange(first, last uint64) error {
-	return s.write(logRecord{Delete: &[2]uint64{first, last}})
+	return s.writeRecord(logRecord{Delete: &[2]uint64{first, last}})
 }
 
 func (s *logStore) Set(key, value []byte) error {
-	return s.write(logRecord{Key: string(key), Bytes: value})
+	return s.writeRecord(logRecord{Key: string(key), Bytes: value})
 }
 
 func (s *logStore) SetUint64(key []byte, value uint64) error {
-	return s.write(logRecord{Key: string(key), Number: &value})
+	return s.writeRecord(logRecord{Key: string(key), Number: &value})
 }
 
 // currentTermKey is the key under which hashicorp/raft stores its term.

@@ -52,7 +52,7 @@ func (s *logStore) replayEntries(state *State, committedIndex uint64) *State {
 		if entry.Type != raft.LogCommand || json.Unmarshal(entry.Data, &command) != nil {
 			command = Command{}
 		}
-		state = state.apply(entry.Index, command)
+		state = state.applyCommand(entry.Index, command)
 	}
 	return state
 }

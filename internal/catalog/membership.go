@@ -74,7 +74,7 @@ func (c *Catalog) hasFinalRole(state *State) bool {
 func (c *Catalog) requestJoin(ctx context.Context) error {
 	command := Command{ClusterID: c.GetState().ClusterID, Join: &c.self}
 	if c.IsLeader() {
-		_, err := c.submit(ctx, command, false)
+		_, err := c.submitCommand(ctx, command, false)
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
@@ -198,6 +198,6 @@ func (c *Catalog) executeChange(ctx context.Context, change serverChange) error 
 	case removeServer:
 		return waitForFuture(ctx, node.RemoveServer(id, 0, rpcTimeout))
 	}
-	_, err := c.submit(ctx, Command{Remove: change.member.ID}, false)
+	_, err := c.submitCommand(ctx, Command{Remove: change.member.ID}, false)
 	return err
 }

@@ -31,7 +31,7 @@ func TestClaimsNeverChangeTheOwnerOfStoredData(t *testing.T) {
 			start := random.Int64N(instantCount)
 			epoch := api.Epoch{Host: "host", ID: 1 + random.Uint64N(6), Start: start, End: start + 1 + random.Int64N(instantCount-start)}
 			claim := Claim{epoch, state.Hosts["host"].Version, maps.Clone(watermarks)}
-			state = state.apply(state.Index+1, Command{Claim: &claim})
+			state = state.applyCommand(state.Index+1, Command{Claim: &claim})
 			host := state.Hosts["host"]
 			if ownership := host.GetOwnership(epoch.ID, epoch.Range()); ownership.Unowned || ownership.Contested {
 				t.Fatalf("seed %d: %+v after the claim of %+v", seed, ownership, epoch)
@@ -50,8 +50,8 @@ func TestClaimsNeverChangeTheOwnerOfStoredData(t *testing.T) {
 
 func TestStaleFencesAndClaimsHaveNoEffect(t *testing.T) {
 	first, second := api.Epoch{Host: "host", ID: 1, End: api.OpenEnd}, api.Epoch{Host: "host", ID: 2, End: api.OpenEnd}
-	state := (&State{}).apply(1, Command{Claim: &Claim{Epoch: first}})
-	state = state.apply(2, Command{Claim: &Claim{Epoch: second}}).apply(3, Command{Fence: &Fence{Host: "host"}})
+	state := (&State{}).applyCommand(1, Command{Claim: &Claim{Epoch: first}})
+	state = state.applyCommand(2, Command{Claim: &Claim{Epoch: second}}).applyCommand(3, Command{Fence: &Fence{Host: "host"}})
 	if host := state.Hosts["host"]; host.Fenced || host.GetOwnership(2, timeline.Range{End: 9}) != (Ownership{Contested: true}) {
 		t.Errorf("host = %+v, expected epoch 1 without a fence", host)
 	}

@@ -25,7 +25,7 @@ var errNoLeader = api.Errorf(http.StatusServiceUnavailable, "the catalog has no 
 func (c *Catalog) Propose(ctx context.Context, command Command) (*State, error) {
 	command.ClusterID = c.GetState().ClusterID
 	for {
-		index, err := c.submit(ctx, command, true)
+		index, err := c.submitCommand(ctx, command, true)
 		if err == nil {
 			return c.WaitForIndex(ctx, index)
 		}
@@ -38,8 +38,8 @@ func (c *Catalog) Propose(ctx context.Context, command Command) (*State, error) 
 	}
 }
 
-// submit makes one attempt to commit command, and returns its index.
-func (c *Catalog) submit(ctx context.Context, command Command, mayForward bool) (index uint64, err error) {
+// submitCommand makes one attempt to commit command, and returns its index.
+func (c *Catalog) submitCommand(ctx context.Context, command Command, mayForward bool) (index uint64, err error) {
 	data, err := json.Marshal(command)
 	if err != nil {
 		return 0, &input.Error{Err: err}
@@ -94,7 +94,7 @@ func (c *Catalog) serveProposal(w http.ResponseWriter, r *http.Request) error {
 	if command.Join != nil && slices.Contains(state.Retired, command.Join.ID) {
 		return api.Errorf(http.StatusGone, "collector %s was decommissioned", command.Join.ID)
 	}
-	index, err := c.submit(r.Context(), command, !r.URL.Query().Has("forwarded"))
+	index, err := c.submitCommand(r.Context(), command, !r.URL.Query().Has("forwarded"))
 	if err == nil {
 		api.WriteJSON(w, index)
 	}

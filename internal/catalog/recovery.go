@@ -27,7 +27,7 @@ func (c *Catalog) becomeOnlyVoter() error {
 	})); err != nil {
 		return err
 	}
-	return c.log.write(logRecord{Committed: index + 2})
+	return c.log.writeRecord(logRecord{Committed: index + 2})
 }
 
 // isOnlyPeerReplaced reports whether this is a cluster of two whose other collector has returned

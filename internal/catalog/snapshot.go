@@ -100,5 +100,5 @@ func (s *snapshotSink) Cancel() error { return nil }
 
 func (s *snapshotSink) Close() error {
 	s.meta.Size = int64(s.Len())
-	return s.log.write(logRecord{Snapshot: &snapshot{s.meta, slices.Clone(s.Bytes())}})
+	return s.log.writeRecord(logRecord{Snapshot: &snapshot{s.meta, slices.Clone(s.Bytes())}})
 }

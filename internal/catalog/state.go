@@ -63,8 +63,8 @@ func (s *State) ListStorageMembers() []api.Member {
 	return removeMatches(s.Roster.Members, func(member api.Member) bool { return s.IsDraining(member.ID) })
 }
 
-// apply returns the state after the command at the given log index.
-func (s State) apply(index uint64, command Command) *State {
+// applyCommand returns the state after the command at the given log index.
+func (s State) applyCommand(index uint64, command Command) *State {
 	s.Index, s.ClusterID = index, cmp.Or(s.ClusterID, command.ClusterID)
 	switch {
 	case command.Join != nil:

@@ -60,7 +60,7 @@ func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress
 	if err != nil {
 		return err
 	}
-	return t.call(id, address, snapshotPath, rpcTimeout+time.Duration(len(state))*rpcTimeoutPerByte, snapshotRequest{*request, state}, response)
+	return t.callPeer(id, address, snapshotPath, rpcTimeout+time.Duration(len(state))*rpcTimeoutPerByte, snapshotRequest{*request, state}, response)
 }
 
 // TimeoutNow is for leadership transfers, which the catalog does not use.
@@ -80,7 +80,7 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, 
 	}
 	isTarget := func(server raft.Server) bool { return server.ID == id && server.Address == address }
 	for {
-		err := t.call(id, address, appendPath, timeout, request, response)
+		err := t.callPeer(id, address, appendPath, timeout, request, response)
 		if err == nil || !wait.Sleep(t.catalog.lifetime, retryInterval) || !t.catalog.IsLeader() ||
 			t.catalog.log.getTerm() != request.Term || !slices.ContainsFunc(t.catalog.listServers(), isTarget) {
 			return err
@@ -93,14 +93,14 @@ func isHeartbeat(request *raft.AppendEntriesRequest) bool {
 }
 
 func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
-	return t.call(id, address, votePath, rpcTimeout, request, response)
+	return t.callPeer(id, address, votePath, rpcTimeout, request, response)
 }
 
 func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
-	return t.call(id, address, preVotePath, rpcTimeout, request, response)
+	return t.callPeer(id, address, preVotePath, rpcTimeout, request, response)
 }
 
-func (t *transport) call(id raft.ServerID, address raft.ServerAddress, path string, timeout time.Duration, request, response any) error {
+func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path string, timeout time.Duration, request, response any) error {
 	ctx, cancel := context.WithTimeout(t.catalog.lifetime, timeout)
 	defer cancel()
 	target := api.Member{ID: string(id), Address: string(address)}
@@ -124,7 +124,7 @@ func serveRPC[Request any](t *transport) api.HandlerFunc {
 
 // deliver passes a request to Raft, unless the vote guard refuses it, and returns the response.
 func (t *transport) deliver(ctx context.Context, request any) (any, error) {
-	if t.catalog.raft.Load() == nil || !t.catalog.floor.Load().permits(request) {
+	if t.catalog.raft.Load() == nil || !t.catalog.floor.Load().permitsVote(request) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s is withholding its vote", t.catalog.self.Address)
 	}
 	responses := make(chan raft.RPCResponse, 1)

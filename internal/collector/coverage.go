@@ -56,8 +56,8 @@ func (n *Node) serveCoverage(w http.ResponseWriter, r *http.Request) error {
 	return serveJSON(w, r, 1<<10, n.listStoredRanges)
 }
 
-func (n *Node) gatherInventory(ctx context.Context, state *catalog.State, window timeline.Range) inventory {
-	responses := gather(ctx, n, state.Roster.Members, coveragePath, window, n.listStoredRanges)
+func (n *Node) collectInventory(ctx context.Context, state *catalog.State, window timeline.Range) inventory {
+	responses := callMembers(ctx, n, state.Roster.Members, coveragePath, window, n.listStoredRanges)
 	result := inventory{map[rangeClass][]timeline.Range{}, len(state.Roster.Members) - len(responses)}
 	for _, stored := range slices.Concat(responses...) {
 		result.ranges[stored.Class] = append(result.ranges[stored.Class], stored.Ranges...)

@@ -40,6 +40,6 @@ func (n *Node) decommission(ctx context.Context, request api.DecommissionRequest
 	case remainingCount < placement.AcknowledgeCount:
 		return member, input.Errorf("only %d running collector would remain, and an acknowledgement requires %d", remainingCount, placement.AcknowledgeCount)
 	}
-	_, err = n.propose(ctx, command)
+	_, err = n.proposeCommand(ctx, command)
 	return member, err
 }

@@ -31,4 +31,4 @@ func (n *Node) RequireFreeBytes(byteCount int64) { n.ingest.freeBytesAtRefusal.S
 func (n *Node) CountUnderReplicated() int { return n.repair.countUnderReplicated() }
 
 // ProposeCommand is propose.
-var ProposeCommand = (*Node).propose
+var ProposeCommand = (*Node).proposeCommand

@@ -92,7 +92,7 @@ func (n *Node) receiveHeartbeats(ctx context.Context, member api.Member) error {
 }
 
 func (n *Node) recordHeartbeat(member api.Member, report heartbeat) {
-	previous, state := n.peers.get(member.ID), peer{heartbeat: report, receivedAt: time.Now()}
+	previous, state := n.peers.getPeer(member.ID), peer{heartbeat: report, receivedAt: time.Now()}
 	if previous.isDown() {
 		n.logger.Info("collector is up", "id", member.ID, "address", member.Address)
 	}
@@ -103,7 +103,7 @@ func (n *Node) recordHeartbeat(member api.Member, report heartbeat) {
 }
 
 func (n *Node) recordFailure(member api.Member, err error) {
-	state := n.peers.get(member.ID)
+	state := n.peers.getPeer(member.ID)
 	if !state.isDown() {
 		n.logger.Warn("collector is down", "id", member.ID, "address", member.Address, "error", err)
 		state.downSince = time.Now()

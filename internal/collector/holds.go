@@ -59,7 +59,7 @@ func (n *Node) serveAddHold(w http.ResponseWriter, r *http.Request) error {
 		slices.Sort(hold.Hosts)
 		hash := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", hold.Hosts, span, hold.Note))
 		hold.ID, hold.Start, hold.End = hex.EncodeToString(hash[:6]), hold.Start.UTC(), hold.End.UTC()
-		_, err = n.propose(ctx, catalog.Command{AddHold: &hold})
+		_, err = n.proposeCommand(ctx, catalog.Command{AddHold: &hold})
 		return hold, err
 	})
 }
@@ -82,7 +82,7 @@ func (n *Node) serveReleaseHold(w http.ResponseWriter, r *http.Request) error {
 	if index < 0 {
 		return input.Errorf("no hold has the id %q", id)
 	}
-	if _, err = n.propose(r.Context(), catalog.Command{ReleaseHold: id}); err == nil {
+	if _, err = n.proposeCommand(r.Context(), catalog.Command{ReleaseHold: id}); err == nil {
 		api.WriteJSON(w, state.Holds[index])
 	}
 	return err

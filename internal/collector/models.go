@@ -40,7 +40,7 @@ func (n *Node) FindModel(version string, at int64) (*model.Model, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.models.load(published)
+	return n.models.loadModel(published)
 }
 
 func (c *modelCache) findPublished(state *catalog.State, version string, at int64) (catalog.Model, error) {
@@ -65,11 +65,11 @@ func (c *modelCache) hasCurrentVersion(published catalog.Model, version string) 
 	if current, found := c.currentVersions.Load(published.Version); found {
 		return current == version
 	}
-	loaded, err := c.load(published)
+	loaded, err := c.loadModel(published)
 	return err == nil && loaded.Version() == version
 }
 
-func (c *modelCache) load(published catalog.Model) (*model.Model, error) {
+func (c *modelCache) loadModel(published catalog.Model) (*model.Model, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if index := slices.IndexFunc(c.entries, func(entry cachedModel) bool { return entry.version == published.Version }); index >= 0 {
@@ -106,7 +106,7 @@ func (n *Node) servePublish(w http.ResponseWriter, r *http.Request) error {
 		return input.Errorf("invalid model: %w", err)
 	}
 	info := api.ModelInfo{Version: parsed.Version(), From: from, PublishedAt: time.Now().UTC(), Size: len(data)}
-	if _, err := n.propose(r.Context(), catalog.Command{Publish: &catalog.Model{ModelInfo: info, Compressed: zstd.EncodeTo(nil, data)}}); err != nil {
+	if _, err := n.proposeCommand(r.Context(), catalog.Command{Publish: &catalog.Model{ModelInfo: info, Compressed: zstd.EncodeTo(nil, data)}}); err != nil {
 		return err
 	}
 	n.logger.Info("published model", "version", info.Version, "bytes", info.Size)

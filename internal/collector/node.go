@@ -169,7 +169,7 @@ func (n *Node) openStorage(address string) error {
 	n.catalog, err = catalog.Open(catalog.Config{
 		Directory: directory, Address: address, Zone: n.config.Zone,
 		Bootstrap: n.config.Bootstrap, Recover: n.config.RecoverCatalog, Join: n.config.Join,
-		Client: n.clients.control, GetDowntime: func(id string) time.Duration { return n.peers.get(id).getDowntime() }, Logger: n.logger,
+		Client: n.clients.control, GetDowntime: func(id string) time.Duration { return n.peers.getPeer(id).getDowntime() }, Logger: n.logger,
 	})
 	return err
 }
@@ -261,7 +261,7 @@ func (n *Node) syncState(ctx context.Context) (*catalog.State, error) {
 	return n.catalog.Sync(ctx)
 }
 
-func (n *Node) propose(ctx context.Context, command catalog.Command) (*catalog.State, error) {
+func (n *Node) proposeCommand(ctx context.Context, command catalog.Command) (*catalog.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
 	return n.catalog.Propose(ctx, command)

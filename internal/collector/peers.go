@@ -45,20 +45,20 @@ type peerTable struct {
 	hasRecovered atomic.Bool
 }
 
-func (t *peerTable) get(id string) peer {
+func (t *peerTable) getPeer(id string) peer {
 	value, _ := t.byID.Load(id)
 	state, _ := value.(peer)
 	return state
 }
 
-func (t *peerTable) isDown(member api.Member) bool { return t.get(member.ID).isDown() }
+func (t *peerTable) isDown(member api.Member) bool { return t.getPeer(member.ID).isDown() }
 
 // LiveMembers returns this collector and the others that are up and may answer queries.
 func (n *Node) LiveMembers() []api.Member {
 	roster := n.catalog.GetState().Roster.Members
 	members := append(make([]api.Member, 0, len(roster)), n.Self())
 	for _, member := range roster {
-		if state := n.peers.get(member.ID); !n.isSelf(member) && state.Joined && !state.isDown() {
+		if state := n.peers.getPeer(member.ID); !n.isSelf(member) && state.Joined && !state.isDown() {
 			members = append(members, member)
 		}
 	}
@@ -82,9 +82,9 @@ func (n *Node) bindToPeer(parent context.Context, member api.Member, timeout tim
 	return ctx, func() { timer.Stop(); cancel() }
 }
 
-// gather posts request to the given members, calling handleLocally instead for this collector, and
+// callMembers posts request to the given members, calling handleLocally instead for this collector, and
 // returns the successful responses.
-func gather[Request, Response any](ctx context.Context, n *Node, members []api.Member, path string, request Request,
+func callMembers[Request, Response any](ctx context.Context, n *Node, members []api.Member, path string, request Request,
 	handleLocally func(context.Context, Request) (Response, error)) (responses []Response) {
 	for result := range hedge.RunAll(ctx, members, func(member api.Member) (response Response, err error) {
 		ctx, cancel := n.bindToPeer(ctx, member, 5*time.Second)
@@ -106,7 +106,7 @@ func gather[Request, Response any](ctx context.Context, n *Node, members []api.M
 func (n *Node) listClocks() []time.Time {
 	clocks := []time.Time{time.Now().Round(0)}
 	for _, member := range n.catalog.GetState().Roster.Members {
-		if state := n.peers.get(member.ID); !n.isSelf(member) && !state.isDown() && !state.receivedAt.IsZero() {
+		if state := n.peers.getPeer(member.ID); !n.isSelf(member) && !state.isDown() && !state.receivedAt.IsZero() {
 			clocks = append(clocks, state.Time.Add(time.Since(state.receivedAt)))
 		}
 	}

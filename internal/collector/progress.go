@@ -92,7 +92,7 @@ func (n *Node) serveProgress(w http.ResponseWriter, r *http.Request) error {
 // gatherProgress returns the merged progress of request.Epochs, and how many collectors responded.
 func (n *Node) gatherProgress(ctx context.Context, members []api.Member, request progressRequest) ([]epochProgress, int) {
 	merged := make([]epochProgress, len(request.Epochs))
-	responses := gather(ctx, n, members, progressPath, request, n.getLocalProgress)
+	responses := callMembers(ctx, n, members, progressPath, request, n.getLocalProgress)
 	for _, response := range responses {
 		mergeProgress(merged, response)
 	}

@@ -34,7 +34,7 @@ func (n *Node) readEncodedWindow(ctx context.Context, host string, span timeline
 		}
 		laterVersion := n.confirmWindow(ctx, state, builder)
 		if laterVersion == 0 || n.WaitForCatalog(ctx, laterVersion) != nil {
-			return builder.build(), ctx.Err()
+			return builder.buildWindow(), ctx.Err()
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (n *Node) collectSegments(ctx context.Context, state *catalog.State, builde
 // splitPeers returns the other members that are up, and those that seem down but are worth a request.
 func (n *Node) splitPeers(members []api.Member) (up, down []api.Member) {
 	for _, member := range members {
-		switch peer := n.peers.get(member.ID); {
+		switch peer := n.peers.getPeer(member.ID); {
 		case n.isSelf(member):
 		case !peer.isDown():
 			up = append(up, member)

@@ -51,7 +51,7 @@ func (n *Node) runRepair(ctx context.Context) {
 func (n *Node) describeLosses(state *catalog.State) string {
 	var text strings.Builder
 	for _, member := range state.ListStorageMembers() {
-		if peer := n.peers.get(member.ID); peer.getDowntime() < repairGracePeriod {
+		if peer := n.peers.getPeer(member.ID); peer.getDowntime() < repairGracePeriod {
 			fmt.Fprintln(&text, member.ID, peer.Incarnation, peer.Status.CorruptRecords)
 		}
 	}
@@ -59,7 +59,7 @@ func (n *Node) describeLosses(state *catalog.State) string {
 }
 
 func (n *Node) isInGracePeriod(member api.Member) bool {
-	peer := n.peers.get(member.ID)
+	peer := n.peers.getPeer(member.ID)
 	return peer.isDown() && peer.getDowntime() < repairGracePeriod
 }
 
@@ -124,7 +124,7 @@ func (n *Node) retireIfDrained(ctx context.Context) {
 	if _, isMember := n.catalog.GetState().FindMember(id); !isMember || n.repair.countBacklog() > 0 || n.repair.hasRecent() || n.catalog.IsVoter(id) {
 		return
 	}
-	if _, err := n.propose(ctx, catalog.Command{Retire: id}); err != nil && ctx.Err() == nil {
+	if _, err := n.proposeCommand(ctx, catalog.Command{Retire: id}); err != nil && ctx.Err() == nil {
 		n.logger.Warn("cannot leave the cluster yet", "error", err)
 	}
 }

@@ -52,7 +52,7 @@ func (n *Node) restoreCopies(ctx context.Context, state *catalog.State, keys []s
 	transfers := map[api.Member][]store.Key{}
 	for _, census := range censuses {
 		for _, index := range census.ranked {
-			if member := members[index]; len(census.holders) < requiredCount && !slices.Contains(census.holders, index) && !n.peers.get(member.ID).refusesWrites() {
+			if member := members[index]; len(census.holders) < requiredCount && !slices.Contains(census.holders, index) && !n.peers.getPeer(member.ID).refusesWrites() {
 				transfers[member], census.holders = append(transfers[member], census.key), append(census.holders, index)
 			}
 		}

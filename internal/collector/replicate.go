@@ -117,7 +117,7 @@ func (n *Node) writeCopies(ctx context.Context, header replicaHeader, segments [
 // rankWriteTargets returns distinct collectors in placement order, shedding ones and then down ones last.
 func (n *Node) rankWriteTargets(host string, slot placement.Slot) []api.Member {
 	ranked := placement.Rank(n.catalog.GetState().ListStorageMembers(), host, slot)
-	ranked = placement.Defer(ranked, func(member api.Member) bool { return n.peers.get(member.ID).isShedding() })
+	ranked = placement.Defer(ranked, func(member api.Member) bool { return n.peers.getPeer(member.ID).isShedding() })
 	return placement.Defer(ranked, n.peers.isDown)[:min(len(ranked), placement.CopyCount+spareCount)]
 }
 

@@ -132,7 +132,7 @@ func (n *Node) getStatus(ctx context.Context, window timeline.Range) api.Status 
 		window = chooseStatusWindow(hosts, now)
 	}
 	status.Start, status.End = time.Unix(0, window.Start).UTC(), time.Unix(0, window.End).UTC()
-	inventory := n.gatherInventory(ctx, state, window)
+	inventory := n.collectInventory(ctx, state, window)
 	for i, host := range hosts {
 		status.Hosts[i].Coverage = inventory.describeCoverage(host, window)
 	}

@@ -54,7 +54,7 @@ func (n *Node) ensureClaim(ctx context.Context, epoch api.Epoch, segments []pars
 func (n *Node) claimRange(ctx context.Context, state *catalog.State, epoch api.Epoch) error {
 	claim, isTakeover, err := n.prepareClaim(ctx, state, epoch)
 	if err == nil && isTakeover && !state.Hosts[epoch.Host].Fenced {
-		if state, err = n.propose(ctx, catalog.Command{Fence: &catalog.Fence{Host: epoch.Host, Version: claim.Version}}); err != nil {
+		if state, err = n.proposeCommand(ctx, catalog.Command{Fence: &catalog.Fence{Host: epoch.Host, Version: claim.Version}}); err != nil {
 			return err
 		}
 		if !state.Hosts[epoch.Host].Fenced {
@@ -65,7 +65,7 @@ func (n *Node) claimRange(ctx context.Context, state *catalog.State, epoch api.E
 	if err != nil {
 		return err
 	}
-	if _, err = n.propose(ctx, catalog.Command{Claim: &claim}); err == nil {
+	if _, err = n.proposeCommand(ctx, catalog.Command{Claim: &claim}); err == nil {
 		n.logger.Info("registered epoch", "host", epoch.Host, "epoch", fmt.Sprintf("%016x", epoch.ID),
 			"start", time.Unix(0, epoch.Start).UTC(), "takeover", isTakeover)
 	}

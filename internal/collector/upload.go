@@ -156,6 +156,6 @@ func (n *Node) endEpoch(ctx context.Context, epoch api.Epoch, host catalog.Host,
 	if !host.GetOwnership(epoch.ID, remainder).Owned {
 		return nil
 	}
-	_, err := n.propose(ctx, catalog.Command{EndEpoch: &epoch, Repeated: segments[index].header.GetRepeatedRange()})
+	_, err := n.proposeCommand(ctx, catalog.Command{EndEpoch: &epoch, Repeated: segments[index].header.GetRepeatedRange()})
 	return err
 }

@@ -146,7 +146,7 @@ func (b *windowBuilder) hasUnavailableRange() bool {
 	return slices.ContainsFunc(b.listMissing(), func(missing timeline.Missing) bool { return missing.Reason == timeline.Unavailable })
 }
 
-func (b *windowBuilder) build() api.EncodedWindow {
+func (b *windowBuilder) buildWindow() api.EncodedWindow {
 	window := b.window
 	window.Missing = b.listMissing()
 	slices.SortFunc(window.Pieces, func(a, b api.Piece) int { return cmp.Compare(a.Start, b.Start) })

@@ -56,7 +56,7 @@ func createRetainedStore(b *testing.B) Directory {
 		s.partitions[id], s.manifestStale = &partition{ID: id}, true
 		s.addEntries(s.partitions[id], entries)
 		if sample := id - id%sampleStride; id != sample {
-			err = errors.Join(err, os.Link(files.join(sample.dataName()), files.join(id.dataName())), os.Link(files.join(sample.indexName()), files.join(id.indexName())))
+			err = errors.Join(err, os.Link(files.joinPath(sample.dataName()), files.joinPath(id.dataName())), os.Link(files.joinPath(sample.indexName()), files.joinPath(id.indexName())))
 			continue
 		}
 		var data []byte
@@ -64,7 +64,7 @@ func createRetainedStore(b *testing.B) Directory {
 			data = appendRecord(data, Record{Descriptor: entry.Descriptor})
 			bindOffset(data[entry.offset:], entry.offset)
 		}
-		err = errors.Join(err, os.WriteFile(files.join(id.dataName()), data, 0o600), os.WriteFile(files.join(id.indexName()), encodeIndex(entries), 0o600))
+		err = errors.Join(err, os.WriteFile(files.joinPath(id.dataName()), data, 0o600), os.WriteFile(files.joinPath(id.indexName()), encodeIndex(entries), 0o600))
 	}
 	if err := errors.Join(err, s.Close()); err != nil {
 		b.Fatal(err)
@@ -98,7 +98,7 @@ func BenchmarkFullRetention(b *testing.B) {
 			for b.Loop() {
 				partition := random.IntN(retainedPartitions/sampleStride) * sampleStride
 				if isCold {
-					evictFile(b, files.join(PartitionID(partition).indexName()))
+					evictFile(b, files.joinPath(PartitionID(partition).indexName()))
 				}
 				record := makeRecord(HostKey(random.IntN(retainedHostCount)), partition*segmentsPerPartition+random.IntN(40))
 				if entries, err := s.Lookup(record.Host, record.Range); len(entries) != 1 {

@@ -64,23 +64,23 @@ func (d Directory) Lock(programName string) (*os.File, error) {
 	return file, nil
 }
 
-func (d Directory) join(name string) string { return filepath.Join(string(d), name) }
+func (d Directory) joinPath(name string) string { return filepath.Join(string(d), name) }
 
 // Create implements FileSystem.
 func (d Directory) Create(name string) (File, error) {
-	return os.OpenFile(d.join(name), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	return os.OpenFile(d.joinPath(name), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 }
 
 // Open implements FileSystem.
-func (d Directory) Open(name string) (File, error) { return os.Open(d.join(name)) }
+func (d Directory) Open(name string) (File, error) { return os.Open(d.joinPath(name)) }
 
 // Rename implements FileSystem.
 func (d Directory) Rename(oldName, newName string) error {
-	return os.Rename(d.join(oldName), d.join(newName))
+	return os.Rename(d.joinPath(oldName), d.joinPath(newName))
 }
 
 // Remove implements FileSystem.
-func (d Directory) Remove(name string) error { return os.Remove(d.join(name)) }
+func (d Directory) Remove(name string) error { return os.Remove(d.joinPath(name)) }
 
 // List implements FileSystem.
 func (d Directory) List() ([]string, error) {

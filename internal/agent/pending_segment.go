@@ -7,16 +7,16 @@ import (
 	"kilntrace/internal/segment"
 )
 
-// draft is a sealed segment that has no host, epoch or sequence number yet, and is not yet encoded.
-type draft struct {
+// pendingSegment is a sealed segment that has no host, epoch or sequence number yet, and is not yet encoded.
+type pendingSegment struct {
 	segment.Header
 	packets []capture.Packet // sorted by time
 }
 
-// splitDraft divides whole into adjacent drafts within segment.MaxDecodedSize. The first one keeps the
+// splitSegment divides whole into adjacent segments within segment.MaxDecodedSize. The first one keeps the
 // drop count and the clock step.
-func splitDraft(whole draft) ([]draft, error) {
-	var parts []draft
+func splitSegment(whole pendingSegment) ([]pendingSegment, error) {
+	var parts []pendingSegment
 	for {
 		count := countFittingPackets(whole.packets)
 		if count == len(whole.packets) {
@@ -30,7 +30,7 @@ func splitDraft(whole draft) ([]draft, error) {
 		if count == 0 {
 			return nil, fmt.Errorf("the packets with timestamp %s exceed the limit of %d bytes for one timestamp", formatTime(splitTime), segment.MaxDecodedSize)
 		}
-		part := draft{whole.Header, whole.packets[:count]}
+		part := pendingSegment{whole.Header, whole.packets[:count]}
 		part.Range.End = splitTime
 		parts = append(parts, part)
 		whole.Range.Start, whole.DropCount, whole.ClockStep, whole.packets = splitTime, 0, 0, whole.packets[count:]
