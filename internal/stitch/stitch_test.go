@@ -235,3 +235,23 @@ func TestLookupCountOfOneCall(t *testing.T) {
 		}
 	}
 }
+
+func TestLooksUpEveryEndSkipsNoLookup(t *testing.T) {
+	f := newFixture()
+	caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
+	messages := []wire.Event{f.newMessage(alpha, beta, requestType), f.newMessage(beta, alpha, doneType)}
+	addViews(f, alpha, caller, messages, "cc")
+	addViews(f, beta, nil, messages, "cc")
+
+	var lookupCount atomic.Int64
+	stitcher := New(t.Context(), NewSite(f.model), sourceFunc(func(ctx context.Context, probe Probe) (Match, error) {
+		lookupCount.Add(1)
+		return f.FindRun(ctx, probe)
+	}), func(int) error { return nil })
+	stitcher.LooksUpEveryEnd = true
+	stitcher.Select(f.listProbes()[0])
+	_, _, err := stitcher.Finish()
+	if actual := lookupCount.Load() - 1; err != nil || actual != 4 {
+		t.Errorf("%d lookups follow the selection, with error %v; expected 4", actual, err)
+	}
+}
