@@ -57,7 +57,21 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 		c.compareAnswers(event, encoded, expected)
 		return nil
 	}
-	return c.checkDependenciesNamed(ctx, o, event, expected, named, unsent)
+	omitted := findNeeded(expected, subtractByHost(subtractByHost(unsent, named), listAdvancingTails(missing, unsent)))
+	return c.checkDependenciesNamed(ctx, o, event, omitted, named, unsent)
+}
+
+// listAdvancingTails returns the time after the last sent segment of each host that has sent, during the
+// query, a range which missing names as not flushed. How far a query reads into that time depends on which
+// flush each of its reads has seen, so no recomputation predicts it.
+func listAdvancingTails(missing []trace.Missing, unsent hostRanges) hostRanges {
+	tails := hostRanges{}
+	for _, named := range missing {
+		if ranges := unsent[named.Host]; named.Reason == string(timeline.NotFlushed) && len(ranges) > 0 && len(subtractFrom(getMissingRange(named), ranges)) > 0 {
+			tails[named.Host] = ranges[len(ranges)-1:]
+		}
+	}
+	return tails
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
@@ -105,12 +119,11 @@ func (c *checker) areEpochsRegistered(deadline int64) bool {
 	return !slices.Contains(slices.Collect(maps.Values(isRegistered)), false)
 }
 
-// checkDependenciesNamed checks that the answer names each unsent range that it needs. A named range may
-// have arrived during the query, so a range counts as needed if the oracle needs it both with those of the
-// named ranges that were sent, which gives withSent, and without any of them.
-func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, withSent *trace.Answer, named, unsent hostRanges) error {
+// checkDependenciesNamed checks that the answer names each unsent range that it needs. The oracle needs
+// omitted if it has all that was sent. A named range may have arrived too late for the query, so a range
+// counts only if the oracle also needs it without the named ones.
+func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, omitted, named, unsent hostRanges) error {
 	c.report.Counts["answers partial and recomputed"]++
-	omitted := findNeeded(withSent, subtractByHost(unsent, named))
 	if len(omitted) == 0 {
 		return nil
 	}
