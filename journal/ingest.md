@@ -20,5 +20,31 @@ second, and each cycle also emptied the pools of decompressors. A higher GOGC wo
 constant. The heap tuning for queries gains about as much, so it is the only mechanism.
 GOGC=off with a limit of 300 MiB thrashed when 60 agents imported at once.
 
-The target of 400,000 is missed. What remains is mostly the index, which uses the full message decoder and decodes the tiles
+What remained was mostly the index, which uses the full message decoder and decodes the tiles
 on either side of each slot again.
+
+## Live uploads
+
+An import sends a slot in one request. A live agent sends 15 KB four times a second, and 600 real machines gave 151,000 packets/s per core.
+`BenchmarkLiveIngest` has that shape (docs/cluster.md). Builds alternated on two cores of a machine with a load average of 25 to 70.
+Each row adds to the one before.
+
+| build | thousand packets/s per core | idle, percent of a core |
+|---|---|---|
+| before | 254, 243, 251 | 5.6 to 5.9 |
+| segments parsed without building frames, and other work on queries | 249, 275, 262 | 7.6 to 8.1 |
+| copies over one coalescing stream with a binary header; heartbeats pushed; Raft heartbeats every 200 ms instead of 75; periodic tasks on shared ticks (one build, not measured apart) | 311, 351, 318 | 3.6 to 4.4 |
+| 25 ms between fsyncs instead of 10; copies counted once a second | 343, 335, 296 | 3.6 to 3.8 |
+| a faster decoder, and the streams' idle monitors | 375, 354, 354 | 1.8 |
+| the final tree, in a later series | 347, 348, 338 | 1.5 to 1.9 |
+
+The longer fsync interval shows no gain above the noise and adds about 9 ms to an acknowledgement. It stays because it bounds a disk
+at 40 syncs a second. Heartbeats were requests from every collector to every other, so their cost grew with the cluster.
+
+The target of 400,000 is missed. One run reached 393,000, and one under overload, with full batches, 427,000. No single cost is left:
+by a profile the index is about two fifths, and system calls, the scheduler and the check of each upload are most of the rest.
+Not tried: building index entries from the tiles that solving at ingest decodes anyway.
+
+Saturation is processor time. On two cores shared with the agents, the earlier build acknowledged 879,000 packets/s and this one 1,344,000;
+the index, which runs behind, holds the sustained rate to about 750,000. Background indexing was limited to one goroutine
+and a tenth of the cores, close to our estimate of its need at 600 hosts. It may now use a quarter.

@@ -20,6 +20,9 @@ At 600 hosts any length would do; small sites decide. 2 s is the longest that me
 collector processes and 60 uploaders for a minute gave 1.12 in stored bytes. The cost of short slots for queries, a peer read for
 a neighbouring tile across a slot boundary, was not measured here.
 
+Ingest does not decide either. `BenchmarkLiveIngest`, three alternating runs, in thousands of packets/s per core: 1 s slots 330, 354, 311;
+2 s 375, 354, 354; 4 s 371, 344, 360. We expected 4 s to gain, since the index reads two neighbouring tiles per slot; it did not show.
+
 Rotating through a fixed order of the collectors would balance better than hashing, but one added or dead collector would then
 change nearly every slot's ranking, and reads of old data would have to ask everyone. It was not built.
 
@@ -33,7 +36,8 @@ Three alternating runs, in packets/s per core:
 | 37 bytes per packet | 613,000, 645,000, 726,000 | 457,000, 480,000, 410,000 |
 | 16 bytes per packet | 736,000, 754,000, 727,000 | 623,000, 625,000, 647,000 |
 
-Both rows predate HTTP/2 between collectors. The third copy costs 18% more CPU time with the present format, and 50% more disk. We keep it. An acknowledgement needs two
+Both rows leave out the search index, and that benchmark is gone. `BenchmarkLiveIngest` includes it: four collectors built for two copies gave
+397,000, 461,000 and 365,000, against 375,000, 354,000 and 354,000 with three. The third copy thus costs about 12% more CPU time, and 50% more disk. We keep it. An acknowledgement needs two
 copies, so with only two writes every slow or paused collector would delay it by the 250 ms hedge. And at full load, replacing a
 collector's 5.8 TB takes hours, during which one bad sector would lose acknowledged data.
 

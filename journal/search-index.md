@@ -41,6 +41,13 @@ gave one stopped heartbeat, and pausing another host's agent gave a missing rang
 - A search up to the present builds its last block on demand. On the six-host demo that took 0.4 to 2 s, because each read of an
   unflushed tile asks every collector. Reading a whole slot in one call took it to 0.09 to 0.37 s. It was not measured with more hosts.
 
+- With 72 h of blocks, a search copied each block's missing ranges several times. For 6,480 blocks with such ranges it took 6.8 s and
+  1,058 MiB. Blocks with equal relative ranges now share them: 1.4 s and 536 MiB (one run each; the scrubber's limit changed in between too).
+  That change reused two routes, and an older collector read the new times as absolute and answered `complete`; they have new paths.
+- The taps were joined within 1 s, against the documented 2 s, so a failure was counted twice at 1.5 s of skew. The rollup now classifies only those
+  records outside the block that match one inside, so it still reads one slot on either side.
+- A live search called a call unanswered, with the status `complete`, while the reply was not yet flushed. It now names that range.
+
 ## Left out
 
 Blocks are not replicated: after the loss of a collector its twelfth of the index is rebuilt, newest first, and is `not_indexed`

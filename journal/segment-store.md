@@ -12,8 +12,14 @@ Each partition gets a sorted index file when it is sealed. The question is how a
 - Chosen: per partition, a bit mask of the 2 s buckets that it touches. That is exact for any mix of times.
 
 `BenchmarkFullRetention`: start-up 87 ms, 3.3 MB of heap, 42 µs per lookup. Memory does still grow with retention, by 140 bytes
-per 256 MiB stored. The benchmark has every file name and the whole manifest, but fills only every 24th index, and the page cache
-is warm. A cold lookup needs about eight dependent reads; it was not measured.
+per 256 MiB stored. The benchmark has every file name and the whole manifest, but most files are links, and the page cache
+is warm.
+
+Running collectors on that store showed what the store's own benchmark could not. After any restart, repair counts the copies of every
+segment, and it searched an index file for each host and slot: 4.8 partitions a second with all the processor time it could get
+(0.66 cores each), or 82 minutes. Reading a bucket once for all its hosts and ranking once per slot, with a limit of 100,000 segments a
+second, gave 14.6 a second at 0.64 cores. The scrubber limited only bytes, so small records cost it nothing; with a least charge per
+record the total is 0.42 cores. Exchanging one digest per partition and peer would be far cheaper, and was not built.
 
 ## CPU time of ingest
 

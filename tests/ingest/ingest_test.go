@@ -151,8 +151,13 @@ func measureCores(cluster *testbed.Cluster, duration time.Duration) float64 {
 }
 
 // waitForIndex returns once the indexer's delay has passed and the collectors are idle.
-func waitForIndex(cluster *testbed.Cluster) {
-	for time.Sleep(6 * time.Second); measureCores(cluster, time.Second) > 0.08*float64(*collectorCount); {
+func waitForIndex(b *testing.B, cluster *testbed.Cluster) {
+	const maxIdleCores, timeout = 0.08, 2 * time.Minute
+	time.Sleep(6 * time.Second)
+	for start := time.Now(); measureCores(cluster, time.Second) > maxIdleCores*float64(*collectorCount); {
+		if time.Since(start) > timeout {
+			b.Fatalf("each collector still uses more than %v cores after %s", maxIdleCores, timeout)
+		}
 	}
 }
 
@@ -178,7 +183,7 @@ func BenchmarkLiveIngest(b *testing.B) {
 	for _, host := range hosts {
 		agents = append(agents, prepareAgent(b, cluster, host, span.Start-warmUpLength, span))
 	}
-	waitForIndex(cluster)
+	waitForIndex(b, cluster)
 	idleCores := measureCores(cluster, 4*time.Second)
 
 	var uploads errgroup.Group
@@ -196,7 +201,7 @@ func BenchmarkLiveIngest(b *testing.B) {
 	}
 	require.NoError(b, uploads.Wait())
 	end := time.Now()
-	waitForIndex(cluster)
+	waitForIndex(b, cluster)
 	seconds := sumCPUSeconds(cluster) - startSeconds - idleCores*time.Since(end).Seconds()
 
 	packetCount, waits := 0, []time.Duration(nil)
