@@ -48,7 +48,7 @@ allocation that starts in used pages, so the request now comes first, with garba
 
 Presolving wins while cores are spare and the tiles are still cached. With 60 hosts at 2,500 messages a second on the same twelve
 threads, which is an overload, it raised processor time from 202 s to 305 s and refusals from 2 to 32 of 45. It also costs the same
-when nobody asks, and does nothing for old data. So it is off by default.
+when nobody asks, and does nothing for old data. So it was off by default, until [presolve.md](presolve.md).
 
 ## Coverage that arrives during a query
 

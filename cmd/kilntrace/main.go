@@ -2,17 +2,23 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/cli"
+	"kilntrace/internal/model"
 )
 
 func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilntrace", Short: "Explain failures from passive captures"}
+	if build, found := debug.ReadBuildInfo(); found {
+		root.Version = fmt.Sprintf("%s, solver revision %d", build.Main.Version, model.SolverRevision)
+	}
 	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newDecommissionCommand())
 	root.AddCommand(newModelCommand())
 	root.AddCommand(newAgentCommand(), newCaptureCommand())
