@@ -105,8 +105,7 @@ func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[
 	}
 	b.missing = append(b.missing, mergeDependencies(scanned, clipBlock)...)
 	b.missing = append(b.missing, tally.Pending...)
-	// A call at the end of the window becomes a finding only after a silence.
-	last, following := scanned[index.BlockAt(b.scan.Span.End-1)], timeline.Range{Start: b.scan.Span.End, End: b.scan.Span.End + index.MinSilence}
+	last, following := scanned[index.BlockAt(b.scan.Span.End-1)], timeline.Range{Start: b.scan.Span.End, End: b.scan.Span.End + index.Lookahead}
 	for _, dependency := range last.Dependencies {
 		if dependency.Range = last.getRange(dependency).Intersect(following); dependency.IsTransient() {
 			b.missing = append(b.missing, dependency.Missing)

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// MinSilence is how long a tap must have kept capturing before an absent message is a finding.
-	MinSilence = int64(time.Second)
+	// minSilence is how long a tap must have kept capturing before an absent message is a finding.
+	minSilence = int64(time.Second)
 	// usualLatency is the time after a call within which a hole may plausibly hold its reply.
 	usualLatency = int64(500 * time.Millisecond)
 	// usualSkew is how much earlier than the call such a hole may lie on the other tap's clock.
@@ -61,7 +61,7 @@ func (r *rollup) classifyOpenCall(call *Record) (Finding, bool) {
 		}
 	}
 	finding.Duration = min(finding.Duration, maxActivation)
-	return finding, finding.Duration >= min(MinSilence, maxActivation)
+	return finding, finding.Duration >= min(minSilence, maxActivation)
 }
 
 // extendWhileCovered doubles the history after start, up to end, unless its coverage has already ended.

@@ -35,7 +35,7 @@ func (r *rollup) listStopped() []Finding {
 // hasStopped reports whether activity recurred at period, and its last tap then captured a silence.
 func (r *rollup) hasStopped(previous, activity, next *Activity, period int64) bool {
 	last := &activity.Last
-	silence := max(MinSilence, missedPeriods*period)
+	silence := max(minSilence, missedPeriods*period)
 	if next != nil && next.Start <= last.Time+silence {
 		return false
 	}

@@ -6,6 +6,9 @@ import (
 	"kilntrace/internal/timeline"
 )
 
+// Lookahead is how long after a finding later packets can still create it, or move it to the other tap's time.
+const Lookahead = max(minSilence, maxSkew)
+
 // IsTransient reports whether the absent coverage can still arrive.
 func (d Dependency) IsTransient() bool { return d.Reason != timeline.NotCaptured }
 
@@ -33,7 +36,7 @@ func (s *scanner) addPendingRanges(dependencies []Dependency) error {
 		err := s.visitRows(group, func() {
 			reach := timeline.Range{Start: s.finding.Time, End: s.finding.Time + s.model.Parameters.MaxActivation}
 			if group.Kind == Stopped {
-				reach.End = reach.Start + max(MinSilence, missedPeriods*s.finding.Duration)
+				reach.End = reach.Start + max(minSilence, missedPeriods*s.finding.Duration)
 			}
 			dependencies = slices.DeleteFunc(dependencies, func(dependency Dependency) bool {
 				isPending := dependency.Overlaps(reach.Widen(maxSkew)) && (dependency.Host == hosts[s.finding.Host].Name || dependency.Host == hosts[s.finding.Peer].Name)
