@@ -23,6 +23,7 @@ Not built:
   bounds the direct gain.
 - **First-in first-out order as a constraint.** Waits in a queue were narrowed instead (scale 0.8 to 0.5 octaves), which favours
   that order: `request-link` rose by 1.1 points on real captures and 1.6 in the storm, and fell by 1.3 on one random
-  application. Order within a flow is used to group fanouts and to time TCP delivery.
+  application. Order within a flow is used to group fanouts and to time TCP delivery. Order was later added as evidence
+  (`order`); see [root-cause-errors.md](root-cause-errors.md).
 - **Field values from other hosts.** Where a value travels in opaque bytes and shows again downstream, it could separate
   two runs here. That would end the independence of hosts, and is the largest evidence left unused.
