@@ -34,7 +34,7 @@ Each row was measured alone, on top of the rows above it and of concurrent chang
 | First-in first-out order | `exact`: signalling 74% to 86%, busy 19% to 30%. `root-cause`: storm 1 91.7% to 94.3%, random 3 85% to 91%. About 2% of the solver's CPU time. |
 | Weight of order from observed overtakes | Wrong runs predicted on the `hot10` host: 2.7% to 4.2%, with 5.5% wrong. `root-cause` unchanged. |
 | Read ahead up to 750 ms while two rival calls are open | Storm `root-cause` 93.6% to 97.1%. Always reading ahead gave 96.9%, and would delay every fresh answer. |
-| A run may outlast its lost reply | Removes the three such traces that were seen; within noise in the totals. |
+| A run may outlast its lost reply | Repairs the runs concerned, which are too few to show in the totals. |
 | Doubt about an uncontradicted field copy falls as 1/n² | Random storm 16: 30 to 25 wrong of 725. |
 | A fanout extends to the next one, up to 30 ms | Real `root-cause` 98.6% to 99.7%, starved 84% to 87%. Storm 2 went from 13 to 18 wrong, and back to 14 once messages with estimated times ended the extension. |
 | Prices also bound the confidence of hidden steps, and by the square instead of the cube | Confident steps wrong on random 10: 0.61% to 0.33%. |
@@ -45,7 +45,14 @@ the edge's rank among arrivals and its rank among departures, both counted in po
 is enough. Components with one worker show 0% to 5% overtakes among their certain edges, and those with several 15% to 30%.
 
 Order costs something in `few-fields`: the audit's wrong runs rose from 12.0% to 13.5%, and from 51% to 58% on the busiest host.
-The cause was not found. Scaling the score by the probability that both ends belong to the class recovered a third, and lost elsewhere.
+Most of that is search error, on hosts where each message has dozens of candidates. The cause was not found. Scaling the score by the
+probability that both ends belong to the class recovered a third, and lost elsewhere. Centring it on each message changed nothing, and
+scoring edges down to a posterior of 0.001 raised the error to 15.6%. Not tried: no order where posteriors are diffuse, or more price
+iterations after it.
+
+On the held-out seeds, random applications gained nothing: `root-cause` went from 89.7% to 89.3%, and in `storm` from 85.1% to 83.2%.
+Those figures include the concurrent speed work on the solver, and the two were not separated. Of the development applications
+in `storm`, 3, 4 and 12 gained 1 to 11 points, and the most ambiguous one, 8, lost 2.
 
 ## Built and dropped
 
@@ -55,7 +62,7 @@ The cause was not found. Scaling the score by the probability that both ends bel
 | The same, keeping the conditions that were fitted before the discount | Real `request-link` 94.7%. The likely reason is that a fitted slowdown prunes the true short delays. |
 | One queue wait per step of a chain, or conditions per class from 12 samples | No change. |
 | Order at 4 bits per position | Signalling `request-link` 99.94%, but 5.9% of the confident traces wrong on `colocated`. |
-| Search a deviating run again, guided by capped prices | 4 fewer wrong of 180, within noise. |
+| Search a deviating run again, guided by capped prices | 166 wrong instead of 170, within noise. |
 | A higher cost for unexplained failure messages; a cap on confidence after tiles disagree; the profile's count as a cap on hidden timeouts | No change. |
 | Reject a condition after 24 of its 96 samples | 1% of the solver's time, at a small loss on starved. |
 
