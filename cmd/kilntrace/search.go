@@ -8,11 +8,11 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/api"
 	"kilntrace/internal/cli"
 	"kilntrace/internal/render"
 	"kilntrace/internal/search"
 	"kilntrace/internal/timespec"
-	"kilntrace/internal/userapi"
 )
 
 func newSearchCommand() *cobra.Command {
@@ -28,7 +28,7 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
   kilntrace search --server 127.0.0.1:7400 --since 15m --kind unanswered,reset,stopped`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := fetchResult(command, &options, userapi.SearchPath, func(ctx context.Context, files *indexedFiles) (*search.Result, error) {
+			result, err := fetchResult(command, &options, api.SearchPath, func(ctx context.Context, files *indexedFiles) (*search.Result, error) {
 				return files.search.Search(ctx, options.request, newIndexProgress(command.ErrOrStderr()))
 			})
 			if err != nil {

@@ -133,6 +133,13 @@ func (c *Client) NewRequest(ctx context.Context, method, path string, body []byt
 
 // Do sends request. A status of 300 or more is an Error; otherwise the caller closes the body.
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
+	if isQueryPath(request.URL.Path) {
+		return c.sendQuery(request)
+	}
+	return c.sendRequest(request)
+}
+
+func (c *Client) sendRequest(request *http.Request) (*http.Response, error) {
 	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, classifyTransportError(c.address, errors.Unwrap(err)) // err is a *url.Error

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/api"
 	"kilntrace/internal/collector"
 	"kilntrace/internal/collector/collectortest"
 	"kilntrace/internal/coordinator"
@@ -54,7 +55,7 @@ func checkAlertMetrics(t *testing.T, cluster *collectortest.Cluster) {
 // TestClusterMatchesFiles searches a cluster before and after a late import, and after the loss of the
 // collector that held the block.
 func TestClusterMatchesFiles(t *testing.T) {
-	const searchURL = SearchPath + "?start=2027-01-08T00:00:01.5Z&end=2027-01-08T00:00:04.5Z"
+	const searchURL = api.SearchPath + "?start=2027-01-08T00:00:01.5Z&end=2027-01-08T00:00:04.5Z"
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "controller-death", HostCount: 8, HostRate: 500, Seed: 5, QueryCount: 1, ProfileMessages: 10_000})
 	cluster := collectortest.Start(t, 3, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
 		queries, err := coordinator.Attach(node, coordinator.Options{CacheSize: 64 << 20})
@@ -117,8 +118,8 @@ func TestClusterMatchesFiles(t *testing.T) {
 	checkAlertMetrics(t, cluster)
 
 	for path, expectedStatus := range map[string]int{
-		SearchPath + "?componnet=x": 400, SearchPath + "?kind=crash": 400, SearchPath + "?since=40d": 400, SearchPath + "?limit=-1": 400,
-		SearchPath + "?cursor=z": 400, TimelinePath + "?since=1s": 400, tracePath + "?format=pdf": 400, "/api/v1/traces/1": 400,
+		api.SearchPath + "?componnet=x": 400, api.SearchPath + "?kind=crash": 400, api.SearchPath + "?since=40d": 400, api.SearchPath + "?limit=-1": 400,
+		api.SearchPath + "?cursor=z": 400, api.TimelinePath + "?since=1s": 400, tracePath + "?format=pdf": 400, "/api/v1/traces/1": 400,
 		"/api/v1/status": 404,
 	} {
 		if status, body := fetchURL(t, proxyURL+path); status != expectedStatus {

@@ -22,10 +22,8 @@ import (
 
 // The routes. Each accepts only GET.
 const (
-	SitePath     = "/api/v1/site"
-	SearchPath   = "/api/v1/search"
-	TimelinePath = "/api/v1/timeline"
-	TracePath    = "/api/v1/traces/{id}"
+	SitePath  = "/api/v1/site"
+	TracePath = "/api/v1/traces/{id}"
 )
 
 const searchTimeout = 9 * time.Second
@@ -42,8 +40,8 @@ func RegisterRoutes(handle func(pattern string, handler http.Handler), node sear
 	s := &server{node, service, explain, semaphore.NewWeighted(1)}
 	web.RegisterRoutes(handle)
 	handle("GET "+SitePath, api.HandlerFunc(s.serveSite))
-	handle("GET "+SearchPath, api.HandlerFunc(s.serveSearch))
-	handle("GET "+TimelinePath, api.HandlerFunc(s.serveTimeline))
+	handle("GET "+api.SearchPath, api.HandlerFunc(s.serveSearch))
+	handle("GET "+api.TimelinePath, api.HandlerFunc(s.serveTimeline))
 	handle("GET "+TracePath, api.HandlerFunc(s.serveTrace))
 }
 

@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"time"
 
+	"kilntrace/internal/api"
 	"kilntrace/internal/search"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/timespec"
-	"kilntrace/internal/userapi"
 )
 
 // sendSearch asks collector for every finding in window, and records the result.
@@ -19,7 +19,7 @@ func (u *User) sendSearch(ctx context.Context, collector string, window timeline
 	formatTime := func(instant int64) string { return time.Unix(0, instant).UTC().Format(time.RFC3339Nano) }
 	request := search.Request{Window: timespec.Window{Start: formatTime(window.Start), End: formatTime(window.End)}, Limit: search.MaxLimit}
 	event, start := history.Search{Collector: collector, Parameters: request.Encode(), Final: isFinal}, history.Now()
-	result, err := u.GetClient(collector).Call(ctx, http.MethodGet, userapi.SearchPath+"?"+event.Parameters, nil)
+	result, err := u.GetClient(collector).Call(ctx, http.MethodGet, api.SearchPath+"?"+event.Parameters, nil)
 	if event.Interval, event.Result = history.Since(start), result; err != nil {
 		event.Error = err.Error()
 	}
