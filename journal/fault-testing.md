@@ -58,13 +58,64 @@ No limit was changed.
 - The `hot20` scenario raises the peers of the hot host too, which left it at about 5 times the real mean of 60 hosts. The
   balance run adds frames to one host instead.
 - On another kind of virtual machine no schedule started: collectors got `no route to host`. The guess was its `arp_ignore=1`,
-  and the addresses moved from loopback to the links. That did not help, and the cause is unknown.
+  and the addresses moved from loopback to the links. That did not help; the second reader found the cause.
 
 ## After the fixes
 
 517 of the same 518 schedules passed, and on 21 machines no query hung and no message was in two traces. Nothing was fixed for
-the duplicate that appeared when five collectors died mid-query, so it may recur. [Guarantees](../docs/guarantees.md#measured)
-has the figures and the two remaining failures.
+the duplicate that appeared when five collectors died mid-query, so it may recur. Two failures of availability remained: refusals while a
+clock was 2 s ahead, and a refusal a second after an overload.
 
-Acknowledged data that an answer reports as `unavailable` or `not_flushed` was moved under the rule `availability`. `kilnsim faults`
-enforces that rule, but the subset in `tests/faults` does not. No second reader has checked this or the other corrections to the harness.
+# The second reading
+
+Another model, which had written neither the product nor the harness, reviewed the corrections above and extended the harness.
+
+## Verdicts
+
+| correction | verdict |
+|---|---|
+| Acknowledged data named as missing was moved from `wrong-missing` to `availability`, which `tests/faults` did not enforce. | Too weak: that also let HTTP 500 pass the test. It is `wrong-missing` again, and the test enforces every rule. It passed at a load average of 140 on 32 cores. |
+| A range counts as needed only if the oracle needs it both with and without the named ranges. | Stands. Requiring all that one of the two needs gave a false alarm (seed 1186). The real hole was elsewhere: the traces of a partial answer were never compared during a run, and after it only if its ranges were right. Both are compared now. |
+| A wait after a death counts only until the next fault. | Right, but a mere query or publication counted as a fault and switched the rule off. They no longer do. |
+| An agent fault ends at the next acknowledgement. | Stands: the 2 s of a takeover are documented. |
+| The overload is capped at 2,000 queries a second; the hot host gets extra frames. | Both stand. Three overloads sent under 1,200 queries in all, so the cap does not bind. |
+
+The second reader weakened one rule. With a host 1.9 s ahead, five schedules had an answer whose `not_flushed` range ended a few
+tiles before the oracle's. The host had flushed during the query, so its reads saw different coverage; recomputing seed 273 after
+each flush gave ends from 1 to 6 tiles later, and none equal. The end of such a range is now unchecked. The lead read that change and
+accepted it, and found the replacement of the failover test in `internal/dispatch` (`abb1b24`) as strict as the original.
+
+The agent now ignores a clock step that the collectors contradict, so a packet's time may lie between the host's clock and the
+unstepped one. The old rule, which knew only the host's clock, reported 26,318 such packets as both lost and invented.
+
+## Promises that nothing tested
+
+| promise | added |
+|---|---|
+| A presolved answer has the same bytes. | The faults ended before the run caches held much. With the late fault and the repeated queries, 81% of the final runs come from them. |
+| A search never counts an absent block as empty. | Searches during and after the run, against an offline search. |
+| The catalog survives compaction and a returning collector. | No schedule wrote the 1 MiB that starts a snapshot. With the holds, every log of a sampled schedule had one. |
+| Skew up to 2 s is joined, and more is named. | A delayed replay. It is not quite a clock that is ahead, whose segments would arrive early. |
+| Collectors can be upgraded one at a time. | `--previous`. |
+
+A mutant that ignores the coverage generation of presolved tiles was not caught, by a late host (2 schedules) or by captures that were
+extended at both ends (3 workloads). Runs that lack coverage are never stored, so it rarely changes an answer. It was dropped, and that
+check is left to the unit tests.
+
+## Defects found
+
+| seeds | failure | cause |
+|---|---|---|
+| 61, 64, 85, 103 | One query on unchanging data gave three answers in 12 tries, with confidences of 0.5 or 0.9995. | The missing coverage of a match depended on the probe, and the stitcher skips lookups in the order of arrival. |
+| 58, 211 | A query of 10 ms beside a capture gap took 6.5 s or was refused. | Each probe that found nothing ran the skew test, uncached: 1,376 reads, 1,138 of absent ranges. Seed 58 was first blamed on the loaded machine, wrongly. |
+| 172, 191, 199, 283 | A `complete` live search listed a finding that later vanished or moved. | It depended on unflushed time after the window, which was clipped away. |
+| 215 | A search was `not_indexed` once, with no fault active. | A failed scan was neither logged nor repeated. Why it failed is unknown. |
+| 428 | Two queries hung for over 12 s when their collector was paused. | Its kernel answers keep-alives, and the client waited a minute for the header. |
+| Upgrade | A released collector answered a search as `complete` that was partial. | A peer message changed its meaning and kept its route. |
+| Upgrade | A new collector could not read from released ones, and its search failed. | No fallback to the earlier routes. |
+
+One answer (seed 1186: 2.5 s of skew while five of six collectors died) named a host but not a later range of it. No recomputation
+explained that, and the next run of the seed passed.
+
+The schedules that could not start on another kind of machine had unanswered ARP requests: a namespace inherits `arp_ignore=1`, which
+also ignores requests for a point-to-point address. The harness now resets it in its own namespaces.
