@@ -80,8 +80,9 @@ func (s *Scheduler) listChunks(extents map[string]extent, previous map[chunk]*ch
 
 func roundUp(time int64) int64 { return (time + chunkLength - 1) / chunkLength * chunkLength }
 
-// runPass presolves the chunks that are due, newest first. It pauses while live tiles are being skipped, and
-// uses one core while queries are solving.
+// runPass presolves the chunks that are due, newest first. It pauses while live tiles are being skipped. While
+// queries are solving, an import gets one core. A live host does not yield, since queries would solve its tiles
+// for as long as the backfill is behind.
 func (s *Scheduler) runPass(ctx context.Context, states map[chunk]*chunkState) {
 	var due []*chunkState
 	for _, state := range states {
@@ -115,7 +116,7 @@ func (s *Scheduler) presolveChunk(ctx context.Context, next chunk, exclusive *sy
 		if ctx.Err() != nil || s.cluster.CoverageGeneration() != next.generation || !s.cluster.OwnsHost(next.host, next.span.Start) {
 			return false
 		}
-		mustYield := s.limiter.hasSolvingQueries()
+		mustYield := !(*s.extents.Load())[next.host].isLive && s.limiter.hasSolvingQueries()
 		if mustYield {
 			exclusive.Lock()
 		}

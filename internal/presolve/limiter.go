@@ -14,18 +14,10 @@ import (
 const (
 	// tilesPerCore bounds the tiles in progress. It exceeds 1 because a tile also waits for other collectors.
 	tilesPerCore = 3
-	// queryHoldTime is how long after a query has solved a tile presolving still leaves it more cores.
+	// queryHoldTime is how long after a query has solved a tile the backfill of an import still yields.
 	queryHoldTime = 200 * time.Millisecond
 	// maxQueueTime is how long a tile waits for its turn. Later its inputs may have left the cache.
 	maxQueueTime = 3 * time.Second
-)
-
-// The weight of a core, and of the solving of one tile: it may use three quarters of the cores, or half of
-// them while queries are solving too.
-const (
-	coreWeight     = 3
-	idleWeight     = 4
-	yieldingWeight = 6
 )
 
 var errOverloaded = errors.New("presolving does not keep up with the captures")
@@ -40,7 +32,7 @@ func newLimiter(resources *query.Resources) *limiter {
 	coreCount := int64(runtime.GOMAXPROCS(0))
 	return &limiter{
 		resources: resources, tiles: semaphore.NewWeighted(tilesPerCore * coreCount),
-		cores: semaphore.NewWeighted(max(coreWeight*coreCount, yieldingWeight)),
+		cores: semaphore.NewWeighted(max(coreCount*3/4, 1)),
 	}
 }
 
@@ -59,13 +51,9 @@ func (l *limiter) runTile(ctx context.Context, work func() error) error {
 
 // runOnCore calls work once a core is available for it.
 func (l *limiter) runOnCore(ctx context.Context, work func() error) error {
-	weight := int64(idleWeight)
-	if l.hasSolvingQueries() {
-		weight = yieldingWeight
-	}
-	if err := l.cores.Acquire(ctx, weight); err != nil {
+	if err := l.cores.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer l.cores.Release(weight)
+	defer l.cores.Release(1)
 	return work()
 }
