@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kilntrace/internal/deployment"
 	"kilntrace/internal/placement"
 	"kilntrace/internal/timeline"
@@ -15,7 +17,10 @@ import (
 // limit of clock skew; any more would make each block wait for another slot.
 const maxSkew = int64(2 * time.Second)
 
-// EntryReader returns the entries of hosts for slot.
+// maxConcurrentReads covers the slots of a block and its margins. Each read waits for its slowest collector.
+const maxConcurrentReads = 8
+
+// EntryReader returns the entries of hosts for slot. It is called concurrently.
 type EntryReader func(slot placement.Slot, hosts []deployment.HostIndex) (EntrySet, error)
 
 // hostHistory is the entries of one host for consecutive slots.
@@ -92,13 +97,21 @@ func (r *rollup) extendHistories(readEntries EntryReader) error {
 	slots := slices.Sorted(maps.Keys(hostsBySlot))
 	earlierCount, _ := slices.BinarySearch(slots, placement.SlotAt(r.block.Range().Start))
 	slices.Reverse(slots[:earlierCount])
-	for _, slot := range slots {
-		entries, err := readEntries(slot, hostsBySlot[slot])
-		if err != nil {
+	entries := make([]EntrySet, len(slots))
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentReads)
+	for index, slot := range slots {
+		reads.Go(func() (err error) {
+			entries[index], err = readEntries(slot, hostsBySlot[slot])
 			return err
-		}
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for index, slot := range slots {
 		for _, host := range hostsBySlot[slot] {
-			r.histories[host].addEntry(slot.Range(), entries[host])
+			r.histories[host].addEntry(slot.Range(), entries[index][host])
 		}
 	}
 	return nil
