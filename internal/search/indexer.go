@@ -26,6 +26,9 @@ const (
 	maxQueuedBlocks = 50_000
 	// backgroundCPUShare is the share of the machine's cores that background decoding may use.
 	backgroundCPUShare = 0.25
+	// maxConcurrentBlocks bounds the builds that one collector awaits. With one, a build that takes as long as its
+	// block would leave no turn for any earlier block.
+	maxConcurrentBlocks = 3
 	// entryRetention is how long entries are kept. They serve only to build a block again, and are much larger than it.
 	entryRetention = 15 * time.Minute
 )
@@ -100,12 +103,18 @@ func (s *Service) NotifyStored(header segment.Header, isFirst bool) {
 // RunIndexer builds queued blocks until the service stops. Unless retention is 0, it also removes older
 // files, and rebuilds the blocks that the cluster has lost.
 func (s *Service) RunIndexer(retention time.Duration) {
-	ctx, nextSweep := s.lifetime, time.Now().Add(sweepInterval)
+	var builders sync.WaitGroup
+	defer builders.Wait()
+	for range maxConcurrentBlocks {
+		builders.Go(func() { s.buildQueuedBlocks(s.lifetime) })
+	}
+	for retention > 0 && wait.Sleep(s.lifetime, sweepInterval) {
+		s.sweepIndex(s.lifetime, retention)
+	}
+}
+
+func (s *Service) buildQueuedBlocks(ctx context.Context) {
 	for ctx.Err() == nil {
-		if retention > 0 && time.Now().After(nextSweep) {
-			s.sweepIndex(ctx, retention)
-			nextSweep = time.Now().Add(sweepInterval)
-		}
 		if block, found := s.queue.takeLatestDue(); found {
 			s.indexBlock(ctx, block)
 		} else {
