@@ -92,7 +92,7 @@ unstepped one. The old rule, which knew only the host's clock, reported 26,318 s
 
 | promise | added |
 |---|---|
-| A presolved answer has the same bytes. | The faults ended before the run caches held much. With the late fault and the repeated queries, 81% of the final runs come from them. |
+| A presolved answer has the same bytes. | The faults ended before the run caches held much. With the late fault and the repeated queries, most final runs come from them. |
 | A search never counts an absent block as empty. | Searches during and after the run, against an offline search. |
 | The catalog survives compaction and a returning collector. | No schedule wrote the 1 MiB that starts a snapshot. With the holds, every log of a sampled schedule had one. |
 | Skew up to 2 s is joined, and more is named. | A delayed replay. It is not quite a clock that is ahead, whose segments would arrive early. |
