@@ -35,8 +35,10 @@ func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Mat
 	if event == nil {
 		match, err = reader.explainAbsence(probe)
 	} else {
-		// Which of a run's events a query probes depends on timing, so the search adds no final absence.
-		reader.missing, reader.optionalMissing = slices.DeleteFunc(reader.missing, func(absent timeline.Missing) bool { return !isTransient(absent) }), nil
+		// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage
+		// that can still bring a nearer event.
+		reader.missing = slices.DeleteFunc(reader.missing, func(absent timeline.Missing) bool { return !isTransient(absent) || probe.AcceptsOnly(event) })
+		reader.optionalMissing = nil
 		match, err = reader.matchEvent(event)
 	}
 	match.Missing = timeline.NormalizeMissing(reader.missing)

@@ -130,11 +130,17 @@ func isUniquePair(a, b *end) bool {
 	if a == nil || b == nil || a.isLost() {
 		return false
 	}
-	probe, limit := a.newOppositeProbe(), uniqueDatagramSkew
-	if probe.ID.Flow.Transport == wire.TCP {
+	probe := a.newOppositeProbe()
+	return probe.AcceptsOnly(b.Event)
+}
+
+// AcceptsOnly reports whether p accepts event, and event is so near that no other can be nearer.
+func (p *Probe) AcceptsOnly(event *wire.Event) bool {
+	limit := uniqueDatagramSkew
+	if p.ID.Flow.Transport == wire.TCP {
 		limit = uniqueStreamSkew
 	}
-	return probe.Accepts(b.Event) && probe.getDistance(b.Event) <= limit
+	return p.Accepts(event) && p.getDistance(event) <= limit
 }
 
 // appendLookups appends the ends of a new vertex that need a lookup now. A reply waits for the lookup of its
