@@ -45,6 +45,11 @@ The first row flatters solving on demand, since its 40 s of data let queries sha
   although those calls are the failures. It now carries a time at which the backfill repeats it.
 - **Missing coverage depended on the probe.** A reply in the next tile reported other ranges than its call, and the order of lookups
   decided which a query saw. The fault check found three different answers to one query. Every event of a run now reports the same.
+- **Yielding to queries.** Presolving dropped to half the cores, and the backfill to one, while queries were solving. After a collector's
+  death in the 600-machine run they always were, so its share was never backfilled and the median stayed at 160 ms. Only imports yield now.
+  Three alternating runs on one machine (`kilnsim demo --hosts 80 --host-rate 2500`, three collectors of four threads, one killed) did not
+  settle the gain: from 30 s after the death, p50 was 45, 15 and 17 ms before, and 19, 15 and 14 ms after. Only the first run, on a
+  disturbed machine, showed the stall. The change was not run on separate machines.
 
 ## Left
 

@@ -48,6 +48,16 @@ gave one stopped heartbeat, and pausing another host's agent gave a missing rang
   records outside the block that match one inside, so it still reads one slot on either side.
 - A live search called a call unanswered, with the status `complete`, while the reply was not yet flushed. It now names that range.
 
+## Falling behind at 600 live hosts
+
+In the 600-machine run the queue grew by one block for each block captured. All collectors waited for one build, which read its slots
+one after another, each as slowly as the slowest collector. The likely cause is that a build took its whole 10 s, so no block got its
+second build. Slots are now read concurrently, and three blocks can be in progress.
+
+Concurrent slots alone were timed on 12 machines of 4 cores, with 12 s of 300 hosts imported, alternately. The last block was written
+6.5, 8.3 and 8.0 s after the import before, and 6.7, 5.8 and 6.8 s after; about 5 s of that is the settle delay. That idle cluster did not
+reproduce a 10 s build, so the cause is unconfirmed, and the live run was not repeated.
+
 ## Left out
 
 Blocks are not replicated: after the loss of a collector its twelfth of the index is rebuilt, newest first, and is `not_indexed`
