@@ -123,14 +123,19 @@ also ignores requests for a point-to-point address. The harness now resets it in
 ## The final runs
 
 Seeds 1 to 518, the mutants, the upgrades, the overloads and the 21 machines ran on the code of `4bc3032`; 505 of the 518 passed.
-Seeds 1001 to 1111 ran on `f169fb8`, which changed the scheduling of presolving and indexing; 109 passed. Balance was measured on
+Seeds 1001 to 1111 ran on `f169fb8`, which changed the scheduling of presolving and indexing; 109 passed. Seeds 2001 to 2111
+ran on `4305850`; 109 passed. Balance was measured on
 earlier commits of the same day. No failed schedule was repeated for these counts. [Guarantees](../docs/guarantees.md#known-failures)
-lists the 15 failures. Ten of them need the skew that the harness did not inject before.
+lists the open failures. Eleven of the 17 need the skew that the harness did not inject before.
 
 - The fix for seed 61 was incomplete. `FindRun` drops the probe's final absences and keeps its transient ones, which are permanent
-  after a lost spool or a stopped agent. They could be dropped too when the event is so near that no other copy can be nearer.
+  after a lost spool or a stopped agent. Since `4305850` they are dropped too when no other copy can be nearer. Seeds 85, 145 and 508
+  then passed, and so did 24 schedules with a lost spool.
+- Seed 2060 failed five times of five: a collector with a full disk falls behind the catalog, and its workers waited for it without a
+  limit. With a limit of 250 ms the seed passed three times, with no query above 3.3 s. So did 108 of seeds 3001 to 3111; the other
+  three had known failures under skew.
 - Seed 286 failed on the idle machine too. Its profile has no peak (repair 12%, skew tests 15%, the rest mostly exchanges and system
   calls): each query repairs some seconds of unflushed tiles of every peer, and those cannot be cached.
 - In seed 89 the next leader first acted 4 s after the partition. Neither that delay nor seed 317 was traced further.
-- Seeds 329, 483 and 1023 may be false alarms of the same kind as seed 273. The rule was not weakened again.
+- Seeds 329, 483, 1023 and 2086 may be false alarms of the same kind as seed 273. The rule was not weakened again.
 - `damaged-runs` is seldom caught, probably because a flipped bit usually fails decompression, which also counts as a miss.
