@@ -19,13 +19,18 @@ type worker struct {
 	getPlan func() (*query.Plan, error)
 }
 
+// maxCatalogWait bounds the wait of a worker whose catalog is behind, so that its tasks move to another owner.
+const maxCatalogWait = 250 * time.Millisecond
+
 func (c *Coordinator) newWorker(ctx context.Context, encodedHeader []byte) (rpc.Handler, error) {
 	var header taskHeader
 	if err := json.Unmarshal(encodedHeader, &header); err != nil {
 		return nil, fmt.Errorf("decode task header: %w", err)
 	}
 	ctx = withFlushLimits(ctx, flushLimits{time.Now().Add(min(header.FlushWait, maxFlushWait)), header.FlushHorizon})
-	if err := c.node.WaitForCatalog(ctx, header.CatalogIndex); err != nil {
+	catalogCtx, cancel := context.WithTimeout(ctx, maxCatalogWait)
+	defer cancel()
+	if err := c.node.WaitForCatalog(catalogCtx, header.CatalogIndex); err != nil {
 		return nil, err
 	}
 	engine, err := c.FindEngine(header.ModelVersion, 0)
