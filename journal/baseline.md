@@ -28,6 +28,10 @@ without presolving. Single changes were timed against the commit before them, no
 [presolve.md](presolve.md), [solver-speed.md](solver-speed.md), [decoding-speed.md](decoding-speed.md),
 [observation-cost.md](observation-cost.md), [peer-calls.md](peer-calls.md), [stitching.md](stitching.md) and [ingest.md](ingest.md).
 
+The same comparison on seed 403 with the last product commit, `00bdf18`, gave a failure p99 of 1,198 ms (1,081-1,610) against 9.9 ms
+(9.8-10.5), a cold median of 640 ms (613-676) against 131 ms (126-132), and 210,000 (203,000-216,000) against 387,000
+(371,000-412,000) packets/s per core. `root-cause` rose from 98.2% to 99.5%, and `exact` from 84.7% to 94.6%.
+
 From the files of 600 hosts, three alternating runs against `9938b24` took 31 s (27-34) before and 3.6 s (3.2-3.7) after for 200
 failures, and 15 s (12-22) and 2.7 s (2.6-3.0) for two windows. Peak memory rose from 2.7 to 3.7 GiB.
 

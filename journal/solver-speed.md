@@ -81,3 +81,8 @@ stops at 48 tiles and 500,000 events. Building delay tables is not counted.
 Signalling is at about a quarter of the roofline in [solver.md](solver.md). Only lattices are built in parallel, and they are a quarter to
 a half of a hot tile. On live captures a congested tile builds them twice. Applications with slow hidden steps have dozens of
 real candidates per step, and take 30 to 65 ms a tile.
+
+## With all of solver revision 2
+
+At `00bdf18`, three runs of `kilnsim audit --hosts 30 --duration 2s --seed 101` on one core gave 192,000, 231,000 and 184,000 events/s,
+which misses the target of 250,000. The hot host of `--scenario hot10` ran at 77,000, 101,000 and 117,000.
