@@ -122,7 +122,8 @@ also ignores requests for a point-to-point address. The harness now resets it in
 
 ## The final runs
 
-Seeds 1 to 518, the mutants, the upgrades, the overloads and the 21 machines ran on the code of `4bc3032`; 505 of the 518 passed.
+The 21 machines ran on `00bdf18`, with `--host-rate 1270`; a run before it with `--host-rate 200` (4,800 packets/s) also passed.
+Seeds 1 to 518, the mutants, the upgrades and the overloads ran on the code of `4bc3032`; 505 of the 518 passed.
 Seeds 1001 to 1111 ran on `f169fb8`, which changed the scheduling of presolving and indexing; 109 passed. Seeds 2001 to 2111
 ran on `4305850`; 109 passed. Balance was measured on
 earlier commits of the same day. No failed schedule was repeated for these counts. [Guarantees](../docs/guarantees.md#known-failures)
