@@ -28,7 +28,7 @@ without presolving. Single changes were timed against the commit before them, no
 [presolve.md](presolve.md), [solver-speed.md](solver-speed.md), [decoding-speed.md](decoding-speed.md),
 [observation-cost.md](observation-cost.md), [peer-calls.md](peer-calls.md), [stitching.md](stitching.md) and [ingest.md](ingest.md).
 
-The same comparison on seed 403 with the last product commit, `00bdf18`, gave a failure p99 of 1,198 ms (1,081-1,610) against 9.9 ms
+The same comparison on seed 403 with `00bdf18` gave a failure p99 of 1,198 ms (1,081-1,610) against 9.9 ms
 (9.8-10.5), a cold median of 640 ms (613-676) against 131 ms (126-132), and 210,000 (203,000-216,000) against 387,000
 (371,000-412,000) packets/s per core. `root-cause` rose from 98.2% to 99.5%, and `exact` from 84.7% to 94.6%.
 

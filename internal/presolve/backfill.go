@@ -7,8 +7,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kilntrace/internal/model"
 	"kilntrace/internal/timeline"
@@ -24,6 +25,8 @@ const (
 	chunkLength = int64(8 * time.Second)
 	// maxPassTime is how long a pass runs before the chunks are listed again, with the newest first.
 	maxPassTime = 10 * time.Second
+	// queryHoldTime is how long after a query has solved a tile the backfill of an import still yields.
+	queryHoldTime = 200 * time.Millisecond
 	// minRetryDelay is the pause after a chunk's first failure. It quadruples with each further one.
 	minRetryDelay = 5 * time.Second
 )
@@ -59,7 +62,7 @@ func (s *Scheduler) runBackfill(ctx context.Context) {
 // listChunks returns the chunks that this collector owns, with their state from previous.
 func (s *Scheduler) listChunks(extents map[string]extent, previous map[chunk]*chunkState) map[chunk]*chunkState {
 	states, generation := make(map[chunk]*chunkState, len(previous)), s.cluster.CoverageGeneration()
-	evictedEnd := s.runs.Statistics().EvictedEnd // earlier tiles would only evict later ones
+	evictedEnd := s.resources.Runs.Statistics().EvictedEnd // earlier tiles would only evict later ones
 	for host, current := range extents {
 		span := timeline.Range{Start: max(current.Start, roundUp(current.End-backfillLength)), End: current.End}
 		if current.isLive {
@@ -91,20 +94,21 @@ func (s *Scheduler) runPass(ctx context.Context, states map[chunk]*chunkState) {
 		}
 	}
 	slices.SortFunc(due, func(a, b *chunkState) int { return cmp.Compare(b.span.Start, a.span.Start) })
-	var workers sync.WaitGroup
-	var startedCount atomic.Int64
+	var workers errgroup.Group
+	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	var exclusive sync.Mutex
 	deadline := time.Now().Add(maxPassTime)
-	for range max(1, runtime.GOMAXPROCS(0)/2) {
-		workers.Go(func() {
-			for index := int(startedCount.Add(1)) - 1; index < len(due) && time.Now().Before(deadline); index = int(startedCount.Add(1)) - 1 {
-				state := due[index]
-				state.isDone, state.retryDelay = s.presolveChunk(ctx, state.chunk, &exclusive), min(max(minRetryDelay, 4*state.retryDelay), time.Hour)
+	for _, state := range due {
+		workers.Go(func() error {
+			if time.Now().Before(deadline) {
+				state.isDone = s.presolveChunk(ctx, state.chunk, &exclusive)
+				state.retryDelay = min(max(minRetryDelay, 4*state.retryDelay), time.Hour)
 				state.retryAt = time.Now().Add(state.retryDelay)
 			}
+			return nil
 		})
 	}
-	workers.Wait()
+	_ = workers.Wait() // no worker fails
 }
 
 // presolveChunk reports whether no tile of next needs another attempt.
@@ -116,7 +120,7 @@ func (s *Scheduler) presolveChunk(ctx context.Context, next chunk, exclusive *sy
 		if ctx.Err() != nil || s.cluster.CoverageGeneration() != next.generation || !s.cluster.OwnsHost(next.host, next.span.Start) {
 			return false
 		}
-		mustYield := !(*s.extents.Load())[next.host].isLive && s.limiter.hasSolvingQueries()
+		mustYield := !(*s.extents.Load())[next.host].isLive && s.resources.HasSolvedWithin(queryHoldTime)
 		if mustYield {
 			exclusive.Lock()
 		}

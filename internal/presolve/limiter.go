@@ -7,15 +7,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-
-	"kilntrace/internal/query"
 )
 
 const (
 	// tilesPerCore bounds the tiles in progress. It exceeds 1 because a tile also waits for other collectors.
 	tilesPerCore = 3
-	// queryHoldTime is how long after a query has solved a tile the backfill of an import still yields.
-	queryHoldTime = 200 * time.Millisecond
 	// maxQueueTime is how long a tile waits for its turn. Later its inputs may have left the cache.
 	maxQueueTime = 3 * time.Second
 )
@@ -24,19 +20,16 @@ var errOverloaded = errors.New("presolving does not keep up with the captures")
 
 // limiter leaves cores to ingest and queries, since goroutines have no priorities.
 type limiter struct {
-	resources    *query.Resources
 	tiles, cores *semaphore.Weighted
 }
 
-func newLimiter(resources *query.Resources) *limiter {
+func newLimiter() *limiter {
 	coreCount := int64(runtime.GOMAXPROCS(0))
 	return &limiter{
-		resources: resources, tiles: semaphore.NewWeighted(tilesPerCore * coreCount),
+		tiles: semaphore.NewWeighted(tilesPerCore * coreCount),
 		cores: semaphore.NewWeighted(max(coreCount*3/4, 1)),
 	}
 }
-
-func (l *limiter) hasSolvingQueries() bool { return l.resources.HasSolvedWithin(queryHoldTime) }
 
 // runTile calls work as one of the tiles in progress, or returns errOverloaded.
 func (l *limiter) runTile(ctx context.Context, work func() error) error {

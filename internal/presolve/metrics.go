@@ -15,8 +15,8 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 	}
 	addCounter("stored_tiles_total", "Tiles added to the run cache.", &s.storedCount)
 	addCounter("skipped_tiles_total", "Live tiles left to the backfill, for lack of cores or coverage.", &s.skippedCount)
-	addCounter("hits_total", "Lookups of a run that the run cache answered.", &s.limiter.resources.CachedRunCount)
-	addCounter("misses_total", "Lookups of a run that a query computed.", &s.limiter.resources.ComputedRunCount)
+	addCounter("hits_total", "Lookups of a run that the run cache answered.", &s.resources.CachedRunCount)
+	addCounter("misses_total", "Lookups of a run that a query computed.", &s.resources.ComputedRunCount)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Size of the run cache on disk."},
-		func() float64 { return float64(s.runs.Statistics().Size) })
+		func() float64 { return float64(s.resources.Runs.Statistics().Size) })
 }

@@ -13,7 +13,6 @@ import (
 
 	"kilntrace/internal/model"
 	"kilntrace/internal/query"
-	"kilntrace/internal/runcache"
 	"kilntrace/internal/timeline"
 	"kilntrace/internal/wait"
 )
@@ -62,7 +61,7 @@ type extent struct {
 type Scheduler struct {
 	cluster   Cluster
 	mode      Mode
-	runs      *runcache.Cache
+	resources *query.Resources
 	limiter   *limiter
 	peers     peerCache
 	extents   atomic.Pointer[map[string]extent]
@@ -74,7 +73,7 @@ type Scheduler struct {
 
 // NewScheduler returns a Scheduler that fills resources.Runs.
 func NewScheduler(cluster Cluster, resources *query.Resources, mode Mode) *Scheduler {
-	s := &Scheduler{cluster: cluster, mode: mode, runs: resources.Runs, limiter: newLimiter(resources)}
+	s := &Scheduler{cluster: cluster, mode: mode, resources: resources, limiter: newLimiter()}
 	s.extents.Store(&map[string]extent{})
 	return s
 }
@@ -99,7 +98,7 @@ func (s *Scheduler) pollExtents(ctx context.Context) {
 		previousErr        error
 	)
 	for wait.Sleep(ctx, minPollInterval) {
-		diskErr := s.runs.Maintain(s.cluster.Retention())
+		diskErr := s.resources.Runs.Maintain(s.cluster.Retention())
 		if diskErr != nil && previousErr == nil {
 			s.cluster.Logger().Warn("presolving is suspended", "error", diskErr)
 			s.extents.Store(&map[string]extent{})

@@ -60,7 +60,7 @@ func (s *Scheduler) presolveTile(ctx context.Context, host string, tile timeline
 	if !found {
 		return errExcluded
 	}
-	if validity, found := s.runs.FindValidity(engine.GetRunKey(hostIndex, tile), generation); found && validity.RetryAt.IsZero() {
+	if validity, found := s.resources.Runs.FindValidity(engine.GetRunKey(hostIndex, tile), generation); found && validity.RetryAt.IsZero() {
 		return nil
 	} else if found && time.Now().Before(validity.RetryAt) {
 		return errPending
