@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/bench"
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/testbed"

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/cli"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/demo"
 	"kilntrace/internal/sim/scenario"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/faults"
 	"kilntrace/internal/sim/testbed"
 )

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/testbed"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/cli"
+	"kilntrace/internal/frontend/cli"
 )
 
 func main() { os.Exit(cli.Execute(newRootCommand())) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"

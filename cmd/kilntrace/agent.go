@@ -16,11 +16,11 @@ import (
 
 	"kilntrace/internal/agent"
 	"kilntrace/internal/agent/spool"
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/cli"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/packets/capture"
 )
 
 // liveAgentThreadCount bounds the CPU that capturing takes from the application, and saves the runtime

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/cli"
-	"kilntrace/internal/input"
-	"kilntrace/internal/inspect"
-	"kilntrace/internal/protocol"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/frontend/inspect"
+	"kilntrace/internal/model/protocol"
 )
 
 func newCaptureCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/cli"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/frontend/cli"
 )
 
 // setClientAction gives command the server flags, and makes it run action with a client.

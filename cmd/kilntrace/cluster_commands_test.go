@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/collector/collectortest"
+	"kilntrace/internal/cluster/collector/collectortest"
 )
 
 func TestClusterCommands(t *testing.T) {

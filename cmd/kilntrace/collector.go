@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/collector"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/heap"
-	"kilntrace/internal/input"
-	"kilntrace/internal/timespec"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/frontend/gctune"
 )
 
 type collectorFlags struct {
@@ -36,7 +36,7 @@ func newCollectorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			heap.Tune(heap.Budget{Minimum: 64 << 20, Maximum: queryOptions.CacheSize + 1536<<20})
+			gctune.Tune(gctune.Budget{Minimum: 64 << 20, Maximum: queryOptions.CacheSize + 1536<<20})
 			node, err := collector.Open(config)
 			if err != nil {
 				return err

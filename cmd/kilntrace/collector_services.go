@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/collector"
-	"kilntrace/internal/coordinator"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/input"
-	"kilntrace/internal/presolve"
-	"kilntrace/internal/userapi"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/coordinator"
+	"kilntrace/internal/cluster/coordinator/presolve"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/frontend/httpapi"
 )
 
 // coordinatorFlags configure how a collector answers queries.
@@ -48,7 +48,7 @@ func attachServices(ctx context.Context, node *collector.Node, options coordinat
 		return err
 	}
 	go queries.Run(ctx)
-	userapi.Attach(ctx, node, queries.Explain)
+	httpapi.Attach(ctx, node, queries.Explain)
 	node.Handle("GET /debug/pprof/", credentials.Admin, http.HandlerFunc(pprof.Index))
 	node.Handle("GET /debug/pprof/profile", credentials.Admin, http.HandlerFunc(pprof.Profile))
 	return nil

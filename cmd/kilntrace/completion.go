@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/frontend/httpapi"
 	"kilntrace/internal/model"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/userapi"
 )
 
 const completionTimeout = 2 * time.Second
@@ -20,9 +20,9 @@ func registerCompletions(command *cobra.Command) {
 		"format":    completeWords("text", "json"),
 		"kind":      completeWords(index.KindNames[:]...),
 		"captures":  cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
-		"component": completeNames(func(site *userapi.Site) []string { return site.Components }),
-		"type":      completeNames(func(site *userapi.Site) []string { return site.Types }),
-		"host":      completeNames(func(site *userapi.Site) []string { return site.CapturedHosts }),
+		"component": completeNames(func(site *httpapi.Site) []string { return site.Components }),
+		"type":      completeNames(func(site *httpapi.Site) []string { return site.Types }),
+		"host":      completeNames(func(site *httpapi.Site) []string { return site.CapturedHosts }),
 	} {
 		if _, isRegistered := command.GetFlagCompletionFunc(name); !isRegistered && command.Flag(name) != nil {
 			cobra.CheckErr(command.RegisterFlagCompletionFunc(name, complete))
@@ -38,7 +38,7 @@ func completeWords(words ...string) cobra.CompletionFunc {
 }
 
 // completeNames completes from the model that --model or --server, earlier on the command line, names.
-func completeNames(selectNames func(*userapi.Site) []string) cobra.CompletionFunc {
+func completeNames(selectNames func(*httpapi.Site) []string) cobra.CompletionFunc {
 	return func(command *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
 		site, err := fetchSite(command)
 		if err != nil {
@@ -48,7 +48,7 @@ func completeNames(selectNames func(*userapi.Site) []string) cobra.CompletionFun
 	}
 }
 
-func fetchSite(command *cobra.Command) (site *userapi.Site, err error) {
+func fetchSite(command *cobra.Command) (site *httpapi.Site, err error) {
 	getFlag := func(name string) string {
 		value, _ := command.Flags().GetString(name) // empty if the command has no such flag
 		return value
@@ -58,7 +58,7 @@ func fetchSite(command *cobra.Command) (site *userapi.Site, err error) {
 		if err != nil {
 			return nil, err
 		}
-		return userapi.DescribeSite(loaded), nil
+		return httpapi.DescribeSite(loaded), nil
 	}
 	client, err := (&serverFlags{getFlag("server"), getFlag("credentials")}).newClient()
 	if err != nil {
@@ -67,6 +67,6 @@ func fetchSite(command *cobra.Command) (site *userapi.Site, err error) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 	defer cancel()
-	err = client.CallJSON(ctx, http.MethodGet, userapi.SitePath, nil, &site)
+	err = client.CallJSON(ctx, http.MethodGet, httpapi.SitePath, nil, &site)
 	return site, err
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/cluster/api"
 )
 
 func newDecommissionCommand() *cobra.Command {

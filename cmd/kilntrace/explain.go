@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/cli"
-	"kilntrace/internal/query"
-	"kilntrace/internal/render"
-	"kilntrace/internal/trace"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/frontend/render"
 )
 
 // clusterConcurrency is the number of a file's queries that wait on a cluster at once.

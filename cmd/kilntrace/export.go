@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/cli"
-	"kilntrace/internal/export"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/frontend/export"
+	"kilntrace/internal/frontend/render"
 	"kilntrace/internal/model"
-	"kilntrace/internal/render"
-	"kilntrace/internal/trace"
 )
 
 type exportFlags struct {

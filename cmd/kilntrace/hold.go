@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/statustext"
-	"kilntrace/internal/timespec"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/frontend/render/statustext"
 )
 
 // holdMargin exceeds the longest default activation, so that a hold keeps whole traces.

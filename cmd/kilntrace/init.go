@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/deployment"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/model/deployment"
 )
 
 func newInitCommand() *cobra.Command {

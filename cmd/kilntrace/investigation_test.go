@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/cli"
-	"kilntrace/internal/collector"
-	"kilntrace/internal/collector/collectortest"
-	"kilntrace/internal/coordinator"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/coordinator"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/cli"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/model"
 )
 

@@ -8,11 +8,11 @@ import (
 	"github.com/google/renameio/v2/maybe"
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/infer"
-	"kilntrace/internal/input"
-	"kilntrace/internal/learn"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/model"
-	"kilntrace/internal/render/describe"
+	"kilntrace/internal/model/learn"
 )
 
 type modelBuildOptions struct {

@@ -7,14 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/cli"
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/drift"
-	"kilntrace/internal/input"
-	"kilntrace/internal/query"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/timespec"
-	"kilntrace/internal/trace"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/frontend/drift"
+	"kilntrace/internal/model/deployment"
 )
 
 // maxCheckSample limits --sample.

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/statustext"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/frontend/render/statustext"
 )
 
 func newModelListCommand() *cobra.Command {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/model"
-	"kilntrace/internal/timespec"
 )
 
 func newModelPublishCommand() *cobra.Command {

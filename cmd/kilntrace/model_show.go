@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/model"
-	"kilntrace/internal/render/describe"
 )
 
 func newModelShowCommand() *cobra.Command {

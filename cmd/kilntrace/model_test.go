@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/cli"
+	"kilntrace/internal/frontend/cli"
 )
 
 func TestModelCommandsOnTheSampleWorkload(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/input"
-	"kilntrace/internal/query"
-	"kilntrace/internal/timespec"
-	"kilntrace/internal/trace"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 )
 
 // queryFlags describe one query, or name a file of queries.

@@ -8,11 +8,12 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/cli"
-	"kilntrace/internal/render"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/frontend/render"
+	"kilntrace/internal/frontend/render/searchtext"
 	"kilntrace/internal/search"
-	"kilntrace/internal/timespec"
 )
 
 func newSearchCommand() *cobra.Command {
@@ -58,7 +59,7 @@ func newIndexProgress(output io.Writer) func(done, total int) {
 }
 
 func writeSearchText(output io.Writer, result *search.Result, options render.Options) error {
-	err := search.WriteResult(output, result, options)
+	err := searchtext.WriteResult(output, result, options)
 	if err == nil && result.NextCursor != "" {
 		_, err = fmt.Fprintln(output, "Next page: add --cursor", render.Escape(result.NextCursor))
 	}

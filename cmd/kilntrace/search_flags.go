@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/cli"
-	"kilntrace/internal/render"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/frontend/render"
 	"kilntrace/internal/search"
-	"kilntrace/internal/timespec"
-	"kilntrace/internal/trace"
 )
 
 // searchFlags are the flags that search and timeline share.

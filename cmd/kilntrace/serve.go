@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/input"
-	"kilntrace/internal/userapi"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/frontend/httpapi"
 )
 
 func newServeCommand() *cobra.Command {
@@ -51,14 +51,14 @@ func registerSource(ctx context.Context, mux *http.ServeMux, source *sourceFlags
 		if err != nil {
 			return nil, err
 		}
-		userapi.RegisterProxyRoutes(mux.Handle, client)
+		httpapi.RegisterProxyRoutes(mux.Handle, client)
 		return client.Close, nil
 	}
 	files, err := openIndexedFiles(ctx, &source.files)
 	if err != nil {
 		return nil, err
 	}
-	userapi.RegisterRoutes(mux.Handle, files.node, files.search, files.node.Explain)
+	httpapi.RegisterRoutes(mux.Handle, files.node, files.search, files.node.Explain)
 	mux.Handle("POST "+api.ExplainPath, api.NewExplainHandler(files.node.Explain))
 	go files.search.RunIndexer(0)
 	return files.close, nil

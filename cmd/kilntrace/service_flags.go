@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 )
 
 // logFlags are the flags of every command that runs as a service.

@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/heap"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/frontend/gctune"
 	"kilntrace/internal/model"
-	"kilntrace/internal/query"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/packets/capture"
 )
 
 // sourceFlags choose between a cluster and capture files.
@@ -56,7 +56,7 @@ func (f *fileFlags) openSource() (*fileSource, error) {
 	}
 	hosts, _ := os.ReadDir(f.capturesPath) // capture.OpenDirectory reports an error
 	cacheSize := query.ChooseCacheSize(len(hosts))
-	heap.Tune(heap.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
+	gctune.Tune(gctune.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
 	loaded, err := model.Load(f.modelPath)
 	if err != nil {
 		return nil, err

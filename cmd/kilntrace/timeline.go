@@ -5,7 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/frontend/render/searchtext"
 	"kilntrace/internal/search"
 )
 
@@ -25,7 +26,7 @@ They are only related; no message shows that one caused another.`,
 			if err != nil {
 				return err
 			}
-			return printResult(command, &options, result, result.Status, search.WriteTimeline)
+			return printResult(command, &options, result, result.Status, searchtext.WriteTimeline)
 		},
 	}
 	options.registerFlags(command, search.DefaultTimelineRadius)

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/export"
-	"kilntrace/internal/render"
+	"kilntrace/internal/frontend/export"
+	"kilntrace/internal/frontend/render"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/capture"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/capture/capturetest"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/input"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/segment"
 )
 
 // Uploader is the part of api.Uploader that an agent uses.

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"kilntrace/internal/agent/spool"
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/collector/collectortest"
-	"kilntrace/internal/packet"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
 )
 
 // scriptedTap returns one numbered packet per tile of a virtual clock, which steps by steps[number].

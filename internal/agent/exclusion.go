@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"kilntrace/internal/capture"
+	"kilntrace/internal/packets/capture"
 )
 
 // excludeConnections returns a context whose HTTP connections tap does not capture. Each endpoint is

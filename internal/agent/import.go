@@ -10,12 +10,12 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/input"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wait"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/segment"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/capture/capturetest"
-	"kilntrace/internal/collector/collectortest"
-	"kilntrace/internal/input"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
 )
 
 // openRecording returns rotated files with an absent middle file, drops, and a day without packets at the end.

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"kilntrace/internal/agent/spool"
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/wait"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
 )
 
 const (

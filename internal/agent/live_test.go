@@ -18,12 +18,12 @@ import (
 	"time"
 
 	"kilntrace/internal/agent/spool"
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/capture/capturetest"
-	"kilntrace/internal/input"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/segment"
 )
 
 var errUnreachable = errors.New("collector is unreachable")

@@ -3,8 +3,8 @@ package agent
 import (
 	"fmt"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/segment"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/segment"
 )
 
 // pendingSegment is a sealed segment that has no host, epoch or sequence number yet, and is not yet encoded.

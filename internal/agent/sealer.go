@@ -5,9 +5,9 @@ import (
 	"sort"
 	"time"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/segment"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/capture/capturetest"
-	"kilntrace/internal/require"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/segment"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 	millisecond = int64(time.Millisecond)
 )
 
-var requireNoError = require.NoError
+var requireNoError = testutil.NoError
 
 func selectPackets(packets []capture.Packet, span timeline.Range) []capture.Packet {
 	selected := slices.DeleteFunc(slices.Clone(packets), func(frame capture.Packet) bool { return !span.Contains(frame.Time) })

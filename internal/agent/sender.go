@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/wait"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/segment"
 )
 
 // maxClaimedGap is the longest downtime or forward jump that stays inside an epoch. A longer one gets no

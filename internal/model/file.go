@@ -7,7 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 )
 
 // FormatVersion identifies the layout of a model file.

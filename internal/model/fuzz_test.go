@@ -5,9 +5,9 @@ import (
 	"os"
 	"testing"
 
-	"kilntrace/internal/infer/program"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/model"
-	"kilntrace/internal/render/describe"
 )
 
 // FuzzParse checks that every accepted model survives a round trip, prints and compiles.

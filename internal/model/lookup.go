@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"kilntrace/internal/wire"
+	"kilntrace/internal/model/wire"
 )
 
 // TimerPrefix starts the type name of every timer.

@@ -5,9 +5,9 @@ package model
 import (
 	"sync"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/protocol"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
 )
 
 // Model is immutable once built or loaded.

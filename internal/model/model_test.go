@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 )
 
 func readSample(t testing.TB) []byte {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/wire"
+	"kilntrace/internal/model/wire"
 )
 
 // The limits that Validate enforces.

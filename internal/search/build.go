@@ -11,12 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/hedge"
-	"kilntrace/internal/placement"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/timeline"
 )
 
 // rollupTimeout bounds the building of one block, which continues after its requester has left.
@@ -105,7 +104,7 @@ func (t task) buildBlock(ctx context.Context, block index.Block) ([]index.Depend
 		return nil, err
 	}
 	defer rollups.Release(1)
-	content, err := index.Rollup(t.store.Rules, block, func(slot placement.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
+	content, err := index.Rollup(t.store.Rules, block, func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
 		return t.gatherEntries(ctx, slot, hosts)
 	})
 	if err != nil {
@@ -115,12 +114,12 @@ func (t task) buildBlock(ctx context.Context, block index.Block) ([]index.Depend
 }
 
 type entriesRequest struct {
-	Slot  placement.Slot
+	Slot  timeline.Slot
 	Hosts []deployment.HostIndex
 }
 
 // gatherEntries asks the collector that stores each host's slot. If that fails, it reads the packets itself.
-func (t task) gatherEntries(ctx context.Context, slot placement.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
+func (t task) gatherEntries(ctx context.Context, slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
 	hostsByOwner := map[api.Member][]deployment.HostIndex{}
 	for _, host := range hosts {
 		owner := t.node.RankOwners(t.getHostName(host), slot.Range().Start)[0]
@@ -188,7 +187,7 @@ func (t task) isCurrent(host deployment.HostIndex, entry *index.Entry) bool {
 	return entry != nil && entry.IsCurrent(t.node.CoverageVersion(t.getHostName(host)))
 }
 
-func (t task) computeEntry(ctx context.Context, host deployment.HostIndex, slot placement.Slot) (*index.Entry, error) {
+func (t task) computeEntry(ctx context.Context, host deployment.HostIndex, slot timeline.Slot) (*index.Entry, error) {
 	class := t.getClass()
 	if err := class.decoders.Acquire(ctx, 1); err != nil {
 		return nil, err

@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
-	"kilntrace/internal/query"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
+	"kilntrace/internal/packets/capture"
 )
 
 // FlushDelay is how far "now" lies behind the clock on a cluster, so that live agents have delivered it.

@@ -1,12 +1,12 @@
 package search
 
 import (
-	"kilntrace/internal/deployment"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/stitch"
-	"kilntrace/internal/trace"
-	"kilntrace/internal/wire"
 )
 
 // describeFinding replaces the indexes of a finding by the names of m.

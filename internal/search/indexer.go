@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wait"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/hedge"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/timeline"
 )
 
 // listTimeout is how long a search waits for a collector's list of blocks.

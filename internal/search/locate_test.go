@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/timeline"
 )
 
 func TestMergeDependenciesEqualsTheUnionOfAll(t *testing.T) {

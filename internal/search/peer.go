@@ -6,8 +6,8 @@ import (
 	"encoding/gob"
 	"net/http"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/search/index"
 )
 

@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"time"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/timespec"
 )
 
 // The limits of a search.

@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
 )
 
 // maxComponentCounts limits Result.Components.

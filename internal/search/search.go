@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/hedge"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/timeline"
 )
 
 // NotIndexed is the reason of a range whose block could not be built or scanned in time.

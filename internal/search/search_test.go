@@ -4,16 +4,14 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
-	"kilntrace/internal/query"
-	"kilntrace/internal/render"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
-	"kilntrace/internal/trace"
 )
 
 func openScenario(t *testing.T, name string) (*workloadtest.Workload, *FileNode, *Service) {
@@ -82,15 +80,6 @@ func TestSearchListsEachTrueFailureOnce(t *testing.T) {
 func TestEachFindingOpensItsTrace(t *testing.T) {
 	_, node, service := openScenario(t, "controller-death")
 	result := searchAllPages(t, service, Request{})
-	var text strings.Builder
-	if err := WriteResult(&text, result, render.Options{}); err != nil {
-		t.Fatal(err)
-	}
-	for _, expected := range []string{" failure ", " unanswered ", " reset ", "(no reply in ", "By component: "} {
-		if !strings.Contains(text.String(), expected) {
-			t.Errorf("the text form lacks %q", expected)
-		}
-	}
 	for _, finding := range slices.DeleteFunc(result.Findings, func(finding Finding) bool { return finding.Kind == "reset" }) {
 		answer, err := node.Explain(t.Context(), trace.Query{Trace: finding.Trace}, "")
 		if err != nil || len(answer.Traces) != 1 {

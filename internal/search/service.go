@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/model"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/search/index"
-	"kilntrace/internal/timeline"
 )
 
 const (

@@ -15,14 +15,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/placement"
-	"kilntrace/internal/require"
-	"kilntrace/internal/segment"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/sim/testbed"
-	"kilntrace/internal/timeline"
 )
 
 var (
@@ -35,7 +34,7 @@ var (
 )
 
 // warmUpLength is enough slots for an agent to have used every collector.
-const warmUpLength = 30 * placement.SlotLength
+const warmUpLength = 30 * timeline.SlotLength
 
 // liveAgent uploads one segment per tile, as an agent on an interface does.
 type liveAgent struct {
@@ -49,26 +48,26 @@ type liveAgent struct {
 // prepareAgent encodes the segments. It also uploads earlier, empty ones, which opens the connections.
 func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStart int64, span timeline.Range) *liveAgent {
 	identity, err := credentials.Load(credentials.GetAgentPath(cluster.Directory, host))
-	require.NoError(b, err)
+	testutil.NoError(b, err)
 	a := &liveAgent{epoch: api.Epoch{Host: host, ID: 1, Start: epochStart, End: api.OpenEnd}}
 	a.uploader, err = api.NewUploader(strings.Split(cluster.JoinAddresses(), ","), identity)
-	require.NoError(b, err)
+	testutil.NoError(b, err)
 	recording := openRecording(b, host)
 	defer recording.Close()
 	encodeRange := func(part timeline.Range) []byte {
 		frames, err := capture.ReadFrames(b.Context(), recording, host, part)
-		require.NoError(b, err)
+		testutil.NoError(b, err)
 		encoded, err := segment.Encode(segment.Header{Host: host, Epoch: a.epoch.ID, Range: part, Final: part.End == span.End}, frames)
-		require.NoError(b, err)
+		testutil.NoError(b, err)
 		a.packetCount += len(frames)
 		return encoded
 	}
 	var emptySegments [][]byte
-	for start := span.Start - warmUpLength; start < span.Start; start += placement.SlotLength {
-		emptySegments = append(emptySegments, encodeRange(timeline.Range{Start: start, End: start + placement.SlotLength}))
+	for start := span.Start - warmUpLength; start < span.Start; start += timeline.SlotLength {
+		emptySegments = append(emptySegments, encodeRange(timeline.Range{Start: start, End: start + timeline.SlotLength}))
 	}
 	_, err = a.uploader.Upload(b.Context(), a.epoch, emptySegments, api.AgentReport{})
-	require.NoError(b, err)
+	testutil.NoError(b, err)
 	for tile := timeline.TileAt(span.Start); tile < timeline.TileAt(span.End); tile++ {
 		a.segments = append(a.segments, encodeRange(tile.Range()))
 	}
@@ -77,7 +76,7 @@ func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStar
 
 func openRecording(b *testing.B, host string) *capture.Recording {
 	recording, err := capture.OpenRecording(filepath.Join(*captureDirectory, host+".pcap"))
-	require.NoError(b, err)
+	testutil.NoError(b, err)
 	return recording
 }
 
@@ -112,12 +111,12 @@ func listCaptures(b *testing.B) ([]string, timeline.Range) {
 func startCluster(b *testing.B, hosts []string) *testbed.Cluster {
 	directory, program := b.TempDir(), testbed.Program(*programPath)
 	_, err := credentials.Initialize(directory, credentials.Request{AgentHosts: hosts})
-	require.NoError(b, err)
+	testutil.NoError(b, err)
 	identity, err := credentials.Load(filepath.Join(directory, "admin.pem"))
-	require.NoError(b, err)
+	testutil.NoError(b, err)
 	if program == "" {
 		program, err = testbed.BuildProgram(b.Context(), "kilntrace", directory)
-		require.NoError(b, err)
+		testutil.NoError(b, err)
 	}
 	args := []string{"--credentials", filepath.Join(directory, "collector.pem")}
 	if usage, _ := program.Run(b.Context(), "collector", "--help"); strings.Contains(string(usage), "--presolve") {
@@ -126,13 +125,13 @@ func startCluster(b *testing.B, hosts []string) *testbed.Cluster {
 	cluster, err := testbed.StartCluster(b.Context(), testbed.Config{
 		Kilntrace: program, Directory: directory, CollectorCount: *collectorCount, CollectorArgs: args, Identity: identity, Environment: []string{"GOMAXPROCS=8"},
 	})
-	require.NoError(b, err)
+	testutil.NoError(b, err)
 	b.Cleanup(cluster.Close)
 	if *modelPath != "" {
 		content, err := os.ReadFile(*modelPath)
-		require.NoError(b, err)
+		testutil.NoError(b, err)
 		_, err = cluster.Collectors[0].Client.PublishModel(b.Context(), content, time.Time{})
-		require.NoError(b, err)
+		testutil.NoError(b, err)
 	}
 	return cluster
 }
@@ -199,7 +198,7 @@ func BenchmarkLiveIngest(b *testing.B) {
 			return agent.uploadSegments(b, start.Add(ringPhaseRange*time.Duration(index)/time.Duration(len(agents))))
 		})
 	}
-	require.NoError(b, uploads.Wait())
+	testutil.NoError(b, uploads.Wait())
 	end := time.Now()
 	waitForIndex(b, cluster)
 	seconds := sumCPUSeconds(cluster) - startSeconds - idleCores*time.Since(end).Seconds()

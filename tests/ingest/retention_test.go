@@ -11,21 +11,21 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/require"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/testbed"
-	"kilntrace/internal/timeline"
 )
 
-var retainedStore = flag.String("retained-store", "", "`DIR` that BenchmarkFullRetention of internal/store kept; without it the stores start empty")
+var retainedStore = flag.String("retained-store", "", "`DIR` that BenchmarkFullRetention of internal/cluster/store kept; without it the stores start empty")
 
 // siteCollectorCount is the size of the cluster of which each collector here holds one share.
 const siteCollectorCount = 12
 
 func linkFile(b *testing.B, source, target string) {
-	require.NoError(b, os.MkdirAll(filepath.Dir(target), 0o700))
-	require.NoError(b, os.Link(source, target))
+	testutil.NoError(b, os.MkdirAll(filepath.Dir(target), 0o700))
+	testutil.NoError(b, os.Link(source, target))
 }
 
 // linkBlocks fills span with the largest block that the cluster has built.
@@ -42,7 +42,7 @@ func linkBlocks(b *testing.B, cluster *testbed.Cluster, span timeline.Range) {
 	for block := index.BlockAt(span.Start); block < index.BlockAt(span.End); block++ {
 		start, holder := block.Range().Start, cluster.Collectors[int(block)%len(cluster.Collectors)]
 		target := filepath.Join(holder.DataDirectory, "derived", blockDirectory, strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
-		require.NoError(b, os.RemoveAll(target))
+		testutil.NoError(b, os.RemoveAll(target))
 		linkFile(b, source, target)
 	}
 }
@@ -60,7 +60,7 @@ func BenchmarkFullRetention(b *testing.B) {
 	}
 	measureTime := func(name string, run func(context.Context) error) {
 		start := time.Now()
-		require.NoError(b, run(b.Context()))
+		testutil.NoError(b, run(b.Context()))
 		b.ReportMetric(time.Since(start).Seconds(), name+"-s")
 	}
 	measureTime("restart", func(ctx context.Context) (err error) {
@@ -74,7 +74,7 @@ func BenchmarkFullRetention(b *testing.B) {
 	})
 	countBacklog := func() float64 {
 		status, err := cluster.Collectors[0].Client.GetStatus(b.Context(), time.Time{}, time.Time{})
-		require.NoError(b, err)
+		testutil.NoError(b, err)
 		return float64(status.Collectors[0].RepairBacklog)
 	}
 	time.Sleep(2 * time.Second)
@@ -89,7 +89,7 @@ func BenchmarkFullRetention(b *testing.B) {
 	for _, host := range hosts {
 		agent := prepareAgent(b, cluster, host, history.Start, span)
 		_, err := agent.uploader.Upload(b.Context(), agent.epoch, agent.segments, api.AgentReport{Backlog: true})
-		require.NoError(b, err)
+		testutil.NoError(b, err)
 	}
 	measureCommand := func(name string, args ...string) {
 		measureTime(name, func(ctx context.Context) error {

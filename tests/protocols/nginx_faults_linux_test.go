@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/render"
-	"kilntrace/internal/require"
-	"kilntrace/internal/trace"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/render"
 )
 
 // faultRequestID is one of the ids for which the fleet service responds with an error.
@@ -18,7 +18,7 @@ const faultRequestID = "fault/7"
 
 // requireSoleTrace checks the observed steps and the cause of the only trace of answer.
 func requireSoleTrace(t *testing.T, answer *trace.Answer, expectedTypes []string, expectedCause string) {
-	require.NoError(t, render.WriteAnswer(t.Output(), answer, render.Options{Location: time.UTC}))
+	testutil.NoError(t, render.WriteAnswer(t.Output(), answer, render.Options{Location: time.UTC}))
 	if answer.Status != trace.Complete || len(answer.Traces) != 1 {
 		t.Fatalf("answer is %s with %d traces, expected one complete trace", answer.Status, len(answer.Traces))
 	}
@@ -65,7 +65,7 @@ func TestWorkAfterTheClientTimedOutStaysInItsTrace(t *testing.T) {
 		frames := recordPackets(t, func() {
 			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP("127.0.1.1")}}
 			connection, err := dialer.Dial("tcp", "127.0.1.2:8080")
-			require.NoError(t, err)
+			testutil.NoError(t, err)
 			fmt.Fprintf(connection, "GET /trains/7 HTTP/1.1\r\nHost: front\r\n%s: %s\r\n\r\n", requestHeader, faultRequestID)
 			<-timetableCalled
 			connection.Close()

@@ -17,13 +17,13 @@ import (
 
 	"github.com/gopacket/gopacket/afpacket"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/capture/capturetest"
-	"kilntrace/internal/packet"
-	"kilntrace/internal/require"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/workload/workloadtest"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
 )
 
 const (
@@ -54,7 +54,7 @@ func recordClients(t *testing.T, seed uint64) []capture.Packet {
 // include each packet twice, as it leaves and as it arrives.
 func recordPackets(t *testing.T, sendTraffic func()) (frames []capture.Packet) {
 	ring, err := afpacket.NewTPacket(afpacket.OptInterface("lo"), afpacket.OptNumBlocks(512), afpacket.OptPollTimeout(300*time.Millisecond))
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	defer ring.Close()
 	sendTraffic()
 	for {
@@ -63,7 +63,7 @@ func recordPackets(t *testing.T, sendTraffic func()) (frames []capture.Packet) {
 			capture.SortPackets(frames)
 			return frames
 		}
-		require.NoError(t, err)
+		testutil.NoError(t, err)
 		frames = append(frames, capture.Packet{Time: info.Timestamp.UnixNano(), Data: data, Length: uint32(info.Length), LinkType: packet.LinkEthernet})
 	}
 }
@@ -127,7 +127,7 @@ func writeHostCaptures(t *testing.T, frames []capture.Packet, covered timeline.R
 		writer.WritePacket("lo", frame, "")
 	}
 	writer.WriteStatistics("lo", covered, 0)
-	require.NoError(t, writer.Flush())
+	testutil.NoError(t, writer.Flush())
 	directory = t.TempDir()
 	for _, host := range []string{"front", "back-1", "back-2"} {
 		capturetest.WriteFile(t, filepath.Join(directory, host+".pcapng"), content.Bytes())

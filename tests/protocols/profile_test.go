@@ -8,13 +8,13 @@ import (
 	"strconv"
 	"testing"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/capture/capturetest"
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/learn"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model"
-	"kilntrace/internal/query"
-	"kilntrace/internal/require"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/learn"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
 )
 
 // profileWriter collects the lines of a profile whose components are placed as in production.
@@ -36,7 +36,7 @@ type profileMessage struct {
 
 func newProfileWriter(t *testing.T, deploymentPath string) *profileWriter {
 	site, err := deployment.Load(deploymentPath)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	return &profileWriter{t: t, deploymentPath: deploymentPath, site: site}
 }
 
@@ -51,7 +51,7 @@ func (w *profileWriter) writeMessage(message profileMessage) string {
 		index, _ := w.site.FindComponent(name)
 		line[key], line[key+"_class"], line[key+"_host"] = name, w.site.Components[index].Class, w.site.Components[index].Host
 	}
-	require.NoError(w.t, json.NewEncoder(&w.lines).Encode(line))
+	testutil.NoError(w.t, json.NewEncoder(&w.lines).Encode(line))
 	return strconv.Itoa(w.count)
 }
 
@@ -59,11 +59,11 @@ func (w *profileWriter) writeMessage(message profileMessage) string {
 func (w *profileWriter) newEngine(protocolPath, captureDirectory string) *query.Engine {
 	profilePath := capturetest.WriteFile(w.t, filepath.Join(w.t.TempDir(), "profile.jsonl"), w.lines.Bytes())
 	learned, _, err := learn.BuildFromFiles(learn.Files{Protocol: protocolPath, Deployment: w.deploymentPath, Profiles: []string{profilePath}}, model.Parameters{})
-	require.NoError(w.t, err)
+	testutil.NoError(w.t, err)
 	captures, err := capture.OpenDirectory(captureDirectory)
-	require.NoError(w.t, err)
+	testutil.NoError(w.t, err)
 	w.t.Cleanup(func() { captures.Close() })
 	engine, err := query.NewEngine(learned, captures, query.Options{})
-	require.NoError(w.t, err)
+	testutil.NoError(w.t, err)
 	return engine
 }

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/capture/capturetest"
-	"kilntrace/internal/render"
-	"kilntrace/internal/require"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/render"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
 	"kilntrace/internal/sim/workload/workloadtest"
-	"kilntrace/internal/trace"
 )
 
 // writeInterlockingProfile profiles a cycle per second: the signal goes to stop, the point moves for
@@ -47,19 +47,19 @@ func writeInterlockingProfile(w *profileWriter) {
 func explainRecording(t *testing.T, name, checkCode string, safetyCodeSize int) (all, failures *trace.Answer) {
 	directory := capturetest.FindShared(t, "captures/rasta/"+name)
 	text, err := os.ReadFile("../../examples/rasta/protocol.yaml")
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	replacer := strings.NewReplacer("check_code: A", "check_code: "+checkCode, "safety_code_size: 8", fmt.Sprint("safety_code_size: ", safetyCodeSize))
 	profile := newProfileWriter(t, "../../examples/rasta/deployment.yaml")
 	writeInterlockingProfile(profile)
 	engine := profile.newEngine(capturetest.WriteFile(t, filepath.Join(t.TempDir(), "protocol.yaml"), []byte(replacer.Replace(string(text)))), directory)
 	recording, err := capture.OpenRecording(filepath.Join(directory, "interlocking.pcap"))
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	defer recording.Close()
 	request := trace.Query{Start: trace.Time(recording.Coverage()[0].Start), End: trace.Time(recording.Coverage()[0].End)}
 	all = workloadtest.Explain(t, engine, request)
 	request.Failures = true
 	failures = workloadtest.Explain(t, engine, request)
-	require.NoError(t, render.WriteAnswer(t.Output(), failures, render.Options{Location: time.UTC}))
+	testutil.NoError(t, render.WriteAnswer(t.Output(), failures, render.Options{Location: time.UTC}))
 	return all, failures
 }
 

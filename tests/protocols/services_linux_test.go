@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/require"
+	"kilntrace/internal/base/testutil"
 )
 
 // requestHeader carries the ground truth. The protocol description does not mention it.
@@ -41,7 +41,7 @@ func sendRequest(client *http.Client, method, url, id, train string) int {
 // startService answers with the status that handle returns, and a chunked body.
 func startService(t *testing.T, address string, handle func(request *http.Request, id string) int) {
 	listener, err := net.Listen("tcp", address)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go http.Serve(listener, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		id := request.Header.Get(requestHeader)
@@ -80,10 +80,10 @@ func startServices(t *testing.T, nginxPath string, injectFault func(service, id 
 		return cmp.Or(sendRequest(client, http.MethodPost, "http://127.0.1.4:8083/reservations", id, train), http.StatusBadGateway)
 	})
 	configuration, err := filepath.Abs("testdata/nginx/nginx.conf")
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	nginx := exec.CommandContext(t.Context(), nginxPath, "-p", t.TempDir(), "-c", configuration, "-e", "stderr")
 	nginx.Stderr = t.Output()
-	require.NoError(t, nginx.Start())
+	testutil.NoError(t, nginx.Start())
 	t.Cleanup(func() { nginx.Wait() })
 	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		var connection net.Conn

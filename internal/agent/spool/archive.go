@@ -10,9 +10,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/store"
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/segment"
 )
 
 // Archive keeps the segments that the cluster rejects because it holds other packets of the host for their
@@ -52,12 +52,12 @@ func (a *Archive) AddSegment(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	directory, err := store.CreateDirectory(filepath.Join(a.Path, fmt.Sprintf("%016x", header.Epoch)))
+	directory, err := fileutil.CreateDirectory(filepath.Join(a.Path, fmt.Sprintf("%016x", header.Epoch)))
 	if err != nil {
 		return err
 	}
 	a.size += computeCharge(len(content))
-	return store.WriteFile(directory, fmt.Sprintf("%016x.pcapng.zst", header.Sequence), content)
+	return fileutil.WriteFile(directory, fmt.Sprintf("%016x.pcapng.zst", header.Sequence), content)
 }
 
 func encodeCaptureFile(header segment.Header, packets []capture.Packet) ([]byte, error) {

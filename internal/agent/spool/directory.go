@@ -5,19 +5,19 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kilntrace/internal/input"
-	"kilntrace/internal/store"
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/input"
 )
 
-// Directory is the store.FileSystem of a spool, locked against other processes.
+// Directory is the fileutil.FileSystem of a spool, locked against other processes.
 type Directory struct {
-	store.Directory
+	fileutil.Directory
 	lockFile *os.File
 }
 
 // LockDirectory creates the directory at path if necessary, and locks it until Close.
 func LockDirectory(path string) (*Directory, error) {
-	files, err := store.CreateDirectory(path)
+	files, err := fileutil.CreateDirectory(path)
 	d := &Directory{Directory: files}
 	if err == nil {
 		d.lockFile, err = files.Lock("agent")
@@ -33,8 +33,8 @@ func LockDirectory(path string) (*Directory, error) {
 }
 
 // Create creates a file, and first the directory if that was deleted while the agent ran.
-func (d *Directory) Create(name string) (store.File, error) {
-	if _, err := store.CreateDirectory(string(d.Directory)); err != nil {
+func (d *Directory) Create(name string) (fileutil.File, error) {
+	if _, err := fileutil.CreateDirectory(string(d.Directory)); err != nil {
 		return nil, err
 	}
 	return d.Directory.Create(name)

@@ -8,8 +8,8 @@ import (
 	"sort"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/segment"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/segment"
 )
 
 // RecentDuration is how long after Append a segment counts as live data rather than backlog.

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/input"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/store"
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/packets/segment"
 )
 
 const damagedSuffix = ".damaged"
@@ -23,7 +23,7 @@ type fileName struct {
 }
 
 // Open reads the spool in files. Every intact segment becomes pending.
-func Open(files store.FileSystem, options Options) (*Spool, error) {
+func Open(files fileutil.FileSystem, options Options) (*Spool, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Spool{options: options, files: files, openTime: time.Now()}
 	names, err := listFiles(files)
@@ -48,7 +48,7 @@ func Open(files store.FileSystem, options Options) (*Spool, error) {
 	return s, s.syncFile(s.newest.name)
 }
 
-func listFiles(files store.FileSystem) ([]fileName, error) {
+func listFiles(files fileutil.FileSystem) ([]fileName, error) {
 	names, err := files.List()
 	slices.Sort(names)
 	var parsed []fileName
@@ -65,7 +65,7 @@ func listFiles(files store.FileSystem) ([]fileName, error) {
 
 // recoverFile adds the file's intact segments. Those from endSequence on are left over from a failed Append.
 func (s *Spool) recoverFile(name fileName, endSequence uint64) error {
-	data, err := store.ReadFile(s.files, name.name)
+	data, err := fileutil.ReadFile(s.files, name.name)
 	if err != nil {
 		return err
 	}

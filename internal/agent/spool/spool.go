@@ -18,9 +18,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/store"
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/segment"
 )
 
 const (
@@ -45,12 +45,12 @@ type Options struct {
 // Spool is safe for one goroutine that appends and any number that lease.
 type Spool struct {
 	options  Options
-	files    store.FileSystem
+	files    fileutil.FileSystem
 	openTime time.Time
 
 	recovered      segment.Header // the last segment that Open found
 	recoveredStart int64
-	writer         store.File // of newest; nil if the next Append starts a file
+	writer         fileutil.File // of newest; nil if the next Append starts a file
 
 	mutex        sync.Mutex
 	newest       *spoolFile

@@ -8,19 +8,19 @@ import (
 	"syscall"
 	"testing"
 
-	"kilntrace/internal/input"
-	"kilntrace/internal/require"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/store"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/segment"
 )
 
 // testMaxSize makes room for 32 segments, 4 per file.
 const testMaxSize = 32 * minSegmentCharge
 
-var requireNoError = require.NoError
+var requireNoError = testutil.NoError
 
-func openSpool(t *testing.T, files store.FileSystem) *Spool {
+func openSpool(t *testing.T, files fileutil.FileSystem) *Spool {
 	t.Helper()
 	s, err := Open(files, Options{Host: "a", MaxSize: testMaxSize})
 	requireNoError(t, err)
@@ -39,7 +39,7 @@ func appendSegments(t *testing.T, s *Spool, sequences ...int64) error {
 	return s.Append(0, segments)
 }
 
-func fillSpool(t *testing.T, files store.FileSystem, segmentCount int64) *Spool {
+func fillSpool(t *testing.T, files fileutil.FileSystem, segmentCount int64) *Spool {
 	s := openSpool(t, files)
 	for sequence := range segmentCount {
 		requireNoError(t, appendSegments(t, s, sequence))
@@ -71,14 +71,14 @@ func leaseOldest(s *Spool, maxCount int) *Lease {
 	return s.LeaseOldest(maxCount, testMaxSize)
 }
 
-func listPaths(t *testing.T, directory store.Directory) []string {
+func listPaths(t *testing.T, directory fileutil.Directory) []string {
 	paths, err := filepath.Glob(filepath.Join(string(directory), "*.spool"))
 	requireNoError(t, err)
 	return paths
 }
 
 func TestAcknowledgedFilesAreRemovedExceptTheNewest(t *testing.T) {
-	directory := store.Directory(t.TempDir())
+	directory := fileutil.Directory(t.TempDir())
 	s := fillSpool(t, directory, 10)
 	first, second := leaseOldest(s, 3), leaseOldest(s, 100)
 	if backlog := first.GetOtherBacklog(); backlog.SegmentCount != 7 || backlog.Start != 3 || second.GetOtherBacklog().Start != 0 {
@@ -96,7 +96,7 @@ func TestAcknowledgedFilesAreRemovedExceptTheNewest(t *testing.T) {
 }
 
 func TestFullSpoolRefusesUntilAFileIsAcknowledged(t *testing.T) {
-	s := fillSpool(t, store.Directory(t.TempDir()), 32)
+	s := fillSpool(t, fileutil.Directory(t.TempDir()), 32)
 	if err := appendSegments(t, s, 32); !errors.Is(err, ErrFull) {
 		t.Fatalf("error is %v, expected ErrFull", err)
 	}
@@ -105,7 +105,7 @@ func TestFullSpoolRefusesUntilAFileIsAcknowledged(t *testing.T) {
 }
 
 func TestDamagedRecordsDoNotHideIntactOnes(t *testing.T) {
-	directory := store.Directory(t.TempDir())
+	directory := fileutil.Directory(t.TempDir())
 	running := fillSpool(t, directory, 4)
 	path := listPaths(t, directory)[0]
 	content, err := os.ReadFile(path)
@@ -118,16 +118,16 @@ func TestDamagedRecordsDoNotHideIntactOnes(t *testing.T) {
 
 // failingDisk keeps what is written, but fails to sync and to truncate while err is set.
 type failingDisk struct {
-	store.Directory
+	fileutil.Directory
 	err error
 }
 
 type failingFile struct {
-	store.File
+	fileutil.File
 	disk *failingDisk
 }
 
-func (d *failingDisk) Create(name string) (store.File, error) {
+func (d *failingDisk) Create(name string) (fileutil.File, error) {
 	file, err := d.Directory.Create(name)
 	return failingFile{file, d}, err
 }
@@ -136,7 +136,7 @@ func (f failingFile) Sync() error          { return f.disk.err }
 func (f failingFile) Truncate(int64) error { return f.disk.err }
 
 func TestSegmentsOfFailedAppendAreSuperseded(t *testing.T) {
-	disk := &failingDisk{Directory: store.Directory(t.TempDir())}
+	disk := &failingDisk{Directory: fileutil.Directory(t.TempDir())}
 	s := fillSpool(t, disk, 1)
 	disk.err = syscall.EIO
 	if err := appendSegments(t, s, 1, 2); !errors.Is(err, syscall.EIO) || s.GetBacklog().SegmentCount != 1 {

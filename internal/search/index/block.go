@@ -3,14 +3,13 @@ package index
 import (
 	"cmp"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/placement"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // BlockLength is the length of a block in nanoseconds.
-const BlockLength = 5 * placement.SlotLength
+const BlockLength = 5 * timeline.SlotLength
 
 // Block is an index into the time grid on which entries are rolled up.
 type Block int64

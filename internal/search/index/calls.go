@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
 )
 
 const (

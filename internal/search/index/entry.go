@@ -13,9 +13,9 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // maxActivityGap is the longest pause within one Activity.

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"strings"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
-	"kilntrace/internal/query"
-	"kilntrace/internal/trace"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // Filter selects findings by name. An empty member selects all.

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"slices"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/varint"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/varint"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // A block file has three sections, so that a reader stops after those that it needs. Integers are signed

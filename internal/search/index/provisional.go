@@ -3,7 +3,7 @@ package index
 import (
 	"slices"
 
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/timeline"
 )
 
 // Lookahead is how long after a finding later packets can still create it, or move it to the other tap's time.

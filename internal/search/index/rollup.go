@@ -7,10 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/placement"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // maxSkew bounds the difference between the two capture times of one message. It is the documented
@@ -21,7 +20,7 @@ const maxSkew = int64(2 * time.Second)
 const maxConcurrentReads = 8
 
 // EntryReader returns the entries of hosts for slot. It is called concurrently.
-type EntryReader func(slot placement.Slot, hosts []deployment.HostIndex) (EntrySet, error)
+type EntryReader func(slot timeline.Slot, hosts []deployment.HostIndex) (EntrySet, error)
 
 // hostHistory is the entries of one host for consecutive slots.
 type hostHistory struct {
@@ -83,10 +82,10 @@ func (r *rollup) getHistory(host deployment.HostIndex) *hostHistory {
 }
 
 func (r *rollup) extendHistories(readEntries EntryReader) error {
-	hostsBySlot := map[placement.Slot][]deployment.HostIndex{}
+	hostsBySlot := map[timeline.Slot][]deployment.HostIndex{}
 	for _, host := range slices.Sorted(maps.Keys(r.requiredSpans)) {
 		required := r.requiredSpans[host]
-		for slot := placement.SlotAt(required.Start); slot.Range().Start < required.End; slot++ {
+		for slot := timeline.SlotAt(required.Start); slot.Range().Start < required.End; slot++ {
 			if !slot.Range().Overlaps(r.histories[host].span) {
 				hostsBySlot[slot] = append(hostsBySlot[slot], host)
 			}
@@ -95,7 +94,7 @@ func (r *rollup) extendHistories(readEntries EntryReader) error {
 	clear(r.requiredSpans)
 	// Histories grow outwards from the start of the block.
 	slots := slices.Sorted(maps.Keys(hostsBySlot))
-	earlierCount, _ := slices.BinarySearch(slots, placement.SlotAt(r.block.Range().Start))
+	earlierCount, _ := slices.BinarySearch(slots, timeline.SlotAt(r.block.Range().Start))
 	slices.Reverse(slots[:earlierCount])
 	entries := make([]EntrySet, len(slots))
 	var reads errgroup.Group
@@ -137,8 +136,8 @@ func (h *hostHistory) listEntries(start, end int64) []*Entry {
 	if span.IsEmpty() {
 		return nil
 	}
-	first := placement.SlotAt(h.span.Start)
-	return h.entries[placement.SlotAt(span.Start)-first : placement.SlotAt(span.End-1)-first+1]
+	first := timeline.SlotAt(h.span.Start)
+	return h.entries[timeline.SlotAt(span.Start)-first : timeline.SlotAt(span.End-1)-first+1]
 }
 
 // findCoverageEnd returns the first instant from start on that the history does not cover.

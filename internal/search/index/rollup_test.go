@@ -9,12 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/deployment"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model"
-	"kilntrace/internal/placement"
-	"kilntrace/internal/protocol"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
 )
 
 const (
@@ -100,7 +99,7 @@ func (s *testTaps) sendHeartbeats(start, end, period int64, taps ...deployment.H
 	}
 }
 
-func (s *testTaps) buildEntry(rules *Rules, host deployment.HostIndex, slot placement.Slot) *Entry {
+func (s *testTaps) buildEntry(rules *Rules, host deployment.HostIndex, slot timeline.Slot) *Entry {
 	builder := newEntryBuilder(rules)
 	for _, record := range s.records {
 		if record.Host == host && slot.Range().Contains(record.Time) {
@@ -118,7 +117,7 @@ func (s *testTaps) buildEntry(rules *Rules, host deployment.HostIndex, slot plac
 func (s *testTaps) describeFindings(t *testing.T, rules *Rules) string {
 	var descriptions []string
 	for block := testBlock - 1; block <= testBlock+1; block++ {
-		content, err := Rollup(rules, block, func(slot placement.Slot, _ []deployment.HostIndex) (EntrySet, error) {
+		content, err := Rollup(rules, block, func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
 			return EntrySet{0: s.buildEntry(rules, 0, slot), 1: s.buildEntry(rules, 1, slot)}, nil
 		})
 		if err != nil {

@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
-	"kilntrace/internal/decode"
-	"kilntrace/internal/deployment"
+	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // maxPeriod is the longest period of a message whose absence the index detects.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"kilntrace/internal/deployment"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/varint"
 	"kilntrace/internal/model"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/varint"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // Scan describes what to count and list.

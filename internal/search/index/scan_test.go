@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 )
 
 // generateContent returns random failures and timeouts among the components of a test model.

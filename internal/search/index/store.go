@@ -18,8 +18,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/placement"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
 )
 
 // formatVersion increases when the files or their meaning change. Older files are ignored until they expire.
@@ -101,7 +101,7 @@ func (s *Store) ListBlocks(blocks []Block) iter.Seq2[Block, []Dependency] {
 type EntrySet map[deployment.HostIndex]*Entry
 
 // WriteEntries replaces the stored entries of slot.
-func (s *Store) WriteEntries(slot placement.Slot, entries EntrySet) error {
+func (s *Store) WriteEntries(slot timeline.Slot, entries EntrySet) error {
 	var section bytes.Buffer
 	if err := gob.NewEncoder(&section).Encode(entries); err != nil {
 		return err
@@ -110,7 +110,7 @@ func (s *Store) WriteEntries(slot placement.Slot, entries EntrySet) error {
 }
 
 // ReadEntries returns the stored entries of slot. The result is empty if they cannot be read.
-func (s *Store) ReadEntries(slot placement.Slot) (entries EntrySet) {
+func (s *Store) ReadEntries(slot timeline.Slot) (entries EntrySet) {
 	err := readSections(s.getPath(slot.Range().Start, entryCategory), func(file *sectionReader) error {
 		section, err := file.readSection(nil)
 		if err == nil {

@@ -4,17 +4,16 @@ import (
 	"cmp"
 	"context"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/decode"
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/placement"
-	"kilntrace/internal/stitch"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/capture"
 )
 
 // BuildEntry decodes what the tap of host captured in slot. It reads no other host's packets.
-func BuildEntry(ctx context.Context, rules *Rules, source capture.Source, host deployment.HostIndex, slot placement.Slot) (*Entry, error) {
+func BuildEntry(ctx context.Context, rules *Rules, source capture.Source, host deployment.HostIndex, slot timeline.Slot) (*Entry, error) {
 	builder, parsed := newEntryBuilder(rules), map[timeline.Tile]*decode.Packets{}
 	name := rules.Model.Deployment.Hosts[host].Name
 	slotWindow, readErr := source.ReadWindow(ctx, name, slot.Range()) // each read of an unflushed range asks every collector

@@ -3,8 +3,8 @@ package index
 import (
 	"testing"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/placement"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
@@ -12,9 +12,9 @@ import (
 // BenchmarkIndexing indexes six seconds of 60 simulated hosts from capture files, on one goroutine.
 func BenchmarkIndexing(b *testing.B) {
 	w := workloadtest.Simulate(b, scenario.Options{HostCount: 60, Seed: 1, QueryCount: 1})
-	rules, entries := NewRules(w.Model), map[placement.Slot]EntrySet{}
+	rules, entries := NewRules(w.Model), map[timeline.Slot]EntrySet{}
 	rollUp := func(b *testing.B) {
-		content, err := Rollup(rules, testBlock, func(slot placement.Slot, hosts []deployment.HostIndex) (_ EntrySet, err error) {
+		content, err := Rollup(rules, testBlock, func(slot timeline.Slot, hosts []deployment.HostIndex) (_ EntrySet, err error) {
 			if entries[slot] == nil {
 				entries[slot] = EntrySet{}
 			}

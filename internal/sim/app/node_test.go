@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/design"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/timeline"
 )
 
 type steps = []app.Step

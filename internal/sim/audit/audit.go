@@ -14,13 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/infer"
-	"kilntrace/internal/learn"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/workload"
-	"kilntrace/internal/timeline"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/infer"
+	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model"
 	"kilntrace/internal/sim/scenario"
 )

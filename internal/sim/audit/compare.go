@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"kilntrace/internal/infer"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
+	"kilntrace/internal/model/wire"
 )
 
 // tree is a run in a form in which true and inferred runs compare.

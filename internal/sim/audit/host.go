@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kilntrace/internal/deployment"
-	"kilntrace/internal/infer"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wire"
 )
 
 // host is what a tap without loss shows of one host, with the true runs. It serves the solver's readers.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/testbed"
-	"kilntrace/internal/wait"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"kilntrace/internal/cli"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/testbed"

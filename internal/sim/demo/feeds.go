@@ -9,13 +9,13 @@ import (
 	"path/filepath"
 	"time"
 
-	"kilntrace/internal/cli"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/hostlog"
 	"kilntrace/internal/sim/live"
 	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/testbed"
 	"kilntrace/internal/sim/workload"
-	"kilntrace/internal/timeline"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/timeline"
 )
 
 func TestRandomApplicationsReplyOnceToEachCall(t *testing.T) {

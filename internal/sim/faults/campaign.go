@@ -16,11 +16,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/verify"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/testbed"
-	"kilntrace/internal/wait"
 )
 
 // startInterval separates the starts of schedules, which cost the most CPU time.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"math"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/sim/testbed"
 )

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/wait"
 )
 
 // detectionDelay is how long a partition, a pause or a disk fault still counts after it is undone. It

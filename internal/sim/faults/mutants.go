@@ -14,7 +14,7 @@ import (
 	"slices"
 	"strings"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/testbed"
 )
 
@@ -24,14 +24,14 @@ type mutation struct{ packagePath, pattern, replacement string }
 // mutations are deliberate defects, which show that the checks can fail. They exist only in the overlay
 // of a build.
 var mutations = map[string]mutation{
-	"one-copy":   {"kilntrace/internal/placement", `AcknowledgeCount\s*= 2`, `AcknowledgeCount = 1`},
-	"skip-fsync": {"kilntrace/internal/store", `\bw\.file\.Sync\(\)`, `error(nil)`},
+	"one-copy":   {"kilntrace/internal/cluster/placement", `AcknowledgeCount\s*= 2`, `AcknowledgeCount = 1`},
+	"skip-fsync": {"kilntrace/internal/cluster/store", `\bw\.file\.Sync\(\)`, `error(nil)`},
 	"drop-missing": {
-		"kilntrace/internal/collector", `window\.Missing = b\.listMissing\(\)`,
+		"kilntrace/internal/cluster/collector", `window\.Missing = b\.listMissing\(\)`,
 		`$0; window.Missing = window.Missing[:max(0, len(window.Missing)-1)]`,
 	},
 	"map-order": {
-		"kilntrace/internal/api", `w\.Header\(\)\.Set\(StatusHeader, string\(answer\.Status\)\)`,
+		"kilntrace/internal/cluster/api", `w\.Header\(\)\.Set\(StatusHeader, string\(answer\.Status\)\)`,
 		`$0
 		byID := map[string]trace.Trace{}
 		for _, t := range answer.Traces { byID[t.ID] = t }
@@ -39,8 +39,8 @@ var mutations = map[string]mutation{
 		for _, t := range byID { answer.Traces = append(answer.Traces, t) }`,
 	},
 	"forget-spool":     {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
-	"other-model-runs": {"kilntrace/internal/query", `runcache\.Key\{ModelVersion: e\.version, `, `runcache.Key{`},
-	"damaged-runs":     {"kilntrace/internal/runcache", `xxhash\.Sum64\(data\) != stored\.checksum`, `false`},
+	"other-model-runs": {"kilntrace/internal/engine/query", `runcache\.Key\{ModelVersion: e\.version, `, `runcache.Key{`},
+	"damaged-runs":     {"kilntrace/internal/engine/runcache", `xxhash\.Sum64\(data\) != stored\.checksum`, `false`},
 }
 
 // ListMutants returns the names of the deliberate defects.

@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/sim/faults/probe"
 	"kilntrace/internal/sim/faults/verify"
 	"kilntrace/internal/sim/testbed"
-	"kilntrace/internal/stitch"
-	"kilntrace/internal/wait"
 )
 
 const (

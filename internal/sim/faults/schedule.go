@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 )
 
 // Schedule is everything that a seed determines. The timing of the processes is not part of it.

@@ -3,7 +3,7 @@ package faults
 import (
 	"testing"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 )
 
 func TestSchedulesAreSeededAndWithinThePromises(t *testing.T) {

@@ -3,10 +3,10 @@ package faults
 import (
 	"time"
 
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
 )
 
 // overloadDuration at ten times the capacity is more work than fits in the promised 10 s.

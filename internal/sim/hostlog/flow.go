@@ -4,7 +4,7 @@ import (
 	"math"
 	"sort"
 
-	"kilntrace/internal/packet"
+	"kilntrace/internal/packets/packet"
 )
 
 // flowLog holds the messages of one directed flow, and the packets of it that the tap passed on.

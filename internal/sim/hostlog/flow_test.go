@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"kilntrace/internal/packet"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/app"
 )
 

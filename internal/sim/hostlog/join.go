@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"kilntrace/internal/packet"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/truth"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"kilntrace/internal/packet"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/app"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/packet"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/hostlog"
 	"kilntrace/internal/sim/simulate"

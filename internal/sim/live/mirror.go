@@ -9,7 +9,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"kilntrace/internal/packet"
+	"kilntrace/internal/packets/packet"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/simulate"
 )

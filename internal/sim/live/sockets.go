@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kilntrace/internal/packet"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/hostlog"
 )

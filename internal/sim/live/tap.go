@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/packet"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/hostlog"
 	"kilntrace/internal/sim/simulate"

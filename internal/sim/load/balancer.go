@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/trace"
-	"kilntrace/internal/wait"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
 )
 
 const (

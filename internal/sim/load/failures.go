@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/hostlog"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/wait"
 )
 
 const pollInterval = 500 * time.Millisecond

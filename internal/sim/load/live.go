@@ -13,15 +13,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/sim/hostlog"
 	"kilntrace/internal/sim/live"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wait"
 )
 
 const (

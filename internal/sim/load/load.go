@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/trace"
-	"kilntrace/internal/wait"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
 )
 
 const (

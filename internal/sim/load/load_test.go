@@ -10,9 +10,9 @@ import (
 	"sync"
 	"testing"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/trace"
 )
 
 func startCollector(t *testing.T, handler http.HandlerFunc) *api.Client {

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/workload"
-	"kilntrace/internal/trace"
 )
 
 // queryPlan is the queries of a workload in the order of sending.

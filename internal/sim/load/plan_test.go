@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/trace"
+	"kilntrace/internal/engine/trace"
 )
 
 func TestReplayPlanAsksEachFailureOnceAtItsAge(t *testing.T) {

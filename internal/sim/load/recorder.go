@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"
-	"kilntrace/internal/trace"
 )
 
 // failedStatus is the status of a query that got no answer.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/trace"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/trace"
 )
 
 // sampleScorer scores answers, and records each outcome in its sample. It is safe for concurrent use.

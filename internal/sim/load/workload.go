@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"
-	"kilntrace/internal/wait"
 )
 
 // WorkloadConfig configures RunWorkload.

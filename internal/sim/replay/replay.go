@@ -15,10 +15,10 @@ import (
 
 	"kilntrace/internal/agent"
 	"kilntrace/internal/agent/spool"
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/workload"
 )
 

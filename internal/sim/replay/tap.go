@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/capture"
 )
 
 // batchInterval equals the block timeout of the kernel's packet ring.

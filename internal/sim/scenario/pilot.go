@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/timeline"
 )
 
 const (

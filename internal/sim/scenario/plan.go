@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/design"
 	"kilntrace/internal/sim/simulate"

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/design"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/timeline"
 )
 
 // outcome is a simulated plan.

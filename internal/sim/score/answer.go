@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/trace"
 )
 
 // Answer is one parsed answer.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/trace"
 )
 
 // newTruth returns two equal refused requests, of which the query selects the first one's refusal:

@@ -3,7 +3,7 @@ package score
 import (
 	"slices"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/truth"
 )
 

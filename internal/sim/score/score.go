@@ -8,7 +8,7 @@ import (
 	"io"
 	"slices"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/truth"
 )
 

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/trace"
 )
 
 func addAnswer(t *testing.T, scorer *Scorer, file *truth.File, answer *trace.Answer) *Report {

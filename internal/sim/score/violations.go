@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/trace"
 )
 
 // The kinds of violation. Any violation fails a run.

@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
-	"kilntrace/internal/timeline"
 )
 
 // Conditions are the imperfections of the network, the taps and the clocks. Losses are shares of packets.

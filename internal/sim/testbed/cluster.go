@@ -15,8 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/credentials"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"kilntrace/internal/cli"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/workload"
 )
 

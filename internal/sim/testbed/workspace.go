@@ -5,7 +5,7 @@ import (
 	"os"
 	"os/exec"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/sim/workload"
 )
 

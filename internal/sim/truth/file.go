@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"io"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 )
 
 // MaxLineSize is the size limit of one line, in bytes.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 )
 
 func parseGeneric(t *testing.T, text []byte) (values []any) {

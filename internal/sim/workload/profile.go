@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/timeline"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/timeline"
 )
 
 const (

@@ -3,9 +3,9 @@ package workload
 import (
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/simulate"
-	"kilntrace/internal/timeline"
 )
 
 // Query is one line of a query file, with the messages that it truly selects. Selection is implemented

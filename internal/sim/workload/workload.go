@@ -9,12 +9,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/truth"
-	"kilntrace/internal/timeline"
 )
 
 // The entries of a workload directory.

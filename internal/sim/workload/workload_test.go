@@ -18,8 +18,8 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/gopacket/gopacket/pcapgo"
 
-	"kilntrace/internal/input"
-	"kilntrace/internal/require"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/truth"
@@ -28,7 +28,7 @@ import (
 func readFile(t *testing.T, elements ...string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(elements...))
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	return content
 }
 
@@ -36,12 +36,12 @@ func writeWorkload(t *testing.T, options scenario.Options) (*scenario.Plan, stri
 	t.Helper()
 	options.HostCount, options.Duration, options.ProfileMessages = 6, scenario.MinDuration, 5000
 	plan, err := scenario.Build(options)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	directory := t.TempDir()
 	_, err = Write(t.Context(), plan, directory)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	file, err := truth.Load(filepath.Join(directory, TruthFile))
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	return plan, directory, file
 }
 
@@ -50,7 +50,7 @@ func TestEqualOptionsGiveEqualFiles(t *testing.T) {
 	options := scenario.Options{Application: "random", Scenario: "controller-death", Seed: 3, HostRate: 1000}
 	plan, first, _ := writeWorkload(t, options)
 	_, second, _ := writeWorkload(t, options)
-	require.NoError(t, fs.WalkDir(os.DirFS(first), ".", func(path string, entry fs.DirEntry, err error) error {
+	testutil.NoError(t, fs.WalkDir(os.DirFS(first), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && !bytes.Equal(readFile(t, first, path), readFile(t, second, path)) {
 			t.Errorf("%s differs between two runs", path)
 		}
@@ -82,14 +82,14 @@ type capturedData struct {
 
 func readCapture(t *testing.T, system *app.System, content []byte) tapContent {
 	reader, err := pcapgo.NewReader(bytes.NewReader(content))
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	captured := tapContent{}
 	for {
 		frame, info, err := reader.ReadPacketData()
 		if errors.Is(err, io.EOF) {
 			return captured
 		}
-		require.NoError(t, err)
+		testutil.NoError(t, err)
 		packet := gopacket.NewPacket(frame, layers.LayerTypeEthernet, gopacket.Lazy)
 		addresses, transport := packet.NetworkLayer().NetworkFlow(), packet.TransportLayer()
 		position := truth.Wire{
@@ -168,7 +168,7 @@ func checkSelection(t *testing.T, file *truth.File, expected truth.Query, line [
 		Fields                map[string]uint64
 		Failures              bool
 	}
-	require.NoError(t, json.Unmarshal(line, &q))
+	testutil.NoError(t, json.Unmarshal(line, &q))
 	for _, trace := range file.Traces {
 		for index, step := range trace.Steps {
 			matches := slices.ContainsFunc(step.Evidence, func(e truth.Evidence) bool {

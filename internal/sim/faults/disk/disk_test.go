@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kilntrace/internal/require"
+	"kilntrace/internal/base/testutil"
 )
 
 // The tests use raw descriptors: package os would register them with the runtime's poller, which can
@@ -22,7 +22,7 @@ func mountDisk(t *testing.T) *Disk {
 	if err != nil {
 		t.Skipf("cannot mount FUSE: %v", err)
 	}
-	t.Cleanup(func() { require.NoError(t, d.Unmount()) })
+	t.Cleanup(func() { testutil.NoError(t, d.Unmount()) })
 	return d
 }
 
@@ -60,9 +60,9 @@ func expectContent(t *testing.T, d *Disk, name, pattern string) {
 func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
 	d := mountDisk(t)
 	for _, name := range []string{"appended", "overwritten"} {
-		require.NoError(t, errors.Join(writeText(d, name, "abcd", 0), syncPath(d, name), syncPath(d, ".")))
+		testutil.NoError(t, errors.Join(writeText(d, name, "abcd", 0), syncPath(d, name), syncPath(d, ".")))
 	}
-	require.NoError(t, errors.Join(
+	testutil.NoError(t, errors.Join(
 		writeText(d, "appended", "ef", 4), writeText(d, "appended", "gh", 6),
 		writeText(d, "overwritten", "XY", 0), writeText(d, "overwritten", "ZZ", 3),
 		writeText(d, "unlisted", "abcd", 0), syncPath(d, "unlisted"),
@@ -74,9 +74,9 @@ func TestPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
 
 func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 	d := mountDisk(t)
-	require.NoError(t, writeText(d, "file", "abcd", 0))
+	testutil.NoError(t, writeText(d, "file", "abcd", 0))
 	d.SetFull(true)
-	require.NoError(t, writeText(d, "file", "X", 0))
+	testutil.NoError(t, writeText(d, "file", "X", 0))
 	for _, name := range []string{"file", "new"} {
 		if err := writeText(d, name, "e", 4); !errors.Is(err, syscall.ENOSPC) {
 			t.Errorf("extending %s returned %v, expected ENOSPC", name, err)
@@ -86,11 +86,11 @@ func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 
 func TestRestoreUndoesBitFlipsAndNewFiles(t *testing.T) {
 	d := mountDisk(t)
-	require.NoError(t, writeText(d, "file", "a", 0))
+	testutil.NoError(t, writeText(d, "file", "a", 0))
 	snapshot, err := d.TakeSnapshot()
-	require.NoError(t, errors.Join(err, d.FlipBits(rand.New(rand.NewPCG(1, 1)), 1), writeText(d, "new", "b", 0)))
+	testutil.NoError(t, errors.Join(err, d.FlipBits(rand.New(rand.NewPCG(1, 1)), 1), writeText(d, "new", "b", 0)))
 	expectContent(t, d, "file", "[^a]")
-	require.NoError(t, d.Restore(snapshot))
+	testutil.NoError(t, d.Restore(snapshot))
 	expectContent(t, d, "file", "a")
 	expectContent(t, d, "new", "absent")
 }

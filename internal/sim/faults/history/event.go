@@ -7,10 +7,10 @@ import (
 	"hash/crc32"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/segment"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/segment"
 )
 
 var processStart = time.Now()

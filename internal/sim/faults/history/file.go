@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
 )
 
 // FileSuffix ends the name of every file of a history.

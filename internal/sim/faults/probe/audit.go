@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/segment"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/wait"
 )
 
 const (

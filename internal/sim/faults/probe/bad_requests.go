@@ -16,14 +16,14 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/packet"
-	"kilntrace/internal/segment"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
 )
 
 // badRequest is a POST that a collector has to refuse.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/wait"
 )
 
 // At this rate the catalog log is compacted within two seconds.

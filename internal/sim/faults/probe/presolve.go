@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/wait"
 )
 
 const (

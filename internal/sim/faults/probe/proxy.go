@@ -13,12 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/credentials"
-	"kilntrace/internal/segment"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/wait"
 )
 
 // Proxy relays the requests of one host's agents with that host's credentials, and records the uploads.

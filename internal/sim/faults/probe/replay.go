@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kilntrace/internal/capture"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/wait"
 )
 
 // replayRecordInterval is below the delay of an agent before it seals a packet. Every packet of a

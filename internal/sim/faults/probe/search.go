@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"time"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/search"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/timespec"
 )
 
 // sendSearch asks collector for every finding in window, and records the result.

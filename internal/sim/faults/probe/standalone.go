@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kilntrace/internal/input"
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/sim/faults/fixture"
-	"kilntrace/internal/wait"
 )
 
 const (

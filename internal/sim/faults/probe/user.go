@@ -12,13 +12,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/sim/testbed"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
-	"kilntrace/internal/wait"
 )
 
 const (

@@ -11,15 +11,15 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"kilntrace/internal/capture"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
-	"kilntrace/internal/query"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"
-	"kilntrace/internal/trace"
 )
 
 // oracle answers offline with one model, from the agents' own captures.

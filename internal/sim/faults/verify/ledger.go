@@ -6,11 +6,11 @@ import (
 	"math"
 	"slices"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/segment"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
 )
 
 // never is the time of something that did not happen.

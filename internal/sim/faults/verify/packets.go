@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
 )
 
 // maxUnsealedAge is how much of its latest capture a killed agent may lose.

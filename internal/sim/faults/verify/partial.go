@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/query"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"net/url"
 
-	"kilntrace/internal/capture"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/search"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
 )
 
 // oracleNode is a search.Node over the source of an oracle.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/api"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
 )
 
 func (c *checker) listAudits(host string) []history.Audit {

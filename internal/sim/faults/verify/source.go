@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"kilntrace/internal/capture"
-	"kilntrace/internal/packet"
-	"kilntrace/internal/timeline"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
 )
 
 // piece is the part of a segment that belongs to its host's capture.

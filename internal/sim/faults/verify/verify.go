@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
 )
 
 // The promised limits.

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/packet"
-	"kilntrace/internal/segment"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/sim/faults/history"
-	"kilntrace/internal/timeline"
-	"kilntrace/internal/trace"
 )
 
 const (

@@ -9,18 +9,18 @@ import (
 	"time"
 
 	"kilntrace/internal/agent"
-	"kilntrace/internal/api"
-	"kilntrace/internal/capture"
-	"kilntrace/internal/learn"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timespec"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
-	"kilntrace/internal/query"
-	"kilntrace/internal/require"
+	"kilntrace/internal/model/learn"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/score"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"
-	"kilntrace/internal/timespec"
-	"kilntrace/internal/trace"
 )
 
 // Workload is a workload directory with its model built and its captures open.
@@ -34,10 +34,10 @@ type Workload struct {
 func Simulate(t testing.TB, options scenario.Options) *Workload {
 	t.Helper()
 	plan, err := scenario.Build(options)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	directory := t.TempDir()
 	_, err = workload.Write(t.Context(), plan, directory)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	return Open(t, directory)
 }
 
@@ -55,9 +55,9 @@ func Open(t testing.TB, directory string) *Workload {
 		files.Structure = ""
 	}
 	built, _, err := learn.BuildFromFiles(files, model.Parameters{})
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	captures, err := capture.OpenDirectory(filepath.Join(directory, workload.CaptureDirectory))
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	t.Cleanup(func() { captures.Close() })
 	return &Workload{directory, built, captures}
 }
@@ -85,12 +85,12 @@ func (w *Workload) ReadQueries(t testing.TB, fileName string) []trace.Query {
 func (w *Workload) ImportHosts(t testing.TB, addresses, hosts []string) {
 	t.Helper()
 	uploader, err := api.NewUploader(addresses, nil)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	defer uploader.Close()
 	for _, host := range hosts {
 		recording, err := w.Captures.Recording(host)
-		require.NoError(t, err)
-		require.NoError(t, agent.Import(t.Context(), recording, agent.ImportConfig{Config: agent.Config{Host: host, Uploader: uploader}}))
+		testutil.NoError(t, err)
+		testutil.NoError(t, agent.Import(t.Context(), recording, agent.ImportConfig{Config: agent.Config{Host: host, Uploader: uploader}}))
 	}
 }
 
@@ -98,7 +98,7 @@ func (w *Workload) ImportHosts(t testing.TB, addresses, hosts []string) {
 func (w *Workload) NewEngine(t testing.TB, source capture.Source, options query.Options) *query.Engine {
 	t.Helper()
 	engine, err := query.NewEngine(w.Model, source, options)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	return engine
 }
 
@@ -107,12 +107,12 @@ func (w *Workload) ScoreQueries(t testing.TB, engine *query.Engine, fileName str
 	t.Helper()
 	var answers bytes.Buffer
 	for _, request := range w.ReadQueries(t, fileName) {
-		require.NoError(t, Explain(t, engine, request).WriteJSON(&answers))
+		testutil.NoError(t, Explain(t, engine, request).WriteJSON(&answers))
 	}
 	truthFile, err := truth.Load(filepath.Join(w.Directory, workload.TruthFile))
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	var scorer score.Scorer
-	require.NoError(t, scorer.AddAnswers(truthFile, fileName, &answers, "answers"))
+	testutil.NoError(t, scorer.AddAnswers(truthFile, fileName, &answers, "answers"))
 	return &scorer.Report
 }
 
@@ -120,6 +120,6 @@ func (w *Workload) ScoreQueries(t testing.TB, engine *query.Engine, fileName str
 func Explain(t testing.TB, engine *query.Engine, request trace.Query) *trace.Answer {
 	t.Helper()
 	answer, err := engine.Explain(t.Context(), request)
-	require.NoError(t, err)
+	testutil.NoError(t, err)
 	return answer
 }

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/wait"
+)
+
+// The routes that read and change the catalog.
+const (
+	ModelsPath       = "/api/v1/models"
+	HoldsPath        = "/api/v1/holds"
+	DecommissionPath = "/api/v1/decommission"
+)
+
+// MaxModelSize is the size limit of a published model, in bytes.
+const MaxModelSize = 64 << 20
+
+// ModelInfo describes a published model. A query uses the most recently published model whose From
+// is not after the query's start.
+type ModelInfo struct {
+	Version     string    `json:"version"`
+	From        time.Time `json:"from,omitzero"` // zero: applies to all time
+	PublishedAt time.Time `json:"published_at"`
+	Size        int       `json:"size"`
+}
+
+// PublishModel stores a model file in the catalog, applying from the given time.
+func (c *Client) PublishModel(ctx context.Context, data []byte, from time.Time) (info ModelInfo, err error) {
+	parameters := url.Values{}
+	setTime(parameters, "from", from)
+	body, err := c.Call(ctx, http.MethodPost, ModelsPath+"?"+parameters.Encode(), data)
+	if err == nil {
+		err = json.Unmarshal(body, &info)
+	}
+	return info, err
+}
+
+// ListModels returns the published models, oldest first.
+func (c *Client) ListModels(ctx context.Context) (models []ModelInfo, err error) {
+	err = c.CallJSON(ctx, http.MethodGet, ModelsPath, nil, &models)
+	return models, err
+}
+
+// FetchModel returns the model file of version.
+func (c *Client) FetchModel(ctx context.Context, version string) ([]byte, error) {
+	return c.Call(ctx, http.MethodGet, ModelsPath+"/"+url.PathEscape(version), nil)
+}
+
+// Hold exempts the segments that overlap [Start, End) from retention.
+type Hold struct {
+	ID    string    `json:"id,omitempty"`    // derived from the other fields
+	Hosts []string  `json:"hosts,omitempty"` // empty: every host
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	Note  string    `json:"note,omitempty"`
+}
+
+// AddHold creates a hold and returns it with its ID.
+func (c *Client) AddHold(ctx context.Context, hold Hold) (created Hold, err error) {
+	err = c.CallJSON(ctx, http.MethodPost, HoldsPath, hold, &created)
+	return created, err
+}
+
+// ListHolds returns the holds, oldest first.
+func (c *Client) ListHolds(ctx context.Context) (holds []Hold, err error) {
+	err = c.CallJSON(ctx, http.MethodGet, HoldsPath, nil, &holds)
+	return holds, err
+}
+
+// ReleaseHold deletes the hold with the given id.
+func (c *Client) ReleaseHold(ctx context.Context, id string) error {
+	return c.CallJSON(ctx, http.MethodDelete, HoldsPath+"/"+url.PathEscape(id), nil, nil)
+}
+
+// DecommissionRequest asks for a collector to leave the cluster.
+type DecommissionRequest struct {
+	Collector string `json:"collector"`       // its id or address
+	Force     bool   `json:"force,omitempty"` // remove a collector that is down, without copying its segments
+}
+
+// Decommission removes a collector and returns it once it has left the roster. Meanwhile it calls
+// reportProgress whenever the collector's state or repair backlog changes.
+func (c *Client) Decommission(ctx context.Context, request DecommissionRequest, reportProgress func(CollectorStatus)) (member Member, err error) {
+	roster, err := c.GetRoster(ctx)
+	if err == nil {
+		err = c.CallJSON(ctx, http.MethodPost, DecommissionPath, request, &member)
+	}
+	var last CollectorStatus
+	for observer, attempt := c, 0; err == nil && wait.Sleep(ctx, 250*time.Millisecond); attempt++ {
+		now := time.Now()
+		status, statusErr := observer.GetStatus(ctx, now, now.Add(1))
+		if statusErr != nil || !status.CatalogCurrent { // the observer may be the collector that has left
+			observer = c.ForMember(roster.Members[attempt%len(roster.Members)])
+			continue
+		}
+		index := slices.IndexFunc(status.Collectors, func(collector CollectorStatus) bool { return collector.ID == member.ID })
+		if index < 0 {
+			return member, nil
+		}
+		if current := status.Collectors[index]; current.State != last.State || current.RepairBacklog != last.RepairBacklog {
+			last = current
+			reportProgress(current)
+		}
+	}
+	return member, cmp.Or(err, ctx.Err())
+}
+
+// setTime sets a query parameter to value in RFC 3339, unless value is zero.
+func setTime(parameters url.Values, name string, value time.Time) {
+	if !value.IsZero() {
+		parameters.Set(name, value.UTC().Format(time.RFC3339Nano))
+	}
+}

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"kilntrace/internal/base/input"
+)
+
+// Error is a refusal with an HTTP status. Its response body is {"error": Message}.
+type Error struct {
+	Status  int    `json:"-"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf formats an Error.
+func Errorf(status int, format string, args ...any) error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, args...)}
+}
+
+// GetStatusCode returns the HTTP status of the Error in err's chain, or 0 if there is none.
+func GetStatusCode(err error) int {
+	if refusal, found := errors.AsType[*Error](err); found {
+		return refusal.Status
+	}
+	return 0
+}
+
+// IsPermanent reports whether repeating the request that returned err cannot succeed.
+func IsPermanent(err error) bool { return input.IsError(err) }
+
+// ChooseStatusCode returns the status of an Error, 400 for an input.Error, and 500 for any other error.
+func ChooseStatusCode(err error) int {
+	if status := GetStatusCode(err); status != 0 {
+		return status
+	}
+	if input.IsError(err) {
+		return http.StatusBadRequest
+	}
+	return http.StatusInternalServerError
+}
+
+// WriteError responds with err and the status of ChooseStatusCode.
+func WriteError(w http.ResponseWriter, err error) {
+	writeJSONStatus(w, ChooseStatusCode(err), Error{Message: err.Error()})
+}
+
+// readError converts a response with an error status into an Error.
+func readError(response *http.Response) error {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // a truncated message is still useful
+	refusal := &Error{Status: response.StatusCode}
+	if json.Unmarshal(body, refusal) != nil || refusal.Message == "" {
+		refusal.Message = fmt.Sprintf("%s answered %d %q", response.Request.URL.Host, refusal.Status, strings.TrimSpace(string(body)))
+	}
+	if strings.Contains(refusal.Message, "HTTP request to an HTTPS server") { // the response of net/http
+		refusal.Message = fmt.Sprintf("collector %s uses TLS, so --credentials is required", response.Request.URL.Host)
+	}
+	switch refusal.Status {
+	case http.StatusBadRequest, http.StatusForbidden, http.StatusRequestEntityTooLarge:
+		return &input.Error{Err: refusal}
+	}
+	return refusal
+}
+
+// classifyTransportError marks the errors that wrong credentials cause as input errors.
+func classifyTransportError(address string, err error) error {
+	if _, found := errors.AsType[*tls.CertificateVerificationError](err); found {
+		return input.Errorf("collector %s does not match --credentials: %w", address, err)
+	}
+	if errors.Is(err, http.ErrSchemeMismatch) {
+		return input.Errorf("collector %s runs without TLS, but --credentials was given", address)
+	}
+	return fmt.Errorf("collector %s: %w", address, err)
+}

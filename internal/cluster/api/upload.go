@@ -1,0 +1,109 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+
+	"kilntrace/internal/base/timeline"
+)
+
+// The routes that agents use.
+const (
+	RosterPath   = "/api/v1/roster"
+	SegmentsPath = "/api/v1/segments"
+)
+
+const (
+	// UploadHeader holds the Upload of a request as JSON. The body is the segments, as frames.
+	UploadHeader = "Kilntrace-Upload"
+	// MaxUploadSize is the size limit of the body of an upload, in bytes.
+	MaxUploadSize = 8 << 20
+	// MaxUploadSegments is the limit on the number of segments in an upload.
+	MaxUploadSegments = 1024
+	// OpenEnd is the Epoch.End of a live capture.
+	OpenEnd = math.MaxInt64
+)
+
+// Epoch is one spool or one imported capture, and the time that it claims for its host.
+// Its first upload registers it in the catalog.
+type Epoch struct {
+	Host  string `json:"host"`
+	ID    uint64 `json:"id"`
+	Start int64  `json:"start"`
+	End   int64  `json:"end"`
+}
+
+// Range returns the claimed interval.
+func (e Epoch) Range() timeline.Range { return timeline.Range{Start: e.Start, End: e.End} }
+
+// AgentReport is the state of an agent at the time of an upload.
+type AgentReport struct {
+	// PendingSegments, PendingBytes and PendingStart describe the unacknowledged segments outside
+	// this upload. PendingStart is the start of the oldest, and is ignored if there are none.
+	PendingSegments int64  `json:"pending_segments,omitempty"`
+	PendingBytes    int64  `json:"pending_bytes,omitempty"`
+	PendingStart    int64  `json:"pending_start,omitempty"`
+	DropCount       uint64 `json:"drop_count,omitempty"` // packets that the kernel dropped since the agent started
+	ClockLead       int64  `json:"clock_lead,omitempty"` // of the times in its segments over the host's clock, in nanoseconds
+	Backlog         bool   `json:"backlog,omitempty"`    // the upload is not live data, so it has lower priority
+}
+
+// Upload is the metadata of a batch of segments.
+type Upload struct {
+	Epoch  Epoch       `json:"epoch"`
+	Report AgentReport `json:"report"`
+}
+
+// Outcome is the result of uploading one segment.
+type Outcome string
+
+// The outcomes. Every outcome but Pending is final.
+const (
+	Pending  Outcome = ""          // not acknowledged; resend it
+	Stored   Outcome = "stored"    // durable on two collectors
+	NotOwned Outcome = "not_owned" // other epochs own its whole range
+	Conflict Outcome = "conflict"  // a segment of the same epoch and range is stored with other content
+)
+
+// UploadResult is the response to an upload.
+type UploadResult struct {
+	Outcomes      []Outcome `json:"outcomes"`
+	RosterVersion uint64    `json:"roster_version"`
+	ClusterTime   int64     `json:"cluster_time,omitempty"` // the median of the collectors' clocks, in Unix nanoseconds
+}
+
+// Roster lists the collectors of a cluster.
+type Roster struct {
+	Version uint64   `json:"version"` // the catalog index of the last change
+	Members []Member `json:"members"`
+}
+
+// GetRoster returns the roster as the collector knows it.
+func (c *Client) GetRoster(ctx context.Context) (roster Roster, err error) {
+	err = c.CallJSON(ctx, http.MethodGet, RosterPath, nil, &roster)
+	return roster, err
+}
+
+// PostSegments sends one batch to path. body is the output of EncodeFrames.
+func (c *Client) PostSegments(ctx context.Context, path string, upload Upload, body []byte) (result UploadResult, err error) {
+	metadata, err := json.Marshal(upload)
+	if err != nil {
+		return result, err
+	}
+	request, err := c.NewRequest(ctx, http.MethodPost, path, body)
+	if err != nil {
+		return result, err
+	}
+	request.Header.Set(UploadHeader, string(metadata))
+	response, err := c.fetchBody(request)
+	if err != nil {
+		return result, err
+	}
+	if err := json.Unmarshal(response, &result); err != nil {
+		return result, fmt.Errorf("collector %s: decode response: %w", c.address, err)
+	}
+	return result, nil
+}

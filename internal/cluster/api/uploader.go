@@ -1,0 +1,243 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/cluster/placement"
+	"kilntrace/internal/packets/segment"
+)
+
+const (
+	maxParallelBatches = 8
+	maxBatchSize       = 4 << 20
+	uploadTimeout      = 30 * time.Second
+	rosterTimeout      = 3 * time.Second
+	rosterInterval     = time.Second // the minimum between background refreshes
+	// A batch also goes to the next collector after minHedgeDelay plus hedgeDelayPerByte for each
+	// byte in flight. minHedgeDelay exceeds the first collector's own delay for a slow replica.
+	minHedgeDelay     = 400 * time.Millisecond
+	hedgeDelayPerByte = 250 * time.Nanosecond
+	// maxHedgedRequests bounds the collectors that work on one batch at a time.
+	maxHedgedRequests = 3
+	// suspectDuration is how long a collector that failed or was slow ranks last.
+	suspectDuration = 2 * time.Second
+)
+
+// Uploader sends segments to the collectors that placement selects, and fails over to the others.
+// It is safe for concurrent use, also for several hosts.
+type Uploader struct {
+	client  *Client
+	seeds   []Member // the configured addresses, without ids
+	latency hedge.Latency
+	clusterClock
+
+	mutex         sync.Mutex
+	roster        Roster
+	refreshedAt   time.Time
+	suspectUntil  map[string]time.Time // by address
+	inFlightBytes int
+}
+
+// NewUploader returns an Uploader that learns the roster from the collectors at addresses.
+func NewUploader(addresses []string, identity *credentials.Identity) (*Uploader, error) {
+	if len(addresses) == 0 {
+		return nil, input.Errorf("no collector address was given")
+	}
+	uploader := &Uploader{suspectUntil: map[string]time.Time{}}
+	for _, address := range addresses {
+		client, err := NewClient(address, identity)
+		if err != nil {
+			return nil, err
+		}
+		uploader.client, uploader.seeds = client, append(uploader.seeds, Member{Address: client.address})
+	}
+	uploader.client.http.Transport.(*http.Transport).DialContext = nodeDialer.DialContext
+	return uploader, nil
+}
+
+// Close closes idle connections.
+func (u *Uploader) Close() { u.client.Close() }
+
+// batch is a run of segments that start in one slot.
+type batch struct {
+	slot       timeline.Slot
+	start, end int // indexes into the segments of an Upload call
+	size       int
+}
+
+// Upload sends the encoded segments of epoch. It returns one outcome per segment even with an
+// error, which explains the Pending ones.
+func (u *Uploader) Upload(ctx context.Context, epoch Epoch, segments [][]byte, report AgentReport) ([]Outcome, error) {
+	outcomes := make([]Outcome, len(segments))
+	batches, err := splitBatches(segments)
+	if err != nil {
+		return outcomes, err
+	}
+	if !u.hasRoster() {
+		if err := u.refreshRoster(ctx); err != nil {
+			return outcomes, err
+		}
+	}
+	group, untilError := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelBatches)
+	for _, batch := range batches {
+		group.Go(func() error {
+			if err := untilError.Err(); err != nil {
+				return err
+			}
+			result, err := u.sendBatch(ctx, Upload{Epoch: epoch, Report: report}, batch.slot, segments[batch.start:batch.end])
+			copy(outcomes[batch.start:batch.end], result)
+			return err
+		})
+	}
+	return outcomes, group.Wait()
+}
+
+func splitBatches(segments [][]byte) ([]batch, error) {
+	var batches []batch
+	for i, data := range segments {
+		header, err := segment.ParseHeader(data)
+		if err != nil {
+			return nil, input.Errorf("segment %d of the upload: %w", i, err)
+		}
+		slot, last := timeline.SlotAt(header.Range.Start), len(batches)-1
+		if last < 0 || batches[last].slot != slot || batches[last].size+len(data) > maxBatchSize || i-batches[last].start == MaxUploadSegments {
+			batches, last = append(batches, batch{slot: slot, start: i}), last+1
+		}
+		batches[last].end = i + 1
+		batches[last].size += len(data)
+	}
+	return batches, nil
+}
+
+func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.Slot, segments [][]byte) ([]Outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	body := EncodeFrames(segments)
+	delay := u.latency.GetDelay(minHedgeDelay) + time.Duration(u.addInFlight(len(body)))*hedgeDelayPerByte
+	defer u.addInFlight(-len(body))
+	targets := u.rankTargets(upload.Epoch.Host, slot)
+	var failure error
+	slots := semaphore.NewWeighted(maxHedgedRequests)
+	for result := range hedge.Run(ctx, targets, 1, delay, func(target Member) (UploadResult, error) {
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return UploadResult{}, err
+		}
+		defer slots.Release(1)
+		return u.postBatch(ctx, target, upload, body, 2*maxHedgedRequests*delay)
+	}) {
+		switch {
+		case result.Err == nil && len(result.Value.Outcomes) != len(segments):
+			return nil, fmt.Errorf("collector %s returned %d outcomes for %d segments", result.Target.Address, len(result.Value.Outcomes), len(segments))
+		case result.Err == nil:
+			u.recordResponse(ctx, targets[:slices.Index(targets, result.Target)], result.Value.RosterVersion)
+			return result.Value.Outcomes, nil
+		case IsPermanent(result.Err) && GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict:
+			return nil, result.Err
+		}
+		failure = selectError(failure, result.Err)
+	}
+	u.recordResponse(ctx, targets, 0)
+	if permanent, found := errors.AsType[*input.Error](failure); found {
+		failure = permanent.Err // one collector with wrong credentials must not stop the agent
+	}
+	return nil, selectError(failure, ctx.Err())
+}
+
+// postBatch sends one request. A collector finishes its writes after a timeout too, so even on very
+// slow disks a later attempt finds them done.
+func (u *Uploader) postBatch(ctx context.Context, target Member, upload Upload, body []byte, timeout time.Duration) (UploadResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := time.Now()
+	result, err := u.client.ForMember(target).PostSegments(ctx, SegmentsPath, upload, body)
+	if err == nil {
+		u.addSample(result.ClusterTime, start)
+	}
+	if err == nil || errors.Is(err, context.DeadlineExceeded) { // timeouts lengthen the next timeout
+		u.latency.Observe(time.Since(start))
+	}
+	return result, err
+}
+
+// selectError returns the more informative error: a collector's refusal before a network error.
+func selectError(first, second error) error {
+	isRefusal := func(err error) bool { return GetStatusCode(err) != 0 || IsPermanent(err) }
+	if first == nil || !isRefusal(first) && isRefusal(second) {
+		return second
+	}
+	return first
+}
+
+func (u *Uploader) addInFlight(size int) int {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.inFlightBytes += size
+	return u.inFlightBytes
+}
+
+func (u *Uploader) hasRoster() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return len(u.roster.Members) > 0
+}
+
+// rankTargets returns the roster in placement order, then the other seeds, with suspects last.
+// The targets have no id, since any collector at an address may take an upload.
+func (u *Uploader) rankTargets(host string, slot timeline.Slot) []Member {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	var targets []Member
+	for _, member := range append(placement.Rank(u.roster.Members, host, slot), u.seeds...) {
+		if target := (Member{Address: member.Address}); !slices.Contains(targets, target) {
+			targets = append(targets, target)
+		}
+	}
+	now := time.Now()
+	return placement.Defer(targets, func(target Member) bool { return now.Before(u.suspectUntil[target.Address]) })
+}
+
+// recordResponse ranks the targets that failed last for a while, and refreshes a roster that may be stale.
+func (u *Uploader) recordResponse(ctx context.Context, failed []Member, rosterVersion uint64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	now := time.Now()
+	for _, target := range failed {
+		u.suspectUntil[target.Address] = now.Add(suspectDuration)
+	}
+	if rosterVersion != u.roster.Version && now.Sub(u.refreshedAt) >= rosterInterval {
+		u.refreshedAt = now
+		go u.refreshRoster(context.WithoutCancel(ctx)) // after an error, the next response triggers another attempt
+	}
+}
+
+func (u *Uploader) refreshRoster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
+	defer cancel()
+	var failure error
+	for result := range hedge.Run(ctx, u.rankTargets("", 0), 1, minHedgeDelay/2, func(target Member) (Roster, error) {
+		return u.client.ForMember(target).GetRoster(ctx)
+	}) {
+		if result.Err == nil {
+			u.mutex.Lock()
+			u.roster = result.Value
+			u.mutex.Unlock()
+			return nil
+		}
+		failure = selectError(failure, result.Err)
+	}
+	return fmt.Errorf("get roster: %w", selectError(failure, ctx.Err()))
+}

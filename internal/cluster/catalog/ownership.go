@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+)
+
+// Host says which epoch owns each instant of one host. Readers use only the owner's segments.
+//
+// An instant changes owner only if at most one collector holds a segment of its owner that ends after
+// it. Readers require two, so none has seen data for it. A takeover establishes that in three steps:
+// Fence stops the host's uploads, the claimant collects the watermarks of the current owners, and
+// Claim takes what lies above them.
+type Host struct {
+	Version uint64 // the index of the last change
+	Fenced  bool   // a takeover is in progress; any claim ends it
+	Spans   []Span // sorted and disjoint
+	// Repeated is the owned time that the host's clock passed again after a backward step. The cluster
+	// lacks the packets of the second pass.
+	Repeated []timeline.Range
+}
+
+// Span is a range and its owner.
+type Span struct {
+	timeline.Range
+	Epoch   uint64
+	Settled bool // the range is known to be below the owner's watermark, so it cannot be taken over
+}
+
+// Fence stops the uploads of a host, if its version is still Version.
+type Fence struct {
+	Host    string `json:"host"`
+	Version uint64 `json:"version"`
+}
+
+// Claim gives Epoch the part of its range that is unowned or above its owner's watermark, if the
+// host's version is still Version.
+type Claim struct {
+	Epoch      api.Epoch        `json:"epoch"`
+	Version    uint64           `json:"version"`
+	Watermarks map[uint64]int64 `json:"watermarks,omitempty"` // by epoch
+}
+
+// ClipSpans returns the parts of the spans that lie in r.
+func (h Host) ClipSpans(r timeline.Range) []Span {
+	var clipped []Span
+	first := sort.Search(len(h.Spans), func(i int) bool { return h.Spans[i].End > r.Start })
+	for _, span := range h.Spans[first:] {
+		if span.Range = span.Intersect(r); span.IsEmpty() {
+			break
+		}
+		clipped = append(clipped, span)
+	}
+	return clipped
+}
+
+// Ownership describes a range from the view of one epoch. Each field refers to some part of it.
+type Ownership struct {
+	Owned     bool // by the epoch
+	Unowned   bool
+	Contested bool // owned by another epoch, and not settled
+}
+
+// GetOwnership returns the ownership of r for the given epoch.
+func (h Host) GetOwnership(epoch uint64, r timeline.Range) (ownership Ownership) {
+	position := r.Start
+	for _, span := range h.ClipSpans(r) {
+		ownership.Owned = ownership.Owned || span.Epoch == epoch
+		ownership.Unowned = ownership.Unowned || span.Start > position
+		ownership.Contested = ownership.Contested || span.Epoch != epoch && !span.Settled
+		position = span.End
+	}
+	ownership.Unowned = ownership.Unowned || position < r.End
+	return ownership
+}
+
+// ListContested returns the spans of other epochs that a claim by epoch could take over.
+func (h Host) ListContested(epoch api.Epoch) []Span {
+	return slices.DeleteFunc(h.ClipSpans(epoch.Range()), func(span Span) bool { return span.Epoch == epoch.ID || span.Settled })
+}
+
+func (h Host) applyClaim(claim Claim) []Span {
+	claimed, claimant := claim.Epoch.Range(), claim.Epoch.ID
+	spans := append(h.ClipSpans(timeline.Range{End: claimed.Start}), h.ClipSpans(timeline.Range{Start: claimed.End, End: api.OpenEnd})...)
+	position := claimed.Start
+	for _, span := range h.ClipSpans(claimed) {
+		if !span.Settled && span.Epoch != claimant {
+			span.End, span.Settled = min(span.End, max(span.Start, claim.Watermarks[span.Epoch])), true
+		}
+		spans = append(spans, Span{Range: timeline.Range{Start: position, End: span.Start}, Epoch: claimant}, span)
+		position = span.End
+	}
+	return normalizeSpans(append(spans, Span{Range: timeline.Range{Start: position, End: claimed.End}, Epoch: claimant}))
+}
+
+// addRepeated returns Repeated with the owned parts of r.
+func (h Host) addRepeated(r timeline.Range) []timeline.Range {
+	repeated := slices.Clone(h.Repeated)
+	for _, span := range h.ClipSpans(r) {
+		repeated = append(repeated, span.Range)
+	}
+	return timeline.MergeRanges(repeated)
+}
+
+func (h Host) applyEnd(epoch api.Epoch) []Span {
+	spans := slices.Clone(h.Spans)
+	for i := range spans {
+		if spans[i].Epoch == epoch.ID && !spans[i].Settled {
+			spans[i].End = min(spans[i].End, epoch.End)
+		}
+	}
+	return normalizeSpans(spans)
+}
+
+// normalizeSpans sorts disjoint spans, drops the empty ones and joins equal neighbours.
+func normalizeSpans(spans []Span) (normalized []Span) {
+	spans = slices.DeleteFunc(spans, Span.IsEmpty)
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
+	for _, span := range spans {
+		if last := len(normalized) - 1; last >= 0 && normalized[last].End == span.Start &&
+			normalized[last].Epoch == span.Epoch && normalized[last].Settled == span.Settled {
+			normalized[last].End = span.End
+		} else {
+			normalized = append(normalized, span)
+		}
+	}
+	return normalized
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/hashicorp/raft"
+
+	"kilntrace/internal/cluster/api"
+)
+
+// recoveryTermStep puts a forced configuration in a term that no former voter has reached.
+const recoveryTermStep = 1000
+
+// becomeOnlyVoter commits a configuration of this collector alone. Raft must not be running.
+func (c *Catalog) becomeOnlyVoter() error {
+	join, err := json.Marshal(Command{ClusterID: generateID(), Join: &c.self})
+	if err != nil {
+		return err
+	}
+	configuration := raft.Configuration{Servers: []raft.Server{{ID: raft.ServerID(c.self.ID), Address: raft.ServerAddress(c.self.Address)}}}
+	term, index := c.log.getTerm()+recoveryTermStep, c.log.getLastPosition().Index
+	if err := errors.Join(c.log.SetUint64(currentTermKey, term), c.log.StoreLogs([]*raft.Log{
+		{Index: index + 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration)},
+		{Index: index + 2, Term: term, Type: raft.LogCommand, Data: join},
+	})); err != nil {
+		return err
+	}
+	return c.log.writeRecord(logRecord{Committed: index + 2})
+}
+
+// isOnlyPeerReplaced reports whether this is a cluster of two whose other collector has returned
+// with an empty disk. No majority can form again, but every commit needed this replica, so it
+// holds all of them.
+func (c *Catalog) isOnlyPeerReplaced(ctx context.Context) bool {
+	others := removeMatches(c.listVoters(), hasID(c.self.ID))
+	if len(c.listServers()) != 2 || len(others) != 1 || !c.IsVoter(c.self.ID) ||
+		c.GetState().IsDraining(c.self.ID) || c.config.GetDowntime(others[0].ID) == 0 {
+		return false
+	}
+	result, err := c.probe(ctx, api.Member{Address: others[0].Address}, "")
+	return err == nil && result.NodeID != others[0].ID && result.Position.Index == 0
+}
+
+// restartAsOnlyVoter restarts Raft with becomeOnlyVoter.
+func (c *Catalog) restartAsOnlyVoter() error {
+	c.config.Logger.Warn("the only other voter has lost its disk; continuing from this collector's catalog")
+	for _, step := range []func() error{c.raft.Swap(nil).Shutdown().Error, c.becomeOnlyVoter, c.startRaft, c.enableElections} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

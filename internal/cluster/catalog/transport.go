@@ -1,0 +1,149 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+)
+
+const (
+	appendPath   = PathPrefix + "append"
+	snapshotPath = PathPrefix + "snapshot"
+	votePath     = PathPrefix + "vote"
+	preVotePath  = PathPrefix + "pre-vote"
+
+	rpcTimeout        = 2 * time.Second
+	rpcTimeoutPerByte = time.Microsecond
+	maxAppendEntries  = 32
+)
+
+// transport carries Raft's RPCs over the collector's HTTP port, so that they have its TLS, its
+// access control and its check of the receiver's identity. It implements raft.Transport.
+type transport struct {
+	catalog          *Catalog
+	requests         chan raft.RPC
+	processHeartbeat atomic.Pointer[func(raft.RPC)] // set while Raft is created
+}
+
+func (t *transport) Consumer() <-chan raft.RPC { return t.requests }
+
+func (t *transport) LocalAddr() raft.ServerAddress { return raft.ServerAddress(t.catalog.self.Address) }
+
+func (t *transport) EncodePeer(_ raft.ServerID, address raft.ServerAddress) []byte {
+	return []byte(address)
+}
+
+func (t *transport) DecodePeer(data []byte) raft.ServerAddress { return raft.ServerAddress(data) }
+
+func (t *transport) SetHeartbeatHandler(handler func(raft.RPC)) { t.processHeartbeat.Store(&handler) }
+
+func (t *transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
+	return nil, raft.ErrPipelineReplicationNotSupported
+}
+
+type snapshotRequest struct {
+	raft.InstallSnapshotRequest
+	State []byte
+}
+
+func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader) error {
+	state, err := io.ReadAll(data)
+	if err != nil {
+		return err
+	}
+	return t.callPeer(id, address, snapshotPath, rpcTimeout+time.Duration(len(state))*rpcTimeoutPerByte, snapshotRequest{*request, state}, response)
+}
+
+// TimeoutNow is for leadership transfers, which the catalog does not use.
+func (t *transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
+	return raft.ErrUnsupportedProtocol
+}
+
+// AppendEntries retries for as long as the request is relevant. If it returned errors, the library
+// would back off for up to 10 s, and a collector that returns would wait that long to catch up.
+func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	if isHeartbeat(request) { // the library would send ten in each heartbeatTimeout, to each follower at another time
+		wait.SleepUntilTick(t.catalog.lifetime, idleInterval)
+	}
+	timeout := rpcTimeout
+	for _, entry := range request.Entries {
+		timeout += time.Duration(len(entry.Data)) * rpcTimeoutPerByte
+	}
+	isTarget := func(server raft.Server) bool { return server.ID == id && server.Address == address }
+	for {
+		err := t.callPeer(id, address, appendPath, timeout, request, response)
+		if err == nil || !wait.Sleep(t.catalog.lifetime, retryInterval) || !t.catalog.IsLeader() ||
+			t.catalog.log.getTerm() != request.Term || !slices.ContainsFunc(t.catalog.listServers(), isTarget) {
+			return err
+		}
+	}
+}
+
+func isHeartbeat(request *raft.AppendEntriesRequest) bool {
+	return request.PrevLogEntry == 0 && len(request.Entries) == 0 && request.LeaderCommitIndex == 0
+}
+
+func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
+	return t.callPeer(id, address, votePath, rpcTimeout, request, response)
+}
+
+func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
+	return t.callPeer(id, address, preVotePath, rpcTimeout, request, response)
+}
+
+func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path string, timeout time.Duration, request, response any) error {
+	ctx, cancel := context.WithTimeout(t.catalog.lifetime, timeout)
+	defer cancel()
+	target := api.Member{ID: string(id), Address: string(address)}
+	return t.catalog.config.Client.ForMember(target).CallJSON(ctx, http.MethodPost, path, request, response)
+}
+
+// serveRPC returns the handler of the Raft RPC with the given request type.
+func serveRPC[Request any](t *transport) api.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		request := new(Request)
+		if err := api.ReadJSON(w, r, maxAppendEntries*2*MaxCommandSize, request); err != nil {
+			return err
+		}
+		response, err := t.deliver(r.Context(), request)
+		if err == nil {
+			api.WriteJSON(w, response)
+		}
+		return err
+	}
+}
+
+// deliver passes a request to Raft, unless the vote guard refuses it, and returns the response.
+func (t *transport) deliver(ctx context.Context, request any) (any, error) {
+	if t.catalog.raft.Load() == nil || !t.catalog.floor.Load().permitsVote(request) {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s is withholding its vote", t.catalog.self.Address)
+	}
+	responses := make(chan raft.RPCResponse, 1)
+	rpc, requests := raft.RPC{Command: request, RespChan: responses}, t.requests
+	if r, ok := request.(*snapshotRequest); ok {
+		rpc.Command, rpc.Reader = &r.InstallSnapshotRequest, bytes.NewReader(r.State)
+	}
+	if r, ok := request.(*raft.AppendEntriesRequest); ok && isHeartbeat(r) {
+		(*t.processHeartbeat.Load())(rpc) // does not queue behind disk writes
+		requests = nil
+	}
+	for {
+		select {
+		case requests <- rpc:
+			requests = nil
+		case response := <-responses:
+			return response.Response, response.Error
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package collector_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/model"
+)
+
+func TestModelsApplyFromTheirTimeAfterARestart(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	var versions []string
+	for i, from := range []time.Time{{}, time.Unix(0, baseTime)} {
+		loaded, err := model.Load("../../model/testdata/site.model")
+		requireSuccess(t, err)
+		loaded.Parameters.MaxActivation += int64(i)
+		data, err := loaded.Marshal()
+		requireSuccess(t, err)
+		info, err := f.Client(i).PublishModel(t.Context(), data, from)
+		requireSuccess(t, err)
+		versions = append(versions, info.Version)
+	}
+	if _, err := f.Client(0).PublishModel(t.Context(), []byte("{}"), time.Time{}); !input.IsError(err) || versions[0] == versions[1] {
+		t.Fatalf("an invalid model returned %v; versions = %v", err, versions)
+	}
+	f.Stop(0, 1, 2)
+	f.Restart(0, 1, 2)
+	f.WaitUntilReady()
+	for _, test := range []struct {
+		version  string
+		at       int64
+		expected string
+	}{{"", baseTime - 1, versions[0]}, {"", baseTime, versions[1]}, {versions[0], baseTime, versions[0]}} {
+		if found, err := f.Nodes[2].FindModel(test.version, test.at); err != nil || found.Version() != test.expected {
+			t.Errorf("%+v: wrong model or error %v", test, err)
+		}
+	}
+	if _, err := f.Client(2).FetchModel(t.Context(), "absent"); !input.IsError(err) {
+		t.Errorf("an unknown version returned %v", err)
+	}
+}
+
+func TestModelOfAnEarlierSolverRevisionIsFoundByBothVersions(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{})
+	loaded, err := model.Load("../../model/testdata/site.model")
+	requireSuccess(t, err)
+	data, err := loaded.Marshal()
+	requireSuccess(t, err)
+	published := &catalog.Model{ModelInfo: api.ModelInfo{Version: loaded.ComputeVersion(1)}, Compressed: zstd.EncodeTo(nil, data)}
+	_, err = collector.ProposeCommand(f.Nodes[0], t.Context(), catalog.Command{Publish: published})
+	requireSuccess(t, err)
+	for _, version := range []string{loaded.Version(), published.Version} {
+		if _, err := f.Client(1).FetchModel(t.Context(), version); err != nil {
+			t.Errorf("FetchModel(%q): %v", version, err)
+		}
+	}
+	for _, version := range []string{loaded.Version(), published.Version, ""} {
+		if found, err := f.Nodes[1].FindModel(version, baseTime); err != nil || found.Version() != loaded.Version() {
+			t.Errorf("FindModel(%q): wrong model or error %v", version, err)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/cluster/coordinator/presolve"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// TestClusterLifecycle follows one cluster from empty, through a late import and a stopped collector, to
+// the loss of its catalog majority.
+func TestClusterLifecycle(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 400, Seed: 3, QueryCount: 10, ProfileMessages: 10_000})
+	window := w.ReadQueries(t, workload.WindowQueriesFile)[0]
+	beyondEnd := trace.Query{Start: window.End, End: window.End + trace.Time(10*time.Second), Failures: true}
+	queries := append(w.ReadQueries(t, workload.QueriesFile), window, beyondEnd)
+	offline := w.NewEngine(t, w.Captures, query.Options{})
+	var coordinators []*Coordinator
+	cluster := collectortest.Start(t, 4, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
+		attached, err := Attach(node, Options{CacheSize: 64 << 20, Presolve: presolve.All})
+		if err == nil {
+			coordinators = append(coordinators, attached)
+			go attached.Run(ctx)
+		}
+		return err
+	}})
+	client, hosts := cluster.Client(0), w.Captures.Hosts()
+	expectOfflineAnswers := func(collectorIndexes ...int) {
+		t.Helper()
+		for _, request := range queries {
+			expected := append(workloadtest.Explain(t, offline, request).AppendJSON(nil), '\n')
+			for _, index := range collectorIndexes {
+				if actual, _, err := cluster.Client(index).ExplainJSON(t.Context(), request, ""); !bytes.Equal(actual, expected) {
+					t.Fatalf("collector %d, query %+v: error %v, answer %.500s\nexpected %.500s", index, request, err, actual, expected)
+				}
+			}
+		}
+	}
+
+	if _, err := client.Explain(t.Context(), window, ""); !input.IsError(err) {
+		t.Errorf("without a model: error %v, expected an input error", err)
+	}
+	encodedModel, err := w.Model.Marshal()
+	if err == nil {
+		_, err = client.PublishModel(t.Context(), encodedModel, time.Time{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := client.Explain(t.Context(), window, "0123456789abcdef"); !input.IsError(err) {
+		t.Errorf("with an unknown model version: error %v, expected an input error", err)
+	}
+
+	isPresolved := func(name string) bool {
+		host, _ := w.Model.Deployment.FindHost(name)
+		return slices.ContainsFunc(coordinators, func(c *Coordinator) bool {
+			engine, err := c.FindEngine("", int64(window.Start))
+			return err == nil && engine.IsPresolved(host, timeline.TileAt(int64(window.Start)), c.node.CoverageGeneration())
+		})
+	}
+	waitUntilPresolved := func(hostCount int) {
+		t.Helper()
+		collectortest.WaitUntil(t, fmt.Sprintf("%d hosts are presolved", hostCount), func() bool {
+			return len(hosts)-len(slices.DeleteFunc(slices.Clone(hosts), isPresolved)) >= hostCount
+		})
+	}
+	w.ImportHosts(t, cluster.Addresses, hosts[1:])
+	waitUntilPresolved(1) // the import of the last host must invalidate these tiles
+	answer, err := client.Explain(t.Context(), window, w.Model.Version())
+	if err != nil || !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == hosts[0] }) {
+		t.Fatalf("the answer does not name %s as missing; error %v", hosts[0], err)
+	}
+	w.ImportHosts(t, cluster.Addresses, hosts[:1])
+	expectOfflineAnswers(0, 1)
+	waitUntilPresolved(len(hosts))
+	expectOfflineAnswers(2, 3)
+	if !slices.ContainsFunc(coordinators, func(c *Coordinator) bool { return c.resources.CachedRunCount.Load() > 0 }) {
+		t.Error("the run caches answered no lookup")
+	}
+
+	cluster.Stop(3)
+	expectOfflineAnswers(0)
+
+	cluster.Stop(1, 2)
+	if answer, err := client.Explain(t.Context(), queries[0], ""); err != nil || answer.Status != trace.Refused || !strings.Contains(answer.Reason, "catalog") {
+		t.Errorf("without a catalog majority: answer %+v, error %v", answer, err)
+	}
+}

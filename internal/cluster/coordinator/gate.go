@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"kilntrace/internal/engine/query"
+)
+
+const (
+	// minConcurrency is the number of queries that a queryGate runs at once however slow they are.
+	minConcurrency = 2
+	// A queue longer than burstLength is an overload rather than one client's burst. It takes only the
+	// queries that will probably start within targetQueueTime.
+	burstLength     = 8
+	maxQueueLength  = 256
+	targetQueueTime = time.Second
+	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
+	maxQueueTime = 4 * time.Second
+)
+
+// queryGate limits how many queries run at once. Others wait, or are refused.
+//
+// The limit halves when a query exceeds targetLatency, since more queries would only evict each other's tiles
+// until all reach queryTimeout. It grows while queries are fast and others wait. An idle gate forgets what it
+// has measured, so an overload has no effect once it is over.
+type queryGate struct {
+	initialLimit, maxLimit int
+	targetLatency          time.Duration
+
+	mutex                  sync.Mutex
+	limit, runningCount    int
+	queue                  []chan struct{} // each is closed when its query may start
+	meanLatency            time.Duration   // a moving average; 0 before the first result
+	startedAt, decreasedAt time.Time       // of the latest start of a query, and the latest decrease of limit
+}
+
+func newQueryGate(initialLimit, maxLimit int, targetLatency time.Duration) *queryGate {
+	return &queryGate{initialLimit: initialLimit, maxLimit: maxLimit, targetLatency: targetLatency, limit: initialLimit}
+}
+
+// admitQuery waits until a query may start, or returns a query.Refusal or the cause of ctx.
+func (g *queryGate) admitQuery(ctx context.Context) (release func(), err error) {
+	admitted, err := g.enqueueQuery()
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-admitted:
+	case <-time.After(maxQueueTime):
+		err = query.Refusef("the collector is overloaded: the query waited %s to start; repeat it later", maxQueueTime)
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	if err != nil && g.dequeueQuery(admitted) {
+		return nil, err
+	}
+	start := time.Now()
+	return func() { g.finishQuery(start) }, nil
+}
+
+func (g *queryGate) enqueueQuery() (admitted chan struct{}, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if wait := g.estimateWait(); len(g.queue) >= maxQueueLength || wait > maxQueueTime || len(g.queue) >= burstLength && wait > targetQueueTime {
+		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later", len(g.queue))
+	}
+	admitted = make(chan struct{})
+	g.queue = append(g.queue, admitted)
+	g.startQueries()
+	return admitted, nil
+}
+
+// estimateWait returns how long a new query would wait. It requires the mutex.
+func (g *queryGate) estimateWait() time.Duration {
+	latency := max(g.meanLatency, time.Since(g.startedAt)) // the running queries may be slower than past ones
+	return latency * time.Duration(len(g.queue)) / time.Duration(g.limit)
+}
+
+// dequeueQuery removes a query from the queue, and reports whether it was still waiting.
+func (g *queryGate) dequeueQuery(admitted chan struct{}) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	index := slices.Index(g.queue, admitted)
+	if index >= 0 {
+		g.queue = slices.Delete(g.queue, index, index+1)
+	}
+	return index >= 0
+}
+
+// startQueries requires the mutex. While queries are slow, the newest starts first, since one that has
+// waited would reach queryTimeout.
+func (g *queryGate) startQueries() {
+	for ; len(g.queue) > 0 && g.runningCount < g.limit; g.runningCount++ {
+		index := 0
+		if g.meanLatency > g.targetLatency {
+			index = len(g.queue) - 1
+		}
+		close(g.queue[index])
+		g.queue, g.startedAt = slices.Delete(g.queue, index, index+1), time.Now()
+	}
+}
+
+func (g *queryGate) finishQuery(start time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	latency := time.Since(start)
+	g.meanLatency += (latency - g.meanLatency) / 4
+	switch {
+	case latency > g.targetLatency && !start.Before(g.decreasedAt): // earlier queries ran under the previous limit
+		g.limit, g.decreasedAt = max(g.limit/2, minConcurrency), time.Now()
+	case latency < g.targetLatency/2 && g.limit < g.initialLimit, latency < g.targetLatency/4 && len(g.queue) > 0 && g.limit < g.maxLimit:
+		g.limit++
+	}
+	g.runningCount--
+	if g.startQueries(); g.runningCount == 0 {
+		g.limit, g.meanLatency = g.initialLimit, 0
+	}
+}

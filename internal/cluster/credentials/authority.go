@@ -1,0 +1,183 @@
+package credentials
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"software.sslmate.com/src/go-pkcs12"
+
+	"kilntrace/internal/base/input"
+)
+
+const (
+	authorityName = "authority-key.pem"
+	validity      = 10 * 365 * 24 * time.Hour
+)
+
+// Request lists what a credentials directory must hold besides the authority, collector, admin and reader.
+type Request struct {
+	AgentHosts  []string
+	ServerNames []string // DNS names and IP addresses at which curl and browsers reach collectors
+}
+
+// GetAgentPath returns the path of a host's credentials file in a directory that Initialize wrote.
+func GetAgentPath(directory, host string) string {
+	return filepath.Join(directory, "agents", url.PathEscape(host)+".pem")
+}
+
+// issuer writes the files of one credentials directory.
+type issuer struct {
+	directory    string
+	authority    tls.Certificate
+	writtenPaths []string
+}
+
+// Initialize creates the files that directory lacks and returns their paths. It keeps an existing
+// authority and all existing credentials, except a collector's that lack one of request.ServerNames.
+func Initialize(directory string, request Request) ([]string, error) {
+	if err := os.MkdirAll(filepath.Join(directory, "agents"), 0o700); err != nil {
+		return nil, &input.Error{Err: err}
+	}
+	i := &issuer{directory: directory}
+	if err := i.openAuthority(); err != nil {
+		return nil, err
+	}
+	err := errors.Join(i.ensureCollector(request.ServerNames),
+		i.ensureClient(i.joinPath("admin.pem"), Holder{Admin, "admin"}),
+		i.ensureClient(i.joinPath("reader.pem"), Holder{Reader, "reader"}),
+		i.ensureBrowserArchive())
+	for _, host := range request.AgentHosts {
+		if err == nil {
+			err = i.ensureClient(GetAgentPath(directory, host), Holder{Agent, host})
+		}
+	}
+	return i.writtenPaths, err
+}
+
+func (i *issuer) joinPath(name string) string { return filepath.Join(i.directory, name) }
+
+func isAbsent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (i *issuer) openAuthority() (err error) {
+	if isAbsent(i.joinPath(authorityName)) {
+		if !isAbsent(i.joinPath("ca.pem")) {
+			return input.Errorf("%s is missing; without it no credentials can be added to this cluster", i.joinPath(authorityName))
+		}
+		if err := i.issueCertificate(i.joinPath(authorityName), &x509.Certificate{
+			Subject: pkix.Name{CommonName: "Kilntrace " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
+			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		}); err != nil {
+			return err
+		}
+	}
+	if i.authority, err = loadKeyPair(i.joinPath(authorityName)); err != nil || !isAbsent(i.joinPath("ca.pem")) {
+		return err
+	}
+	return i.writeFile(i.joinPath("ca.pem"), encodePEM("CERTIFICATE", i.authority.Leaf.Raw))
+}
+
+func newTemplate(holder Holder) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:  pkix.Name{OrganizationalUnit: []string{string(holder.Role)}, CommonName: holder.Name},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+}
+
+func (i *issuer) ensureClient(path string, holder Holder) error {
+	if !isAbsent(path) {
+		return nil
+	}
+	return i.issueCertificate(path, newTemplate(holder))
+}
+
+func (i *issuer) ensureCollector(names []string) error {
+	path, template := i.joinPath("collector.pem"), newTemplate(Holder{Collector, "collector"})
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	names = append([]string{serverName, "localhost", "127.0.0.1", "::1"}, names...)
+	if !isAbsent(path) {
+		existing, err := loadKeyPair(path)
+		if err != nil {
+			return err
+		}
+		template.DNSNames, template.IPAddresses = existing.Leaf.DNSNames, existing.Leaf.IPAddresses
+		if names = slices.DeleteFunc(names, func(name string) bool { return existing.Leaf.VerifyHostname(name) == nil }); len(names) == 0 {
+			return nil
+		}
+	}
+	for _, name := range names {
+		if ip := net.ParseIP(name); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if parsed, err := url.Parse("//" + name); err != nil || name == "" || parsed.Hostname() != name {
+			return input.Errorf("--name %q is not a DNS name or an IP address without a port", name)
+		} else {
+			template.DNSNames = append(template.DNSNames, name)
+		}
+	}
+	return i.issueCertificate(path, template)
+}
+
+// ensureBrowserArchive writes the reader's credentials as PKCS #12, which browsers import.
+func (i *issuer) ensureBrowserArchive() error {
+	if !isAbsent(i.joinPath("reader.p12")) {
+		return nil
+	}
+	reader, err := loadKeyPair(i.joinPath("reader.pem"))
+	if err != nil {
+		return err
+	}
+	password := rand.Text()
+	archive, err := pkcs12.Modern2023.Encode(reader.PrivateKey, reader.Leaf, nil, password)
+	if err != nil {
+		return err
+	}
+	return errors.Join(i.writeFile(i.joinPath("reader.p12.password"), []byte(password+"\n")), i.writeFile(i.joinPath("reader.p12"), archive))
+}
+
+// issueCertificate writes a new key with its certificate, which is self-signed if there is no authority yet.
+func (i *issuer) issueCertificate(path string, template *x509.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	// A controller whose clock was reset must still be able to verify a collector.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(validity)
+	parent, signer, chain := template, any(key), []byte(nil)
+	if i.authority.Leaf != nil {
+		parent, signer, chain = i.authority.Leaf, i.authority.PrivateKey, encodePEM("CERTIFICATE", i.authority.Leaf.Raw)
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	return i.writeFile(path, slices.Concat(encodePEM("CERTIFICATE", certificate), encodePEM("PRIVATE KEY", encodedKey), chain))
+}
+
+func encodePEM(kind string, data []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data})
+}
+
+func (i *issuer) writeFile(path string, data []byte) error {
+	i.writtenPaths = append(i.writtenPaths, path)
+	return os.WriteFile(path, data, 0o600)
+}

@@ -1,0 +1,51 @@
+package credentials
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"software.sslmate.com/src/go-pkcs12"
+
+	"kilntrace/internal/base/input"
+)
+
+func TestInitializeAddsOnlyWhatIsMissing(t *testing.T) {
+	directory := t.TempDir()
+	if _, err := Initialize(directory, Request{AgentHosts: []string{"first"}, ServerNames: []string{"a.example"}}); err != nil {
+		t.Fatal(err)
+	}
+	written, err := Initialize(directory, Request{AgentHosts: []string{"first", "../second"}, ServerNames: []string{"b.example"}})
+	expected := []string{filepath.Join(directory, "collector.pem"), filepath.Join(directory, "agents", "..%2Fsecond.pem")}
+	if err != nil || !slices.Equal(written, expected) {
+		t.Fatalf("wrote %v (%v), expected %v", written, err, expected)
+	}
+	if collector, err := Load(expected[0]); err != nil || collector.certificate.Leaf.VerifyHostname("a.example") != nil {
+		t.Errorf("the reissued collector certificate lost a name: %v", err)
+	}
+	if agent, err := Load(expected[1]); err != nil || agent.Holder != (Holder{Agent, "../second"}) {
+		t.Errorf("Load = %+v, %v", agent, err)
+	}
+	if info, err := os.Stat(expected[1]); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("Stat = %v, %v, expected mode 0600", info, err)
+	}
+	for _, name := range []string{"ca.pem", authorityName, "absent.pem"} {
+		if _, err := Load(filepath.Join(directory, name)); !input.IsError(err) || !strings.Contains(err.Error(), name) {
+			t.Errorf("Load(%s) returned %v", name, err)
+		}
+	}
+}
+
+func TestBrowserArchiveHoldsTheReader(t *testing.T) {
+	directory := t.TempDir()
+	if _, err := Initialize(directory, Request{}); err != nil {
+		t.Fatal(err)
+	}
+	archive, _ := os.ReadFile(filepath.Join(directory, "reader.p12"))
+	password, _ := os.ReadFile(filepath.Join(directory, "reader.p12.password"))
+	if _, certificate, err := pkcs12.Decode(archive, strings.TrimSpace(string(password))); err != nil || GetHolder(certificate).Role != Reader {
+		t.Errorf("Decode returned %v, %v", certificate, err)
+	}
+}

@@ -1,0 +1,87 @@
+// Package placement ranks collectors for a host's time slot by rendezvous hashing.
+//
+// A ranking is only a hint: writers skip collectors that are down or overloaded, and readers
+// ask every live collector before they report a range as missing.
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kilntrace/internal/base/timeline"
+)
+
+const (
+	// PeriodLength is the time in nanoseconds for which one collector presolves a host. Each change of
+	// collector decodes a few seconds twice.
+	PeriodLength = 64 * timeline.SlotLength
+	// CopyCount is the number of collectors that store each segment.
+	CopyCount = 3
+	// AcknowledgeCount is the number of durable copies that an acknowledgement requires.
+	AcknowledgeCount = 2
+)
+
+// Member is one collector of a cluster.
+type Member struct {
+	ID      string `json:"id"` // random; created with the data directory
+	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+}
+
+// Rank returns members in order of preference for the slot of host. The best member of each zone
+// precedes the second member of any zone; a member without a zone is a zone of its own.
+func Rank(members []Member, host string, slot timeline.Slot) []Member {
+	return RankByHash(members, HashHost(host), slot)
+}
+
+// HashHost returns the hash of a host's name.
+func HashHost(host string) uint64 { return xxhash.Sum64String(host) }
+
+// RankByHash is Rank for a host of which only HashHost is known.
+func RankByHash(members []Member, hostHash uint64, slot timeline.Slot) []Member {
+	type candidate struct {
+		index, rankInZone int
+		score             uint64
+	}
+	key := mixBits(hostHash + uint64(slot))
+	candidates := make([]candidate, len(members))
+	for i, member := range members {
+		candidates[i] = candidate{index: i, score: mixBits(key ^ xxhash.Sum64String(member.ID))}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	zoneSizes := map[string]int{}
+	for i := range candidates {
+		if zone := members[candidates[i].index].Zone; zone != "" {
+			candidates[i].rankInZone = zoneSizes[zone]
+			zoneSizes[zone]++
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rankInZone, b.rankInZone) })
+	ranked := make([]Member, len(members))
+	for i, candidate := range candidates {
+		ranked[i] = members[candidate.index]
+	}
+	return ranked
+}
+
+// Defer moves the members that satisfy isDeferred to the end of ranked, keeping both orders.
+func Defer(ranked []Member, isDeferred func(Member) bool) []Member {
+	preferred, deferred := make([]Member, 0, len(ranked)), []Member(nil)
+	for _, member := range ranked {
+		if isDeferred(member) {
+			deferred = append(deferred, member)
+		} else {
+			preferred = append(preferred, member)
+		}
+	}
+	return append(preferred, deferred...)
+}
+
+// mixBits is the SplitMix64 finalizer.
+func mixBits(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -1,0 +1,118 @@
+package rpc
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"kilntrace/internal/base/panics"
+	"kilntrace/internal/cluster/api"
+)
+
+// maxCallsInProgress limits the calls of one connection. Further ones fail rather than wait, since the
+// calls in progress may depend on them.
+const maxCallsInProgress = 1 << 17
+
+// ServeHTTP takes over the connection of a request for the Endpoint's path, and serves its calls until it closes.
+func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	stream, err := api.AcceptStream(w, r)
+	if err != nil {
+		api.WriteError(w, err)
+		return
+	}
+	ctx, cancel := context.WithCancel(e.lifetime)
+	defer cancel()
+	context.AfterFunc(ctx, func() { stream.Close() })
+	connection := &serverConnection{services: e.services, writer: newFrameWriter(ctx), sessions: map[uint32]*serverSession{}}
+	go func() {
+		defer cancel()
+		_ = connection.writer.writeFrames(ctx, stream, &e.WriteCount) // the client reports a broken connection
+	}()
+	for reader := bufio.NewReaderSize(stream, readBufferSize); ; {
+		if next, err := readFrame(reader, maxRequestSize); err != nil || connection.handleFrame(ctx, next) != nil {
+			return
+		}
+	}
+}
+
+// serverConnection is the receiving end of a peer's calls.
+type serverConnection struct {
+	services  map[string]Service
+	writer    *frameWriter
+	sessions  map[uint32]*serverSession // used only by the goroutine that reads frames
+	callCount atomic.Int64              // in progress
+}
+
+type serverSession struct {
+	ctx        context.Context
+	cancel     context.CancelFunc
+	getHandler func() (Handler, error)
+}
+
+// handleFrame never blocks. It returns an error if next violates the protocol.
+func (c *serverConnection) handleFrame(ctx context.Context, next frame) error {
+	switch session := c.sessions[next.argument]; {
+	case next.kind == pingFrame:
+		if !c.writer.isFull() {
+			c.writer.enqueueFrame(frame{kind: pingFrame}, false)
+		}
+	case next.kind == openFrame && session == nil:
+		c.sessions[next.argument] = c.openSession(ctx, next.data)
+	case next.kind == closeFrame && session != nil:
+		session.cancel()
+		delete(c.sessions, next.argument)
+	case (next.kind == callFrame || next.kind == batchedCallFrame) && session != nil:
+		go c.serveCall(session, next)
+	default:
+		return fmt.Errorf("unexpected frame of kind %d for session %d", next.kind, next.argument)
+	}
+	return nil
+}
+
+func (c *serverConnection) openSession(ctx context.Context, data []byte) *serverSession {
+	name, header, _ := bytes.Cut(data, []byte{0})
+	ctx, cancel := context.WithCancel(ctx)
+	return &serverSession{ctx, cancel, sync.OnceValues(func() (Handler, error) {
+		if service := c.services[string(name)]; service != nil {
+			return service(ctx, header)
+		}
+		return nil, api.Errorf(http.StatusNotFound, "unknown service %q", name)
+	})}
+}
+
+func (c *serverConnection) serveCall(session *serverSession, call frame) {
+	defer c.callCount.Add(-1)
+	var result []byte
+	var err error
+	if c.callCount.Add(1) > maxCallsInProgress {
+		err = api.Errorf(http.StatusServiceUnavailable, "overloaded: more than %d calls are in progress", maxCallsInProgress)
+	} else {
+		result, err = session.runCall(call.data)
+	}
+	response := frame{resultFrame, call.callID, 0, result}
+	if err != nil {
+		response = frame{errorFrame, call.callID, uint32(api.ChooseStatusCode(err)), []byte(err.Error())}
+	}
+	if c.writer.waitUntilNotFull(); session.ctx.Err() == nil {
+		c.writer.enqueueFrame(response, call.kind == batchedCallFrame)
+	}
+}
+
+func (s *serverSession) runCall(request []byte) (result []byte, err error) {
+	defer panics.Recover(&err)
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
+	}
+	handle, err := s.getHandler()
+	if err != nil {
+		return nil, err
+	}
+	if result, err = handle(request); len(result) > maxResponseSize {
+		return nil, fmt.Errorf("result of %d bytes exceeds the limit of %d", len(result), maxResponseSize)
+	}
+	return result, err
+}

@@ -1,0 +1,239 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/bits"
+	"slices"
+
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/timeline"
+)
+
+var allKeys = bucketRange{0, math.MaxUint64}.selectAllHosts()
+
+// Lookup returns the segments of host that overlap span, sorted by start. Its time is linear in
+// the length of span, which callers bound.
+func (s *Store) Lookup(host HostKey, span timeline.Range) ([]Entry, error) {
+	var entries []Entry
+	for _, buckets := range listBucketRanges(span) {
+		found, err := s.searchHost(host, buckets)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, slices.DeleteFunc(found, func(entry Entry) bool { return !entry.Overlaps(span) })...)
+	}
+	return removeDuplicates(entries), nil
+}
+
+// Find returns the entries of those keys that are stored.
+func (s *Store) Find(keys []Key) (map[Key]Entry, error) {
+	hostsByBucket, isRequested := map[bucket][]HostKey{}, make(map[Key]bool, len(keys))
+	for _, key := range keys {
+		index := makeIndexKey(key)
+		hostsByBucket[index.bucket], isRequested[key] = append(hostsByBucket[index.bucket], index.host), true
+	}
+	result := make(map[Key]Entry, len(keys))
+	for bucket, hosts := range hostsByBucket {
+		ranges := listKeyRanges(bucket, hosts)
+		for _, match := range s.matchPartitions(bucketRange{bucket, bucket}) {
+			for _, searched := range ranges {
+				entries, err := s.searchPartition(match.partition, searched)
+				if err != nil {
+					return nil, err
+				}
+				for _, entry := range entries {
+					if !isRequested[entry.Key] {
+						continue
+					}
+					if other, found := result[entry.Key]; !found || compareCopies(entry, other) < 0 {
+						result[entry.Key] = entry
+					}
+				}
+			}
+		}
+	}
+	return result, nil
+}
+
+// listKeyRanges returns the searches that find hosts in a bucket. For many hosts, one search reads all.
+func listKeyRanges(bucket bucket, hosts []HostKey) (ranges []keyRange) {
+	const maxSearchCount = 3
+	slices.Sort(hosts)
+	if hosts = slices.Compact(hosts); len(hosts) > maxSearchCount {
+		return []keyRange{{indexKey{bucket, hosts[0]}, indexKey{bucket, hosts[len(hosts)-1]}}}
+	}
+	for _, host := range hosts {
+		ranges = append(ranges, keyRange{indexKey{bucket, host}, indexKey{bucket, host}})
+	}
+	return ranges
+}
+
+// Scan calls visit with batches of the entries of every host that overlap span, roughly in time
+// order. A segment may be visited more than once. Scan stops at the first error of visit.
+func (s *Store) Scan(span timeline.Range, visit func([]Entry) error) error {
+	for _, buckets := range listBucketRanges(span) {
+		visited := map[*partition]bool{}
+		for _, match := range s.matchPartitions(buckets) {
+			if visited[match.partition] {
+				continue
+			}
+			visited[match.partition] = true
+			entries, err := s.searchPartition(match.partition, buckets.selectAllHosts())
+			if err == nil {
+				err = visit(slices.DeleteFunc(entries, func(entry Entry) bool { return !entry.Overlaps(span) }))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ListEntries returns the entries of a partition in file order. A deleted partition has none.
+func (s *Store) ListEntries(id PartitionID) ([]Entry, error) {
+	p := s.getPartition(id)
+	if p == nil {
+		return nil, nil
+	}
+	entries, err := s.searchPartition(p, allKeys)
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.offset, b.offset) })
+	return entries, err
+}
+
+func (s *Store) getPartition(id PartitionID) *partition {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.partitions[id]
+}
+
+// removeDuplicates sorts entries by start and keeps the most recently received one of each key.
+func removeDuplicates(entries []Entry) []Entry {
+	slices.SortFunc(entries, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Epoch, b.Epoch), compareCopies(a, b))
+	})
+	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.Key == b.Key })
+}
+
+// compareCopies orders the entries of one segment by preference.
+func compareCopies(a, b Entry) int {
+	return cmp.Or(cmp.Compare(b.ReceivedAt, a.ReceivedAt), cmp.Compare(b.Partition, a.Partition), cmp.Compare(a.offset, b.offset))
+}
+
+type partitionMatch struct {
+	partition *partition
+	bucketMask
+}
+
+// matchPartitions returns the partitions that have entries in buckets, and in which of them.
+func (s *Store) matchPartitions(buckets bucketRange) (matches []partitionMatch) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for group := uint64(buckets.first / bucketsPerMask); group <= uint64(buckets.last/bucketsPerMask); group++ {
+		for _, p := range s.byGroup[group] {
+			index, _ := p.findMask(group)
+			if bits := p.Masks[index].Bits & maskRange(group, buckets); bits != 0 {
+				matches = append(matches, partitionMatch{p, bucketMask{group, bits}})
+			}
+		}
+	}
+	return matches
+}
+
+func (s *Store) searchHost(host HostKey, buckets bucketRange) (entries []Entry, err error) {
+	for _, match := range s.matchPartitions(buckets) {
+		for remaining := match.Bits; remaining != 0; remaining &= remaining - 1 {
+			key := indexKey{bucket(match.Group*bucketsPerMask) + bucket(bits.TrailingZeros64(remaining)), host}
+			found, err := s.searchPartition(match.partition, keyRange{key, key})
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, found...)
+		}
+	}
+	return entries, nil
+}
+
+// searchPartition returns the intact entries of p in keys. It rebuilds a corrupt index file.
+func (s *Store) searchPartition(p *partition, keys keyRange) ([]Entry, error) {
+	entries, err := s.searchIndexOf(p, keys)
+	if errors.Is(err, ErrCorrupt) {
+		s.maintenanceMutex.Lock()
+		if entries, err = s.searchIndexOf(p, keys); errors.Is(err, ErrCorrupt) {
+			s.options.Logger.Warn("rebuilding corrupt index", "partition", p.ID)
+			if err = s.rebuildIndex(p); err == nil {
+				entries, err = s.searchIndexOf(p, keys)
+			}
+		}
+		s.maintenanceMutex.Unlock()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("search %s: %w", p.ID.indexName(), err)
+	}
+	for i := range entries {
+		entries[i].Partition = p.ID
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return p.CorruptOffsets[entry.offset] }), nil
+}
+
+func (s *Store) searchIndexOf(p *partition, keys keyRange) ([]Entry, error) {
+	s.mutex.RLock()
+	entryCount := p.EntryCount
+	if p.memory != nil || s.partitions[p.ID] != p { // a deleted partition is empty
+		defer s.mutex.RUnlock()
+		return p.memory.search(keys), nil
+	}
+	s.mutex.RUnlock()
+	return searchIndex(s.files, p.ID.indexName(), entryCount, keys)
+}
+
+// Read returns the verified records of entries. It omits those that have been deleted or are
+// corrupt; later lookups omit the corrupt ones too, so that repair replaces them.
+func (s *Store) Read(entries []Entry) ([]Record, error) {
+	records := make([]Record, 0, len(entries))
+	files := map[PartitionID]fileutil.File{}
+	for _, entry := range entries {
+		var record Record
+		var err error
+		file := files[entry.Partition]
+		if file == nil {
+			if file, err = s.files.Open(entry.Partition.dataName()); err == nil {
+				files[entry.Partition] = file
+				defer file.Close()
+			}
+		}
+		if err == nil {
+			record, err = readRecord(file, entry.offset, entry.Size)
+		}
+		switch {
+		case err == nil && record.Descriptor == entry.Descriptor:
+			records = append(records, record)
+		case err == nil, errors.Is(err, ErrCorrupt), errors.Is(err, fs.ErrNotExist):
+			s.markCorrupt(entry)
+		default:
+			return nil, fmt.Errorf("read %s: %w", entry.Partition.dataName(), err)
+		}
+	}
+	return records, nil
+}
+
+func (s *Store) markCorrupt(entry Entry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := s.partitions[entry.Partition]
+	if p == nil || p.CorruptOffsets[entry.offset] {
+		return
+	}
+	if p.CorruptOffsets == nil {
+		p.CorruptOffsets = map[uint32]bool{}
+		s.options.Logger.Warn("partition has corrupt records", "file", p.ID.dataName(), "first_offset", entry.offset)
+	}
+	p.CorruptOffsets[entry.offset], s.manifestStale = true, true
+	s.corruptCount.Add(1)
+}

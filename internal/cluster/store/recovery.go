@@ -1,0 +1,183 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"kilntrace/internal/base/fileutil"
+)
+
+const manifestName = "manifest"
+
+// manifest caches what start-up would otherwise read from every index file.
+type manifest struct {
+	NextID     PartitionID
+	Partitions []partition
+	Watermarks map[EpochKey]Watermark
+}
+
+// Open opens the store in files. It seals the partitions that a crash left without an index.
+func Open(files fileutil.FileSystem, options Options) (*Store, error) {
+	options.PartitionSize = min(cmp.Or(options.PartitionSize, 256<<20), 1<<30)
+	options.MaxBytes = cmp.Or(options.MaxBytes, math.MaxInt64)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &Store{
+		files: files, options: options,
+		partitions: map[PartitionID]*partition{}, byGroup: map[uint64][]*partition{}, watermarks: map[EpochKey]Watermark{},
+	}
+	ids, err := listDataFiles(files)
+	if err != nil {
+		return nil, err
+	}
+	s.loadManifest(ids)
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
+		s.nextID = max(s.nextID, id+1)
+		if s.partitions[id] == nil {
+			if err := s.recoverPartition(id); err != nil {
+				return nil, fmt.Errorf("recover %s: %w", id.dataName(), err)
+			}
+		}
+	}
+	return s, files.SyncDirectory()
+}
+
+// listDataFiles returns the ids of the data files, and deletes temporary files and orphaned indexes.
+func listDataFiles(files fileutil.FileSystem) (map[PartitionID]bool, error) {
+	names, err := files.List()
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names) // a data file precedes its index
+	ids := map[PartitionID]bool{}
+	for _, name := range names {
+		extension := filepath.Ext(name)
+		id, parseErr := strconv.ParseUint(strings.TrimSuffix(name, extension), 10, 32)
+		switch {
+		case parseErr == nil && extension == ".data":
+			ids[PartitionID(id)] = true
+		case parseErr == nil && extension == ".index" && !ids[PartitionID(id)], extension == fileutil.TemporarySuffix:
+			if err := files.Remove(name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return ids, nil
+}
+
+// loadManifest adopts the cached summaries of the partitions in ids.
+func (s *Store) loadManifest(ids map[PartitionID]bool) {
+	data, err := fileutil.ReadFile(s.files, manifestName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	var content manifest
+	if err != nil || len(data) < 4 || byteOrder.Uint32(data) != crc32.Checksum(data[4:], checksumTable) ||
+		gob.NewDecoder(bytes.NewReader(data[4:])).Decode(&content) != nil {
+		s.options.Logger.Warn("manifest is unreadable; reading every index file")
+		return
+	}
+	s.nextID = content.NextID
+	maps.Copy(s.watermarks, content.Watermarks)
+	for _, p := range content.Partitions {
+		if !ids[p.ID] {
+			continue
+		}
+		s.partitions[p.ID] = &p
+		s.storedBytes += p.Size
+		s.segmentCount += int64(p.EntryCount)
+		for _, mask := range p.Masks {
+			s.byGroup[mask.Group] = append(s.byGroup[mask.Group], &p)
+		}
+	}
+}
+
+// recoverPartition summarizes a partition that the manifest lacks.
+func (s *Store) recoverPartition(id PartitionID) error {
+	p := &partition{ID: id}
+	s.partitions[id], s.manifestStale = p, true
+	if data, err := fileutil.ReadFile(s.files, id.indexName()); err == nil && len(data) > 0 && len(data)%indexEntrySize == 0 {
+		if entries, err := readIndexEntries(bytes.NewReader(data), 0, len(data)/indexEntrySize); err == nil {
+			s.addEntries(p, entries)
+			return nil
+		}
+	}
+	return s.rebuildIndex(p)
+}
+
+// rebuildIndex replaces the index of p by scanning its data file. The caller holds s.maintenanceMutex.
+func (s *Store) rebuildIndex(p *partition) error {
+	var entries []Entry
+	file, size, err := fileutil.OpenWithSize(s.files, p.ID.dataName())
+	if err == nil {
+		defer file.Close()
+		entries, err = scanRecords(file, size)
+		err = errors.Join(err, file.Sync()) // after a crash of the process, records may be only in the page cache
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.mutex.Lock()
+	s.corruptCount.Add(int64(max(0, p.EntryCount-len(p.CorruptOffsets)-len(entries))))
+	s.segmentCount -= int64(p.EntryCount)
+	p.EntryCount, p.CorruptOffsets, p.memory = 0, nil, memoryIndex{}
+	s.addEntries(p, entries)
+	s.mutex.Unlock()
+	if err := s.writeIndex(p); err != nil { // a full disk must not prevent reads
+		s.options.Logger.Error("cannot write index; it stays in memory", "partition", p.ID, "error", err)
+	}
+	return nil
+}
+
+// Checkpoint writes the manifest if a sealed partition has changed since the last call.
+func (s *Store) Checkpoint() error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	content, stale := s.takeManifest()
+	if !stale {
+		return nil
+	}
+	buffer := bytes.NewBuffer(make([]byte, 4))
+	err := gob.NewEncoder(buffer).Encode(content)
+	if data := buffer.Bytes(); err == nil {
+		byteOrder.PutUint32(data, crc32.Checksum(data[4:], checksumTable))
+		err = fileutil.WriteFile(s.files, manifestName, data)
+	}
+	if err != nil {
+		s.mutex.Lock()
+		s.manifestStale = true
+		s.mutex.Unlock()
+	}
+	return err
+}
+
+// takeManifest returns a deep copy of the summaries if the manifest is stale, and clears that flag.
+func (s *Store) takeManifest() (content manifest, stale bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.manifestStale {
+		return content, false
+	}
+	s.manifestStale = false
+	content.Watermarks = maps.Clone(s.watermarks)
+	for _, p := range s.partitions {
+		content.NextID = max(content.NextID, p.ID+1)
+		if p.memory == nil {
+			summary := *p
+			summary.Masks, summary.CorruptOffsets = slices.Clone(p.Masks), maps.Clone(p.CorruptOffsets)
+			content.Partitions = append(content.Partitions, summary)
+		}
+	}
+	return content, true
+}

@@ -1,0 +1,171 @@
+// Package store keeps one collector's segments in append-only partition files.
+//
+// Records are appended to the active partition with group commit. A record becomes visible only
+// after its fsync, so every entry that a lookup returns is durable. A full partition is sealed: its
+// index moves from memory to a sorted file. Memory holds one small summary per sealed partition,
+// and a manifest caches the summaries for start-up. Index files and the manifest are derived from
+// the data files, and are rebuilt if they are absent or corrupt. docs/storage-format.md has the
+// byte layouts.
+//
+// A Store is safe for concurrent use.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/base/fileutil"
+)
+
+// Options configures a Store. The zero value of a field selects its default.
+type Options struct {
+	PartitionSize int64 // a partition is sealed at this size; default 256 MiB, at most 1 GiB
+	MaxBytes      int64 // appends are refused above this total size; default unlimited
+	// SyncInterval is the least time between the starts of two fsyncs; default none.
+	SyncInterval time.Duration
+	Logger       *slog.Logger
+}
+
+// PartitionID numbers the partitions in order of creation.
+type PartitionID uint32
+
+func (id PartitionID) dataName() string  { return fmt.Sprintf("%010d.data", id) }
+func (id PartitionID) indexName() string { return fmt.Sprintf("%010d.index", id) }
+
+// partition summarizes one data file. The manifest holds its exported fields.
+type partition struct {
+	ID             PartitionID
+	Size           int64
+	EntryCount     int
+	Masks          []bucketMask
+	SealedAt       int64           // Unix nanoseconds, no earlier than the last append; 0 until ListExpired sets it
+	CorruptOffsets map[uint32]bool // records that lookups omit
+
+	memory memoryIndex // nil once the index file is written
+}
+
+// EpochKey identifies an epoch of a host.
+type EpochKey struct {
+	Host  HostKey
+	Epoch uint64
+}
+
+// Watermark describes the latest segments of an epoch that were ever stored here.
+type Watermark struct {
+	End       int64 // the latest end of any segment
+	PacketEnd int64 // the latest end of a segment with packets
+}
+
+// Merge returns the later of each field.
+func (w Watermark) Merge(other Watermark) Watermark {
+	return Watermark{max(w.End, other.End), max(w.PacketEnd, other.PacketEnd)}
+}
+
+// Store is an open segment directory.
+type Store struct {
+	files   fileutil.FileSystem
+	options Options
+
+	// writerMutex is held shared from the write of a batch to its publication, and exclusively
+	// to replace the writer. It is acquired before mutex.
+	writerMutex sync.RWMutex
+	writer      *writer // nil until the first append, and after Seal
+	nextID      PartitionID
+	closed      bool
+
+	// maintenanceMutex serializes the writing of index files and the manifest, and deletion.
+	maintenanceMutex sync.Mutex
+
+	mutex         sync.RWMutex // guards the fields below, and every partition
+	partitions    map[PartitionID]*partition
+	byGroup       map[uint64][]*partition // by bucketMask.Group
+	watermarks    map[EpochKey]Watermark
+	storedBytes   int64
+	segmentCount  int64
+	manifestStale bool
+
+	corruptCount atomic.Int64
+}
+
+// addEntries accounts for durable entries of p. The caller holds s.mutex.
+func (s *Store) addEntries(p *partition, entries []Entry) {
+	for _, entry := range entries {
+		bucket := findBucket(entry.Range)
+		group := uint64(bucket / bucketsPerMask)
+		index, found := p.findMask(group)
+		if !found {
+			p.Masks = slices.Insert(p.Masks, index, bucketMask{Group: group})
+			s.byGroup[group] = append(s.byGroup[group], p)
+		}
+		p.Masks[index].Bits |= 1 << (bucket % bucketsPerMask)
+
+		watermark, key := Watermark{End: entry.End}, EpochKey{entry.Host, entry.Epoch}
+		if entry.Flags&HasPackets != 0 {
+			watermark.PacketEnd = entry.End
+		}
+		s.watermarks[key] = s.watermarks[key].Merge(watermark)
+
+		size := max(p.Size, int64(entry.offset)+recordHeaderSize+int64(entry.Size))
+		s.storedBytes, p.Size = s.storedBytes+size-p.Size, size
+	}
+	p.EntryCount += len(entries)
+	s.segmentCount += int64(len(entries))
+	if p.memory != nil {
+		p.memory.add(entries)
+	}
+}
+
+func (p *partition) findMask(group uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(p.Masks, group, func(mask bucketMask, group uint64) int { return cmp.Compare(mask.Group, group) })
+}
+
+// GetWatermark returns the watermark of an epoch, which is zero if none of it was stored here.
+func (s *Store) GetWatermark(key EpochKey) Watermark {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.watermarks[key]
+}
+
+// ListPartitions returns the ids of all partitions in ascending order.
+func (s *Store) ListPartitions() []PartitionID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Sorted(maps.Keys(s.partitions))
+}
+
+// Usage is the size of a Store.
+type Usage struct {
+	SegmentCount int64
+	StoredBytes  int64
+	FreeBytes    int64 // what may still be appended
+	CorruptCount int64 // records found corrupt since Open
+}
+
+// maxReservedBytes of the device, or a twentieth if that is less, stay free for indexes and the catalog.
+const maxReservedBytes = 256 << 20
+
+// GetUsage returns the current usage. If the device cannot be queried, no byte is free.
+func (s *Store) GetUsage() Usage {
+	s.mutex.RLock()
+	usage := Usage{SegmentCount: s.segmentCount, StoredBytes: s.storedBytes, CorruptCount: s.corruptCount.Load()}
+	s.mutex.RUnlock()
+	if free, total, err := s.files.GetCapacity(); err == nil {
+		usage.FreeBytes = max(0, min(free-min(maxReservedBytes, total/20), s.options.MaxBytes-usage.StoredBytes))
+	}
+	return usage
+}
+
+// Close waits for appends, seals the active partition and writes the manifest.
+func (s *Store) Close() error {
+	s.writerMutex.Lock()
+	s.closed = true
+	s.writerMutex.Unlock()
+	return errors.Join(s.Seal(), s.Checkpoint())
+}

@@ -1,0 +1,86 @@
+package check
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"kilntrace/internal/engine/trace"
+)
+
+// maxSkew is the greatest distance between the capture times of one message at its two taps.
+const maxSkew = trace.Time(2100 * time.Millisecond)
+
+// sighting is one tap's record of one message. Sequence numbers wrap, so Wire alone is not unique.
+type sighting struct {
+	wire            trace.Wire
+	host, direction string
+	captureTime     trace.Time
+}
+
+// listSightings yields the step id and the sighting of each evidence entry.
+func listSightings(current *trace.Trace) iter.Seq2[string, sighting] {
+	return func(yield func(string, sighting) bool) {
+		for index := range current.Steps {
+			step := &current.Steps[index]
+			for _, evidence := range step.Evidence {
+				if !yield(step.ID, sighting{*step.Wire, evidence.Host, evidence.Direction, evidence.CaptureTime}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// checkUniqueMessages compares whole sightings only if two of their hashes are equal.
+func checkUniqueMessages(traces []trace.Trace, hashes []uint64) *Violation {
+	distinct := make(map[uint64]struct{}, len(hashes))
+	for _, hash := range hashes {
+		distinct[hash] = struct{}{}
+	}
+	if len(distinct) == len(hashes) {
+		return nil
+	}
+	seen := make(map[sighting]bool, len(hashes))
+	for index := range traces {
+		for stepID, current := range listSightings(&traces[index]) {
+			if seen[current] {
+				return &Violation{DuplicateMessage, traces[index].ID, stepID,
+					fmt.Sprintf("message %+v, captured by %s at %s, occurs twice", current.wire, current.host, current.captureTime)}
+			}
+			seen[current] = true
+		}
+	}
+	return nil
+}
+
+// unpairedSighting is the only evidence of a step between two hosts that both have a tap.
+type unpairedSighting struct {
+	trace.Evidence
+	hasGap bool // a gap says that the other tap missed the message
+}
+
+// checkJoinedEnds verifies that the sender's and the receiver's sighting of one message are not two steps.
+// That needs absent coverage: if gaps explain both steps, their sequence number has wrapped.
+func (c *Checker) checkJoinedEnds(traces []trace.Trace) *Violation {
+	seen := map[trace.Wire][]unpairedSighting{}
+	for _, current := range traces {
+		for index := range current.Steps {
+			step := &current.Steps[index]
+			if len(step.Evidence) != 1 || !c.capturedHosts[step.FromHost] || !c.capturedHosts[step.ToHost] {
+				continue
+			}
+			lone := unpairedSighting{step.Evidence[0], slices.ContainsFunc(current.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID })}
+			for _, other := range seen[*step.Wire] {
+				distance := max(lone.CaptureTime-other.CaptureTime, other.CaptureTime-lone.CaptureTime)
+				if other.Direction != lone.Direction && distance <= maxSkew && (!lone.hasGap || !other.hasGap) {
+					return &Violation{DuplicateMessage, current.ID, step.ID,
+						fmt.Sprintf("message %+v occurs twice: once as %s captured it, and once as %s did", *step.Wire, lone.Host, other.Host)}
+				}
+			}
+			seen[*step.Wire] = append(seen[*step.Wire], lone)
+		}
+	}
+	return nil
+}

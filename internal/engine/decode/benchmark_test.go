@@ -1,0 +1,112 @@
+package decode_test
+
+import (
+	"cmp"
+	"flag"
+	"testing"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/segment"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+var workloadFlag = flag.String("workload", "", "workload `directory` for BenchmarkStages (default: simulate one)")
+
+// sampleHostCount is the largest number of hosts whose tiles a benchmark reads.
+const sampleHostCount = 40
+
+// sampleTile holds the input of every stage for one tile of one host.
+type sampleTile struct {
+	host    deployment.HostIndex
+	name    string
+	tile    timeline.Tile
+	stored  api.EncodedWindow
+	read    decode.PacketReader
+	packets *decode.Packets
+}
+
+func readSampleTiles(b testing.TB, w *workloadtest.Workload, decoder *decode.Decoder) (samples []sampleTile) {
+	hosts, empty := w.Model.Deployment.Hosts, &decode.Packets{}
+	for index := 0; index < len(hosts); index += (len(hosts) + sampleHostCount - 1) / sampleHostCount {
+		recording, err := w.Captures.Recording(hosts[index].Name)
+		testutil.NoError(b, err)
+		parsed := map[timeline.Tile]*decode.Packets{}
+		sample := sampleTile{host: deployment.HostIndex(index), name: hosts[index].Name}
+		sample.read = func(tile timeline.Tile) *decode.Packets { return cmp.Or(parsed[tile], empty) }
+		for span := range recording.SplitBusyRanges(timeline.Range{End: api.OpenEnd}) {
+			window, err := recording.ReadWindow(b.Context(), sample.name, span)
+			testutil.NoError(b, err)
+			frames := capturetest.ReadFrames(b, window.Frames)
+			encoded, err := segment.Encode(segment.Header{Host: sample.name, Range: span}, frames)
+			testutil.NoError(b, err)
+			sample.tile, sample.stored = timeline.TileAt(span.Start), api.EncodedWindow{Pieces: []api.Piece{{Range: span}}, Segments: [][]byte{encoded}}
+			sample.packets, err = decoder.ParseWindow(sample.host, window)
+			testutil.NoError(b, err)
+			parsed[sample.tile], samples = sample.packets, append(samples, sample)
+		}
+	}
+	return samples
+}
+
+// BenchmarkStages times each step from a capture file or a stored segment to events.
+func BenchmarkStages(b *testing.B) {
+	w := workloadtest.OpenOrSimulate(b, *workloadFlag, scenario.Options{HostCount: sampleHostCount, Seed: 1})
+	decoder := decode.NewDecoder(w.Model.Protocol, w.Model.Deployment)
+	samples := readSampleTiles(b, w, decoder)
+	// runStage returns the size of its result in bytes.
+	measureStage := func(name string, runStage func(*sampleTile) (int, error)) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			var packetCount, resultSize int
+			for b.Loop() {
+				packetCount, resultSize = 0, 0
+				for index := range samples {
+					size, err := runStage(&samples[index])
+					if err != nil {
+						b.Fatal(err)
+					}
+					packetCount, resultSize = packetCount+samples[index].packets.PacketCount, resultSize+size
+				}
+			}
+			capturetest.ReportPacketRate(b, packetCount)
+			b.ReportMetric(float64(resultSize)/float64(packetCount), "result-B/packet")
+		})
+	}
+	parseWindow := func(host deployment.HostIndex, window capture.Window, readErr error) (int, error) {
+		packets, err := decoder.ParseWindow(host, window)
+		return packets.Size(), cmp.Or(readErr, err)
+	}
+	measureStage("parse-file", func(s *sampleTile) (int, error) {
+		window, err := w.Captures.ReadWindow(b.Context(), s.name, s.tile.Range())
+		return parseWindow(s.host, window, err)
+	})
+	measureStage("parse-segment", func(s *sampleTile) (int, error) {
+		window, err := s.stored.Decode()
+		return parseWindow(s.host, window, err)
+	})
+	measureStage("verify-segment", func(s *sampleTile) (int, error) { return 0, segment.Verify(s.stored.Segments[0]) })
+	measureStage("decode", func(s *sampleTile) (int, error) { return decoder.DecodeTile(s.host, s.tile, s.read).Size(), nil })
+	measureStage("find-holes", func(s *sampleTile) (int, error) {
+		return (&decode.Tap{Holes: decode.FindHoles(s.tile, s.read)}).Size(), nil
+	})
+	measureStage("exchange", transferExchanges)
+}
+
+// transferExchanges encodes and decodes the packets of each peer of s, and returns their encoded size.
+func transferExchanges(s *sampleTile) (size int, err error) {
+	isTransferred := map[deployment.HostIndex]bool{}
+	for index := 0; index < len(s.packets.Connections) && err == nil; index++ {
+		if peer := s.packets.Connections[index].Peer; !isTransferred[peer] {
+			encoded, _ := s.packets.SelectPeer(peer).MarshalBinary()
+			isTransferred[peer], size, err = true, size+len(encoded), new(decode.Packets).UnmarshalBinary(encoded)
+		}
+	}
+	return size, err
+}

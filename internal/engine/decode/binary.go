@@ -1,0 +1,129 @@
+package decode
+
+import (
+	"bytes"
+
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+// MaxMessageSize is the size limit of a message of the binary codec, in bytes.
+const MaxMessageSize = 1 << 24
+
+// binaryCodec decodes messages that have a header with integers at fixed offsets.
+type binaryCodec struct {
+	*protocol.Protocol
+	isLittleEndian bool
+	messageByID    idTable[*protocol.Message]
+
+	lengthField, typeField, sourceField, destinationField, callIDField, sequenceField headerField
+}
+
+func newBinaryCodec(p *protocol.Protocol) *binaryCodec {
+	b := &binaryCodec{Protocol: p, isLittleEndian: p.ByteOrder == protocol.LittleEndian}
+	compileField := func(field protocol.HeaderField) headerField { return newHeaderField(field, b.isLittleEndian) }
+	b.lengthField, b.typeField = compileField(p.Header.Length), compileField(p.Header.Type)
+	b.sourceField, b.destinationField = compileField(p.Header.Source), compileField(p.Header.Destination)
+	b.callIDField, b.sequenceField = compileField(p.Header.CallID), compileField(p.Header.Sequence)
+	for i := range p.Messages {
+		b.messageByID.setValue(*p.Messages[i].ID, &p.Messages[i])
+	}
+	return b
+}
+
+func (b *binaryCodec) decodeConnection(c *connectionDecoder) {
+	for direction := range directionCount {
+		if b.Transport == wire.TCP {
+			b.decodeStream(c, direction)
+		} else {
+			b.decodeDatagrams(c, direction)
+		}
+	}
+}
+
+// readSize returns the size of the message at the start of data, which may exceed len(data), or 0 unless
+// data starts with a whole header that has the magic and a possible length.
+func (b *binaryCodec) readSize(data []byte) int {
+	if len(data) < b.HeaderSize || b.Magic != nil && !bytes.HasPrefix(data[b.Magic.Offset:], b.Magic.Bytes) {
+		return 0
+	}
+	if b.Header.Length.Size == 0 {
+		return len(data)
+	}
+	length := b.lengthField.readValue(data)
+	if size := int(length) + b.Header.Length.Adjust; length <= MaxMessageSize && size >= b.HeaderSize {
+		return size
+	}
+	return 0
+}
+
+// binaryHeader is what the header of a message says about it.
+type binaryHeader struct {
+	message  *protocol.Message // nil if the type is not described
+	from, to deployment.ComponentIndex
+	// hasComponents is set if from and to are on the hosts of the flow, or if there is no deployment.
+	hasComponents bool
+}
+
+func (b *binaryCodec) readHeader(c *connectionDecoder, direction Direction, data []byte) binaryHeader {
+	from := c.componentByID.getValue(b.sourceField.readValue(data))
+	to := c.componentByID.getValue(b.destinationField.readValue(data))
+	message := b.messageByID.getValue(b.typeField.readValue(data))
+	return binaryHeader{message, from, to, c.site == nil || c.areEndpoints(direction, from, to)}
+}
+
+// getHosts returns the hosts at the ends of one direction of the current connection.
+func (c *connectionDecoder) getHosts(direction Direction) (source, destination deployment.HostIndex) {
+	if direction == Outbound {
+		return c.host, c.current.Peer
+	}
+	return c.current.Peer, c.host
+}
+
+// areEndpoints reports whether from and to are components on the source and the destination host.
+func (c *connectionDecoder) areEndpoints(direction Direction, from, to deployment.ComponentIndex) bool {
+	source, destination := c.getHosts(direction)
+	return from != deployment.UnknownComponent && to != deployment.UnknownComponent &&
+		c.componentHosts[from] == source && c.componentHosts[to] == destination
+}
+
+// addMessage adds the message of size bytes at the start of data, which may lack its end.
+func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequence uint64, data []byte, size int, when arrival) {
+	header := b.readHeader(c, direction, data)
+	if !header.hasComponents {
+		c.tap.UnknownComponentCount++
+		return
+	}
+	event := c.addEvent(direction, sequence, size, when)
+	event.From, event.To, event.CallID = header.from, header.to, b.callIDField.readValue(data)
+	if header.message == nil {
+		c.tap.UnknownTypeCount++
+		event.Kind = wire.KindEvent
+		return
+	}
+	c.setType(event, header.message, c.readFixedFields(header.message, data[:min(size, len(data))], b.isLittleEndian))
+}
+
+func (b *binaryCodec) getSequenceBits() int { return min(32, 8*b.Header.Sequence.Size) }
+
+func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
+	for size := b.readSize(payload); size > 0; size = b.readSize(payload) {
+		if count++; count == 1 {
+			first = uint32(b.sequenceField.readValue(payload))
+		}
+		payload = payload[min(size, len(payload)):]
+	}
+	return first, count
+}
+
+func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction) {
+	for connection, datagram := range c.iterateDatagrams(0, direction) {
+		data := connection.GetPayload(datagram)
+		for size := b.readSize(data); size > 0; size = b.readSize(data) {
+			b.addMessage(c, direction, b.sequenceField.readValue(data), data, size, connection.describeSegment(datagram))
+			data = data[min(size, len(data)):]
+		}
+		c.tap.UndecodedByteCount += len(data)
+	}
+}

@@ -1,0 +1,150 @@
+package decode
+
+import (
+	"math"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+)
+
+const (
+	// contextSegmentCount is the number of segments before a tile from which framing starts. By the tile's
+	// first byte it has then found the message boundaries, whatever the opaque bytes hold.
+	contextSegmentCount = 6
+	// chainLength is the number of headers after a candidate header that must be valid too.
+	chainLength = 2
+	// maxLookahead is how long after its tile the last byte of a message may arrive.
+	maxLookahead = int64(time.Second)
+)
+
+// decodeStream adds the messages of one direction of a TCP connection.
+func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
+	lowest, isContiguous, found := findLowestSequence(c.getSegments(0, direction))
+	if !found {
+		return
+	}
+	s := &c.streams[direction]
+	if first := c.findFirstTransmission(direction, lowest); first < -1 || !isContiguous || !b.frameContinuation(c, direction, lowest) {
+		for last := 0; last <= timeline.CountTiles(maxLookahead); last++ {
+			c.assembleStream(direction, lowest, first, last)
+			if last == 0 && s.hasGapBefore(s.findFinalPiece(c.span)) {
+				continue // needsLaterTile would be true whatever the framing
+			}
+			b.frameStream(c, direction, s)
+			if !b.needsLaterTile(c, direction, last) {
+				break
+			}
+		}
+	}
+	index := 0 // of the piece in which message starts
+	for _, message := range c.extents[direction] {
+		for s.pieces[index].end <= message.start {
+			index++
+		}
+		if p := &s.pieces[index]; c.span.Contains(p.segment.Time) {
+			b.addMessage(c, direction, uint64(s.getSequence(message.start)), s.getRun(p, message.start), message.end-message.start, s.describePieces(index, message))
+		}
+	}
+	c.countUndecoded(direction)
+}
+
+// frameContinuation frames a tile whose segments are contiguous from lowest on, with only the last
+// segments of the previous tile. It fails unless they end at lowest and the tile ends with a message.
+func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Direction, lowest uint32) bool {
+	previous := c.getSegments(-1, direction)
+	if len(previous) < contextSegmentCount || previous[len(previous)-1].GetEnd() != lowest || hasBytesFrom(previous, lowest) {
+		return false
+	}
+	s := &c.streams[direction]
+	s.reset(lowest)
+	s.addSegments(c.previous, previous[len(previous)-contextSegmentCount:])
+	s.addSegments(c.current, c.getSegments(0, direction))
+	s.copyPieces()
+	b.frameStream(c, direction, s)
+	return !b.needsLaterTile(c, direction, 0)
+}
+
+// needsLaterTile reports whether the stream, which reaches to the tile at offset last, lacks bytes that a
+// message of the current tile waits for. Beyond the next tile, only unacknowledged bytes can follow.
+func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction Direction, last int) bool {
+	s, extents := &c.streams[direction], c.extents[direction]
+	final := s.findFinalPiece(c.span)
+	if final < 0 {
+		return false
+	}
+	needed := s.pieces[final].end + b.HeaderSize
+	for i := len(extents) - 1; i >= 0 && extents[i].end >= s.pieces[final].end; i-- {
+		if needed = s.pieces[final].end; extents[i].start < needed {
+			needed = extents[i].end
+		}
+	}
+	for i := 0; i < len(s.pieces) && s.pieces[i].end < needed; i++ {
+		end := s.pieces[i].end
+		if (i+1 == len(s.pieces) || s.pieces[i+1].start > end) && (last == 0 || !c.isAcknowledged(direction, s.getSequence(end)+1)) {
+			return true
+		}
+	}
+	return false
+}
+
+// frameStream stores the extents of the messages whose headers s holds.
+func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *stream) {
+	extents := c.extents[direction][:0]
+	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
+		for data := s.getBytes(position); len(data) > 0; {
+			size, followsMessage := b.readSize(data), len(extents) > 0 && extents[len(extents)-1].end == position
+			if size > 0 && (followsMessage && b.isPlausible(c, direction, data) ||
+				b.isSynchronized(c, direction, data, s.startsSegment(position)) && !b.overlapsKnownHeader(c, direction, data)) {
+				extents = append(extents, extent{position, position + size})
+			} else {
+				size = 1
+			}
+			position, data = position+size, data[min(size, len(data)):]
+		}
+	}
+	c.extents[direction] = extents
+}
+
+// isPlausible reports whether a header at which the previous message ends is credible.
+func (b *binaryCodec) isPlausible(c *connectionDecoder, direction Direction, data []byte) bool {
+	if b.Magic != nil {
+		return true
+	}
+	header := b.readHeader(c, direction, data)
+	return header.hasComponents || header.message != nil
+}
+
+// isSynchronized reports whether a message starts at data, of which nothing earlier is framed. Its type and
+// components must be known; at the start of a segment with a magic, either suffices. Its length must
+// lead to further valid headers, as far as data reaches.
+func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, data []byte, startsSegment bool) bool {
+	header := b.readHeader(c, direction, data)
+	isDescribed := header.message != nil
+	if !(header.hasComponents && isDescribed || startsSegment && b.Magic != nil && (header.hasComponents || isDescribed)) {
+		return false
+	}
+	for range chainLength {
+		if data = data[min(b.readSize(data), len(data)):]; len(data) < b.HeaderSize {
+			break
+		}
+		if b.readSize(data) == 0 || !b.isPlausible(c, direction, data) {
+			return false
+		}
+	}
+	return true
+}
+
+// overlapsKnownHeader reports whether data starts with messages of unknown components, one of which would
+// cover a header with a known type and known components. They are then opaque bytes that hold the magic.
+func (b *binaryCodec) overlapsKnownHeader(c *connectionDecoder, direction Direction, data []byte) bool {
+	for size := b.readSize(data); size > 0 && !b.readHeader(c, direction, data).hasComponents; size = b.readSize(data) {
+		size = min(size, len(data))
+		for offset := 1; offset < size; offset++ {
+			if b.readSize(data[offset:]) > 0 && b.isSynchronized(c, direction, data[offset:], false) {
+				return true
+			}
+		}
+		data = data[size:]
+	}
+	return false
+}

@@ -1,0 +1,190 @@
+// Package decode turns the packets of one tap into application messages and evidence of loss.
+//
+// It works in two steps. ParseWindow groups the packets of one tile by connection. DecodeTile reassembles
+// and decodes the messages that start in one tile, and reads other tiles only as far as a connection
+// needs them. Both are pure functions, so a result does not depend on what was decoded before.
+package decode
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// codec decodes one protocol.
+type codec interface {
+	// decodeConnection adds the messages of c that start in its tile to c's output.
+	decodeConnection(c *connectionDecoder)
+}
+
+// datagramCodec is a codec that supports UDP. Its datagrams are numbered within their flow.
+type datagramCodec interface {
+	// numberDatagram returns the sequence number of the first message of payload, and the number of
+	// messages, which is 0 if payload is not of the protocol.
+	numberDatagram(payload []byte) (first, count uint32)
+	// getSequenceBits returns the width at which those numbers wrap, at most 32.
+	getSequenceBits() int
+}
+
+// redundantCodec is a datagram codec that sends each datagram over several flows, and retransmits.
+type redundantCodec interface {
+	// identifyEndpoints returns the numbers that stand for the ports of every one of those flows.
+	identifyEndpoints(payload []byte) (source, destination uint16, valid bool)
+	// isAwaited reports whether the host asked again for the datagrams of an inbound hole.
+	isAwaited(c *connectionDecoder, hole Hole) bool
+}
+
+// Decoder decodes the protocols of one description. It is safe for concurrent use.
+type Decoder struct {
+	description    *protocol.Description
+	site           *deployment.Deployment
+	types          []wire.Type
+	codecs         []codec // parallel to description.Protocols
+	componentByID  idTable[deployment.ComponentIndex]
+	componentHosts []deployment.HostIndex // by component
+	workspaces     sync.Pool
+}
+
+// NewDecoder returns a decoder. If site is nil, it decodes the packets of any addresses and leaves every
+// host and component unknown.
+func NewDecoder(description *protocol.Description, site *deployment.Deployment) *Decoder {
+	d := &Decoder{description: description, site: site, types: description.Types()}
+	d.workspaces.New = func() any { return &workspace{} }
+	for i := range description.Protocols {
+		d.codecs = append(d.codecs, newCodec(&description.Protocols[i]))
+	}
+	d.componentByID.absent = deployment.UnknownComponent
+	if site != nil {
+		for index, component := range site.Components {
+			first, _ := site.FindComponentByID(component.ID)
+			d.componentByID.setValue(component.ID, first)
+			d.componentHosts = append(d.componentHosts, site.GetComponentHost(deployment.ComponentIndex(index)))
+		}
+	}
+	return d
+}
+
+func newCodec(p *protocol.Protocol) codec {
+	switch p.Codec {
+	case protocol.HTTP1:
+		return httpCodec{p}
+	case protocol.RaSTA:
+		return rastaCodec{p, checkCodes[p.CheckCode]}
+	}
+	return newBinaryCodec(p)
+}
+
+// PairsByOrder reports whether a protocol has no call ids, so that a message's CallID depends on the
+// packets of tiles that are not adjacent to its own.
+func (d *Decoder) PairsByOrder() bool {
+	return slices.ContainsFunc(d.description.Protocols, func(p protocol.Protocol) bool { return p.Codec != protocol.Binary })
+}
+
+// PacketReader returns the packets of one host in tile. It never returns nil.
+type PacketReader func(tile timeline.Tile) *Packets
+
+// workspace holds the buffers that successive calls of DecodeTile reuse.
+type workspace struct {
+	events  []wire.Event
+	sorter  eventSorter
+	extents [2][]extent // of the framed TCP messages of the current connection, by Direction
+	streams [2]stream
+}
+
+// connectionDecoder is the input and output of a codec for one connection in one tile.
+type connectionDecoder struct {
+	*Decoder
+	*workspace
+	history
+	host   deployment.HostIndex
+	span   timeline.Range // of the tile
+	flows  [2]wire.Flow   // of the current connection, by Direction
+	tap    *Tap
+	values []wire.Value // unused storage for field values
+}
+
+// DecodeTile returns the messages of host whose first byte was first captured in tile.
+func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *Tap {
+	buffers := d.workspaces.Get().(*workspace)
+	defer d.workspaces.Put(buffers)
+	packets := read(tile)
+	c := &connectionDecoder{Decoder: d, workspace: buffers, host: host, span: tile.Range(), tap: &Tap{Counters: packets.Counters}}
+	for i := range packets.Connections {
+		c.history = newHistory(&packets.Connections[i], tile, read)
+		c.flows = [2]wire.Flow{c.current.GetFlow(Inbound), c.current.GetFlow(Outbound)}
+		c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
+		d.codecs[c.current.Protocol].decodeConnection(c)
+		c.addHoles()
+		c.addSignals()
+	}
+	c.tap.Events, c.events = c.sorter.sortEvents(c.events, tile), c.events[:0]
+	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
+	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
+	return c.tap
+}
+
+// addEvent appends a message of unknown type. The pointer is valid until the next call.
+func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size int, when arrival) *wire.Event {
+	c.events = append(c.events, wire.Event{})
+	event := &c.events[len(c.events)-1]
+	event.ID.Flow, event.ID.Sequence = c.flows[direction], sequence
+	event.Peer, event.Outbound, event.Size = c.current.Peer, direction == Outbound, uint32(size)
+	event.Type, event.From, event.To = wire.UnknownType, deployment.UnknownComponent, deployment.UnknownComponent
+	event.Time, event.EffectiveTime, event.Uncertainty = when.first, when.readable, int64(when.uncertainty)
+	event.Origin, event.PeerTime, event.DeliveryUnknown = when.origin, when.peerTime, when.deliveryUnknown
+	if event.Outbound {
+		event.EffectiveTime = when.first
+	}
+	return event
+}
+
+// allocateFields returns absent values for the fields of message's type.
+func (c *connectionDecoder) allocateFields(message *protocol.Message) []wire.Value {
+	const maxBlockLength = 256
+	count := len(c.types[message.Type].Fields)
+	if count == 0 {
+		return nil
+	}
+	if len(c.values) < count {
+		c.values = make([]wire.Value, max(count, min(len(c.events), maxBlockLength)))
+	}
+	fields := c.values[:count:count]
+	c.values = c.values[count:]
+	return fields
+}
+
+// setType gives event the type of message. A lost event takes only the kind.
+func (c *connectionDecoder) setType(event *wire.Event, message *protocol.Message, fields []wire.Value) {
+	event.Kind = message.Kind
+	if event.Origin != wire.Lost {
+		event.Type, event.Fields, event.Failure = message.Type, fields, c.types[message.Type].IsFailure(fields)
+	}
+}
+
+func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time int64) {
+	c.tap.Signals = append(c.tap.Signals, Signal{
+		Kind: kind, Time: time, Flow: c.flows[direction], Peer: c.current.Peer, Outbound: direction == Outbound,
+	})
+}
+
+// addSignals adds the signals of the transport layer.
+func (c *connectionDecoder) addSignals() {
+	for direction := range directionCount {
+		for i := range c.current.Segments[direction] {
+			if segment := &c.current.Segments[direction][i]; segment.Flags&packet.RST != 0 {
+				c.addSignal(Reset, direction, segment.Time)
+			} else if segment.Flags&packet.FIN != 0 {
+				c.addSignal(Close, direction, segment.Time)
+			}
+		}
+	}
+	for _, rejection := range c.current.Rejections {
+		c.addSignal(Unreachable, rejection.Direction, rejection.Time)
+	}
+}

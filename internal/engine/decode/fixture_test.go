@@ -1,0 +1,107 @@
+package decode
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/packet"
+)
+
+// The ports of testdata/protocol.yaml.
+const (
+	streamPort   = 7000
+	noMagicPort  = 7001
+	datagramPort = 7002
+	httpPort     = 80
+	rastaPort    = 8888
+	clientPort   = 40000
+)
+
+// serverTap builds the capture of host 0, which has one connection from host 1.
+type serverTap struct {
+	testing.TB
+	decoder *Decoder
+	port    uint16
+	frames  []capture.Packet
+}
+
+func newServerTap(t testing.TB, port uint16) *serverTap {
+	description, err := protocol.Load("testdata/protocol.yaml")
+	testutil.NoError(t, err)
+	site := &deployment.Deployment{}
+	for i, name := range []string{"server", "client"} {
+		address, _ := netip.AddrFromSlice(capturetest.NewIPv4(byte(i+1), 0, 0).SrcIP)
+		site.Hosts = append(site.Hosts, deployment.Host{Name: name, Addresses: []netip.Addr{address.Unmap()}})
+		site.Components = append(site.Components, deployment.Component{ID: uint64(i + 1), Name: name, Host: name, Ports: []uint16{httpPort}})
+	}
+	return &serverTap{TB: t, decoder: NewDecoder(description, site), port: port}
+}
+
+// addPacket captures a packet. UDP ignores sequence and acknowledgement.
+func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, acknowledgement uint32, payload []byte) {
+	hosts, ports := [2]byte{2, 1}, [2]uint16{clientPort, s.port}
+	source, destination := ports[direction], ports[direction.Reverse()]
+	var transport gopacket.SerializableLayer = &layers.TCP{SrcPort: layers.TCPPort(source), DstPort: layers.TCPPort(destination), Seq: sequence, Ack: acknowledgement, ACK: true}
+	network := capturetest.NewIPv4(hosts[direction], hosts[direction.Reverse()], layers.IPProtocolTCP)
+	if s.port == datagramPort || s.port == rastaPort {
+		transport, network.Protocol = &layers.UDP{SrcPort: layers.UDPPort(source), DstPort: layers.UDPPort(destination)}, layers.IPProtocolUDP
+	}
+	frame := capturetest.BuildFrame(s, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network, transport, gopacket.Payload(payload))
+	frame.Time = capturetest.StartTime + int64(at)
+	s.frames = append(s.frames, frame)
+}
+
+func (s *serverTap) parseFrames(frames packet.Frames) *Packets {
+	packets, err := s.decoder.ParseWindow(0, capture.Window{Frames: frames})
+	testutil.NoError(s, err)
+	return packets
+}
+
+// decodeAll returns the concatenated results of the tiles that hold packets.
+func (s *serverTap) decodeAll() (all Tap) {
+	capture.SortPackets(s.frames)
+	windows := map[timeline.Tile][]capture.Packet{}
+	var tiles []timeline.Tile
+	for _, frame := range s.frames {
+		tile := timeline.TileAt(frame.Time)
+		if windows[tile] = append(windows[tile], frame); len(windows[tile]) == 1 {
+			tiles = append(tiles, tile)
+		}
+	}
+	for _, tile := range tiles {
+		tap := s.decoder.DecodeTile(0, tile, func(tile timeline.Tile) *Packets { return s.parseFrames(windows[tile]) })
+		all.Events, all.Holes = append(all.Events, tap.Events...), append(all.Holes, tap.Holes...)
+		all.UndecodedByteCount += tap.UndecodedByteCount
+		all.UnknownComponentCount += tap.UnknownComponentCount
+		for _, event := range tap.Events {
+			if !tile.Range().Contains(event.Time) {
+				s.Fatalf("tile %d holds %+v", tile, event)
+			}
+		}
+	}
+	return all
+}
+
+// encodeReport returns a message from the client. number is its call id and its sequence number.
+func encodeReport(number int, body []byte) []byte {
+	header := binary.BigEndian.AppendUint16([]byte("KM"), uint16(10+len(body)))
+	return append(append(header, 1, 2, 1, byte(number>>8), byte(number), byte(number)), body...)
+}
+
+func listCallIDs(tap Tap) (ids []int) {
+	for _, event := range tap.Events {
+		ids = append(ids, int(event.CallID))
+	}
+	return ids
+}

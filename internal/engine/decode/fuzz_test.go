@@ -1,0 +1,74 @@
+package decode
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/model/wire"
+)
+
+// fuzzConnection sends two byte strings in opposite directions. Each three bytes of schedule give one
+// packet: its direction and delay, its size, and its distance from the previous one.
+func fuzzConnection(f *testing.F, port uint16, inbound, outbound []byte) {
+	template := newServerTap(f, port)
+	f.Add(inbound, outbound, []byte{0, byte(len(inbound)), 0, 1, byte(len(outbound)), 0})
+	f.Add(inbound, outbound, []byte{0, 12, 0, 201, 20, 0, 100, 40, 250, 1, 90, 3})
+	f.Fuzz(func(t *testing.T, inbound, outbound, schedule []byte) {
+		tap := &serverTap{TB: t, decoder: template.decoder, port: port}
+		var now time.Duration
+		var positions [2]int
+		for schedule = schedule[:min(len(schedule), 90)]; len(schedule) >= 3; schedule = schedule[3:] {
+			direction := Direction(schedule[0] & 1)
+			data := [2][]byte{inbound, outbound}[direction]
+			start := min(max(0, positions[direction]+int(int8(schedule[2]))), len(data))
+			now, positions[direction] = now+time.Duration(schedule[0])*millisecond, min(start+int(schedule[1]), len(data))
+			tap.addPacket(now, direction, uint32(start), uint32(positions[direction.Reverse()]), data[start:positions[direction]])
+		}
+		result := tap.decodeAll()
+		for _, event := range result.Events {
+			if event.EffectiveTime < event.Time || event.Kind == wire.UnknownKind {
+				t.Errorf("invalid event %+v", event)
+			}
+		}
+		for _, hole := range result.Holes {
+			if hole.GetLength() == 0 || hole.Span.IsEmpty() {
+				t.Errorf("invalid hole %+v", hole)
+			}
+		}
+	})
+}
+
+var twoReports = slices.Concat(encodeReport(1, []byte("123456789")), encodeReport(2, nil))
+
+func FuzzBinaryStream(f *testing.F)       { fuzzConnection(f, streamPort, twoReports, twoReports) }
+func FuzzStreamWithoutMagic(f *testing.F) { fuzzConnection(f, noMagicPort, twoReports, twoReports) }
+func FuzzBinaryDatagrams(f *testing.F)    { fuzzConnection(f, datagramPort, twoReports, twoReports) }
+
+func FuzzHTTP(f *testing.F) {
+	requests := "POST /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\nHEAD /b?c=d HTTP/1.1\r\n\r\n"
+	fuzzConnection(f, httpPort, []byte(requests), slices.Concat([]byte("HTTP/1.1 100 Continue\r\n\r\n"), encodeResponse(1), encodeResponse(2)))
+}
+
+func FuzzRaSTA(f *testing.F) {
+	fuzzConnection(f, rastaPort, encodePDU(Inbound, dataPDU, 1, 0, 1, 1), encodePDU(Outbound, dataPDU, 1, 1, 2))
+}
+
+func FuzzUnmarshalPackets(f *testing.F) {
+	tap := newServerTap(f, streamPort)
+	tap.addPacket(0, Inbound, 1, 2, twoReports)
+	seed, _ := tap.parseFrames(tap.frames).MarshalBinary()
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Packets
+		if first.UnmarshalBinary(data) != nil {
+			return
+		}
+		encoded, _ := first.MarshalBinary()
+		err := second.UnmarshalBinary(encoded)
+		if again, _ := second.MarshalBinary(); err != nil || !bytes.Equal(again, encoded) {
+			t.Errorf("round trip changed %x to %x; error: %v", encoded, again, err)
+		}
+	})
+}

@@ -1,0 +1,226 @@
+package decode
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+const (
+	// A jump of more than maxStreamHole bytes or maxDatagramHole messages is a new connection, not a hole.
+	maxStreamHole   = 1 << 22
+	maxDatagramHole = 1 << 12
+	// maxDatagramReordering is how far from a hole, in time, a datagram may fill it.
+	maxDatagramReordering = int64(100 * time.Millisecond)
+)
+
+// Hole is a range of sequence numbers that were sent and that the tap lacks.
+type Hole struct {
+	Flow       wire.Flow
+	Start, End uint32         // as in Segment.Sequence
+	Unit       uint32         // Connection.SequenceUnit
+	Span       timeline.Range // from the last packet before the hole to the one that revealed it
+	Peer       deployment.HostIndex
+	Outbound   bool
+}
+
+// GetLength returns the number of bytes of a TCP hole, or of messages of a UDP hole.
+func (h *Hole) GetLength() int { return int((h.End - h.Start) / h.Unit) }
+
+// SubtractSegments returns the parts of holes that segments do not fill. It reuses the storage of holes.
+func SubtractSegments(holes []Hole, segments []Segment) []Hole {
+	for i := 0; i < len(segments) && len(holes) > 0; i++ {
+		holes = subtractRange(holes, segments[i].Sequence, segments[i].GetEnd())
+	}
+	return holes
+}
+
+func subtractRange(holes []Hole, start, end uint32) []Hole {
+	for i := len(holes) - 1; i >= 0 && start != end; i-- {
+		if Subtract(end, holes[i].Start) <= 0 || Subtract(start, holes[i].End) >= 0 {
+			continue
+		}
+		before, after := holes[i], holes[i]
+		before.End, after.Start = start, end
+		remaining := slices.DeleteFunc([]Hole{before, after}, func(part Hole) bool { return Subtract(part.End, part.Start) <= 0 })
+		holes = slices.Replace(holes, i, i+1, remaining...)
+	}
+	return holes
+}
+
+// FindHoles returns the holes that the packets of tile reveal and do not fill. It reads tile and the one
+// before it, so a later packet may still fill a hole.
+func FindHoles(tile timeline.Tile, read PacketReader) []Hole {
+	var holes []Hole
+	packets := read(tile)
+	for i := range packets.Connections {
+		h := newHistory(&packets.Connections[i], tile, read)
+		for direction := range directionCount {
+			holes = append(holes, h.findHoles(direction, 0)...)
+		}
+	}
+	return holes
+}
+
+// holeScanner follows the highest sequence number of one flow through time.
+type holeScanner struct {
+	isStarted bool
+	frontier  uint32 // every earlier sequence number has been sent
+	time      int64  // the latest time at which frontier had not been sent
+	maxJump   int
+	from      int64 // holes revealed earlier are not recorded
+	holes     []Hole
+}
+
+// advanceSequence records that every sequence number before sequence had been sent at time.
+func (s *holeScanner) advanceSequence(sequence uint32, time int64) {
+	distance := Subtract(sequence, s.frontier)
+	switch {
+	case !s.isStarted || distance > s.maxJump || distance < -s.maxJump:
+		s.isStarted, s.time = true, time
+	case distance <= 0:
+		return
+	case time < s.from:
+	case len(s.holes) > 0 && s.holes[len(s.holes)-1].End == s.frontier && s.holes[len(s.holes)-1].Span.Start == s.time:
+		last := &s.holes[len(s.holes)-1]
+		last.End, last.Span.End = sequence, time+1
+	default:
+		s.holes = append(s.holes, Hole{Start: s.frontier, End: sequence, Span: timeline.Range{Start: s.time, End: time + 1}})
+	}
+	s.frontier = sequence
+}
+
+// scanSegments processes the segments of the flow and those of its reverse direction in time order.
+func (s *holeScanner) scanSegments(segments, reverse []Segment) {
+	for len(segments) > 0 || len(reverse) > 0 {
+		if len(segments) == 0 || len(reverse) > 0 && reverse[0].Time < segments[0].Time {
+			if reverse[0].Flags&packet.ACK != 0 {
+				s.advanceSequence(reverse[0].Acknowledgement, reverse[0].Time)
+			}
+			reverse = reverse[1:]
+			continue
+		}
+		segment := &segments[0]
+		segments = segments[1:]
+		if segment.Flags&packet.SYN != 0 {
+			s.isStarted = false
+		}
+		s.advanceSequence(segment.Sequence, segment.Time)
+		end := segment.GetEnd()
+		if segment.Flags&packet.FIN != 0 {
+			end++
+		}
+		if Subtract(end, s.frontier) >= 0 {
+			s.frontier, s.time = end, segment.Time
+		}
+	}
+}
+
+// isGapless reports whether each segment of the current tile starts where the one before it ends, and
+// nothing later is acknowledged. That is the usual case, and far cheaper to test than scanning for holes.
+func (h *history) isGapless(direction Direction, maxJump int) bool {
+	previous, current := h.getSegments(-1, direction), h.getSegments(0, direction)
+	if len(previous) == 0 {
+		return false
+	}
+	last := &previous[len(previous)-1]
+	end := last.GetEnd()
+	for i := range current {
+		if current[i].Sequence != end {
+			return false
+		}
+		end = current[i].GetEnd()
+	}
+	for offset := -1; offset <= 0; offset++ {
+		reverse := h.getSegments(offset, direction.Reverse())
+		for i := len(reverse) - 1; i >= 0 && reverse[i].Time >= last.Time; i-- {
+			if int(end-reverse[i].Acknowledgement) > maxJump && reverse[i].Flags&packet.ACK != 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// findHoles returns the holes that the current tile reveals and that no tile up to lastOffset fills.
+func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
+	connection := h.current
+	scanner := holeScanner{maxJump: maxStreamHole, from: h.tile.Range().Start}
+	if connection.Flow.Transport != wire.TCP {
+		scanner.maxJump = maxDatagramHole * int(connection.SequenceUnit)
+	}
+	if h.isGapless(direction, scanner.maxJump) {
+		return nil
+	}
+	for offset := -1; offset <= 0; offset++ {
+		scanner.scanSegments(h.getSegments(offset, direction), h.getSegments(offset, direction.Reverse()))
+	}
+	var holes []Hole
+	for _, hole := range scanner.holes {
+		hole.Flow, hole.Unit, hole.Peer, hole.Outbound = connection.GetFlow(direction), connection.SequenceUnit, connection.Peer, direction == Outbound
+		parts := []Hole{hole}
+		for offset := -1; offset <= lastOffset && len(parts) > 0; offset++ {
+			segments := h.getSegments(offset, direction)
+			if connection.Flow.Transport != wire.TCP {
+				segments = SelectSegments(segments, hole.Span.Widen(maxDatagramReordering))
+			}
+			parts = SubtractSegments(parts, segments)
+		}
+		holes = append(holes, parts...)
+	}
+	return holes
+}
+
+// addHoles adds the holes of the current connection that hold messages of which nothing was decoded.
+func (c *connectionDecoder) addHoles() {
+	for direction := range directionCount {
+		holes := c.findHoles(direction, 1)
+		if len(holes) > 0 && c.current.Flow.Transport == wire.TCP {
+			holes = slices.DeleteFunc(holes, func(hole Hole) bool { return direction == Inbound && c.isAwaited(hole) })
+			holes = c.alignHoles(holes, direction)
+		} else if redundant, isRedundant := c.codecs[c.current.Protocol].(redundantCodec); isRedundant && direction == Inbound {
+			holes = slices.DeleteFunc(holes, func(hole Hole) bool { return redundant.isAwaited(c, hole) })
+		}
+		c.tap.Holes = append(c.tap.Holes, holes...)
+	}
+}
+
+// isAwaited reports whether the host itself lacks the bytes of an inbound hole: the network lost them.
+func (h *history) isAwaited(hole Hole) bool {
+	isAnswered := false
+	for offset := range 2 {
+		sent := h.getSegments(offset, Outbound)
+		isAnswered = isAnswered || len(sent) > 0 && sent[len(sent)-1].Time >= hole.Span.End-1
+	}
+	return isAnswered && !h.isAcknowledged(Inbound, hole.Start+1)
+}
+
+// alignHoles moves the ends of TCP holes to the boundaries of the framed messages around them.
+func (c *connectionDecoder) alignHoles(holes []Hole, direction Direction) []Hole {
+	s, extents := &c.streams[direction], c.extents[direction]
+	var aligned []Hole
+	for _, hole := range holes {
+		if len(extents) > 0 {
+			start, end := Subtract(hole.Start, s.base), Subtract(hole.End, s.base)
+			next, _ := slices.BinarySearchFunc(extents, end, func(message extent, position int) int { return message.start - position })
+			end += len(s.getBytes(end))
+			if next < len(extents) {
+				end = min(end, extents[next].start)
+			}
+			if next > 0 {
+				start = max(start, extents[next-1].end)
+			}
+			hole.Start, hole.End = s.getSequence(start), s.getSequence(max(start, end))
+		}
+		if last := len(aligned) - 1; last >= 0 && aligned[last].End == hole.Start && hole.End != hole.Start {
+			aligned[last].End, aligned[last].Span.End = hole.End, hole.Span.End
+		} else if hole.GetLength() > 1 { // one sequence number alone is a FIN
+			aligned = append(aligned, hole)
+		}
+	}
+	return aligned
+}

@@ -1,0 +1,129 @@
+package decode
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/varint"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// MarshalBinary encodes the captured connections and the coverage of p, for transfer between collectors.
+// Integers are unsigned varints, and byte strings and lists start with their length.
+func (p *Packets) MarshalBinary() ([]byte, error) {
+	data := appendIntegers(make([]byte, 0, p.Size()), int64(len(p.Missing)))
+	for _, missing := range p.Missing {
+		data = appendByteString(appendByteString(data, []byte(missing.Host)), []byte(missing.Reason))
+		data = appendIntegers(data, missing.Start, missing.End)
+	}
+	data = appendIntegers(data, int64(len(p.Connections)))
+	for i := range p.Connections {
+		connection := &p.Connections[i]
+		for _, endpoint := range []wire.Endpoint{connection.Flow.Source, connection.Flow.Destination} {
+			data = appendIntegers(appendByteString(data, endpoint.Addr().AsSlice()), int64(endpoint.Port()))
+		}
+		data = appendIntegers(data, int64(connection.Flow.Transport), int64(connection.Peer), int64(connection.Protocol),
+			int64(connection.SequenceUnit), int64(len(connection.Rejections)))
+		for _, rejection := range connection.Rejections {
+			data = appendIntegers(data, rejection.Time, int64(rejection.Direction))
+		}
+		data = appendByteString(data, connection.payloads)
+		data = appendSegments(appendSegments(data, connection.Segments[Inbound]), connection.Segments[Outbound])
+	}
+	return data, nil
+}
+
+// appendSegments encodes the fields of each segment as their differences from those of the one before.
+func appendSegments(data []byte, segments []Segment) []byte {
+	data = appendIntegers(data, int64(len(segments)))
+	previous := &Segment{}
+	for i := range segments {
+		s := &segments[i]
+		data = appendIntegers(data, s.Time-previous.Time, int64(s.Sequence-previous.GetEnd()), int64(s.Length),
+			int64(s.Acknowledgement-previous.Acknowledgement), int64(s.Flags),
+			int64(s.payloadStart-previous.payloadEnd), int64(s.payloadEnd-s.payloadStart))
+		previous = s
+	}
+	return data
+}
+
+func appendIntegers(data []byte, values ...int64) []byte {
+	for _, value := range values {
+		data = binary.AppendUvarint(data, uint64(value))
+	}
+	return data
+}
+
+func appendByteString(data, value []byte) []byte {
+	return append(appendIntegers(data, int64(len(value))), value...)
+}
+
+// UnmarshalBinary decodes the output of MarshalBinary.
+func (p *Packets) UnmarshalBinary(data []byte) error {
+	r := &packetsReader{varint.NewReader(data)}
+	missing := readList(r, func() timeline.Missing {
+		host, reason := string(r.readByteString()), timeline.Reason(r.readByteString())
+		return timeline.Missing{Host: host, Reason: reason, Range: timeline.Range{Start: r.readInteger(), End: r.readInteger()}}
+	})
+	connections := readList(r, r.readConnection)
+	if !r.IsConsumed() {
+		return errors.New("malformed encoding of packets")
+	}
+	*p = *NewPackets(connections)
+	p.Missing = missing
+	return nil
+}
+
+// packetsReader consumes the output of MarshalBinary.
+type packetsReader struct{ varint.Reader }
+
+func (r *packetsReader) readInteger() int64     { return int64(r.ReadUnsigned()) }
+func (r *packetsReader) readByteString() []byte { return r.ReadBytes(int(r.readInteger())) }
+
+func readList[T any](r *packetsReader, readElement func() T) (list []T) {
+	for count := r.readInteger(); count > 0 && !r.HasFailed(); count-- {
+		list = append(list, readElement())
+	}
+	return list
+}
+
+func (r *packetsReader) readEndpoint() wire.Endpoint {
+	address, _ := netip.AddrFromSlice(r.readByteString())
+	return wire.NewEndpoint(netip.AddrPortFrom(address, uint16(r.readInteger())))
+}
+
+func (r *packetsReader) readConnection() Connection {
+	connection := Connection{
+		Flow: wire.Flow{Source: r.readEndpoint(), Destination: r.readEndpoint(), Transport: wire.Transport(r.readInteger())},
+		Peer: deployment.HostIndex(r.readInteger()), Protocol: int32(r.readInteger()), SequenceUnit: uint32(r.readInteger()),
+	}
+	connection.Rejections = readList(r, func() Rejection { return Rejection{r.readInteger(), Direction(r.readInteger() & 1)} })
+	connection.payloads = slices.Clone(r.readByteString())
+	for direction := range directionCount {
+		connection.Segments[direction] = r.readSegments(len(connection.payloads))
+	}
+	return connection
+}
+
+// readSegments is the inverse of appendSegments, for a connection with payloadSize bytes.
+func (r *packetsReader) readSegments(payloadSize int) []Segment {
+	const minEncodedSize = 7
+	segments, previous := make([]Segment, r.CheckCount(r.readInteger(), minEncodedSize)), &Segment{}
+	for i := range segments {
+		s := &segments[i]
+		s.Time, s.Sequence, s.Length = previous.Time+r.readInteger(), previous.GetEnd()+uint32(r.readInteger()), uint32(r.readInteger())
+		s.Acknowledgement, s.Flags = previous.Acknowledgement+uint32(r.readInteger()), packet.Flags(r.readInteger())
+		s.payloadStart = previous.payloadEnd + uint32(r.readInteger())
+		s.payloadEnd = s.payloadStart + uint32(r.readInteger())
+		if s.payloadStart > s.payloadEnd || int(s.payloadEnd) > payloadSize {
+			r.MarkFailed()
+		}
+		previous = s
+	}
+	return segments
+}

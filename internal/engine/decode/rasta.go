@@ -1,0 +1,205 @@
+package decode
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+// rastaHorizon is how far from a telegram its retransmission, or the command that it answers, is searched.
+const rastaHorizon = int64(2 * time.Second)
+
+// rastaCodec decodes EULYNX SCI telegrams over RaSTA.
+type rastaCodec struct {
+	*protocol.Protocol
+	checkCode checkCode
+}
+
+func (r rastaCodec) getSequenceBits() int { return 32 }
+
+func (r rastaCodec) numberDatagram(payload []byte) (first, count uint32) {
+	if !r.checkCode.isIntact(payload) {
+		return 0, 0
+	}
+	pdu, _ := parseRaSTAHeader(payload)
+	return pdu.sequence, 1
+}
+
+func (r rastaCodec) identifyEndpoints(payload []byte) (source, destination uint16, valid bool) {
+	pdu, valid := parseRaSTAHeader(payload)
+	return uint16(pdu.sender ^ pdu.sender>>16), uint16(pdu.receiver ^ pdu.receiver>>16), valid
+}
+
+// readPDUs returns the PDUs of the tile at offset, without the copies of those of the tile before.
+func (r rastaCodec) readPDUs(c *connectionDecoder, offset int, direction Direction) (pdus []capturedPDU) {
+	for connection, segment := range c.iterateDatagrams(offset, direction) {
+		const bodyStart = redundancyHeaderSize + safetyHeaderSize
+		payload := connection.GetPayload(segment)
+		if pdu, valid := parseRaSTAHeader(payload); valid {
+			pdu.body = payload[bodyStart:max(bodyStart, len(payload)-r.checkCode.size-*r.SafetyCodeSize)]
+			pdus = append(pdus, capturedPDU{pdu, connection.describeSegment(segment)})
+		}
+	}
+	return pdus
+}
+
+// readFlows returns both directions from rastaHorizon before the tile until its PDUs are confirmed.
+func (r rastaCodec) readFlows(c *connectionDecoder) (flows [2]rastaFlow) {
+	horizon := timeline.CountTiles(rastaHorizon)
+	for offset, isOpen := -horizon, true; offset <= 0 || offset <= horizon && isOpen; offset++ {
+		for direction := range directionCount {
+			flows[direction].sent = append(flows[direction].sent, r.readPDUs(c, offset, direction)...)
+			flows[direction.Reverse()].received = flows[direction].sent
+		}
+		isOpen = false
+		for direction := range directionCount {
+			current := c.getSegments(0, direction)
+			isOpen = isOpen || len(current) > 0 && !flows[direction].isConfirmed(current[len(current)-1].Sequence)
+		}
+	}
+	return flows
+}
+
+func (r rastaCodec) isAwaited(c *connectionDecoder, hole Hole) bool {
+	flows := r.readFlows(c)
+	return flows[Inbound].isRejected(hole.Start)
+}
+
+// sciMessage is a telegram that an application sent or received.
+type sciMessage struct {
+	telegram
+	sender, receiver string
+	when             arrival
+	direction        Direction
+	sequence         uint32
+	confirmed        uint32
+	ordinal          uint32
+	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
+	asReply, asRequest *protocol.Message
+}
+
+func (m *sciMessage) getCallID() uint64 { return uint64(m.sequence)<<16 | uint64(m.ordinal) }
+
+// confirmsCommand reports whether the sender of m had accepted command when it sent m.
+func (m *sciMessage) confirmsCommand(command *sciMessage) bool {
+	return !isAfter(command.sequence, m.confirmed)
+}
+
+func (r rastaCodec) decodeConnection(c *connectionDecoder) {
+	if hasData := r.addSignals(c); !hasData {
+		return
+	}
+	flows := r.readFlows(c)
+	messages := slices.Concat(r.listMessages(flows[Inbound].listAccepted(), Inbound), r.listMessages(flows[Outbound].listTransmissions(), Outbound))
+	slices.SortStableFunc(messages, func(a, b sciMessage) int { return cmp.Compare(a.when.first, b.when.first) })
+	for i := range messages {
+		if c.span.Contains(messages[i].when.first) {
+			r.addMessage(c, &messages[i], findCommand(&messages[i], messages[:i]))
+		}
+	}
+}
+
+// addSignals adds the heartbeats and disconnections of the tile, and counts its PDUs and telegrams.
+func (r rastaCodec) addSignals(c *connectionDecoder) (hasData bool) {
+	for direction := range directionCount {
+		for _, pdu := range r.readPDUs(c, 0, direction) {
+			c.tap.countUnit(fmt.Sprintf("RaSTA PDUs of type %d", pdu.kind))
+			switch {
+			case pdu.kind == heartbeatPDU:
+				c.addSignal(Heartbeat, direction, pdu.when.first)
+			case pdu.kind == disconnectionPDU && len(pdu.body) >= 4:
+				c.addSignal(Disconnect, direction, pdu.when.first)
+			case pdu.isData():
+				telegrams, undecodedCount := pdu.splitTelegrams()
+				for _, telegram := range telegrams {
+					c.tap.countUnit(fmt.Sprintf("SCI telegrams of protocol 0x%02x", telegram[0]))
+				}
+				c.tap.UndecodedByteCount, hasData = c.tap.UndecodedByteCount+undecodedCount, true
+			}
+		}
+	}
+	return hasData
+}
+
+func (r rastaCodec) listMessages(pdus []capturedPDU, direction Direction) (messages []sciMessage) {
+	for _, pdu := range pdus {
+		telegrams, _ := pdu.splitTelegrams()
+		for ordinal, telegram := range telegrams {
+			message := sciMessage{
+				telegram: telegram, sender: telegram.getSender(), receiver: telegram.getReceiver(),
+				when: pdu.when, direction: direction, sequence: pdu.sequence, confirmed: pdu.confirmed, ordinal: uint32(ordinal),
+			}
+			message.asReply, message.asRequest = r.describeTelegram(telegram)
+			messages = append(messages, message)
+		}
+	}
+	return messages
+}
+
+func (r rastaCodec) describeTelegram(t telegram) (asReply, asRequest *protocol.Message) {
+	id := readInteger(t[1:3], r.TypeByteOrder == protocol.LittleEndian)
+	for i := range r.Messages {
+		switch message := &r.Messages[i]; {
+		case *message.ID != id || message.SCIProtocol != nil && *message.SCIProtocol != t[0]:
+		case message.Kind == wire.KindReply:
+			asReply = message
+		default:
+			asRequest = message
+		}
+	}
+	return asReply, asRequest
+}
+
+// findCommand returns the call that status answers, or nil: the latest one between its two names that its
+// sender had accepted and that no earlier status answered. SCI has no call id.
+func findCommand(status *sciMessage, earlier []sciMessage) *sciMessage {
+	var unpaired []*sciMessage // the statuses after earlier[i] that have no command yet, latest first
+	for i := len(earlier) - 1; i >= 0 && status.asReply != nil && status.when.first-earlier[i].when.first <= rastaHorizon; i-- {
+		other := &earlier[i]
+		if other.sender == status.sender && other.receiver == status.receiver && other.asReply != nil {
+			unpaired = append(unpaired, other)
+		}
+		isCall := other.asRequest != nil && other.asRequest.Kind == wire.KindCall
+		if isCall && other.sender == status.receiver && other.receiver == status.sender && status.confirmsCommand(other) {
+			index := len(unpaired) - 1
+			for index >= 0 && !unpaired[index].confirmsCommand(other) {
+				index--
+			}
+			if index < 0 {
+				return other
+			}
+			unpaired = slices.Delete(unpaired, index, index+1)
+		}
+	}
+	return nil
+}
+
+// addMessage adds message, as a reply unless command is nil.
+func (r rastaCodec) addMessage(c *connectionDecoder, message, command *sciMessage) {
+	from, to := deployment.UnknownComponent, deployment.UnknownComponent
+	if c.site != nil {
+		from, _ = c.site.FindComponent(message.sender)
+		to, _ = c.site.FindComponent(message.receiver)
+		if !c.areEndpoints(message.direction, from, to) {
+			c.tap.UnknownComponentCount++
+			return
+		}
+	}
+	event := c.addEvent(message.direction, uint64(message.sequence), len(message.telegram), message.when)
+	event.ID.Ordinal, event.Kind, event.From, event.To, event.CallID = message.ordinal, wire.KindEvent, from, to, message.getCallID()
+	described := message.asRequest
+	if command != nil {
+		described, event.CallID = message.asReply, command.getCallID()
+	}
+	if described == nil {
+		c.tap.UnknownTypeCount++
+		return
+	}
+	c.setType(event, described, c.readFixedFields(described, message.telegram, true))
+}

@@ -1,0 +1,58 @@
+package decode
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"testing"
+
+	"kilntrace/internal/model/wire"
+)
+
+// encodePDU returns a datagram with one telegram for each of types.
+func encodePDU(direction Direction, kind uint16, sequence, confirmed uint32, types ...byte) []byte {
+	names, order := [2]string{"client", "server"}, binary.LittleEndian
+	data := order.AppendUint16(make([]byte, redundancyHeaderSize+2), kind)
+	for _, value := range []uint32{uint32(direction.Reverse()), uint32(direction), sequence, confirmed, 0, 0} {
+		data = order.AppendUint32(data, value)
+	}
+	padding := strings.Repeat("_", sciNameSize-len("client"))
+	for _, messageType := range types {
+		data = append(append(data, sciHeaderSize+1, 0, 0x40, messageType, 0), names[direction]+padding+names[direction.Reverse()]+padding+"\x01"...)
+	}
+	order.PutUint16(data, uint16(len(data)))
+	order.PutUint16(data[redundancyHeaderSize:], uint16(len(data)-redundancyHeaderSize))
+	return data
+}
+
+func TestStatusAnswersOnlyAConfirmedCommand(t *testing.T) {
+	const command, status = 1, 2
+	tap := newServerTap(t, rastaPort)
+	tap.addPacket(0, Outbound, 0, 0, encodePDU(Outbound, dataPDU, 10, 49, command))
+	tap.addPacket(millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 50, 9, status))
+	tap.addPacket(400*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 51, 10, status, status))
+	tap.addPacket(450*millisecond, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 53, 10))
+	result := tap.decodeAll()
+	var kinds []wire.Kind
+	for _, event := range result.Events {
+		kinds = append(kinds, event.Kind)
+	}
+	if expected := []wire.Kind{wire.KindCall, wire.KindEvent, wire.KindReply, wire.KindEvent}; !slices.Equal(kinds, expected) {
+		t.Fatalf("kinds are %v, expected %v", kinds, expected)
+	}
+	if result.Events[2].CallID != result.Events[0].CallID || result.Events[3].ID.Ordinal != 1 || len(result.Holes) != 1 {
+		t.Errorf("result is %+v", result)
+	}
+}
+
+func TestRejectedPDUsAreNeitherMessagesNorHoles(t *testing.T) {
+	tap := newServerTap(t, rastaPort)
+	tap.addPacket(0, Inbound, 0, 0, encodePDU(Inbound, heartbeatPDU, 1, 9))
+	tap.addPacket(200*millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 3, 9, 1))
+	tap.addPacket(260*millisecond, Outbound, 0, 0, encodePDU(Outbound, retransmissionRequestPDU, 10, 1))
+	tap.addPacket(261*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmissionResponsePDU, 4, 10))
+	tap.addPacket(262*millisecond, Inbound, 0, 0, encodePDU(Inbound, retransmittedDataPDU, 5, 10, 1))
+	if result := tap.decodeAll(); len(result.Events) != 1 || result.Events[0].ID.Sequence != 5 || len(result.Holes) > 0 {
+		t.Errorf("result is %+v, expected only the retransmission", result)
+	}
+}

@@ -1,0 +1,71 @@
+package decode
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"kilntrace/internal/model/wire"
+)
+
+// RecoveredSegment is a segment of a peer's tap, with Time on the host's clock.
+type RecoveredSegment struct {
+	Segment
+	Payload     []byte
+	PeerTime    int64 // on the peer's clock
+	Uncertainty int64 // half-width of the range around Time; at most timeline.TileLength
+}
+
+// Few segments are recovered, so their PeerTime and Uncertainty are not fields of Segment. They follow
+// the payload in Connection.payloads, at these offsets.
+const (
+	peerTimeOffset    = 0
+	uncertaintyOffset = 8
+	recoverySize      = 12
+)
+
+// Clone returns a copy of c whose segments may be modified, and to which InsertRecovered may add.
+func (c *Connection) Clone() Connection {
+	clone := *c
+	clone.Segments = [2][]Segment{slices.Clone(c.Segments[Inbound]), slices.Clone(c.Segments[Outbound])}
+	clone.payloads = slices.Clip(c.payloads)
+	return clone
+}
+
+// InsertRecovered inserts a copy of recovered and its payload after the segments of direction that are
+// not later.
+func (c *Connection) InsertRecovered(direction Direction, recovered RecoveredSegment) {
+	var recovery [recoverySize]byte
+	binary.LittleEndian.PutUint64(recovery[peerTimeOffset:], uint64(recovered.PeerTime))
+	binary.LittleEndian.PutUint32(recovery[uncertaintyOffset:], uint32(recovered.Uncertainty))
+	segment, segments := recovered.Segment, c.Segments[direction]
+	c.storePayload(&segment, recovered.Payload)
+	segment.Recovered, c.payloads = true, append(c.payloads, recovery[:]...)
+	index := sort.Search(len(segments), func(i int) bool { return segments[i].Time > segment.Time })
+	c.Segments[direction] = slices.Insert(segments, index, segment)
+}
+
+// arrival says when and from which tap the bytes of a message came. With four fields of one word each,
+// the compiler keeps it in registers.
+type arrival struct {
+	first, readable int64
+	peerTime        int64
+	provenance
+}
+
+type provenance struct {
+	uncertainty     int32
+	origin          wire.Origin
+	deliveryUnknown bool
+}
+
+func (c *Connection) describeSegment(segment *Segment) arrival {
+	when := arrival{first: segment.Time, readable: segment.Time}
+	if segment.Recovered {
+		recovery := c.payloads[segment.payloadEnd:]
+		when.peerTime = int64(binary.LittleEndian.Uint64(recovery[peerTimeOffset:]))
+		when.uncertainty = int32(binary.LittleEndian.Uint32(recovery[uncertaintyOffset:]))
+		when.origin, when.deliveryUnknown = wire.Recovered, segment.DeliveryUnknown
+	}
+	return when
+}

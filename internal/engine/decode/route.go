@@ -1,0 +1,92 @@
+package decode
+
+import (
+	"net/netip"
+
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// route says where a packet belongs.
+type route struct {
+	connection int32 // index into Packets.Connections, or one of the constants below
+	direction  Direction
+	// coversFlow is set if the route applies to every packet of the flow. On a redundant channel it does
+	// not, since the payload selects the connection.
+	coversFlow bool
+}
+
+const (
+	unrelatedFlow   = -1
+	unknownPeerFlow = -2
+)
+
+// findRoute classifies a packet, and adds its connection if that is new.
+func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
+	protocolIndex := w.description.FindProtocolByPorts(wire.Transport(flow.Protocol), flow.Source.Port(), flow.Destination.Port())
+	direction, peer, isOwn := w.orientFlow(flow)
+	if protocolIndex < 0 || !isOwn {
+		return route{connection: unrelatedFlow, coversFlow: true}
+	}
+	if w.site != nil && peer == deployment.UnknownHost {
+		return route{connection: unknownPeerFlow, coversFlow: true}
+	}
+	transport := wire.Transport(flow.Protocol)
+	if redundant, isRedundant := w.codecs[protocolIndex].(redundantCodec); isRedundant {
+		source, destination, valid := redundant.identifyEndpoints(payload)
+		if !valid {
+			return route{connection: unrelatedFlow}
+		}
+		flow.Source, flow.Destination, transport = w.nameEndpoint(flow.Source, source), w.nameEndpoint(flow.Destination, destination), wire.RedundantUDP
+		direction, _, _ = w.orientFlow(flow)
+	}
+	outbound := wire.Flow{Source: wire.NewEndpoint(flow.Source), Destination: wire.NewEndpoint(flow.Destination), Transport: transport}
+	if direction == Inbound {
+		outbound = outbound.Reverse()
+	}
+	index, found := w.indexByFlow[outbound]
+	if !found {
+		index = w.addConnection(Connection{Flow: outbound, Peer: peer, Protocol: int32(protocolIndex)})
+	}
+	return route{index, direction, transport != wire.RedundantUDP}
+}
+
+// addConnection sets the SequenceUnit of connection, adds it and returns its index.
+func (w *windowParser) addConnection(connection Connection) int32 {
+	var builder connectionBuilder
+	if connection.Flow.Transport == wire.TCP {
+		connection.SequenceUnit = 1
+	} else {
+		builder.numberer = w.codecs[connection.Protocol].(datagramCodec)
+		connection.SequenceUnit = 1 << (32 - builder.numberer.getSequenceBits())
+	}
+	index := int32(len(w.connections))
+	w.connections, w.builders, w.indexByFlow[connection.Flow] = append(w.connections, connection), append(w.builders, builder), index
+	return index
+}
+
+// nameEndpoint returns the endpoint of a wire.RedundantUDP flow, given that of one of its channels.
+func (w *windowParser) nameEndpoint(channel netip.AddrPort, id uint16) netip.AddrPort {
+	if w.site == nil {
+		return netip.AddrPortFrom(netip.IPv4Unspecified(), id)
+	}
+	host, _ := w.site.FindHostByAddress(channel.Addr())
+	return netip.AddrPortFrom(w.site.Hosts[host].Addresses[0].WithZone(""), id)
+}
+
+// orientFlow returns the direction and peer of flow, and whether exactly one of its ends is on w.host.
+func (w *windowParser) orientFlow(flow packet.Flow) (direction Direction, peer deployment.HostIndex, isOwn bool) {
+	if w.site == nil {
+		if flow.Source.Compare(flow.Destination) < 0 {
+			direction = Outbound
+		}
+		return direction, deployment.UnknownHost, true
+	}
+	source, _ := w.site.FindHostByAddress(flow.Source.Addr())
+	destination, _ := w.site.FindHostByAddress(flow.Destination.Addr())
+	if source == w.host {
+		return Outbound, destination, destination != w.host
+	}
+	return Inbound, source, destination == w.host
+}

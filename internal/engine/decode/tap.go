@@ -1,0 +1,72 @@
+package decode
+
+import (
+	"unsafe"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Tap is the decoded traffic of one host in one tile. Its slices are sorted by time.
+type Tap struct {
+	// Events holds the messages, without Call. One whose header was captured but that no tap holds
+	// whole is Lost. One whose type is not described has UnknownType.
+	Events  []wire.Event
+	Holes   []Hole // those that a packet of the tile revealed
+	Signals []Signal
+	// Missing lists the absent coverage on which the other fields depend. The reader of the packets sets it.
+	Missing []timeline.Missing
+	// UnitCounts counts, by description, the units of the layers below the messages, such as RaSTA PDUs.
+	UnitCounts map[string]int
+	Counters
+}
+
+func (t *Tap) countUnit(description string) {
+	if t.UnitCounts == nil {
+		t.UnitCounts = map[string]int{}
+	}
+	t.UnitCounts[description]++
+}
+
+// Size returns the approximate memory use of t in bytes.
+func (t *Tap) Size() int {
+	return wire.MeasureEvents(t.Events) + len(t.Holes)*int(unsafe.Sizeof(Hole{})) + len(t.Signals)*int(unsafe.Sizeof(Signal{}))
+}
+
+// Counters counts the traffic that yields no described message.
+type Counters struct {
+	PacketCount           int // every frame of the tile
+	UnrelatedPacketCount  int // not TCP or UDP on a described port, or not between this host and another
+	UnknownPeerCount      int // packets on a described port whose other address is not in the deployment
+	CutPacketCount        int // packets on a described port that the snapshot length cut
+	DuplicateCount        int // datagrams that repeat an earlier one, on its flow or on a redundant channel
+	UndecodedByteCount    int // captured payload bytes outside every message
+	UnknownTypeCount      int // messages that the protocol description lacks; they are in Events
+	UnknownComponentCount int // messages whose sender or receiver is not a component of that host; they are not
+}
+
+// SignalKind classifies a Signal.
+type SignalKind uint8
+
+// The kinds of signal.
+const (
+	Reset       SignalKind = iota // TCP RST
+	Close                         // TCP FIN
+	Unreachable                   // an ICMP error rejected a packet of Flow
+	Heartbeat                     // RaSTA heartbeat
+	Disconnect                    // RaSTA disconnection request
+)
+
+func (k SignalKind) String() string {
+	return [...]string{"reset", "close", "unreachable", "heartbeat", "disconnect"}[k]
+}
+
+// Signal is a packet that shows the state of a connection and is not a message.
+type Signal struct {
+	Flow     wire.Flow
+	Time     int64
+	Peer     deployment.HostIndex
+	Kind     SignalKind
+	Outbound bool // the direction of Flow
+}

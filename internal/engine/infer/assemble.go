@@ -1,0 +1,259 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// maxRunTiles bounds the tiles over which one run is followed.
+const maxRunTiles = 512
+
+// FindRun returns the run that holds event. Every event of a run yields an equal run.
+func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions Solutions) (*Run, error) {
+	whole := s.assemblies.Get().(*assembly)
+	whole.host, whole.solutions = host, solutions
+	defer func() {
+		whole.solutions = nil
+		s.assemblies.Put(whole)
+	}()
+	if run, err := whole.findLeafRun(event); run != nil || err != nil {
+		return run, err
+	}
+	request, start, err := findStart(event, solutions)
+	if err != nil {
+		return nil, err
+	}
+	if start.partialRun != nil {
+		run, err := whole.assembleRun(start)
+		if err != nil || run.containsEvent(event) {
+			return run, err
+		}
+		if run.containsEvent(request) {
+			request = event // a second reply to one call
+		}
+	}
+	run := &Run{Confidence: unknownConfidence}
+	run.addUnmodeled(request, NoStep)
+	if request.Kind == wire.KindCall {
+		reply, err := solutions.FindReply(request)
+		if err != nil {
+			return nil, err
+		}
+		run.addUnmodeled(reply, 0)
+	}
+	if !run.containsEvent(event) {
+		run.Steps = nil
+		run.addUnmodeled(event, NoStep)
+	}
+	return run, nil
+}
+
+// part is a partial run with its tile.
+type part struct {
+	*partialRun
+	tile timeline.Tile
+}
+
+// findStart returns event, or its call if it is a reply, and the partial run from which its run starts.
+func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, start part, err error) {
+	reference := event.Ref()
+	if event.Call != nil {
+		reference = *event.Call
+	}
+	for range maxRunTiles {
+		tile := timeline.TileAt(reference.Time)
+		solution, err := solutions.ReadSolution(tile)
+		if err != nil {
+			return nil, part{}, err
+		}
+		found, owner := solution.findEventAndRun(reference)
+		request = cmp.Or(request, found, event)
+		if owner == nil || owner.link == nil {
+			return request, part{owner, tile}, nil
+		}
+		reference = owner.link.Ref()
+	}
+	return request, part{}, nil
+}
+
+// assembly collects what each tile says about one run. Its slices are reused for the next one.
+type assembly struct {
+	solver    *Solver
+	host      deployment.HostIndex
+	solutions Solutions
+	parts     []part
+	tiles     []timeline.Tile // that the run may reach, sorted
+	// members holds the trigger and the outbound calls and events, each from the partial run of its own tile.
+	members  []move
+	moves    []move // of the whole run
+	replayer replayer
+}
+
+func (a *assembly) assembleRun(start part) (*Run, error) {
+	a.parts, a.tiles, a.members = a.parts[:0], a.tiles[:0], a.members[:0]
+	if err := a.addPart(start); err != nil {
+		return nil, err
+	}
+	visited := []timeline.Tile{start.tile}
+	for len(visited) < maxRunTiles {
+		next := slices.IndexFunc(a.tiles, func(tile timeline.Tile) bool { return !slices.Contains(visited, tile) })
+		if next < 0 {
+			break
+		}
+		tile := a.tiles[next]
+		visited = append(visited, tile)
+		solution, err := a.solutions.ReadSolution(tile)
+		if err != nil {
+			return nil, err
+		}
+		for _, index := range solution.continuations {
+			if continuation := &solution.partialRuns[index]; a.findMember(continuation.link) != nil {
+				if err := a.addPart(part{continuation, tile}); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return a.buildRun(), nil
+}
+
+func isRequest(m *move) bool { return m.event != nil && m.event.Kind != wire.KindReply }
+
+func isSameEvent(a, b *wire.Event) bool {
+	return a == b || a != nil && b != nil && a.Time == b.Time && a.ID == b.ID
+}
+
+func (a *assembly) findMember(event *wire.Event) *move {
+	for index := range a.members {
+		if isSameEvent(a.members[index].event, event) {
+			return &a.members[index]
+		}
+	}
+	return nil
+}
+
+func (a *assembly) addTiles(start, end int64) {
+	for tile := timeline.TileAt(start); tile <= timeline.TileAt(end); tile++ {
+		if position, found := slices.BinarySearch(a.tiles, tile); !found {
+			a.tiles = slices.Insert(a.tiles, position, tile)
+		}
+	}
+}
+
+func (a *assembly) addPart(next part) error {
+	a.parts = append(a.parts, next)
+	for _, span := range next.resumptions {
+		a.addTiles(span.Start, span.End)
+	}
+	// The partial run's confidences assume that the run has its link, and the earlier events that it chose.
+	maxConfidence := float32(1)
+	if link := a.findMember(next.link); link != nil && link.event.Outbound {
+		maxConfidence = link.confidence
+	}
+	for _, member := range next.moves {
+		if !isRequest(&member) {
+			continue
+		}
+		a.addTiles(member.event.Time, member.event.Time)
+		if tile := timeline.TileAt(member.event.Time); tile != next.tile {
+			if tile < next.tile && a.findMember(member.event) == nil {
+				maxConfidence = min(maxConfidence, approximateConfidence)
+			}
+			continue
+		}
+		member.confidence = min(member.confidence, maxConfidence)
+		// The partial run has weighed what can follow a reply that it knows.
+		isWeighed := member.reply != nil && !member.reply.Failure && next.moves[len(next.moves)-1].action != lattice.Deviate
+		if (member.reply == nil || member.reply.Origin == wire.Lost) && member.event.Kind == wire.KindCall {
+			var err error
+			if member.reply, err = a.solutions.FindReply(member.event); err != nil {
+				return err
+			}
+			a.addTimeoutTiles(&member)
+			isWeighed = false
+		}
+		if member.reply != nil && !isWeighed && a.solver.library.Host(a.host).CanSendNear(member.reply) {
+			a.addTiles(member.reply.Time, member.reply.Time)
+		}
+		a.members = append(a.members, member)
+	}
+	return nil
+}
+
+func (a *assembly) addTimeoutTiles(call *move) {
+	if call.instruction == nil || call.instruction.Timeout == 0 {
+		return
+	}
+	if expiry := call.event.Time + call.instruction.Timeout.Nanoseconds(); call.reply == nil || call.reply.Time > expiry {
+		a.addTiles(expiry, expiry+contestedMargin)
+	}
+}
+
+func (a *assembly) buildRun() *Run {
+	whole := a.reconcileParts()
+	confidence := whole.pathConfidence
+	for _, next := range a.parts {
+		confidence *= next.eventConfidence
+	}
+	a.moves = append(a.moves[:0], whole.moves...)
+	moves := a.moves
+	if trigger := a.members[0]; !trigger.event.Outbound && trigger.event.Kind == wire.KindCall && trigger.reply == nil {
+		// The component may have died, so nothing supports the hidden steps after its last message.
+		for len(moves) > 1 && moves[len(moves)-1].event == nil {
+			moves = moves[:len(moves)-1]
+		}
+		confidence = min(confidence, unknownConfidence)
+	}
+	for index := range moves {
+		if next := &moves[index]; isRequest(next) {
+			member := a.findMember(next.event)
+			next.reply, next.confidence, next.alternatives = member.reply, member.confidence, member.alternatives
+			confidence = min(confidence, member.confidence)
+		}
+	}
+	run := &Run{Steps: a.replayer.replayMoves(moves)}
+	for _, member := range a.members {
+		if !run.containsEvent(member.event) {
+			run.addUnmodeled(member.event, min(len(run.Steps)-1, 0))
+		}
+		if member.reply != nil && !run.containsEvent(member.reply) {
+			run.addUnmodeled(member.reply, run.findStep(member.event))
+		}
+	}
+	if slices.ContainsFunc(run.Steps, func(step Step) bool { return step.Rule == UnmodeledRule }) {
+		confidence = min(confidence, unknownConfidence)
+	}
+	run.Confidence = float64(confidence)
+	return run
+}
+
+func (r *Run) findStep(event *wire.Event) int {
+	for index := range r.Steps {
+		if isSameEvent(r.Steps[index].Event, event) {
+			return index
+		}
+	}
+	return NoStep
+}
+
+func (r *Run) containsEvent(event *wire.Event) bool { return r.findStep(event) != NoStep }
+
+// addUnmodeled appends a step that no rule explains, unless event is nil. A reply's parent is certain.
+func (r *Run) addUnmodeled(event *wire.Event, parent int) {
+	if event == nil {
+		return
+	}
+	step := newWireStep(event, parent, UnmodeledRule)
+	if parent != NoStep {
+		step.After = []int{parent}
+	}
+	if event.Outbound && event.Kind != wire.KindReply || parent == NoStep && event.Kind == wire.KindReply {
+		step.Confidence = unknownConfidence
+	}
+	r.Steps = append(r.Steps, step)
+}

@@ -1,0 +1,116 @@
+package assign
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/logspace"
+)
+
+// scoreEdges returns each edge's score plus the gain of its event. The result is valid until the next call.
+func (p *Problem) scoreEdges(lattice *Lattice, gain func(*Event) logspace.Score) []logspace.Score {
+	p.scores = slices.Grow(p.scores[:0], len(lattice.Edges))
+	scores := p.scores[:len(lattice.Edges)]
+	for index, edge := range lattice.Edges {
+		if edge.Event != None {
+			edge.Score += gain(&p.Events[edge.Event])
+		}
+		scores[index] = edge.Score
+	}
+	return scores
+}
+
+// bestPath is the score and the last edge of the best path to a node.
+type bestPath struct {
+	score logspace.Score
+	edge  int32
+}
+
+// pathSums is the total weight of the paths to a node, and of those from it.
+type pathSums struct{ forward, backward float64 }
+
+// runViterbi returns the best path to each node. The result is valid until the next call.
+func (p *Problem) runViterbi(lattice *Lattice, scores []logspace.Score) []bestPath {
+	p.best = slices.Grow(p.best[:0], int(lattice.NodeCount))
+	best := p.best[:lattice.NodeCount]
+	for node := range best {
+		best[node] = bestPath{score: logspace.Impossible}
+	}
+	best[StartNode].score = 0
+	for index, edge := range lattice.Edges {
+		if score := best[edge.From].score + scores[index]; score > best[edge.To].score {
+			best[edge.To] = bestPath{score, int32(index)}
+		}
+	}
+	return best
+}
+
+// computeMarginals returns the probability of each edge, and of the best path, by the forward-backward algorithm.
+// p.best must hold the result of runViterbi. The result is valid until the next call.
+func (p *Problem) computeMarginals(lattice *Lattice, scores []logspace.Score) (edges []float64, path float64) {
+	p.sums, p.weights = resizeZeroed(p.sums, int(lattice.NodeCount)), resizeZeroed(p.weights, len(scores))
+	sums, weights, best := p.sums, p.weights, p.best[:lattice.NodeCount]
+	sums[StartNode].forward = 1
+	for index, edge := range lattice.Edges {
+		if prefix := sums[edge.From].forward; prefix > 0 {
+			weights[index] = (best[edge.From].score + scores[index] - best[edge.To].score).Exp()
+			sums[edge.To].forward += float64(prefix * weights[index])
+		}
+	}
+	sums[EndNode].backward = 1 / sums[EndNode].forward
+	for index := len(weights) - 1; index >= 0; index-- {
+		if edge := &lattice.Edges[index]; weights[index] > 0 {
+			suffix := float64(weights[index] * sums[edge.To].backward)
+			sums[edge.From].backward += suffix
+			weights[index] = suffix * sums[edge.From].forward
+		}
+	}
+	return weights, sums[EndNode].backward
+}
+
+// maxRepeatRetries bounds the attempts to find a path that uses no event twice.
+const maxRepeatRetries = 16
+
+// findBestPath returns the best path that uses no event twice. It modifies scores.
+func (p *Problem) findBestPath(lattice *Lattice, scores []logspace.Score) []int32 {
+	start := len(p.paths)
+	for range maxRepeatRetries {
+		p.Budget -= len(scores)
+		best := p.runViterbi(lattice, scores)
+		for node := EndNode; node != StartNode; node = lattice.Edges[best[node].edge].From {
+			p.paths = append(p.paths, best[node].edge)
+		}
+		path := slices.Clip(p.paths[start:])
+		slices.Reverse(path)
+		repeated := p.findRepeatedEvent(lattice, path)
+		if repeated == None {
+			return path
+		}
+		scores[repeated], p.paths = logspace.Impossible, p.paths[:start]
+	}
+	p.paths = append(p.paths, 0)
+	return slices.Clip(p.paths[start:])
+}
+
+// findRepeatedEvent returns the first edge of path whose event an earlier edge consumes, or None.
+// It sets seenAt of the path's events to p.pathCount.
+func (p *Problem) findRepeatedEvent(lattice *Lattice, path []int32) int32 {
+	p.pathCount++
+	for _, index := range path {
+		if event := lattice.Edges[index].Event; event != None {
+			if p.Events[event].seenAt == p.pathCount {
+				return index
+			}
+			p.Events[event].seenAt = p.pathCount
+		}
+	}
+	return None
+}
+
+// setOwner gives the events on a path of lattice to owner.
+func (p *Problem) setOwner(lattice *Lattice, path []int32, owner int32) {
+	for _, index := range path {
+		if event := lattice.Edges[index].Event; event != None {
+			p.Events[event].Owner = owner
+		}
+	}
+}

@@ -1,0 +1,111 @@
+// Package assign chooses one path through each of many lattices so that no event is used twice, and
+// estimates how probable each choice is. It knows nothing of handlers or time.
+package assign
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/logspace"
+)
+
+// The fixed nodes of a lattice, and the absent event, edge or lattice.
+const (
+	StartNode int32 = 0
+	EndNode   int32 = 1
+	None      int32 = -1
+)
+
+// Edge is a transition that consumes Event, unless that is None.
+type Edge struct {
+	From, To int32
+	Event    int32
+	Score    logspace.Score
+}
+
+// Lattice holds the candidate explanations of one run as paths from StartNode to EndNode.
+type Lattice struct {
+	// Edges is in topological order. Edges[0] leads from StartNode to EndNode without an event, so that
+	// a path always exists.
+	Edges     []Edge
+	NodeCount int32
+	// Path is the chosen path, as indexes into Edges.
+	Path []int32
+	// Alternatives holds the alternatives with other events; it is complete only if Examined is set.
+	Alternatives []Alternative
+	Examined     bool
+
+	// Posterior is the probability of each edge under the prices.
+	Posterior []float32
+}
+
+// Event is a message for which lattices compete.
+type Event struct {
+	// Unexplained is the score of leaving the event on no path.
+	Unexplained logspace.Score
+	// Price is added to the edges that consume the event, so that it is used once in expectation.
+	Price logspace.Score
+	// Owner is the lattice whose path consumes the event, or None.
+	Owner int32
+
+	quote      int32 // index into market.quotes
+	lastBidder int32
+	lockedAt   int32 // exchange in which the event was last claimed
+	seenAt     int32 // path on which the event was last seen
+	bidders    [3]bid
+}
+
+// bid is a lattice's most probable edge for an event.
+type bid struct {
+	lattice, edge int32
+	posterior     float32
+}
+
+// Problem is a set of competing lattices.
+type Problem struct {
+	Lattices []Lattice
+	Events   []Event
+	// Budget is the number of edge visits left for exchanges.
+	Budget int
+
+	market
+	sums          []pathSums
+	weights       []float64
+	posteriors    []float32
+	scores        []logspace.Score
+	best          []bestPath
+	exchangeCount int32
+	pathCount     int32
+	paths         []int32 // storage of all paths
+	changes       []change
+	queue         []request
+	candidates    []int32
+}
+
+// Reset removes the lattices, and leaves eventCount events without an owner. It keeps the memory of p.
+func (p *Problem) Reset(eventCount int) {
+	p.Lattices, p.Events, p.paths = p.Lattices[:0], slices.Grow(p.Events[:0], eventCount)[:eventCount], p.paths[:0]
+	for index := range p.Events {
+		p.Events[index] = Event{Owner: None}
+	}
+	p.exchangeCount, p.pathCount = 0, 0
+}
+
+// resizeZeroed returns buffer with the given length and zeroed content.
+func resizeZeroed[T any](buffer []T, length int) []T {
+	buffer = slices.Grow(buffer[:0], length)[:length]
+	clear(buffer)
+	return buffer
+}
+
+// scorePath returns the contribution of a path to the objective, relative to leaving its events unexplained.
+func (p *Problem) scorePath(lattice *Lattice, path []int32) logspace.Score {
+	var total logspace.Score
+	for _, index := range path {
+		edge := &lattice.Edges[index]
+		total += edge.Score
+		if edge.Event != None {
+			total -= p.Events[edge.Event].Unexplained
+		}
+	}
+	return total
+}

@@ -1,0 +1,146 @@
+package infer
+
+import (
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// maxLookback bounds the search for the start of a long run.
+	maxLookback = int64(120 * time.Second)
+	// maxTiles bounds the tiles that this search reads, and maxScans the events that it examines.
+	maxTiles = 48
+	maxScans = 500_000
+	// It follows minCauses possible causes of a message, and up to maxCauses within the typical delay.
+	minCauses = 2
+	maxCauses = 16
+)
+
+// addCauses follows events backward, from a reply to its call and from a sent message to the received
+// ones that can have caused it, and adds what it reaches to the scope. It returns the events that it added to s.causes.
+func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire.Event, err error) {
+	seedCount := len(queue)
+	clear(s.traced)
+	s.scanBudget = maxScans
+	for position := 0; position < len(queue); position++ {
+		event := queue[position]
+		if s.traced[event] || s.explained[event] && position >= seedCount {
+			continue
+		}
+		s.traced[event] = true
+		if event.Kind != wire.KindReply && event.Time < s.contested.Start && !s.causes[event] && s.host.CanStartRun(event) {
+			s.causes[event], added = true, append(added, event)
+		}
+		if event.Call != nil {
+			events, err := s.readTile(timeline.TileAt(event.Call.Time))
+			if err != nil {
+				return nil, err
+			}
+			if index := FindEventIndex(events, *event.Call); index >= 0 {
+				queue = append(queue, &events[index])
+			}
+		}
+		if event.Outbound {
+			causes, err := s.findCauses(event, afterTimeout && (position < seedCount || event.Failure))
+			if err != nil {
+				return nil, err
+			}
+			queue = append(queue, causes...)
+		}
+	}
+	return added, nil
+}
+
+// findCauses returns the events that probably precede a sent one in its run: a trigger, a reply, a sent event,
+// or with afterTimeout also one that a timeout has followed.
+func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event, error) {
+	var found []*wire.Event
+	causes := s.host.ListCauses(event)
+	for len(causes) > 0 && (afterTimeout || causes[0].Timeout == 0) {
+		count := 1
+		for count < len(causes) && causes[count].Timeout == causes[0].Timeout {
+			count++
+		}
+		var err error
+		if found, err = s.scanBackward(found, event, causes[:count]); err != nil {
+			return nil, err
+		}
+		// What follows a timeout is a failure or a retry.
+		causes, afterTimeout = causes[count:], afterTimeout && (event.Failure || event.Kind == wire.KindCall)
+	}
+	return found, nil
+}
+
+// scanBackward appends to found the events before event that match one of causes, which share their timeout.
+func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []program.Cause) ([]*wire.Event, error) {
+	timeout := causes[0].Timeout.Nanoseconds()
+	end := event.Time - timeout
+	var typicalReach, reach int64
+	for _, cause := range causes {
+		typicalReach, reach = max(typicalReach, 2*cause.Typical.Nanoseconds()), max(reach, cause.Reach.Nanoseconds())
+	}
+	if timeout > 0 {
+		reach = min(reach, 2*typicalReach+contestedMargin) + timeout/32
+	}
+	count := 0
+	for tile := timeline.TileAt(end); tile >= timeline.TileAt(end-reach); tile-- {
+		events, err := s.readTile(tile)
+		if err != nil {
+			return nil, err
+		}
+		for index := findFirstEvent(events, end+1) - 1; index >= 0 && end-events[index].Time <= reach && s.scanBudget > 0; index-- {
+			s.scanBudget--
+			candidate, distance := &events[index], end-events[index].Time
+			if candidate == event || !matchesAny(causes, candidate) {
+				continue
+			}
+			if timeout > 0 && candidate.Outbound && candidate.Kind == wire.KindCall {
+				if answered, err := s.isAnswered(candidate, timeout); err != nil {
+					return nil, err
+				} else if answered {
+					continue
+				}
+			}
+			found, count = append(found, candidate), count+1
+			if count >= minCauses && distance > typicalReach || count == maxCauses {
+				return found, nil
+			}
+			// What is much earlier than a possible cause is improbable.
+			reach = min(reach, max(typicalReach, 4*distance+int64(2*time.Millisecond)))
+		}
+	}
+	return found, nil
+}
+
+func matchesAny(causes []program.Cause, event *wire.Event) bool {
+	for index := range causes {
+		if causes[index].Matches(event) {
+			return true
+		}
+	}
+	return false
+}
+
+// isAnswered reports whether a reply soon follows call, within timeout.
+func (s *scope) isAnswered(call *wire.Event, timeout int64) (bool, error) {
+	for tile := timeline.TileAt(call.Time); tile <= timeline.TileAt(call.Time+min(timeout, visibility)); tile++ {
+		if s.indexedTiles[tile] {
+			continue
+		}
+		events, err := s.readTile(tile)
+		if err != nil {
+			return false, err
+		}
+		s.indexedTiles[tile] = true
+		for index := range events {
+			if reply := &events[index]; reply.Call != nil && !reply.Outbound {
+				s.replyTimes[callKey{reply.Call.Time, reply.Call.ID.Sequence}] = reply.Time
+			}
+		}
+	}
+	replyTime, found := s.replyTimes[callKey{call.Time, call.ID.Sequence}]
+	return found && replyTime < call.Time+timeout, nil
+}

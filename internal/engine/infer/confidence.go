@@ -1,0 +1,221 @@
+package infer
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// unknownConfidence is the most that is stated where the alternatives were not weighed: the work budget
+	// ran out, the run deviates from its rule, or tiles disagree.
+	unknownConfidence = 0.5
+	// approximateConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
+	approximateConfidence = 0.9
+	// faultCorrelation is how much likelier than in the profile a hidden fault is in a run that received a failure.
+	faultCorrelation = 10
+	// minAlternativeProbability and maxAlternatives select the alternatives that a step lists.
+	minAlternativeProbability = 0.02
+	maxAlternatives           = 3
+)
+
+// estimate holds what is needed to state the confidence of one run and its steps. Two things can be wrong:
+// which events the run has, and the hidden path through them.
+type estimate struct {
+	*problem
+	run           int
+	marginals     []float64 // of the edges, given the run's events
+	path          float32   // probability of the chosen path, given the run's events
+	totalOdds     float32   // of the chosen solution and all alternatives
+	maxConfidence float32
+	// mayMaskFault: the hidden steps are uncertain, and a failed wire call would mask a failure among them.
+	mayMaskFault bool
+}
+
+func (p *problem) estimateConfidence(run int) estimate {
+	marginals, path := p.assignment.ComputeOwnMarginals(run)
+	result := estimate{problem: p, run: run, marginals: marginals, path: float32(path), totalOdds: 1, maxConfidence: p.maxConfidences[run]}
+	chosen := &p.assignment.Lattices[run]
+	for _, alternative := range chosen.Alternatives {
+		result.totalOdds += alternative.Odds
+	}
+	result.mayMaskFault = path < 0.9999 && p.hasFailedCall(run)
+	result.path = float32(result.discountForFaults(path))
+	if !chosen.Examined || p.deviatesFromRule(run) {
+		result.maxConfidence = unknownConfidence
+	} else if p.hasTimingBelow(run, extremeTimingScore-5*logspace.Bit) {
+		result.maxConfidence = min(result.maxConfidence, approximateConfidence)
+	}
+	return result
+}
+
+func (p *problem) hasFailedCall(run int) bool {
+	for index := range p.iterateEvents(run) {
+		if event := p.window.Events[index].Source; event.Failure && event.Kind == wire.KindReply && !event.Outbound {
+			return true
+		}
+	}
+	return false
+}
+
+// discountForFaults lowers the probability of hidden steps whose alternative may be a masked failure.
+func (e *estimate) discountForFaults(probability float64) float64 {
+	if !e.mayMaskFault {
+		return probability
+	}
+	return min(probability, max(1-float64(faultCorrelation*(1-probability)), approximateConfidence))
+}
+
+// computeEventConfidence returns the probability that the run has the right events in this tile, given
+// that its earlier ones are right, so that the product over tiles is the probability of all of them.
+func (e *estimate) computeEventConfidence() float32 {
+	chosen := &e.assignment.Lattices[e.run]
+	odds := float32(1)
+	for _, alternative := range chosen.Alternatives {
+		first := min(findFirstDifference(chosen, chosen.Path, alternative.Path), findFirstDifference(chosen, alternative.Path, chosen.Path))
+		if int(first) < len(e.window.Events) && e.isInCore(first) {
+			odds += alternative.Odds
+		}
+	}
+	return e.maxConfidence / odds
+}
+
+// findFirstDifference returns the earliest event that path consumes and other does not, or math.MaxInt32.
+func findFirstDifference(source *assign.Lattice, path, other []int32) int32 {
+	first := int32(math.MaxInt32)
+	for _, edge := range path {
+		event := source.Edges[edge].Event
+		if event != assign.None && !slices.ContainsFunc(other, func(edge int32) bool { return source.Edges[edge].Event == event }) {
+			first = min(first, event)
+		}
+	}
+	return first
+}
+
+func isSameStep(a, b *lattice.Label) bool {
+	if b == nil || a.Event != b.Event || a.Action != b.Action {
+		return false
+	}
+	return a.Signature == b.Signature || a.Event != assign.None && a.Depth == 0 && b.Depth == 0
+}
+
+// computeStepConfidence returns the probability of the step on an edge of the chosen path, and its alternatives.
+func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
+	labels, chosen := e.labels[e.run], &e.assignment.Lattices[e.run]
+	step := labels[edge]
+	probability := e.marginals[edge]
+	var alternatives []Alternative
+	if probability < 0.9999 {
+		probability = 0
+		for other, label := range labels {
+			if isSameStep(step, label) {
+				probability += e.marginals[other]
+			}
+		}
+		if probability < 1-minAlternativeProbability {
+			alternatives = append(alternatives, Alternative{Rule: e.findAlternativeRule(), Probability: 1 - probability})
+		}
+	}
+	agreeingOdds := float32(1)
+	for _, alternative := range chosen.Alternatives {
+		if slices.ContainsFunc(alternative.Path, func(other int32) bool { return isSameStep(step, labels[other]) }) {
+			agreeingOdds += alternative.Odds
+		} else if share := float64(alternative.Odds / e.totalOdds); share >= minAlternativeProbability {
+			alternatives = addAlternative(alternatives, e.describeAlternative(alternative, share))
+		}
+	}
+	confidence := e.maxConfidence * float32(min(e.discountForFaults(probability), 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
+	if len(alternatives) == 0 {
+		return confidence, nil
+	}
+	slices.SortStableFunc(alternatives, func(a, b Alternative) int { return cmp.Compare(b.Probability, a.Probability) })
+	return confidence, new(alternatives[:min(len(alternatives), maxAlternatives)])
+}
+
+// boundByPrices bounds the probability that competition for events leaves the run the step on an edge, from its
+// posterior under the prices. That also reflects long chains of exchanges, which the alternatives lack.
+// ownProbability is that of the step given the run's events.
+func (e *estimate) boundByPrices(edge int32, ownProbability float32) float32 {
+	chosen, labels := &e.assignment.Lattices[e.run], e.labels[e.run]
+	if len(chosen.Posterior) == 0 || chosen.Posterior[edge] > ownProbability-0.01 {
+		return 1
+	}
+	deficit, event := ownProbability, chosen.Edges[edge].Event
+	for other, posterior := range chosen.Posterior {
+		if chosen.Edges[other].Event == event && (event != assign.None || isSameStep(labels[edge], labels[other])) {
+			deficit -= posterior
+		}
+	}
+	return 1 - float32(deficit*max(deficit, 0)/2)
+}
+
+func addAlternative(alternatives []Alternative, next Alternative) []Alternative {
+	for index := range alternatives {
+		if alternatives[index].Trigger == next.Trigger && alternatives[index].Rule == next.Rule {
+			alternatives[index].Probability += next.Probability
+			return alternatives
+		}
+	}
+	return append(alternatives, next)
+}
+
+func (e *estimate) describeAlternative(other assign.Alternative, probability float64) Alternative {
+	if other.Partner == assign.None {
+		return Alternative{Rule: UnmodeledRule, Probability: probability}
+	}
+	root := e.roots[other.Partner]
+	alternative := Alternative{Rule: root.Programs[0].Name, Probability: probability}
+	if trigger := e.window.Events[root.Event].Source; !trigger.Outbound {
+		alternative.Trigger = trigger
+	}
+	return alternative
+}
+
+// findAlternativeRule returns the rule of the most probable message that the chosen path lacks, or the run's
+// rule if the likeliest alternative only omits steps.
+func (e *estimate) findAlternativeRule() string {
+	labels := e.labels[e.run]
+	rule, best := e.roots[e.run].Programs[0].Name, minAlternativeProbability
+	for edge, label := range labels {
+		if label != nil && label.Action == lattice.Transmit && e.marginals[edge] > best &&
+			!slices.ContainsFunc(e.assignment.Lattices[e.run].Path, func(other int32) bool { return isSameStep(label, labels[other]) }) {
+			rule, best = label.Instruction.Name, e.marginals[edge]
+		}
+	}
+	return rule
+}
+
+// estimateOmissionProbabilities returns, for the runs of the tile, the probability that they lack an unexplained message.
+// If a rule can send the message, it probably belongs to a run that was active just before it. Otherwise
+// the model is stale, and any run through the sender may have sent it.
+func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
+	omissionProbabilities, unmodeledCounts := map[int]float32{}, map[deployment.ComponentIndex]int{}
+	for index := range p.window.Events {
+		switch event := &p.window.Events[index]; {
+		case p.assignment.Events[index].Owner != assign.None || p.assignment.Events[index].Unexplained == 0 || !p.isInCore(int32(index)):
+		case event.Stream >= 0:
+			for rank, run := range p.listSuspects(event) {
+				omissionProbabilities[run] = max(omissionProbabilities[run], 0.4/float32(1+4*rank))
+			}
+		case event.Source.Kind != wire.UnknownKind:
+			unmodeledCounts[event.Source.From]++
+		}
+	}
+	for sender, count := range unmodeledCounts {
+		suspects := slices.DeleteFunc(slices.Clone(runs), func(run int) bool {
+			return !slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+				return p.labels[run][edge] != nil && p.labels[run][edge].To == sender
+			})
+		})
+		for _, run := range suspects {
+			omissionProbabilities[run] = max(omissionProbabilities[run], min(float32(count)/float32(len(suspects)), unknownConfidence))
+		}
+	}
+	return omissionProbabilities
+}

@@ -1,0 +1,144 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// never is the time of something that does not happen.
+const never = -delay.MaxTicks
+
+// activity bounds when an activation, with the hidden ones under it, can send calls and events, given how long
+// the calls of the window take.
+type activity struct {
+	// reply and lastSend count from the trigger.
+	reply, lastSend delay.Ticks
+	// tail is lastSend counted from the reply. It holds unless a hidden call has timed out, which takes at
+	// least minTimeout.
+	tail, minTimeout delay.Ticks
+}
+
+type activityKey struct {
+	program    *program.Program
+	withStalls bool
+}
+
+// progress bounds the time that has passed at some point of a handler.
+type progress struct{ sinceTrigger, sinceReply delay.Ticks }
+
+func addTicks(a, b delay.Ticks) delay.Ticks {
+	if a == never || b == never {
+		return never
+	}
+	return min(a+b, delay.MaxTicks)
+}
+
+func (p progress) addDelay(duration delay.Ticks) progress {
+	return progress{addTicks(p.sinceTrigger, duration), addTicks(p.sinceReply, duration)}
+}
+
+func (p progress) joinBranch(other progress) progress {
+	return progress{max(p.sinceTrigger, other.sinceTrigger), max(p.sinceReply, other.sinceReply)}
+}
+
+// CanSendInFocus reports whether a run of handler that starts with an event before the focus can still send a call
+// or an event in it. withStalls also allows for hidden steps that take far longer than usual.
+func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStalls bool) bool {
+	bound := w.boundActivity(activityKey{handler, withStalls || w.hasFailureAfter(w.FocusStart, handler)})
+	latest := addTicks(start.Time+start.Uncertainty, bound.lastSend)
+	if !start.Source.Outbound && start.Partner != assign.None && w.Events[start.Partner].Source.Origin != wire.Lost {
+		reply := &w.Events[start.Partner]
+		// A reply that is later than its bound shows a stall, which may have delayed any step.
+		if handler.Summary.SendsLate || bound.lastSend != never && reply.Time-start.Time > bound.reply {
+			latest = max(latest, reply.Time)
+		}
+		if reply.Time-start.Time < bound.minTimeout-bound.minTimeout/8 {
+			latest = min(latest, reply.Time+reply.Uncertainty+bound.tail)
+		}
+	}
+	return latest >= w.FocusStart
+}
+
+func (w *Window) boundActivity(key activityKey) activity {
+	bound, found := w.activities[key]
+	if !found {
+		w.activities[key] = activity{delay.MaxTicks, delay.MaxTicks, delay.MaxTicks, 0} // for recursive references
+		bound = activity{lastSend: never, minTimeout: delay.MaxTicks}
+		w.boundBlock(key, &bound, key.program.Body, progress{0, never})
+		w.activities[key] = bound
+	}
+	return bound
+}
+
+func (w *Window) boundBlock(key activityKey, bound *activity, block []program.Instruction, at progress) progress {
+	for index := range block {
+		instruction := &block[index]
+		switch instruction.Operation {
+		case program.Return:
+			return progress{never, never}
+		case program.Loop:
+			// Only the last iteration matters.
+			first := w.boundBlock(key, bound, instruction.Branches[0], at).joinBranch(at)
+			at = at.addDelay(delay.Ticks(min(int64(first.sinceTrigger-at.sinceTrigger)*int64(max(instruction.MaxIterations-1, 0)), int64(delay.MaxTicks))))
+		case program.Parallel:
+			if instruction.Replies {
+				at.sinceReply = max(at.sinceReply, 0)
+			}
+		case program.Call, program.Send, program.Reply:
+			at = w.boundMessage(key, bound, instruction, at)
+		}
+		start := at
+		for _, branch := range instruction.Branches {
+			at = at.joinBranch(w.boundBlock(key, bound, branch, start))
+		}
+	}
+	return at
+}
+
+func (w *Window) boundMessage(key activityKey, bound *activity, instruction *program.Instruction, at progress) progress {
+	if key.withStalls {
+		at = at.addDelay(instruction.Delay.Longest)
+	} else {
+		at = at.addDelay(min(instruction.Delay.Longest, 4*instruction.Delay.Median))
+	}
+	if instruction.Operation == program.Reply {
+		bound.reply = max(bound.reply, at.sinceTrigger)
+		return progress{at.sinceTrigger, max(at.sinceReply, 0)}
+	}
+	targets := &key.program.Targets[instruction.Index]
+	var duration delay.Ticks
+	if targets.Stream >= 0 {
+		target := &w.streams[targets.Stream]
+		if duration = target.longestCall; w.hasEventInFocus(target) {
+			bound.lastSend, bound.tail = max(bound.lastSend, at.sinceTrigger), max(bound.tail, at.sinceReply)
+		}
+	}
+	for _, receiver := range targets.Hidden {
+		hidden := w.boundActivity(activityKey{receiver, key.withStalls})
+		last := at.addDelay(hidden.lastSend)
+		bound.lastSend, bound.tail = max(bound.lastSend, last.sinceTrigger), max(bound.tail, last.sinceReply, hidden.tail)
+		bound.minTimeout, duration = min(bound.minTimeout, hidden.minTimeout), max(duration, hidden.reply)
+		if instruction.Operation == program.Send {
+			bound.tail = max(bound.tail, hidden.lastSend)
+		} else if instruction.Timeout > 0 && hidden.lastSend != never {
+			bound.minTimeout = min(bound.minTimeout, instruction.Timeout)
+		}
+		if key.withStalls {
+			duration = max(duration, instruction.Timeout)
+		}
+	}
+	if instruction.Operation == program.Send {
+		return at
+	}
+	if instruction.Timeout > 0 {
+		duration = min(duration, instruction.Timeout)
+	}
+	return at.addDelay(duration)
+}
+
+func (w *Window) hasEventInFocus(target *stream) bool {
+	first := findFirstCandidate(target.candidates, w.FocusStart)
+	return len(w.lost) > 0 || first < len(target.candidates) && target.candidates[first].time <= w.FocusEnd
+}

@@ -1,0 +1,114 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+)
+
+// findStratum separates states whose scores are not comparable: those that have ended from those that
+// still collect events, and failed ones, which the run's reply may yet confirm, from the rest.
+func (b *Builder) findStratum(s *state) int {
+	switch {
+	case !b.mayFail:
+	case s.hasHiddenFailure:
+		return 6 + int(s.status)
+	case s.failed || s.forkFailure != program.NoMessage:
+		return 3 + int(s.status)
+	}
+	return int(s.status)
+}
+
+func (b *Builder) findStratumBests(states []state) [stratumCount]logspace.Score {
+	best := noScores
+	for index := range states {
+		stratum := b.findStratum(&states[index])
+		best[stratum] = max(best[stratum], states[index].score)
+	}
+	return best
+}
+
+// ranked is the score of the item at an index.
+type ranked struct {
+	score   logspace.Score
+	index   int32
+	stratum int32
+}
+
+// applyBeam reduces b.ranking to the best entries of each stratum, at most width, and returns it. It selects
+// by a histogram of scores, keeps the order, and raises b.thresholds to the lowest scores kept.
+func (b *Builder) applyBeam(width int) []ranked {
+	best := noScores
+	for _, entry := range b.ranking {
+		best[entry.stratum] = max(best[entry.stratum], entry.score)
+	}
+	b.ranking = slices.DeleteFunc(b.ranking, func(entry ranked) bool { return entry.score < best[entry.stratum]-b.Beam.Margin })
+	if len(b.ranking) <= width {
+		return b.ranking
+	}
+	const binCount, binWidth = 128, logspace.Bit / 4
+	findBin := func(entry ranked) int { return min(int((best[entry.stratum]-entry.score)/binWidth), binCount-1) }
+	var quotas [stratumCount][binCount]int16
+	for _, entry := range b.ranking {
+		quota := &quotas[entry.stratum][findBin(entry)]
+		*quota = min(*quota+1, int16(width)+1)
+	}
+	for stratum := range quotas {
+		remaining := int16(width)
+		for bin := 0; bin < binCount && best[stratum].IsPossible(); bin++ {
+			if quotas[stratum][bin] > remaining {
+				quotas[stratum][bin], b.isCut = remaining, true
+				b.thresholds[stratum] = max(b.thresholds[stratum], best[stratum]-logspace.Score(bin)*binWidth)
+			}
+			remaining -= quotas[stratum][bin]
+		}
+	}
+	b.ranking = slices.DeleteFunc(b.ranking, func(entry ranked) bool {
+		quota := &quotas[entry.stratum][findBin(entry)]
+		*quota = max(*quota-1, -1)
+		return *quota < 0
+	})
+	return b.ranking
+}
+
+// mergeStates prunes states to the beam and joins equal configurations at one node. It consumes states.
+func (b *Builder) mergeStates(states []state) []state {
+	if len(states) < 2 {
+		return states
+	}
+	b.ranking = b.ranking[:0]
+	for index := range states {
+		b.ranking = append(b.ranking, ranked{states[index].score, int32(index), int32(b.findStratum(&states[index]))})
+	}
+	merged, firstNewNode := b.allocateStates(), b.nodeCount
+	for _, entry := range b.applyBeam(b.Beam.Width) {
+		s := &states[entry.index]
+		equivalent := b.findEquivalentState(merged, s)
+		if equivalent == nil {
+			merged = append(merged, *s)
+			continue
+		}
+		if equivalent.node < firstNewNode {
+			b.advanceState(equivalent, assign.None, noLabel)
+		}
+		b.addStateEdge(s, equivalent.node, assign.None, noLabel)
+		equivalent.mergePath(s)
+	}
+	b.releaseStates(states)
+	return merged
+}
+
+// findEquivalentState returns the state with the configuration of s, or nil, in which case the caller must append s.
+// b.hashes is parallel to states.
+func (b *Builder) findEquivalentState(states []state, s *state) *state {
+	hash := s.computeHash() + s.usedHash
+	for index, other := range b.hashes[:len(states)] {
+		if other == hash && states[index].hasConfiguration(s) {
+			return &states[index]
+		}
+	}
+	b.hashes = append(b.hashes[:len(states)], hash)
+	return nil
+}

@@ -1,0 +1,283 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// deviationScore is the prior of a run that stops following its rule: the model is stale, or the
+	// component has died.
+	deviationScore = -20 * logspace.Bit
+	// failureDeviationScore is added if that leaves a failure reply unexplained, which is rare on any path.
+	failureDeviationScore = -10 * logspace.Bit
+	// startResolution and maxStartTimes divide the range in which a lost trigger can lie.
+	startResolution = 250 * delay.Microsecond
+	maxStartTimes   = 32
+	// uncertainTriggerScore is the log odds that a message of unknown kind or delivery starts an activation.
+	uncertainTriggerScore = 2 * logspace.Bit
+	// stillOpenScore is the log odds that a call with a lost reply is in fact still open.
+	stillOpenScore = -5 * logspace.Bit
+)
+
+// Action is what an edge stands for.
+type Action uint8
+
+// The actions.
+const (
+	// Start begins the run with Label.Program.
+	Start Action = iota + 1
+	// Transmit sends the message of Label.Instruction.
+	Transmit
+	// Expire is the timeout of the hidden call that ended last.
+	Expire
+	// Suspend ends a thread that continues between Label.Earliest and Label.Latest, beyond the horizon.
+	Suspend
+	// Deviate ends a run that stops following its rule.
+	Deviate
+)
+
+// Label describes an edge.
+type Label struct {
+	Program     *program.Program // of the activation that acts
+	Instruction *program.Instruction
+	Event       int32 // the wire message, or assign.None
+	To          deployment.ComponentIndex
+	Outcome     wire.TypeIndex // of a wire call
+	// Signature identifies the step within its run: its ancestors, type, receiver and loop iterations.
+	Signature        uint32
+	Earliest, Latest delay.Ticks
+	Action           Action
+	Depth, Iteration uint8
+	// TimingScore is the part of the edge's score that Timing contributes.
+	TimingScore logspace.Score
+	Timing      Timing
+	Association Association
+}
+
+// Beam limits the states that are kept after each instruction.
+type Beam struct {
+	Width int
+	// OuterWidth applies to messages outside the window's focus.
+	OuterWidth int
+	Margin     logspace.Score
+	// Exhaustive also tries delays in the far tail, and messages that were lost without evidence.
+	Exhaustive bool
+}
+
+// Root describes how a run starts.
+type Root struct {
+	// Event is the trigger, or the first wire message of a timer's run.
+	Event int32
+	// Programs holds one program, or several if the trigger is lost.
+	Programs []*program.Program
+	// MayFail keeps paths with hidden failures in the beam even if no failure is observed.
+	MayFail bool
+}
+
+// Builder builds lattices over one window. It is not safe for concurrent use.
+type Builder struct {
+	Window *Window
+	Trie   *delay.Trie
+	// Preference, if not nil, guides the beam toward or away from an event, or excludes it.
+	// It is not part of the scores.
+	Preference func(event int32) logspace.Score
+	Conditions Conditions
+	Beam       Beam
+
+	trigger, reply             int32
+	deadline, reorder          delay.Ticks
+	mayFail, isCut             bool
+	timerRate                  logspace.Score // firings per tick
+	usedEvents                 []int32
+	work, workLimit, scanCount int
+	nodeCount                  int32
+	edges                      []edge
+	labels                     []Label
+	callers                    []registers
+	callerHashes               []uint32
+	forks                      []fork
+	freeLists                  [][]state
+	ranking                    []ranked
+	hashes                     []uint32
+	// thresholds holds, by stratum, the score that a match needs to stay in the beam. It starts from floors.
+	thresholds, floors [stratumCount]logspace.Score
+	matches            []match
+	// order, scans and scanned are the scratch memory of findMatches.
+	order   []int64
+	scans   []scan
+	scanned []match
+	output  output
+}
+
+// edge is an edge before compaction.
+type edge struct {
+	assign.Edge
+	label int32 // index into Builder.labels
+	// bias is what the beam adds to the edge's score.
+	bias logspace.Score
+}
+
+// The values of edge.label that every lattice has.
+const (
+	noLabel        int32 = -1
+	deviationLabel int32 = 0
+)
+
+// frame is what all states of one activation share.
+type frame struct {
+	program    *program.Program
+	call       *program.Instruction // that started the activation, if it is hidden
+	conditions *ComponentConditions
+	signature  uint32
+	depth      uint8
+	iteration  uint8
+	// detached: steps that come later in program order need not wait for this activation.
+	detached bool
+	// future holds the streams of the instructions that follow the activation in program order.
+	future program.StreamSet
+}
+
+// Build returns the lattice of root and the label of each edge, nil where an edge only joins paths.
+// Both are valid until Reset. The search ends once it has executed workLimit states.
+func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
+	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
+	b.usedEvents, b.workLimit = b.usedEvents[:0], workLimit
+	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
+	b.callerHashes, b.floors = append(b.callerHashes[:0], 0), noScores
+	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
+	if b.Beam.Exhaustive {
+		b.reorder = maxReorder
+	}
+	event := &b.Window.Events[root.Event]
+	b.trigger, b.reply = root.Event, event.Partner
+	b.mayFail = root.MayFail || b.Window.hasFailureAfter(event.Time, root.Programs...)
+	if event.Source.Outbound {
+		b.trigger, b.reply = assign.None, assign.None
+	}
+	if b.reply != assign.None {
+		reply := &b.Window.Events[b.reply]
+		b.deadline = reply.Time + 2*reply.Uncertainty + b.reorder
+		b.mayFail = b.mayFail || reply.Source.Failure || reply.Source.Origin == wire.Lost
+	}
+	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown {
+		b.addStateEdge(&state{}, assign.EndNode, assign.None, noLabel)
+	} else {
+		b.addDeviation(&state{})
+	}
+	for _, rootProgram := range root.Programs {
+		activation := b.newFrame(rootProgram, mixSignature(0, rootProgram.Trigger, rootProgram.Component))
+		states := b.startRun(&activation, root)
+		states = b.executeBlock(&activation, rootProgram.Body, states)
+		for index := range states {
+			s := &states[index]
+			if s.awaited != 0 {
+				continue
+			}
+			if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Origin == wire.Lost {
+				s.addScore(stillOpenScore)
+				b.addStateEdge(s, assign.EndNode, assign.None, noLabel)
+			} else if b.reply != assign.None && !s.replied {
+				b.addDeviation(s)
+			} else {
+				b.addStateEdge(s, assign.EndNode, assign.None, noLabel)
+			}
+		}
+		b.releaseStates(states)
+	}
+	return b.compactLattice()
+}
+
+// GetWork returns the work of the last Build, whether the beam's width dropped a state, and whether the work
+// limit ended the search.
+func (b *Builder) GetWork() (work int, isCut, isExhausted bool) {
+	return b.work, b.isCut, b.work > b.workLimit
+}
+
+func (b *Builder) newFrame(handler *program.Program, signature uint32) frame {
+	return frame{program: handler, signature: signature, conditions: &b.Conditions[slices.Index(b.Window.Host.Components, handler.Component)]}
+}
+
+func mixSignature(parent uint32, messageType wire.TypeIndex, to deployment.ComponentIndex) uint32 {
+	return uint32((uint64(parent)<<32 | uint64(uint16(messageType))<<16 | uint64(uint16(to))) * 0x9e3779b97f4a7c15 >> 32)
+}
+
+func (b *Builder) startRun(activation *frame, root Root) []state {
+	event, handler := &b.Window.Events[root.Event], activation.program
+	var s state
+	s.previous, s.forkFailure = program.NoMessage, program.NoMessage
+	// A lost reply is a guess: the call may still be open.
+	s.bounded = b.reply != assign.None && b.Window.Events[b.reply].Source.Origin != wire.Lost
+	if b.trigger == assign.None {
+		startDelay := handler.Summary.StartDelay[event.Stream]
+		s.clock[0] = front{b.Trie.AfterOutbound, event.Time - startDelay, startDelay / 2}
+		s.awaited = root.Event + 1
+		b.timerRate = -logspace.Log(float64(handler.Period))
+	} else {
+		s.clock[0] = front{b.Trie.AfterInbound, event.Time, event.Uncertainty}
+		s.failed = event.Source.Failure
+		s.assignFields(handler.Bindings, event.Source)
+	}
+	if event.Source.Origin == wire.Lost {
+		total := 0
+		for _, other := range root.Programs {
+			total += other.Count + 1
+		}
+		s.addScore(logspace.Log(float64(handler.Count+1) / float64(total)))
+	}
+	if !event.Source.Outbound && (event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown) {
+		s.addScore(uncertainTriggerScore)
+	}
+	b.advanceState(&s, assign.None, b.addLabel(&Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature}))
+	// All threads of the run share its start time, so an uncertain one is split into alternatives.
+	start, count := s.clock[0], delay.Ticks(1)
+	if b.trigger != assign.None {
+		count = min(start.uncertainty/startResolution+1, maxStartTimes)
+	}
+	s.addScore(-logspace.Log(float64(count)))
+	states := b.allocateStates()
+	for index := range count {
+		s.clock[0].uncertainty = start.uncertainty / count
+		s.clock[0].anchor = start.anchor + (2*index+1-count)*s.clock[0].uncertainty
+		states = append(states, s)
+	}
+	return states
+}
+
+// addStateEdge adds an edge from the state's node that carries its pending score.
+func (b *Builder) addStateEdge(s *state, to, event, label int32) {
+	b.edges = append(b.edges, edge{assign.Edge{From: s.node, To: to, Event: event, Score: s.pending}, label, s.bias})
+}
+
+func (b *Builder) addLabel(label *Label) int32 {
+	b.labels = append(b.labels, *label)
+	return int32(len(b.labels) - 1)
+}
+
+// advanceState moves a state to a new node.
+func (b *Builder) advanceState(s *state, event, label int32) {
+	b.addStateEdge(s, b.nodeCount, event, label)
+	s.node, s.pending, s.bias = b.nodeCount, 0, 0
+	b.nodeCount++
+}
+
+func (b *Builder) addDeviation(s *state) {
+	b.addStateEdge(s, assign.EndNode, assign.None, deviationLabel)
+	b.edges[len(b.edges)-1].Score += deviationScore
+	if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Failure {
+		b.edges[len(b.edges)-1].Score += failureDeviationScore
+	}
+}
+
+func (f *frame) newLabel(action Action, instruction *program.Instruction, to deployment.ComponentIndex) Label {
+	return Label{
+		Action: action, Program: f.program, Instruction: instruction, Event: assign.None, To: to, Outcome: program.NoMessage,
+		Depth: f.depth, Iteration: f.iteration, Signature: mixSignature(f.signature+uint32(f.iteration), instruction.Type, to),
+	}
+}

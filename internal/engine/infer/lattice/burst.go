@@ -1,0 +1,286 @@
+package lattice
+
+import (
+	"iter"
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// A burst is the messages of one fanout. They leave together, so they can be grouped before any run is
+// known. Only the message to the first peer, the leader, then takes part in the assignment: the followers
+// go wherever it goes. Messages that do not form a whole burst are assigned one by one.
+
+// maxBurstSpread is the median spread of a fanout up to which it is taken to be atomic.
+const maxBurstSpread = 30 * delay.Microsecond
+
+// maxBurstStall is the longest time for which a process is taken to be suspended in the middle of a fanout.
+const maxBurstStall = 30 * delay.Millisecond
+
+// listFanoutPeers returns the remote receivers of a fanout. Where the deployment does not list them, they are
+// the instances that receive any message of the stream.
+func (w *Window) listFanoutPeers(targets *program.Targets) []deployment.ComponentIndex {
+	if targets.IsAssumed && targets.Stream >= 0 && len(w.streams[targets.Stream].receivers)+len(targets.Hidden) > 0 {
+		return w.streams[targets.Stream].receivers
+	}
+	return targets.Remote
+}
+
+// groupBursts links the bursts of a stream.
+func (w *Window) groupBursts(target *stream, senders []program.Sender) {
+	var fanouts []program.Sender
+	for _, sender := range senders {
+		if !sender.FanoutAll {
+			continue
+		}
+		if len(w.listFanoutPeers(&sender.Targets)) < 2 || sender.Spread.Median > maxBurstSpread {
+			return
+		}
+		fanouts = append(fanouts, sender)
+	}
+	switch {
+	case len(fanouts) == len(senders):
+		w.groupInOrder(target, fanouts, reorderLimit)
+		w.groupInOrder(target, fanouts, maxReorder)
+	case len(fanouts) > 0:
+		spread := w.boundSpread(fanouts)
+		for _, radius := range [...]delay.Ticks{spread / 2, spread, reorderLimit} {
+			w.groupNearest(target, fanouts, radius)
+		}
+	}
+}
+
+// groupInOrder groups the messages that are in no burst yet and lie within radius of a leader, on a stream that only
+// fanouts send on. Since a fanout is atomic, the n-th message to one peer belongs with the n-th to every other.
+func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius delay.Ticks) {
+	peers := w.listFanoutPeers(&fanouts[0].Targets)
+	var members []int32
+	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius, maxBurstStall) {
+		members = append(members[:0], leader.event)
+		for _, peer := range peers[1:] {
+			for _, other := range neighbors {
+				if other.to == peer && w.canJoin(fanouts, leader, other) {
+					members = append(members, other.event)
+					break
+				}
+			}
+		}
+		if len(members) == len(peers) {
+			w.linkBurst(members, fanouts)
+		}
+	}
+	w.removeFollowers(target)
+}
+
+// minCoreSize is the number of simultaneous messages to distinct peers that separate sends hardly produce.
+const minCoreSize = 3
+
+// groupNearest is groupInOrder for a stream that also holds single messages. It groups the messages that are
+// nearest to a leader if most of them left together.
+func (w *Window) groupNearest(target *stream, fanouts []program.Sender, radius delay.Ticks) {
+	peers, spread := w.listFanoutPeers(&fanouts[0].Targets), w.boundSpread(fanouts)
+	coreSize := max(minCoreSize, len(peers)-2)
+	members, times := make([]int32, len(peers)), make([]delay.Ticks, len(peers))
+	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius, 0) {
+		isComplete := true
+		for index := 0; index < len(peers) && isComplete; index++ {
+			nearest := delay.MaxTicks
+			for _, other := range neighbors {
+				if distance := max(other.time-leader.time, leader.time-other.time); other.to == peers[index] && distance < nearest && w.canJoin(fanouts, leader, other) {
+					nearest, members[index], times[index] = distance, other.event, other.time
+				}
+			}
+			isComplete = nearest <= radius
+		}
+		if !isComplete {
+			continue
+		}
+		slices.Sort(times)
+		for index := coreSize - 1; index < len(times); index++ {
+			if times[index]-times[index+1-coreSize] <= spread {
+				w.linkBurst(members, fanouts)
+				break
+			}
+		}
+	}
+	w.removeFollowers(target)
+}
+
+// boundSpread returns the time within which the messages of a burst usually reach the tap.
+func (w *Window) boundSpread(fanouts []program.Sender) delay.Ticks {
+	return 40*delay.Microsecond + 2*fanouts[0].Spread.Median*delay.Ticks(len(w.listFanoutPeers(&fanouts[0].Targets)))
+}
+
+// iterateLeaders yields each message to firstPeer that is in no burst yet, with the messages within radius of it,
+// and those up to maxStall after it that precede the next message to firstPeer, unless the tap missed some.
+func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIndex, radius, maxStall delay.Ticks) iter.Seq2[candidate, []candidate] {
+	return func(yield func(candidate, []candidate) bool) {
+		start, end := 0, 0
+		for index, leader := range target.candidates {
+			if leader.to != firstPeer || w.Events[leader.event].Next != assign.None {
+				continue
+			}
+			for target.candidates[start].time < leader.time-radius {
+				start++
+			}
+			for end < len(target.candidates) && target.candidates[end].time <= leader.time+radius {
+				end++
+			}
+			for ; end < len(target.candidates) && w.Events[leader.event].Uncertainty == 0; end++ {
+				if next := target.candidates[end]; next.to == firstPeer || next.time > leader.time+maxStall || w.Events[next.event].Uncertainty > 0 {
+					break
+				}
+			}
+			if !yield(leader, target.candidates[max(start, index-maxScan):min(end, index+maxScan)]) {
+				return
+			}
+		}
+	}
+}
+
+func (w *Window) canJoin(fanouts []program.Sender, leader, other candidate) bool {
+	event := &w.Events[other.event]
+	return !event.IsFollower && event.Next == assign.None && w.shareFields(fanouts[0].Bindings, leader.event, other.event)
+}
+
+// linkBurst makes members a burst with the first as its leader, unless the outcome of one is uncertain.
+func (w *Window) linkBurst(members []int32, fanouts []program.Sender) {
+	leader := &w.Events[members[0]]
+	if leader.lastAnswered = w.findLastAnswered(members, fanouts); leader.lastAnswered == assign.None && !w.haveCertainOutcomes(members, fanouts) {
+		return
+	}
+	for position, index := range members[1:] {
+		follower := &w.Events[index]
+		w.Events[members[position]].Next, follower.IsFollower, follower.Stream = index, true, -1
+		// The tap can only delay a message, so the earliest captured one gives the time of the send.
+		if follower.Uncertainty == 0 && (follower.Time < leader.Time || leader.Uncertainty > 0) {
+			leader.Time, leader.Uncertainty = follower.Time, 0
+		}
+	}
+}
+
+func (w *Window) removeFollowers(target *stream) {
+	target.candidates = slices.DeleteFunc(target.candidates, func(entry candidate) bool { return w.Events[entry.event].IsFollower })
+	for index := range target.candidates {
+		target.candidates[index].time = w.Events[target.candidates[index].event].Time
+	}
+	target.sortEvents()
+}
+
+// minSharedMatchProbability is how reliable a copy must be for all messages of a burst to have its value.
+const minSharedMatchProbability = 0.99
+
+func (w *Window) shareFields(bindings []program.Binding, a, b int32) bool {
+	left, right := w.Events[a].Source.Fields, w.Events[b].Source.Fields
+	for index := range bindings {
+		binding := &bindings[index]
+		isShared := binding.Slot != program.NoSlot && !binding.Fresh && binding.MatchProbability >= minSharedMatchProbability
+		if isShared && binding.Field < min(len(left), len(right)) && left[binding.Field].Number != right[binding.Field].Number {
+			return false
+		}
+	}
+	return true
+}
+
+// findLastAnswered returns the call with the latest reply if all members have the same successful outcome, whoever
+// sent them, and otherwise assign.None.
+func (w *Window) findLastAnswered(members []int32, senders []program.Sender) int32 {
+	last, earliest := members[0], delay.MaxTicks
+	for _, member := range members {
+		call := &w.Events[member]
+		if call.Partner == assign.None {
+			return assign.None
+		}
+		reply, latest := &w.Events[call.Partner], &w.Events[w.Events[last].Partner]
+		if !reply.isSuccess || reply.messageType != latest.messageType {
+			return assign.None
+		}
+		if earliest = min(earliest, call.Time); reply.Time > latest.Time {
+			last = member
+		}
+	}
+	reply := &w.Events[w.Events[last].Partner]
+	for _, sender := range senders {
+		if sender.FindOutcome(reply.messageType) == nil || sender.Timeout > 0 && reply.Time >= earliest+sender.Timeout-findTimeoutSlack(sender.Instruction) {
+			return assign.None
+		}
+	}
+	return last
+}
+
+func (w *Window) haveCertainOutcomes(members []int32, senders []program.Sender) bool {
+	for _, sender := range senders {
+		for _, member := range members {
+			if _, isCertain := w.FindOutcome(&w.Events[member], sender.Instruction); !isCertain {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// FindOutcome returns how a wire message ended if instruction sent it: nil for an event, and for a call that
+// is open at the horizon. It is not certain if the reply is lost, or arrived near the timeout.
+func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (outcome *program.Outcome, isCertain bool) {
+	if instruction.Operation == program.Send {
+		return nil, true
+	}
+	expiry, slack := message.Time+instruction.Timeout, findTimeoutSlack(instruction)
+	if message.Partner == assign.None {
+		if instruction.Timeout == 0 || expiry-slack >= w.Horizon {
+			return nil, true
+		}
+		outcome = instruction.FindOutcome(program.Timeout)
+		return outcome, outcome != nil
+	}
+	reply := &w.Events[message.Partner]
+	switch {
+	case instruction.Timeout == 0 || reply.Time < expiry-slack:
+		outcome = instruction.FindOutcome(reply.Source.Type)
+	case reply.Time > expiry+slack:
+		outcome = instruction.FindOutcome(program.Timeout)
+	}
+	return outcome, outcome != nil && reply.Source.Origin != wire.Lost && !reply.Source.DeliveryUnknown
+}
+
+// consumeBurst takes a state, whose clock is the time of the leader, to the end of all calls of the burst.
+// It reports whether that is possible.
+func (b *Builder) consumeBurst(s *state, label *Label) bool {
+	end, call := s.clock, label.Instruction
+	first, limit := label.Event, assign.None
+	if last := b.Window.Events[first].lastAnswered; last != assign.None {
+		first, limit = last, b.Window.Events[last].Next
+	}
+	for member := first; member != limit; member = b.Window.Events[member].Next {
+		event := &b.Window.Events[member]
+		switch outcome, _ := b.Window.FindOutcome(event, call); {
+		case call.AssumedTimeout != nil && s.bounded && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):
+			b.assumeTimeout(s, call, event)
+			end, label.Outcome = s.clock, program.Timeout
+		case event.Partner == assign.None && s.bounded && (outcome == nil || event.Time+call.Timeout-findTimeoutSlack(call) > b.deadline):
+			// The run went on, so the reply arrived and no tap shows it.
+			s.addScore(undetectedLossScore)
+			label.Outcome = wire.UnknownType
+			continue
+		case outcome == nil:
+			s.status = suspended
+			continue
+		case outcome.Type == program.Timeout:
+			s.clock = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}
+			s.expireCall(call, outcome)
+		default:
+			reply := &b.Window.Events[event.Partner]
+			s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
+			b.consumeKnownReply(s, outcome, event, reply)
+		}
+		if s.clock[0].anchor > end[0].anchor {
+			end = s.clock
+		}
+	}
+	s.clock = end
+	return !s.bounded || end[0].anchor-2*end[0].uncertainty <= b.deadline
+}

@@ -1,0 +1,96 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
+func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) []state {
+	call, reply := &b.Window.Events[label.Event], &noReply
+	if call.Partner != assign.None {
+		reply = &b.Window.Events[call.Partner]
+		if reply.Source.Origin == wire.Lost {
+			open := *s
+			open.addScore(stillOpenScore)
+			result = b.endCall(at, &open, &noReply, new(*label), result)
+		}
+	}
+	return b.endCall(at, s, reply, label, result)
+}
+
+// endCall is awaitReply for a given reply, whose Source is nil if there is none.
+func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result []state) []state {
+	call, instruction := &b.Window.Events[label.Event], at.instruction
+	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
+		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
+		if (reply.Time >= expiry-slack || reply.Source != nil && reply.Source.DeliveryUnknown) && expiry-slack < b.Window.Horizon {
+			expired := *s
+			expired.expireCall(instruction, timeout)
+			label.Outcome = program.Timeout
+			result = b.addSuccessor(result, &expired, label.Event, label)
+			if reply.Time > expiry+slack && (reply.Source != nil || !b.Beam.Exhaustive) {
+				return result
+			}
+		}
+	}
+	if instruction.AssumedTimeout != nil && s.bounded && reply.Time > b.deadline {
+		b.assumeTimeout(s, instruction, call)
+		label.Outcome = program.Timeout
+		return b.addSuccessor(result, s, label.Event, label)
+	}
+	if reply.Source == nil && !s.bounded && label.Outcome != program.Timeout {
+		s.status = suspended
+		return b.addSuccessor(result, s, label.Event, label)
+	}
+	if reply.Source == nil {
+		if !s.bounded || !b.Beam.Exhaustive {
+			return result
+		}
+		// The run went on, so the reply arrived and no tap shows it.
+		reply = &Event{Source: &undetectedReply, Time: (call.Time + b.deadline) / 2, Uncertainty: max(b.deadline-call.Time, 0) / 2}
+		s.addScore(undetectedLossScore / 2)
+	}
+	s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
+	return b.consumeReply(instruction, s, reply, label, result)
+}
+
+// assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.
+func (b *Builder) assumeTimeout(s *state, instruction *program.Instruction, call *Event) {
+	outcome := instruction.AssumedTimeout
+	s.clock = clock{{b.Trie.AfterOutbound, (call.Time + b.deadline) / 2, max(b.deadline-call.Time, 0) / 2}}
+	s.addScore(outcome.Score)
+	s.applyOutcome(outcome, true, b.deadline)
+}
+
+var noReply = Event{Time: delay.MaxTicks}
+
+var undetectedReply = wire.Event{Message: wire.Message{Type: wire.UnknownType}, Origin: wire.Lost}
+
+// consumeReply appends the state after a reply; if its type is not known, one for each type.
+func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event, label *Label, result []state) []state {
+	if outcome := call.FindOutcome(reply.Source.Type); outcome != nil {
+		b.consumeKnownReply(s, outcome, &b.Window.Events[label.Event], reply)
+		label.Outcome = outcome.Type
+		return b.addSuccessor(result, s, label.Event, label)
+	}
+	for index := range call.Outcomes {
+		if outcome := &call.Outcomes[index]; outcome.Type != program.Timeout {
+			guessed := *s
+			guessed.addScore(outcome.Score)
+			guessed.applyOutcome(outcome, outcome.Failure, reply.Time)
+			label.Outcome = outcome.Type
+			result = b.addSuccessor(result, &guessed, label.Event, label)
+		}
+	}
+	return result
+}
+
+func (b *Builder) consumeKnownReply(s *state, outcome *program.Outcome, call, reply *Event) {
+	s.addScore(b.scoreEcho(&s.registers, outcome.Bindings, call.Source, reply.Source))
+	if s.applyOutcome(outcome, reply.Source.Failure, reply.Time) {
+		s.assignFields(outcome.Bindings, reply.Source)
+	}
+}

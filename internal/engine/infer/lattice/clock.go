@@ -1,0 +1,181 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+)
+
+// reorderLimit is how much earlier than its predecessor a sent message usually can reach the tap, and
+// maxReorder is the limit of an exhaustive search.
+const (
+	reorderLimit = 600 * delay.Microsecond
+	maxReorder   = 3 * delay.Millisecond
+)
+
+// front is an uncertain time: a known instant plus unobserved delays.
+type front struct {
+	chain               *delay.Chain
+	anchor, uncertainty delay.Ticks
+}
+
+// clock is the time at which a thread is ready: the later of two fronts. The first has the later anchor,
+// and the second, which only a join creates, may be absent.
+type clock [2]front
+
+func (c *clock) addDelay(duration *delay.Delay) {
+	c[0].chain = c[0].chain.Append(duration)
+	if c[1].chain != nil {
+		c[1].chain = c[1].chain.Append(duration)
+	}
+}
+
+// isSimilarTo reports whether timing could hardly tell two clocks apart. Merging such states keeps their
+// number small where many hidden paths lead to the same point.
+func (c *clock) isSimilarTo(other *clock) bool {
+	return c[0].isSimilarTo(&other[0]) && c[1].isSimilarTo(&other[1])
+}
+
+func (f *front) isSimilarTo(other *front) bool {
+	if f.anchor != other.anchor || f.chain == other.chain || f.chain == nil || other.chain == nil {
+		return f.anchor == other.anchor && f.chain == other.chain
+	}
+	a, b := f.chain.Typical, other.chain.Typical
+	return max(a-b, b-a) <= a/6
+}
+
+// estimateTime returns the typical time.
+func (c *clock) estimateTime() delay.Ticks {
+	typical := c[0].anchor + c[0].chain.Typical
+	if c[1].chain != nil {
+		typical = max(typical, c[1].anchor+c[1].chain.Typical)
+	}
+	return typical
+}
+
+// findEarliest returns the time before which the thread cannot send.
+func (c *clock) findEarliest(reorder delay.Ticks) delay.Ticks {
+	if c[0].chain.IsAfterInbound() {
+		return c[0].anchor - 2*c[0].uncertainty
+	}
+	return c[0].anchor - 2*c[0].uncertainty - reorder
+}
+
+// findLimits returns the times that correspond to delay.Curve.Limits.
+func (c *clock) findLimits(condition delay.Condition) (softLimit, latest delay.Ticks) {
+	softLimit, latest = -delay.MaxTicks, -delay.MaxTicks
+	for _, next := range c {
+		if next.chain != nil {
+			long, tail := next.chain.Curve(condition).Limits()
+			softLimit, latest = max(softLimit, next.anchor+next.uncertainty+long), max(latest, next.anchor+next.uncertainty+tail)
+		}
+	}
+	return softLimit, latest
+}
+
+// canReach reports whether c can be as late as time without a stall. It needs no table.
+func (c *clock) canReach(time delay.Ticks) bool {
+	return c[1].chain != nil || c[0].estimateLate(8)+int64(10*delay.Millisecond) >= int64(time)
+}
+
+// computeSurvival returns the probability that c is later than time.
+func (c *clock) computeSurvival(condition delay.Condition, time delay.Ticks) float32 {
+	survival := c[0].chain.Curve(condition).Survival(time - c[0].anchor)
+	if c[1].chain != nil {
+		survival = max(survival, c[1].chain.Curve(condition).Survival(time-c[1].anchor))
+	}
+	return survival
+}
+
+// joinBranch makes c the later of c and other, two branches that started at fork.
+func (c *clock) joinBranch(other, fork *clock) {
+	if c[0].chain == nil {
+		*c = *other
+		return
+	}
+	for _, next := range other {
+		if next.chain != nil {
+			c.joinFront(next, fork)
+		}
+	}
+	if c[1].chain != nil && c[1].estimateLate(8) <= int64(c[0].anchor) {
+		c[1] = front{}
+	}
+}
+
+func (c *clock) joinFront(next front, fork *clock) {
+	for index := range c {
+		if c[index].chain == nil || c[index].anchor != next.anchor {
+			continue
+		}
+		var sharedDepth int32
+		for _, start := range fork {
+			if start.chain != nil && start.anchor == next.anchor {
+				sharedDepth = start.chain.Depth()
+			}
+		}
+		c[index].chain = c[index].chain.JoinAfter(sharedDepth, next.chain)
+		return
+	}
+	if next.anchor > c[0].anchor {
+		c[0], next = next, c[0]
+	}
+	if c[1].chain == nil || next.estimateLate(2) > c[1].estimateLate(2) {
+		c[1] = next
+	}
+}
+
+func (f front) estimateLate(factor int64) int64 {
+	return int64(f.anchor+f.uncertainty) + factor*int64(f.chain.Typical)
+}
+
+// Timing is the time of an event relative to the clock of the thread that sent it.
+// Its anchors are the delays, and its uncertainties include the event's.
+type Timing clock
+
+func (c *clock) measureTiming(event *Event) Timing {
+	timing := Timing(*c)
+	for index := range timing {
+		timing[index].anchor = event.Time - timing[index].anchor
+		timing[index].uncertainty += event.Uncertainty
+	}
+	return timing
+}
+
+// IsExact reports whether both ends of the delay were captured on this host.
+func (t *Timing) IsExact() bool { return t[0].chain != nil && t[0].uncertainty == 0 }
+
+// Chain returns the delays since the latest wire event, or nil for an edge without a timing.
+func (t *Timing) Chain() *delay.Chain { return t[0].chain }
+
+// Delay returns the time since the latest wire event.
+func (t *Timing) Delay() delay.Ticks { return t[0].anchor }
+
+// minDensity, per tick, allows for a stall that no delay distribution explains.
+const minDensity = 1e-11
+
+// curves holds the distributions of a clock's fronts.
+type curves [2]delay.Curve
+
+func (c *clock) findCurves(condition delay.Condition) curves {
+	if c[1].chain == nil {
+		return curves{c[0].chain.Curve(condition)}
+	}
+	return curves{c[0].chain.Curve(condition), c[1].chain.Curve(condition)}
+}
+
+// findPeak returns an upper bound of the log density.
+func (c *curves) findPeak() logspace.Score { return logspace.Log(float64(c[0].Peak() + c[1].Peak())) }
+
+// Score returns the log density of the timing under condition.
+func (t *Timing) Score(condition delay.Condition) logspace.Score {
+	return t.scoreWithCurves(new((*clock)(t).findCurves(condition)))
+}
+
+func (t *Timing) scoreWithCurves(under *curves) logspace.Score {
+	density := under[0].Density(t[0].anchor, t[0].uncertainty)
+	if t[1].chain != nil {
+		density = float32(density*(1-under[1].Survival(t[1].anchor+t[1].uncertainty))) +
+			float32(under[1].Density(t[1].anchor, t[1].uncertainty)*(1-under[0].Survival(t[0].anchor+t[0].uncertainty)))
+	}
+	return logspace.Log(float64(density) + minDensity)
+}

@@ -1,0 +1,209 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// Every execute function consumes a list of running states and returns their successors.
+
+func isStopped(s *state) bool { return s.status != running }
+
+func (b *Builder) executeBlock(f *frame, block []program.Instruction, states []state) []state {
+	var stopped []state
+	for index := range block {
+		if b.work += len(states); b.work > b.workLimit {
+			states = states[:0]
+		}
+		if len(states) == 0 {
+			break
+		}
+		states = b.executeInstruction(f, &block[index], states)
+		if index < len(block)-1 {
+			states, stopped = b.extractStates(states, stopped, isStopped)
+		}
+	}
+	return b.concatenateStates(stopped, states)
+}
+
+func (b *Builder) executeInstruction(f *frame, instruction *program.Instruction, states []state) []state {
+	switch instruction.Operation {
+	case program.Call, program.Send:
+		return b.executeMessage(f, instruction, states)
+	case program.Reply:
+		return b.executeReply(f, instruction, states)
+	case program.Choice:
+		return b.executeChoice(f, instruction, states)
+	case program.Parallel:
+		return b.executeParallel(f, instruction, states)
+	case program.Loop:
+		return b.executeLoop(f, instruction, states)
+	}
+	for index := range states {
+		states[index].status = returned
+	}
+	return states
+}
+
+// copyStates returns a copy of states in which each has the given additional score.
+func (b *Builder) copyStates(states []state, score logspace.Score) []state {
+	copied := append(b.allocateStates(), states...)
+	for index := range copied {
+		copied[index].addScore(score)
+	}
+	return copied
+}
+
+// decision is a choice, or the end of a loop's iteration, with the states that have reached it.
+type decision struct {
+	instruction *program.Instruction
+	iteration   int
+	states      []state
+	bests       [stratumCount]logspace.Score
+}
+
+func (b *Builder) prepareDecision(instruction *program.Instruction, states []state, iteration int) decision {
+	return decision{instruction, iteration, states, b.findStratumBests(states)}
+}
+
+// enterBranch returns copies of the states that take a branch and stay within the beam. bias applies to
+// those that have not failed, and that the run's reply waits for.
+func (b *Builder) enterBranch(at *decision, branch int, bias logspace.Score) []state {
+	taken, margin := b.allocateStates(), b.Beam.Margin
+	if b.mayFail {
+		margin += failureMargin
+	}
+	for index := range at.states {
+		s := &at.states[index]
+		threshold := at.bests[b.findStratum(s)] - margin
+		if s.bounded && !s.failed {
+			threshold -= bias
+		}
+		if score := at.instruction.ScoreBranches(s.failed, s.previous, at.iteration)[branch]; s.score+score >= threshold {
+			taken = append(taken, *s)
+			taken[len(taken)-1].addScore(score)
+		}
+	}
+	return taken
+}
+
+func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, states []state) []state {
+	var result []state
+	choice := b.prepareDecision(instruction, states, 0)
+	for branch, block := range instruction.Branches {
+		if len(result) > 0 && isWireSend(f, block) {
+			// The merge below would drop any match that scores lower.
+			for stratum, best := range b.findStratumBests(result) {
+				b.floors[stratum] = best - b.Beam.Margin
+			}
+		}
+		result = b.concatenateStates(result, b.executeBlock(f, block, b.enterBranch(&choice, branch, b.predictReplyBias(f, block))))
+		b.floors = noScores
+	}
+	b.releaseStates(states)
+	return b.mergeStates(result)
+}
+
+// isWireSend reports whether block only sends one event to another host.
+func isWireSend(f *frame, block []program.Instruction) bool {
+	return len(block) == 1 && block[0].Operation == program.Send && !block[0].FanoutAll && len(f.program.Targets[block[0].Index].Hidden) == 0
+}
+
+// predictReplyBias returns the bias that a block will incur if it begins with a failure reply.
+func (b *Builder) predictReplyBias(f *frame, block []program.Instruction) logspace.Score {
+	switch {
+	case b.mayFail || len(block) == 0 || block[0].Operation != program.Reply || !block[0].Failure:
+		return 0
+	case f.call == nil:
+		return logspace.Impossible
+	}
+	return recoveryBias
+}
+
+func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states []state) []state {
+	var result []state
+	body := *f
+	for iteration := 1; len(states) > 0; iteration++ {
+		body.iteration = f.iteration*7 + uint8(iteration-1)
+		states, result = b.extractStates(b.executeBlock(&body, instruction.Branches[0], states), result, isStopped)
+		if iteration >= instruction.MaxIterations {
+			break
+		}
+		choice := b.prepareDecision(instruction, states, iteration)
+		result = b.concatenateStates(result, b.enterBranch(&choice, 0, 0))
+		repeating := b.enterBranch(&choice, 1, 0)
+		b.releaseStates(states)
+		states = repeating
+	}
+	return b.mergeStates(b.concatenateStates(result, states))
+}
+
+// fork is the progress of a parallel step or a fanout, whose branches are expanded one after another.
+type fork struct {
+	start, end clock
+	forkVariables
+}
+
+type forkVariables struct {
+	parent   int32
+	previous wire.TypeIndex
+	// failedBefore holds at the fork; status and failed are accumulated over the ended branches.
+	failedBefore, failed bool
+	status               status
+}
+
+// saveFork is saveCaller for forks.
+func (b *Builder) saveFork(mark int, saved *fork) int32 {
+	for index := mark; index < len(b.forks); index++ {
+		if other := &b.forks[index]; other.end.isSimilarTo(&saved.end) && other.start.isSimilarTo(&saved.start) && other.forkVariables == saved.forkVariables {
+			return int32(index)
+		}
+	}
+	b.forks = append(b.forks, *saved)
+	return int32(len(b.forks) - 1)
+}
+
+func (b *Builder) beginFork(states []state) {
+	mark := len(b.forks)
+	for index := range states {
+		s := &states[index]
+		s.fork = b.saveFork(mark, &fork{start: s.clock, forkVariables: forkVariables{s.fork, s.previous, s.failed, s.failed, running}})
+	}
+}
+
+// endBranch records the end of a branch and returns each state to the fork, or joins it after the last one.
+func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
+	mark := len(b.forks)
+	for index := range states {
+		s := &states[index]
+		progress := b.forks[s.fork]
+		s.sentBurst = false
+		progress.end.joinBranch(&s.clock, &progress.start)
+		progress.status, progress.failed = max(progress.status, s.status), progress.failed || s.failed
+		if !isLast {
+			s.fork = b.saveFork(mark, &progress)
+			s.clock, s.status, s.failed, s.previous = progress.start, running, progress.failedBefore, progress.previous
+			continue
+		}
+		s.clock, s.status, s.failed, s.fork = progress.end, progress.status, progress.failed, progress.parent
+		if !isFanout || s.forkFailure != program.NoMessage {
+			s.previous = s.forkFailure
+		}
+		if s.fork == 0 {
+			s.forkFailure, s.forkFailureTime = program.NoMessage, 0
+		}
+	}
+	return b.mergeStates(states)
+}
+
+func (b *Builder) executeParallel(f *frame, instruction *program.Instruction, states []state) []state {
+	for index := range states {
+		states[index].bounded = states[index].bounded && !instruction.Replies
+	}
+	b.beginFork(states)
+	for branch, block := range instruction.Branches {
+		states = b.endBranch(b.executeBlock(f, block, states), branch == len(instruction.Branches)-1, false)
+	}
+	return states
+}

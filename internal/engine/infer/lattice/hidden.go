@@ -1,0 +1,133 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// recoveryBias anticipates that a hidden failure rarely stays without an observed one. It takes most such
+// states out of the beam before they are expanded.
+const recoveryBias = -5 * logspace.Bit
+
+// sendHidden sends a message within the host and executes the receiver's activation in full.
+func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receiver *program.Program, states []state) []state {
+	if f.depth >= program.MaxDepth {
+		return states[:0]
+	}
+	targets := &f.program.Targets[instruction.Index]
+	label := f.newLabel(Transmit, instruction, receiver.Component)
+	callee := b.newFrame(receiver, label.Signature)
+	callee.call, callee.depth = instruction, f.depth+1
+	callee.future = f.future | targets.Future
+	if instruction.FanoutAll {
+		callee.future |= program.ListStreams(targets.Hidden[slices.Index(targets.Hidden, receiver)+1:])
+	}
+	callee.detached = f.detached || instruction.Operation == program.Send || slices.ContainsFunc(states, func(s state) bool { return s.fork != 0 || s.replied })
+	mark, labelIndex := len(b.callers), b.addLabel(&label)
+	for index := range states {
+		s := &states[index]
+		s.addScore(s.scoreDestination(&instruction.Destination, receiver.Component, len(targets.Remote)+len(targets.Hidden)))
+		s.assignDestination(&instruction.Destination, receiver.Component)
+		b.advanceState(s, assign.None, labelIndex)
+		b.enterActivation(s, &callee, mark)
+	}
+	states = b.executeBlock(&callee, receiver.Body, states)
+	label.Action = Expire
+	for index := range states {
+		if s := &states[index]; b.leaveActivation(s, &callee) {
+			b.advanceState(s, assign.None, b.addLabel(&label))
+		}
+	}
+	return b.mergeStates(states)
+}
+
+func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
+	call := callee.call
+	entered := registers{s.clock, variables{previous: program.NoMessage, forkFailure: program.NoMessage, failed: call.Failure}}
+	entered.bounded = s.bounded && call.Operation == program.Call && (call.Timeout == 0 || s.clock[0].anchor+call.Timeout > b.deadline)
+	entered.clock.addDelay(b.Window.Library.Transit)
+	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
+	passFields(&s.registers, call.Bindings, &entered, callee.program.Bindings)
+	s.previous = call.Type
+	if call.Operation == program.Call && call.Timeout == 0 {
+		s.clock = clock{} // the reply replaces it, so states that differ only here can merge
+	}
+	entered.caller = b.saveCaller(mark, &s.registers)
+	s.registers = entered
+}
+
+// leaveActivation resumes the sender, and reports whether its call timed out.
+func (b *Builder) leaveActivation(s *state, callee *frame) bool {
+	call, resumed := callee.call, b.callers[s.caller]
+	returnFields(&resumed, call.Bindings, &s.registers, callee.program.Bindings)
+	if call.Operation == program.Call && !s.replied {
+		if outcome := call.FindOutcome(program.Timeout); outcome != nil && call.Timeout > 0 {
+			resumed.expireCall(call, outcome)
+		} else {
+			resumed.clock, resumed.status = s.clock, suspended
+		}
+	}
+	s.registers = resumed
+	return s.previous == program.Timeout
+}
+
+func (b *Builder) executeReply(f *frame, instruction *program.Instruction, states []state) []state {
+	if f.program.Kind != wire.KindCall {
+		return states
+	}
+	states, repeated := b.extractStates(states, nil, func(s *state) bool { return s.replied })
+	states = b.beginMessage(instruction, states)
+	if f.call == nil {
+		return b.concatenateStates(repeated, b.replyOnWire(f, instruction, states))
+	}
+	return b.concatenateStates(repeated, b.replyHidden(f, instruction, states))
+}
+
+// replyHidden prepares the registers with which the caller resumes: after the reply, or after its timeout.
+func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states []state) []state {
+	outcome, timeout := f.call.FindOutcome(instruction.Type), f.call.FindOutcome(program.Timeout)
+	if outcome == nil {
+		return states[:0]
+	}
+	label := f.newLabel(Transmit, instruction, deployment.UnknownComponent)
+	mark, labelIndex := len(b.callers), b.addLabel(&label)
+	timeoutMargin := b.Beam.Margin + recoveryBias
+	if b.mayFail {
+		timeoutMargin = b.Beam.Margin + failureMargin
+	}
+	for index := range len(states) {
+		s := &states[index]
+		if outcome.Failure && !s.failed && b.callers[s.caller].bounded && !b.mayFail {
+			s.addBias(recoveryBias)
+		}
+		s.hasHiddenFailure = s.hasHiddenFailure || outcome.Failure && !s.failed
+		s.replied, s.bounded, s.previous = true, false, instruction.Type
+		b.advanceState(s, assign.None, labelIndex)
+		resumed := b.callers[s.caller]
+		if timeout != nil && f.call.Timeout > 0 && (b.mayFail || s.clock.canReach(resumed.clock.estimateTime()+f.call.Timeout)) {
+			lateProbability := float64(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), resumed.clock.estimateTime()+f.call.Timeout))
+			if logspace.Log(lateProbability) > -timeoutMargin {
+				late, expired := *s, resumed
+				expired.expireCall(f.call, timeout)
+				late.caller = b.saveCaller(mark, &expired)
+				late.hasHiddenFailure = true
+				late.addScore(logspace.Log(lateProbability))
+				s.addScore(logspace.Log(1.001 - lateProbability))
+				states = append(states, late)
+				s = &states[index]
+			}
+		}
+		resumed.clock = s.clock
+		resumed.clock.addDelay(b.Window.Library.Transit)
+		if resumed.applyOutcome(outcome, outcome.Failure, resumed.clock.estimateTime()) {
+			passFields(&s.registers, instruction.Bindings, &resumed, outcome.Bindings)
+		}
+		s.caller = b.saveCaller(mark, &resumed)
+	}
+	return states
+}

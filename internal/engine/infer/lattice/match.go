@@ -1,0 +1,166 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// site is an instruction that sends to another host: to the given receiver, or to any if that is unknown.
+type site struct {
+	*frame
+	instruction *program.Instruction
+	targets     *program.Targets
+	to          deployment.ComponentIndex
+}
+
+// match pairs a state with an event that it can send.
+type match struct {
+	state, event  int32
+	to            deployment.ComponentIndex
+	score, timing logspace.Score
+}
+
+// findMatches fills b.matches and b.ranking with the events that each state can send at a site.
+func (b *Builder) findMatches(at *site, states []state) {
+	b.matches, b.ranking, b.thresholds = b.matches[:0], b.ranking[:0], b.floors
+	stream := &b.Window.streams[at.targets.Stream]
+	// Scores are relative to the density of the event in its stream.
+	normalizer := -stream.rate
+	if at.to != deployment.UnknownComponent {
+		normalizer += logspace.Log(float64(len(at.targets.Remote)))
+	}
+	// The best states come first, so that the thresholds rise early and each scan serves the weaker states too.
+	b.order, b.scans, b.scanned = b.order[:0], b.scans[:0], b.scanned[:0]
+	for index := range states {
+		b.order = append(b.order, int64(-states[index].score)<<32|int64(index))
+	}
+	slices.Sort(b.order)
+	for _, key := range b.order {
+		if index := int32(key); states[index].awaited != 0 {
+			b.matchAwaited(at, &states[index], index, normalizer)
+		} else {
+			b.matchState(at, &states[index], index, normalizer)
+		}
+	}
+}
+
+func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspace.Score) {
+	stratum, used := b.findStratum(s), b.listUsed(s)
+	matches := b.findScan(s, stratum)
+	if matches == nil {
+		start := len(b.scanned)
+		b.scanStream(at, s, normalizer)
+		b.scans = append(b.scans, scan{s, s.clock[0].anchor, int32(start), int32(len(b.scanned))})
+		matches = &b.scans[len(b.scans)-1]
+	}
+	for _, found := range b.scanned[matches.start:matches.end] {
+		if s.score+found.score+found.timing >= b.thresholds[stratum] && !slices.Contains(used, found.event) {
+			found.state = index
+			b.scanCount++
+			b.rankMatch(s, found)
+		}
+	}
+	if len(b.Window.lost) == 0 {
+		return
+	}
+	earliest, _, latest := b.findSendRange(at, s)
+	b.scanCount += len(b.Window.lost) / 4
+	for _, lost := range b.Window.lost {
+		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.scorePreference(lost).IsPossible() {
+			b.matchLost(at, s, index, lost)
+		}
+	}
+}
+
+// matchAwaited matches the first event of a timer's run, whose density is the timer's rate.
+func (b *Builder) matchAwaited(at *site, s *state, index int32, normalizer logspace.Score) {
+	event := &b.Window.Events[s.awaited-1]
+	if int(event.Stream) == at.targets.Stream && (at.to == deployment.UnknownComponent || at.to == event.Source.To) {
+		b.addMatch(at, s, match{index, s.awaited - 1, event.Source.To, normalizer + b.timerRate, 0})
+	}
+}
+
+// matchLost matches a message that every tap missed. Its score is the probability of sending to that
+// host within the range of the loss.
+func (b *Builder) matchLost(at *site, s *state, index, lost int32) {
+	event := &b.Window.Events[lost]
+	isCall := at.instruction.Operation == program.Call
+	if event.Source.Kind != wire.UnknownKind && isCall != (event.Source.Kind == wire.KindCall) ||
+		event.Source.From != deployment.UnknownComponent && event.Source.From != at.program.Component {
+		return
+	}
+	timing := s.clock.measureTiming(event)
+	score := logspace.Log(float64(2*event.Uncertainty + delay.Microsecond))
+	if at.to == deployment.UnknownComponent {
+		score -= logspace.Log(float64(len(at.targets.Remote)))
+	}
+	for _, to := range at.targets.Remote {
+		if b.Window.Library.Model.Deployment.GetComponentHost(to) == event.Source.Peer &&
+			(at.to == deployment.UnknownComponent || at.to == to) &&
+			(event.Source.To == deployment.UnknownComponent || event.Source.To == to) {
+			b.addMatch(at, s, match{index, lost, to, score, timing.Score(at.conditions.At(s.clock[0].anchor))})
+		}
+	}
+}
+
+func (b *Builder) scorePreference(event int32) logspace.Score {
+	if b.Preference == nil {
+		return 0
+	}
+	return b.Preference(event)
+}
+
+func (b *Builder) addMatch(at *site, s *state, found match) {
+	if !slices.Contains(b.listUsed(s), found.event) {
+		found.score += b.scoreContent(at, s, &found)
+		b.rankMatch(s, found)
+	}
+}
+
+// scoreContent scores everything about a match but its time.
+func (b *Builder) scoreContent(at *site, s *state, found *match) logspace.Score {
+	event, instruction := &b.Window.Events[found.event], at.instruction
+	if event.Next != assign.None && !instruction.FanoutAll || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
+		return logspace.Impossible
+	}
+	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))
+	if len(instruction.Bindings) > 0 {
+		score += b.scoreFields(&s.registers, instruction.Bindings, event.Source)
+	}
+	return score
+}
+
+func (b *Builder) rankMatch(s *state, found match) {
+	found.score += found.timing
+	entry := ranked{s.score + found.score + b.scorePreference(found.event), int32(len(b.matches)), int32(b.findStratum(s))}
+	if threshold := &b.thresholds[entry.stratum]; entry.score >= *threshold && entry.score.IsPossible() {
+		*threshold = max(*threshold, entry.score-b.Beam.Margin)
+		b.ranking, b.matches = append(b.ranking, entry), append(b.matches, found)
+		if len(b.matches)%(4*b.Beam.Width) == 0 {
+			b.applyBeam(b.Beam.Width)
+		}
+	}
+}
+
+// endsBeforeDeadline reports whether a call can end, by its reply or its timeout, before the run's reply.
+func (b *Builder) endsBeforeDeadline(call *Event, instruction *program.Instruction) bool {
+	if instruction.Timeout > 0 && call.Time-call.Uncertainty+instruction.Timeout-findTimeoutSlack(instruction) <= b.deadline {
+		return true
+	}
+	if call.Partner == assign.None || b.Beam.Exhaustive && instruction.AssumedTimeout != nil {
+		return b.Beam.Exhaustive
+	}
+	reply := &b.Window.Events[call.Partner]
+	return reply.Time-2*reply.Uncertainty <= b.deadline
+}
+
+// findTimeoutSlack returns how near to a call's timeout a reply may or may not be in time.
+func findTimeoutSlack(call *program.Instruction) delay.Ticks {
+	return 500*delay.Microsecond + call.Timeout/32
+}

@@ -1,0 +1,144 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+)
+
+func waitAll(states []state, duration *delay.Delay) {
+	for index := range states {
+		states[index].clock.addDelay(duration)
+	}
+}
+
+// beginMessage adds the delay before a message. No decision can depend on the previous message any more,
+// so more states can merge.
+func (b *Builder) beginMessage(instruction *program.Instruction, states []state) []state {
+	differ := false
+	for index := range states {
+		differ = differ || states[index].previous != states[0].previous
+	}
+	if differ {
+		for index := range states {
+			states[index].previous = program.NoMessage
+		}
+		states = b.mergeStates(states)
+	}
+	waitAll(states, instruction.Delay)
+	return states
+}
+
+// executeMessage executes a call with its cases, or a send. A step without receivers does nothing.
+func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, states []state) []state {
+	targets := &f.program.Targets[instruction.Index]
+	peerCount := len(targets.Remote) + len(targets.Hidden)
+	if peerCount == 0 {
+		return states
+	}
+	states = b.beginMessage(instruction, states)
+	switch {
+	case instruction.FanoutAll && peerCount > 1:
+		states = b.sendToAll(f, instruction, states)
+	case len(targets.Hidden) == 0:
+		states = b.sendOnWire(f, instruction, deployment.UnknownComponent, states)
+	case peerCount == 1:
+		states = b.sendHidden(f, instruction, targets.Hidden[0], states)
+	default:
+		states = b.sendToOne(f, instruction, states)
+	}
+	if len(instruction.Branches) == 0 {
+		return states
+	}
+	return b.executeCases(f, instruction, states)
+}
+
+func (b *Builder) sendToOne(f *frame, instruction *program.Instruction, states []state) []state {
+	targets := &f.program.Targets[instruction.Index]
+	share := -logspace.Log(float64(len(targets.Remote) + len(targets.Hidden)))
+	var result []state
+	if len(targets.Remote) > 0 {
+		result = b.sendOnWire(f, instruction, deployment.UnknownComponent, b.copyStates(states, share+logspace.Log(float64(len(targets.Remote)))))
+	}
+	for _, receiver := range targets.Hidden {
+		result = b.concatenateStates(result, b.sendHidden(f, instruction, receiver, b.copyStates(states, share)))
+	}
+	b.releaseStates(states)
+	return b.mergeStates(result)
+}
+
+// sendToAll expands a fanout. Its first wire message fixes the time of the others.
+func (b *Builder) sendToAll(f *frame, instruction *program.Instruction, states []state) []state {
+	targets := &f.program.Targets[instruction.Index]
+	remote := b.Window.listFanoutPeers(targets)
+	peerCount := len(remote) + len(targets.Hidden)
+	b.beginFork(states)
+	var sentBurst []state
+	for index, peer := range remote {
+		if len(states) == 0 {
+			break
+		}
+		if index > 0 {
+			waitAll(states, instruction.Spread)
+		}
+		states, sentBurst = b.extractStates(b.sendOnWire(f, instruction, peer, states), sentBurst, func(s *state) bool { return s.sentBurst })
+		states = b.endBranch(states, index == peerCount-1, true)
+	}
+	if sentBurst != nil {
+		states = b.concatenateStates(b.endBranch(sentBurst, len(targets.Hidden) == 0, true), states)
+	}
+	for index, receiver := range targets.Hidden {
+		waitAll(states, instruction.Spread)
+		states = b.endBranch(b.sendHidden(f, instruction, receiver, states), index == len(targets.Hidden)-1, true)
+	}
+	return states
+}
+
+func (b *Builder) executeCases(f *frame, instruction *program.Instruction, states []state) []state {
+	var result []state
+	for branch, block := range instruction.Branches {
+		var matched []state
+		states, matched = b.extractStates(states, nil, func(s *state) bool {
+			if s.matchedCase != int32(branch+1) {
+				return false
+			}
+			s.matchedCase = 0
+			return s.status == running
+		})
+		if matched != nil {
+			result = b.concatenateStates(result, b.executeBlock(f, block, matched))
+		}
+	}
+	return b.concatenateStates(result, states)
+}
+
+// applyOutcome records how a call ended at time. It reports whether the reply's fields assign their slots:
+// within a fork, those of the earliest failure stay.
+func (r *registers) applyOutcome(outcome *program.Outcome, isFailure bool, time delay.Ticks) bool {
+	r.previous, r.failed = outcome.Type, r.failed || isFailure
+	if outcome.Case >= 0 && (r.matchedCase == 0 || int32(outcome.Case+1) < r.matchedCase) {
+		r.matchedCase = int32(outcome.Case + 1)
+	}
+	if r.forkFailure != program.NoMessage && (!isFailure || r.forkFailureTime <= time) {
+		return !isFailure
+	}
+	if isFailure && r.fork != 0 {
+		r.forkFailure, r.forkFailureTime = outcome.Type, time
+	}
+	return true
+}
+
+// expireCall ends a call by its timeout. The clock must hold the time of the send.
+func (r *registers) expireCall(call *program.Instruction, outcome *program.Outcome) {
+	for index := range r.clock {
+		if r.clock[index].chain != nil {
+			r.clock[index].anchor = min(r.clock[index].anchor+call.Timeout, delay.MaxTicks)
+			r.clock[index].uncertainty += timerUncertainty + call.Timeout/128
+		}
+	}
+	r.applyOutcome(outcome, true, r.clock.estimateTime())
+}
+
+// timerUncertainty is the least error with which a timeout fires.
+const timerUncertainty = 40 * delay.Microsecond

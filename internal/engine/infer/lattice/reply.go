@@ -1,0 +1,57 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// replyBonus makes the density of a run's own reply comparable with a deviation, after which the reply
+// is unexplained and spread over about 15 ms.
+const replyBonus = (16 + 8) * logspace.Bit
+
+// replyOnWire sends the reply to the run's trigger. Pairing has identified it, so it only constrains the run.
+func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states []state) []state {
+	if b.reply == assign.None {
+		for index := range states {
+			b.suspendThread(f, instruction, &states[index], 1e-4)
+		}
+		return states
+	}
+	reply := &b.Window.Events[b.reply]
+	if reply.Source.Type != instruction.Type && reply.Source.Origin != wire.Lost {
+		return states[:0]
+	}
+	label := f.newLabel(Transmit, instruction, reply.Source.To)
+	label.Event = b.reply
+	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
+	result := b.allocateStates()
+	for index := range states {
+		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
+			timing := s.clock.measureTiming(reply)
+			found := match{state: int32(index), timing: timing.Score(f.conditions.At(s.clock[0].anchor))}
+			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply.Source)
+			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
+		} else if reply.Source.Origin == wire.Lost {
+			result = append(result, *s) // a later loss holds the reply
+		}
+	}
+	excess := b.findExcess(states)
+	for _, entry := range b.applyBeam(2 * b.Beam.Width) {
+		found := &b.matches[entry.index]
+		s := &states[found.state]
+		label.Timing, label.TimingScore = s.clock.measureTiming(reply), found.timing
+		s.addScore(found.score)
+		s.addBias(-excess)
+		s.assignFields(instruction.Bindings, reply.Source)
+		s.clock = clock{{b.Trie.AfterOutbound, reply.Time, reply.Uncertainty}}
+		if s.fork == 0 && f.program.Targets[instruction.Index].Future == 0 {
+			s.used, s.usedHash = usedSet{}, 0
+		}
+		s.replied, s.bounded, s.previous = true, false, instruction.Type
+		result = b.addSuccessor(result, s, assign.None, &label)
+	}
+	b.releaseStates(states)
+	return result
+}

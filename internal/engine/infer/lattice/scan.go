@@ -1,0 +1,136 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+)
+
+// maxScan bounds the events that one state examines at one instruction.
+const maxScan = 256
+
+// maxFieldScore is about the most that equal fields add to a match.
+const maxFieldScore = 12 * logspace.Bit
+
+// plausibleScore is the score of a match that makes a search of the far tail unnecessary.
+const plausibleScore = -4 * logspace.Bit
+
+// scan holds, in Builder.scanned from start to before end, the events that a state can send at the current site.
+type scan struct {
+	state      *state
+	anchor     delay.Ticks
+	start, end int32
+}
+
+// findScan returns the scan of an earlier state that scores every event as s does, or nil.
+func (b *Builder) findScan(s *state, stratum int) *scan {
+	for index := range b.scans {
+		if next := &b.scans[index]; next.anchor == s.clock[0].anchor {
+			if other := next.state; other.clock == s.clock && other.slots == s.slots && other.bounded == s.bounded && b.findStratum(other) == stratum {
+				return next
+			}
+		}
+	}
+	return nil
+}
+
+// findSendRange returns the times between which a state can send, and the one before which it usually does.
+func (b *Builder) findSendRange(at *site, s *state) (earliest, softLimit, latest delay.Ticks) {
+	softLimit, latest = s.clock.findLimits(at.conditions.At(s.clock[0].anchor))
+	if s.bounded {
+		latest = min(latest, b.deadline)
+	}
+	return s.clock.findEarliest(b.reorder), softLimit, latest
+}
+
+// scanStream appends to b.scanned the captured events that would keep a state in the beam, used ones included.
+func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
+	stream := &b.Window.streams[at.targets.Stream]
+	first := findFirstCandidate(stream.candidates, s.clock.findEarliest(b.reorder)-2*stream.maxUncertainty)
+	if first == len(stream.candidates) {
+		return
+	}
+	earliest, softLimit, latest := b.findSendRange(at, s)
+	typical, under := s.clock.estimateTime(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
+	threshold, best := b.thresholds[b.findStratum(s)]-s.score, logspace.Impossible
+	// No timing scores above peak, which falls once the scan has passed the typical delay.
+	peak, content := under.findPeak(), b.boundContentScore(at, s)
+	for position, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
+		if entry.time > latest+stream.maxUncertainty || entry.time > softLimit && best > plausibleScore && !b.Beam.Exhaustive ||
+			normalizer+peak+content.highest < threshold {
+			break
+		}
+		b.scanCount++
+		event, fieldLimit := &b.Window.Events[entry.event], content.highest
+		if entry.values&content.expected != content.expected {
+			// Every eighth event is timed in any case, so that peak keeps falling.
+			if fieldLimit = content.mismatch; normalizer+peak+fieldLimit < threshold && position%8 != 0 {
+				continue
+			}
+		}
+		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
+			continue
+		}
+		preference := b.scorePreference(entry.event)
+		if !preference.IsPossible() {
+			continue
+		}
+		timing := s.clock.measureTiming(event)
+		found := match{event: entry.event, to: entry.to, score: normalizer, timing: timing.scoreWithCurves(&under)}
+		if entry.time > typical+(typical-earliest) && event.Uncertainty == 0 {
+			peak = min(peak, found.timing+2*logspace.Bit)
+		}
+		if preference+normalizer+found.timing+fieldLimit < threshold {
+			continue
+		}
+		found.score += b.scoreContent(at, s, &found)
+		total := found.score + found.timing
+		if total+preference < threshold || !total.IsPossible() {
+			continue
+		}
+		b.scanned = append(b.scanned, found)
+		if total > best && !slices.Contains(b.listUsed(s), found.event) {
+			best, threshold = total, max(threshold, total+preference-b.Beam.Margin)
+		}
+	}
+}
+
+// contentBound holds about the most that scoreContent can give any event, and one that lacks an expected value.
+type contentBound struct {
+	highest, mismatch logspace.Score
+	expected          valueFilter
+}
+
+func (b *Builder) boundContentScore(at *site, s *state) (bound contentBound) {
+	ratio, penalty := 1.0, 0.0
+	if at.instruction.Destination.Slot != program.NoSlot {
+		ratio = float64(len(at.targets.Remote) + len(at.targets.Hidden))
+	}
+	for index := range at.instruction.Bindings {
+		binding := &at.instruction.Bindings[index]
+		if expected, matchProbability := s.predictField(binding); expected < 0 {
+			return contentBound{highest: maxFieldScore}
+		} else if expected > 0 {
+			frequency := b.Window.estimateFrequency(at.instruction.Type, binding.Field, expected)
+			ratio, penalty = ratio/float64(frequency), max(penalty, float64((1-matchProbability)*frequency))
+			bound.expected |= hashValue(binding.Field, expected)
+		}
+	}
+	bound.highest, bound.mismatch = min(logspace.Log(ratio), maxFieldScore), logspace.Log(ratio*penalty)
+	return bound
+}
+
+func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
+	low, high := 0, len(candidates)
+	for low < high {
+		if middle := (low + high) / 2; candidates[middle].time < time {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}

@@ -1,0 +1,126 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// undetectedLossScore is the prior of a message that every tap missed without a sign of it.
+const undetectedLossScore = -16 * logspace.Bit
+
+// sendOnWire sends a call or event to a receiver on another host.
+func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to deployment.ComponentIndex, states []state) []state {
+	at := &site{f, instruction, &f.program.Targets[instruction.Index], to}
+	b.findMatches(at, states)
+	b.work, b.scanCount = b.work+b.scanCount/4, 0
+	result, forkMark, excess := b.allocateStates(), len(b.forks), b.findExcess(states)
+	width := b.Beam.Width
+	if !slices.ContainsFunc(b.matches, b.isInFocus) {
+		width = b.Beam.OuterWidth
+	}
+	for _, entry := range b.applyBeam(width) {
+		found := &b.matches[entry.index]
+		s := states[found.state]
+		s.addBias(b.scorePreference(found.event) - excess)
+		result = b.consumeMatch(at, &s, found, forkMark, result)
+	}
+	if b.Beam.Exhaustive {
+		for index := range result {
+			b.addDeviation(&result[index])
+		}
+	}
+	for index := range states {
+		s := &states[index]
+		if s.awaited != 0 {
+			continue
+		}
+		if b.Beam.Exhaustive && instruction.Operation == program.Send {
+			result = append(result, *s)
+			result[len(result)-1].previous = instruction.Type
+			result[len(result)-1].addScore(undetectedLossScore)
+		}
+		if !s.bounded && b.suspendThread(f, instruction, s, 0) {
+			result = append(result, *s)
+		}
+	}
+	b.releaseStates(states)
+	return result
+}
+
+func (b *Builder) isInFocus(found match) bool {
+	time := b.Window.Events[found.event].Time
+	return time >= b.Window.FocusStart && time <= b.Window.FocusEnd
+}
+
+// suspendThread stops a thread whose next message may lie beyond the horizon, and reports whether it may.
+func (b *Builder) suspendThread(f *frame, instruction *program.Instruction, s *state, minProbability float32) bool {
+	probability := max(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), b.Window.Horizon-s.clock[0].uncertainty), minProbability)
+	if probability < 1e-3 && minProbability == 0 {
+		return false
+	}
+	label := f.newLabel(Suspend, instruction, deployment.UnknownComponent)
+	label.Earliest = s.clock[0].anchor
+	label.Latest, _ = s.clock.findLimits(f.conditions.At(s.clock[0].anchor))
+	label.Latest = min(label.Latest, delay.Ticks(min(s.clock[0].estimateLate(4), int64(delay.MaxTicks))))
+	s.status = suspended
+	s.addScore(logspace.Log(float64(probability)))
+	b.advanceState(s, assign.None, b.addLabel(&label))
+	return true
+}
+
+// consumeMatch appends to result the successors of a state that sends a matched event.
+func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, result []state) []state {
+	event, instruction := &b.Window.Events[found.event], at.instruction
+	label := at.newLabel(Transmit, instruction, found.to)
+	label.Event, label.TimingScore = found.event, found.timing
+	if s.awaited == 0 {
+		label.Timing = s.clock.measureTiming(event)
+	}
+	label.Association = s.findAssociation(at, event.Source)
+	s.awaited = 0
+	s.addScore(found.score)
+	s.assignFields(instruction.Bindings, event.Source)
+	s.assignDestination(&instruction.Destination, found.to)
+	s.clock, s.previous = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}, instruction.Type
+	if at.to != deployment.UnknownComponent && at.to == b.Window.listFanoutPeers(at.targets)[0] {
+		progress := b.forks[s.fork]
+		progress.start = s.clock
+		s.fork = b.saveFork(forkMark, &progress)
+	}
+	future := at.future | at.targets.Future
+	if instruction.FanoutAll {
+		future |= program.ListStreams(at.targets.Hidden)
+		if event.Source.Origin == wire.Lost {
+			future |= 1 << (at.targets.Stream & 63)
+		}
+	}
+	b.recordUse(at.frame, s, found.event, future)
+	s.sentBurst = event.Next != assign.None
+	if instruction.Operation == program.Send {
+		return b.addSuccessor(result, s, label.Event, &label)
+	}
+	if !s.sentBurst {
+		return b.awaitReply(at, s, &label, result)
+	}
+	if b.consumeBurst(s, &label) {
+		return b.addSuccessor(result, s, label.Event, &label)
+	}
+	return result
+}
+
+// addSuccessor adds the edge that consumes event, to the node of an equal state if result has one.
+func (b *Builder) addSuccessor(result []state, s *state, event int32, label *Label) []state {
+	if equivalent := b.findEquivalentState(result, s); equivalent != nil {
+		b.addStateEdge(s, equivalent.node, event, b.addLabel(label))
+		equivalent.mergePath(s)
+		return result
+	}
+	b.advanceState(s, event, b.addLabel(label))
+	return append(result, *s)
+}

@@ -1,0 +1,132 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+type status uint8
+
+const (
+	running status = iota
+	returned
+	// suspended: the thread waits for something beyond the horizon.
+	suspended
+)
+
+// registers is the state of one activation.
+type registers struct {
+	clock clock
+	variables
+}
+
+// variables holds the registers that compare exactly.
+type variables struct {
+	slots    [program.SlotCount]token
+	previous wire.TypeIndex
+	// forkFailure is the earliest failure outcome within the outermost fork, or program.NoMessage.
+	forkFailure     wire.TypeIndex
+	forkFailureTime delay.Ticks
+	caller, fork    int32 // indexes into Builder.callers and Builder.forks; 0 is none
+	status          status
+	failed, replied bool
+	// bounded: the run's own reply is visible and must follow whatever this thread does next.
+	bounded bool
+	// sentBurst: one edge has sent the current fanout to all its remote peers.
+	sentBurst   bool
+	matchedCase int32 // 1 + the first case that the outcomes of the current call match; 0 is none
+}
+
+// configuration is everything that the future of a run depends on. Equal configurations merge.
+type configuration struct {
+	registers
+	usedHash uint32 // of state.used
+	// awaited is 1 + the event that a timer's run must consume first; 0 once it has.
+	awaited int32
+}
+
+// state is a configuration at a node of the lattice.
+type state struct {
+	configuration
+	used usedSet
+	node int32
+	// hasHiddenFailure: the best path to the state has a hidden failure or timeout.
+	hasHiddenFailure bool
+	// pending and bias accumulate since node, for the next edge.
+	pending, bias logspace.Score
+	// score is that of the best path to the state, with biases.
+	score logspace.Score
+}
+
+func (s *state) addScore(score logspace.Score) {
+	s.pending += score
+	s.score += score
+}
+
+// addBias changes the score that the beam sees, but not the lattice's.
+func (s *state) addBias(bias logspace.Score) {
+	s.bias += bias
+	s.score += bias
+}
+
+// findExcess returns by how much the best entry of b.ranking outscores the best of the states that it
+// extends. The beam discounts that: otherwise a path that takes other runs' events, each of which it explains
+// better than chance, would push out the true path with fewer events.
+func (b *Builder) findExcess(states []state) logspace.Score {
+	before, after := logspace.Impossible, logspace.Impossible
+	for index := range states {
+		before = max(before, states[index].score)
+	}
+	for _, entry := range b.ranking {
+		after = max(after, entry.score)
+	}
+	return max(after-before, 0)
+}
+
+// mergePath accounts for the path of other, which has merged into s.
+func (s *state) mergePath(other *state) {
+	if other.score > s.score {
+		s.score, s.hasHiddenFailure = other.score, other.hasHiddenFailure
+	}
+}
+
+func (s *state) hasConfiguration(other *state) bool {
+	return s.usedHash == other.usedHash && s.awaited == other.awaited && s.registers.isSimilarTo(&other.registers)
+}
+
+// computeHash is equal for registers that resemble each other.
+func (r *registers) computeHash() uint32 {
+	hash := uint32(r.clock[0].anchor)*0x9e3779b1 + uint32(r.clock[1].anchor)*0x85ebca6b + uint32(r.fork)<<20 + uint32(r.caller)<<10 + uint32(r.previous)
+	for _, value := range &r.slots {
+		hash += uint32(value) << 4
+	}
+	return hash
+}
+
+func (r *registers) isSimilarTo(other *registers) bool {
+	return r.fork == other.fork && r.caller == other.caller && r.clock.isSimilarTo(&other.clock) && r.variables == other.variables
+}
+
+// stratumCount is the number of groups of states that the beam prunes separately.
+const stratumCount = 9
+
+// failureMargin is added to the beam's margin where a rare branch may lead to an observed failure.
+const failureMargin = 12 * logspace.Bit
+
+var noScores = [stratumCount]logspace.Score(slices.Repeat([]logspace.Score{logspace.Impossible}, stratumCount))
+
+// saveCaller returns the index of saved among the callers from mark on, appending it if it is absent.
+func (b *Builder) saveCaller(mark int, saved *registers) int32 {
+	hash := saved.computeHash()
+	for offset, other := range b.callerHashes[mark:] {
+		if other == hash && b.callers[mark+offset].isSimilarTo(saved) {
+			return int32(mark + offset)
+		}
+	}
+	b.callers, b.callerHashes = append(b.callers, *saved), append(b.callerHashes, hash)
+	return int32(len(b.callers) - 1)
+}

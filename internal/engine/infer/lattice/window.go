@@ -1,0 +1,219 @@
+// Package lattice enumerates, for one trigger, the legal runs of its handler over a host's wire events.
+// It executes the handler on a set of states at once, with a beam, and records the transitions.
+package lattice
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Event is a wire event with times relative to Window.Origin.
+type Event struct {
+	Source      *wire.Event
+	Time        delay.Ticks
+	Uncertainty delay.Ticks
+	// Partner is the reply of a call or the call of a reply, or assign.None if the window lacks it.
+	Partner int32
+	// Stream is the first stream that holds the event, or -1.
+	Stream int32
+	// Next is the next message of the burst that the event belongs to, or assign.None.
+	Next       int32
+	IsFollower bool
+	// isSuccess: the message is no failure, and is known to have arrived.
+	isSuccess   bool
+	messageType wire.TypeIndex
+	// lastAnswered, on the leader of a burst, is the call that stands for all because they end alike, or assign.None.
+	lastAnswered int32
+}
+
+// candidate is an entry of a stream.
+type candidate struct {
+	time   delay.Ticks
+	event  int32
+	to     deployment.ComponentIndex
+	values valueFilter
+}
+
+// stream indexes the events of a program.Stream.
+type stream struct {
+	candidates     []candidate // sorted by time
+	maxUncertainty delay.Ticks
+	receivers      []deployment.ComponentIndex // set only if they are assumed
+	lastFailure    delay.Ticks
+	longestCall    delay.Ticks    // among those sent before the origin
+	rate           logspace.Score // events per tick
+}
+
+func (s *stream) sortEvents() {
+	slices.SortFunc(s.candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.event, b.event)) })
+}
+
+// Window indexes the events that one problem can see.
+type Window struct {
+	Library *program.Library
+	Host    *program.Host
+	Origin  int64
+	// Horizon is the time from which events are not visible.
+	Horizon delay.Ticks
+	// FocusStart and FocusEnd bound the events that are being decided. Others only serve as evidence, so the
+	// beam is narrower there.
+	FocusStart, FocusEnd delay.Ticks
+	Events               []Event
+
+	streams        []stream
+	failureStreams []int // that hold a failure message
+	activities     map[activityKey]activity
+	times          []int64  // wire.Message.Time of each event
+	early          []int32  // replies whose estimated time precedes that of their call
+	lost           []int32  // outbound lost messages that may be calls or events
+	valueCounts    []uint16 // hash table without collision handling
+}
+
+// Reset empties w, and prepares it for eventCount events.
+func (w *Window) Reset(library *program.Library, host deployment.HostIndex, origin, horizon int64, eventCount int) {
+	w.Library, w.Host, w.Origin = library, library.Host(host), origin
+	w.Horizon = w.ToTicks(horizon)
+	w.Events, w.lost, w.failureStreams = slices.Grow(w.Events[:0], eventCount), w.lost[:0], w.failureStreams[:0]
+	size := 256
+	for size < 8*eventCount {
+		size *= 2
+	}
+	w.valueCounts = slices.Grow(w.valueCounts[:0], size)[:size]
+	clear(w.valueCounts)
+	w.activities = map[activityKey]activity{}
+	w.streams = slices.Grow(w.streams[:0], len(w.Host.Streams))[:len(w.Host.Streams)]
+	for index := range w.streams {
+		w.streams[index] = stream{lastFailure: never, candidates: w.streams[index].candidates[:0]}
+	}
+}
+
+// ToTicks converts a time on the host's clock.
+func (w *Window) ToTicks(time int64) delay.Ticks { return delay.FromNanoseconds(time - w.Origin) }
+
+// Add appends an event. Events must be added in the order of wire.Message.Time.
+func (w *Window) Add(source *wire.Event) {
+	index := int32(len(w.Events))
+	event := Event{
+		Source: source, Time: w.ToTicks(source.EffectiveTime), Uncertainty: delay.FromNanoseconds(source.Uncertainty),
+		Partner: assign.None, Stream: -1, Next: assign.None, lastAnswered: assign.None,
+		messageType: source.Type, isSuccess: !source.Failure && source.Origin != wire.Lost && !source.DeliveryUnknown,
+	}
+	switch {
+	case source.Kind == wire.KindReply:
+		if call := w.FindEvent(source.Call); call != assign.None && w.Events[call].Partner == assign.None {
+			event.Partner, w.Events[call].Partner = call, index
+		} else if source.Call != nil && source.Call.Time >= source.Time {
+			w.early = append(w.early, index)
+		}
+	case source.Outbound && source.Origin == wire.Lost:
+		w.lost = append(w.lost, index)
+	case source.Outbound:
+		for streamIndex, key := range slices.Backward(w.Host.Streams) {
+			if key.Type != source.Type || key.From != source.From && source.From != deployment.UnknownComponent {
+				continue
+			}
+			if _, isPeer := slices.BinarySearch(w.Host.Receivers[streamIndex], source.To); isPeer {
+				target := &w.streams[streamIndex]
+				target.candidates = append(target.candidates, candidate{event.Time, index, source.To, makeValueFilter(source)})
+				target.maxUncertainty = max(target.maxUncertainty, event.Uncertainty)
+				event.Stream = int32(streamIndex)
+				if source.Failure {
+					target.lastFailure = event.Time
+				}
+			}
+		}
+	}
+	if source.Outbound || source.Kind == wire.KindReply {
+		w.countValues(source)
+	}
+	w.Events = append(w.Events, event)
+	w.times = append(w.times[:index], source.Time)
+}
+
+// FindRange returns the indexes from which and before which the events have their wire.Message.Time in span.
+func (w *Window) FindRange(span timeline.Range) (start, end int32) {
+	first, _ := slices.BinarySearch(w.times[:len(w.Events)], span.Start)
+	last, _ := slices.BinarySearch(w.times[:len(w.Events)], span.End)
+	return int32(first), int32(last)
+}
+
+// FindEvent returns the index of the referenced event, or assign.None.
+func (w *Window) FindEvent(reference *wire.Ref) int32 {
+	if reference == nil {
+		return assign.None
+	}
+	times := w.times[:len(w.Events)]
+	for index, _ := slices.BinarySearch(times, reference.Time); index < len(times) && times[index] == reference.Time; index++ {
+		if id := &w.Events[index].Source.ID; id.Sequence == reference.ID.Sequence && *id == reference.ID {
+			return int32(index)
+		}
+	}
+	return assign.None
+}
+
+// Finish completes the index. duration is the total time that the events cover.
+func (w *Window) Finish(duration delay.Ticks) {
+	for _, reply := range w.early {
+		if call := w.FindEvent(w.Events[reply].Source.Call); call != assign.None && w.Events[call].Partner == assign.None {
+			w.Events[reply].Partner, w.Events[call].Partner = call, reply
+		}
+	}
+	w.early = w.early[:0]
+	for index := range w.streams {
+		target := &w.streams[index]
+		target.sortEvents()
+		if target.lastFailure != never {
+			w.failureStreams = append(w.failureStreams, index)
+		}
+		target.rate = logspace.Log(float64(max(len(target.candidates), 1)) / float64(duration))
+		for _, entry := range target.candidates {
+			if w.Host.Senders[index][0].IsAssumed && !slices.Contains(target.receivers, entry.to) {
+				target.receivers = append(target.receivers, entry.to)
+			}
+			if call := &w.Events[entry.event]; call.Source.Kind == wire.KindCall && call.Time < 0 {
+				end := w.Horizon
+				if call.Partner != assign.None {
+					end = w.Events[call.Partner].Time
+				}
+				target.longestCall = max(target.longestCall, end-call.Time)
+			}
+		}
+		w.groupBursts(target, w.Host.Senders[index])
+	}
+}
+
+// hasFailureAfter reports whether a failure message that one of the programs can send follows time.
+func (w *Window) hasFailureAfter(time delay.Ticks, programs ...*program.Program) bool {
+	for _, index := range w.failureStreams {
+		if w.streams[index].lastFailure >= time && slices.ContainsFunc(programs, func(p *program.Program) bool { return p.Summary.Sends[index] > 0 }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *Window) countValues(source *wire.Event) {
+	for field := range source.Fields {
+		for _, counter := range [...]*uint16{w.findCounter(source.Type, field, makeToken(source.Fields[field])), w.findCounter(source.Type, field, anyToken)} {
+			*counter = max(*counter, *counter+1)
+		}
+	}
+}
+
+func (w *Window) findCounter(messageType wire.TypeIndex, field int, value token) *uint16 {
+	hash := (uint64(uint32(value)) | uint64(messageType)<<40 | uint64(field)<<32) * 0x9e3779b97f4a7c15
+	return &w.valueCounts[(hash^hash>>31)*0xbf58476d1ce4e5b9>>32&uint64(len(w.valueCounts)-1)]
+}
+
+// estimateFrequency returns the share of the window's messages of a type that have value in field.
+func (w *Window) estimateFrequency(messageType wire.TypeIndex, field int, value token) float32 {
+	return min((float32(*w.findCounter(messageType, field, value))+0.1)/(float32(*w.findCounter(messageType, field, anyToken))+4), 1)
+}

@@ -1,0 +1,103 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// A leaf run consists of a trigger and at most its reply, because its rule sends nothing else. It has one
+// explanation and competes for no event, so it is found without solving a tile.
+
+// unmodeledRadius is the number of events after a trigger, and before its reply, among which a message without a
+// rule lowers the confidence of a leaf run.
+const unmodeledRadius = 16
+
+// StartsLeafRun reports whether FindRun usually needs no solution for a message that component receives.
+func (s *Solver) StartsLeafRun(host deployment.HostIndex, component deployment.ComponentIndex, messageType wire.TypeIndex) bool {
+	return findLeafProgram(s.library.Host(host), &wire.Event{Message: wire.Message{To: component, Type: messageType}}) != nil
+}
+
+// findLeafProgram returns the program that event triggers if its runs are leaves, and otherwise nil.
+func findLeafProgram(host *program.Host, event *wire.Event) *program.Program {
+	if event.Outbound || event.Kind == wire.KindReply || event.Origin == wire.Lost || event.DeliveryUnknown {
+		return nil
+	}
+	if handler := host.FindProgram(event.To, event.Type); handler != nil && handler.IsLeaf {
+		return handler
+	}
+	return nil
+}
+
+// findLeafReply returns the instruction of a leaf program that sent reply, or nil if the solver has to decide.
+func findLeafReply(handler *program.Program, trigger, reply *wire.Event) *program.Instruction {
+	if reply == nil || reply.Origin == wire.Lost || reply.EffectiveTime < trigger.EffectiveTime {
+		return nil
+	}
+	for _, instruction := range handler.Messages {
+		if instruction.Type == reply.Type {
+			return instruction
+		}
+	}
+	return nil
+}
+
+// findLeafRun returns the run of event if that is a leaf, and otherwise nil.
+func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
+	host, trigger := a.solver.library.Host(a.host), event
+	if event.Outbound && event.Call != nil {
+		observation, err := a.solutions.ReadObservation(timeline.TileAt(event.Call.Time), true)
+		if err != nil {
+			return nil, err
+		}
+		if index := FindEventIndex(observation.Events, *event.Call); index >= 0 {
+			trigger = &observation.Events[index]
+		}
+	}
+	handler := findLeafProgram(host, trigger)
+	if handler == nil {
+		return nil, nil
+	}
+	a.moves = append(a.moves[:0], move{action: lattice.Start, program: handler, event: trigger, to: handler.Component})
+	if trigger.Kind == wire.KindCall {
+		reply, err := a.solutions.FindReply(trigger)
+		instruction := findLeafReply(handler, trigger, reply)
+		if err != nil || instruction == nil || event != trigger && !isSameEvent(event, reply) {
+			return nil, err
+		}
+		a.moves = append(a.moves, move{action: lattice.Transmit, program: handler, instruction: instruction, event: reply, outcome: program.NoMessage})
+	}
+	observation, err := a.solutions.ReadObservation(timeline.TileAt(trigger.Time), false)
+	if err != nil {
+		return nil, err
+	}
+	for index, member := range a.moves {
+		start := findFirstEvent(observation.Events, member.event.Time) - index*unmodeledRadius
+		for nearby := max(start, 0); nearby < min(start+unmodeledRadius, len(observation.Events)); nearby++ {
+			if other := &observation.Events[nearby]; other.From == handler.Component && lacksRule(host, other) {
+				return nil, nil
+			}
+		}
+	}
+	return &Run{Steps: a.replayer.replayMoves(a.moves), Confidence: 1}, nil
+}
+
+// lacksRule reports whether event is a sent call or event of a type that no rule of its host sends.
+func lacksRule(host *program.Host, event *wire.Event) bool {
+	return event.Outbound && event.Kind != wire.KindReply && event.Origin != wire.Lost &&
+		!slices.ContainsFunc(host.Streams, func(stream program.Stream) bool { return stream.Type == event.Type })
+}
+
+// isLeaf reports whether findLeafRun finds the run of a trigger, which then needs no partial run.
+func (p *problem) isLeaf(trigger *lattice.Event, handler *program.Program) bool {
+	if !handler.IsLeaf || p.hasUnmodeled || trigger.Source.Origin == wire.Lost || trigger.Source.DeliveryUnknown {
+		return false
+	}
+	return trigger.Source.Kind != wire.KindCall ||
+		trigger.Partner != assign.None && findLeafReply(handler, trigger.Source, p.window.Events[trigger.Partner].Source) != nil
+}

@@ -1,0 +1,89 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/logspace"
+)
+
+// How far order counts depends on the component: with one thread no step overtakes another, and with a pool of
+// threads about a quarter of the overlapping steps do. The steps that are already certain show which it is.
+
+const (
+	// independentOvertakeShare is the share of overlapping steps that end in reverse order if none waits for another.
+	independentOvertakeShare = 0.25
+	// priorOvertakeShare is assumed for a host, and the host's share for each of its components, with the weight
+	// of priorPairCount pairs.
+	priorOvertakeShare = 0.06
+	priorPairCount     = 10
+	// minOvertakeDistance is the least time between two messages at which tap jitter rarely explains their order.
+	minOvertakeDistance = 20 * delay.Microsecond
+	minDisplacementCost = logspace.Bit / 2
+	maxDisplacementCost = logspace.Bit * 7 / 4
+)
+
+// overlapCounts counts the pairs of steps that were in progress at once, and those that ended in reverse order.
+type overlapCounts struct{ pairs, overtakes int }
+
+func (c overlapCounts) estimateShare(prior float64) float64 {
+	return (float64(c.overtakes) + float64(priorPairCount*prior)) / float64(c.pairs+priorPairCount)
+}
+
+// computeDisplacementCosts returns, by component, the cost of each position by which an edge departs from
+// first-in first-out order.
+func computeDisplacementCosts(counts []overlapCounts) []logspace.Score {
+	var host overlapCounts
+	for _, next := range counts {
+		host.pairs, host.overtakes = host.pairs+next.pairs, host.overtakes+next.overtakes
+	}
+	costs := make([]logspace.Score, len(counts))
+	for component, next := range counts {
+		logRatio := logspace.Log(independentOvertakeShare / next.estimateShare(host.estimateShare(priorOvertakeShare)))
+		costs[component] = min(max(logRatio*3/4, minDisplacementCost), maxDisplacementCost)
+	}
+	return costs
+}
+
+// countOvertakes compares, by component, successive sent messages whose predecessors are certain.
+func (p *problem) countOvertakes() []overlapCounts {
+	components := p.window.Host.Components
+	counts, latest := make([]overlapCounts, len(components)), make([]*lattice.Label, len(components))
+	for _, label := range p.listCertainLabels() {
+		if label == nil {
+			continue
+		}
+		component := slices.Index(components, label.Program.Component)
+		previous := latest[component]
+		latest[component] = label
+		if previous == nil || !shareQueues(previous.Timing.Chain(), label.Timing.Chain()) {
+			continue
+		}
+		departureGap := p.window.Events[label.Event].Time - p.window.Events[previous.Event].Time
+		arrivalGap := departureGap - label.Timing.Delay() + previous.Timing.Delay()
+		if departureGap < label.Timing.Delay() && min(departureGap, max(arrivalGap, -arrivalGap)) >= minOvertakeDistance {
+			counts[component].pairs++
+			if arrivalGap < 0 {
+				counts[component].overtakes++
+			}
+		}
+	}
+	return counts
+}
+
+// shareQueues reports whether two chains that end in one component pass through the same components.
+func shareQueues(a, b *delay.Chain) bool { return a == b || max(a.Depth(), b.Depth()) <= 1 }
+
+// listCertainLabels returns, by event, the label that almost certainly sends it after short steps, or nil.
+func (p *problem) listCertainLabels() []*lattice.Label {
+	certain := make([]*lattice.Label, len(p.window.Events))
+	for run, labels := range p.labels {
+		for index, posterior := range p.assignment.Lattices[run].Posterior {
+			if label := labels[index]; posterior > 1-minOrderUncertainty && label != nil && label.Timing.IsExact() && label.Timing.Chain().LongestStep <= maxQueuedStep {
+				certain[label.Event] = label
+			}
+		}
+	}
+	return certain
+}

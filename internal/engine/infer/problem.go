@@ -1,0 +1,171 @@
+package infer
+
+import (
+	"maps"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// unmodeledScore is the log share of a stream's messages that no rule is expected to explain.
+	unmodeledScore = -16 * logspace.Bit
+	// unknownLossScore is the same for a lost message of unknown kind, which may be a reply.
+	unknownLossScore = -6 * logspace.Bit
+)
+
+// problem is the joint assignment problem of one tile. roots, labels and assignment.Lattices are parallel,
+// as are window.Events and assignment.Events.
+type problem struct {
+	solver      *Solver
+	parallelism int
+	core        timeline.Range
+	window      lattice.Window
+	// coreStart and coreEnd bound the indexes of the events in core.
+	coreStart, coreEnd int32
+	trie               *delay.Trie
+	conditions         lattice.Conditions
+	builders           [batchCount]lattice.Builder
+	jobs               []job // scratch
+	assignment         assign.Problem
+	roots              []lattice.Root
+	labels             [][]*lattice.Label
+	// widened holds the triggers and unexplained events for which lattices were rebuilt.
+	widened map[int32]bool
+	// eventRuns holds the run of each event. listSuspects fills it if it is empty.
+	eventRuns []int32
+	// hasUnmodeled: lacksRule holds for an event of the core.
+	hasUnmodeled bool
+	// maxConfidences holds the highest confidence that the search for each run justifies.
+	maxConfidences []float32
+	// budget is the work of one round, and wideningWork what widening has used of it.
+	budget, wideningWork int
+	moves                []move // scratch
+}
+
+// loadScope indexes the events of a scope and lists the runs that can be active in its contested range.
+func (p *problem) loadScope(host deployment.HostIndex, extent *scope) {
+	eventCount := 0
+	for _, observation := range extent.tiles {
+		eventCount += len(observation.Events)
+	}
+	p.window.Reset(p.solver.library, host, extent.core.Start, extent.visible.End, eventCount)
+	for _, tile := range slices.Sorted(maps.Keys(extent.tiles)) {
+		events := extent.tiles[tile].Events
+		for index := range events {
+			p.window.Add(&events[index])
+		}
+	}
+	p.resetForWindow(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
+	isCause := make([]bool, eventCount)
+	for cause := range extent.causes {
+		isCause[p.window.FindEvent(new(cause.Ref()))] = true
+	}
+	firstVisible, _ := p.window.FindRange(extent.visible)
+	firstContested, end := p.window.FindRange(extent.contested)
+	for index := range end {
+		if event := &p.window.Events[index]; isCause[index] || index >= firstVisible {
+			p.addRoots(index, func(handler *program.Program) bool {
+				if event.Source.Kind == wire.KindEvent && p.isLeaf(event, handler) {
+					return false // unlike a call, it has no delay to calibrate with
+				}
+				return index >= firstContested || p.window.CanSendInFocus(event, handler, isCause[index])
+			})
+		}
+	}
+}
+
+// resetForWindow resets the problem for the events in the window.
+func (p *problem) resetForWindow(core, contested timeline.Range, duration int64) {
+	p.window.Finish(delay.FromNanoseconds(duration))
+	p.window.FocusStart, p.window.FocusEnd = p.window.ToTicks(contested.Start), p.window.ToTicks(contested.End)
+	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
+	p.assignment.Reset(len(p.window.Events))
+	p.eventRuns = p.eventRuns[:0]
+	p.coreStart, p.coreEnd = p.window.FindRange(core)
+	start, end := p.window.FindRange(contested)
+	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, false
+	for index := start; index < end; index++ {
+		event, entry := &p.window.Events[index], &p.assignment.Events[index]
+		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && !event.IsFollower {
+			entry.Unexplained = unmodeledScore
+			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && lacksRule(p.window.Host, source)
+			if source.Kind == wire.UnknownKind {
+				entry.Unexplained = unknownLossScore
+			}
+		}
+	}
+	p.trie = p.solver.loadTrie()
+	p.conditions = make(lattice.Conditions, len(p.window.Host.Components))
+}
+
+// addRoots adds the runs that an event can start with a program for which isActive holds.
+func (p *problem) addRoots(index int32, isActive func(*program.Program) bool) {
+	event, programs := &p.window.Events[index], p.window.Host.Programs
+	source := event.Source
+	if source.Kind == wire.KindReply || source.Outbound && event.Stream < 0 {
+		return
+	}
+	var receivers []*program.Program
+	for position, candidate := range programs {
+		switch {
+		case source.Outbound:
+			if candidate.Kind != wire.KindTimer || candidate.Summary.StartDelay[event.Stream] == 0 {
+				continue
+			}
+		case source.Origin == wire.Lost:
+			if p.canReceiveLost(candidate, source) {
+				receivers = append(receivers, candidate)
+			}
+			continue
+		case candidate.Trigger != source.Type || candidate.Component != source.To:
+			continue
+		}
+		if isActive(candidate) {
+			p.roots = append(p.roots, lattice.Root{Event: index, Programs: programs[position : position+1]})
+		}
+	}
+	if len(receivers) > 0 {
+		p.roots = append(p.roots, lattice.Root{Event: index, Programs: receivers})
+	}
+}
+
+func (p *problem) canReceiveLost(receiver *program.Program, lost *wire.Event) bool {
+	if receiver.Kind == wire.KindTimer || lost.Kind != wire.UnknownKind && lost.Kind != receiver.Kind {
+		return false
+	}
+	if lost.To != deployment.UnknownComponent && lost.To != receiver.Component {
+		return false
+	}
+	return lost.Kind == wire.KindCall || p.solver.library.FindSender(lost.Peer, receiver) != deployment.UnknownComponent
+}
+
+// listUnexplained returns the captured messages of the core that a rule could have sent but no run did,
+// and the replies of long runs that could not be followed.
+func (p *problem) listUnexplained() []*wire.Event {
+	var unexplained []*wire.Event
+	for index := p.coreStart; index < p.coreEnd; index++ {
+		if p.isUnexplained(index) {
+			unexplained = append(unexplained, p.window.Events[index].Source)
+		}
+	}
+	for run, root := range p.roots {
+		trigger := &p.window.Events[root.Event]
+		if p.deviatesFromRule(run) && trigger.Source.Time < p.core.Start-visibility && trigger.Partner != assign.None && p.isInCore(trigger.Partner) {
+			unexplained = append(unexplained, p.window.Events[trigger.Partner].Source)
+		}
+	}
+	return unexplained
+}
+
+func (p *problem) isUnexplained(event int32) bool {
+	entry := &p.assignment.Events[event]
+	return entry.Owner == assign.None && entry.Unexplained < 0 && p.window.Events[event].Stream >= 0
+}

@@ -1,0 +1,68 @@
+package program
+
+import (
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
+)
+
+func (l *Library) compileBindings(messageType wire.TypeIndex, sources []model.Binding) []Binding {
+	var bindings []Binding
+	for index := range sources {
+		binding := l.compileBinding(&sources[index])
+		binding.Field = slices.IndexFunc(l.Model.Types[messageType].Fields, func(f wire.Field) bool { return f.Name == sources[index].Field })
+		if binding.Field >= 0 && (binding.Slot != NoSlot || binding.KeySlot != NoSlot || binding.Source != 0) {
+			bindings = append(bindings, binding)
+		}
+	}
+	return bindings
+}
+
+func (l *Library) compileBinding(source *model.Binding) Binding {
+	binding := Binding{Slot: NoSlot, KeySlot: NoSlot, Fresh: source.Fresh, MatchProbability: estimateMatchProbability(source.Matches, source.Trials)}
+	if !l.Disabled[FieldCopies] {
+		binding.Slot = findSlot(source.Variable)
+	}
+	if !l.Disabled[Lookups] {
+		binding.KeySlot, binding.Lookup = findSlot(source.Key), source.Lookup
+	}
+	if len(source.Values) > 0 && !source.PerInstance && !l.Disabled[ValueOrigins] {
+		binding.Source = int32(len(l.ValueDistributions))
+		l.ValueDistributions = append(l.ValueDistributions, estimateValues(source.Values))
+	}
+	return binding
+}
+
+// estimateMatchProbability returns the probability that a field is a copy. Code that has always copied a field probably
+// does so unconditionally, so the probability of a mismatch then falls with the square of the trials.
+func estimateMatchProbability(matches, trials int) float32 {
+	mismatchProbability := (float32(trials-matches) + 0.05) / (float32(trials) + 0.45)
+	if matches == trials {
+		mismatchProbability = min(mismatchProbability, max(2*mismatchProbability/float32(trials+2), 1e-4))
+	}
+	return 1 - mismatchProbability
+}
+
+// estimateValues reserves the Good-Turing share, and a little more, for values that only production has.
+func estimateValues(counts map[uint64]int) ValueDistribution {
+	total, singletonCount := 0, 0
+	for _, count := range counts {
+		total += count
+		if count == 1 {
+			singletonCount++
+		}
+	}
+	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: 0.003 + (float32(singletonCount)+0.1)/float32(total+singletonCount+1)}
+	for value, count := range counts {
+		distribution.Shares[value] = (1 - distribution.Unseen) * float32(count) / float32(max(total, 1))
+	}
+	return distribution
+}
+
+func findSlot(variable model.Variable) Slot {
+	if variable < 0 {
+		return Slot(LocalSlots - 1 - variable)
+	}
+	return Slot(variable - 1)
+}

@@ -1,0 +1,58 @@
+package program
+
+import (
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/model"
+)
+
+// fewSamples is the count below which a step's delay also draws on similar steps.
+const fewSamples = 30
+
+func (l *Library) compileSharedDelays() {
+	transit := smoothShortDelay(l.Model.LocalTransit)
+	if len(l.Model.LocalTransit) == 0 && len(l.Model.RemoteTransit) > 0 {
+		// The profile had no hidden message. One may be a function call, or pass the same stack as a remote one.
+		transit = transit.Mix(delay.Smooth(l.Model.RemoteTransit), 0.5)
+	}
+	// Counts are capped so that frequent steps do not dominate.
+	pooled := model.Histogram{}
+	for _, rule := range l.Model.Rules {
+		for step := range model.WalkSteps(rule.Steps) {
+			for bin, count := range step.Delay {
+				pooled[bin] += min(count, 3)
+			}
+		}
+	}
+	l.Transit, l.pooledDelay = delay.NewDelay(transit), delay.Smooth(pooled)
+}
+
+// smoothShortDelay smooths a delay that is assumed to be near 10 µs if the profile has no sample.
+func smoothShortDelay(histogram model.Histogram) *delay.Distribution {
+	if len(histogram) == 0 {
+		histogram = model.Histogram{model.HistogramBin(10_000): 1}
+	}
+	return delay.Smooth(histogram)
+}
+
+// compileDelay smooths the delay of a step. A rare reply, such as a failure, often takes as long as the
+// handler's usual reply.
+func (l *Library) compileDelay(handler *Handler, step *model.Step) *delay.Delay {
+	own, count := delay.Smooth(step.Delay), step.Delay.Total()
+	if count >= fewSamples {
+		return delay.NewDelay(own)
+	}
+	prior := l.pooledDelay
+	if step.Operation == model.Reply && len(handler.typicalReplyDelay) > 0 {
+		prior = prior.Mix(delay.Smooth(handler.typicalReplyDelay), 0.6)
+	}
+	return delay.NewDelay(own.Mix(prior, 1/float32(count+1)))
+}
+
+func findTypicalReplyDelay(rule *model.Rule) (typical model.Histogram) {
+	for step := range model.WalkSteps(rule.Steps) {
+		if step.Operation == model.Reply && step.Delay.Total() > typical.Total() {
+			typical = step.Delay
+		}
+	}
+	return typical
+}

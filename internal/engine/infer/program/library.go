@@ -1,0 +1,166 @@
+package program
+
+import (
+	"slices"
+	"sync"
+
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Library holds the compiled rules of a model. It is safe for concurrent use.
+type Library struct {
+	Model    *model.Model
+	Disabled map[Evidence]bool
+	// Transit is the time from send to receive of a hidden message.
+	Transit *delay.Delay
+	// ValueDistributions is indexed by Binding.Source.
+	ValueDistributions []ValueDistribution
+
+	types       map[string]wire.TypeIndex
+	handlers    map[string][]*Handler // by class
+	pooledDelay *delay.Distribution   // for steps that the profile rarely exercised
+	hosts       []func() *Host
+}
+
+var operations = map[model.Operation]Operation{
+	model.Call: Call, model.Send: Send, model.Reply: Reply, model.Return: Return,
+	model.Choice: Choice, model.Parallel: Parallel, model.Loop: Loop,
+}
+
+// Compile compiles the rules of a validated model.
+func Compile(source *model.Model) (*Library, error) {
+	disabled, err := parseEvidence(source.Parameters.DisabledEvidence)
+	if err != nil {
+		return nil, err
+	}
+	library := &Library{
+		Model:              source,
+		Disabled:           disabled,
+		ValueDistributions: make([]ValueDistribution, 1),
+		types:              map[string]wire.TypeIndex{"": NoMessage, model.TimeoutOutcome: Timeout},
+		handlers:           map[string][]*Handler{},
+	}
+	for index, messageType := range source.Types {
+		library.types[messageType.Name] = wire.TypeIndex(index)
+	}
+	library.compileSharedDelays()
+	for index := range source.Rules {
+		rule := &source.Rules[index]
+		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
+	}
+	for index := range source.Deployment.Hosts {
+		library.hosts = append(library.hosts, sync.OnceValue(func() *Host { return library.linkHost(deployment.HostIndex(index)) }))
+	}
+	return library, nil
+}
+
+// Host returns the programs of a host.
+func (l *Library) Host(host deployment.HostIndex) *Host { return l.hosts[host]() }
+
+func (l *Library) findType(name string) wire.TypeIndex {
+	if index, found := l.types[name]; found {
+		return index
+	}
+	return wire.UnknownType
+}
+
+func (l *Library) compileRule(rule *model.Rule) *Handler {
+	trigger := l.findType(rule.Trigger)
+	handler := &Handler{
+		Name:     rule.Class + "/" + rule.Trigger,
+		Trigger:  trigger,
+		Kind:     l.Model.Types[trigger].Kind,
+		Count:    rule.Count,
+		Mined:    rule.Mined,
+		Period:   1000 * delay.Millisecond,
+		Bindings: l.compileBindings(trigger, rule.TriggerFields),
+	}
+	var totalPeriod, periodCount int64
+	for bin, count := range rule.Period {
+		totalPeriod += model.BinDuration(bin) * int64(count)
+		periodCount += int64(count)
+	}
+	if periodCount > 0 {
+		handler.Period = max(delay.FromNanoseconds(totalPeriod/periodCount), delay.Microsecond)
+	}
+	handler.typicalReplyDelay = findTypicalReplyDelay(rule)
+	handler.Body = l.compileBlock(handler, rule.Steps)
+	handler.IsLeaf = !slices.ContainsFunc(handler.Messages, func(message *Instruction) bool {
+		isRepeated := slices.ContainsFunc(handler.Messages[:message.Index], func(earlier *Instruction) bool { return earlier.Type == message.Type })
+		return message.Operation != Reply || isRepeated
+	})
+	return handler
+}
+
+func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instruction {
+	block := make([]Instruction, len(steps))
+	for index := range steps {
+		step, instruction := &steps[index], &block[index]
+		instruction.Operation = operations[step.Operation]
+		instruction.MaxIterations = step.MaxIterations
+		if instruction.Operation <= Reply {
+			l.compileMessage(handler, step, instruction)
+		}
+		for branch, steps := range step.Branches {
+			firstMessage := len(handler.Messages)
+			instruction.Branches = append(instruction.Branches, l.compileBlock(handler, steps))
+			if instruction.Operation == Parallel {
+				for _, message := range handler.Messages[firstMessage:] {
+					message.threads = slices.Insert(message.threads, 0, thread{instruction, branch})
+				}
+			}
+		}
+		instruction.Replies = instruction.Operation == Reply || slices.ContainsFunc(instruction.Branches, func(branch []Instruction) bool {
+			return slices.ContainsFunc(branch, func(inner Instruction) bool { return inner.Replies })
+		})
+		if instruction.Operation == Choice || instruction.Operation == Loop {
+			l.compileDecisions(handler, step, instruction)
+		}
+	}
+	return block
+}
+
+func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction *Instruction) {
+	instruction.Index = len(handler.Messages)
+	handler.Messages = append(handler.Messages, instruction)
+	instruction.Name, instruction.Class, instruction.FanoutAll = step.Name, step.To, step.FanoutAll
+	instruction.Type = l.findType(step.Message)
+	instruction.Failure = l.Model.Types[instruction.Type].Failure
+	instruction.Timeout = delay.FromNanoseconds(step.Timeout)
+	instruction.Bindings = l.compileBindings(instruction.Type, step.Fields)
+	instruction.Destination = Binding{Slot: NoSlot, KeySlot: NoSlot}
+	if step.Destination != nil && !step.FanoutAll {
+		instruction.Destination = l.compileBinding(step.Destination)
+	}
+	instruction.Delay = l.compileDelay(handler, step)
+	if step.FanoutAll {
+		instruction.Spread = delay.NewDelay(smoothShortDelay(step.Spread))
+	}
+	for _, callCase := range step.Cases {
+		instruction.Branches = append(instruction.Branches, l.compileBlock(handler, callCase.Steps))
+	}
+	total := 1
+	for _, outcome := range step.Outcomes {
+		total += outcome.Count
+	}
+	for _, outcome := range step.Outcomes {
+		reply := l.findType(outcome.Reply)
+		instruction.Outcomes = append(instruction.Outcomes, Outcome{
+			Type:     reply,
+			Score:    logspace.Log((float64(outcome.Count) + 1/float64(len(step.Outcomes))) / float64(total)),
+			Failure:  reply == Timeout || l.Model.Types[reply].Failure,
+			Case:     slices.IndexFunc(step.Cases, func(c model.Case) bool { return c.When == outcome.Reply }),
+			Bindings: l.compileBindings(reply, outcome.Fields),
+		})
+	}
+	if handler.Mined && instruction.Operation == Call && step.Timeout == 0 {
+		instruction.AssumedTimeout = &Outcome{Type: Timeout, Score: -logspace.Log(float64(min(total+1, 256))), Failure: true, Case: -1}
+		if failure := slices.IndexFunc(instruction.Outcomes, func(outcome Outcome) bool { return outcome.Failure }); failure >= 0 {
+			instruction.AssumedTimeout.Case = instruction.Outcomes[failure].Case
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package program
+
+import (
+	"slices"
+
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// listPeers returns the components of class to which sender is configured to send. Unlike
+// Deployment.ListPeers it keeps the order of the peers list, and omits the sender where peers are assumed.
+func (l *Library) listPeers(sender deployment.ComponentIndex, class string) []deployment.ComponentIndex {
+	site := l.Model.Deployment
+	components := site.Components
+	if components[sender].Peers == nil {
+		members := slices.Clone(site.ListClassComponents(class))
+		if len(members) == 1 {
+			return members
+		}
+		return slices.DeleteFunc(members, func(member deployment.ComponentIndex) bool { return member == sender })
+	}
+	var peers []deployment.ComponentIndex
+	for _, name := range components[sender].Peers {
+		if peer, _ := site.FindComponent(name); components[peer].Class == class {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// FindSender returns the first component on host that can trigger receiver, or UnknownComponent.
+func (l *Library) FindSender(host deployment.HostIndex, receiver *Program) deployment.ComponentIndex {
+	source := l.Host(host)
+	for _, program := range source.Programs {
+		for index, instruction := range program.Messages {
+			if instruction.Type == receiver.Trigger && slices.Contains(program.Targets[index].Remote, receiver.Component) {
+				return program.Component
+			}
+		}
+	}
+	if !l.Model.Deployment.Hosts[host].IsCaptured() {
+		// The senders of roots have no rules.
+		class := l.Model.Deployment.Components[receiver.Component].Class
+		for _, component := range source.Components {
+			if slices.Contains(l.listPeers(component, class), receiver.Component) {
+				return component
+			}
+		}
+	}
+	return deployment.UnknownComponent
+}
+
+// linkHost instantiates the handlers of a host's components and resolves their receivers.
+func (l *Library) linkHost(hostIndex deployment.HostIndex) *Host {
+	site := l.Model.Deployment
+	host := &Host{Components: site.ListHostComponents(hostIndex)}
+	for _, component := range host.Components {
+		for _, handler := range l.handlers[site.Components[component].Class] {
+			host.Programs = append(host.Programs, &Program{Handler: handler, Component: component})
+		}
+	}
+	for _, program := range host.Programs {
+		for _, instruction := range program.Messages {
+			program.Targets = append(program.Targets, l.resolveTargets(host, program.Component, instruction))
+		}
+	}
+	summarizePrograms(host)
+	host.indexCauses(l.Transit)
+	for _, program := range host.Programs {
+		program.findFutures(program.Body, 0)
+	}
+	return host
+}
+
+func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, instruction *Instruction) Targets {
+	targets := Targets{Stream: -1, IsAssumed: l.Model.Deployment.Components[sender].Peers == nil}
+	if instruction.Operation == Reply {
+		return targets
+	}
+	for _, peer := range l.listPeers(sender, instruction.Class) {
+		if l.Model.Deployment.GetComponentHost(peer) != l.Model.Deployment.GetComponentHost(sender) {
+			targets.Remote = append(targets.Remote, peer)
+		} else if receiver := host.FindProgram(peer, instruction.Type); receiver != nil {
+			targets.Hidden = append(targets.Hidden, receiver)
+		}
+	}
+	if len(targets.Remote) > 0 {
+		stream := Stream{sender, instruction.Type, instruction.Class}
+		if targets.Stream = slices.Index(host.Streams, stream); targets.Stream < 0 {
+			targets.Stream = len(host.Streams)
+			host.Streams = append(host.Streams, stream)
+			host.Receivers = append(host.Receivers, slices.Sorted(slices.Values(targets.Remote)))
+			host.Senders = append(host.Senders, nil)
+		}
+		host.Senders[targets.Stream] = append(host.Senders[targets.Stream], Sender{instruction, targets})
+	}
+	return targets
+}
+
+// FindProgram returns the handler of trigger at component, or nil.
+func (h *Host) FindProgram(component deployment.ComponentIndex, trigger wire.TypeIndex) *Program {
+	for _, program := range h.Programs {
+		if program.Component == component && program.Trigger == trigger {
+			return program
+		}
+	}
+	return nil
+}

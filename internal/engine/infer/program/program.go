@@ -1,0 +1,190 @@
+// Package program compiles the model's per-class rules into per-component programs with probabilities.
+package program
+
+import (
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// MaxDepth limits the nesting of hidden activations, which bounds recursive rules.
+const MaxDepth = 10
+
+// The pseudo-types of Instruction.Outcomes and of a decision's context.
+const (
+	NoMessage wire.TypeIndex = -2
+	Timeout   wire.TypeIndex = -3
+)
+
+// Operation is the kind of an Instruction.
+type Operation uint8
+
+// The operations, as in model.Operation.
+const (
+	Call Operation = iota
+	Send
+	Reply
+	Return
+	Choice
+	Parallel
+	Loop
+)
+
+// Handler is a compiled model.Rule, shared by the components of its class.
+type Handler struct {
+	Name    string
+	Trigger wire.TypeIndex
+	Kind    wire.Kind
+	Count   int
+	Mined   bool
+	// IsLeaf: its only messages are replies, each of another type.
+	IsLeaf   bool
+	Period   delay.Ticks // mean interval of a timer
+	Bindings []Binding
+	Body     []Instruction
+	// Messages lists the Call, Send and Reply instructions by Instruction.Index.
+	Messages []*Instruction
+
+	typicalReplyDelay model.Histogram
+}
+
+// Instruction is a compiled model.Step.
+type Instruction struct {
+	Operation Operation
+	FanoutAll bool
+	Failure   bool // the message type is a failure
+	Replies   bool // it is a Reply, or one of its branches holds one
+	Index     int  // into Handler.Messages
+	Name      string
+	Type      wire.TypeIndex
+	Class     string
+	Delay     *delay.Delay
+	Spread    *delay.Delay
+	Bindings  []Binding
+	// Destination binds the receiving component; its Slot and KeySlot may be NoSlot.
+	Destination Binding
+	Timeout     delay.Ticks
+	Outcomes    []Outcome
+	// AssumedTimeout is set on a mined call for which the profile shows no timeout, though it may have one.
+	AssumedTimeout *Outcome
+	// Branches holds the branches of a Choice or Parallel, the body of a Loop, or the cases of a Call.
+	Branches      [][]Instruction
+	MaxIterations int
+	decisions     []decision
+	// threads lists the branches of Parallel instructions that enclose a message, outermost first.
+	threads []thread
+}
+
+type thread struct {
+	fork   *Instruction
+	branch int
+}
+
+// IsConcurrentWith reports whether, within one loop iteration, neither message waits for the other.
+func (i *Instruction) IsConcurrentWith(other *Instruction) bool {
+	for depth := range min(len(i.threads), len(other.threads)) {
+		if i.threads[depth] != other.threads[depth] {
+			return i.threads[depth].fork == other.threads[depth].fork
+		}
+	}
+	return i == other
+}
+
+// Outcome is one way in which a call ends.
+type Outcome struct {
+	Type     wire.TypeIndex // a reply type or Timeout
+	Score    logspace.Score
+	Failure  bool
+	Case     int // index into Instruction.Branches, or -1
+	Bindings []Binding
+}
+
+// FindOutcome returns the outcome with the given type, or nil.
+func (i *Instruction) FindOutcome(outcome wire.TypeIndex) *Outcome {
+	for index := range i.Outcomes {
+		if i.Outcomes[index].Type == outcome {
+			return &i.Outcomes[index]
+		}
+	}
+	return nil
+}
+
+// Slot is an index into the variables of an activation: first the local ones, then the trace-wide ones.
+type Slot int8
+
+// The layout of the slots.
+const (
+	NoSlot     Slot = -1
+	LocalSlots      = model.MaxVariables
+	SlotCount       = 2 * model.MaxVariables
+)
+
+// Binding is a compiled model.Binding.
+type Binding struct {
+	Field            int // index into the type's fields
+	Slot, KeySlot    Slot
+	Fresh            bool
+	MatchProbability float32 // probability that a sent field equals the assigned slot
+	// Source identifies Values among all bindings; it is 0 if the distribution of values is not known.
+	Source int32
+	Lookup map[uint64]uint64
+}
+
+// ValueDistribution is the distribution of a field with few values, such as a reason code.
+type ValueDistribution struct {
+	Shares map[uint64]float32
+	Unseen float32 // probability of any value that the profile lacks
+}
+
+// Program is a handler at one component.
+type Program struct {
+	*Handler
+	Component deployment.ComponentIndex
+	// Targets holds the possible receivers of each instruction, by Instruction.Index.
+	Targets []Targets
+	// Summary describes a run that starts with this program.
+	Summary Summary
+}
+
+// Targets lists the components to which an instruction can send.
+type Targets struct {
+	Remote []deployment.ComponentIndex // on other hosts, in the order of the peers list
+	Hidden []*Program                  // the handlers of the receivers on the same host
+	// Stream is the index in Host.Streams of the instruction's wire messages; -1 if Remote is empty.
+	Stream int
+	// IsAssumed: the deployment lists no peers, so these are all instances of the class.
+	IsAssumed bool
+	// Future holds the streams of the later instructions of the program, in program order.
+	Future StreamSet
+}
+
+// Stream identifies the calls or events of one type that one component sends to other hosts.
+type Stream struct {
+	From  deployment.ComponentIndex
+	Type  wire.TypeIndex
+	Class string // of the receivers
+}
+
+// Sender is an instruction at one component.
+type Sender struct {
+	*Instruction
+	Targets
+}
+
+// Host holds the programs of one host.
+type Host struct {
+	Components []deployment.ComponentIndex
+	Programs   []*Program
+	Streams    []Stream
+	// Receivers holds the possible receivers of each stream, sorted.
+	Receivers [][]deployment.ComponentIndex
+	// Senders holds the instructions that send on each stream.
+	Senders [][]Sender
+	causes  map[endpoint][]Cause
+	// activeReplies holds the replies for which CanSendNear is true.
+	activeReplies map[endpoint]bool
+	// timerStarts holds the types with which the run of a timer can appear on the wire.
+	timerStarts map[wire.TypeIndex]bool
+}

@@ -1,0 +1,109 @@
+package program
+
+import "kilntrace/internal/engine/infer/delay"
+
+// Summary is what static analysis can say about a program and the hidden activations under it.
+// Its slices are indexed by stream.
+type Summary struct {
+	// Sends is how often one run can send on a stream; a fanout counts once.
+	Sends []int
+	// StartDelay is the typical time to the first wire message in program order, if that can be on the
+	// stream, and otherwise 0.
+	StartDelay []delay.Ticks
+	// SendsLate: it can send a call or an event after waiting for a reply, a timeout or a slow hidden step.
+	SendsLate   bool
+	streams     StreamSet
+	canBeSilent bool
+}
+
+// summarizePrograms computes the summaries of a host's programs, hidden receivers first. A recursive reference
+// sees the summary of the previous pass.
+func summarizePrograms(host *Host) {
+	for range 2 {
+		analysis := analysis{streamCount: len(host.Streams), visited: map[*Program]bool{}}
+		for _, program := range host.Programs {
+			analysis.summarizeProgram(program)
+		}
+	}
+}
+
+// maxRepeats is where counts of sends saturate.
+const maxRepeats = 1000
+
+type analysis struct {
+	streamCount int
+	visited     map[*Program]bool
+}
+
+// position holds what can be true of some path to a point of a handler.
+type position struct {
+	silent  bool // no wire message so far
+	repeats int  // iterations of the enclosing loops
+	typical delay.Ticks
+}
+
+func (a *analysis) summarizeProgram(program *Program) *Summary {
+	if !a.visited[program] {
+		a.visited[program] = true
+		summary := Summary{Sends: make([]int, a.streamCount), StartDelay: make([]delay.Ticks, a.streamCount)}
+		end := a.walkBlock(program, &summary, program.Body, position{silent: true, repeats: 1})
+		summary.canBeSilent = summary.canBeSilent || end.silent
+		program.Summary = summary
+	}
+	return &program.Summary
+}
+
+func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruction, at position) position {
+	for index := range block {
+		instruction := &block[index]
+		if instruction.Operation == Return {
+			summary.canBeSilent = summary.canBeSilent || at.silent
+			return position{}
+		}
+		if instruction.Operation <= Reply {
+			at = a.walkMessage(program, summary, instruction, at)
+		}
+		start := at
+		start.repeats = min(at.repeats*min(max(instruction.MaxIterations, 1), maxRepeats), maxRepeats)
+		if instruction.Operation == Choice || instruction.Operation == Loop {
+			at.silent = false
+		}
+		for _, branch := range instruction.Branches {
+			end := a.walkBlock(program, summary, branch, start)
+			if instruction.Operation == Parallel {
+				start.silent, at.silent = end.silent, end.silent
+			} else {
+				at.silent = at.silent || end.silent
+			}
+		}
+	}
+	return at
+}
+
+func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *Instruction, at position) position {
+	at.typical = min(at.typical+max(instruction.Delay.Median, 1), delay.MaxTicks)
+	after := at
+	addSends := func(stream int, count int, startDelay delay.Ticks) {
+		summary.Sends[stream] = min(summary.Sends[stream]+count*at.repeats, maxRepeats)
+		if count > 0 {
+			summary.streams |= 1 << (stream & 63)
+		}
+		if at.silent && startDelay > 0 && summary.StartDelay[stream] == 0 {
+			summary.StartDelay[stream] = min(at.typical+startDelay, delay.MaxTicks)
+		}
+	}
+	targets := &program.Targets[instruction.Index]
+	if targets.Stream >= 0 {
+		addSends(targets.Stream, 1, 1)
+		after.silent = false
+		at.silent = at.silent && !instruction.FanoutAll
+	}
+	for index, receiver := range targets.Hidden {
+		hidden := a.summarizeProgram(receiver)
+		for stream, count := range hidden.Sends {
+			addSends(stream, count, hidden.StartDelay[stream])
+		}
+		after.silent = index > 0 && after.silent || at.silent && hidden.canBeSilent
+	}
+	return after
+}

@@ -1,0 +1,125 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// reconcileParts returns a partial run whose wire messages are members. Nearly always one tile has seen exactly these.
+func (a *assembly) reconcileParts() partialRun {
+	if index := slices.IndexFunc(a.parts, a.isComplete); index >= 0 {
+		return *a.parts[index].partialRun
+	}
+	parsed := a.solver.parseAgain(a.host, a.members, a.parts[0].moves[0].program)
+	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
+		return parsed
+	}
+	return a.spliceParts()
+}
+
+func (a *assembly) countMembers(candidate *partialRun) (count int) {
+	for index := range candidate.moves {
+		if next := &candidate.moves[index]; isRequest(next) && a.findMember(next.event) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// spliceParts combines tiles whose views form no legal run. It takes the hidden steps of the last view, drops
+// the messages that belong to other runs, and adds each other member to the activation that can send it.
+func (a *assembly) spliceParts() partialRun {
+	moves := slices.Clone(a.parts[len(a.parts)-1].moves)
+	moves[0] = a.parts[0].moves[0]
+	if moves[0].program != a.parts[len(a.parts)-1].moves[0].program {
+		moves = slices.Clone(a.parts[0].moves)
+	}
+	isForeign := func(m move) bool {
+		if m.event != nil && m.event.Call != nil {
+			return a.members[0].reply == nil || !isSameEvent(m.event, a.members[0].reply)
+		}
+		return m.event != nil && a.findMember(m.event) == nil
+	}
+	for _, member := range a.members {
+		if slices.ContainsFunc(moves, func(m move) bool { return isSameEvent(m.event, member.event) }) {
+			continue
+		}
+		isSibling := func(m move) bool {
+			return m.action == lattice.Transmit && m.program == member.program && m.depth == member.depth
+		}
+		if index := slices.IndexFunc(moves, func(m move) bool { return isSibling(m) && m.instruction == member.instruction && isForeign(m) }); index >= 0 {
+			moves[index] = member
+		} else if index := slices.IndexFunc(moves, isSibling); index >= 0 {
+			moves = slices.Insert(moves, index, member)
+		}
+	}
+	moves = slices.DeleteFunc(moves, isForeign)
+	for index := range moves {
+		moves[index].confidence *= unknownConfidence
+	}
+	return partialRun{moves: moves, pathConfidence: unknownConfidence * unknownConfidence}
+}
+
+// isComplete reports whether a partial run has exactly the members, and saw all their replies.
+func (a *assembly) isComplete(candidate part) bool {
+	count := 0
+	for index := range candidate.moves {
+		if next := &candidate.moves[index]; isRequest(next) {
+			member := a.findMember(next.event)
+			if member == nil || !isSameEvent(member.reply, next.reply) && next.outcome != program.Timeout {
+				return false
+			}
+			count++
+		}
+	}
+	return count == len(a.members)
+}
+
+// parseAgain finds the best path of root through exactly the given messages, for a run that no single
+// tile saw whole or about which tiles disagree.
+func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *program.Program) partialRun {
+	var events []*wire.Event
+	lowestConfidence := float32(1)
+	for _, member := range members {
+		events, lowestConfidence = append(events, member.event), min(lowestConfidence, member.confidence)
+		if member.reply != nil {
+			events = append(events, member.reply)
+		}
+	}
+	slices.SortStableFunc(events, func(a, b *wire.Event) int { return cmp.Compare(a.Time, b.Time) })
+	span := timeline.Range{Start: events[0].Time, End: events[len(events)-1].Time + 1}
+	p := s.acquireProblem(1)
+	defer s.problems.Put(p)
+	p.window.Reset(s.library, host, span.Start, span.End+s.library.Model.Parameters.MaxActivation, len(events))
+	for _, event := range events {
+		p.window.Add(event)
+	}
+	p.resetForWindow(span, span, visibility)
+	for index, event := range p.window.Events {
+		isTrigger := !event.Source.Outbound && event.Source.Kind != wire.KindReply
+		if isTrigger || root.Kind == wire.KindTimer && event.Stream >= 0 && root.Summary.StartDelay[event.Stream] > 0 {
+			p.roots = append(p.roots, lattice.Root{Event: int32(index), Programs: []*program.Program{root}})
+		}
+	}
+	p.conditions.Fill(delay.Congested)
+	p.buildAll(wideBeams)
+	p.assignEvents()
+	var best partialRun
+	for run := range p.roots {
+		var next partialRun
+		if p.extractPartialRun(run, &next); len(next.moves) > len(best.moves) {
+			best = next
+		}
+	}
+	for index := range best.moves {
+		best.moves[index].confidence *= lowestConfidence
+	}
+	return best
+}

@@ -1,0 +1,215 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// replayer expands the moves of a run into steps. steps and details are parallel. It reuses the slices that
+// no step refers to.
+type replayer struct {
+	library      *program.Library
+	steps        []Step
+	details      []detail
+	stack        [program.MaxDepth + 2]int // by depth: the step that started the current activation
+	after        []int                     // storage of Step.After
+	waits        []instant                 // storage of detail.waits
+	predecessors []int
+	bounds       []bound
+	fields       fieldCells
+}
+
+// detail holds what replay knows about a step beyond Step.
+type detail struct {
+	instruction *program.Instruction // nil unless the step was sent on this host
+	receiver    *program.Program     // of the activation that the step starts on this host, if it has a step
+	iteration   uint8
+	reply       int // of a call, or NoStep
+	// waits lists the instants after which the step's delay begins.
+	waits []instant
+}
+
+// instant is offset nanoseconds after a step was sent, or received.
+type instant struct {
+	step     int
+	offset   int64
+	received bool
+}
+
+func newWireStep(event *wire.Event, parent int, rule string) Step {
+	return Step{
+		Event: event, Parent: parent, Kind: event.Kind, Type: event.Type, From: event.From, To: event.To, Rule: rule,
+		SendTime: event.EffectiveTime, ReceiveTime: event.EffectiveTime, Confidence: 1, Failure: event.Failure, Cause: NoStep,
+	}
+}
+
+func (r *replayer) replayMoves(moves []move) []Step {
+	capacity := len(moves)
+	for index := range moves {
+		if moves[index].reply != nil {
+			capacity++
+		}
+	}
+	r.steps, r.after, r.details, r.waits = make([]Step, 0, capacity), make([]int, 0, capacity), r.details[:0], r.waits[:0]
+	clear(r.stack[:])
+	for index := range moves {
+		switch next := &moves[index]; next.action {
+		case lattice.Start:
+			r.replayStart(next)
+		case lattice.Transmit:
+			r.replayTransmission(next)
+		case lattice.Expire:
+			r.steps[r.stack[next.depth+1]].TimedOut = true
+		}
+	}
+	hasHiddenStep := slices.ContainsFunc(r.steps, func(step Step) bool { return step.Event == nil })
+	if hasHiddenStep {
+		r.estimateTimes()
+	}
+	r.linkCauses()
+	if hasHiddenStep {
+		r.inferFields()
+	}
+	return r.steps
+}
+
+// addStep appends a step of the given type, which the rule supplies for a hidden or lost message.
+func (r *replayer) addStep(step Step, messageType wire.TypeIndex, more detail) int {
+	if step.Event == nil || step.Event.Origin == wire.Lost && messageType >= 0 {
+		description := &r.library.Model.Types[messageType]
+		step.Type, step.Kind, step.Failure = messageType, description.Kind, description.Failure
+	}
+	more.reply = NoStep
+	r.steps, r.details = append(r.steps, step), append(r.details, more)
+	return len(r.steps) - 1
+}
+
+func (r *replayer) replayStart(m *move) {
+	step := Step{Parent: NoStep, From: m.to, Rule: m.program.Name, Cause: NoStep}
+	if m.event != nil {
+		step = newWireStep(m.event, NoStep, m.program.Name)
+	}
+	if m.event == nil || m.event.Kind == wire.UnknownKind {
+		step.Confidence = float64(m.confidence)
+		if step.From == deployment.UnknownComponent {
+			step.From = r.library.FindSender(m.event.Peer, m.program)
+		}
+	}
+	step.To = m.to
+	r.addStep(step, m.program.Trigger, detail{receiver: m.program})
+}
+
+func (r *replayer) replayTransmission(m *move) {
+	parent := r.stack[m.depth]
+	r.details[parent].receiver = m.program
+	step := Step{Parent: parent, Rule: m.instruction.Name, Cause: NoStep}
+	if m.event != nil {
+		step = newWireStep(m.event, parent, m.instruction.Name)
+	}
+	isReply := m.instruction.Operation == program.Reply
+	step.From, step.To = m.program.Component, m.to
+	if isReply {
+		step.To, r.details[parent].reply = r.steps[parent].From, len(r.steps)
+	}
+	if m.event == nil || !isReply {
+		if m.alternatives != nil {
+			step.Alternatives = *m.alternatives
+		}
+		step.Confidence = float64(m.confidence)
+	}
+	more := detail{instruction: m.instruction, iteration: m.iteration}
+	r.linkPredecessors(&step, &more)
+	index := r.addStep(step, m.instruction.Type, more)
+	if !isReply {
+		r.stack[m.depth+1] = index
+	}
+	r.steps[index].TimedOut = m.outcome == program.Timeout
+	if m.reply != nil {
+		reply := newWireStep(m.reply, index, m.instruction.Name)
+		reply.From, reply.To, reply.After = step.To, step.From, r.storeAfter(index)
+		replyIndex := r.addStep(reply, m.outcome, detail{})
+		r.details[index].reply = replyIndex
+	}
+}
+
+func (d *detail) isConcurrentWith(other *detail) bool {
+	return d.instruction.IsConcurrentWith(other.instruction) && (d.instruction != other.instruction || d.iteration == other.iteration)
+}
+
+// linkPredecessors finds the steps of the same activation whose end directly precedes a new step.
+func (r *replayer) linkPredecessors(step *Step, more *detail) {
+	var buffer [16]int
+	after, firstWait := buffer[:0], len(r.waits)
+	r.predecessors = r.predecessors[:0]
+	for index := len(r.steps) - 1; index > step.Parent; index-- {
+		earlier := &r.details[index]
+		if r.steps[index].Parent != step.Parent || earlier.isConcurrentWith(more) ||
+			slices.ContainsFunc(r.predecessors, func(later int) bool { return !earlier.isConcurrentWith(&r.details[later]) }) {
+			continue
+		}
+		r.predecessors = append(r.predecessors, index)
+		switch {
+		case r.steps[index].TimedOut:
+			r.waits = append(r.waits, instant{step: index, offset: earlier.instruction.Timeout.Nanoseconds()})
+			after = append(after, r.steps[index].After...)
+		case earlier.reply != NoStep:
+			r.waits, after = append(r.waits, instant{step: earlier.reply, received: true}), append(after, earlier.reply)
+		default:
+			r.waits, after = append(r.waits, instant{step: index}), append(after, r.steps[index].After...)
+		}
+	}
+	if len(r.predecessors) == 0 {
+		r.waits, after = append(r.waits, instant{step: step.Parent, received: true}), append(after, step.Parent)
+	}
+	slices.Sort(after)
+	more.waits, step.After = r.waits[firstWait:], r.storeAfter(slices.Compact(after)...)
+}
+
+// storeAfter returns a copy of steps that shares its allocation with others of the run.
+func (r *replayer) storeAfter(steps ...int) []int {
+	r.after = append(r.after, steps...)
+	return slices.Clip(r.after[len(r.after)-len(steps):])
+}
+
+// linkCauses attributes each failure that was sent here to the first one that its activation took in
+// or sent.
+func (r *replayer) linkCauses() {
+	for index := range r.steps {
+		step := &r.steps[index]
+		if !step.Failure || r.details[index].instruction == nil {
+			continue
+		}
+		if r.steps[step.Parent].Failure {
+			step.Cause = step.Parent
+			continue
+		}
+		var failures []instant
+		for earlier := step.Parent + 1; earlier < index; earlier++ {
+			call := &r.details[earlier]
+			switch {
+			case r.steps[earlier].Parent != step.Parent || call.isConcurrentWith(&r.details[index]):
+			case r.steps[earlier].Failure:
+				failures = append(failures, instant{step: earlier})
+			case r.steps[earlier].TimedOut:
+				failures = append(failures, instant{step: earlier, offset: call.instruction.Timeout.Nanoseconds()})
+			case call.reply != NoStep && r.steps[call.reply].Failure:
+				failures = append(failures, instant{step: call.reply, received: true})
+			}
+		}
+		if len(failures) > 0 {
+			step.Cause = slices.MinFunc(failures, func(a, b instant) int { return cmp.Compare(r.findTime(a), r.findTime(b)) }).step
+		}
+	}
+}
+
+func (r *replayer) findTime(at instant) int64 {
+	if at.received {
+		return r.steps[at.step].ReceiveTime + at.offset
+	}
+	return r.steps[at.step].SendTime + at.offset
+}

@@ -1,0 +1,70 @@
+// Package infer reconstructs what happened inside one host from the messages that it sent and received.
+// Results are pure functions of the model and the observations.
+package infer
+
+import (
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// UnmodeledRule is the rule of an observed message that the model does not explain.
+const UnmodeledRule = "unmodeled"
+
+// NoStep is the absent index into Run.Steps.
+const NoStep = -1
+
+// Run is an inbound call, an inbound event or a timer, with everything that it caused on one host.
+// Every event of a host belongs to exactly one run.
+type Run struct {
+	// Steps is in causal order. Steps[0] is the trigger; for an outbound message without a known cause it
+	// is that message. A reply to an outbound call is a step whose parent is the call.
+	Steps []Step
+	// Confidence is the probability that the whole run is right.
+	Confidence float64
+}
+
+// Step is a message or timer of a run.
+type Step struct {
+	Event    *wire.Event // nil for a hidden message or a timer
+	Parent   int         // NoStep for Steps[0]
+	After    []int       // the steps that the sender had to receive first
+	Kind     wire.Kind
+	Type     wire.TypeIndex            // the most probable type if Event is lost
+	From, To deployment.ComponentIndex // inferred where Event does not identify them
+	Fields   []wire.Value              // hidden messages: the values that data flow determines
+	Rule     string
+	// SendTime and ReceiveTime are estimates on the host's clock; both are Event.EffectiveTime for an event.
+	SendTime, ReceiveTime int64
+	Confidence            float64 // probability that the step happened and has this parent
+	Failure               bool    // a failure message
+	TimedOut              bool    // a call whose caller stopped waiting
+	// Cause, on a failure sent from this host, is the failure message or timed-out call of this run that
+	// it propagates. It is NoStep if the failure originates here, and on every other step.
+	Cause        int
+	Alternatives []Alternative
+}
+
+// Alternative is another probable explanation of a step.
+type Alternative struct {
+	Trigger     *wire.Event // trigger of the competing run; nil for a timer, or another path of the same run
+	Rule        string
+	Probability float64
+}
+
+// Observations serves the events of one host.
+type Observations interface {
+	// ReadObservation returns the events of tile. A read beyond the fixed neighbourhood of the tile being
+	// solved is optional: coverage that was never captured there does not make the result partial.
+	ReadObservation(tile timeline.Tile, optional bool) (*wire.Observation, error)
+}
+
+// Solutions serves the solved tiles of one host.
+type Solutions interface {
+	Observations
+	// ReadSolution returns the result of Solver.SolveTile for tile.
+	ReadSolution(tile timeline.Tile) (*Solution, error)
+	// FindReply returns the reply to an inbound or outbound call, or nil if there is none within
+	// model.Parameters.MaxActivation.
+	FindReply(call *wire.Event) (*wire.Event, error)
+}

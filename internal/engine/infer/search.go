@@ -1,0 +1,107 @@
+package infer
+
+import (
+	"iter"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// maxCalibrations bounds how often the lattices are rebuilt because delays are longer than assumed.
+	maxCalibrations = 3
+	priceIterations = 16
+)
+
+// solveAssignment assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
+// more widely for the runs that are left without a good explanation.
+func (p *problem) solveAssignment() {
+	p.buildAll(narrowBeams)
+	if p.solver.greedy {
+		p.assignment.Decode()
+		return
+	}
+	for round := 1; ; round++ {
+		p.assignment.BalancePrices(priceIterations / 2)
+		if p.solver.library.Disabled[program.LoadCondition] || !p.calibrateDelays() || round == maxCalibrations {
+			break
+		}
+		p.buildAll(narrowBeams)
+	}
+	p.learnAssociations()
+	p.addOrderEvidence()
+	p.assignEvents()
+	p.widened = map[int32]bool{}
+	p.widenSearch()
+}
+
+// addRuns adds to a solved problem the runs that events of its window can start, unless it has them.
+func (p *problem) addRuns(starts []*wire.Event) {
+	oldCount, isRoot := len(p.roots), map[int32]bool{}
+	for _, root := range p.roots {
+		isRoot[root.Event] = true
+	}
+	for _, start := range starts {
+		if index := p.window.FindEvent(new(start.Ref())); !isRoot[index] {
+			p.addRoots(index, func(handler *program.Program) bool {
+				return p.window.CanSendInFocus(&p.window.Events[index], handler, true)
+			})
+		}
+	}
+	if len(p.roots) == oldCount {
+		return
+	}
+	p.buildMissing(narrowBeams)
+	if p.solver.greedy {
+		p.assignment.Decode()
+		return
+	}
+	p.assignment.DecodeAdded(oldCount)
+	p.improveAssignment()
+	p.widenSearch()
+}
+
+func (p *problem) improveAssignment() {
+	p.assignment.BalancePrices(priceIterations / 2)
+	p.assignment.Improve()
+}
+
+func (p *problem) widenSearch() {
+	for _, rebuild := range [...]func() bool{p.rebuildImplausible, p.rebuildSuspects, p.rebuildSuspects} {
+		if rebuild() {
+			p.improveAssignment()
+		}
+	}
+	p.eventRuns = p.eventRuns[:0]
+}
+
+func (p *problem) assignEvents() {
+	p.assignment.BalancePrices(priceIterations)
+	p.assignment.Decode()
+	p.assignment.Improve()
+}
+
+func (p *problem) deviatesFromRule(run int) bool {
+	path := p.assignment.Lattices[run].Path
+	last := p.labels[run][path[len(path)-1]]
+	return last != nil && last.Action == lattice.Deviate
+}
+
+// iterateEvents yields the wire events on the chosen path of a run, with their replies.
+func (p *problem) iterateEvents(run int) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		for _, edge := range p.assignment.Lattices[run].Path {
+			label := p.labels[run][edge]
+			if label == nil {
+				continue
+			}
+			for event := label.Event; event != assign.None; event = p.window.Events[event].Next {
+				if partner := p.window.Events[event].Partner; !yield(event) || partner != assign.None && !yield(partner) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package infer
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// GreedySolver is the model.Parameters.Solver of the baseline, in which each run takes its likeliest free
+// events in time order. It is for benchmarks only: journal/solver.md compares it with the joint solver.
+const GreedySolver = "greedy"
+
+// maxTrieSize is the size in bytes at which the cache of delay tables is replaced by an empty one.
+const maxTrieSize = 256 << 20
+
+// Solver reconstructs runs under one model. It is safe for concurrent use.
+type Solver struct {
+	library              *program.Library
+	greedy               bool
+	trie                 atomic.Pointer[delay.Trie]
+	problems, assemblies sync.Pool
+}
+
+// NewSolver compiles a model.
+func NewSolver(source *model.Model) (*Solver, error) {
+	name := source.Parameters.Solver
+	if name != "" && name != "joint" && name != GreedySolver {
+		return nil, input.Errorf("unknown solver %q; expected joint or %s", name, GreedySolver)
+	}
+	library, err := program.Compile(source)
+	if err != nil {
+		return nil, err
+	}
+	solver := &Solver{library: library, greedy: name == GreedySolver}
+	solver.trie.Store(delay.NewTrie())
+	solver.problems.New = func() any { return &problem{solver: solver} }
+	solver.assemblies.New = func() any { return &assembly{solver: solver, replayer: replayer{library: library}} }
+	return solver, nil
+}
+
+// SolveTile decides which run sent each outbound message of a tile. It solves all runs that are active
+// near the tile jointly; neighbouring tiles solve some of the same runs, and FindRun combines the results.
+// parallelism bounds the goroutines that work on a busy tile, the caller's included. It does not affect the result.
+func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations, parallelism int) (*Solution, error) {
+	p := s.acquireProblem(parallelism)
+	defer s.problems.Put(p)
+	extent, err := p.solveTile(host, tile, observations)
+	if err != nil {
+		return nil, err
+	}
+	return p.extractSolution(extent.tiles[tile]), nil
+}
+
+// solveTile solves a tile, and adds earlier runs if messages stay unexplained that they may have sent.
+func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
+	extent, err := readScope(p.solver.library.Host(host), tile, observations)
+	if err != nil {
+		return nil, err
+	}
+	p.loadScope(host, extent)
+	p.solveAssignment()
+	unexplained := p.listUnexplained()
+	if len(unexplained) == 0 {
+		return extent, nil
+	}
+	extent.explained = map[*wire.Event]bool{}
+	for run := range p.roots {
+		isPlausible := !p.isImplausible(run)
+		for event := range p.iterateEvents(run) {
+			extent.explained[p.window.Events[event].Source] = isPlausible
+		}
+	}
+	tileCount := len(extent.tiles)
+	starts, err := extent.addCauses(unexplained, true)
+	if len(extent.tiles) == tileCount {
+		p.addRuns(starts)
+	} else if len(starts) > 0 {
+		p.loadScope(host, extent)
+		p.solveAssignment()
+	}
+	return extent, err
+}
+
+// acquireProblem takes a problem from s.problems, to which the caller returns it.
+func (s *Solver) acquireProblem(parallelism int) *problem {
+	p := s.problems.Get().(*problem)
+	p.parallelism = parallelism
+	return p
+}
+
+func (s *Solver) loadTrie() *delay.Trie {
+	trie := s.trie.Load()
+	if trie.Size() > maxTrieSize {
+		s.trie.CompareAndSwap(trie, delay.NewTrie())
+	}
+	return trie
+}

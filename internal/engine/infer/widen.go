@@ -1,0 +1,131 @@
+package infer
+
+import (
+	"slices"
+	"sort"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/logspace"
+)
+
+const (
+	// reassignmentPenalty makes a wide search prefer the run's own events and unexplained ones.
+	reassignmentPenalty = 6 * logspace.Bit
+	// maxSuspects is the number of runs that are searched again for one unexplained message.
+	maxSuspects = 4
+	// maxSuspectScan bounds the earlier events among which they are sought.
+	maxSuspectScan = 4096
+	// extremeTimingScore is the log density per tick of an extreme delay: once in 10,000 per millisecond.
+	extremeTimingScore = -25 * logspace.Bit
+)
+
+// rebuildImplausible widens the lattices of the runs without a plausible path. It reports whether it replaced any.
+func (p *problem) rebuildImplausible() bool {
+	return p.rebuildLattices(make([]bool, len(p.roots)))
+}
+
+// rebuildSuspects is rebuildImplausible, and also widens the runs that were active shortly before an unexplained message.
+func (p *problem) rebuildSuspects() bool {
+	isSuspect := make([]bool, len(p.roots))
+	p.eventRuns = p.eventRuns[:0]
+	for index := p.coreStart; index < p.coreEnd; index++ {
+		if p.isUnexplained(index) && !p.widened[index] {
+			p.widened[index] = true
+			for _, run := range p.listSuspects(&p.window.Events[index]) {
+				isSuspect[run] = true
+			}
+		}
+	}
+	return p.rebuildLattices(isSuspect)
+}
+
+func (p *problem) rebuildLattices(isSuspect []bool) bool {
+	p.jobs = p.jobs[:0]
+	for run, root := range p.roots {
+		isImplausible := p.isImplausible(run) && !p.widened[root.Event]
+		if isImplausible {
+			p.widened[root.Event] = true
+		}
+		if isImplausible || isSuspect[run] {
+			p.roots[run].MayFail = isImplausible
+			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, isImplausible)})
+		}
+	}
+	p.wideningWork += p.buildLattices(wideBeams, (p.budget-p.wideningWork)/maxOverrun)
+	rebuilt := false
+	for _, done := range p.jobs {
+		if done.maxConfidence == unknownConfidence {
+			p.maxConfidences[done.run] = min(p.maxConfidences[done.run], approximateConfidence)
+		} else if p.assignment.Replace(done.run, done.lattice) {
+			p.labels[done.run], p.maxConfidences[done.run], rebuilt = done.labels, done.maxConfidence, true
+		}
+	}
+	return rebuilt
+}
+
+// makePreference guides a run toward its own events and unexplained ones. Unless mayTakeAny is set, it
+// excludes the events of other runs that the old lattice did not have.
+func (p *problem) makePreference(run int, mayTakeAny bool) func(int32) logspace.Score {
+	inLattice := make([]uint64, len(p.window.Events)/64+1)
+	for _, edge := range p.assignment.Lattices[run].Edges {
+		if edge.Event != assign.None {
+			inLattice[edge.Event/64] |= 1 << (edge.Event % 64)
+		}
+	}
+	return func(event int32) logspace.Score {
+		switch entry := &p.assignment.Events[event]; {
+		case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
+			return 0
+		case mayTakeAny || entry.Owner == assign.None || inLattice[event/64]>>(event%64)&1 != 0:
+			return -reassignmentPenalty
+		}
+		return logspace.Impossible
+	}
+}
+
+// isImplausible reports whether the chosen path of a run deviates from its rule, or needs an extreme delay that is
+// not long past.
+func (p *problem) isImplausible(run int) bool {
+	return p.deviatesFromRule(run) || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		label := p.labels[run][edge]
+		return label != nil && label.TimingScore < extremeTimingScore && p.window.Events[label.Event].Time >= p.window.FocusStart
+	})
+}
+
+func (p *problem) hasTimingBelow(run int, limit logspace.Score) bool {
+	return slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		return p.labels[run][edge] != nil && p.labels[run][edge].TimingScore < limit
+	})
+}
+
+// listSuspects returns the runs that can send an unexplained message, those with the latest event before it first.
+func (p *problem) listSuspects(unexplained *lattice.Event) []int {
+	if len(p.eventRuns) == 0 {
+		p.indexEventRuns()
+	}
+	var suspects []int
+	latest := unexplained.Source.EffectiveTime + unexplained.Source.Uncertainty
+	end := sort.Search(len(p.eventRuns), func(index int) bool { return p.window.Events[index].Source.Time > latest })
+	for index := end - 1; index >= max(end-maxSuspectScan, 0) && len(suspects) < maxSuspects; index-- {
+		run := int(p.eventRuns[index])
+		if run >= 0 && p.roots[run].Programs[0].Summary.Sends[unexplained.Stream] > 0 && !slices.Contains(suspects, run) {
+			suspects = append(suspects, run)
+		}
+	}
+	return suspects
+}
+
+func (p *problem) indexEventRuns() {
+	for range p.window.Events {
+		p.eventRuns = append(p.eventRuns, assign.None)
+	}
+	for run, root := range p.roots {
+		p.eventRuns[root.Event] = int32(run)
+	}
+	for run := range p.roots {
+		for event := range p.iterateEvents(run) {
+			p.eventRuns[event] = int32(run)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/wire"
+)
+
+// burstMargin is how far from a packet that the tap is known to have missed another one is expected.
+const burstMargin = int64(6 * time.Millisecond)
+
+// listBursts returns the parts of span in which the tap is known to have been missing packets, sorted.
+func (r *reader) listBursts(span timeline.Range) []timeline.Range {
+	var bursts []timeline.Range
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+		for _, time := range r.readRepaired(tile).lossTimes {
+			bursts = append(bursts, newRangeAround(time, burstMargin).Intersect(span))
+		}
+	}
+	for _, hole := range r.listHoles(span) {
+		if length := hole.Span.End - hole.Span.Start; length <= 2*burstMargin {
+			bursts = append(bursts, hole.Span.Widen(burstMargin-length/4).Intersect(span))
+		}
+	}
+	return timeline.MergeRanges(bursts)
+}
+
+// narrowSpan returns the least part of span that holds all its bursts, or else all its drops, or else span.
+// The result is never empty.
+func (r *reader) narrowSpan(span timeline.Range) timeline.Range {
+	span.Start = min(span.Start, span.End-1)
+	bursts := r.listBursts(span)
+	if len(bursts) == 0 {
+		for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+			bursts = append(bursts, r.readPackets(tile).Drops...)
+		}
+		bursts = slices.DeleteFunc(timeline.MergeRanges(bursts), func(drop timeline.Range) bool { return !drop.Overlaps(span) })
+	}
+	if len(bursts) == 0 {
+		return span
+	}
+	return span.Intersect(timeline.Range{Start: bursts[0].Start, End: bursts[len(bursts)-1].End})
+}
+
+// listMaskingBursts returns the bursts in span in which every tap can have missed the call or the reply
+// of event without a hole on its flow.
+func (r *reader) listMaskingBursts(event *wire.Event, span timeline.Range) []timeline.Range {
+	holes := r.listHoles(span)
+	return slices.DeleteFunc(r.listBursts(span), func(burst timeline.Range) bool {
+		isShared := slices.ContainsFunc(holes, func(hole decode.Hole) bool { return r.isCaptured(hole.Peer) && hole.Span.Overlaps(burst) })
+		return !isShared && r.isCaptured(event.Peer) || r.isOppositeFlowActive(event, burst)
+	})
+}
+
+// isOppositeFlowActive reports whether the flow opposite to that of event has packets shortly before and
+// after span, so that a loss in span would have left a hole.
+func (r *reader) isOppositeFlowActive(event *wire.Event, span timeline.Range) bool {
+	flow, direction := event.ID.Flow, decode.Inbound
+	if !event.Outbound {
+		flow, direction = flow.Reverse(), decode.Outbound
+	}
+	hasBefore, hasAfter := false, false
+	for _, connection := range r.readLocalConnections(flow, timeline.TileAt(span.Start)) {
+		for _, segment := range decode.SelectSegments(connection.Segments[direction], span.Widen(timeline.TileLength/2-burstRadius)) {
+			hasBefore, hasAfter = hasBefore || segment.Time < span.Start, hasAfter || segment.Time >= span.End
+		}
+	}
+	return hasBefore && hasAfter
+}

@@ -1,0 +1,83 @@
+package observe
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// callKey is what a call and its reply have in common.
+type callKey struct {
+	id             uint64
+	caller, callee deployment.ComponentIndex
+	peer           deployment.HostIndex // tells apart the callers that the wire does not name
+}
+
+func getCallKey(event *wire.Event) callKey {
+	if event.Kind == wire.KindReply {
+		return callKey{event.CallID, event.To, event.From, event.Peer}
+	}
+	return callKey{event.CallID, event.From, event.To, event.Peer}
+}
+
+// callTable is a chained hash table of the open calls among a list of events, by callKey. Each chain runs
+// from the latest call to the earliest. A link is an index into events plus 1, or 0 at the end of a chain.
+type callTable struct {
+	events []wire.Event
+	heads  []int32 // by hash
+	next   []int32 // parallel to events
+}
+
+var callTables = sync.Pool{New: func() any { return &callTable{} }}
+
+// acquireCallTable returns an empty table, which the caller must release.
+func acquireCallTable(events []wire.Event) *callTable {
+	t := callTables.Get().(*callTable)
+	t.events, t.next = events, slices.Grow(t.next[:0], len(events))[:len(events)]
+	t.heads = append(t.heads[:0], make([]int32, 1<<bits.Len(uint(len(events)/4)))...)
+	return t
+}
+
+func (t *callTable) returnToPool() {
+	t.events = nil
+	callTables.Put(t)
+}
+
+func (t *callTable) getHead(key callKey) *int32 {
+	return &t.heads[hashInteger(key.id+uint64(key.caller)<<16+uint64(key.callee)<<30+uint64(key.peer)<<44, len(t.heads))]
+}
+
+func (t *callTable) addCall(index int) {
+	head := t.getHead(getCallKey(&t.events[index]))
+	t.next[index], *head = *head, int32(index+1)
+}
+
+// removeCall removes and returns the latest call with key, or returns nil.
+func (t *callTable) removeCall(key callKey) *wire.Event {
+	for link := t.getHead(key); *link != 0; link = &t.next[*link-1] {
+		if call := &t.events[*link-1]; getCallKey(call) == key {
+			*link = t.next[*link-1]
+			return call
+		}
+	}
+	return nil
+}
+
+// listCalls returns the calls in the order of events.
+func (t *callTable) listCalls() []*wire.Event {
+	var links []int32
+	for _, link := range t.heads {
+		for ; link != 0; link = t.next[link-1] {
+			links = append(links, link)
+		}
+	}
+	slices.Sort(links)
+	calls := make([]*wire.Event, len(links))
+	for i, link := range links {
+		calls[i] = &t.events[link-1]
+	}
+	return calls
+}

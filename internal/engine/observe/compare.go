@@ -1,0 +1,93 @@
+package observe
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/wire"
+)
+
+var directions = [...]decode.Direction{decode.Inbound, decode.Outbound}
+
+// absentSegment is a segment of the peer's tap whose payload the host's tap lacks.
+type absentSegment struct {
+	*decode.Segment
+	connection *decode.Connection // the peer's
+	direction  decode.Direction   // relative to the host
+}
+
+// comparison is the result of comparing one tile of a peer's tap with the host's tap.
+type comparison struct {
+	absent  []absentSegment
+	anchors []anchor
+	// minOffset and maxOffset bound the offsets of the first and the last anchor of each flow.
+	minOffset, maxOffset int64
+	clock                *clockMap // see getClock
+}
+
+func (c *comparison) hasAnchors() bool { return len(c.anchors) > 0 }
+
+// getClock returns the clock map of c, which must have anchors. Most comparisons never need it.
+func (c *comparison) getClock() *clockMap {
+	if c.clock == nil {
+		c.clock = new(newClockMap(c.anchors))
+	}
+	return c.clock
+}
+
+// compareTaps compares the peer's packets of one tile with the host's packets of center and the adjacent tiles.
+func (r *repair) compareTaps(exchange *decode.Packets, center timeline.Tile) *comparison {
+	result := &comparison{anchors: make([]anchor, 0, countSegments(exchange)), minOffset: math.MaxInt64, maxOffset: math.MinInt64}
+	for i := range exchange.Connections {
+		connection := &exchange.Connections[i]
+		local := r.readLocalConnections(connection.Flow.Reverse(), center)
+		for _, direction := range directions {
+			r.compareFlow(result, connection, local, direction)
+		}
+	}
+	slices.SortStableFunc(result.absent, func(a, b absentSegment) int { return cmp.Compare(a.Time, b.Time) })
+	return result
+}
+
+// compareFlow adds the segments of the peer's connection that have direction at the host to result.
+func (r *repair) compareFlow(result *comparison, connection *decode.Connection, local [3]*decode.Connection, direction decode.Direction) {
+	segments := connection.Segments[direction.Reverse()]
+	if len(segments) == 0 {
+		return
+	}
+	bounds, earlierAnchorCount := measureSequences(segments), len(result.anchors)
+	r.peerIndex.indexSegments(bounds, direction.Reverse(), connection)
+	r.localIndex.indexSegments(bounds, direction, local[:]...)
+	for i := range segments {
+		segment := &segments[i]
+		match, count := r.localIndex.findCopies(connection, segment)
+		if _, peerCount := r.peerIndex.findCopies(connection, segment); count == 1 && peerCount == 1 {
+			result.anchors = append(result.anchors, anchor{segment.Time, match.Time - segment.Time, direction})
+		}
+		if (count == 0 || match.Length < segment.Length) && !r.localIndex.containsPayload(connection, segment) {
+			result.absent = append(result.absent, absentSegment{segment, connection, direction})
+		}
+	}
+	if added := result.anchors[earlierAnchorCount:]; len(added) > 0 {
+		first, last := added[0].offset, added[len(added)-1].offset
+		result.minOffset, result.maxOffset = min(result.minOffset, first, last), max(result.maxOffset, first, last)
+	}
+}
+
+func countSegments(packets *decode.Packets) (count int) {
+	for i := range packets.Connections {
+		count += len(packets.Connections[i].Segments[decode.Inbound]) + len(packets.Connections[i].Segments[decode.Outbound])
+	}
+	return count
+}
+
+// readLocalConnections returns the host's packets of flow in the tiles before, at and after center.
+func (r *reader) readLocalConnections(flow wire.Flow, center timeline.Tile) (connections [3]*decode.Connection) {
+	for i := range connections {
+		connections[i] = r.readPackets(center + timeline.Tile(i-1)).FindConnection(flow)
+	}
+	return connections
+}

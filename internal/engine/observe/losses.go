@@ -1,0 +1,187 @@
+package observe
+
+import (
+	"slices"
+	"time"
+	"unsafe"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/wire"
+)
+
+// pairingHorizon is how far from a hole the other halves of its lost calls and replies are searched.
+const pairingHorizon = int64(500 * time.Millisecond)
+
+// Flags of wire.ID.Ordinal. The sequence number of a lost message is unknown, so its ID derives from that
+// of the message that proves it, or from the start of its hole. Both hosts know those.
+const (
+	provedOrdinal   = 1 << 30
+	unprovedOrdinal = 1 << 29
+)
+
+// newCounterpart returns the lost call of a reply or the lost reply to a call, which lies in span.
+func newCounterpart(proof *wire.Event, span timeline.Range) wire.Event {
+	lost := wire.Event{Message: wire.Message{
+		ID:   wire.ID{Flow: proof.ID.Flow.Reverse(), Sequence: proof.ID.Sequence, Ordinal: proof.ID.Ordinal | provedOrdinal},
+		Kind: wire.KindCall, CallID: proof.CallID, From: proof.To, To: proof.From, Peer: proof.Peer, Outbound: !proof.Outbound,
+	}}
+	if proof.Kind == wire.KindCall {
+		lost.Kind, lost.Call = wire.KindReply, new(proof.Ref())
+	}
+	markLost(&lost, span)
+	return lost
+}
+
+// markLost makes event a lost message that lies in span.
+func markLost(event *wire.Event, span timeline.Range) {
+	event.Origin, event.Type, event.Uncertainty = wire.Lost, wire.UnknownType, (span.End-span.Start)/2
+	event.Time = span.Start + event.Uncertainty
+	event.EffectiveTime = event.Time
+}
+
+// losses holds the content of the holes that one tile revealed. It lies in that tile or the one before.
+type losses struct {
+	proved     []wire.Event // lost calls whose reply was captured, and lost replies whose call was
+	remainders []remainder
+}
+
+// remainder is a hole that holds count messages besides the proved ones.
+type remainder struct {
+	decode.Hole
+	count   int
+	traffic flowTraffic
+}
+
+func (l *losses) Size() int {
+	return wire.MeasureEvents(l.proved) + len(l.remainders)*int(unsafe.Sizeof(remainder{}))
+}
+
+func (r *reader) readLosses(tile timeline.Tile) *losses {
+	return readStage(r, lossStage, tile, explainHoles)
+}
+
+func explainHoles(r *reader, tile timeline.Tile) *losses {
+	result := &losses{}
+	claimed := map[*wire.Event]bool{}
+	for _, hole := range r.readMessages(tile).Holes {
+		traffic := r.summarizeFlow(hole, tile)
+		proved := r.findLostCalls(hole, tile)
+		// The latest calls come first: an older one without a reply is more probably still running.
+		for _, call := range slices.Backward(r.listUnansweredCalls(hole, &traffic, tile)) {
+			if !claimed[call] && len(proved) < traffic.getCapacity(hole) {
+				claimed[call] = true
+				span := timeline.Range{Start: max(hole.Span.Start, call.EffectiveTime+1), End: hole.Span.End}
+				proved = append(proved, newCounterpart(call, r.narrowSpan(span)))
+			}
+		}
+		result.proved = append(result.proved, proved...)
+		if count := traffic.estimateRemainder(hole, len(proved)); count > 0 {
+			result.remainders = append(result.remainders, remainder{hole, count, traffic})
+		}
+	}
+	return result
+}
+
+// findLostCalls returns the calls in hole, which tile revealed, that a reply proves.
+func (r *reader) findLostCalls(hole decode.Hole, tile timeline.Tile) (calls []wire.Event) {
+	for next := tile - 1; next <= timeline.TileAt(hole.Span.End+pairingHorizon); next++ {
+		for i, reply := range r.readMessages(next).orphans {
+			if reply.Peer != hole.Peer || reply.Outbound == hole.Outbound || reply.Time < hole.Span.Start {
+				continue
+			}
+			if links := r.readPairing(next).links; r.err == nil && links[i].hole == hole {
+				calls = append(calls, newCounterpart(reply, r.narrowSpan(links[i].lossSpan)))
+			}
+		}
+	}
+	return calls
+}
+
+// listUnansweredCalls returns, in time order, the calls without a reply for which hole, which tile
+// revealed, is the first that can hold it.
+func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, tile timeline.Tile) (calls []*wire.Event) {
+	for next := timeline.TileAt(hole.Span.Start - pairingHorizon); next <= tile; next++ {
+		earlier := r.readMessages(next)
+		for _, call := range earlier.openCalls {
+			if call.Time < hole.Span.End && !call.DeliveryUnknown && traffic.canCarryReply(hole, call) && !r.isAnswered(call, hole.Span.End+pairingHorizon) {
+				calls = append(calls, call)
+			}
+		}
+		for _, other := range earlier.Holes {
+			if next < tile && other.Flow == hole.Flow {
+				calls = slices.DeleteFunc(calls, func(call *wire.Event) bool { return call.Time < other.Span.End })
+			}
+		}
+	}
+	return calls
+}
+
+// isAnswered reports whether a tap captured, by deadline, the reply to one of messages.openCalls.
+func (r *reader) isAnswered(call *wire.Event, deadline int64) bool {
+	key, reference := getCallKey(call), call.Ref()
+	for tile := timeline.TileAt(call.Time - maxClockStep); tile <= timeline.TileAt(deadline); tile++ {
+		if r.readMessages(tile).orphanCounts[key] > 0 &&
+			slices.ContainsFunc(r.readPairing(tile).links, func(link callLink) bool { return link.call != nil && *link.call == reference }) {
+			return true
+		}
+	}
+	return false
+}
+
+// listUnproved returns the messages of a remainder that tile revealed. If the opposite direction of the
+// connection lost messages at the same time, they are calls and their replies.
+func (r *reader) listUnproved(own *remainder, tile timeline.Tile) (events []wire.Event) {
+	pairCount := 0
+	if other, otherTile := r.findOpposite(own, tile); other != nil {
+		if mutual, _ := r.findOpposite(other, otherTile); mutual != nil && mutual.Hole == own.Hole {
+			pairCount = min(own.count, other.count)
+		}
+		for index := range pairCount {
+			if own.traffic.callCount > other.traffic.callCount {
+				call, _ := r.newLostPair(own, other, index)
+				events = append(events, call)
+			} else {
+				_, reply := r.newLostPair(other, own, index)
+				events = append(events, reply)
+			}
+		}
+	}
+	for index := pairCount; index < own.count && !own.traffic.hasOnlyReplies; index++ {
+		events = append(events, own.newEvent(index, r.narrowSpan(own.Span)))
+	}
+	return events
+}
+
+// findOpposite returns the first remainder that can hold the replies to the calls of own or the calls of
+// its replies, and the tile that revealed it.
+func (r *reader) findOpposite(own *remainder, tile timeline.Tile) (*remainder, timeline.Tile) {
+	for next := tile - 1; next <= tile+1; next++ {
+		if !slices.ContainsFunc(r.readMessages(next).Holes, func(hole decode.Hole) bool { return hole.Flow == own.Flow.Reverse() }) {
+			continue
+		}
+		remainders := r.readLosses(next).remainders
+		for i := range remainders {
+			if other := &remainders[i]; other.Flow == own.Flow.Reverse() && other.Span.Overlaps(own.Span) && other.traffic.callCount != own.traffic.callCount {
+				return other, next
+			}
+		}
+	}
+	return nil, tile
+}
+
+func (r *reader) newLostPair(calls, replies *remainder, index int) (call, reply wire.Event) {
+	call = calls.newEvent(index, r.narrowSpan(timeline.Range{Start: calls.Span.Start, End: min(calls.Span.End, replies.Span.End)}))
+	call.Kind = wire.KindCall
+	span := r.narrowSpan(timeline.Range{Start: max(replies.Span.Start, call.Time-call.Uncertainty), End: replies.Span.End})
+	return call, newCounterpart(&call, span)
+}
+
+func (h *remainder) newEvent(index int, span timeline.Range) wire.Event {
+	event := wire.Event{Message: wire.Message{
+		ID:   wire.ID{Flow: h.Flow, Sequence: uint64(h.Start / h.Unit), Ordinal: unprovedOrdinal | uint32(index)},
+		From: h.traffic.from, To: h.traffic.to, Peer: h.Peer, Outbound: h.Outbound,
+	}}
+	markLost(&event, span)
+	return event
+}

@@ -1,0 +1,62 @@
+package observe
+
+import (
+	"unsafe"
+
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/wire"
+)
+
+// mergeRecovered returns own with the recovered segments of the tile.
+func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
+	result := &repairedPackets{Packets: *own}
+	var changed []decode.Connection
+	indexByFlow := map[wire.Flow]int{}
+	for i := range r.recovered {
+		segment := &r.recovered[i]
+		if !segment.DeliveryUnknown {
+			result.lossTimes = append(result.lossTimes, segment.Time)
+		}
+		if !r.tile.Range().Contains(segment.Time) {
+			continue
+		}
+		index, found := indexByFlow[segment.source.connection.Flow]
+		if !found {
+			index, indexByFlow[segment.source.connection.Flow] = len(changed), len(changed)
+			changed = append(changed, r.copyConnection(own, segment.source.connection))
+			result.size += (len(changed[index].Segments[0]) + len(changed[index].Segments[1])) * int(unsafe.Sizeof(decode.Segment{}))
+		}
+		r.insertSegment(&changed[index], segment)
+	}
+	if len(changed) > 0 {
+		result.Packets = *own.ReplaceConnections(changed)
+		result.size += 2 * len(result.Connections) * int(unsafe.Sizeof(decode.Connection{}))
+	}
+	return result
+}
+
+// copyConnection returns a modifiable copy of the host's side of a peer's connection.
+func (r *repair) copyConnection(own *decode.Packets, atPeer *decode.Connection) decode.Connection {
+	connection := own.FindConnection(atPeer.Flow.Reverse()).Clone()
+	connection.Flow, connection.Protocol, connection.SequenceUnit = atPeer.Flow.Reverse(), atPeer.Protocol, atPeer.SequenceUnit
+	connection.Peer, _ = r.model.Deployment.FindHostByAddress(atPeer.Flow.Source.Addr())
+	return connection
+}
+
+// insertSegment inserts recovered in time order, and marks the TCP segments around it that the peer lacks.
+func (r *repair) insertSegment(connection *decode.Connection, recovered *recoveredSegment) {
+	source := recovered.source
+	near := decode.SelectSegments(connection.Segments[source.direction], newRangeAround(recovered.Time, burstRadius))
+	if source.connection.Flow.Transport == wire.TCP && len(near) > 0 {
+		atPeer, peerDirection := *source.connection, source.direction.Reverse()
+		atPeer.Segments[peerDirection] = decode.SelectSegments(atPeer.Segments[peerDirection], newRangeAround(source.Time, 2*burstRadius))
+		r.peerIndex.indexSegments(measureSequences(near), peerDirection, &atPeer)
+		comparedSpan := recovered.peerTile.Range().Widen(-recovered.Uncertainty)
+		for i := range near {
+			if !near[i].Recovered && comparedSpan.Contains(near[i].Time-recovered.Time+source.Time) && !r.peerIndex.containsPayload(connection, &near[i]) {
+				near[i].MissedByPeer = true
+			}
+		}
+	}
+	connection.InsertRecovered(source.direction, recovered.RecoveredSegment)
+}

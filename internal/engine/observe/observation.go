@@ -1,0 +1,129 @@
+package observe
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
+)
+
+// neighbourhood is how far on both sides of its tile an observation needs coverage to be complete.
+const neighbourhood = int64(350 * time.Millisecond)
+
+// indexedObservation is the result of the last stage.
+type indexedObservation struct {
+	wire.Observation
+	replies replyIndex
+}
+
+func (o *indexedObservation) Size() int { return o.Observation.Size() + 4*len(o.replies) }
+
+func (o *indexedObservation) findReply(call *wire.Event) *wire.Event {
+	return o.replies.findReply(o.Events, call)
+}
+
+func (r *reader) readObservation(tile timeline.Tile) *indexedObservation {
+	return readStage(r, observationStage, tile, observeTile)
+}
+
+func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
+	var lost []wire.Event
+	for revealing := tile; revealing <= tile+1; revealing++ {
+		lost = append(lost, r.listLostEvents(revealing, tile.Range())...)
+	}
+	events, lostCalls := r.linkEvents(tile)
+	lost = append(lost, lostCalls...)
+	events = slices.Grow(r.resolveDelivery(tile, events), len(lost))
+	for _, event := range lost {
+		index := sort.Search(len(events), func(i int) bool {
+			return cmp.Or(cmp.Compare(events[i].Time, event.Time), cmp.Compare(events[i].Kind, event.Kind)) > 0
+		})
+		events = slices.Insert(events, index, event)
+	}
+	observation := &indexedObservation{wire.Observation{Events: events, PossibleLoss: r.listPossibleLoss(tile)}, newReplyIndex(events)}
+	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
+	return observation
+}
+
+// listLostEvents returns the lost messages in span that lie in the holes that tile revealed.
+func (r *reader) listLostEvents(tile timeline.Tile, span timeline.Range) []wire.Event {
+	if len(r.listRevealedHoles(tile, span)) == 0 {
+		return nil
+	}
+	revealed := r.readLosses(tile)
+	events := slices.Clone(revealed.proved)
+	for i := range revealed.remainders {
+		events = append(events, r.listUnproved(&revealed.remainders[i], tile)...)
+	}
+	return slices.DeleteFunc(events, func(event wire.Event) bool { return !span.Contains(event.Time) })
+}
+
+// linkEvents returns the messages of tile, in which every reply refers to its call, and the lost calls that
+// it had to create for that. events is immutable, and has no spare capacity.
+func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event) {
+	decoded, links := r.readMessages(tile), r.readPairing(tile).links
+	calls := make([]*wire.Ref, len(decoded.orphans))
+	for i := 0; i < len(calls) && r.err == nil; i++ {
+		reply, link := decoded.orphans[i], &links[i]
+		if calls[i] = cmp.Or(link.call, r.findProvedCall(reply, link)); calls[i] == nil && !link.lossSpan.IsEmpty() {
+			// No other tile knows of this call, so its Time must lie in this one.
+			call := newCounterpart(reply, r.narrowSpan(link.lossSpan))
+			call.Time = min(max(call.Time, tile.Range().Start), reply.Time)
+			calls[i], lostCalls = new(call.Ref()), append(lostCalls, call)
+		}
+	}
+	return decoded.linkOrphans(calls), lostCalls
+}
+
+// resolveDelivery returns the events of tile without the unanswered calls of unknown delivery, which the
+// network lost. The answered ones were delivered. It copies events only if there is such a call.
+func (r *reader) resolveDelivery(tile timeline.Tile, events []wire.Event) []wire.Event {
+	if !slices.ContainsFunc(r.readMessages(tile).openCalls, func(call *wire.Event) bool { return call.DeliveryUnknown }) {
+		return events
+	}
+	resolved := make([]wire.Event, 0, len(events))
+	for _, event := range events {
+		if event.Kind == wire.KindCall && event.DeliveryUnknown {
+			if !r.isAnswered(&event, event.Time+pairingHorizon) {
+				continue
+			}
+			event.DeliveryUnknown = false
+		}
+		resolved = append(resolved, event)
+	}
+	return resolved
+}
+
+// findProvedCall returns the lost call of reply if the hole of link accounts for it, or else nil.
+func (r *reader) findProvedCall(reply *wire.Event, link *callLink) *wire.Ref {
+	if link.hole.Span.IsEmpty() {
+		return nil
+	}
+	id := newCounterpart(reply, link.lossSpan).ID
+	for _, proved := range r.readLosses(timeline.TileAt(link.hole.Span.End - 1)).proved {
+		if proved.ID == id {
+			return new(proved.Ref())
+		}
+	}
+	return nil
+}
+
+func (r *reader) listPossibleLoss(tile timeline.Tile) []timeline.Range {
+	own := r.readPackets(tile)
+	ranges := slices.Concat(r.listBursts(tile.Range()), own.Drops)
+	for _, hole := range r.listHoles(tile.Range()) {
+		if !slices.ContainsFunc(ranges, hole.Span.Overlaps) {
+			ranges = append(ranges, hole.Span)
+		}
+	}
+	if own.CutPacketCount > 0 {
+		ranges = append(ranges, tile.Range())
+	}
+	for i := range ranges {
+		ranges[i] = ranges[i].Intersect(tile.Range())
+	}
+	return timeline.MergeRanges(ranges)
+}

@@ -1,0 +1,110 @@
+// Package observe derives the events of a host from its own tap and the taps of its peers.
+//
+// Each stage is a pure function of the model, a host and a tile, and reads only earlier stages:
+//
+//	packets      the host's own packets, grouped by connection
+//	tap holes    the sequence numbers that those lack
+//	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
+//	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
+//	boundary     the holes in those that cross the start of the tile
+//	messages     decoded from the repaired packets, with the calls and replies of one tile paired
+//	pairing      for every other reply, its call or the loss that explains its absence
+//	losses       the lost calls and replies that each remaining hole holds
+//	observation  the messages and the lost messages together
+package observe
+
+import (
+	"sync"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/capture"
+)
+
+// Stage identifies a step of the derivation.
+type Stage uint8
+
+const (
+	packetStage Stage = iota
+	tapStage
+	tapHoleStage
+	neighbourStage
+	repairStage
+	boundaryStage
+	messageStage
+	pairingStage
+	lossStage
+	observationStage
+)
+
+// Key identifies a result under one model.
+type Key struct {
+	Tile  timeline.Tile
+	Host  deployment.HostIndex
+	Stage Stage
+}
+
+// Result is the immutable result of a stage.
+type Result interface {
+	// Size returns the approximate memory use in bytes.
+	Size() int
+	// ListMissing returns all absent coverage on which the result depends. The result is valid for as
+	// long as that coverage does not change.
+	ListMissing() []timeline.Missing
+}
+
+// ExchangeRequest selects the packets between Host and Peer that Host's tap captured in Tile.
+type ExchangeRequest struct {
+	Host, Peer deployment.HostIndex
+	Tile       timeline.Tile
+}
+
+// Store supplies packets and caches results.
+type Store interface {
+	// ReadWindow returns what the tap of host captured in tile.
+	ReadWindow(host deployment.HostIndex, tile timeline.Tile) (capture.Window, error)
+	// ReadExchanges returns the result of Observer.ReadExchange for each request. It may compute them in
+	// parallel, and on other nodes.
+	ReadExchanges(requests []ExchangeRequest) ([]*decode.Packets, error)
+	// Memoize returns the result of compute, or that of an earlier call with key. compute calls Memoize
+	// only for earlier stages.
+	Memoize(key Key, compute func(Store) (Result, error)) (Result, error)
+}
+
+// Observer derives events under one model. It is safe for concurrent use.
+type Observer struct {
+	model   *model.Model
+	decoder *decode.Decoder
+	// getNeighbours returns, by host, the captured hosts with which the model lets it exchange messages.
+	getNeighbours func() [][]deployment.HostIndex
+}
+
+// NewObserver returns an observer for m.
+func NewObserver(m *model.Model) *Observer {
+	return &Observer{
+		model:         m,
+		decoder:       decode.NewDecoder(m.Protocol, m.Deployment),
+		getNeighbours: sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),
+	}
+}
+
+// ReadObservation returns the events of host in tile.
+func (o *Observer) ReadObservation(store Store, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error) {
+	r := o.newReader(store, host)
+	return checkResult(r, &r.readObservation(tile).Observation)
+}
+
+// ReadTap returns the messages that the tap of host alone captured in tile.
+func (o *Observer) ReadTap(store Store, host deployment.HostIndex, tile timeline.Tile) (*decode.Tap, error) {
+	r := o.newReader(store, host)
+	return checkResult(r, r.readTap(tile))
+}
+
+// ReadExchange returns the packets that request selects.
+func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*decode.Packets, error) {
+	r := o.newReader(store, request.Host)
+	return checkResult(r, r.readPackets(request.Tile).SelectPeer(request.Peer))
+}

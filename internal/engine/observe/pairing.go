@@ -1,0 +1,220 @@
+package observe
+
+import (
+	"slices"
+	"time"
+	"unsafe"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// maxClockStep is how far a backward step of the clock can move a reply before its call.
+	maxClockStep = int64(100 * time.Millisecond)
+	// lostCallLookback is how far back the call of a reply that is usually prompt is searched, once a
+	// loss can explain its absence.
+	lostCallLookback = int64(time.Second)
+	// maxIDDistance is the largest difference between the ids of two successive calls that are in order.
+	maxIDDistance = 1024
+)
+
+// callLink is the result of the search for the call of a reply. If the search failed, it is the zero value.
+type callLink struct {
+	call *wire.Ref // the call, if a tap captured it
+	// If every tap missed the call, it lies in lossSpan, and in hole unless that is the zero value.
+	lossSpan timeline.Range
+	hole     decode.Hole
+}
+
+// pairing holds a link for each of messages.orphans.
+type pairing struct{ links []callLink }
+
+func (p *pairing) Size() int {
+	return len(p.links) * int(unsafe.Sizeof(callLink{})+unsafe.Sizeof(wire.Ref{}))
+}
+
+func (r *reader) readPairing(tile timeline.Tile) *pairing {
+	return readStage(r, pairingStage, tile, func(r *reader, tile timeline.Tile) *pairing {
+		orphans := r.readMessages(tile).orphans
+		result := &pairing{links: make([]callLink, len(orphans))}
+		earlierCounts := map[callKey]int{}
+		for i, reply := range orphans {
+			search := callSearch{reader: r, reply: reply, key: getCallKey(reply), tile: tile}
+			result.links[i] = search.findCall(earlierCounts[search.key])
+			earlierCounts[search.key]++
+		}
+		return result
+	})
+}
+
+// callSearch goes backward from a reply until it finds the call or a loss that explains its absence.
+//
+// A loss alone explains nothing, since the reply may be late. But call ids usually count up, so the call
+// lies between the calls with the ids next to its own. If those enclose a loss, the search ends.
+type callSearch struct {
+	*reader
+	reply  *wire.Event
+	key    callKey
+	tile   timeline.Tile
+	idBits int         // the width of key.id; set once the call is not in the preceding tile
+	flows  []wire.Flow // on which the call can have been sent
+	// upper is the time of the call with the next higher id, and at first that of the reply. isPassed is
+	// set once a call with a lower id has been found before upper.
+	upper    int64
+	isPassed bool
+	// fallback is the range between the calls with the adjacent ids, if it shows no loss.
+	fallback timeline.Range
+}
+
+// findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
+func (s *callSearch) findCall(skipCount int) callLink {
+	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec == protocol.HTTP1
+	s.flows, s.upper = []wire.Flow{s.reply.ID.Flow.Reverse()}, s.reply.Time
+	for distance := 1; !isUnpaired && distance <= timeline.CountTiles(s.model.Parameters.MaxActivation); distance++ {
+		tile := s.tile - timeline.Tile(distance)
+		earlier := s.readMessages(tile)
+		open := earlier.openCallsByKey[s.key]
+		if skipCount < len(open) {
+			return s.linkCall(open[len(open)-1-skipCount])
+		}
+		skipCount += earlier.orphanCounts[s.key] - len(open)
+		if distance == 1 {
+			s.idBits = s.getIDBits()
+			if call := s.findLaterCall(); call != nil {
+				return callLink{call: new(call.Ref())}
+			}
+			if link, found := s.scanCalls(s.tile); found {
+				return link
+			}
+		}
+		if link, found := s.scanCalls(tile); found {
+			return link
+		}
+		if distance == timeline.CountTiles(lostCallLookback) && s.hasRecentSameTileReply() {
+			if link, found := s.findLoss(timeline.Range{Start: s.reply.Time - timeline.TileLength, End: s.upper}); found {
+				return link
+			}
+		}
+		if s.isUncovered(tile) {
+			if s.fallback.IsEmpty() && distance > timeline.CountTiles(lostCallLookback) && s.hasRecentSameTileReply() {
+				// A loss without a sign is more probable than a call from before the capture.
+				s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
+			}
+			break
+		}
+	}
+	if link, found := s.findLoss(timeline.Range{Start: s.reply.Time - lostCallLookback, End: s.reply.Time}); found {
+		return link
+	}
+	return callLink{lossSpan: s.fallback}
+}
+
+// linkCall returns the link to call. A call of unknown delivery that was not answered within
+// pairingHorizon is in no observation, so it counts as lost.
+func (s *callSearch) linkCall(call *wire.Event) callLink {
+	if call.DeliveryUnknown && s.tile > timeline.TileAt(call.Time+pairingHorizon) {
+		return callLink{lossSpan: newRangeAround(call.Time, call.Uncertainty)}
+	}
+	return callLink{call: new(call.Ref())}
+}
+
+// findLaterCall returns a call that an estimated time or a clock step has placed after the reply, or nil.
+func (s *callSearch) findLaterCall() *wire.Event {
+	tolerance := maxClockStep
+	if s.idBits <= 8 { // the id may be in use again by then
+		tolerance = assumedSkew
+	}
+	for tile := s.tile; tile <= timeline.TileAt(s.reply.Time+tolerance); tile++ {
+		for _, call := range s.readMessages(tile).openCallsByKey[s.key] {
+			if call.Time >= s.reply.Time && call.Time <= s.reply.Time+tolerance && s.readMessages(tile + 1).orphanCounts[s.key] == 0 {
+				return call
+			}
+		}
+	}
+	return nil
+}
+
+// getIDBits returns the width of the reply's call id.
+func (s *callSearch) getIDBits() int {
+	if header := s.findProtocol(s.reply.ID.Flow).Header; header != nil {
+		return max(8, 8*header.CallID.Size)
+	}
+	return 64
+}
+
+// scanCalls goes backward through the calls of tile between the reply's two components.
+func (s *callSearch) scanCalls(tile timeline.Tile) (link callLink, found bool) {
+	decoded := s.readMessages(tile)
+	if s.err != nil {
+		return link, false
+	}
+	series, bits := decoded.getCallSeries()[s.key.getSeriesKey()], s.idBits
+	if series == nil {
+		return link, false
+	}
+	if tile < s.tile && series.followsID(s.key.id, bits) {
+		for _, flow := range series.flows {
+			s.flows = addFlow(s.flows, flow)
+		}
+		s.upper, s.isPassed = series.calls[0].Time, false
+		return link, false
+	}
+	for _, call := range slices.Backward(series.calls) {
+		if call.Time > s.reply.Time {
+			continue
+		}
+		s.flows = addFlow(s.flows, call.ID.Flow)
+		difference := subtractIDs(call.CallID, s.key.id, bits)
+		if difference > 0 {
+			s.upper, s.isPassed = call.Time, false
+			continue
+		}
+		if !s.isPassed && difference < 0 && difference >= -min(maxIDDistance, int64(1)<<(bits-4)) {
+			between := timeline.Range{Start: call.Time, End: s.upper + 1}
+			if link, found = s.findLoss(between); found {
+				return link, true
+			}
+			if difference == -1 && s.fallback.IsEmpty() {
+				s.fallback = between
+			}
+		}
+		s.isPassed = true
+	}
+	return link, false
+}
+
+// findLoss returns the latest hole in span on a flow that can have carried the call. Without one, it
+// returns the latest range in span in which every tap between the two hosts may have missed packets.
+func (s *callSearch) findLoss(span timeline.Range) (link callLink, found bool) {
+	if span.IsEmpty() {
+		return link, false
+	}
+	for _, hole := range slices.Backward(s.listHoles(span)) {
+		if slices.Contains(s.flows, hole.Flow) && hole.Span.End-1 > span.Start {
+			return callLink{lossSpan: hole.Span.Intersect(span), hole: hole}, true
+		}
+	}
+	if bursts := s.listMaskingBursts(s.reply, span); len(bursts) > 0 {
+		return callLink{lossSpan: bursts[len(bursts)-1]}, true
+	}
+	return link, false
+}
+
+// hasRecentSameTileReply reports whether a recent reply of the same type lies in the tile of its call.
+func (s *callSearch) hasRecentSameTileReply() bool {
+	for distance := range timeline.CountTiles(lostCallLookback) + 1 {
+		decoded := s.readMessages(s.tile - timeline.Tile(distance))
+		for i := range decoded.Events {
+			if event := &decoded.Events[i]; event.Type != s.reply.Type || event.Kind != wire.KindReply {
+				continue
+			}
+			if _, isOrphan := slices.BinarySearch(decoded.orphanIndexes, int32(i)); !isOrphan {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,163 @@
+package observe
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+// reader reads the stages of one host for one computation, and collects what that depends on.
+// After an error, every read returns an empty result.
+type reader struct {
+	*Observer
+	store   Store
+	host    deployment.HostIndex
+	results map[int64]any // by tile and stage
+	missing []timeline.Missing
+	err     error
+}
+
+func (o *Observer) newReader(store Store, host deployment.HostIndex) *reader {
+	return &reader{Observer: o, store: store, host: host, results: map[int64]any{}}
+}
+
+// checkResult returns value, unless one of the reads of r failed.
+func checkResult[T any](r *reader, value *T) (*T, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	return value, nil
+}
+
+// stageResult is the Result of every stage.
+type stageResult struct {
+	value   any
+	size    int
+	missing []timeline.Missing
+}
+
+// resultOverhead is the approximate size of a cached result that holds nothing, in bytes.
+const resultOverhead = 256
+
+func (s *stageResult) Size() int                       { return s.size }
+func (s *stageResult) ListMissing() []timeline.Missing { return s.missing }
+
+// sizedPointer is a pointer to a T that knows its memory use.
+type sizedPointer[T any] interface {
+	*T
+	Size() int
+}
+
+// readStage returns the memoized result of compute.
+func readStage[T any, P sizedPointer[T]](r *reader, stage Stage, tile timeline.Tile, compute func(*reader, timeline.Tile) P) P {
+	key := int64(tile)<<8 | int64(stage)
+	if value, found := r.results[key]; found {
+		return value.(P)
+	}
+	if r.err != nil {
+		return new(T)
+	}
+	result, err := r.store.Memoize(Key{tile, r.host, stage}, func(store Store) (Result, error) {
+		inner := r.newReader(store, r.host)
+		value := compute(inner, tile)
+		if inner.err != nil {
+			return nil, inner.err
+		}
+		return &stageResult{value, resultOverhead + value.Size(), timeline.NormalizeMissing(inner.missing)}, nil
+	})
+	if r.err = err; err != nil {
+		return new(T)
+	}
+	value := result.(*stageResult).value
+	r.results[key], r.missing = value, append(r.missing, result.ListMissing()...)
+	return value.(P)
+}
+
+// readPackets returns the packets of the host's own tap.
+func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
+	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *decode.Packets {
+		window, readErr := r.store.ReadWindow(r.host, tile)
+		packets, parseErr := r.decoder.ParseWindow(r.host, window)
+		r.missing, r.err = slices.Clone(window.Missing), cmp.Or(readErr, parseErr)
+		return packets
+	})
+}
+
+// noPackets is the immutable content of a tile that has not been read.
+var noPackets = &decode.Packets{}
+
+// readExchanges returns the result of each request, from one batch, or nil after an error.
+func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
+	if len(requests) == 0 || r.err != nil {
+		return nil
+	}
+	exchanges, err := r.store.ReadExchanges(requests)
+	if r.err = err; err != nil {
+		return nil
+	}
+	for _, exchange := range exchanges {
+		for _, missing := range exchange.Missing {
+			if missing.Reason != timeline.NotCaptured { // findUnfilled adds those that leave a hole unfilled
+				r.missing = append(r.missing, missing)
+			}
+		}
+	}
+	return exchanges
+}
+
+// readTap returns the messages of the host's own tap.
+func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
+	return readStage(r, tapStage, tile, func(r *reader, tile timeline.Tile) *decode.Tap {
+		tap := r.decoder.DecodeTile(r.host, tile, r.readPackets)
+		tap.Missing, _ = splitMissing(r.missing, tile.Range())
+		return tap
+	})
+}
+
+// isUncovered reports whether a search must end at tile: it has no coverage at all, or a read failed.
+func (r *reader) isUncovered(tile timeline.Tile) bool {
+	var uncovered int64
+	for _, missing := range r.readPackets(tile).Missing {
+		uncovered += missing.End - missing.Start
+	}
+	return uncovered >= timeline.TileLength || r.err != nil
+}
+
+func (o *Observer) isCaptured(host deployment.HostIndex) bool {
+	return o.model.Deployment.Hosts[host].IsCaptured()
+}
+
+// findProtocol returns the protocol whose ports match flow, or an empty one.
+func (o *Observer) findProtocol(flow wire.Flow) *protocol.Protocol {
+	if index := o.model.Protocol.FindProtocol(flow); index >= 0 {
+		return &o.model.Protocol.Protocols[index]
+	}
+	return &protocol.Protocol{}
+}
+
+// splitMissing returns the absent coverage that makes a result partial, and the rest: the ranges outside
+// neighbourhood that were never captured.
+func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (required, optional []timeline.Missing) {
+	for _, missing := range timeline.NormalizeMissing(slices.Clone(all)) {
+		if missing.Reason == timeline.NotCaptured {
+			for _, outside := range timeline.SubtractRanges([]timeline.Range{missing.Range}, []timeline.Range{neighbourhood}) {
+				optional = append(optional, timeline.Missing{Host: missing.Host, Range: outside, Reason: missing.Reason})
+			}
+			missing.Range = missing.Intersect(neighbourhood)
+		}
+		if !missing.IsEmpty() {
+			required = append(required, missing)
+		}
+	}
+	return required, optional
+}
+
+// newRangeAround returns the range of the instants at most radius from time.
+func newRangeAround(time, radius int64) timeline.Range {
+	return timeline.Range{Start: time - radius, End: time + radius + 1}
+}

@@ -1,0 +1,142 @@
+package observe_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// sourceFunc is a capture.Source.
+type sourceFunc func(host string, span timeline.Range) (capture.Window, error)
+
+func (f sourceFunc) ReadWindow(_ context.Context, host string, span timeline.Range) (capture.Window, error) {
+	return f(host, span)
+}
+
+// impairFirstHost makes the tap of host 0 miss 5 ms of every 83, and sets its clock ahead by skew.
+func impairFirstHost(w *workloadtest.Workload, skew int64) capture.Source {
+	return sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
+		if host != w.Model.Deployment.Hosts[0].Name {
+			return w.Captures.ReadWindow(context.Background(), host, span)
+		}
+		frames, err := capture.ReadFrames(context.Background(), w.Captures, host, timeline.Range{Start: span.Start - skew, End: span.End - skew})
+		var kept packet.Frames
+		for _, frame := range frames {
+			if frame.Time%int64(83*time.Millisecond) >= int64(5*time.Millisecond) {
+				frame.Time += skew
+				kept = append(kept, frame)
+			}
+		}
+		return capture.Window{Frames: kept}, err
+	})
+}
+
+// readFirstHost returns the events of host 0 in span that some tap captured.
+func readFirstHost(t *testing.T, observer *observe.Observer, source capture.Source, span timeline.Range) map[wire.ID]wire.Event {
+	store, events := observe.NewMemoryStore(t.Context(), observer, source), map[wire.ID]wire.Event{}
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End); tile++ {
+		for _, event := range requireValue(observer.ReadObservation(store, 0, tile))(t).Events {
+			if _, exists := events[event.ID]; exists {
+				t.Errorf("%v occurs twice", event.ID)
+			} else if event.Origin != wire.Lost {
+				events[event.ID] = event
+			}
+		}
+	}
+	return events
+}
+
+func TestRecoveredTimeIsWithinItsUncertainty(t *testing.T) {
+	w := simulateWorkload(t, "full")
+	observer, span := observe.NewObserver(w.Model), getCoverage(t, w).Widen(-int64(1500*time.Millisecond))
+	expected := readFirstHost(t, observer, w.Captures, span)
+	for _, skew := range []time.Duration{0, 130 * time.Millisecond, -400 * time.Millisecond, 1300 * time.Millisecond} {
+		t.Run(fmt.Sprint("skew ", skew), func(t *testing.T) {
+			shifted := timeline.Range{Start: span.Start + int64(skew), End: span.End + int64(skew)}
+			actual := readFirstHost(t, observer, impairFirstHost(w, int64(skew)), shifted.Widen(timeline.TileLength))
+			var errors, uncertainties []time.Duration
+			outsideCount := 0
+			for id, original := range expected {
+				event, found := actual[id]
+				if !found && w.Model.Deployment.Hosts[original.Peer].IsCaptured() {
+					outsideCount++ // right only if the peer's tap missed it too
+				} else if event.Origin == wire.Recovered && original.Origin == wire.Captured {
+					errors = append(errors, (time.Duration(event.EffectiveTime-original.EffectiveTime) - skew).Abs())
+					if uncertainties = append(uncertainties, time.Duration(event.Uncertainty)); errors[len(errors)-1] > time.Duration(event.Uncertainty) {
+						outsideCount++
+					}
+				}
+			}
+			slices.Sort(errors)
+			slices.Sort(uncertainties)
+			count := len(errors)
+			if count < 50 || outsideCount > count/25 || uncertainties[count/2] > 200*time.Microsecond {
+				t.Fatalf("%d recovered events, and %d absent or outside their uncertainty, which is %v", count, outsideCount, uncertainties)
+			}
+			t.Logf("%d recovered, %d absent or outside; median error %v, median uncertainty %v", count, outsideCount, errors[count/2], uncertainties[count/2])
+		})
+	}
+}
+
+func TestObservationDoesNotDependOnEarlierReads(t *testing.T) {
+	w := simulateWorkload(t, "loss")
+	observer, span := observe.NewObserver(w.Model), getCoverage(t, w)
+	warm := observe.NewMemoryStore(t.Context(), observer, w.Captures)
+	for tile := timeline.TileAt(span.End); tile >= timeline.TileAt(span.Start); tile-- {
+		cold := observe.NewMemoryStore(t.Context(), observer, w.Captures)
+		if !reflect.DeepEqual(requireValue(observer.ReadObservation(cold, 0, tile))(t), requireValue(observer.ReadObservation(warm, 0, tile))(t)) {
+			t.Errorf("tile %d differs between an empty and a filled store", tile)
+		}
+	}
+}
+
+// TestEveryFailedOrUnflushedReadIsReported spoils each read of one observation in turn.
+func TestEveryFailedOrUnflushedReadIsReported(t *testing.T) {
+	w := simulateWorkload(t, "loss")
+	observer, impaired := observe.NewObserver(w.Model), impairFirstHost(w, 0)
+	tile := timeline.TileAt(getCoverage(t, w).Start + int64(3*time.Second))
+	for _, failure := range []error{nil, errors.New("read failed")} {
+		for failingRead, readCount := 1, 1; failingRead <= readCount; failingRead++ {
+			readCount = 0
+			source := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
+				if readCount++; readCount == failingRead {
+					return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, failure
+				}
+				return impaired.ReadWindow(t.Context(), host, span)
+			})
+			observation, err := observer.ReadObservation(observe.NewMemoryStore(t.Context(), observer, source), 0, tile)
+			if readCount >= failingRead && (!errors.Is(err, failure) || err == nil && len(observation.Missing) == 0) {
+				t.Fatalf("read %d was spoiled with error %v, but the result has error %v and no missing range", failingRead, failure, err)
+			}
+			if err != nil {
+				readCount++
+			}
+		}
+	}
+}
+
+func TestPrefetchDoesNotChangeObservations(t *testing.T) {
+	w := simulateWorkload(t, "loss")
+	observer, span := observe.NewObserver(w.Model), getCoverage(t, w)
+	serial := observe.NewMemoryStore(t.Context(), observer, w.Captures)
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End); tile++ {
+		prefetched := observe.NewMemoryStore(t.Context(), observer, w.Captures)
+		if err := observer.PrefetchObservations(prefetched, 0, tile-1, tile+1); err != nil {
+			t.Fatal(err)
+		}
+		if !reflect.DeepEqual(requireValue(observer.ReadObservation(prefetched, 0, tile))(t), requireValue(observer.ReadObservation(serial, 0, tile))(t)) {
+			t.Errorf("tile %d differs between a prefetched and a serial read", tile)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package observe
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+const (
+	// burstRadius is how far from a missed packet its loss burst may reach.
+	burstRadius = int64(10 * time.Millisecond)
+	// maxAcknowledgementDelay is how long before a delayed ACK the bytes that it acknowledges are searched.
+	maxAcknowledgementDelay = int64(50 * time.Millisecond)
+	// Below quietPacketRate packets per second a burst may leave no sign, so the host always consults its neighbours.
+	quietPacketRate = 1000
+)
+
+// repairedPackets holds the packets of the host's tap and those that only a peer's tap captured.
+type repairedPackets struct {
+	decode.Packets
+	lossTimes []int64 // sorted times of the packets in and near the tile that the tap is known to have missed
+	size      int     // of what Packets does not share with the host's own packets
+}
+
+func (p *repairedPackets) Size() int { return p.size }
+
+// isChanged reports whether p holds a recovered packet.
+func (p *repairedPackets) isChanged() bool { return p.size > 0 }
+
+// recoveredSegment is a segment of a peer's tap, on the host's clock.
+type recoveredSegment struct {
+	decode.RecoveredSegment
+	source       absentSegment
+	peer         deployment.HostIndex
+	peerTile     timeline.Tile
+	comparedTile timeline.Tile // the middle one of the host's three tiles that lack it
+}
+
+// repair finds the packets of one tile that the host's tap missed.
+type repair struct {
+	*reader
+	tile                  timeline.Tile
+	span                  timeline.Range // of the tile, widened by burstRadius
+	peers                 map[deployment.HostIndex]*peerTap
+	recovered             []recoveredSegment // those in span
+	localIndex, peerIndex segmentIndex       // buffers of compareTaps
+}
+
+// suspectedLosses holds, by peer, the ranges in which the tap may have missed packets.
+type suspectedLosses map[deployment.HostIndex][]timeline.Range
+
+func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
+	return readStage(r, repairStage, tile, repairTile)
+}
+
+func (r *reader) readRepairedPackets(tile timeline.Tile) *decode.Packets {
+	return &r.readRepaired(tile).Packets
+}
+
+// repairTile first consults the peers whose connections show loss. If the tap did miss packets, the same
+// burst can have taken whole exchanges without a sign, so it then consults the other peers too.
+func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
+	r := &repair{reader: source, tile: tile, span: tile.Range().Widen(burstRadius), peers: map[deployment.HostIndex]*peerTap{}}
+	own := r.readPackets(tile)
+	if r.isUncovered(tile) {
+		return &repairedPackets{Packets: *own}
+	}
+	holes := selectHoles(slices.Concat(r.readTapHoles(tile), r.readTapHoles(tile+1)), r.span)
+	detected := r.findSuspectedLosses(holes)
+	r.prefetchExchanges(detected)
+	r.consultPeers(detected)
+	bursts := slices.Concat(own.Drops, r.findUnfilled(holes))
+	suspected := slices.Clone(bursts)
+	for i := range r.recovered {
+		suspected = append(suspected, newRangeAround(r.recovered[i].Time, burstRadius))
+	}
+	r.consultPeers(r.propagateSuspectedLosses(suspected))
+	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
+	r.discardTimeShifted(bursts)
+	r.markUnknownDelivery(bursts)
+	return r.mergeRecovered(own)
+}
+
+// findSuspectedLosses returns the ranges of holes, and those before an ACK that is the first sign of its connection.
+func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
+	found := suspectedLosses{}
+	for _, hole := range holes {
+		found[hole.Peer] = append(found[hole.Peer], hole.Span)
+	}
+	for tile := r.tile; tile <= r.tile+1; tile++ {
+		connections := r.readPackets(tile).Connections
+		for i := range connections {
+			first := findFirstSegment(&connections[i])
+			if first == nil || first.Length > 0 || first.Flags != packet.ACK {
+				continue
+			}
+			span := timeline.Range{Start: first.Time - maxAcknowledgementDelay, End: first.Time}
+			if span.Overlaps(r.span) && findFirstSegment(r.readPackets(tile-1).FindConnection(connections[i].Flow)) == nil {
+				found[connections[i].Peer] = append(found[connections[i].Peer], span)
+			}
+		}
+	}
+	return found
+}
+
+// findFirstSegment returns the earliest segment of either direction, or nil.
+func findFirstSegment(connection *decode.Connection) (first *decode.Segment) {
+	for _, segments := range connection.Segments {
+		if len(segments) > 0 && (first == nil || segments[0].Time < first.Time) {
+			first = &segments[0]
+		}
+	}
+	return first
+}
+
+func (r *repair) isQuiet() bool {
+	own := r.readPackets(r.tile)
+	return int64(own.PacketCount-own.UnrelatedPacketCount)*int64(time.Second)/timeline.TileLength < quietPacketRate
+}
+
+// propagateSuspectedLosses returns the parts of spans that lie in the tile, for every peer that can be concerned.
+func (r *repair) propagateSuspectedLosses(spans []timeline.Range) suspectedLosses {
+	if r.isQuiet() {
+		spans = append(spans, r.span)
+	}
+	for i := range spans {
+		spans[i] = spans[i].Intersect(r.tile.Range())
+	}
+	if spans = timeline.MergeRanges(spans); len(spans) == 0 {
+		return nil
+	}
+	spread := suspectedLosses{}
+	for _, peer := range r.listConsultedNeighbours() {
+		spread[peer] = spans
+	}
+	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
+		connections := r.readPackets(tile).Connections
+		for i := range connections {
+			spread[connections[i].Peer] = spans
+		}
+	}
+	return spread
+}
+
+// prefetchExchanges reads in one batch the tiles that both calls of consultPeers need if the clocks agree.
+func (r *repair) prefetchExchanges(detected suspectedLosses) {
+	certain := slices.Clone(r.readPackets(r.tile).Drops) // ranges whose loss cannot lie in another tile
+	var tiles []peerTile
+	for _, same := range r.listSameTiles(detected) {
+		tiles = append(append(tiles, same), same.tap.coverSpans(detected[same.tap.peer], 0, 0)...)
+		for _, span := range detected[same.tap.peer] {
+			if span.Intersect(r.span) == span {
+				certain = append(certain, span)
+			}
+		}
+	}
+	r.fetchExchanges(append(tiles, r.listSameTiles(r.propagateSuspectedLosses(certain))...))
+}
+
+// listSameTiles returns r.tile of each captured one of the suspected peers, in index order.
+func (r *repair) listSameTiles(suspected suspectedLosses) (tiles []peerTile) {
+	for _, peer := range slices.Sorted(maps.Keys(suspected)) {
+		if !r.isCaptured(peer) {
+			continue
+		}
+		if r.peers[peer] == nil {
+			r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*decode.Packets{}, comparisons: map[timeline.Tile]*comparison{}}
+		}
+		tiles = append(tiles, peerTile{r.peers[peer], r.tile})
+	}
+	return tiles
+}
+
+// consultPeers recovers what the captured ones of the suspected peers hold, with at most two batches of reads:
+// the tile itself, which gives the clock difference, and then the tiles into which that moves the ranges.
+func (r *repair) consultPeers(suspected suspectedLosses) {
+	var coveringTiles []peerTile
+	sameTiles := r.listSameTiles(suspected)
+	r.fetchExchanges(sameTiles)
+	for _, same := range sameTiles {
+		coveringTiles = append(coveringTiles, same.tap.listTiles(suspected[same.tap.peer])...)
+	}
+	r.fetchExchanges(coveringTiles)
+	for _, covering := range coveringTiles {
+		covering.tap.recoverTile(covering.tile)
+	}
+}
+
+// findUnfilled returns the time ranges of those holes that the peer's tap does not fill.
+func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
+	for _, hole := range holes {
+		parts := []decode.Hole{hole}
+		var missing []timeline.Missing
+		if tap := r.peers[hole.Peer]; tap != nil {
+			peerFlow, peerDirection := hole.Flow, decode.Outbound
+			if hole.Outbound {
+				peerFlow, peerDirection = hole.Flow.Reverse(), decode.Inbound
+			}
+			for _, tile := range tap.searched {
+				parts = decode.SubtractSegments(parts, tap.exchanges[tile].FindConnection(peerFlow).Segments[peerDirection])
+				missing = append(missing, tap.exchanges[tile].Missing...)
+			}
+		}
+		if len(parts) > 0 {
+			spans = append(spans, hole.Span)
+			r.missing = append(r.missing, slices.DeleteFunc(missing, func(m timeline.Missing) bool { return !m.Overlaps(hole.Span.Widen(assumedSkew)) })...)
+		}
+	}
+	return spans
+}
+
+// isCovered reports whether the host's tap was capturing at time.
+func (r *reader) isCovered(time int64) bool {
+	return !slices.ContainsFunc(r.readPackets(timeline.TileAt(time)).Missing, func(m timeline.Missing) bool { return m.Contains(time) })
+}
+
+// markUnknownDelivery marks the inbound datagrams that lie neither in one of bursts nor near another
+// missed packet.
+func (r *repair) markUnknownDelivery(bursts []timeline.Range) {
+	for i := range r.recovered {
+		segment := &r.recovered[i]
+		isIsolated := (i == 0 || segment.Time-r.recovered[i-1].Time > burstRadius) &&
+			(i+1 == len(r.recovered) || r.recovered[i+1].Time-segment.Time > burstRadius) &&
+			!slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(segment.Time) })
+		segment.DeliveryUnknown = isIsolated && segment.source.direction == decode.Inbound && segment.source.connection.Flow.Transport != wire.TCP
+	}
+}

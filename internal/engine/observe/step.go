@@ -1,0 +1,138 @@
+package observe
+
+import (
+	"slices"
+	"sort"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// discardTimeShifted removes the recovered segments that only seem missed, because a step of one of the two
+// clocks has put the host's copies beyond the compared tiles. The times of the other segments from that peer
+// are then unreliable, so it removes those too. bursts are ranges in which the tap is known to have missed packets.
+func (r *repair) discardTimeShifted(bursts []timeline.Range) {
+	first, last := r.findCopyRange(bursts)
+	if first == last {
+		return
+	}
+	type peerFlow struct {
+		connection *decode.Connection
+		direction  decode.Direction
+	}
+	segmentsByFlow := map[peerFlow][]*recoveredSegment{}
+	for i := range r.recovered {
+		flow := peerFlow{r.recovered[i].source.connection, r.recovered[i].source.direction}
+		segmentsByFlow[flow] = append(segmentsByFlow[flow], &r.recovered[i])
+	}
+	isTimeShifted := map[deployment.HostIndex]bool{}
+	for tile := last; tile >= first; tile-- {
+		own := r.readPackets(tile)
+		for flow, segments := range segmentsByFlow {
+			bounds := measureSequences(flow.connection.Segments[flow.direction.Reverse()])
+			r.localIndex.indexSegments(bounds, flow.direction, own.FindConnection(flow.connection.Flow.Reverse()))
+			for _, segment := range segments {
+				_, count := r.localIndex.findCopies(flow.connection, segment.source.Segment)
+				if count > 0 && segment.Length > 0 && r.localIndex.containsPayload(flow.connection, segment.source.Segment) {
+					isTimeShifted[segment.peer] = true
+				}
+			}
+		}
+	}
+	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool { return isTimeShifted[segment.peer] })
+}
+
+// findCopyRange returns the tiles in which the host's tap may hold copies of the recovered segments, or twice
+// r.tile. Reading later tiles delays the result by maxSkew, so a segment after which its flow merely does not
+// continue is trusted if it lies in one of bursts, or near a segment that the tap has certainly missed.
+func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Tile) {
+	first, last, bursts = r.tile, r.tile, slices.Clip(bursts)
+	radius := timeline.Tile(timeline.CountTiles(maxSkew) + 1)
+	if len(r.recovered) > 0 && (r.isOverlaid(r.tile) || r.isOverlaid(r.tile-1)) {
+		first = r.tile - radius
+	}
+	var unfollowedTimes []int64
+	for i := range r.recovered {
+		segment := &r.recovered[i]
+		if segment.Length == 0 {
+			continue
+		}
+		position := r.locateInFlow(segment)
+		if position.isOutOfOrder {
+			return r.tile - radius, r.tile + radius
+		}
+		if !position.isPreceded {
+			first = r.tile - radius
+		}
+		if segment.comparedTile != r.tile {
+			first, last = min(first, r.tile-1), r.tile+1
+		}
+		if position.isFollowed {
+			bursts = append(bursts, newRangeAround(segment.Time, burstRadius))
+		} else {
+			unfollowedTimes = append(unfollowedTimes, segment.Time)
+		}
+	}
+	for _, time := range unfollowedTimes {
+		if !slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(time) }) {
+			return r.tile - radius, r.tile + radius
+		}
+	}
+	return first, last
+}
+
+// isOverlaid reports whether an acknowledgement or datagram number that the host sent in tile is lower than the
+// one before it, as happens where a backward step of its clock has given two periods the same times.
+func (r *reader) isOverlaid(tile timeline.Tile) bool {
+	for _, connection := range r.readPackets(tile).Connections {
+		sent := connection.Segments[decode.Outbound]
+		for i := 1; i < len(sent); i++ {
+			previous, next := &sent[i-1], &sent[i]
+			if previous.Flags&next.Flags&packet.ACK != 0 && !next.Acknowledges(previous.Acknowledgement) ||
+				connection.Flow.Transport != wire.TCP && decode.Subtract(next.Sequence, previous.Sequence) < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// flowPosition relates a recovered segment to the host's own segments of its flow in the repaired tile and
+// the two adjacent ones.
+type flowPosition struct {
+	isPreceded   bool // by a lower sequence number, which rules out a copy in an earlier tile
+	isFollowed   bool // by a higher one or by its acknowledgement, which rules out a copy in a later tile
+	isOutOfOrder bool // a higher one comes clearly earlier, or the next one that comes clearly later is lower
+}
+
+func (r *repair) locateInFlow(recovered *recoveredSegment) (position flowPosition) {
+	var before, after *decode.Segment
+	span, direction := newRangeAround(recovered.Time, burstRadius), recovered.source.direction
+	for _, connection := range r.readLocalConnections(recovered.source.connection.Flow.Reverse(), r.tile) {
+		if reverse := connection.Segments[direction.Reverse()]; len(reverse) > 0 && reverse[len(reverse)-1].Acknowledges(recovered.GetEnd()) {
+			position.isFollowed = true
+		}
+		segments := connection.Segments[direction]
+		if len(segments) == 0 {
+			continue
+		}
+		position.isPreceded = position.isPreceded || decode.Subtract(segments[0].Sequence, recovered.Sequence) <= 0
+		position.isFollowed = position.isFollowed || decode.Subtract(segments[len(segments)-1].Sequence, recovered.Sequence) > 0
+		if index := countSegmentsBefore(segments, span.Start); index > 0 {
+			before = &segments[index-1]
+		}
+		if index := countSegmentsBefore(segments, span.End); index < len(segments) && after == nil {
+			after = &segments[index]
+		}
+	}
+	position.isOutOfOrder = before != nil && decode.Subtract(before.Sequence, recovered.Sequence) > 0 ||
+		after != nil && decode.Subtract(after.Sequence, recovered.Sequence) < 0
+	return position
+}
+
+func countSegmentsBefore(segments []decode.Segment, time int64) int {
+	return sort.Search(len(segments), func(i int) bool { return segments[i].Time >= time })
+}

@@ -1,0 +1,132 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// minSampleCount is the number of messages that must agree before the other messages of their flow are
+	// assumed to be like them.
+	minSampleCount = 8
+	// maxUnprovedCount bounds the lost messages that are derived from the length of one hole.
+	maxUnprovedCount = 64
+	// minMessageSize bounds the size of a message on a flow of which none was decoded.
+	minMessageSize = 8
+)
+
+// flowTraffic summarizes the captured messages of a flow around one of its holes.
+type flowTraffic struct {
+	// Calls and replies are counted on both directions: a reply on the opposite one counts as a call.
+	callCount, replyCount, eventCount int
+	meanSize                          int                       // in bytes; 0 if unknown
+	from, to                          deployment.ComponentIndex // of every call and event, or unknown
+	repliers                          []componentPair           // of the replies on the flow
+	hasOnlyReplies                    bool
+}
+
+type componentPair struct{ from, to deployment.ComponentIndex }
+
+// summarizeFlow reads tile, which revealed hole, and the tile before it.
+func (r *reader) summarizeFlow(hole decode.Hole, tile timeline.Tile) (traffic flowTraffic) {
+	var senders, receivers []deployment.ComponentIndex
+	var sizes, oppositeSizes []uint32
+	opposite := hole.Flow.Reverse()
+	for next := tile - 1; next <= tile; next++ {
+		events := r.readMessages(next).Events
+		for i := range events {
+			event := &events[i]
+			if event.Peer != hole.Peer {
+				continue
+			}
+			pair, kind := componentPair{event.From, event.To}, event.Kind
+			switch {
+			case event.ID.Flow == hole.Flow:
+				sizes = append(sizes, event.Size)
+			case event.ID.Flow == opposite && kind != wire.KindEvent:
+				oppositeSizes = append(oppositeSizes, event.Size)
+				pair, kind = componentPair{event.To, event.From}, wire.KindCall+wire.KindReply-kind
+			default:
+				continue
+			}
+			if traffic.countMessage(pair, kind); kind != wire.KindReply {
+				senders, receivers = append(senders, pair.from), append(receivers, pair.to)
+			}
+		}
+	}
+	if len(sizes) == 0 {
+		sizes = oppositeSizes
+	}
+	for _, size := range sizes {
+		traffic.meanSize += int(size)
+	}
+	traffic.meanSize /= max(len(sizes), 1)
+	traffic.hasOnlyReplies = traffic.callCount+traffic.eventCount == 0 && traffic.replyCount >= 2
+	if described := r.findProtocol(hole.Flow); described.Codec == protocol.HTTP1 {
+		traffic.hasOnlyReplies = described.PortRanges.Contains(hole.Flow.Source.Port())
+	}
+	traffic.from = r.findSoleComponent(senders, hole.Flow, hole.Flow.Source)
+	traffic.to = r.findSoleComponent(receivers, hole.Flow, hole.Flow.Destination)
+	return traffic
+}
+
+func (t *flowTraffic) countMessage(pair componentPair, kind wire.Kind) {
+	switch kind {
+	case wire.KindCall:
+		t.callCount++
+	case wire.KindReply:
+		if t.replyCount++; !slices.Contains(t.repliers, pair) {
+			t.repliers = append(t.repliers, pair)
+		}
+	default:
+		t.eventCount++
+	}
+}
+
+// findSoleComponent returns the only component that uses one endpoint of flow, given those seen there.
+// Components share outgoing connections more often than a listening port.
+func (r *reader) findSoleComponent(seen []deployment.ComponentIndex, flow wire.Flow, endpoint wire.Endpoint) deployment.ComponentIndex {
+	site := r.model.Deployment
+	host, _ := site.FindHostByAddress(endpoint.Addr())
+	if components := site.ListHostComponents(host); len(components) == 1 {
+		return components[0]
+	}
+	requiredCount := minSampleCount
+	if r.findProtocol(flow).PortRanges.Contains(endpoint.Port()) {
+		requiredCount = 2
+	}
+	if len(seen) >= requiredCount && len(slices.Compact(seen)) == 1 {
+		return seen[0]
+	}
+	return deployment.UnknownComponent
+}
+
+// canCarryReply reports whether the reply to call can be on the flow of hole.
+func (t *flowTraffic) canCarryReply(hole decode.Hole, call *wire.Event) bool {
+	return call.Peer == hole.Peer && call.Outbound != hole.Outbound &&
+		(call.ID.Flow == hole.Flow.Reverse() || slices.Contains(t.repliers, componentPair{call.To, call.From}))
+}
+
+// getCapacity returns the largest number of messages that hole can hold.
+func (t *flowTraffic) getCapacity(hole decode.Hole) int {
+	if hole.Flow.Transport != wire.TCP {
+		return hole.GetLength()
+	}
+	return max(1, hole.GetLength()/max(minMessageSize, t.meanSize/2))
+}
+
+// estimateRemainder returns the most probable number of messages in hole besides provedCount.
+func (t *flowTraffic) estimateRemainder(hole decode.Hole, provedCount int) int {
+	count := 1
+	if hole.Flow.Transport != wire.TCP {
+		count = hole.GetLength()
+	} else if t.meanSize > 0 {
+		count = max(1, (hole.GetLength()+t.meanSize/2)/t.meanSize)
+	}
+	return min(count-provedCount, maxUnprovedCount)
+}

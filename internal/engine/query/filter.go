@@ -1,0 +1,149 @@
+package query
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/engine/runcache"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Filter is the filters of a query, with their names resolved. It ignores the query's window.
+type Filter struct {
+	site        *deployment.Deployment
+	host        deployment.HostIndex      // UnknownHost: any
+	component   deployment.ComponentIndex // UnknownComponent: any
+	messageType wire.TypeIndex            // UnknownType: any
+	fields      []fieldFilter
+	failures    bool
+}
+
+// fieldFilter holds the condition of one field name, for each type that has the field.
+type fieldFilter map[wire.TypeIndex]fieldCondition
+
+type fieldCondition struct {
+	index    int
+	expected wire.Value // not Present if the type's field cannot have the value
+}
+
+// NewFilter resolves the filters of query. An unknown name or value is an input.Error.
+func NewFilter(source *model.Model, query trace.Query) (*Filter, error) {
+	filter := &Filter{site: source.Deployment, failures: query.Failures}
+	var found bool
+	if filter.host, found = filter.site.FindHost(query.Host); !found && query.Host != "" {
+		return nil, input.Errorf("host %q is not in the model's deployment", query.Host)
+	} else if found && !filter.site.Hosts[filter.host].IsCaptured() {
+		return nil, input.Errorf("host %q has no tap (captured: false); filter by one of its components instead", query.Host)
+	}
+	if filter.component, found = filter.site.FindComponent(query.Component); !found && query.Component != "" {
+		return nil, input.Errorf("component %q is not in the model's deployment", query.Component)
+	}
+	if filter.messageType, found = source.FindType(query.Type); !found && query.Type != "" {
+		return nil, input.Errorf("message type %q is not in the model's protocol", query.Type)
+	}
+	for _, name := range slices.Sorted(maps.Keys(query.Fields)) {
+		conditions, err := newFieldFilter(source.Types, name, query.Fields[name])
+		if err != nil {
+			return nil, err
+		}
+		filter.fields = append(filter.fields, conditions)
+	}
+	return filter, nil
+}
+
+func newFieldFilter(types []wire.Type, name, text string) (fieldFilter, error) {
+	conditions, isPossible := fieldFilter{}, false
+	var parseErr error
+	for typeIndex := range types {
+		if index := types[typeIndex].FindField(name); index >= 0 {
+			expected, err := types[typeIndex].Fields[index].ParseValue(text)
+			conditions[wire.TypeIndex(typeIndex)] = fieldCondition{index, expected}
+			parseErr, isPossible = cmp.Or(parseErr, err), isPossible || err == nil
+		}
+	}
+	if len(conditions) == 0 {
+		return nil, input.Errorf("no message type has a field %q", name)
+	}
+	if !isPossible {
+		return nil, &input.Error{Err: parseErr}
+	}
+	return conditions, nil
+}
+
+// MatchContent reports whether message matches the type, component and field filters. call is the call of a
+// reply, or nil.
+func (f *Filter) MatchContent(message, call *wire.Message) bool {
+	if !f.matchHeader(message) {
+		return false
+	}
+	for _, conditions := range f.fields {
+		present, equal := conditions.compareField(message)
+		if !present && call != nil {
+			_, equal = conditions.compareField(call)
+		}
+		if !equal {
+			return false
+		}
+	}
+	return true
+}
+
+// canMatchContent reports whether MatchContent holds for message and some call.
+func (f *Filter) canMatchContent(message *wire.Message) bool {
+	return f.matchHeader(message) && !slices.ContainsFunc(f.fields, func(conditions fieldFilter) bool {
+		present, equal := conditions.compareField(message)
+		return !equal && (present || message.Kind != wire.KindReply)
+	})
+}
+
+// getCondition returns the part of f that the run cache can test.
+func (f *Filter) getCondition() runcache.Condition {
+	condition := runcache.Condition{Failures: f.failures}
+	if f.messageType != wire.UnknownType {
+		condition.Type = &f.messageType
+	}
+	return condition
+}
+
+// acceptsAll reports whether every message matches.
+func (f *Filter) acceptsAll() bool {
+	return f.component == deployment.UnknownComponent && f.messageType == wire.UnknownType && len(f.fields) == 0 && !f.failures
+}
+
+func (f *Filter) matchHeader(message *wire.Message) bool {
+	return (f.messageType == wire.UnknownType || message.Type == f.messageType) &&
+		(f.component == deployment.UnknownComponent || message.From == f.component || message.To == f.component)
+}
+
+// compareField reports whether message has the field, and whether that has the expected value.
+func (f fieldFilter) compareField(message *wire.Message) (present, equal bool) {
+	condition, found := f[message.Type]
+	if !found || condition.index >= len(message.Fields) || !message.Fields[condition.index].Present {
+		return false, false
+	}
+	return true, condition.expected.Present && message.Fields[condition.index].Number == condition.expected.Number
+}
+
+// Hosts returns the hosts whose taps can hold a match, in index order. It relies on the deployment but not
+// on the model's rules, since a query must also find the traffic that a stale model does not explain.
+func (f *Filter) Hosts() []deployment.HostIndex {
+	if f.host != deployment.UnknownHost {
+		return []deployment.HostIndex{f.host}
+	}
+	isAdjacent := func(other deployment.ComponentIndex) bool {
+		return other == f.component || f.site.HasPeer(other, f.component) || f.site.HasPeer(f.component, other)
+	}
+	var hosts []deployment.HostIndex
+	for host := range deployment.HostIndex(len(f.site.Hosts)) {
+		if f.site.Hosts[host].IsCaptured() &&
+			(f.component == deployment.UnknownComponent || slices.ContainsFunc(f.site.ListHostComponents(host), isAdjacent)) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}

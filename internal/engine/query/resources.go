@@ -1,0 +1,97 @@
+package query
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kilntrace/internal/base/cache"
+	"kilntrace/internal/engine/runcache"
+)
+
+// Defaults for an Engine over capture files.
+const (
+	DefaultCacheSize       = 1 << 30
+	DefaultMaxSteps        = 2_000_000
+	DefaultMaxScannedTiles = 500_000
+)
+
+// ChooseCacheSize returns the size of a cache that holds what one instant of hostCount hosts derives from.
+func ChooseCacheSize(hostCount int) int64 {
+	return min(max(DefaultCacheSize, int64(hostCount)*(4<<20)), 3*DefaultCacheSize)
+}
+
+// Resources is the memory and processor budget of a process. Engines of several models may share one.
+type Resources struct {
+	// Runs holds presolved tiles, or is nil. It must be set before the first query.
+	Runs *runcache.Cache
+	// CachedRunCount counts the lookups of a run that Runs has answered, and ComputedRunCount the others.
+	CachedRunCount, ComputedRunCount atomic.Uint64
+
+	// The stages of package observe have their own cache, since one solution reads ten times its size of them.
+	stages, solutions *cache.Cache[resultKey, cachedResult]
+	// solveSlots bounds the tiles being solved, each of which holds a large workspace.
+	solveSlots    *semaphore.Weighted
+	lastSolveTime atomic.Pointer[time.Time] // at which a query last began to solve a tile
+	maxSteps      int64
+	stepCount     atomic.Int64
+}
+
+// NewResources returns Resources with a cache of cacheSize bytes, under which the queries in progress
+// hold at most maxSteps steps together.
+func NewResources(cacheSize, maxSteps int64) *Resources {
+	return &Resources{
+		stages:     cache.New[resultKey, cachedResult](cacheSize / 2),
+		solutions:  cache.New[resultKey, cachedResult](cacheSize / 2),
+		solveSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		maxSteps:   maxSteps,
+	}
+}
+
+// HasSolvedWithin reports whether a query has begun to solve a tile in the last duration.
+func (r *Resources) HasSolvedWithin(duration time.Duration) bool {
+	last := r.lastSolveTime.Load()
+	return last != nil && time.Since(*last) < duration
+}
+
+// CacheStatistics describes the cache of derived tiles.
+func (r *Resources) CacheStatistics() cache.Statistics {
+	a, b := r.stages.Statistics(), r.solutions.Statistics()
+	return cache.Statistics{Size: a.Size + b.Size, HitCount: a.HitCount + b.HitCount, MissCount: a.MissCount + b.MissCount}
+}
+
+func (r *Resources) selectCache(key resultKey) *cache.Cache[resultKey, cachedResult] {
+	if key.solved {
+		return r.solutions
+	}
+	return r.stages
+}
+
+// reservation is the steps that one query holds. It is not safe for concurrent use.
+type reservation struct {
+	resources *Resources
+	stepCount int64
+	refusal   error
+}
+
+func (r *reservation) addSteps(count int) error {
+	if r.refusal != nil {
+		return r.refusal
+	}
+	r.stepCount += int64(count)
+	if r.resources.stepCount.Add(int64(count)) > r.resources.maxSteps && r.stepCount > min(smallQuerySteps, r.resources.maxSteps) {
+		r.release() // at once, so that one refusal makes room for the other queries
+		r.refusal = Refusef("the traces in progress exceed the limit of %d steps; narrow the window or add a filter", r.resources.maxSteps)
+	}
+	return r.refusal
+}
+
+// smallQuerySteps is the size up to which a query is never refused because of other queries' steps.
+const smallQuerySteps = 5000
+
+func (r *reservation) release() {
+	r.resources.stepCount.Add(-r.stepCount)
+	r.stepCount = 0
+}

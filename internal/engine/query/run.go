@@ -1,0 +1,155 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/panics"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model/wire"
+)
+
+// lossRadius is the distance from an event within which possible loss is reported with its run.
+const lossRadius = int64(10 * time.Millisecond)
+
+// FindRun implements Executor.
+func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Match, err error) {
+	defer panics.Recover(&err)
+	reader := &hostReader{store: s.bindContext(ctx), host: probe.Host}
+	if match, found := reader.lookUpRun(probe); found {
+		s.engine.resources.CachedRunCount.Add(1)
+		return match, nil
+	}
+	s.engine.resources.ComputedRunCount.Add(1)
+	if err := reader.prepareProbe(probe); err != nil {
+		return stitch.Match{}, err
+	}
+	event, err := findEvent(reader, probe, false)
+	if err != nil {
+		return stitch.Match{}, err
+	}
+	var match stitch.Match
+	if event == nil {
+		match, err = reader.explainAbsence(probe)
+	} else {
+		// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage
+		// that can still bring a nearer event.
+		reader.missing = slices.DeleteFunc(reader.missing, func(absent timeline.Missing) bool { return !isTransient(absent) || probe.AcceptsOnly(event) })
+		reader.optionalMissing = nil
+		match, err = reader.matchEvent(event)
+	}
+	match.Missing = timeline.NormalizeMissing(reader.missing)
+	return match, err
+}
+
+// explainAbsence returns the match of a probe that found no event. If the host's clock is too far from that of
+// the message's other host, the absence proves nothing, and the probe's tile counts as missing.
+func (r *hostReader) explainAbsence(probe stitch.Probe) (stitch.Match, error) {
+	site, peerEndpoint := r.engine.model.Deployment, probe.ID.Flow.Source
+	if probe.Outbound {
+		peerEndpoint = probe.ID.Flow.Destination
+	}
+	isUncovered := slices.ContainsFunc(r.missing, func(absent timeline.Missing) bool {
+		return absent.Host == site.Hosts[r.host].Name && absent.Contains(probe.Time)
+	})
+	if peer, found := site.FindHostByAddress(peerEndpoint.Addr()); found && site.Hosts[peer].IsCaptured() && !isUncovered {
+		exceeds, missing, err := r.engine.observer.ExceedsMaxSkew(exchangeSharingStore{r.store}, r.host, peer, probe.Time)
+		if err != nil {
+			return stitch.Match{}, err
+		}
+		if exceeds {
+			missing = append(missing, timeline.Missing{Host: site.Hosts[r.host].Name, Range: timeline.TileAt(probe.Time).Range(), Reason: timeline.ClockSkew})
+		}
+		r.addMissing(missing, false)
+	}
+	possibleLoss, err := r.listPossibleLoss([]int64{probe.Time})
+	return stitch.Match{PossibleLoss: possibleLoss}, err
+}
+
+func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
+	run, err := r.engine.solver.FindRun(r.host, event, r)
+	if err != nil {
+		return stitch.Match{}, err
+	}
+	match, times := stitch.Match{Run: run}, make([]int64, 0, len(run.Steps))
+	for index := range run.Steps {
+		member := run.Steps[index].Event
+		if member == nil {
+			continue
+		}
+		times = append(times, member.Time)
+		if member.Time == event.Time && member.ID == event.ID {
+			match.Step = index
+		}
+		switch open := slices.IndexFunc(r.openCalls, func(call openCall) bool { return call.Ref == member.Ref() }); {
+		case open < 0:
+		case len(r.openCalls[open].missing) == 0:
+			match.Unanswered = append(match.Unanswered, index)
+		case member.Origin == wire.Recovered && !member.Outbound && member.ID.Flow.Transport == wire.UDP: // it may never have arrived
+		case !run.Steps[index].TimedOut: // otherwise the run went on, and the callee's run shows whether it is cut off
+			r.missing = append(r.missing, r.openCalls[open].missing...)
+		}
+	}
+	r.requireStart(run)
+	r.requireSolutions(run, timeline.TileAt(slices.Max(times)))
+	match.PossibleLoss, err = r.listPossibleLoss(times)
+	return match, err
+}
+
+// requireSolutions makes the absent coverage of the solutions that hold run count as missing. Those after
+// lastTile, its last event's, were only searched; the first of them counts unless the run has replied.
+func (r *hostReader) requireSolutions(run *infer.Run, lastTile timeline.Tile) {
+	trigger := run.Steps[0].Event
+	hasReplied := trigger != nil && !trigger.Outbound && slices.ContainsFunc(run.Steps, func(step infer.Step) bool {
+		return step.Event != nil && step.Event.Call != nil && *step.Event.Call == trigger.Ref()
+	})
+	if !hasReplied {
+		lastTile++
+	}
+	for _, solved := range r.incomplete {
+		if solved.tile <= lastTile {
+			r.missing = append(r.missing, solved.missing...)
+		}
+	}
+}
+
+// startsWithOrphan reports whether run starts with a reply whose call was not found.
+func startsWithOrphan(run *infer.Run) bool {
+	first := run.Steps[0].Event
+	return first != nil && first.Kind == wire.KindReply && first.Call == nil
+}
+
+// requireStart makes the host's uncaptured past count as missing, for a reply whose call may lie in it.
+func (r *hostReader) requireStart(run *infer.Run) {
+	if !startsWithOrphan(run) {
+		return
+	}
+	for _, absent := range r.optionalMissing {
+		if absent.Host == r.engine.model.Deployment.Hosts[r.host].Name && absent.Start < run.Steps[0].Event.Time {
+			r.missing = append(r.missing, absent)
+		}
+	}
+}
+
+// listPossibleLoss returns the ranges of possible loss near any of times, and requires their coverage.
+func (r *hostReader) listPossibleLoss(times []int64) ([]timeline.Range, error) {
+	var ranges []timeline.Range
+	var observation *wire.Observation
+	for index, instant := range times {
+		if tile := timeline.TileAt(instant); index == 0 || tile != timeline.TileAt(times[index-1]) {
+			var err error
+			if observation, err = r.ReadObservation(tile, false); err != nil {
+				return nil, err
+			}
+		}
+		for _, span := range observation.PossibleLoss {
+			if span.Overlaps(timeline.Range{Start: instant - lossRadius, End: instant + lossRadius}) {
+				ranges = append(ranges, span)
+			}
+		}
+	}
+	return timeline.MergeRanges(ranges), nil
+}

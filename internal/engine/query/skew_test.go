@@ -1,0 +1,88 @@
+package query_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// skewedSource adds skew to the clocks of hosts.
+type skewedSource struct {
+	capture.Source
+	hosts []string
+	skew  int64
+}
+
+func (s skewedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	if !slices.Contains(s.hosts, host) {
+		return s.Source.ReadWindow(ctx, host, span)
+	}
+	window, err := s.Source.ReadWindow(ctx, host, timeline.Range{Start: span.Start - s.skew, End: span.End - s.skew})
+	frames, readErr := window.ReadFrames()
+	frames = slices.Clone(frames)
+	for index := range frames {
+		frames[index].Time += s.skew
+	}
+	skewed := capture.Window{Frames: packet.Frames(frames), Missing: slices.Clone(window.Missing)}
+	for index := range skewed.Missing {
+		skewed.Missing[index].Start += s.skew
+		skewed.Missing[index].End += s.skew
+	}
+	return skewed, cmp.Or(err, readErr)
+}
+
+// TestSkewInventsNoGap shifts the clocks of one host and of three. Up to 2 s every answer must be complete.
+// Beyond that, a message that both taps captured either has both as evidence, or the answer names the skew.
+func TestSkewInventsNoGap(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 8, HostRate: 100, Duration: 24 * time.Second, Seed: 5, ProfileMessages: 10_000})
+	hosts := w.Captures.Hosts()
+	recording, err := w.Captures.Recording(hosts[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := trace.Time(recording.Coverage()[0].Start + 12e9)
+	capturedByBoth := map[trace.Wire]bool{}
+	for _, unskewed := range workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), trace.Query{Start: start - 6e9, End: start + 4e9}).Traces {
+		for _, step := range unskewed.Steps {
+			if len(step.Evidence) == 2 {
+				capturedByBoth[*step.Wire] = true
+			}
+		}
+	}
+	for _, skew := range []time.Duration{140 * time.Millisecond, -1900 * time.Millisecond, 2 * time.Second, 2100 * time.Millisecond, -2400 * time.Millisecond, 5 * time.Second} {
+		for _, skewedHosts := range [][]string{hosts[1:2], hosts[4:7]} {
+			t.Run(fmt.Sprint(skew, skewedHosts), func(t *testing.T) {
+				engine, partialCount := w.NewEngine(t, skewedSource{w.Captures, skewedHosts, int64(skew)}, query.Options{}), 0
+				for _, listed := range workloadtest.Explain(t, engine, trace.Query{Start: start, End: start + 5e8}).Traces {
+					answer := workloadtest.Explain(t, engine, trace.Query{Trace: listed.ID})
+					if slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Reason == string(timeline.ClockSkew) }) {
+						partialCount++
+					} else if answer.Status != trace.Complete {
+						t.Errorf("trace %s lacks %+v", listed.ID, answer.Missing)
+					}
+					// The checker has verified that in a complete answer each absent evidence has a gap.
+					for _, step := range listed.Steps {
+						hasGap := slices.ContainsFunc(listed.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID })
+						if hasGap && capturedByBoth[*step.Wire] {
+							t.Errorf("trace %s (%s) has a gap for %+v, which both taps captured", listed.ID, answer.Status, *step.Wire)
+						}
+					}
+				}
+				if (partialCount > 0) != (skew.Abs() > 2*time.Second) {
+					t.Errorf("%d answers name clock skew", partialCount)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package stitch
+
+import (
+	"cmp"
+	"strconv"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/wire"
+)
+
+func formatGapID(number int) string { return "g" + strconv.Itoa(number) }
+
+// getDelivery says whether an observed message reached its receiver. It is empty if it did. A message that
+// the receiver's tap lacks may have been lost by that tap or by the network; only a call that then failed
+// tells the two apart.
+func (s *Site) getDelivery(n *node) string {
+	if n.hasObservedEffect || !s.hasTap(n.to.host) || n.receiver != nil && !n.receiver.Event.DeliveryUnknown {
+		return ""
+	}
+	if _, captured := findCaptureTime(n.receiver, n.sender); captured {
+		return ""
+	}
+	call := n
+	if n.parent != nil && n.parent.reply == n {
+		call = n.parent
+	}
+	if n.receiver == nil && !n.hasEffect && len(n.sender.missing) == 0 && !n.sender.peerHasLoss && call.getOutcome() != "" {
+		return trace.NotDelivered
+	}
+	return trace.UnknownDelivery
+}
+
+// formatGaps returns a gap for each lost message, then one for each message that one tap missed.
+func (t *tree) formatGaps() []trace.Gap {
+	gaps := []trace.Gap{}
+	for _, n := range t.nodes {
+		if n.isLost() {
+			witness := n.primary
+			if n.receiver != nil && n.receiver.Event.Uncertainty < witness.Event.Uncertainty {
+				witness = n.receiver
+			}
+			gaps = append(gaps, t.newGap(n.id, n, participant{host: witness.vertex.host}, witness.Event))
+		}
+	}
+	for _, n := range t.nodes {
+		if n.isObserved() {
+			gaps = t.appendTapGap(gaps, n, n.from, n.sender, n.receiver)
+			count := len(gaps)
+			if gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender); len(gaps) > count && t.getDelivery(n) == trace.NotDelivered {
+				gaps[count].Reason = trace.NetworkLoss
+			}
+		}
+	}
+	return gaps
+}
+
+// appendTapGap appends a gap if the tap of one participant of n, whose end is own, missed n. Absent coverage is
+// not tap loss: the answer reports it as missing.
+func (s *Site) appendTapGap(gaps []trace.Gap, n *node, tap participant, own, opposite *end) []trace.Gap {
+	if _, captured := findCaptureTime(own, opposite); captured || !s.hasTap(tap.host) || own == nil && len(opposite.missing) > 0 {
+		return gaps
+	}
+	gap := s.newGap(formatGapID(len(gaps)+1), n, tap, cmp.Or(own, opposite).Event)
+	gap.Step = n.copyID()
+	return append(gaps, gap)
+}
+
+func (s *Site) newGap(id string, n *node, tap participant, event *wire.Event) trace.Gap {
+	return trace.Gap{
+		ID: id, Parent: n.parent.copyID(), Reason: trace.CaptureLoss,
+		From: s.getComponentName(n.from), To: s.getComponentName(n.to), Host: s.getHostName(tap),
+		Start: trace.Time(event.Time - event.Uncertainty), End: trace.Time(event.Time + event.Uncertainty + 1),
+	}
+}
+
+func (t *tree) formatPossibleLoss() []trace.PossibleLoss {
+	var ranges []timeline.Missing
+	for _, v := range t.vertices {
+		for _, span := range v.match.PossibleLoss {
+			ranges = append(ranges, timeline.Missing{Host: t.deployment.Hosts[v.host].Name, Range: span})
+		}
+	}
+	var result []trace.PossibleLoss
+	for _, merged := range timeline.NormalizeMissing(ranges) {
+		result = append(result, trace.PossibleLoss{Host: merged.Host, Start: trace.Time(merged.Start), End: trace.Time(merged.End)})
+	}
+	return result
+}

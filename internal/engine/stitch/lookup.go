@@ -1,0 +1,180 @@
+package stitch
+
+import (
+	"time"
+
+	"kilntrace/internal/base/panics"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// MaxSkew bounds the difference between the raw times of one message at its two taps: a clock
+	// difference of 2 s, and the transit.
+	MaxSkew = int64(2*time.Second + 100*time.Millisecond)
+	// lostSkew is that bound for a lost message, beyond the uncertainty of its time.
+	lostSkew = int64(100 * time.Millisecond)
+	// Two ends need only one lookup if no wire.ID repeats within twice their distance, since the reverse lookup
+	// then has no nearer candidate. Package decode takes TCP bytes that repeat within a second for a
+	// retransmission. A datagram's sequence number repeats sooner if it wraps, or if its sender restarts.
+	uniqueStreamSkew   = int64(250 * time.Millisecond)
+	uniqueDatagramSkew = int64(20 * time.Millisecond)
+)
+
+// startLookup finds the opposite end of origin in the background. origin is nil for a selected message.
+func (s *Stitcher) startLookup(probe Probe, origin *end) {
+	s.lookups.Go(func() error { return s.runLookups(probe, origin) })
+}
+
+// runLookups looks up probe. Of the lookups that follow from it, it runs one itself, since its stack has grown
+// to the size that they need, and starts the others.
+func (s *Stitcher) runLookups(probe Probe, origin *end) (err error) {
+	defer panics.Recover(&err)
+	buffer := make([]*end, 0, 16)
+	for {
+		if err := s.ctx.Err(); err != nil {
+			return err
+		}
+		match, err := s.source.FindRun(s.ctx, probe)
+		if err != nil {
+			return err
+		}
+		var found *end
+		if match.Run != nil && match.Run.Steps[match.Step].Event != nil {
+			found = &newVertex(probe.Host, match, s.site).ends[match.Step]
+		}
+		unresolved, err := s.recordMatch(buffer, &match, found, origin)
+		if err != nil || len(unresolved) == 0 {
+			return err
+		}
+		for _, next := range unresolved[1:] {
+			s.startLookup(next.newOppositeProbe(), next)
+		}
+		probe, origin = unresolved[0].newOppositeProbe(), unresolved[0]
+	}
+}
+
+// recordMatch adds a match to the graph, and appends the ends that now need a lookup to unresolved. found is the
+// matched end in a new vertex, which the caller has built without the mutex, or nil.
+func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *end) ([]*end, error) {
+	if origin != nil {
+		origin.missing, origin.peerHasLoss = match.Missing, len(match.PossibleLoss) > 0
+	}
+	pairs := s.listUniquePairs(origin, found)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lacksCoverage = s.lacksCoverage || len(match.Missing) > 0
+	if origin == nil {
+		s.missing = append(s.missing, match.Missing...)
+	}
+	if found == nil {
+		return origin.appendReplyLookup(unresolved), nil
+	}
+	v := found.vertex
+	v.previousVersion = s.versions[v.runKey]
+	known := v.previousVersion.findEnd(found)
+	if known != nil {
+		found, pairs = known, s.listUniquePairs(origin, known)
+	} else if err := s.addVertex(v); err != nil {
+		return nil, err
+	}
+	if origin == nil {
+		s.selected = append(s.selected, found)
+	} else {
+		origin.choice = found
+	}
+	for _, pair := range pairs {
+		if a, b := pair[0], pair[1]; a != nil {
+			a.choice, b.choice = b, a
+		}
+	}
+	if known == nil {
+		unresolved = v.appendLookups(unresolved)
+	}
+	return origin.appendReplyLookup(unresolved), nil
+}
+
+func (s *Stitcher) addVertex(v *vertex) error {
+	s.versions[v.runKey], s.vertices = v, append(s.vertices, v)
+	return s.reserveSteps(len(v.ends))
+}
+
+// findEnd returns the end with the index and the event of other, in v or in a previous version. It returns nil
+// if none has one. v may be nil.
+func (v *vertex) findEnd(other *end) *end {
+	for ; v != nil; v = v.previousVersion {
+		if other.index >= len(v.ends) {
+			continue
+		}
+		if found := &v.ends[other.index]; found.Event != nil && found.Event.Ref() == other.Event.Ref() {
+			return found
+		}
+	}
+	return nil
+}
+
+// listUniquePairs returns origin with found, and their counterparts, each where the lookups of the pair could
+// have no other result. The other elements are zero.
+func (s *Stitcher) listUniquePairs(origin, found *end) (pairs [2][2]*end) {
+	if origin == nil || found == nil || s.LooksUpEveryEnd {
+		return pairs
+	}
+	for index, pair := range [...][2]*end{{origin, found}, {origin.counterpart, found.counterpart}} {
+		if isUniquePair(pair[0], pair[1]) {
+			pairs[index] = pair
+		}
+	}
+	return pairs
+}
+
+func isUniquePair(a, b *end) bool {
+	if a == nil || b == nil || a.isLost() {
+		return false
+	}
+	probe := a.newOppositeProbe()
+	return probe.AcceptsOnly(b.Event)
+}
+
+// AcceptsOnly reports whether p accepts event, and event is so near that no other can be nearer.
+func (p *Probe) AcceptsOnly(event *wire.Event) bool {
+	limit := uniqueDatagramSkew
+	if p.ID.Flow.Transport == wire.TCP {
+		limit = uniqueStreamSkew
+	}
+	return p.Accepts(event) && p.getDistance(event) <= limit
+}
+
+// appendLookups appends the ends of a new vertex that need a lookup now. A reply waits for the lookup of its
+// call, which nearly always joins it too.
+func (v *vertex) appendLookups(unresolved []*end) []*end {
+	for index := range v.ends {
+		if current := &v.ends[index]; current.needsLookup() && (current.Kind != wire.KindReply || !current.counterpart.needsLookup()) {
+			unresolved = append(unresolved, current)
+		}
+	}
+	return unresolved
+}
+
+// appendReplyLookup appends the reply that waited for the lookup of e, if that left it unresolved.
+func (e *end) appendReplyLookup(unresolved []*end) []*end {
+	if e == nil || e.Kind == wire.KindReply || !e.counterpart.needsLookup() {
+		return unresolved
+	}
+	return append(unresolved, e.counterpart)
+}
+
+func (e *end) needsLookup() bool {
+	if e == nil || !e.peerHasTap || e.choice != nil {
+		return false
+	}
+	// A lost message is looked up by ID only if no counterpart can join it.
+	return !e.isLost() || e.counterpart == nil || e.counterpart.isLost() && e.Kind != wire.KindReply
+}
+
+func (e *end) newOppositeProbe() Probe {
+	probe := NewProbe(e.Event.Peer, e.Event)
+	probe.Outbound, probe.Radius = !probe.Outbound, MaxSkew
+	if probe.Lost {
+		probe.Radius = min(e.Event.Uncertainty+lostSkew, MaxSkew)
+	}
+	return probe
+}

@@ -1,0 +1,59 @@
+// Package stitch joins the runs that package infer finds on each host into whole traces.
+//
+// A message between two captured hosts has two ends, a step in a run of each host. A Stitcher starts at
+// the selected messages and looks up the opposite end of every end that it meets, in all directions at
+// once. Two ends are joined only if each lookup yields the other. Joins therefore depend on the captures
+// and the model alone, and partition the runs into trees: a trace is the same whichever message selected
+// it, and no message is in two traces. Where two hosts disagree, the sender's view decides. Where
+// lookups saw different coverage, reconcileVersions restores these properties before the trees are built.
+package stitch
+
+import (
+	"context"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Probe asks for the event of Host that is nearest to Time among those with ID and the same flags.
+type Probe struct {
+	Host     deployment.HostIndex
+	ID       wire.ID
+	Time     int64
+	Radius   int64 // the greatest distance from Time
+	Outbound bool
+	Lost     bool
+	// Type and To predict the work that the probe needs. They do not affect its result.
+	Type wire.TypeIndex
+	To   deployment.ComponentIndex
+}
+
+// NewProbe returns the probe that finds exactly event, of host.
+func NewProbe(host deployment.HostIndex, event *wire.Event) Probe {
+	return Probe{Host: host, ID: event.ID, Time: event.Time, Outbound: event.Outbound, Lost: event.Origin == wire.Lost, Type: event.Type, To: event.To}
+}
+
+// Accepts reports whether event has the probe's ID and flags.
+func (p *Probe) Accepts(event *wire.Event) bool {
+	return event.ID.Sequence == p.ID.Sequence && event.ID == p.ID && event.Outbound == p.Outbound && (event.Origin == wire.Lost) == p.Lost
+}
+
+func (p *Probe) getDistance(event *wire.Event) int64 {
+	return max(event.Time-p.Time, p.Time-event.Time)
+}
+
+// Match is the result of a Probe.
+type Match struct {
+	Run          *infer.Run // nil if the host has no such event
+	Step         int        // index of the event in Run.Steps
+	Unanswered   []int      // the steps that are calls and provably have no reply
+	PossibleLoss []timeline.Range
+	Missing      []timeline.Missing // the absent coverage on which the result depends
+}
+
+// Source finds runs. It is called concurrently, once for each probe, and may batch the calls.
+type Source interface {
+	FindRun(ctx context.Context, probe Probe) (Match, error)
+}

@@ -1,0 +1,124 @@
+package stitch
+
+import (
+	"cmp"
+	"strconv"
+
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/wire"
+)
+
+// assignIDs numbers the steps and the lost messages in the order of t.nodes.
+func (t *tree) assignIDs() {
+	stepCount, gapCount := 0, 0
+	for _, n := range t.nodes {
+		if n.isLost() {
+			gapCount++
+			n.id = formatGapID(gapCount)
+		} else {
+			stepCount++
+			n.id = "s" + strconv.Itoa(stepCount)
+		}
+	}
+}
+
+// copyID returns the id of n, or nil if n is nil. It copies, so that an answer does not retain the graph.
+func (n *node) copyID() *string {
+	if n == nil {
+		return nil
+	}
+	return new(n.id)
+}
+
+func (t *tree) formatSteps() []trace.Step {
+	steps := make([]trace.Step, 0, len(t.nodes))
+	for _, n := range t.nodes {
+		if !n.isLost() {
+			steps = append(steps, t.formatStep(n))
+		}
+	}
+	return steps
+}
+
+func (t *tree) formatStep(n *node) trace.Step {
+	explanation := cmp.Or(n.sender, n.receiver)
+	step := trace.Step{
+		ID: n.id, Parent: n.parent.copyID(), After: make([]string, len(n.after)), Label: trace.Inferred, Rule: explanation.Rule,
+		Kind: cmp.Or(n.primary.Kind, wire.KindEvent).String(), Type: t.getTypeName(n.primary.Type),
+		From: t.getComponentName(n.from), To: t.getComponentName(n.to), FromHost: t.getHostName(n.from), ToHost: t.getHostName(n.to),
+		SendTime: trace.Time(n.times.Send), ReceiveTime: trace.Time(n.times.Receive),
+		Confidence: roundDown(n.confidence), Failure: n.isFailure(), Outcome: n.getOutcome(),
+	}
+	for index, predecessor := range n.after {
+		step.After[index] = predecessor.id
+	}
+	if step.Failure {
+		chain := t.listPropagation(n)
+		step.Cause = chain[len(chain)-1].id
+	}
+	for _, alternative := range explanation.Alternatives {
+		step.Alternatives = append(step.Alternatives, t.formatAlternative(alternative))
+	}
+	if n.isHidden() {
+		t.addFields(&step, n.primary.Type, n.primary.Fields)
+		return step
+	}
+	t.addFields(&step, n.primary.Type, n.primary.Event.Fields)
+	step.Label, step.Wire, step.Evidence = trace.Observed, trace.NewWire(n.primary.Event.ID), t.formatEvidence(n)
+	if step.Delivery = t.getDelivery(n); step.Delivery == trace.NotDelivered {
+		step.ReceiveTime = 0
+	}
+	return step
+}
+
+func (s *Site) addFields(step *trace.Step, messageType wire.TypeIndex, values []wire.Value) {
+	if len(values) > 0 {
+		step.AddFields(&s.types[messageType], values)
+	}
+}
+
+func (s *Site) formatAlternative(alternative infer.Alternative) trace.Alternative {
+	result := trace.Alternative{Rule: alternative.Rule, Confidence: roundDown(alternative.Probability)}
+	if trigger := alternative.Trigger; trigger != nil && trigger.Origin != wire.Lost {
+		result.Type, result.Wire = s.getTypeName(trigger.Type), trace.NewWire(trigger.ID)
+		result.From = s.getComponentName(participant{trigger.From, trigger.Peer, trigger.ID.Flow.Source.Addr()})
+	}
+	return result
+}
+
+func (s *Site) formatEvidence(n *node) []trace.Evidence {
+	evidence := make([]trace.Evidence, 0, 2)
+	id := n.primary.Event.ID
+	if time, found := findCaptureTime(n.sender, n.receiver); found {
+		evidence = append(evidence, newEvidence(s.getHostName(n.from), "send", time, id))
+	}
+	if time, found := findCaptureTime(n.receiver, n.sender); found {
+		evidence = append(evidence, newEvidence(s.getHostName(n.to), "receive", time, id))
+	}
+	return evidence
+}
+
+// findCaptureTime returns when the tap of own's host captured the message. Either end may be nil.
+func findCaptureTime(own, opposite *end) (time int64, found bool) {
+	switch {
+	case own.isCaptured():
+		return own.Event.Time, true
+	case opposite != nil && opposite.Event.Origin == wire.Recovered:
+		return opposite.Event.PeerTime, true
+	}
+	return 0, false
+}
+
+func newEvidence(host, direction string, time int64, id wire.ID) trace.Evidence {
+	filter := append(make([]byte, 0, 80), "frame.time_epoch == "...)
+	filter = strconv.AppendInt(filter, time/1e9, 10)
+	point := len(filter)
+	filter = strconv.AppendInt(filter, 1e9+time%1e9, 10) // the leading 1 keeps the zeros, and becomes the point
+	filter[point] = '.'
+	filter = append(append(filter, " and "...), id.Flow.Transport.String()...)
+	if id.Flow.Transport != wire.RedundantUDP {
+		filter = strconv.AppendUint(append(filter, ".srcport == "...), uint64(id.Flow.Source.Port()), 10)
+	}
+	return trace.Evidence{Host: host, Direction: direction, CaptureTime: trace.Time(time), Filter: string(filter)}
+}

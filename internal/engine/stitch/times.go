@@ -1,0 +1,85 @@
+package stitch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"kilntrace/internal/engine/stitch/clock"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// alignClocks sets the times of every node on the clock of the root's host, and returns the offsets.
+func (t *tree) alignClocks() []trace.Clock {
+	var clocks []trace.Clock
+	clockIndexes := map[deployment.HostIndex]int{}
+	for _, v := range t.vertices {
+		if _, found := clockIndexes[v.host]; !found {
+			clockIndexes[v.host] = len(clocks)
+			clocks = append(clocks, trace.Clock{Host: t.deployment.Hosts[v.host].Name})
+		}
+	}
+	offsets := clock.EstimateOffsets(len(clocks), t.listSamples(clockIndexes), t.transit)
+	for _, n := range t.nodes {
+		t.assignTimes(n, func(e *end) int64 { return offsets[clockIndexes[e.vertex.host]].Value })
+	}
+	for index, offset := range offsets {
+		clocks[index].OffsetNS, clocks[index].UncertaintyNS = offset.Value, offset.Uncertainty
+	}
+	slices.SortFunc(clocks, func(a, b trace.Clock) int { return cmp.Compare(a.Host, b.Host) })
+	return clocks
+}
+
+func (t *tree) listSamples(clockIndexes map[deployment.HostIndex]int) []clock.Sample {
+	samples := make([]clock.Sample, 0, len(t.nodes))
+	for _, n := range t.nodes {
+		if n.isHidden() || n.sender == nil || n.receiver == nil {
+			continue
+		}
+		sent, received := n.sender.Event, n.receiver.Event
+		sample := clock.Sample{Sender: clockIndexes[n.from.host], Receiver: clockIndexes[n.to.host], Delta: received.Time - sent.Time}
+		if !n.sender.isCaptured() || !n.receiver.isCaptured() {
+			sample.Uncertainty = max(sent.Uncertainty+received.Uncertainty, 1)
+		}
+		samples = append(samples, sample)
+	}
+	return samples
+}
+
+// assignTimes corrects the times of n. Its predecessors must have theirs.
+func (t *tree) assignTimes(n *node, getOffset func(*end) int64) {
+	sender, receiver := n.sender, n.receiver
+	// One tap's record and the typical transit give a better time than the other host's estimate.
+	if sender.isCaptured() && !receiver.isCaptured() {
+		receiver = nil
+	} else if receiver.isCaptured() && !sender.isCaptured() {
+		sender = nil
+	}
+	if sender != nil {
+		n.times.Send = sender.SendTime + getOffset(sender)
+		n.times.Receive = n.times.Send + t.transit.Typical
+	}
+	if receiver != nil {
+		n.times.Receive = receiver.ReceiveTime + getOffset(receiver)
+	}
+	if sender == nil {
+		n.times.Send = n.times.Receive - t.transit.Typical
+	}
+	earliest := int64(math.MinInt64)
+	if n.parent != nil {
+		earliest = n.parent.times.Receive
+	}
+	for _, predecessor := range n.after {
+		earliest = max(earliest, predecessor.times.Receive)
+	}
+	switch {
+	case n.isLost(): // its time is a rough estimate, which must not delay its successors
+		n.times = clock.Interval{Send: earliest, Receive: earliest}
+	case n.primary.Kind == wire.KindTimer:
+		n.times.Receive = n.times.Send
+	default:
+		n.times = n.times.ClampAfter(earliest)
+	}
+}

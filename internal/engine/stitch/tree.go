@@ -1,0 +1,179 @@
+package stitch
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/stitch/clock"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// node is a message or timer of a trace.
+type node struct {
+	// sender and receiver are the same end for a hidden message or a timer. For a wire message, one is
+	// nil if that host has no tap or its view lacks the message.
+	sender, receiver *end
+	// primary is the end that describes the message: the better captured one, or else the sender's.
+	primary    *end
+	parent     *node
+	reply      *node // of a call
+	after      []*node
+	from, to   participant
+	times      clock.Interval
+	confidence float64
+	id         string
+	depth      int
+	hasEffect  bool // another node follows from its receipt
+	// hasObservedEffect: an observed message descends from it, which proves that it was delivered.
+	hasObservedEffect bool
+}
+
+func (n *node) isHidden() bool   { return n.primary.Event == nil }
+func (n *node) isLost() bool     { return n.primary.isLost() }
+func (n *node) isObserved() bool { return !n.isHidden() && !n.isLost() }
+
+// tree is a trace under construction. It writes only to the ends of the vertices that have its root.
+type tree struct {
+	*Site
+	root       *vertex
+	vertices   []*vertex
+	nodes      []*node // in causal order
+	confidence float64
+	missing    []timeline.Missing
+}
+
+// incompleteConfidence bounds the confidence of a trace of which absent coverage may hide a part.
+const incompleteConfidence = 0.5
+
+// buildTrace returns the trace under root, and the absent coverage on which it depends. The trace has an
+// empty ID if it holds no observed message.
+func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
+	t := &tree{Site: site, root: root, confidence: 1}
+	t.addRun(root, nil)
+	first := slices.IndexFunc(t.nodes, (*node).isObserved)
+	if first < 0 {
+		return trace.Trace{}, t.missing
+	}
+	anchor := t.nodes[first].primary
+	t.markEffects()
+	t.assignConfidences()
+	result := trace.Trace{ID: NewLocator(anchor.vertex.host, &anchor.Event.Message).String(), Clocks: t.alignClocks()}
+	slices.SortStableFunc(t.nodes, func(a, b *node) int { return cmp.Compare(a.times.Send, b.times.Send) })
+	t.assignIDs()
+	result.Steps, result.Gaps, result.PossibleLoss = t.formatSteps(), t.formatGaps(), t.formatPossibleLoss()
+	result.Cause, result.Confidence = t.findCause(), roundDown(t.confidence)
+	if len(t.missing) > 0 {
+		result.Confidence = min(result.Confidence, incompleteConfidence)
+		if result.Cause != nil {
+			result.Cause.Confidence = min(result.Cause.Confidence, incompleteConfidence)
+		}
+	}
+	return result, t.missing
+}
+
+// addRun adds the steps of v, each followed by the run that it started. Since each run is in causal order,
+// so is the result. parent is the parent of v's first step, unless that step is in the tree already.
+func (t *tree) addRun(v *vertex, parent *node) {
+	t.vertices, t.missing = append(t.vertices, v), append(t.missing, v.match.Missing...)
+	for index := range v.ends {
+		current := &v.ends[index]
+		t.missing = append(t.missing, current.missing...)
+		if index > 0 {
+			parent = cmp.Or(v.ends[max(current.Parent, 0)].node, v.ends[0].node)
+		}
+		opposite := current.findOpposite()
+		startsRun := opposite != nil && opposite.vertex != t.root && opposite.vertex.entry == current
+		if current.node == nil && (!current.isInbound() || opposite == nil || index == 0) {
+			t.addNode(current, opposite, parent)
+		}
+		if startsRun {
+			t.addRun(opposite.vertex, parent)
+		}
+		if current.node == nil || index > 0 && current.node.parent != parent {
+			t.confidence *= conflictConfidence // the sender attributes the message to another call
+		}
+	}
+}
+
+func (t *tree) addNode(current, opposite *end, parent *node) {
+	n := &node{sender: current, receiver: opposite, parent: parent, confidence: 1}
+	if current.Event == nil {
+		n.receiver = current
+	} else if current.isInbound() {
+		n.sender, n.receiver = opposite, current
+	}
+	n.primary = cmp.Or(n.sender, n.receiver)
+	if opposite != nil && n.receiver.Event.Origin < n.sender.Event.Origin {
+		n.primary = n.receiver
+	}
+	for _, index := range current.After {
+		if predecessor := current.vertex.ends[index].node; predecessor != nil {
+			n.after = append(n.after, predecessor)
+		}
+	}
+	if parent != nil {
+		n.depth = parent.depth + 1
+		if n.primary.Kind == wire.KindReply && parent.reply == nil {
+			parent.reply = n
+		}
+	}
+	t.assignParticipants(n)
+	current.node, t.nodes = n, append(t.nodes, n)
+	if opposite != nil && opposite.vertex.root == t.root {
+		opposite.node = n
+	}
+}
+
+// assignParticipants takes each component from the run of its own host, where the wire may not identify it.
+func (t *tree) assignParticipants(n *node) {
+	primary := n.primary
+	n.from, n.to = participant{component: primary.From, host: primary.vertex.host}, participant{component: primary.To, host: primary.vertex.host}
+	event := primary.Event
+	if event == nil {
+		return
+	}
+	n.from.address, n.to.address = event.ID.Flow.Source.Addr(), event.ID.Flow.Destination.Addr()
+	if event.Outbound {
+		n.to.host = event.Peer
+	} else {
+		n.from.host = event.Peer
+	}
+	sender, receiver := cmp.Or(n.sender, primary), cmp.Or(n.receiver, primary)
+	callee, caller := deployment.UnknownComponent, deployment.UnknownComponent
+	if n.parent != nil && n.parent.reply == n {
+		callee, caller = n.parent.to.component, n.parent.from.component
+	}
+	n.from.component = selectKnown(event.From, callee, sender.From, receiver.From)
+	n.to.component = selectKnown(event.To, caller, receiver.To, sender.To)
+	initiator, target := &n.from, &n.to
+	if primary.Kind == wire.KindReply {
+		initiator, target = target, initiator
+	}
+	if min(n.from.component, n.to.component) == deployment.UnknownComponent && !t.completeParticipants(initiator, target) {
+		n.confidence = conflictConfidence
+	}
+}
+
+func selectKnown(components ...deployment.ComponentIndex) deployment.ComponentIndex {
+	for _, component := range components {
+		if component != deployment.UnknownComponent {
+			return component
+		}
+	}
+	return deployment.UnknownComponent
+}
+
+func (t *tree) markEffects() {
+	for _, n := range slices.Backward(t.nodes) {
+		for _, predecessor := range n.after {
+			predecessor.hasEffect = true
+		}
+		if n.parent != nil {
+			n.parent.hasEffect = true
+			n.parent.hasObservedEffect = n.parent.hasObservedEffect || n.hasObservedEffect || n.isObserved()
+		}
+	}
+}

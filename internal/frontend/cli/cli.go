@@ -1,0 +1,66 @@
+// Package cli runs a command tree and maps its errors to exit statuses.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/base/input"
+)
+
+// ExitStatus is an error that sets the exit status and prints nothing.
+type ExitStatus int
+
+// The exit statuses other than success.
+const (
+	ExitFailure  ExitStatus = 1
+	ExitBadInput ExitStatus = 2
+	ExitPartial  ExitStatus = 3
+	ExitRefused  ExitStatus = 4
+)
+
+func (s ExitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
+
+// Execute runs root with a context that SIGINT and SIGTERM cancel, and returns the exit status.
+func Execute(root *cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal terminates the process
+	root.SilenceErrors, root.SilenceUsage = true, true
+	started := false
+	recordStart(root, &started)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if status, found := errors.AsType[ExitStatus](err); found {
+		return int(status)
+	}
+	root.PrintErrf("%s: %v\n", root.Name(), err)
+	if !started {
+		root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	if !started || input.IsError(err) {
+		return int(ExitBadInput)
+	}
+	return int(ExitFailure)
+}
+
+// recordStart sets *started when a command's RunE begins. Every earlier error is a usage error.
+func recordStart(command *cobra.Command, started *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, args []string) error {
+			*started = true
+			return run(command, args)
+		}
+	}
+	for _, child := range command.Commands() {
+		recordStart(child, started)
+	}
+}

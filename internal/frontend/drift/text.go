@@ -1,0 +1,45 @@
+package drift
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"kilntrace/internal/frontend/render"
+	"kilntrace/internal/frontend/render/describe"
+)
+
+// WriteReport writes r as tables. It marks each finding with "!".
+func WriteReport(output io.Writer, r *Report) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	marks := map[bool]string{true: "!"}
+	writeHeader := func(rowCount int, title, columns string) {
+		if rowCount == 0 {
+			fmt.Fprintf(table, "\n%s: none\n", title)
+		} else {
+			fmt.Fprintf(table, "\n%s\n\t%s\n", title, columns)
+		}
+	}
+	fmt.Fprintf(table, "model %s: %s; %d of %s unexplained\n", r.ModelVersion,
+		render.FormatCount(r.FindingCount, "finding"), r.UnexplainedCount, render.FormatCount(r.CheckedCount, "message"))
+	writeHeader(len(r.Flows), "Unexplained traffic", "FROM\tTYPE\tTO\tUNEXPLAINED\tEXAMPLE (explain --trace)")
+	for _, row := range r.Flows {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d of %d\t%s\n", marks[row.IsFinding],
+			render.Escape(row.From), render.Escape(row.Type), render.Escape(row.To), row.UnexplainedCount, row.CheckedCount, row.Example)
+	}
+	writeHeader(len(r.Hosts), "Undescribed traffic", "HOST\tPACKETS\tUNKNOWN COMPONENT\tUNKNOWN ADDRESS\tUNKNOWN TYPE\tUNDECODED BYTES")
+	for _, row := range r.Hosts {
+		fmt.Fprintf(table, "!\t%s\t%d\t%d\t%d\t%d\t%d\n", render.Escape(row.Host),
+			row.PacketCount, row.UnknownComponentCount, row.UnknownPeerCount, row.UnknownTypeCount, row.UndecodedByteCount)
+	}
+	writeHeader(len(r.Delays), "Measured delays", "RULE\tTYPE\tSAMPLES\tPROFILED MEDIAN\tCAPTURED MEDIAN\tRATIO")
+	for _, row := range r.Delays {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%.2f\n", marks[row.IsFinding], render.Escape(row.Rule), render.Escape(row.Type), row.SampleCount,
+			describe.FormatDuration(row.ProfiledMedian), describe.FormatDuration(row.CapturedMedian), float64(row.CapturedMedian)/float64(row.ProfiledMedian))
+	}
+	if len(r.HostsWithoutPackets) > 0 {
+		fmt.Fprintf(table, "\nHosts without packets in the sample: %s\n", render.Escape(strings.Join(r.HostsWithoutPackets, ", ")))
+	}
+	return table.Flush()
+}

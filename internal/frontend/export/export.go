@@ -1,0 +1,98 @@
+// Package export writes answers for use outside Kilntrace: as an evidence bundle that Verify recomputes,
+// as annotated packets, as OpenTelemetry spans, and as an HTML report.
+package export
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/web"
+	"kilntrace/internal/model"
+	"kilntrace/internal/packets/capture"
+)
+
+// Subject is some answers and what they were computed from.
+type Subject struct {
+	Model   *model.Model
+	Source  capture.Source
+	Queries []trace.Query
+	Answers []*trace.Answer // parallel to Queries; none is refused
+}
+
+// Format is an export format.
+type Format struct {
+	Name        string
+	Extensions  []string // the first is preferred
+	ContentType string
+	Write       func(ctx context.Context, output io.Writer, subject *Subject) error
+}
+
+// Formats lists the formats. The first is the default.
+var Formats = []Format{
+	{"bundle", []string{".zip"}, "application/zip", writeBundle},
+	{"html", []string{".html", ".htm"}, "text/html; charset=utf-8", func(_ context.Context, output io.Writer, subject *Subject) error {
+		return web.WriteReport(output, MergeAnswers(subject.Answers))
+	}},
+	{"pcapng", []string{".pcapng"}, "application/x-pcapng", func(ctx context.Context, output io.Writer, subject *Subject) error {
+		return writePcapng(ctx, output, MergeAnswers(subject.Answers), newRecorder(ctx, subject.Source))
+	}},
+	{"otlp", []string{".otlp.json"}, "application/json", newOTLPWriter(&ptrace.JSONMarshaler{}, "\n")},
+	{"otlp-protobuf", []string{".otlp.pb"}, "application/x-protobuf", newOTLPWriter(&ptrace.ProtoMarshaler{}, "")},
+}
+
+// ListFormatNames returns the name of each of Formats.
+func ListFormatNames() []string {
+	var names []string
+	for _, format := range Formats {
+		names = append(names, format.Name)
+	}
+	return names
+}
+
+// FindFormat returns the format called name. If name is empty, the extension of path selects it.
+func FindFormat(name, path string) (Format, error) {
+	hasExtension := func(extension string) bool { return strings.HasSuffix(strings.ToLower(path), extension) }
+	index := slices.IndexFunc(Formats, func(format Format) bool {
+		return strings.EqualFold(format.Name, name) || name == "" && slices.ContainsFunc(format.Extensions, hasExtension)
+	})
+	if index < 0 && name != "" {
+		return Format{}, input.Errorf("format %q is not one of %s", name, strings.Join(ListFormatNames(), ", "))
+	}
+	return Formats[max(index, 0)], nil
+}
+
+func newOTLPWriter(marshaler ptrace.Marshaler, terminator string) func(context.Context, io.Writer, *Subject) error {
+	return func(_ context.Context, output io.Writer, subject *Subject) error {
+		data, err := marshaler.MarshalTraces(buildOTLP(MergeAnswers(subject.Answers)))
+		if err == nil {
+			_, err = output.Write(append(data, terminator...))
+		}
+		return err
+	}
+}
+
+// MergeAnswers returns one answer that holds each trace and each missing range once.
+func MergeAnswers(answers []*trace.Answer) *trace.Answer {
+	merged := &trace.Answer{Status: trace.Complete, Missing: []trace.Missing{}, Traces: []trace.Trace{}}
+	seenTraces, seenRanges := map[string]bool{}, map[trace.Missing]bool{}
+	for _, answer := range answers {
+		merged.ModelVersion = answer.ModelVersion
+		for _, missing := range answer.Missing {
+			if !seenRanges[missing] {
+				merged.Status, merged.Missing, seenRanges[missing] = trace.Partial, append(merged.Missing, missing), true
+			}
+		}
+		for _, current := range answer.Traces {
+			if !seenTraces[current.ID] {
+				merged.Traces, seenTraces[current.ID] = append(merged.Traces, current), true
+			}
+		}
+	}
+	return merged
+}

@@ -1,0 +1,185 @@
+package export
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/ptrace"
+
+	"kilntrace/internal/engine/trace"
+)
+
+var spanKinds = map[string]ptrace.SpanKind{trace.KindCall: ptrace.SpanKindServer, trace.KindEvent: ptrace.SpanKindConsumer}
+
+// otlpBuilder converts an answer to one span per step or lost message, and one resource per component.
+type otlpBuilder struct {
+	answer *trace.Answer
+	traces ptrace.Traces
+	spans  map[[2]string]ptrace.SpanSlice // by component and host
+}
+
+func buildOTLP(answer *trace.Answer) ptrace.Traces {
+	builder := otlpBuilder{answer, ptrace.NewTraces(), map[[2]string]ptrace.SpanSlice{}}
+	for index := range answer.Traces {
+		builder.addTrace(&answer.Traces[index])
+	}
+	return builder.traces
+}
+
+func (b *otlpBuilder) addTrace(current *trace.Trace) {
+	tree, traceID := trace.NewTree(current), convertTraceID(current.ID)
+	spanIDs := map[*trace.Node]pcommon.SpanID{}
+	for index, node := range tree.Nodes {
+		spanIDs[node] = pcommon.SpanID(binary.BigEndian.AppendUint64(nil, uint64(index+1)))
+	}
+	for _, node := range tree.Nodes {
+		var span ptrace.Span
+		if node.Step != nil {
+			span = b.addStep(node)
+		} else {
+			span = b.addLostMessage(node)
+		}
+		span.SetTraceID(traceID)
+		span.SetSpanID(spanIDs[node])
+		span.SetParentSpanID(spanIDs[node.Parent])
+		span.SetStartTimestamp(pcommon.Timestamp(node.Time))
+		span.Attributes().PutStr("kilntrace.id", node.ID())
+		if node.Parent == nil {
+			b.describeTrace(span, current)
+		}
+	}
+}
+
+// convertTraceID keeps an id of 32 hexadecimal digits, and hashes any other.
+func convertTraceID(id string) pcommon.TraceID {
+	if decoded, err := hex.DecodeString(id); err == nil && len(decoded) == len(pcommon.TraceID{}) {
+		return pcommon.TraceID(decoded)
+	}
+	hash := sha256.Sum256([]byte(id))
+	return pcommon.TraceID(hash[:])
+}
+
+func (b *otlpBuilder) addSpan(component, host string) ptrace.Span {
+	key := [2]string{component, host}
+	if _, found := b.spans[key]; !found {
+		resource := b.traces.ResourceSpans().AppendEmpty()
+		putStrings(resource.Resource().Attributes(), "", map[string]string{"service.name": cmp.Or(component, "unknown_service"), "host.name": host})
+		scope := resource.ScopeSpans().AppendEmpty()
+		scope.Scope().SetName("kilntrace")
+		b.spans[key] = scope.Spans()
+	}
+	return b.spans[key].AppendEmpty()
+}
+
+// addStep adds a span to the component that handles the request. A call's span ends with its reply.
+func (b *otlpBuilder) addStep(node *trace.Node) ptrace.Span {
+	step := node.Step
+	component, host := step.To, step.ToHost
+	if step.Kind == trace.KindReply {
+		component, host = step.From, step.FromHost
+	}
+	span := b.addSpan(component, host)
+	span.SetName(step.Type)
+	span.SetKind(cmp.Or(spanKinds[step.Kind], ptrace.SpanKindInternal))
+	end := max(node.Time, step.ReceiveTime)
+	for _, child := range node.Children {
+		if child.Step != nil && child.Step.Kind == trace.KindReply {
+			end = max(end, child.Time, child.Step.ReceiveTime)
+		}
+	}
+	span.SetEndTimestamp(pcommon.Timestamp(end))
+	if step.Failure {
+		span.Status().SetCode(ptrace.StatusCodeError)
+		span.Status().SetMessage(cmp.Or(step.Outcome, step.Type))
+	}
+	describeStep(span.Attributes(), step)
+	for _, gap := range node.TapGaps {
+		describeGap(addEvent(span, "gap"), gap)
+	}
+	for _, tap := range step.Evidence {
+		putStrings(addEvent(span, "evidence"), "kilntrace.", map[string]string{
+			"host": tap.Host, "direction": tap.Direction, "capture_time": tap.CaptureTime.String(), "filter": tap.Filter,
+		})
+	}
+	for _, alternative := range step.Alternatives {
+		attributes := addEvent(span, "alternative")
+		putStrings(attributes, "kilntrace.", map[string]string{"rule": alternative.Rule, "type": alternative.Type, "from": alternative.From})
+		attributes.PutDouble("kilntrace.confidence", alternative.Confidence)
+	}
+	return span
+}
+
+func describeStep(attributes pcommon.Map, step *trace.Step) {
+	values := map[string]string{
+		"label": step.Label, "rule": step.Rule, "kind": step.Kind, "from": step.From, "to": step.To,
+		"cause": step.Cause, "outcome": step.Outcome, "delivery": step.Delivery,
+	}
+	for name, value := range step.Fields {
+		values["field."+name], values["value_name."+name] = fmt.Sprint(value), step.ValueNames[name]
+	}
+	putStrings(attributes, "kilntrace.", values)
+	attributes.PutDouble("kilntrace.confidence", step.Confidence)
+}
+
+func (b *otlpBuilder) addLostMessage(node *trace.Node) ptrace.Span {
+	span := b.addSpan(node.Gap.To, "")
+	span.SetName("lost message")
+	span.SetEndTimestamp(pcommon.Timestamp(node.Time + node.Gap.End - node.Gap.Start))
+	span.Attributes().PutStr("kilntrace.label", "gap")
+	describeGap(span.Attributes(), node.Gap)
+	return span
+}
+
+func describeGap(attributes pcommon.Map, gap *trace.Gap) {
+	putStrings(attributes, "kilntrace.", map[string]string{"from": gap.From, "to": gap.To})
+	describeRange(attributes, trace.Missing{Host: gap.Host, Start: gap.Start, End: gap.End, Reason: gap.Reason})
+}
+
+func describeRange(attributes pcommon.Map, span trace.Missing) {
+	putStrings(attributes, "kilntrace.", map[string]string{
+		"host": span.Host, "start": span.Start.String(), "end": span.End.String(), "reason": span.Reason,
+	})
+}
+
+// describeTrace records on the root span what applies to the whole trace.
+func (b *otlpBuilder) describeTrace(root ptrace.Span, current *trace.Trace) {
+	attributes := root.Attributes()
+	putStrings(attributes, "kilntrace.trace.", map[string]string{
+		"id": current.ID, "status": string(b.answer.Status), "model_version": b.answer.ModelVersion,
+	})
+	attributes.PutDouble("kilntrace.trace.confidence", current.Confidence)
+	if current.Cause != nil {
+		attributes.PutStr("kilntrace.trace.cause", current.Cause.Step)
+		attributes.PutDouble("kilntrace.trace.cause_confidence", current.Cause.Confidence)
+	}
+	for _, missing := range b.answer.Missing {
+		describeRange(addEvent(root, "missing"), missing)
+	}
+	for _, loss := range current.PossibleLoss {
+		describeRange(addEvent(root, "possible_loss"), trace.Missing{Host: loss.Host, Start: loss.Start, End: loss.End})
+	}
+}
+
+// addEvent appends an event at the end of span, and returns its attributes.
+func addEvent(span ptrace.Span, name string) pcommon.Map {
+	event := span.Events().AppendEmpty()
+	event.SetName("kilntrace." + name)
+	event.SetTimestamp(span.EndTimestamp())
+	return event.Attributes()
+}
+
+// putStrings adds the non-empty values in key order. OTLP requires valid UTF-8.
+func putStrings(attributes pcommon.Map, prefix string, values map[string]string) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if values[key] != "" {
+			attributes.PutStr(prefix+key, strings.ToValidUTF8(values[key], "\ufffd"))
+		}
+	}
+}

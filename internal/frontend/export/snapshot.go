@@ -1,0 +1,145 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
+)
+
+const (
+	// MaxCaptureSize limits the captures of one export, in bytes of memory.
+	MaxCaptureSize = 2 << 30
+
+	packetOverhead = 48
+	tileOverhead   = 256
+)
+
+// sizeBudget counts bytes against MaxCaptureSize.
+type sizeBudget struct{ usedSize atomic.Int64 }
+
+func (b *sizeBudget) consumeBytes(size int) error {
+	if b.usedSize.Add(int64(size)) > MaxCaptureSize {
+		return input.Errorf("the captures exceed the export limit of %d bytes; narrow the query", MaxCaptureSize)
+	}
+	return nil
+}
+
+type tileKey struct {
+	host string
+	tile timeline.Tile
+}
+
+// recorder is a capture.Source that reads each tile of its upstream once and keeps it. Whatever a cluster
+// receives meanwhile, everything computed from a recorder therefore agrees with its snapshot.
+type recorder struct {
+	ctx      context.Context // of the whole export: a tile outlives the read that first requested it
+	upstream capture.Source
+	budget   sizeBudget
+
+	mutex sync.Mutex
+	tiles map[tileKey]func() (hostCapture, error)
+}
+
+func newRecorder(ctx context.Context, upstream capture.Source) *recorder {
+	return &recorder{ctx: ctx, upstream: upstream, tiles: map[tileKey]func() (hostCapture, error){}}
+}
+
+// ReadWindow implements capture.Source.
+func (r *recorder) ReadWindow(_ context.Context, host string, span timeline.Range) (capture.Window, error) {
+	var combined hostCapture
+	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
+		if err := r.appendTile(&combined, tileKey{host, tile}); err != nil {
+			return capture.Window{}, err
+		}
+	}
+	combined.mergeTiles()
+	return combined.clipWindow(host, span), nil
+}
+
+func (r *recorder) appendTile(target *hostCapture, key tileKey) error {
+	r.mutex.Lock()
+	readTile, found := r.tiles[key]
+	if !found {
+		readTile = sync.OnceValues(func() (hostCapture, error) { return r.fetchTile(key) })
+		r.tiles[key] = readTile
+	}
+	r.mutex.Unlock()
+	tile, err := readTile()
+	target.ranges = append(target.ranges, key.tile.Range())
+	target.frames = append(target.frames, tile.frames...)
+	target.Drops = append(target.Drops, tile.Drops...)
+	target.Missing = append(target.Missing, tile.Missing...)
+	return err
+}
+
+func (r *recorder) fetchTile(key tileKey) (hostCapture, error) {
+	window, windowErr := r.upstream.ReadWindow(r.ctx, key.host, key.tile.Range())
+	frames, framesErr := window.ReadFrames()
+	size := tileOverhead
+	for _, frame := range frames {
+		size += packetOverhead + len(frame.Data)
+	}
+	return hostCapture{frames: frames, Drops: window.Drops, Missing: window.Missing}, cmp.Or(windowErr, framesErr, r.budget.consumeBytes(size))
+}
+
+// takeSnapshot returns every tile that was read.
+func (r *recorder) takeSnapshot() (snapshot, error) {
+	r.mutex.Lock()
+	keys := slices.SortedFunc(maps.Keys(r.tiles), func(a, b tileKey) int { return cmp.Compare(a.tile, b.tile) })
+	r.mutex.Unlock()
+	result := snapshot{}
+	for _, key := range keys {
+		result[key.host] = cmp.Or(result[key.host], &hostCapture{})
+		if err := r.appendTile(result[key.host], key); err != nil {
+			return nil, err
+		}
+	}
+	for _, captured := range result {
+		captured.mergeTiles()
+	}
+	return result, nil
+}
+
+// snapshot is a capture.Source in memory, by host.
+type snapshot map[string]*hostCapture
+
+// ReadWindow implements capture.Source.
+func (s snapshot) ReadWindow(_ context.Context, host string, span timeline.Range) (capture.Window, error) {
+	return cmp.Or(s[host], &hostCapture{}).clipWindow(host, span), nil
+}
+
+// hostCapture is what a source returned for some ranges of one host.
+type hostCapture struct {
+	frames  packet.Frames
+	Drops   []capture.Drop
+	Missing []timeline.Missing
+	ranges  []timeline.Range
+}
+
+// mergeTiles removes the traces of tile boundaries.
+func (h *hostCapture) mergeTiles() {
+	h.ranges = timeline.MergeRanges(h.ranges)
+	h.Missing = timeline.NormalizeMissing(h.Missing)
+	slices.SortFunc(h.Drops, func(a, b capture.Drop) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Count, b.Count))
+	})
+	h.Drops = slices.Compact(h.Drops)
+}
+
+// clipWindow returns the part of h in span. Time outside h.ranges is unavailable.
+func (h *hostCapture) clipWindow(host string, span timeline.Range) capture.Window {
+	window := capture.Window{Frames: h.frames, Drops: h.Drops, Missing: h.Missing}.Clip(span)
+	for _, absent := range timeline.SubtractRanges([]timeline.Range{span}, h.ranges) {
+		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.Unavailable})
+	}
+	window.Missing = timeline.NormalizeMissing(window.Missing)
+	return window
+}

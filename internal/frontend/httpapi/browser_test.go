@@ -1,0 +1,94 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/frontend/export"
+	"kilntrace/internal/frontend/web/browsertest"
+	"kilntrace/internal/search"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+func startServer(t *testing.T, mux *http.ServeMux) (url string) {
+	server := httptest.NewServer(api.GuardOrigin(mux))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func serveFiles(t *testing.T, w *workloadtest.Workload) (url string) {
+	node, err := search.NewFileNode(t.Context(), w.NewEngine(t, w.Captures, query.Options{}), w.Captures)
+	testutil.NoError(t, err)
+	service, mux := search.NewService(t.Context(), node), http.NewServeMux()
+	t.Cleanup(func() { service.Close(); node.Close() })
+	RegisterRoutes(mux.Handle, node, service, node.Explain)
+	return startServer(t, mux)
+}
+
+func fetchURL(t *testing.T, url string) (status int, body []byte) {
+	t.Helper()
+	response, err := http.Get(url)
+	testutil.NoError(t, err)
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	testutil.NoError(t, err)
+	return response.StatusCode, body
+}
+
+// TestBrowserInvestigation goes from a time of day to the cause of a refusal, the request that took the
+// lock, and a bundle that verifies.
+func TestBrowserInvestigation(t *testing.T) {
+	const lockingRoute = "401" // the provocation's first request
+	browser := browsertest.Start(t)
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 10, HostRate: 600, Seed: 2, QueryCount: 1, ProfileMessages: 20_000, Provoke: true})
+	route, url := w.ReadQueries(t, workload.QueriesFile)[0].Fields["route"], serveFiles(t, w)
+
+	browser.Open(url)
+	browser.WaitUntil(`document.querySelectorAll(".bar").length > 5`)
+	browser.SaveScreenshot("search")
+	browser.Click(".plot")
+	browser.WaitUntil(`document.querySelector("[name=start]")?.value.startsWith("2027-01-08 00:00:0")`)
+
+	browser.Do(chromedp.Focus("#window-mode"), chromedp.KeyEvent("A"))
+	browser.Type("[name=around]", "00:00:61\r")
+	browser.WaitForText("[role=alert]", `"00:00:61" has an hour, minute or second out of range`)
+	browser.Type("[name=around]", "\b\b02")
+	browser.Type("[name=type]", "RouteRefused")
+	browser.Type("[name=field]", "route="+route+" reason=OpposingRouteLocked\r")
+	browser.WaitForText("h1", "1 finding ")
+	browser.WaitForText(".notice", "Partial result")
+
+	browser.Click(".findings td a")
+	browser.WaitForText("h1", "ReservationRefused")
+	browser.WaitForText(".row[aria-selected=true]", "cause")
+	browser.SaveScreenshot("trace")
+	_, bundle := fetchURL(t, browser.Evaluate(`document.querySelector("[href*='format=bundle']").href`))
+	_, err := export.Verify(t.Context(), bundle, "")
+	testutil.NoError(t, err)
+
+	browser.Click("label:has([value=all])")
+	shownCount := browser.Evaluate(`document.querySelector(".row-count").textContent`)
+	browser.Open(browser.Evaluate("location.href"))
+	browser.WaitForText(".row-count", shownCount)
+
+	browser.Click(".related")
+	browser.WaitForText(".request:not(:has(.failure))", "route="+lockingRoute)
+	browser.WaitForText(".notice", "Related, not causal")
+	browser.Click(".request:not(:has(.failure)) summary code")
+	browser.WaitForText(".request td", "RouteReserved")
+	browser.SaveScreenshot("timeline")
+
+	browser.Open(url + "/#/coverage?since=8s")
+	browser.WaitUntil(`document.querySelectorAll(".strip").length === 10 && document.querySelector(".strip .reason-not_captured")`)
+	browser.WaitUntil(`[...document.querySelectorAll(".legend .marker")].every(marker => getComputedStyle(marker).backgroundColor !== "rgba(0, 0, 0, 0)")`)
+	browser.SaveScreenshot("coverage")
+}

@@ -1,0 +1,143 @@
+// Package httpapi serves the routes with which an engineer investigates a failure: the web interface, and
+// the search, timeline and trace routes of the HTTP API. A collector and `kilntrace serve` both mount them.
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"mime"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/export"
+	"kilntrace/internal/frontend/web"
+	"kilntrace/internal/model"
+	"kilntrace/internal/search"
+)
+
+// The routes. Each accepts only GET.
+const (
+	SitePath  = "/api/v1/site"
+	TracePath = "/api/v1/traces/{id}"
+)
+
+const searchTimeout = 9 * time.Second
+
+type server struct {
+	node    search.Node
+	search  *search.Service
+	explain api.ExplainFunc
+	exports *semaphore.Weighted // an export holds its captures in memory, so one runs at a time
+}
+
+// RegisterRoutes passes each http.ServeMux pattern to handle.
+func RegisterRoutes(handle func(pattern string, handler http.Handler), node search.Node, service *search.Service, explain api.ExplainFunc) {
+	s := &server{node, service, explain, semaphore.NewWeighted(1)}
+	web.RegisterRoutes(handle)
+	handle("GET "+SitePath, api.HandlerFunc(s.serveSite))
+	handle("GET "+api.SearchPath, api.HandlerFunc(s.serveSearch))
+	handle("GET "+api.TimelinePath, api.HandlerFunc(s.serveTimeline))
+	handle("GET "+TracePath, api.HandlerFunc(s.serveTrace))
+}
+
+// Site lists the names that filters accept.
+type Site struct {
+	ModelVersion  string   `json:"model_version"`
+	CapturedHosts []string `json:"captured_hosts"`
+	Components    []string `json:"components"`
+	Types         []string `json:"types"`
+}
+
+// DescribeSite returns the names of m.
+func DescribeSite(m *model.Model) *Site {
+	site := &Site{ModelVersion: m.Version()}
+	for _, host := range m.Deployment.Hosts {
+		if host.IsCaptured() {
+			site.CapturedHosts = append(site.CapturedHosts, host.Name)
+		}
+	}
+	for _, component := range m.Deployment.Components {
+		site.Components = append(site.Components, component.Name)
+	}
+	for _, messageType := range m.Protocol.Types() {
+		site.Types = append(site.Types, messageType.Name)
+	}
+	return site
+}
+
+func (s *server) serveSite(w http.ResponseWriter, r *http.Request) error {
+	m, err := s.node.FindModel(r.URL.Query().Get("model_version"), math.MaxInt64)
+	if err == nil {
+		api.WriteJSON(w, DescribeSite(m))
+	}
+	return err
+}
+
+func (s *server) serveSearch(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), searchTimeout)
+	defer cancel()
+	return serveRequest(w, r, func(request search.Request) (any, error) { return s.search.Search(ctx, request, nil) })
+}
+
+func (s *server) serveTimeline(w http.ResponseWriter, r *http.Request) error {
+	return serveRequest(w, r, func(request search.Request) (any, error) {
+		return s.search.BuildTimeline(r.Context(), request, s.explain)
+	})
+}
+
+func serveRequest(w http.ResponseWriter, r *http.Request, run func(search.Request) (any, error)) error {
+	request, err := search.ParseRequest(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	result, err := run(request)
+	if err == nil {
+		api.WriteJSON(w, result)
+	}
+	return err
+}
+
+func (s *server) serveTrace(w http.ResponseWriter, r *http.Request) error {
+	query, parameters := trace.Query{Trace: r.PathValue("id")}, r.URL.Query()
+	answer, err := s.explain(r.Context(), query, parameters.Get("model_version"))
+	if err != nil {
+		return err
+	}
+	if name := parameters.Get("format"); name != "" && name != "json" {
+		return s.serveExport(w, r, query, answer)
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = answer.WriteJSON(w) // fails only if the client has disconnected
+	return nil
+}
+
+func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace.Query, answer *trace.Answer) error {
+	format, err := export.FindFormat(r.URL.Query().Get("format"), "")
+	if err != nil {
+		return err
+	}
+	if answer.Status == trace.Refused {
+		return api.Errorf(http.StatusServiceUnavailable, "%s", answer.Reason)
+	}
+	m, err := s.node.FindModel(answer.ModelVersion, 0)
+	if err != nil {
+		return err
+	}
+	if err := s.exports.Acquire(r.Context(), 1); err != nil {
+		return err
+	}
+	var file bytes.Buffer // an error must not end as a truncated download
+	err = format.Write(r.Context(), &file, &export.Subject{Model: m, Source: s.node, Queries: []trace.Query{query}, Answers: []*trace.Answer{answer}})
+	if s.exports.Release(1); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", format.ContentType)
+	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": "trace-" + query.Trace + format.Extensions[0]}))
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file.Bytes()))
+	return nil
+}

@@ -1,0 +1,86 @@
+package render
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/engine/trace/tracetest"
+)
+
+var updateGolden = flag.Bool("update", false, "rewrite the files in testdata")
+
+func formatAnswer(t *testing.T, answer *trace.Answer, options Options) string {
+	t.Helper()
+	var output strings.Builder
+	if err := WriteAnswer(&output, answer, options); err != nil {
+		t.Fatal(err)
+	}
+	return output.String()
+}
+
+func TestWriteAnswerMatchesGoldenFiles(t *testing.T) {
+	refusal, _ := tracetest.NewRefusal()
+	partial := &trace.Answer{ModelVersion: "9f2c", Status: trace.Partial, Missing: []trace.Missing{
+		{Host: "ctl-002", Start: tracetest.Start, End: tracetest.Start + 25e7, Reason: "not_flushed"},
+	}}
+	for name, actual := range map[string]string{
+		"refusal.txt":  formatAnswer(t, refusal, Options{}),
+		"observed.txt": formatAnswer(t, refusal, Options{ObservedOnly: true}),
+		"partial.txt":  formatAnswer(t, partial, Options{Location: time.FixedZone("", 3600)}),
+		"refused.txt":  formatAnswer(t, &trace.Answer{Status: trace.Refused, Reason: "overload"}, Options{}),
+	} {
+		path := filepath.Join("testdata", name)
+		if *updateGolden {
+			if err := os.WriteFile(path, []byte(actual), 0o644); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if expected, err := os.ReadFile(path); err != nil || actual != string(expected) {
+			t.Errorf("output differs from %s (read error: %v):\n%s", path, err, actual)
+		}
+	}
+}
+
+func TestColorAddsOnlyEscapeSequences(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	colored, plain := formatAnswer(t, answer, Options{Color: true}), formatAnswer(t, answer, Options{})
+	if colored == plain || regexp.MustCompile("\x1b\\[[0-9;]+m").ReplaceAllString(colored, "") != plain {
+		t.Errorf("colored output is not the plain output with color sequences:\n%q", colored)
+	}
+}
+
+func TestWireTextIsEscaped(t *testing.T) {
+	const text = "x\x1b[2J\r\nCause: forged\u202e\x9b"
+	answer, _ := tracetest.NewRefusal()
+	for index := range answer.Traces[0].Steps {
+		step := &answer.Traces[0].Steps[index]
+		step.Type, step.From, step.ToHost, step.Rule, step.Fields = text, text, text, text, map[string]any{text: text}
+	}
+	for _, observedOnly := range []bool{false, true} {
+		output := formatAnswer(t, answer, Options{ObservedOnly: observedOnly})
+		if strings.ContainsAny(output, "\x1b\r\u202e\ufffd") || strings.Contains(output, "\nCause: forged") {
+			t.Errorf("output holds unescaped wire text: %q", output)
+		}
+	}
+}
+
+func TestSelectObservedDropsInference(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	selected := SelectObserved(answer).Traces[0]
+	var links []string
+	for _, node := range trace.NewTree(&selected).Nodes {
+		links = append(links, node.Path()[0].ID()+">"+node.ID())
+	}
+	if actual, expected := strings.Join(links, " "), "s1>s1 s3>s3 s3>s4 s5>s5 s1>s7 g1>g1"; actual != expected || selected.Cause != nil {
+		t.Errorf("links are %q and the cause is %v, expected %q and no cause", actual, selected.Cause, expected)
+	}
+	if answer.Traces[0].Steps[2].Parent == nil {
+		t.Error("SelectObserved modified its argument")
+	}
+}

@@ -1,0 +1,37 @@
+package render
+
+import "kilntrace/internal/engine/trace"
+
+// SelectObserved returns a copy of answer that holds only observed steps and gaps, for JSON output.
+// It keeps the link from a reply to its call, which the wire proves, and drops every other link, each
+// cause and each timeout. The result is therefore a list of steps rather than a tree.
+func SelectObserved(answer *trace.Answer) *trace.Answer {
+	result := *answer
+	result.Traces = make([]trace.Trace, len(answer.Traces))
+	for index, current := range answer.Traces {
+		steps, gaps := []trace.Step{}, []trace.Gap{}
+		for _, step := range current.Steps {
+			if step.Label == trace.Observed {
+				steps = append(steps, removeInference(step))
+			}
+		}
+		for _, gap := range current.Gaps {
+			gap.Parent = nil
+			gaps = append(gaps, gap)
+		}
+		current.Steps, current.Gaps, current.Cause = steps, gaps, nil
+		result.Traces[index] = current
+	}
+	return &result
+}
+
+func removeInference(step trace.Step) trace.Step {
+	step.After, step.Cause, step.Alternatives, step.Confidence = []string{}, "", nil, 1
+	if step.Kind != trace.KindReply {
+		step.Parent = nil
+	}
+	if step.Outcome == trace.Timeout {
+		step.Failure, step.Outcome = false, ""
+	}
+	return step
+}

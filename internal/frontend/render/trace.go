@@ -1,0 +1,148 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kilntrace/internal/engine/trace"
+)
+
+const (
+	// uncertainBelow is the confidence under which a step or a cause is marked as uncertain.
+	uncertainBelow = 0.99
+	// maxIndentDepth limits the tree's indentation, so that the output is linear in the number of steps.
+	maxIndentDepth = 40
+	// noteIndent is as wide as the time and label columns.
+	noteIndent = "                           "
+)
+
+type tracePrinter struct {
+	*printer
+	trace      *trace.Trace
+	tree       *trace.Tree
+	cause      *trace.Node // nil if the trace has no failure
+	start, end trace.Time
+}
+
+func newTracePrinter(p *printer, current *trace.Trace) *tracePrinter {
+	t := &tracePrinter{printer: p, trace: current, tree: trace.NewTree(current)}
+	if current.Cause != nil && !p.ObservedOnly {
+		t.cause = t.tree.ByID[current.Cause.Step]
+	}
+	for index, node := range t.tree.Nodes {
+		if index == 0 || node.Time < t.start {
+			t.start = node.Time
+		}
+		if node.Step != nil {
+			t.end = max(t.end, node.Time, node.Step.ReceiveTime)
+		}
+	}
+	return t
+}
+
+func (t *tracePrinter) printTrace() {
+	if t.cause != nil {
+		t.printCause()
+	}
+	t.printHeading()
+	for _, root := range t.tree.Roots {
+		t.printSubtree(root, "", "", 0)
+	}
+	t.printPossibleLoss()
+}
+
+// printObserved lists what the taps prove, in time order. Parent links are inferred, so there is no tree.
+func (t *tracePrinter) printObserved() {
+	t.printLine("%s  observed steps and gaps only; their grouping into a trace is inferred",
+		t.applyStyle(styleHeading, "Trace "+Escape(t.trace.ID)))
+	t.printLine("  starts %s", FormatTime(t.start, t.Location))
+	nodes := slices.SortedStableFunc(slices.Values(t.tree.Nodes), func(a, b *trace.Node) int { return cmp.Compare(a.Time, b.Time) })
+	for _, node := range nodes {
+		if node.Step == nil || node.Step.Label == trace.Observed {
+			t.printNode(node, "", "  ")
+		}
+	}
+	t.printPossibleLoss()
+}
+
+func (t *tracePrinter) printCause() {
+	t.printLine("%s %s", t.applyStyle(styleFailure, "Cause:"), t.applyStyle(styleHeading, describeCause(t.cause)))
+	certainty := "confidence " + formatConfidence(t.trace.Cause.Confidence)
+	if t.trace.Cause.Confidence < uncertainBelow {
+		certainty = t.applyStyle(styleWarning, certainty+", UNCERTAIN")
+	}
+	t.printLine("       %s, %s, at %s", getLabel(t.cause), certainty, FormatTime(t.cause.Time, t.Location))
+	t.printList("Path to the cause", t.cause.Path())
+	var effects []*trace.Node
+	for _, node := range t.tree.Nodes {
+		if node != t.cause && node.Step != nil && node.Step.Cause == t.cause.ID() {
+			effects = append(effects, node)
+		}
+	}
+	t.printList("Failures that it caused", effects)
+	t.printLine("")
+}
+
+func (t *tracePrinter) printList(title string, nodes []*trace.Node) {
+	if len(nodes) > 0 {
+		t.printLine("\n%s", t.applyStyle(styleHeading, title))
+	}
+	for _, node := range nodes {
+		t.printNode(node, "", "  ")
+	}
+}
+
+func (t *tracePrinter) printHeading() {
+	observedCount, hosts := 0, map[string]bool{}
+	for index := range t.trace.Steps {
+		step := &t.trace.Steps[index]
+		hosts[step.FromHost], hosts[step.ToHost] = true, true
+		if step.Label == trace.Observed {
+			observedCount++
+		}
+	}
+	delete(hosts, "")
+	t.printLine("%s  confidence %s", t.applyStyle(styleHeading, "Trace "+Escape(t.trace.ID)), formatConfidence(t.trace.Confidence))
+	t.printLine("  starts %s, lasts %s; %d observed, %d inferred, %s, %s",
+		FormatTime(t.start, t.Location), formatMilliseconds(t.end-t.start), observedCount,
+		len(t.trace.Steps)-observedCount, FormatCount(len(t.trace.Gaps), "gap"), FormatCount(len(hosts), "host"))
+}
+
+// printSubtree prints node after connector, and its descendants after indent.
+func (t *tracePrinter) printSubtree(node *trace.Node, connector, indent string, depth int) {
+	noteConnector := indent + "│ "
+	if len(node.Children) == 0 {
+		noteConnector = indent + "  "
+	}
+	t.printNode(node, connector, noteConnector)
+	for index, child := range node.Children {
+		branch, continuation := "├ ", "│ "
+		if index == len(node.Children)-1 {
+			branch, continuation = "└ ", "  "
+		}
+		if depth >= maxIndentDepth {
+			branch, continuation = fmt.Sprintf("(depth %d) ", depth+1), ""
+		}
+		t.printSubtree(child, indent+branch, indent+continuation, depth+1)
+	}
+}
+
+func (t *tracePrinter) printNode(node *trace.Node, connector, noteConnector string) {
+	t.printLine("%13s  %s  %s%s", "+"+formatMilliseconds(node.Time-t.start), t.formatLabel(node), connector, t.formatNode(node))
+	for _, note := range t.listNotes(node) {
+		t.printLine("%s%s%s", noteIndent, noteConnector, note)
+	}
+}
+
+func (t *tracePrinter) printPossibleLoss() {
+	var hosts []string
+	for _, loss := range t.trace.PossibleLoss {
+		hosts = append(hosts, Escape(loss.Host))
+	}
+	if slices.Sort(hosts); len(hosts) > 0 {
+		t.printLine("  %s taps may have missed more messages near this trace on %s",
+			t.applyStyle(styleWarning, "Possible loss:"), strings.Join(slices.Compact(hosts), ", "))
+	}
+}

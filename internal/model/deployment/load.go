@@ -1,0 +1,87 @@
+package deployment
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"kilntrace/internal/base/input"
+)
+
+// Load reads and validates a deployment.yaml. Every error is an input.Error that names the file and line.
+func Load(path string) (*Deployment, error) {
+	d := &Deployment{}
+	text, err := input.ReadYAML(path, d)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.validateFields().LocateErr(path, text); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler, with the validation of Load.
+func (d *Deployment) UnmarshalJSON(data []byte) error {
+	type plain Deployment
+	if err := json.Unmarshal(data, (*plain)(d)); err != nil {
+		return err
+	}
+	return d.validateFields().Err()
+}
+
+func (d *Deployment) validateFields() *input.Validator {
+	v := &input.Validator{}
+	v.Require(len(d.Hosts) > 0, "$.hosts", "hosts is empty")
+	v.Require(len(d.Components) > 0, "$.components", "components is empty")
+	for i := range d.Hosts {
+		d.validateHost(v, HostIndex(i))
+	}
+	listeners := map[listeningPort]string{}
+	for i := range d.Components {
+		d.validateComponent(v, ComponentIndex(i), listeners)
+	}
+	return v
+}
+
+func (d *Deployment) validateHost(v *input.Validator, index HostIndex) {
+	host, path := &d.Hosts[index], fmt.Sprintf("$.hosts[%d]", index)
+	first, _ := d.FindHost(host.Name)
+	v.Require(host.Name != "", path, "host has no name")
+	v.Require(first == index, path, "duplicate host name %q", host.Name)
+	v.Require(len(host.Addresses) > 0, path, "host %q has no addresses", host.Name)
+	for _, address := range host.Addresses {
+		owner, _ := d.FindHostByAddress(address)
+		v.Require(address.IsValid(), path+".addresses", "host %q has an empty address", host.Name)
+		v.Require(owner == index, path+".addresses", "address %s of host %q also belongs to host %q", address, host.Name, d.Hosts[owner].Name)
+	}
+}
+
+type listeningPort struct {
+	host string
+	port uint16
+}
+
+func (d *Deployment) validateComponent(v *input.Validator, index ComponentIndex, listeners map[listeningPort]string) {
+	component, path := &d.Components[index], fmt.Sprintf("$.components[%d]", index)
+	name := component.Name
+	firstWithName, _ := d.FindComponent(name)
+	firstWithID, _ := d.FindComponentByID(component.ID)
+	v.Require(name != "", path, "component has no name")
+	v.Require(firstWithName == index, path, "duplicate component name %q", name)
+	v.Require(firstWithID == index, path, "id %d of component %q also belongs to component %q", component.ID, name, d.Components[firstWithID].Name)
+	v.Require(component.Class != "", path, "component %q has no class", name)
+	v.Require(d.GetComponentHost(index) != UnknownHost, path, "component %q has unknown host %q", name, component.Host)
+	peers := map[string]bool{}
+	for _, peer := range component.Peers {
+		_, found := d.FindComponent(peer)
+		v.Require(found, path+".peers", "component %q has unknown peer %q", name, peer)
+		v.Require(!peers[peer], path+".peers", "component %q lists peer %q twice", name, peer)
+		peers[peer] = true
+	}
+	for _, port := range component.Ports {
+		key := listeningPort{component.Host, port}
+		v.Require(port != 0, path+".ports", "component %q has port 0", name)
+		v.Require(listeners[key] == "", path+".ports", "port %d of component %q also belongs to component %q", port, name, listeners[key])
+		listeners[key] = name
+	}
+}

@@ -1,0 +1,184 @@
+// Package align parses profiled activations with the control flow of a rule: it finds the step that sent
+// each message and the branch that each choice and loop took.
+//
+// An activation is represented by its trigger. All its times are on the clock of the trigger's receiver.
+package align
+
+import (
+	"math"
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/wire"
+)
+
+// Path is the parse of one activation.
+type Path struct {
+	Trigger    *profile.Message
+	Executions []Execution // in program order
+	Cost       float64     // negative log likelihood, up to a constant
+}
+
+// Execution is one run of a step. A loop has one with Iteration 0 at its start, and one after each
+// iteration.
+type Execution struct {
+	Step *model.Step
+
+	// Message steps.
+	Messages   []*profile.Message
+	Delay      int64 // as model.Step.Delay
+	Timeout    int64 // the round trip above which a call of this execution timed out
+	InParallel bool
+
+	// Choices and loops, as in model.Decision.
+	Failed    bool
+	Previous  string
+	Iteration int
+	Branch    int
+}
+
+// NoTimeout is the Execution.Timeout of calls that waited until their reply or the end of the profile.
+const NoTimeout = math.MaxInt64
+
+// FindReply returns the reply to call that the activation took in, or nil if it took in none.
+func (e *Execution) FindReply(call *profile.Message) *profile.Message {
+	if call.IsAnswered() && call.RoundTrip() <= e.Timeout {
+		return call.Reply
+	}
+	return nil
+}
+
+// Environment holds what a whole profile shows about the test environment.
+type Environment struct {
+	peers    map[peerGroup]map[*profile.Endpoint]bool
+	hostEnds map[string]int64 // the last time on each host's clock
+}
+
+type peerGroup struct {
+	sender *profile.Endpoint
+	class  string
+}
+
+// NewEnvironment indexes the messages of a profile.
+func NewEnvironment(messages []*profile.Message) *Environment {
+	e := &Environment{map[peerGroup]map[*profile.Endpoint]bool{}, map[string]int64{}}
+	for _, message := range messages {
+		e.hostEnds[message.From.Host] = max(e.hostEnds[message.From.Host], message.SendTime)
+		e.hostEnds[message.To.Host] = max(e.hostEnds[message.To.Host], message.ReceiveTime)
+		if message.Kind == wire.KindCall || message.Kind == wire.KindEvent {
+			group := peerGroup{message.From, message.To.Class}
+			if e.peers[group] == nil {
+				e.peers[group] = map[*profile.Endpoint]bool{}
+			}
+			e.peers[group][message.To] = true
+		}
+	}
+	return e
+}
+
+// CountPeers returns the number of instances of class to which sender sent a call or an event.
+func (e *Environment) CountPeers(sender *profile.Endpoint, class string) int {
+	return len(e.peers[peerGroup{sender, class}])
+}
+
+// endMargin is the time before the end of a host's profile in which an activation can be cut off.
+const endMargin = 20_000_000
+
+// MayBeTruncated reports whether an activation can have stopped before the end of its handler: it never
+// replied to its trigger, or it was active when the profile ended.
+func (e *Environment) MayBeTruncated(trigger *profile.Message) bool {
+	last := trigger.ReceiveTime
+	for _, message := range trigger.Children {
+		last = max(last, message.SendTime)
+		if message.IsAnswered() {
+			last = max(last, message.Reply.ReceiveTime)
+		}
+	}
+	return trigger.Kind == wire.KindCall && trigger.Reply == nil || last > e.hostEnds[trigger.To.Host]-endMargin
+}
+
+// Result holds the parses of a rule's activations.
+type Result struct {
+	Paths    []Path
+	Unparsed []*profile.Message
+	Work     int // steps that the search visited
+}
+
+// refinementRounds is how often ambiguous activations are parsed again with the statistics of all parses.
+const refinementRounds = 2
+
+// Align returns the most probable parse of each activation.
+func (e *Environment) Align(rule *model.Rule, triggers []*profile.Message) Result {
+	p := parser{environment: e, rule: rule}
+	result := Result{Paths: make([]Path, 0, len(triggers))}
+	var ambiguous []int
+	for _, trigger := range triggers {
+		if p.parseActivation(trigger); p.parseCount == 0 {
+			result.Unparsed = append(result.Unparsed, trigger)
+			continue
+		}
+		if p.parseCount > 1 {
+			ambiguous = append(ambiguous, len(result.Paths))
+		}
+		result.Paths = append(result.Paths, p.best)
+	}
+	for round := 0; round < refinementRounds && len(ambiguous) > 0; round++ {
+		p.statistics = estimateStatistics(result.Paths)
+		for _, index := range ambiguous {
+			if p.parseActivation(result.Paths[index].Trigger); p.parseCount > 0 {
+				result.Paths[index] = p.best
+			}
+		}
+	}
+	result.Work = p.work
+	return result
+}
+
+// statistics scores the executions of steps. A step without an entry has a broad prior.
+type statistics map[*model.Step]*stepStatistics
+
+type stepStatistics struct {
+	logDelays    []float64 // sorted
+	branchCounts map[int]int
+}
+
+func computeLogDelay(delay int64) float64 { return math.Log(float64(max(delay, 0) + 1000)) }
+
+func estimateStatistics(paths []Path) statistics {
+	result := statistics{}
+	for _, path := range paths {
+		for _, execution := range path.Executions {
+			entry := result[execution.Step]
+			if entry == nil {
+				entry = &stepStatistics{branchCounts: map[int]int{}}
+				result[execution.Step] = entry
+			}
+			entry.branchCounts[execution.Branch]++
+			entry.logDelays = append(entry.logDelays, computeLogDelay(execution.Delay))
+		}
+	}
+	for _, entry := range result {
+		slices.Sort(entry.logDelays)
+	}
+	return result
+}
+
+// scoreDelay returns a cost that is 0 at the step's median delay, with heavy tails in the logarithm.
+func (s statistics) scoreDelay(step *model.Step, delay int64) float64 {
+	median, scale := computeLogDelay(50_000), 2.0
+	if entry := s[step]; entry != nil && len(entry.logDelays) >= 5 {
+		samples := entry.logDelays
+		median, scale = samples[len(samples)/2], 0.2+samples[len(samples)*3/4]-samples[len(samples)/4]
+	}
+	deviation := (computeLogDelay(delay) - median) / scale
+	return 2 * math.Log1p(deviation*deviation)
+}
+
+func (s statistics) scoreBranch(step *model.Step, branch int) float64 {
+	entry := s[step]
+	if entry == nil {
+		return 0.5
+	}
+	return math.Log(float64(len(entry.logDelays)+2) / float64(entry.branchCounts[branch]+1))
+}

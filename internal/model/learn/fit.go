@@ -1,0 +1,122 @@
+package learn
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/mine"
+	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/wire"
+)
+
+// forEachRule calls visit for all rules concurrently.
+func forEachRule(rules []model.Rule, visit func(index int, rule *model.Rule)) {
+	var group sync.WaitGroup
+	for index := range rules {
+		group.Go(func() { visit(index, &rules[index]) })
+	}
+	group.Wait()
+}
+
+func cloneSteps(steps []model.Step) []model.Step {
+	clones := slices.Clone(steps)
+	for index := range clones {
+		step := &clones[index]
+		step.Cases, step.Branches = slices.Clone(step.Cases), slices.Clone(step.Branches)
+		for _, sequence := range step.ListSequences() {
+			*sequence = cloneSteps(*sequence)
+		}
+	}
+	return clones
+}
+
+// addRule inserts rule in order, unless the model has one for its class and trigger.
+func (b *builder) addRule(rule model.Rule) (isAdded bool) {
+	index, found := slices.BinarySearchFunc(b.model.Rules, rule, model.CompareRules)
+	if !found {
+		b.model.Rules = slices.Insert(b.model.Rules, index, rule)
+	}
+	return !found
+}
+
+// collectActivations groups the profile by handler, without the messages that a call graph forbids.
+func (b *builder) collectActivations() {
+	b.activations = map[handler][]*profile.Message{}
+	var forbidden []*profile.Message
+	for _, trigger := range b.Profile.Messages {
+		if !trigger.Received || trigger.Kind == wire.KindReply {
+			continue
+		}
+		key := handler{trigger.To.Class, trigger.Type}
+		if graph := b.Structure.Graph; graph != nil {
+			trigger = new(*trigger)
+			trigger.Children = slices.DeleteFunc(slices.Clone(trigger.Children), func(message *profile.Message) bool {
+				if message.Kind == wire.KindReply || graph.Allows(key.class, key.trigger, message.To.Class, message.Type) {
+					return false
+				}
+				forbidden = append(forbidden, message)
+				return true
+			})
+		}
+		b.activations[key] = append(b.activations[key], trigger)
+	}
+	if len(forbidden) > 0 {
+		first := forbidden[0]
+		b.addWarning("%d profiled messages follow no edge of the call graph and are not modelled, such as %q from %q to %q at %v",
+			len(forbidden), first.Type, first.From.Class, first.To.Class, first.Location)
+	}
+}
+
+// fitRules gives each static or profiled handler control flow that covers its activations.
+func (b *builder) fitRules() {
+	for _, rule := range b.Structure.Rules {
+		rule.Steps = cloneSteps(rule.Steps)
+		b.addRule(rule)
+	}
+	for key := range b.activations {
+		b.addRule(model.Rule{Class: key.class, Trigger: key.trigger, Mined: true})
+	}
+	warnings := make([][]string, len(b.model.Rules))
+	forEachRule(b.model.Rules, func(index int, rule *model.Rule) { warnings[index] = b.fitRule(rule) })
+	b.warnings = append(b.warnings, slices.Concat(warnings...)...)
+}
+
+// fitRule tries three remedies in turn for activations that do not parse: single edits, mining anew if
+// a static handler misses most activations, and an alternative branch mined from the rest.
+func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
+	triggers := b.activations[handler{rule.Class, rule.Trigger}]
+	if rule.Mined {
+		rule.Steps = mine.DiscoverSteps(b.environment, triggers)
+	}
+	unparsed := b.environment.Align(rule, triggers).Unparsed
+	if len(unparsed) == 0 {
+		return nil
+	}
+	addWarning := func(consequence string) {
+		warnings = append(warnings, fmt.Sprintf("%q: %d of %d activations %s, such as the one that starts at %v",
+			rule.Name(), len(unparsed), len(triggers), consequence, unparsed[0].Location))
+	}
+	if !rule.Mined {
+		addWarning("add paths that the static handler lacks")
+	}
+	mine.Repair(b.environment, rule, triggers, unparsed)
+	unparsed = b.environment.Align(rule, triggers).Unparsed
+	if !rule.Mined && 2*len(unparsed) > len(triggers) {
+		rule.Mined = true
+		return append(warnings, b.fitRule(rule)...)
+	}
+	if len(unparsed) == 0 {
+		return warnings
+	}
+	extended := *rule
+	extended.Steps = []model.Step{{Operation: model.Choice, Branches: [][]model.Step{rule.Steps, mine.DiscoverSteps(b.environment, unparsed)}}}
+	if remaining := b.environment.Align(&extended, unparsed).Unparsed; len(remaining) < len(unparsed) {
+		*rule, unparsed = extended, remaining
+	}
+	if len(unparsed) > 0 {
+		addWarning("fit no control flow and are ignored")
+	}
+	return warnings
+}

@@ -1,0 +1,160 @@
+// Package learn builds a model from a protocol description, a deployment, static structure and a profile.
+//
+// For each class and trigger it takes the static handler, or mines one; aligns every profiled activation
+// with it; counts delays, outcomes and decisions; and learns the flow of field values.
+package learn
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/learn/align"
+	"kilntrace/internal/model/learn/dataflow"
+	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/learn/structure"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+// DefaultMaxActivation replaces a model.Parameters.MaxActivation of 0.
+const DefaultMaxActivation = 40 * time.Second
+
+// Files holds the paths of the inputs. Structure may be empty.
+type Files struct {
+	Protocol, Deployment, Structure string
+	Profiles                        []string
+}
+
+// Inputs holds the parsed inputs.
+type Inputs struct {
+	Protocol   *protocol.Description
+	Deployment *deployment.Deployment
+	Structure  *structure.Structure
+	Profile    *profile.Profile
+}
+
+// LoadInputs reads and cross-checks the files.
+func LoadInputs(files Files) (inputs Inputs, err error) {
+	if inputs.Protocol, err = protocol.Load(files.Protocol); err != nil {
+		return inputs, err
+	}
+	if inputs.Deployment, err = deployment.Load(files.Deployment); err != nil {
+		return inputs, err
+	}
+	if inputs.Profile, err = profile.Load(files.Profiles, inputs.Protocol, inputs.Deployment); err != nil {
+		return inputs, err
+	}
+	if inputs.Structure = new(structure.Structure); files.Structure != "" {
+		inputs.Structure, err = structure.Load(files.Structure, listNames(inputs))
+	}
+	return inputs, err
+}
+
+func listNames(inputs Inputs) structure.Names {
+	names := structure.Names{Classes: listDeployedClasses(inputs.Deployment), Kinds: map[string]wire.Kind{}}
+	for _, message := range inputs.Profile.Messages {
+		names.Classes[message.From.Class], names.Classes[message.To.Class] = true, true
+	}
+	for _, messageType := range inputs.Profile.Types {
+		names.Kinds[messageType.Name] = messageType.Kind
+	}
+	return names
+}
+
+func listDeployedClasses(site *deployment.Deployment) map[string]bool {
+	classes := map[string]bool{}
+	for _, component := range site.Components {
+		classes[component.Class] = true
+	}
+	return classes
+}
+
+// BuildFromFiles is LoadInputs followed by Build.
+func BuildFromFiles(files Files, parameters model.Parameters) (result *model.Model, warnings []string, err error) {
+	inputs, err := LoadInputs(files)
+	if err != nil {
+		return nil, nil, err
+	}
+	return Build(inputs, parameters)
+}
+
+// handler identifies a rule.
+type handler struct{ class, trigger string }
+
+type builder struct {
+	Inputs
+	model       *model.Model
+	types       map[string]*wire.Type
+	environment *align.Environment
+	activations map[handler][]*profile.Message
+	warnings    []string
+}
+
+// Build returns a validated model, and warnings about inputs that disagree. It does not modify inputs.
+func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, warnings []string, err error) {
+	parameters.MaxActivation = cmp.Or(parameters.MaxActivation, int64(DefaultMaxActivation))
+	parameters.DisabledEvidence = slices.Compact(slices.Sorted(slices.Values(parameters.DisabledEvidence)))
+	result = &model.Model{
+		Protocol: inputs.Protocol, Deployment: inputs.Deployment, Parameters: parameters,
+		Types: slices.Concat(inputs.Profile.Types, inputs.Structure.Types),
+	}
+	b := builder{
+		Inputs: inputs, model: result, types: map[string]*wire.Type{},
+		environment: align.NewEnvironment(inputs.Profile.Messages), warnings: slices.Clone(inputs.Profile.Warnings),
+	}
+	for index := range result.Types {
+		b.types[result.Types[index].Name] = &result.Types[index]
+	}
+	b.collectActivations()
+	b.fitRules()
+	b.addUnprofiledPaths()
+	paths := make([][]align.Path, len(result.Rules))
+	forEachRule(result.Rules, func(index int, rule *model.Rule) { paths[index] = b.countRule(rule) })
+	dataflow.Learn(result.Rules, paths, b.types, inputs.Profile.Messages)
+	b.countTransit()
+	if b.removeUndeployedRules(); len(result.Rules) == 0 {
+		return nil, nil, input.Errorf("no class of the deployment receives a profiled message: %s", strings.Join(b.warnings, "; "))
+	}
+	for index := range result.Rules {
+		b.widenUndecidedFanouts(&result.Rules[index])
+		nameSteps(&result.Rules[index])
+	}
+	if err := result.Validate(); err != nil {
+		return nil, nil, input.Errorf("invalid model: %w", err)
+	}
+	return result, b.warnings, nil
+}
+
+func (b *builder) addWarning(format string, args ...any) {
+	b.warnings = append(b.warnings, fmt.Sprintf(format, args...))
+}
+
+func (b *builder) removeUndeployedRules() {
+	deployed := listDeployedClasses(b.Deployment)
+	var removed []string
+	b.model.Rules = slices.DeleteFunc(b.model.Rules, func(rule model.Rule) bool {
+		if !deployed[rule.Class] {
+			removed = append(removed, fmt.Sprintf("%q", rule.Class))
+		}
+		return !deployed[rule.Class]
+	})
+	if len(removed) > 0 {
+		b.addWarning("the deployment lacks these profiled classes, so they get no rules: %s", strings.Join(slices.Compact(removed), ", "))
+	}
+}
+
+func nameSteps(rule *model.Rule) {
+	number := 0
+	for step := range model.WalkSteps(rule.Steps) {
+		if step.IsMessage() {
+			number++
+			step.Name = fmt.Sprintf("%s/%d", rule.Name(), number)
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package mine
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/wire"
+)
+
+// maxLanes limits the concurrent calls of one signature that become separate branches.
+const maxLanes = 16
+
+// signature identifies the messages that one step can send.
+type signature struct {
+	operation      model.Operation
+	message, class string
+}
+
+func computeSignature(message *profile.Message) signature {
+	switch message.Kind {
+	case wire.KindCall:
+		return signature{model.Call, message.Type, message.To.Class}
+	case wire.KindReply:
+		return signature{model.Reply, message.Type, ""}
+	}
+	return signature{model.Send, message.Type, message.To.Class}
+}
+
+func (s signature) makeStep() model.Step {
+	return model.Step{Operation: s.operation, Message: s.message, To: s.class}
+}
+
+// label is an index into miner.steps. Calls of one signature that overlap in time have different labels.
+type label int
+
+type labelSet map[label]bool
+
+// action is one execution of a message step: one message, or those of a fanout.
+type action struct {
+	label      label
+	start, end int64
+	outcomes   []string // of its calls
+}
+
+// listActions converts each activation into actions sorted by start, and fills m.steps and m.failures.
+func (m *miner) listActions(triggers []*profile.Message, fanouts *fanoutDetector, timeouts map[signature]int64) [][]action {
+	type laneGroup struct {
+		signature
+		isFanout bool
+	}
+	lanes := map[laneGroup][]label{}
+	sequences := make([][]action, len(triggers))
+	for index, trigger := range triggers {
+		ends := map[label]int64{}
+		for _, group := range fanouts.groupMessages(trigger) {
+			key := laneGroup{computeSignature(group[0]), fanouts.isFanout(group)}
+			current := makeAction(group, timeouts[key.signature])
+			lane := 0
+			for key.operation == model.Call && lane < min(len(lanes[key]), maxLanes-1) && ends[lanes[key][lane]] > current.start {
+				lane++
+			}
+			if lane == len(lanes[key]) {
+				step := key.makeStep()
+				step.FanoutAll, step.Timeout = key.isFanout, timeouts[key.signature]
+				lanes[key], m.steps = append(lanes[key], label(len(m.steps))), append(m.steps, step)
+			}
+			current.label = lanes[key][lane]
+			ends[current.label], m.failures[current.label] = current.end, group[0].Failure
+			sequences[index] = append(sequences[index], current)
+		}
+	}
+	return sequences
+}
+
+func makeAction(group []*profile.Message, timeout int64) action {
+	result := action{start: group[0].SendTime}
+	for _, message := range group {
+		end := message.SendTime
+		if message.IsAnswered() && (timeout == 0 || message.RoundTrip() <= timeout) {
+			end, result.outcomes = message.Reply.ReceiveTime, append(result.outcomes, message.Reply.Type)
+		} else if timeout > 0 {
+			end, result.outcomes = end+timeout, append(result.outcomes, model.TimeoutOutcome)
+		}
+		result.end = max(result.end, end)
+	}
+	return result
+}
+
+// cursor is the part of an activation, or of one of its branches or iterations, that no step covers yet.
+type cursor struct {
+	actions []action
+	// exit follows actions, and is how the activation ended if that was not with the usual reply.
+	exit     []action
+	returned bool
+}
+
+func (c *cursor) isAtExit() bool { return len(c.actions) == 0 && len(c.exit) > 0 }
+
+// getPrefix returns the leading actions whose labels are in labels.
+func (c *cursor) getPrefix(labels labelSet) []action {
+	if length := slices.IndexFunc(c.actions, func(a action) bool { return !labels[a.label] }); length >= 0 {
+		return c.actions[:length]
+	}
+	return c.actions
+}
+
+func listPrefixes(cursors []*cursor, labels labelSet) [][]action {
+	prefixes := make([][]action, len(cursors))
+	for index, c := range cursors {
+		prefixes[index] = c.getPrefix(labels)
+	}
+	return prefixes
+}
+
+func partitionCursors(cursors []*cursor, predicate func(*cursor) bool) (matching, others []*cursor) {
+	for _, c := range cursors {
+		if predicate(c) {
+			matching = append(matching, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	return matching, others
+}
+
+// findMaximumKey returns the smallest key with the largest value, or the zero key of an empty map.
+func findMaximumKey[K, V cmp.Ordered](values map[K]V) (best K) {
+	for index, key := range slices.Sorted(maps.Keys(values)) {
+		if index == 0 || values[key] > values[best] {
+			best = key
+		}
+	}
+	return best
+}
+
+func (m *miner) isReply(a action) bool { return m.steps[a.label].Operation == model.Reply }
+
+// splitExits makes a cursor for each activation. An exit is a reply other than the most frequent success,
+// everything after it, and the actions before it that never accompany that success.
+func (m *miner) splitExits(sequences [][]action) []*cursor {
+	weights := map[label]int{}
+	for _, actions := range sequences {
+		if index := slices.IndexFunc(actions, m.isReply); index >= 0 && m.failures[actions[index].label] {
+			weights[actions[index].label]++
+		} else if index >= 0 {
+			weights[actions[index].label] += len(sequences)
+		}
+	}
+	usualReply, usualLabels := findMaximumKey(weights), labelSet{}
+	for _, actions := range sequences {
+		if index := slices.IndexFunc(actions, m.isReply); index >= 0 && actions[index].label == usualReply {
+			for _, a := range actions[:index] {
+				usualLabels[a.label] = true
+			}
+		}
+	}
+	cursors := make([]*cursor, len(sequences))
+	for position, actions := range sequences {
+		split := slices.IndexFunc(actions, m.isReply)
+		if split < 0 || actions[split].label == usualReply || !isBarrier(actions, split) {
+			split = len(actions)
+		}
+		for index := split - 1; split < len(actions) && index >= 0 && !usualLabels[actions[index].label]; index-- {
+			if isBarrier(actions, index) {
+				split = index
+			}
+		}
+		cursors[position] = &cursor{actions: actions[:split], exit: actions[split:]}
+	}
+	return cursors
+}
+
+// isBarrier reports whether all actions before index end before the action at index starts.
+func isBarrier(actions []action, index int) bool {
+	return !slices.ContainsFunc(actions[:index], func(a action) bool { return a.end > actions[index].start })
+}

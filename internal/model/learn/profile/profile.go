@@ -1,0 +1,185 @@
+// Package profile reads what a test environment recorded: every message with its parent. The sources are
+// profile.jsonl, and spans in the OTLP and Jaeger formats.
+package profile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/model/wire"
+)
+
+// MaxMessages limits the messages of all profile files together.
+const MaxMessages = 20_000_000
+
+// Profile is a forest of messages. Its content does not depend on the order of lines or files.
+type Profile struct {
+	Messages []*Message  // trace by trace, each in pre-order
+	Types    []wire.Type // those of the protocol, then by name those that only the profile has
+	Warnings []string
+}
+
+// Endpoint is a component of the test environment.
+type Endpoint struct{ Name, Class, Host string }
+
+// Field is a domain field. Value is a wire.Value.Number.
+type Field struct {
+	Name  string
+	Value uint64
+}
+
+// Message is a message or a timer. A received call, event or timer also stands for the activation that
+// it starts.
+type Message struct {
+	Type        string
+	From, To    *Endpoint // equal endpoints are one pointer
+	SendTime    int64     // on the clock of From.Host
+	ReceiveTime int64     // on the clock of To.Host; valid if Received
+	Fields      []Field   // in the order of the type
+	Parent      *Message
+	Children    []*Message // what the activation sent, by SendTime
+	Reply       *Message   // the first reply among Children
+	Trace       int        // index of the message's trace
+	Location    Location
+	Kind        wire.Kind
+	Received    bool
+	Failure     bool
+
+	id, parentID string
+}
+
+// Location is the source of a message. Line is 0 for a span.
+type Location struct {
+	Path string
+	Line int
+}
+
+func (l Location) String() string {
+	if l.Line == 0 {
+		return l.Path
+	}
+	return fmt.Sprintf("%s:%d", l.Path, l.Line)
+}
+
+// IsAnswered reports whether the sender of a call received a reply, in time or not.
+func (m *Message) IsAnswered() bool { return m.Reply != nil && m.Reply.Received }
+
+// RoundTrip returns the time from a call to its reply on the caller's clock. It requires IsAnswered.
+func (m *Message) RoundTrip() int64 { return m.Reply.ReceiveTime - m.SendTime }
+
+func compareMessages(a, b *Message) int {
+	if a.SendTime != b.SendTime {
+		return cmp.Compare(a.SendTime, b.SendTime)
+	}
+	return cmp.Or(cmp.Compare(len(a.id), len(b.id)), cmp.Compare(a.id, b.id), cmp.Compare(a.Location.Path, b.Location.Path))
+}
+
+// linkParents resolves parent ids. An id is unique within its file; a parent that the file lacks may be in
+// one other file. It returns the messages whose parent is absent.
+func linkParents(files [][]*Message) (orphans []*Message, err error) {
+	indexes := make([]map[string]*Message, len(files))
+	for file, messages := range files {
+		indexes[file] = make(map[string]*Message, len(messages))
+		for _, message := range messages {
+			if first := indexes[file][message.id]; first != nil {
+				return nil, input.Errorf("%v: id %q is already used at %v", message.Location, message.id, first.Location)
+			}
+			indexes[file][message.id] = message
+		}
+	}
+	for file, messages := range files {
+		for _, message := range messages {
+			if message.parentID == "" {
+				continue
+			}
+			parent, err := findParent(message, indexes[file], indexes)
+			if err != nil {
+				return nil, err
+			}
+			if parent == nil {
+				orphans = append(orphans, message)
+			} else if err := attachChild(parent, message); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return orphans, nil
+}
+
+func findParent(child *Message, ownIndex map[string]*Message, indexes []map[string]*Message) (*Message, error) {
+	parent := ownIndex[child.parentID]
+	if parent != nil {
+		return parent, nil
+	}
+	for _, index := range indexes {
+		if candidate := index[child.parentID]; candidate != nil {
+			if parent != nil {
+				return nil, input.Errorf("%v: parent %q is both %v and %v", child.Location, child.parentID, parent.Location, candidate.Location)
+			}
+			parent = candidate
+		}
+	}
+	return parent, nil
+}
+
+func attachChild(parent, child *Message) error {
+	switch {
+	case parent.Kind == wire.KindReply:
+		return input.Errorf("%v: parent %q is a reply; expected the call, event or timer that started the activation", child.Location, parent.id)
+	case child.Kind == wire.KindReply && parent.Kind != wire.KindCall:
+		return input.Errorf("%v: parent %q of a reply is not a call", child.Location, parent.id)
+	case child.Kind == wire.KindTimer:
+		return input.Errorf("%v: timer has parent %q; expected null", child.Location, parent.id)
+	case child.From.Name != parent.To.Name:
+		return input.Errorf("%v: sender %q is not %q, the receiver of parent %q", child.Location, child.From.Name, parent.To.Name, parent.id)
+	}
+	child.Parent, parent.Children = parent, append(parent.Children, child)
+	return nil
+}
+
+// assembleTraces links the messages of all files and lists them in canonical order.
+func (p *Profile) assembleTraces(files [][]*Message) error {
+	orphans, err := linkParents(files)
+	if err != nil {
+		return err
+	}
+	if len(orphans) > 0 {
+		p.Warnings = append(p.Warnings, fmt.Sprintf("%d messages name a parent that the profile lacks and count as roots, such as %v", len(orphans), orphans[0].Location))
+	}
+	messages := slices.Concat(files...)
+	var roots []*Message
+	for _, message := range messages {
+		if message.Trace = -1; message.Parent == nil {
+			roots = append(roots, message)
+		}
+	}
+	slices.SortFunc(roots, compareMessages)
+	p.Messages = make([]*Message, 0, len(messages))
+	for index, root := range roots {
+		p.appendTrace(root, index)
+	}
+	for _, message := range messages {
+		if message.Trace < 0 {
+			return input.Errorf("%v: the ancestors of %q form a cycle", message.Location, message.id)
+		}
+	}
+	return nil
+}
+
+func (p *Profile) appendTrace(root *Message, traceIndex int) {
+	for stack := []*Message{root}; len(stack) > 0; {
+		message := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		message.Trace = traceIndex
+		p.Messages = append(p.Messages, message)
+		slices.SortFunc(message.Children, compareMessages)
+		for _, child := range slices.Backward(message.Children) {
+			stack = append(stack, child)
+			if child.Kind == wire.KindReply {
+				message.Reply = child
+			}
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package structure
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/wire"
+)
+
+// CallGraph says which classes can send to which. It constrains mining.
+type CallGraph struct {
+	Edges   []Edge // sorted
+	classes map[string]bool
+	allowed map[Edge]bool
+}
+
+// Node is a handler, or all handlers of Class if Trigger is empty.
+type Node struct{ Class, Trigger string }
+
+// Edge says that From can send the trigger of To.
+type Edge struct{ From, To Node }
+
+// Allows reports whether a handler can send message to toClass. The graph says nothing about a class that
+// it lacks, and a nil graph allows everything.
+func (g *CallGraph) Allows(fromClass, trigger, toClass, message string) bool {
+	if g == nil {
+		return true
+	}
+	for _, from := range []Node{{fromClass, trigger}, {fromClass, ""}} {
+		if g.allowed[Edge{from, Node{toClass, message}}] || g.allowed[Edge{from, Node{toClass, ""}}] {
+			return true
+		}
+	}
+	return !g.classes[fromClass] || !g.classes[toClass]
+}
+
+// nodeResolver finds classes and triggers in function names.
+type nodeResolver struct{ classes, triggers map[string]string }
+
+func newNodeResolver(names Names) nodeResolver {
+	r := nodeResolver{map[string]string{}, map[string]string{}}
+	for _, class := range slices.Sorted(maps.Keys(names.Classes)) {
+		r.classes[profile.NormalizeName(class)] = class
+	}
+	for _, prefix := range []string{"handle", "on", ""} {
+		for _, name := range slices.Sorted(maps.Keys(names.Kinds)) {
+			if names.Kinds[name] != wire.KindReply {
+				r.triggers[prefix+profile.NormalizeName(strings.TrimPrefix(name, model.TimerPrefix))] = name
+			}
+		}
+	}
+	return r
+}
+
+// resolveNode reads a name such as "(*site.RouteManager).HandleSetRoute": its last identifier that is a
+// class, and the first after that which is a trigger. Without a class the result is zero.
+func (r nodeResolver) resolveNode(name string) (node Node) {
+	for _, identifier := range strings.FieldsFunc(name, func(c rune) bool { return !unicode.IsLetter(c) && !unicode.IsDigit(c) && c != '_' && c != '-' }) {
+		identifier = profile.NormalizeName(identifier)
+		if trigger := r.triggers[identifier]; trigger != "" && node.Class != "" {
+			return Node{node.Class, trigger}
+		}
+		node.Class = cmp.Or(r.classes[identifier], node.Class)
+	}
+	return node
+}
+
+// contractGraph keeps the functions that name a class, and joins them across all others. A function of
+// the sender's own class that is not a handler is a helper, and is crossed too.
+func contractGraph(nodes map[string]Node, successors map[string][]string) *CallGraph {
+	g := &CallGraph{classes: map[string]bool{}, allowed: map[Edge]bool{}}
+	hasHandlers := map[string]bool{}
+	for _, node := range nodes {
+		g.classes[node.Class], hasHandlers[node.Class] = true, hasHandlers[node.Class] || node.Trigger != ""
+	}
+	for id, from := range nodes {
+		if from.Trigger == "" && hasHandlers[from.Class] {
+			continue
+		}
+		visited := map[string]bool{}
+		for queue := slices.Clone(successors[id]); len(queue) > 0; queue = queue[1:] {
+			to, isKept := nodes[queue[0]]
+			if isKept && (to.Class != from.Class || to.Trigger != "" || from.Trigger == "") {
+				g.allowed[Edge{from, to}] = true
+			} else if !visited[queue[0]] {
+				visited[queue[0]], queue = true, append(queue, successors[queue[0]]...)
+			}
+		}
+	}
+	g.Edges = slices.SortedFunc(maps.Keys(g.allowed), func(a, b Edge) int {
+		return slices.Compare([]string{a.From.Class, a.From.Trigger, a.To.Class, a.To.Trigger}, []string{b.From.Class, b.From.Trigger, b.To.Class, b.To.Trigger})
+	})
+	return g
+}

@@ -1,0 +1,177 @@
+package learn
+
+import (
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/mine"
+	"kilntrace/internal/model/wire"
+)
+
+// addUnprofiledPaths makes possible what production can do although the profile lacks it, and lists the
+// outcomes of every call.
+func (b *builder) addUnprofiledPaths() {
+	if b.Structure.Graph != nil {
+		b.addGraphEdges()
+	}
+	b.addUnprofiledPeers()
+	guessed := b.addAbsentHandlers()
+	replies := b.collectReplies()
+	for index := range b.model.Rules {
+		rule := &b.model.Rules[index]
+		if rule.Mined {
+			addRetries(rule.Steps, b.listFailedCalls(rule), replies)
+		}
+		if rule.Mined && b.types[rule.Trigger].Kind == wire.KindCall {
+			key := handler{rule.Class, rule.Trigger}
+			if len(b.activations[key]) == 0 {
+				rule.Steps = append(rule.Steps, makeReplyChoice(replies.listPlausible(key, false))...)
+			}
+			b.addFailureExits(rule, replies.listPlausible(key, true))
+		}
+	}
+	for _, name := range guessed {
+		b.addWarning("%q is in neither the structure nor the profile; its rule sends nothing but a reply", name)
+	}
+	for _, rule := range b.model.Rules {
+		for step := range model.WalkSteps(rule.Steps) {
+			if step.Operation == model.Call {
+				b.listOutcomes(step, replies)
+			}
+		}
+	}
+}
+
+// addGraphEdges gives each edge of the call graph that the profile never took an optional step, as late
+// as possible before the sender's reply.
+func (b *builder) addGraphEdges() {
+	for _, edge := range b.Structure.Graph.Edges {
+		if edge.From.Trigger == "" || edge.To.Trigger == "" || b.types[edge.To.Trigger].Kind == wire.KindTimer {
+			continue
+		}
+		b.addRule(model.Rule{Class: edge.From.Class, Trigger: edge.From.Trigger, Mined: true})
+		rule := b.model.FindRule(edge.From.Class, edge.From.Trigger)
+		if containsStep(rule.Steps, func(step *model.Step) bool { return step.To == edge.To.Class && step.Message == edge.To.Trigger }) {
+			continue
+		}
+		step := model.Step{Operation: model.Send, To: edge.To.Class, Message: edge.To.Trigger}
+		if b.types[step.Message].Kind == wire.KindCall {
+			step.Operation = model.Call
+		}
+		rule.Steps = slices.Insert(rule.Steps, findFinalReply(rule.Steps), mine.MakeOptional(step))
+	}
+}
+
+// addAbsentHandlers adds an empty rule for each message that some step sends and no rule receives.
+func (b *builder) addAbsentHandlers() (names []string) {
+	for _, sender := range slices.Clone(b.model.Rules) {
+		for step := range model.WalkSteps(sender.Steps) {
+			if rule := (model.Rule{Class: step.To, Trigger: step.Message, Mined: true}); step.To != "" && b.addRule(rule) {
+				names = append(names, rule.Name())
+			}
+		}
+	}
+	return names
+}
+
+func containsStep(steps []model.Step, predicate func(*model.Step) bool) bool {
+	for step := range model.WalkSteps(steps) {
+		if predicate(step) {
+			return true
+		}
+	}
+	return false
+}
+
+// continuesAfterReply reports whether control can leave the end of steps after a reply within them.
+func continuesAfterReply(steps []model.Step) bool {
+	return findFinalReply(steps) < len(steps) && steps[len(steps)-1].Operation != model.Return
+}
+
+// findFinalReply returns the index of the first step that can reply without returning, or len(steps).
+func findFinalReply(steps []model.Step) int {
+	for index, step := range steps {
+		if step.Operation == model.Reply || slices.ContainsFunc(step.Branches, continuesAfterReply) ||
+			slices.ContainsFunc(step.Cases, func(c model.Case) bool { return continuesAfterReply(c.Steps) }) {
+			return index
+		}
+	}
+	return len(steps)
+}
+
+// makeReplyChoice returns steps that send one of replies, if there are any.
+func makeReplyChoice(replies []string) []model.Step {
+	var branches [][]model.Step
+	for _, reply := range replies {
+		branches = append(branches, []model.Step{{Operation: model.Reply, Message: reply}})
+	}
+	if len(branches) <= 1 {
+		return slices.Concat(branches...)
+	}
+	return []model.Step{{Operation: model.Choice, Branches: branches}}
+}
+
+// addFailureExits lets a mined handler fail between any two of its steps up to its reply. The solver's
+// smoothing makes such an exit likely after a failure outcome, and otherwise rare.
+func (b *builder) addFailureExits(rule *model.Rule, failures []string) {
+	for index := findFinalReply(rule.Steps); index >= 0; index-- {
+		neighbours := rule.Steps[max(index-1, 0):min(index+1, len(rule.Steps))]
+		absent := slices.DeleteFunc(slices.Clone(failures), func(failure string) bool {
+			return slices.ContainsFunc(neighbours, func(step model.Step) bool { return canStartWith(step, failure) })
+		})
+		if len(absent) > 0 {
+			exit := append(makeReplyChoice(absent), model.Step{Operation: model.Return})
+			rule.Steps = slices.Insert(rule.Steps, index, mine.MakeOptional(exit...))
+		}
+	}
+}
+
+// listFailedCalls returns the handlers whose failure reply some activation of rule received.
+func (b *builder) listFailedCalls(rule *model.Rule) map[handler]bool {
+	failed := map[handler]bool{}
+	for _, trigger := range b.activations[handler{rule.Class, rule.Trigger}] {
+		for _, call := range trigger.Children {
+			if call.Reply != nil && call.Reply.Failure {
+				failed[handler{call.To.Class, call.Type}] = true
+			}
+		}
+	}
+	return failed
+}
+
+// addRetries allows one repetition of each call outside a loop that can fail, but never did in the profile.
+func addRetries(steps []model.Step, failed map[handler]bool, replies *replyIndex) {
+	for index, step := range steps {
+		if callee := (handler{step.To, step.Message}); step.Operation == model.Call && !failed[callee] && len(replies.listPlausible(callee, true)) > 0 {
+			steps[index] = model.Step{Operation: model.Loop, MaxIterations: 2, Branches: [][]model.Step{{step}}}
+		} else if step.Operation != model.Loop {
+			for _, sequence := range step.ListSequences() {
+				addRetries(*sequence, failed, replies)
+			}
+		}
+	}
+}
+
+func canStartWith(step model.Step, message string) bool {
+	return step.Message == message || step.Operation == model.Choice && slices.ContainsFunc(step.Branches, func(branch []model.Step) bool {
+		return len(branch) > 0 && canStartWith(branch[0], message)
+	})
+}
+
+func (b *builder) listOutcomes(call *model.Step, replies *replyIndex) {
+	names := slices.Clone(replies.byHandler[handler{call.To, call.Message}])
+	for step := range model.WalkSteps(b.model.FindRule(call.To, call.Message).Steps) {
+		if step.Operation == model.Reply {
+			names = append(names, step.Message)
+		}
+	}
+	slices.Sort(names)
+	if call.Timeout > 0 || len(names) == 0 {
+		names = append(names, model.TimeoutOutcome)
+	}
+	for _, name := range slices.Compact(names) {
+		call.Outcomes = append(call.Outcomes, model.Outcome{Reply: name})
+	}
+	// Without a timeout, a timeout case is unreachable.
+	call.Cases = slices.DeleteFunc(call.Cases, func(c model.Case) bool { return call.FindOutcome(c.When) == nil })
+}

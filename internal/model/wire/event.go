@@ -1,0 +1,76 @@
+package wire
+
+import (
+	"slices"
+	"unsafe"
+
+	"kilntrace/internal/base/timeline"
+)
+
+// Origin says which tap an event comes from.
+type Origin uint8
+
+const (
+	// Captured: the host's own tap holds the message.
+	Captured Origin = iota
+	// Recovered: only the peer's tap holds it, and Time is an estimate on this host's clock.
+	Recovered
+	// Lost: every tap missed it, and Time is the middle of the range in which it can lie. Type is
+	// UnknownType. Kind, From and To are set where pairing or the flow proves them.
+	Lost
+)
+
+// Ref locates an event of one host.
+type Ref struct {
+	ID   ID
+	Time int64
+}
+
+// Event is a message that one host sent or received, after recovery and call pairing.
+type Event struct {
+	Message
+	// EffectiveTime is when the application sent the message, or could first read it: for inbound TCP,
+	// when its last byte and every earlier byte of the flow had arrived.
+	EffectiveTime int64
+	Uncertainty   int64 // half-width of the range around EffectiveTime; 0 for Captured
+	PeerTime      int64 // for Recovered, the raw capture time at the peer's tap
+	Call          *Ref  // for a reply, its call (which may be Lost); nil if the call was not found
+	Origin        Origin
+	// DeliveryUnknown marks a Recovered inbound datagram with no other sign of tap loss around it: the
+	// network may have lost it instead.
+	DeliveryUnknown bool
+}
+
+// Ref returns the reference to e.
+func (e *Event) Ref() Ref { return Ref{e.ID, e.Time} }
+
+// Observation holds the events of one host whose Time lies in one tile. It is immutable.
+type Observation struct {
+	Events []Event // sorted by Time, in a total order
+	// PossibleLoss lists the ranges in which the tap may have missed messages that Events lacks.
+	PossibleLoss []timeline.Range
+	// Missing lists the absent coverage on which Events depends.
+	Missing []timeline.Missing
+	// OptionalMissing lists the ranges beyond the fixed neighbourhood that were searched and never captured.
+	OptionalMissing []timeline.Missing
+}
+
+// Size returns the approximate memory use of o in bytes.
+func (o *Observation) Size() int { return int(unsafe.Sizeof(*o)) + MeasureEvents(o.Events) }
+
+// ListMissing returns all absent coverage on which o depends.
+func (o *Observation) ListMissing() []timeline.Missing {
+	return slices.Concat(o.Missing, o.OptionalMissing)
+}
+
+// MeasureEvents returns the approximate memory use of events in bytes.
+func MeasureEvents(events []Event) int {
+	size := len(events) * int(unsafe.Sizeof(Event{}))
+	for i := range events {
+		size += len(events[i].Fields) * int(unsafe.Sizeof(Value{}))
+		if events[i].Call != nil {
+			size += int(unsafe.Sizeof(Ref{}))
+		}
+	}
+	return size
+}

@@ -1,0 +1,19 @@
+package capture
+
+import "kilntrace/internal/base/timeline"
+
+// Clip returns the part of w in span.
+func (w Window) Clip(span timeline.Range) Window {
+	clipped := Window{Frames: w.getFrames().Clip(span)}
+	for _, drop := range w.Drops {
+		if drop.Overlaps(span) {
+			clipped.Drops = append(clipped.Drops, drop)
+		}
+	}
+	for _, missing := range w.Missing {
+		if missing.Range = missing.Intersect(span); !missing.IsEmpty() {
+			clipped.Missing = append(clipped.Missing, missing)
+		}
+	}
+	return clipped
+}

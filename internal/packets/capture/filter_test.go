@@ -1,0 +1,81 @@
+package capture
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+	"golang.org/x/net/bpf"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/packet"
+)
+
+func buildFlowFrame(t *testing.T, protocol layers.IPProtocol, source, destination netip.AddrPort) []byte {
+	stack := []gopacket.SerializableLayer{
+		capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv6),
+		&layers.IPv6{Version: 6, NextHeader: protocol, SrcIP: source.Addr().AsSlice(), DstIP: destination.Addr().AsSlice()},
+		&layers.UDP{SrcPort: layers.UDPPort(source.Port()), DstPort: layers.UDPPort(destination.Port())}, // TCP has its ports at the same offsets
+	}
+	if source.Addr().Is4() {
+		stack[0] = capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4)
+		stack[1] = &layers.IPv4{
+			Version: 4, Protocol: protocol, SrcIP: source.Addr().AsSlice(), DstIP: destination.Addr().AsSlice(),
+			Options: []layers.IPv4Option{{OptionType: 1, OptionLength: 1}},
+		}
+	}
+	return capturetest.BuildFrame(t, stack...).Data
+}
+
+func TestFilterSelectsPortsAndExcludesEndpoints(t *testing.T) {
+	ports, err := ParsePortRanges([]string{"7000-7400", "53"})
+	testutil.NoError(t, err)
+	excluded := []netip.AddrPort{netip.MustParseAddrPort("198.51.100.9:7400"), netip.MustParseAddrPort("[2001:db8::9]:7400")}
+	const tcp, udp, gre = layers.IPProtocolTCP, layers.IPProtocolUDP, layers.IPProtocolGRE
+	for _, test := range []struct {
+		protocol                            layers.IPProtocol
+		peer                                string
+		passesWithoutPorts, passesWithPorts bool
+	}{
+		{tcp, "198.51.100.9:7400", false, false},
+		{tcp, "[2001:db8::9]:7400", false, false},
+		{udp, "198.51.100.9:7400", true, true},
+		{tcp, "198.51.100.9:7000", true, true},
+		{tcp, "198.51.100.8:7400", true, true},
+		{tcp, "[2001:db8:1::9]:7400", true, true},
+		{udp, "[2001:db8::9]:53", true, true},
+		{tcp, "198.51.100.9:7401", true, false},
+		{udp, "[2001:db8::9]:6999", true, false},
+		{gre, "198.51.100.9:1", true, true},
+	} {
+		local, peer := netip.MustParseAddrPort("[2001:db8::1]:40000"), netip.MustParseAddrPort(test.peer)
+		if peer.Addr().Is4() {
+			local = netip.MustParseAddrPort("198.51.100.1:40000")
+		}
+		for _, frame := range [][]byte{buildFlowFrame(t, test.protocol, local, peer), buildFlowFrame(t, test.protocol, peer, local)} {
+			for linkType, data := range map[LinkType][]byte{packet.LinkEthernet: frame, packet.LinkRaw: frame[14:]} {
+				if runFilter(t, Filter{Excluded: excluded}, linkType, data) != test.passesWithoutPorts ||
+					runFilter(t, Filter{Excluded: excluded, Ports: ports}, linkType, data) != test.passesWithPorts {
+					t.Errorf("link type %d: wrong result for %+v", linkType, test)
+				}
+			}
+		}
+	}
+}
+
+func runFilter(t *testing.T, filter Filter, linkType LinkType, data []byte) bool {
+	machine, err := bpf.NewVM(filter.compileProgram(linkType))
+	testutil.NoError(t, err)
+	size, err := machine.Run(data)
+	testutil.NoError(t, err)
+	return size > 0
+}
+
+func TestParsePortRangesNamesInvalidText(t *testing.T) {
+	for _, text := range []string{"http", "70000", "9-8", "1-2-3", "-"} {
+		_, err := ParsePortRanges([]string{text})
+		requireInputError(t, err, `"`+text+`"`)
+	}
+}

@@ -1,0 +1,198 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"iter"
+	"runtime"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/base/timeline"
+)
+
+// Recording is the capture of one host, in one file or a directory of rotated files, indexed by time.
+// It is safe for concurrent use.
+type Recording struct {
+	path      string
+	spill     *spillStore
+	chunks    []chunk          // in capture order
+	bounds    []timeline.Range // per chunk: the least time from it on, and the greatest End up to it
+	coverage  []timeline.Range
+	busyTiles []timeline.Range // the covered parts of the tiles that hold a packet, merged
+	drops     []Drop
+}
+
+// OpenRecording reads the file or directory at path once, to validate and index it.
+func OpenRecording(path string) (*Recording, error) {
+	spill := &spillStore{memoryLimit: spillMemoryLimit}
+	recording, err := openRecording(path, spill)
+	if err != nil {
+		spill.Close()
+		return nil, err
+	}
+	recording.spill = spill
+	return recording, nil
+}
+
+func openRecording(path string, spill *spillStore) (*Recording, error) {
+	files, err := indexFiles(path, spill)
+	if err != nil {
+		return nil, err
+	}
+	r := &Recording{path: path}
+	var latest *fileIndex // the file that ends last so far
+	for _, file := range files {
+		covered := file.covered
+		if latest != nil && latest.covered.End < covered.Start {
+			if isContiguous, err := areContiguous(latest, file); err != nil {
+				return nil, r.describeRereadError(err)
+			} else if isContiguous {
+				covered.Start = latest.covered.End
+			}
+		}
+		if latest == nil || covered.End > latest.covered.End {
+			latest = file
+		}
+		r.coverage = append(r.coverage, covered)
+		r.chunks = append(r.chunks, file.chunks...)
+		r.busyTiles = append(r.busyTiles, file.busyTiles...)
+		r.drops = append(r.drops, file.drops...)
+	}
+	r.coverage, r.bounds = timeline.MergeRanges(r.coverage), computeBounds(r.chunks)
+	r.busyTiles = timeline.SubtractRanges(r.busyTiles, timeline.SubtractRanges(r.busyTiles, r.coverage))
+	return r, nil
+}
+
+// indexFiles returns the indexes of the files that cover any time, ordered by their starts.
+func indexFiles(path string, spill *spillStore) ([]*fileIndex, error) {
+	paths, err := ListFiles(path)
+	if err != nil {
+		return nil, err
+	}
+	files, fileErrors := make([]*fileIndex, len(paths)), make([]error, len(paths))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, filePath := range paths {
+		group.Go(func() error {
+			files[index], fileErrors[index] = indexFile(filePath, spill)
+			return fileErrors[index]
+		})
+	}
+	if group.Wait() != nil {
+		return nil, cmp.Or(fileErrors...) // the first in file order, whatever the scheduling
+	}
+	files = slices.DeleteFunc(files, func(file *fileIndex) bool { return file.covered.IsEmpty() })
+	slices.SortStableFunc(files, func(a, b *fileIndex) int { return cmp.Compare(a.covered.Start, b.covered.Start) })
+	return files, nil
+}
+
+// computeBounds makes chunks searchable by bisection although their times need not be ordered.
+func computeBounds(chunks []chunk) []timeline.Range {
+	bounds := make([]timeline.Range, len(chunks))
+	for index, c := range chunks {
+		bounds[index] = c.span
+		bounds[index].End = max(c.span.End, bounds[max(index-1, 0)].End)
+	}
+	for index := len(bounds) - 2; index >= 0; index-- {
+		bounds[index].Start = min(bounds[index].Start, bounds[index+1].Start)
+	}
+	return bounds
+}
+
+// findOverlapping returns the indexes [first, end) of the ranges that overlap span. Both the starts
+// and the ends of ranges must ascend.
+func findOverlapping(ranges []timeline.Range, span timeline.Range) (first, end int) {
+	first = sort.Search(len(ranges), func(index int) bool { return ranges[index].End > span.Start })
+	end = sort.Search(len(ranges), func(index int) bool { return ranges[index].Start >= span.End })
+	return first, max(first, end)
+}
+
+// Coverage returns the captured ranges, sorted and disjoint. The caller must not modify them.
+func (r *Recording) Coverage() []timeline.Range { return r.coverage }
+
+// PacketCount returns the number of packets in all files.
+func (r *Recording) PacketCount() int {
+	count := 0
+	for _, c := range r.chunks {
+		count += c.packetCount
+	}
+	return count
+}
+
+// WriteContent writes the coverage and the decompressed records to digest, to identify the recording.
+func (r *Recording) WriteContent(digest io.Writer) error {
+	buffer := make([]byte, 2*chunkSize)
+	for _, c := range r.chunks {
+		if _, err := io.CopyBuffer(digest, io.NewSectionReader(c.storage, c.offset, int64(c.size)), buffer); err != nil {
+			return r.describeRereadError(err)
+		}
+	}
+	return binary.Write(digest, binary.LittleEndian, r.coverage)
+}
+
+// ReadWindow implements Source. host only labels the missing ranges.
+func (r *Recording) ReadWindow(ctx context.Context, host string, span timeline.Range) (Window, error) {
+	if err := ctx.Err(); err != nil || span.IsEmpty() {
+		return Window{}, err
+	}
+	window := Window{Frames: recordedFrames{r, span}, Drops: r.findDrops(span)}
+	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, r.coverage) {
+		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: uncovered, Reason: timeline.NotCaptured})
+	}
+	return window, nil
+}
+
+// findDrops reports drops per busy tile, as the segments of an imported recording do. A statistics
+// block does not say when its packets were dropped, so each tile gets the block's whole count.
+func (r *Recording) findDrops(span timeline.Range) []Drop {
+	if len(r.drops) == 0 {
+		return nil
+	}
+	var drops []Drop
+	for piece := range r.SplitBusyRanges(span) {
+		total := Drop{Range: piece}
+		for _, drop := range r.drops {
+			if drop.Overlaps(piece) {
+				total.Count += drop.Count
+			}
+		}
+		if total.Count > 0 {
+			drops = append(drops, total)
+		}
+	}
+	return drops
+}
+
+// SplitBusyRanges yields, in order and unclipped, the covered parts of the tiles that hold a packet,
+// if they overlap span.
+func (r *Recording) SplitBusyRanges(span timeline.Range) iter.Seq[timeline.Range] {
+	return func(yield func(timeline.Range) bool) {
+		first, end := findOverlapping(r.busyTiles, span)
+		for _, busy := range r.busyTiles[first:end] {
+			overlap := busy.Intersect(span)
+			for tile := timeline.TileAt(overlap.Start); tile.Range().Start < overlap.End; tile++ {
+				if !yield(tile.Range().Intersect(busy)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *Recording) describeRereadError(err error) error {
+	return fmt.Errorf("%s: capture changed or became unreadable after it was indexed: %w", r.path, err)
+}
+
+// Close releases the temporary file. It has no effect on a Recording that belongs to a Directory.
+func (r *Recording) Close() error {
+	if r.spill == nil {
+		return nil
+	}
+	return r.spill.Close()
+}

@@ -1,0 +1,176 @@
+package capture
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+	"golang.org/x/sys/unix"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/capture/capturetest"
+	"kilntrace/internal/packets/packet"
+)
+
+// runInNamespace runs body in a network namespace with the veth pair left and right.
+func runInNamespace(t *testing.T, body func()) {
+	capturetest.RunInNamespace(t, func() {
+		_ = os.WriteFile("/proc/sys/net/ipv6/conf/default/disable_ipv6", []byte("1"), 0) // absent without IPv6
+		capturetest.RunIP(t, "link add left mtu 60000 type veth peer name right mtu 60000", "link set left up", "link set right up")
+		body()
+	})
+}
+
+func openTestTap(t *testing.T, options TapOptions) Tap {
+	tap, err := OpenTap(options)
+	testutil.NoError(t, err)
+	t.Cleanup(func() { tap.Close() })
+	return tap
+}
+
+func sendFrames(t *testing.T, interfaceName string, frames ...Packet) {
+	device, err := net.InterfaceByName(interfaceName)
+	testutil.NoError(t, err)
+	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0)
+	testutil.NoError(t, err)
+	defer unix.Close(socket)
+	for _, frame := range frames {
+		testutil.NoError(t, unix.Sendto(socket, frame.Data, 0, &unix.SockaddrLinklayer{Ifindex: device.Index}))
+	}
+}
+
+// drainTap reads until the watermark passes the present.
+func drainTap(t *testing.T, tap Tap) (packets []Packet, drops []Drop) {
+	for now := time.Now().UnixNano(); ; {
+		batch, err := tap.ReadBatch()
+		testutil.NoError(t, err)
+		for _, frame := range batch.Packets {
+			frame.Data = bytes.Clone(frame.Data)
+			packets = append(packets, frame)
+		}
+		if batch.Drop.Count > 0 {
+			drops = append(drops, batch.Drop)
+		}
+		if batch.Watermark > now {
+			return packets, drops
+		}
+	}
+}
+
+func buildTaggedFrame(t *testing.T, payloadSize int) Packet {
+	return capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetTypeDot1Q), &layers.Dot1Q{VLANIdentifier: 7, Priority: 3, Type: layers.EthernetTypeIPv4},
+		capturetest.NewIPv4(1, 2, layers.IPProtocolUDP), &layers.UDP{SrcPort: 1, DstPort: 2}, gopacket.Payload(bytes.Repeat([]byte{9}, payloadSize)))
+}
+
+func TestTapCapturesBothDirectionsLosslessly(t *testing.T) {
+	runInNamespace(t, func() {
+		tap := openTestTap(t, TapOptions{Interface: "left", BufferSize: 16 << 20, Promiscuous: true})
+		expected := append(capturetest.GenerateTraffic(t, 20, 1000), buildTaggedFrame(t, 100), buildTaggedFrame(t, 59000))
+		for _, sender := range []string{"left", "right"} {
+			sendTime := time.Now().UnixNano()
+			sendFrames(t, sender, expected...)
+			actual, _ := drainTap(t, tap)
+			for index := range min(len(actual), len(expected)) {
+				expected[index].Time = max(actual[index].Time, sendTime)
+			}
+			capturetest.RequireEqualFrames(t, actual, expected)
+		}
+	})
+}
+
+func TestTapLocatesRingOverflow(t *testing.T) {
+	runInNamespace(t, func() {
+		const sentCount = 40
+		tap := openTestTap(t, TapOptions{Interface: "left"})
+		for range 2 {
+			sendFrames(t, "left", slices.Repeat([]Packet{buildTaggedFrame(t, 50000)}, sentCount)...)
+			resumeTime := time.Now().UnixNano()
+			packets, drops := drainTap(t, tap)
+			if len(drops) != 1 || len(packets)+int(drops[0].Count) != sentCount || drops[0].Start != getSpan(packets).End || drops[0].End < resumeTime {
+				t.Fatalf("got %d packets in %v and drops %v, expected the rest of %d dropped until %d", len(packets), getSpan(packets), drops, sentCount, resumeTime)
+			}
+		}
+	})
+}
+
+func TestIsolatedDropIsReportedAtItsOwnTime(t *testing.T) {
+	const margin = int64(isolatedDropMargin)
+	for retiredCount, expected := range map[int]Drop{3: {timeline.Range{Start: 1e9 - margin, End: 9e9}, 5}, 4: {timeline.Range{Start: 3e9 - margin, End: 9e9}, 1}} {
+		r := &ring{memory: make([]byte, 4*ringBlockSize), drops: make([]Drop, 4)}
+		for index := range retiredCount {
+			_, header := r.getBlock(index)
+			if header.Block_status, header.Ts_first_pkt.Sec = unix.TP_STATUS_USER, uint32(1+index); index >= 2 {
+				header.Block_status |= unix.TP_STATUS_LOSING
+			}
+		}
+		r.locateDrops(Drop{timeline.Range{Start: 1e9, End: 9e9}, 5})
+		if hasOverflow := r.drops[0].Count > 0; r.isolatedDrop != expected || hasOverflow != (retiredCount == 4) {
+			t.Errorf("%d of 4 blocks retired: isolated drop %v and overflow %v, expected %v", retiredCount, r.isolatedDrop, r.drops[0], expected)
+		}
+	}
+}
+
+func TestTapCapturesRawIPInterface(t *testing.T) {
+	runInNamespace(t, func() {
+		tunnel, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
+		if err != nil {
+			t.Skipf("cannot open /dev/net/tun: %v", err)
+		}
+		request, err := unix.NewIfreq("tunnel")
+		testutil.NoError(t, err)
+		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+		testutil.NoError(t, unix.IoctlIfreq(tunnel, unix.TUNSETIFF, request))
+		capturetest.RunIP(t, "link set tunnel up")
+		tap := openTestTap(t, TapOptions{Interface: "tunnel", Filter: Filter{Ports: []PortRange{{First: 7000, Last: 7000}}}})
+		selected, other := capturetest.GenerateTraffic(t, 1, 1)[0].Data[14:], buildTaggedFrame(t, 100).Data[18:]
+		for _, data := range [][]byte{other, selected} {
+			_, err = unix.Write(tunnel, data)
+			testutil.NoError(t, err)
+		}
+		if actual, _ := drainTap(t, tap); len(actual) != 1 || actual[0].LinkType != packet.LinkRaw || !bytes.Equal(actual[0].Data, selected) {
+			t.Fatalf("captured %v, expected the raw IP packet %v", actual, selected)
+		}
+	})
+}
+
+func TestTapAcceptsLargestFilter(t *testing.T) {
+	runInNamespace(t, func() {
+		filter := Filter{Ports: slices.Repeat([]PortRange{{First: 1, Last: 2}}, MaxFilterPortRanges)}
+		filter.Excluded = slices.Repeat([]netip.AddrPort{netip.MustParseAddrPort("[2001:db8::9]:7400")}, MaxFilterEndpoints)
+		err := openTestTap(t, TapOptions{Interface: "left"}).SetFilter(filter)
+		if errors.Is(err, unix.ENOMEM) {
+			t.Skip("net.core.optmem_max is too small for the largest filter")
+		}
+		testutil.NoError(t, err)
+	})
+}
+
+func TestTapSurvivesLinkDownAndReportsRemoval(t *testing.T) {
+	runInNamespace(t, func() {
+		for name, message := range map[string]string{"lo": "loopback", "absent": `"absent"`} {
+			_, err := OpenTap(TapOptions{Interface: name})
+			requireInputError(t, err, message)
+		}
+		tap := openTestTap(t, TapOptions{Interface: "left"})
+		capturetest.RunIP(t, "link set left down")
+		drainTap(t, tap)
+		capturetest.RunIP(t, "link set left up")
+		sendFrames(t, "left", buildTaggedFrame(t, 100))
+		if packets, _ := drainTap(t, tap); len(packets) != 1 {
+			t.Fatalf("captured %d packets after the link came up, expected 1", len(packets))
+		}
+		capturetest.RunIP(t, "link delete left")
+		if _, err := tap.ReadBatch(); err == nil || !strings.Contains(err.Error(), "removed") {
+			t.Fatalf("error is %v, expected the removal of the interface", err)
+		}
+	})
+}
