@@ -27,7 +27,7 @@ type Model struct {
 }
 
 // SolverRevision increases whenever the same captures and model file would give another answer.
-const SolverRevision = 2
+const SolverRevision = 3
 
 // Parameters configures reconstruction.
 type Parameters struct {

@@ -44,12 +44,12 @@ func SubtractRanges(ranges, removed []Range) []Range {
 	return remaining
 }
 
-// NormalizeMissing merges the ranges that share a host and a reason, and sorts the result by host,
-// start and reason. The result does not depend on the order or the subdivision of missing.
+// NormalizeMissing merges the ranges that share a host, a reason and a detail, and sorts the result by host,
+// start, reason and detail. The result does not depend on the order or the subdivision of missing.
 func NormalizeMissing(missing []Missing) []Missing {
 	groups := map[Missing][]Range{}
 	for _, entry := range missing {
-		key := Missing{Host: entry.Host, Reason: entry.Reason}
+		key := Missing{Host: entry.Host, Reason: entry.Reason, Detail: entry.Detail}
 		groups[key] = append(groups[key], entry.Range)
 	}
 	var normalized []Missing
@@ -59,7 +59,7 @@ func NormalizeMissing(missing []Missing) []Missing {
 		}
 	}
 	slices.SortFunc(normalized, func(a, b Missing) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Reason, b.Reason))
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Detail, b.Detail))
 	})
 	return normalized
 }

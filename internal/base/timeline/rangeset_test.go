@@ -39,13 +39,13 @@ func TestSubtractRangesMatchesPointwiseDefinition(t *testing.T) {
 
 func TestNormalizeMissingMergesPerHostAndReason(t *testing.T) {
 	actual := NormalizeMissing([]Missing{
-		{"b", Range{0, 5}, NotCaptured},
-		{"a", Range{5, 9}, NotFlushed},
-		{"a", Range{3, 5}, NotCaptured},
-		{"a", Range{0, 3}, NotCaptured},
-		{"c", Range{4, 4}, Unavailable},
+		{"b", Range{0, 5}, NotCaptured, ""},
+		{"a", Range{5, 9}, NotFlushed, ""},
+		{"a", Range{3, 5}, NotCaptured, ""},
+		{"a", Range{0, 3}, NotCaptured, ""},
+		{"c", Range{4, 4}, Unavailable, ""},
 	})
-	expected := []Missing{{"a", Range{0, 5}, NotCaptured}, {"a", Range{5, 9}, NotFlushed}, {"b", Range{0, 5}, NotCaptured}}
+	expected := []Missing{{"a", Range{0, 5}, NotCaptured, ""}, {"a", Range{5, 9}, NotFlushed, ""}, {"b", Range{0, 5}, NotCaptured, ""}}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("NormalizeMissing = %v, expected %v", actual, expected)
 	}

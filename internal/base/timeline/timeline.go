@@ -67,6 +67,8 @@ const (
 	Unavailable Reason = "unavailable"
 	// ClockSkew is final: the range is captured, but the host's clock is too far from a peer's to match their messages.
 	ClockSkew Reason = "clock_skew"
+	// NotUnderstood is final under one model: the range is captured, but its application traffic cannot be read.
+	NotUnderstood Reason = "not_understood"
 )
 
 // Missing is a range of one host without coverage.
@@ -74,4 +76,7 @@ type Missing struct {
 	Host string
 	Range
 	Reason Reason
+	// Detail names the cause and its remedy, where Reason alone does not. It holds no time and no count, so that
+	// adjacent ranges with one cause merge.
+	Detail string
 }

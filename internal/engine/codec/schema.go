@@ -102,6 +102,7 @@ func (c *Coder) CodeMissing(value *timeline.Missing) {
 	c.codeString(&value.Host)
 	c.CodeRange(&value.Range)
 	c.codeString((*string)(&value.Reason))
+	c.codeString(&value.Detail)
 }
 
 // CodeRange codes a timeline.Range.

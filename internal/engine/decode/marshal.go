@@ -19,6 +19,7 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 	data := appendIntegers(make([]byte, 0, p.Size()), int64(len(p.Missing)))
 	for _, missing := range p.Missing {
 		data = appendByteString(appendByteString(data, []byte(missing.Host)), []byte(missing.Reason))
+		data = appendByteString(data, []byte(missing.Detail))
 		data = appendIntegers(data, missing.Start, missing.End)
 	}
 	data = appendIntegers(data, int64(len(p.Connections)))
@@ -68,7 +69,8 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 	r := &packetsReader{varint.NewReader(data)}
 	missing := readList(r, func() timeline.Missing {
 		host, reason := string(r.readByteString()), timeline.Reason(r.readByteString())
-		return timeline.Missing{Host: host, Reason: reason, Range: timeline.Range{Start: r.readInteger(), End: r.readInteger()}}
+		detail := string(r.readByteString())
+		return timeline.Missing{Host: host, Reason: reason, Detail: detail, Range: timeline.Range{Start: r.readInteger(), End: r.readInteger()}}
 	})
 	connections := readList(r, r.readConnection)
 	if !r.IsConsumed() {

@@ -146,7 +146,7 @@ func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (require
 	for _, missing := range timeline.NormalizeMissing(slices.Clone(all)) {
 		if missing.Reason == timeline.NotCaptured {
 			for _, outside := range timeline.SubtractRanges([]timeline.Range{missing.Range}, []timeline.Range{neighbourhood}) {
-				optional = append(optional, timeline.Missing{Host: missing.Host, Range: outside, Reason: missing.Reason})
+				optional = append(optional, timeline.Missing{Host: missing.Host, Range: outside, Reason: missing.Reason, Detail: missing.Detail})
 			}
 			missing.Range = missing.Intersect(neighbourhood)
 		}

@@ -58,6 +58,7 @@ type Missing struct {
 	Start  Time   `json:"start"`
 	End    Time   `json:"end"`
 	Reason string `json:"reason"`
+	Detail string `json:"detail,omitempty"`
 }
 
 // Trace is the tree of steps under one root.

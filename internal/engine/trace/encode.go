@@ -40,6 +40,7 @@ func (e *encoder) addMissing(missing *Missing) {
 	e.addString(`{"host":`, missing.Host)
 	e.addRange(missing.Start, missing.End)
 	e.addString(`,"reason":`, missing.Reason)
+	e.addOptionalString(`,"detail":`, missing.Detail)
 	e.addLiteral("}")
 }
 

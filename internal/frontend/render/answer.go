@@ -4,6 +4,7 @@ package render
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -96,8 +97,8 @@ func (p *printer) printMissing(missing []trace.Missing) {
 		p.applyStyle(styleWarning, "PARTIAL:"), FormatCount(len(missing), "capture range"))
 	for _, entry := range missing[:min(len(missing), maxListedRanges)] {
 		reason := Escape(entry.Reason)
-		if description, found := reasonDescriptions[timeline.Reason(entry.Reason)]; found {
-			reason += " (" + description + ")"
+		if description := cmp.Or(entry.Detail, reasonDescriptions[timeline.Reason(entry.Reason)]); description != "" {
+			reason += " (" + Escape(description) + ")"
 		}
 		p.printLine("  %s  %s  %s", Escape(entry.Host), p.formatRange(entry.Start, entry.End), reason)
 	}
