@@ -54,29 +54,3 @@ func CountTiles(duration int64) int { return int((duration + TileLength - 1) / T
 
 // Range returns the interval that t covers.
 func (t Tile) Range() Range { return Range{int64(t) * TileLength, int64(t+1) * TileLength} }
-
-// Reason says why a range has no coverage.
-type Reason string
-
-const (
-	// NotCaptured is final: no capture of the range exists.
-	NotCaptured Reason = "not_captured"
-	// NotFlushed means that the host's agent may still deliver the range.
-	NotFlushed Reason = "not_flushed"
-	// Unavailable means that the range may be stored, but no reachable collector served it.
-	Unavailable Reason = "unavailable"
-	// ClockSkew is final: the range is captured, but the host's clock is too far from a peer's to match their messages.
-	ClockSkew Reason = "clock_skew"
-	// NotUnderstood is final under one model: the range is captured, but its application traffic cannot be read.
-	NotUnderstood Reason = "not_understood"
-)
-
-// Missing is a range of one host without coverage.
-type Missing struct {
-	Host string
-	Range
-	Reason Reason
-	// Detail names the cause and its remedy, where Reason alone does not. It holds no time and no count, so that
-	// adjacent ranges with one cause merge.
-	Detail string
-}

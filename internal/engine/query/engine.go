@@ -130,4 +130,4 @@ func newAnswer(modelVersion string, traces []trace.Trace, missing []timeline.Mis
 
 // isTransient reports whether absent coverage can still arrive without a change of the catalog.
 // It also holds for timeline.ClockSkew, which no capture.Source reports.
-func isTransient(missing timeline.Missing) bool { return missing.Reason != timeline.NotCaptured }
+func isTransient(missing timeline.Missing) bool { return missing.IsTransient() }

@@ -1,0 +1,46 @@
+package timeline
+
+import "slices"
+
+// Reason says why a range has no coverage.
+type Reason string
+
+const (
+	// NotCaptured is final: no capture of the range exists.
+	NotCaptured Reason = "not_captured"
+	// NotFlushed means that the host's agent may still deliver the range.
+	NotFlushed Reason = "not_flushed"
+	// Unavailable means that the range may be stored, but no reachable collector served it.
+	Unavailable Reason = "unavailable"
+	// ClockSkew is final: the range is captured, but the host's clock is too far from a peer's to match their messages.
+	ClockSkew Reason = "clock_skew"
+	// NotUnderstood is final under one model: the range is captured, but its application traffic cannot be read.
+	NotUnderstood Reason = "not_understood"
+)
+
+// Missing is a range of one host without coverage.
+type Missing struct {
+	Host string
+	Range
+	Reason Reason
+	// Detail names the cause and its remedy, where Reason alone does not. It holds no time and no count, so that
+	// adjacent ranges with one cause merge.
+	Detail string
+}
+
+// IsFinal reports whether a range that is missing for reason r stays missing, unless the host's history is replaced
+// by an import or the model changes. It is the one definition of validity for derived data: a result that lacks only
+// final ranges may be stored and reused, and is not worth waiting for. Every other reason is transient, so a result that
+// lacks such a range is valid only while the range is still missing.
+func (r Reason) IsFinal() bool { return r == NotCaptured || r == ClockSkew || r == NotUnderstood }
+
+// IsTransient reports whether m may gain coverage without an import or a new model.
+func (m Missing) IsTransient() bool { return !m.Reason.IsFinal() }
+
+// HasTransient reports whether any range of missing is transient.
+func HasTransient(missing []Missing) bool { return slices.ContainsFunc(missing, Missing.IsTransient) }
+
+// HasReason reports whether any range of missing has the given reason.
+func HasReason(missing []Missing, reason Reason) bool {
+	return slices.ContainsFunc(missing, func(entry Missing) bool { return entry.Reason == reason })
+}
