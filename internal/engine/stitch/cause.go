@@ -63,17 +63,28 @@ func (t *tree) findCause() *trace.Cause {
 	}
 	chain := t.listPropagation(outermost)
 	origin := chain[len(chain)-1]
-	cause := &trace.Cause{Step: origin.id}
+	cause := &trace.Cause{Step: origin.id, Confidence: t.estimateCauseConfidence(chain)}
 	for n := origin; n != nil; n = n.parent {
-		cause.Path, chain = append(cause.Path, n.id), append(chain, n)
+		cause.Path = append(cause.Path, n.id)
 	}
 	slices.Reverse(cause.Path)
+	return cause
+}
+
+// estimateCauseConfidence returns the probability that the first failure of chain originates in the last.
+func (t *tree) estimateCauseConfidence(chain []*node) float64 {
+	origin := chain[len(chain)-1]
+	for n := origin; n != nil; n = n.parent {
+		chain = append(chain, n)
+	}
 	confidence := t.combineConfidences(chain)
 	if origin.sender != nil && origin.sender.Failure && origin.sender.Rule == infer.UnmodeledRule {
 		confidence *= conflictConfidence // no rule says whether it propagates another failure
 	}
-	cause.Confidence = roundDown(confidence)
-	return cause
+	if len(t.missing) > 0 {
+		confidence = min(confidence, incompleteConfidence)
+	}
+	return max(roundDown(confidence), 1e-4)
 }
 
 // getFailureRank orders failures by the depth of the activation that took them in. A failure event ranks

@@ -55,7 +55,7 @@ func (t *tree) formatStep(n *node) trace.Step {
 	}
 	if step.Failure {
 		chain := t.listPropagation(n)
-		step.Cause = chain[len(chain)-1].id
+		step.Cause, step.CauseConfidence = chain[len(chain)-1].id, t.estimateCauseConfidence(chain)
 	}
 	for _, alternative := range explanation.Alternatives {
 		step.Alternatives = append(step.Alternatives, t.formatAlternative(alternative))

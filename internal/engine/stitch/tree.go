@@ -67,9 +67,6 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	result.Cause, result.Confidence = t.findCause(), roundDown(t.confidence)
 	if len(t.missing) > 0 {
 		result.Confidence = min(result.Confidence, incompleteConfidence)
-		if result.Cause != nil {
-			result.Cause.Confidence = min(result.Cause.Confidence, incompleteConfidence)
-		}
 	}
 	return result, t.missing
 }

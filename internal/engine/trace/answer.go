@@ -81,29 +81,31 @@ type Cause struct {
 
 // Step is a message or a timer.
 type Step struct {
-	ID           string            `json:"id"`
-	Parent       *string           `json:"parent"`
-	After        []string          `json:"after"`
-	Label        string            `json:"label"`
-	Rule         string            `json:"rule"`
-	Kind         string            `json:"kind"`
-	Type         string            `json:"type"`
-	From         string            `json:"from"`
-	To           string            `json:"to"`
-	FromHost     string            `json:"from_host"`
-	ToHost       string            `json:"to_host"`
-	Fields       map[string]any    `json:"fields,omitempty"`      // json.Number or string
-	ValueNames   map[string]string `json:"value_names,omitempty"` // by field, for named values
-	SendTime     Time              `json:"send_time"`
-	ReceiveTime  Time              `json:"receive_time,omitzero"`
-	Confidence   float64           `json:"confidence"`
-	Failure      bool              `json:"failure,omitempty"`
-	Outcome      string            `json:"outcome,omitempty"` // of a failed call: "timeout" or "unanswered"
-	Cause        string            `json:"cause,omitempty"`   // of a failure: the id of its originating failure
-	Delivery     string            `json:"delivery,omitempty"`
-	Wire         *Wire             `json:"wire,omitempty"`
-	Evidence     []Evidence        `json:"evidence,omitempty"`
-	Alternatives []Alternative     `json:"alternatives,omitempty"`
+	ID          string            `json:"id"`
+	Parent      *string           `json:"parent"`
+	After       []string          `json:"after"`
+	Label       string            `json:"label"`
+	Rule        string            `json:"rule"`
+	Kind        string            `json:"kind"`
+	Type        string            `json:"type"`
+	From        string            `json:"from"`
+	To          string            `json:"to"`
+	FromHost    string            `json:"from_host"`
+	ToHost      string            `json:"to_host"`
+	Fields      map[string]any    `json:"fields,omitempty"`      // json.Number or string
+	ValueNames  map[string]string `json:"value_names,omitempty"` // by field, for named values
+	SendTime    Time              `json:"send_time"`
+	ReceiveTime Time              `json:"receive_time,omitzero"`
+	Confidence  float64           `json:"confidence"`
+	Failure     bool              `json:"failure,omitempty"`
+	Outcome     string            `json:"outcome,omitempty"` // of a failed call: "timeout" or "unanswered"
+	Cause       string            `json:"cause,omitempty"`   // of a failure: the id of its originating failure
+	// CauseConfidence, of a failure, is the probability that Cause is its origin, by that path. It is never 0.
+	CauseConfidence float64       `json:"cause_confidence,omitempty"`
+	Delivery        string        `json:"delivery,omitempty"`
+	Wire            *Wire         `json:"wire,omitempty"`
+	Evidence        []Evidence    `json:"evidence,omitempty"`
+	Alternatives    []Alternative `json:"alternatives,omitempty"`
 }
 
 // Wire identifies an observed message.

@@ -89,6 +89,9 @@ func (e *encoder) addStep(step *Step) {
 	}
 	e.addOptionalString(`,"outcome":`, step.Outcome)
 	e.addOptionalString(`,"cause":`, step.Cause)
+	if step.CauseConfidence != 0 {
+		e.addFloat(`,"cause_confidence":`, step.CauseConfidence)
+	}
 	e.addOptionalString(`,"delivery":`, step.Delivery)
 	e.addOptionalWire(step.Wire)
 	addOptionalArray(e, `,"evidence":`, step.Evidence, (*encoder).addEvidence)
