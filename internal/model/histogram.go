@@ -31,6 +31,21 @@ func (h *Histogram) Add(duration int64) {
 	(*h)[HistogramBin(min(duration, maxHistogramDuration))]++
 }
 
+// SignedHistogram counts differences of two times by sign and magnitude.
+type SignedHistogram struct {
+	Positive Histogram `json:"positive,omitempty"` // includes 0
+	Negative Histogram `json:"negative,omitempty"`
+}
+
+// Add counts a difference in nanoseconds.
+func (h *SignedHistogram) Add(difference int64) {
+	if difference < 0 {
+		h.Negative.Add(-difference)
+	} else {
+		h.Positive.Add(difference)
+	}
+}
+
 // Total returns the number of samples.
 func (h Histogram) Total() int {
 	total := 0

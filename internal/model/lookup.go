@@ -61,7 +61,17 @@ func (s *Step) FindCase(outcome string) *Case {
 	return nil
 }
 
-// FindOutcome returns the outcome for a reply type or TimeoutOutcome, or nil.
+// FindBinding returns the binding of a field that the step sends, or nil.
+func (s *Step) FindBinding(field string) *Binding {
+	for index := range s.Fields {
+		if s.Fields[index].Field == field {
+			return &s.Fields[index]
+		}
+	}
+	return nil
+}
+
+// FindOutcome returns the outcome whose Outcome.Reply is reply, or nil.
 func (s *Step) FindOutcome(reply string) *Outcome {
 	for index := range s.Outcomes {
 		if s.Outcomes[index].Reply == reply {

@@ -25,10 +25,22 @@ const (
 	Loop     Operation = "loop"
 )
 
-// TimeoutOutcome stands in place of a reply type when a call timed out.
-const TimeoutOutcome = "timeout"
+// The outcomes of a call that are not reply types.
+const (
+	// TimeoutOutcome: the caller continued after Step.Timeout.
+	TimeoutOutcome = "timeout"
+	// AbortedOutcome: the call ended before any timeout and without a reply, as when the callee refuses or
+	// closes the connection.
+	AbortedOutcome = "aborted"
+)
 
-// Step is a node of a handler's control flow.
+// IsReplyOutcome reports whether outcome names a reply type.
+func IsReplyOutcome(outcome string) bool {
+	return outcome != TimeoutOutcome && outcome != AbortedOutcome
+}
+
+// Step is a node of a handler's control flow. The handler of a call may end without a Reply step; the
+// call then ends with AbortedOutcome or TimeoutOutcome.
 type Step struct {
 	Operation Operation `json:"operation"`
 	Count     int       `json:"count"` // profiled executions; 0 if never exercised
@@ -39,7 +51,7 @@ type Step struct {
 	To        string `json:"to,omitempty"` // class
 	FanoutAll bool   `json:"fanout_all,omitempty"`
 	// Delay runs from the end of the previous step (receipt of the trigger or of a reply, a send, a
-	// timeout, or the last branch of a join) to the send; with FanoutAll, to the first send.
+	// timeout, an abort, or the last branch of a join) to the send; with FanoutAll, to the first send.
 	Delay Histogram `json:"delay,omitempty"`
 	// Spread, with FanoutAll, runs from the first send to each other send.
 	Spread Histogram `json:"spread,omitempty"`
@@ -50,25 +62,45 @@ type Step struct {
 
 	// Call.
 	Timeout  int64     `json:"timeout,omitempty"`  // nanoseconds; 0 is none
-	Outcomes []Outcome `json:"outcomes,omitempty"` // every reply type that the callee can send, and the timeout
+	Outcomes []Outcome `json:"outcomes,omitempty"` // every reply type that the callee can send, then the other outcomes
 	Cases    []Case    `json:"cases,omitempty"`
+	Sharing  *Sharing  `json:"sharing,omitempty"`
 
 	// Choice, Parallel and Loop. A loop's body is Branches[0].
 	Branches      [][]Step   `json:"branches,omitempty"`
 	MaxIterations int        `json:"max_iterations,omitempty"`
 	Decisions     []Decision `json:"decisions,omitempty"`
+	// StartGaps is empty, or has one entry for each branch of a parallel step: the time of the branch's
+	// first send minus that of the nearest earlier branch that sent anything. Entry 0 is empty.
+	StartGaps []SignedHistogram `json:"start_gaps,omitempty"`
+}
+
+// Sharing says that an activation may send nothing at a call step, and instead take the outcome of a call
+// with the same type and target class that another activation of its component sends: single flight, or a
+// batch. Step.Count and the outcomes include such joins; Step.Delay does not.
+type Sharing struct {
+	// Count is the number of profiled joins, and EarlyCount those of them that waited for the call to be sent.
+	Count      int `json:"count"`
+	EarlyCount int `json:"early_count,omitempty"`
+	// Wait runs from the end of the previous step to the send of the shared call, for the early joins.
+	Wait Histogram `json:"wait,omitempty"`
+	// KeyField, if not empty, is a field of the call. An activation joins only a call in which it equals
+	// the variable that Step.Fields binds to it.
+	KeyField string `json:"key_field,omitempty"`
 }
 
 // Outcome is one way in which a call ends.
 type Outcome struct {
-	Reply  string    `json:"reply"` // a reply type or TimeoutOutcome
+	Reply  string    `json:"reply"` // a reply type, TimeoutOutcome or AbortedOutcome
 	Count  int       `json:"count"`
 	Fields []Binding `json:"fields,omitempty"`
+	// Delay, for AbortedOutcome, runs from the send of the call to the abort, on the caller's clock.
+	Delay Histogram `json:"delay,omitempty"`
 }
 
 // Case holds the steps that run after a call, if it is the first case that matches an outcome.
 type Case struct {
-	When  string `json:"when"` // a reply type or TimeoutOutcome
+	When  string `json:"when"` // as Outcome.Reply
 	Steps []Step `json:"steps"`
 }
 
@@ -106,6 +138,10 @@ type Binding struct {
 	Trials   int      `json:"trials,omitempty"`
 	// Fresh: a sent field takes a new value each time (in a loop or fanout) and overwrites Variable.
 	Fresh bool `json:"fresh,omitempty"`
+
+	// Stated, if not empty, lists the only values that the step sends, by wire.Value.Number in ascending
+	// order. It comes from structure.yaml, so it also holds on paths that the profile never took.
+	Stated []uint64 `json:"stated,omitempty"`
 
 	// The rest describes a sent value that is not a copy.
 

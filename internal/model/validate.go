@@ -106,6 +106,8 @@ func (v *validator) checkSteps(steps []Step, depth int) {
 		v.checkCounts(step.Count)
 		v.checkHistograms(step.Delay, step.Spread)
 		v.require(step.Operation == Call || len(step.Cases)+len(step.Outcomes) == 0, "%q step has cases or outcomes", step.Operation)
+		v.checkSharing(step)
+		v.checkStartGaps(step)
 		if step.IsMessage() {
 			v.checkMessageStep(step)
 		} else {
@@ -114,6 +116,27 @@ func (v *validator) checkSteps(steps []Step, depth int) {
 		for _, sequence := range step.ListSequences() {
 			v.checkSteps(*sequence, depth+1)
 		}
+	}
+}
+
+func (v *validator) checkSharing(step *Step) {
+	sharing := step.Sharing
+	if sharing == nil {
+		return
+	}
+	v.require(step.Operation == Call && !step.FanoutAll, "step %q is shared, but is not a call to one receiver", step.Name)
+	v.checkCounts(sharing.Count, sharing.EarlyCount)
+	v.require(sharing.EarlyCount <= sharing.Count && sharing.Count <= step.Count,
+		"call %q has %d early joins in %d joins in %d executions", step.Name, sharing.EarlyCount, sharing.Count, step.Count)
+	v.checkHistograms(sharing.Wait)
+	v.require(sharing.KeyField == "" || step.FindBinding(sharing.KeyField) != nil, "call %q does not bind its key field %q", step.Name, sharing.KeyField)
+}
+
+func (v *validator) checkStartGaps(step *Step) {
+	v.require(len(step.StartGaps) == 0 || step.Operation == Parallel && len(step.StartGaps) == len(step.Branches),
+		"%s step with %d branches has %d start gaps", step.Operation, len(step.Branches), len(step.StartGaps))
+	for _, gaps := range step.StartGaps {
+		v.checkHistograms(gaps.Positive, gaps.Negative)
 	}
 }
 
@@ -142,8 +165,9 @@ func (v *validator) checkMessageStep(step *Step) {
 	}
 	for _, outcome := range step.Outcomes {
 		v.checkCounts(outcome.Count)
-		replyType := &wire.Type{Name: TimeoutOutcome}
-		if outcome.Reply != TimeoutOutcome {
+		v.checkHistograms(outcome.Delay)
+		replyType := &wire.Type{Name: outcome.Reply}
+		if IsReplyOutcome(outcome.Reply) {
 			replyType = v.requireType(outcome.Reply, wire.KindReply)
 		}
 		v.checkFields(outcome.Fields, replyType)
@@ -171,7 +195,7 @@ func (v *validator) checkControlStep(step *Step) {
 		v.require(len(decision.Counts) == optionCount, "%s decision has %d counts, expected %d", step.Operation, len(decision.Counts), optionCount)
 		v.require(decision.Iteration >= 0 && decision.Iteration <= step.MaxIterations, "decision iteration %d is out of range", decision.Iteration)
 		v.checkCounts(decision.Counts...)
-		if decision.Previous != "" && decision.Previous != TimeoutOutcome {
+		if decision.Previous != "" && IsReplyOutcome(decision.Previous) {
 			v.requireType(decision.Previous, wire.KindReply, wire.KindEvent)
 		}
 	}
