@@ -86,4 +86,6 @@ type Message struct {
 	Kind     Kind
 	Outbound bool
 	Failure  bool
+	// ConnectionError is set if the message stands for a failed connection, not for application bytes.
+	ConnectionError ConnectionError
 }
