@@ -19,6 +19,7 @@ type accuracyFlags struct {
 	format           reportFormat
 	solver, plotPath string
 	disabledEvidence []string
+	wrongCauses      bool
 }
 
 func newAccuracyCommand() *cobra.Command {
@@ -42,6 +43,7 @@ func newAccuracyCommand() *cobra.Command {
 	flags.StringVar(&options.solver, "solver", "", "passed to kilntrace model build")
 	flags.StringSliceVar(&options.disabledEvidence, "disable-evidence", nil, "passed to kilntrace model build")
 	flags.StringVar(&options.plotPath, "plot", "", "write a calibration plot of all answers to this SVG `FILE`")
+	flags.BoolVar(&options.wrongCauses, "wrong-causes", false, "print the true (-) and the stated (+) path of each wrong cause to standard error")
 	return command
 }
 
@@ -49,6 +51,9 @@ func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) er
 	matrix := f.matrix
 	matrix.Workloads, matrix.Progress = workloads, command.ErrOrStderr()
 	matrix.ModelArgs = []string{"--solver=" + f.solver, "--disable-evidence=" + strings.Join(f.disabledEvidence, ",")}
+	if f.wrongCauses {
+		matrix.WrongCauses = command.ErrOrStderr()
+	}
 	if slices.Contains(matrix.Scenarios, "all") {
 		matrix.Scenarios = scenario.ListNames()
 	} else if len(matrix.Scenarios)+len(workloads) == 0 {

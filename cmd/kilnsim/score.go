@@ -13,7 +13,7 @@ import (
 
 func newScoreCommand() *cobra.Command {
 	var truthPath, queryFile string
-	var details bool
+	var details, wrongCauses bool
 	var format reportFormat
 	command := &cobra.Command{
 		Use:     "score --truth FILE [ANSWERS]",
@@ -35,10 +35,15 @@ func newScoreCommand() *cobra.Command {
 				answers, name = opened, args[0]
 			}
 			var scorer score.Scorer
-			if details && format == "json" {
-				scorer.Details = command.ErrOrStderr()
-			} else if details {
-				scorer.Details = command.OutOrStdout()
+			listOutput := command.OutOrStdout()
+			if format == "json" {
+				listOutput = command.ErrOrStderr()
+			}
+			if details {
+				scorer.Details = listOutput
+			}
+			if wrongCauses {
+				scorer.WrongCauses = listOutput
 			}
 			if err := scorer.AddAnswers(file, filepath.Base(queryFile), answers, name); err != nil {
 				return err
@@ -50,6 +55,7 @@ func newScoreCommand() *cobra.Command {
 	flags.StringVar(&truthPath, "truth", "", "ground truth of the workload (truth.jsonl)")
 	flags.StringVar(&queryFile, "queries", workload.QueriesFile, "name of the query file that was answered")
 	flags.BoolVar(&details, "details", false, "print the missing (-) and wrong (+) links of each wrong trace")
+	flags.BoolVar(&wrongCauses, "wrong-causes", false, "print the true (-) and the stated (+) path of each wrong cause")
 	addFormatFlag(command, &format)
 	cobra.CheckErr(command.MarkFlagRequired("truth"))
 	return command

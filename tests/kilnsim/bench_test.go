@@ -13,7 +13,7 @@ var smallWorkload = []string{"--hosts", "6", "--host-rate", "1000", "--duration"
 func TestBench(t *testing.T) {
 	output := runKilnsim(t, append([]string{"bench", "--cold-queries", "1", "--query-rate", "20"}, smallWorkload...)...)
 	requirePatterns(t, output, `failure accuracy .* complete 100.00% \([1-9].* violations 0`, `ingest +[1-9]\d+ packets/s`,
-		`storage +[1-9]\d\.\d bytes/packet`, `failure offline .* answers: true`, `presolve +CPU`, `timely root cause .*/[1-9]`)
+		`storage +[1-9]\d\.\d bytes/packet`, `failure offline .* answers: true`, `presolve +CPU`, `timely stated cause .*/[1-9]`)
 }
 
 func TestAccuracy(t *testing.T) {

@@ -1,14 +1,13 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,17 +27,8 @@ type Matrix struct {
 	ModelArgs               []string // added to model build
 	Concurrency             int
 	Progress                io.Writer
+	WrongCauses             io.Writer // if not nil, it receives the wrong causes of each workload under its name
 }
-
-// Row holds the counts of a directory, or those of one scenario and application over all seeds.
-type Row struct {
-	Name     string        `json:"name"`
-	Accuracy score.Report  `json:"accuracy"`
-	CPUTime  time.Duration `json:"explain_cpu_ns"`
-}
-
-// Table is the result of an accuracy measurement.
-type Table []*Row
 
 // cell is one workload of a row.
 type cell struct {
@@ -58,16 +48,19 @@ func MeasureAccuracy(ctx context.Context, workspace *testbed.Workspace, matrix M
 	for index, current := range cells {
 		group.Go(func() error {
 			modelPath := filepath.Join(workspace.Directory, fmt.Sprintf("%d-%s.model", index, current.name))
-			report, cost, err := current.measureAccuracy(ctx, workspace, modelPath, matrix.ModelArgs)
+			var wrongCauses bytes.Buffer
+			report, cost, err := current.measureAccuracy(ctx, workspace, modelPath, matrix.ModelArgs, &wrongCauses)
 			if err != nil {
 				return fmt.Errorf("%s: %w", current.name, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			current.row.Accuracy.Merge(&report)
-			current.row.CPUTime += cost.CPUTime
-			fmt.Fprintf(matrix.Progress, "%s: root-cause %v, exact %v, violations %d\n",
-				current.name, report.Metrics[score.RootCause], report.Metrics[score.Exact], report.ViolationCount)
+			current.row.addWorkload(current.name, &report, cost.CPUTime)
+			if matrix.WrongCauses != nil {
+				fmt.Fprintf(matrix.WrongCauses, "# %s\n%v", current.name, &wrongCauses)
+			}
+			fmt.Fprintf(matrix.Progress, "%s: stated-cause %v, confident causes wrong %v, exact %v, violations %d\n", current.name,
+				report.Metrics[score.StatedCause], report.Metrics[score.ConfidentCausesWrong], report.Metrics[score.Exact], report.ViolationCount)
 			return nil
 		})
 	}
@@ -93,7 +86,7 @@ func (m *Matrix) listCells(parentDirectory string) (table Table, cells []cell) {
 	return table, cells
 }
 
-func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace, modelPath string, modelArgs []string) (report score.Report, cost Cost, err error) {
+func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace, modelPath string, modelArgs []string, wrongCauses io.Writer) (report score.Report, cost Cost, err error) {
 	if c.options != nil {
 		if err := simulateWorkload(ctx, *c.options, c.directory); err != nil {
 			return report, cost, err
@@ -108,37 +101,7 @@ func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace,
 	}
 	answers, cost, err := opened.explainOffline(ctx, workload.QueriesFile)
 	if err == nil {
-		report, err = opened.scoreAnswers(workload.QueriesFile, answers)
+		report, err = opened.scoreAnswers(workload.QueriesFile, answers, wrongCauses)
 	}
 	return report, cost, err
-}
-
-// SumRows returns a row with the counts of all rows.
-func (t Table) SumRows() *Row {
-	total := &Row{Name: "all"}
-	for _, row := range t {
-		total.Accuracy.Merge(&row.Accuracy)
-		total.CPUTime += row.CPUTime
-	}
-	return total
-}
-
-var tableMetrics = []string{
-	score.RootCause, score.StatedCause, score.Exact, score.RequestLink, score.HiddenPrecision, score.HiddenRecall, score.Confident,
-	score.ConfidentTracesWrong, score.ConfidentSteps, score.ConfidentStepsWrong, score.Complete,
-}
-
-// String returns the table in Markdown.
-func (t Table) String() string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "| workload | traces | %s | violations | CPU s |\n|%s\n",
-		strings.Join(tableMetrics, " | "), strings.Repeat("---|", len(tableMetrics)+4))
-	for _, row := range append(t, t.SumRows()) {
-		fmt.Fprintf(&text, "| %s | %d |", row.Name, row.Accuracy.Metrics[score.Exact].Total)
-		for _, metric := range tableMetrics {
-			fmt.Fprintf(&text, " %s |", row.Accuracy.Metrics[metric].FormatPercent())
-		}
-		fmt.Fprintf(&text, " %d | %.1f |\n", row.Accuracy.ViolationCount, row.CPUTime.Seconds())
-	}
-	return text.String()
 }

@@ -130,7 +130,7 @@ func (b *benchmark) measureQueries(ctx context.Context, cluster *testbed.Cluster
 	if err != nil {
 		return err
 	}
-	b.report.TimelyRootCause = result.TimelyRootCause
+	b.report.TimelyCause = result.TimelyCause
 	for _, collector := range cluster.Collectors {
 		b.report.CollectorMemory = max(b.report.CollectorMemory, collector.ReadUsage().PeakMemory)
 	}

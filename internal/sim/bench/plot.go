@@ -23,7 +23,7 @@ func locatePoint(stated, right float64) (x, y float64) {
 	return plotMargin + scale(stated), plotMargin/2 + plotSize - scale(right)
 }
 
-// PlotCalibration returns an SVG reliability diagram of the steps and the traces of report.
+// PlotCalibration returns an SVG reliability diagram of the causes, the steps and the traces of report.
 func PlotCalibration(report *score.Report) []byte {
 	svg := &bytes.Buffer{}
 	left, bottom := locatePoint(0, 0)
@@ -47,6 +47,7 @@ func PlotCalibration(report *score.Report) []byte {
 	drawText(svg, -(top+bottom)/2, 16, `transform="rotate(-90)"`, "share that is right")
 	drawSeries(svg, "steps", "#0072b2", top+24, &report.StepCalibration)
 	drawSeries(svg, "traces", "#d55e00", top+44, &report.TraceCalibration)
+	drawSeries(svg, "causes", "#009e73", top+64, &report.CauseCalibration)
 	svg.WriteString("</svg>\n")
 	return svg.Bytes()
 }

@@ -15,7 +15,7 @@ type Report struct {
 	Ingest          IngestReport  `json:"ingest"`
 	PresolvedImport ImportCost    `json:"presolved_import,omitzero"` // into collectors with the default settings
 	Files           []FileReport  `json:"files"`
-	TimelyRootCause score.Ratio   `json:"timely_root_cause"`           // see load.Report
+	TimelyCause     score.Ratio   `json:"timely_stated_cause"`         // see load.Report
 	CollectorMemory int64         `json:"collector_peak_memory_bytes"` // of the largest collector
 }
 
@@ -48,8 +48,8 @@ func writeRow(text *strings.Builder, name, format string, args ...any) {
 
 func (r *FileReport) writeSummary(text *strings.Builder) {
 	metrics := r.Accuracy.Metrics
-	writeRow(text, r.Kind+" accuracy", "root-cause %v, exact %v, complete %v, violations %d",
-		metrics[score.RootCause], metrics[score.Exact], metrics[score.Complete], r.Accuracy.ViolationCount)
+	writeRow(text, r.Kind+" accuracy", "stated-cause %v, exact %v, complete %v, violations %d",
+		metrics[score.StatedCause], metrics[score.Exact], metrics[score.Complete], r.Accuracy.ViolationCount)
 	writeRow(text, r.Kind+" wait", "%v", r.Waits)
 	if r.PresolvedColdWaits != (load.Waits{}) {
 		writeRow(text, r.Kind+" wait, restart", "%v (%d queries)", r.PresolvedColdWaits, r.ColdCount)
@@ -77,6 +77,6 @@ func (r *Report) String() string {
 	for _, file := range r.Files {
 		file.writeSummary(text)
 	}
-	writeRow(text, "timely root cause", "%v within %v", r.TimelyRootCause, load.TargetWait)
+	writeRow(text, "timely stated cause", "%v within %v", r.TimelyCause, load.TargetWait)
 	return text.String()
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"io"
 	"path/filepath"
 	"time"
 
@@ -35,12 +36,12 @@ func (s *subject) explainOffline(ctx context.Context, queryFile string) ([]byte,
 	return answers, Cost{time.Since(start), usage.CPUTime, usage.PeakMemory}, testbed.IgnoreIncomplete(err)
 }
 
-func (s *subject) scoreAnswers(queryFile string, answers []byte) (score.Report, error) {
+func (s *subject) scoreAnswers(queryFile string, answers []byte, wrongCauses io.Writer) (score.Report, error) {
 	file, err := truth.Load(s.locateFile(workload.TruthFile))
 	if err != nil {
 		return score.Report{}, err
 	}
-	var scorer score.Scorer
+	scorer := score.Scorer{WrongCauses: wrongCauses}
 	err = scorer.AddAnswers(file, queryFile, bytes.NewReader(answers), "the answers")
 	return scorer.Report, err
 }

@@ -42,7 +42,7 @@ type Sample struct {
 	Size   int   `json:"size"`
 
 	SelectedCount      int  `json:"selected_count"`
-	RightRootCause     bool `json:"right_root_cause"` // of every selected failure, in a complete answer
+	RightCause         bool `json:"right_cause"` // stated for every selected failure, in a complete answer
 	Exact              bool `json:"exact"`
 	CrossesBusiestHost bool `json:"crosses_busiest_host"`
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// TargetWait is the wait within which a right root cause counts as timely.
+	// TargetWait is the wait within which a right stated cause counts as timely.
 	TargetWait = time.Second
 	// A query is around an outage if it is due from outageLead before its start to outageTail after it.
 	outageLead = 2 * time.Second
@@ -25,9 +25,9 @@ type Report struct {
 	BusiestHost string       `json:"busiest_host"`
 	OutageStart time.Time    `json:"outage_start,omitzero"` // of the first collector that stayed down
 	Kinds       []KindReport `json:"kinds"`
-	// TimelyRootCause counts the Failure queries with the right root cause within TargetWait.
-	TimelyRootCause score.Ratio `json:"timely_root_cause"`
-	ViolationCount  int         `json:"violation_count"`
+	// TimelyCause counts the Failure queries with the right stated cause within TargetWait.
+	TimelyCause    score.Ratio `json:"timely_stated_cause"`
+	ViolationCount int         `json:"violation_count"`
 	// MaxSendDelay and ResentCount bound the load generator's own part in the waits.
 	MaxSendDelay time.Duration `json:"max_send_delay_ns"`
 	ResentCount  int           `json:"resent_count"`
@@ -100,7 +100,7 @@ func (r *Report) addKind(kind string, samples []*Sample, accuracy score.Report) 
 	added := KindReport{Summary: summarizeSamples(kind, samples), Accuracy: accuracy, Samples: samples}
 	for _, sample := range samples {
 		if added.SelectedCount += sample.SelectedCount; kind == Failure {
-			r.TimelyRootCause.AddTrial(sample.RightRootCause && sample.Wait <= TargetWait)
+			r.TimelyCause.AddTrial(sample.RightCause && sample.Wait <= TargetWait)
 		}
 		if r.MaxSendDelay = max(r.MaxSendDelay, sample.SendDelay); sample.AttemptCount > 1 {
 			r.ResentCount++
@@ -138,5 +138,5 @@ func (r *Report) String() string {
 		}
 	}
 	fmt.Fprintf(&summary, "load generator: sent at most %.1f ms late, resent %d queries\n", 1e3*r.MaxSendDelay.Seconds(), r.ResentCount)
-	return fmt.Sprintf("%v%vviolations: %d\nright root cause within %v: %v\n", &accuracy, &summary, r.ViolationCount, TargetWait, r.TimelyRootCause)
+	return fmt.Sprintf("%v%vviolations: %d\nright stated cause within %v: %v\n", &accuracy, &summary, r.ViolationCount, TargetWait, r.TimelyCause)
 }

@@ -32,7 +32,7 @@ func (r *runner) buildReport(busiestHost string, scoreSamples func(*sampleScorer
 	}
 	defer file.Close()
 	details := bufio.NewWriter(file)
-	scorer := &sampleScorer{busiestHost: busiestHost, scorer: score.Scorer{Details: details}, reports: map[string]score.Report{}}
+	scorer := &sampleScorer{busiestHost: busiestHost, scorer: score.Scorer{Details: details, WrongCauses: details}, reports: map[string]score.Report{}}
 	if err := errors.Join(scoreSamples(scorer), details.Flush(), r.recorder.writeSamples()); err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (s *sampleScorer) scoreAnswers(file *truth.File, queries []truth.Query, sam
 		outcome := s.scorer.AddAnswer(oracle, &queries[i], answers[i])
 		s.reports[sample.Kind] = s.scorer.Report
 		sample.SelectedCount, sample.Exact = len(queries[i].Selected), outcome.Exact
-		sample.RightRootCause = sample.Status == trace.Complete && outcome.RootCause.Share() == 1
+		sample.RightCause = sample.Status == trace.Complete && outcome.StatedCause.Share() == 1
 		s.recordEvidence(sample, queries[i].Selected, traces)
 	}
 	return nil

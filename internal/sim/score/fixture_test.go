@@ -67,7 +67,7 @@ func newRightTrace(source truth.Trace) trace.Trace {
 			SendTime: trace.Time(10*index + 1), ReceiveTime: trace.Time(10*index + 5), Confidence: 1,
 		}
 		if step.Cause != nil {
-			answered.Cause = fmt.Sprint(*step.Cause)
+			answered.Cause, answered.CauseConfidence = fmt.Sprint(*step.Cause), 1
 		}
 		if wire := step.Wire; wire != nil {
 			answered.Wire = &trace.Wire{Transport: wire.Transport, Source: wire.Source, Destination: wire.Destination, Sequence: wire.Sequence}

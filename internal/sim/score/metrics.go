@@ -1,8 +1,6 @@
 package score
 
 import (
-	"slices"
-
 	"kilntrace/internal/sim/truth"
 )
 
@@ -18,6 +16,9 @@ const (
 	HiddenRecall         = "hidden-recall"
 	RootCause            = "root-cause"
 	StatedCause          = "stated-cause"
+	StatedOrigin         = "stated-origin"
+	ConfidentCauses      = "confident-causes"
+	ConfidentCausesWrong = "confident-causes-wrong"
 	TraceCause           = "trace-cause"
 	Confident            = "confident"
 	ConfidentTracesWrong = "confident-traces-wrong"
@@ -28,7 +29,8 @@ const (
 // MetricNames lists the metrics in the order in which they are printed.
 var MetricNames = []string{
 	Exact, ExactUnambiguous, ExactQueries, Complete, ParentLink, RequestLink, HiddenPrecision, HiddenRecall,
-	RootCause, StatedCause, TraceCause, Confident, ConfidentTracesWrong, ConfidentSteps, ConfidentStepsWrong,
+	RootCause, StatedCause, StatedOrigin, TraceCause, ConfidentCauses, ConfidentCausesWrong,
+	Confident, ConfidentTracesWrong, ConfidentSteps, ConfidentStepsWrong,
 }
 
 func (c *comparison) countMetrics() Outcome {
@@ -37,7 +39,7 @@ func (c *comparison) countMetrics() Outcome {
 	for _, answered := range c.answered {
 		c.countConfidence(answered)
 	}
-	return Outcome{RootCause: c.countCauses(), Exact: c.countExactTraces()}
+	return Outcome{StatedCause: c.countCauses(), Exact: c.countExactTraces()}
 }
 
 // countExactTraces reports whether the whole query is exact.
@@ -104,41 +106,11 @@ func (m linkMultiset) removeLink(n *node) bool {
 	return m[n.link] >= 0
 }
 
-func (c *comparison) countCauses() (rootCause Ratio) {
-	for _, failure := range c.selected {
-		if failure.Cause == nil {
-			continue
-		}
-		isCause := func(n *node) bool { return n.path == failure.trace.nodes[*failure.Cause].path }
-		step, found := c.observed[failure.node.key]
-		rightPath := found && step.node.path == failure.node.path
-		rootCause = rootCause.Add(newTrial(rightPath && slices.ContainsFunc(step.trace.nodes, isCause)))
-		c.Report.countTrial(StatedCause, rightPath && step.Cause != "" && isCause(step.trace.findNode(step.Cause)))
-		c.Report.countTrial(TraceCause, rightPath && step.trace.Cause != nil && failure.trace.hasCause(step.trace.findNode(step.trace.Cause.Step)))
-	}
-	c.Report.addRatio(RootCause, rootCause)
-	return rootCause
-}
-
-// hasCause reports whether stated has the path of the cause of some failure of t.
-func (t *trueTrace) hasCause(stated *node) bool {
-	return slices.ContainsFunc(t.Steps, func(step truth.Step) bool {
-		return step.Cause != nil && t.nodes[*step.Cause].path == stated.path
-	})
-}
-
 func (c *comparison) countConfidence(answered *answeredTrace) {
-	countClaim := func(confidentMetric, wrongMetric string, calibration *Calibration, confidence float64, right bool) {
-		calibration.addClaim(confidence, right)
-		c.Report.countTrial(confidentMetric, confidence >= ConfidenceThreshold)
-		if confidence >= ConfidenceThreshold {
-			c.Report.countTrial(wrongMetric, !right)
-		}
-	}
-	countClaim(Confident, ConfidentTracesWrong, &c.Report.TraceCalibration, answered.Confidence, c.oracle.trees[answered.tree])
+	c.Report.countClaim(Confident, ConfidentTracesWrong, &c.Report.TraceCalibration, answered.Confidence, c.oracle.trees[answered.tree])
 	for index := range answered.Steps {
 		if step := answered.getStep(index); c.oracle.canScoreLink(step.node, answered) {
-			countClaim(ConfidentSteps, ConfidentStepsWrong, &c.Report.StepCalibration, step.Confidence, c.oracle.links[step.node.link])
+			c.Report.countClaim(ConfidentSteps, ConfidentStepsWrong, &c.Report.StepCalibration, step.Confidence, c.oracle.links[step.node.link])
 		}
 	}
 }

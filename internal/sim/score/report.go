@@ -16,6 +16,7 @@ type Report struct {
 	Metrics          map[string]Ratio      `json:"metrics"`
 	ViolationCount   int                   `json:"violation_count"`
 	Violations       map[string]Violations `json:"violations,omitempty"` // by kind
+	CauseCalibration Calibration           `json:"cause_calibration"`
 	StepCalibration  Calibration           `json:"step_calibration"`
 	TraceCalibration Calibration           `json:"trace_calibration"`
 }
@@ -79,7 +80,8 @@ func (b Bin) MeanConfidence() float64 { return b.ConfidenceSum / float64(max(b.R
 func (c *Calibration) addClaim(confidence float64, right bool) {
 	selected := &c[0]
 	for i, limit := range binLimits {
-		if c[i].MinConfidence = limit; confidence >= limit {
+		c[i].MinConfidence = limit
+		if confidence >= limit {
 			selected = &c[i]
 		}
 	}
@@ -94,6 +96,15 @@ func (c *Calibration) mergeBins(other *Calibration) {
 }
 
 func (r *Report) countTrial(metric string, success bool) { r.addRatio(metric, newTrial(success)) }
+
+// countClaim counts a statement that was made with confidence.
+func (r *Report) countClaim(confidentMetric, wrongMetric string, calibration *Calibration, confidence float64, right bool) {
+	calibration.addClaim(confidence, right)
+	r.countTrial(confidentMetric, confidence >= ConfidenceThreshold)
+	if confidence >= ConfidenceThreshold {
+		r.countTrial(wrongMetric, !right)
+	}
+}
 
 func (r *Report) addRatio(metric string, ratio Ratio) {
 	if r.Metrics == nil {
@@ -123,6 +134,7 @@ func (r *Report) Merge(other *Report) {
 	for kind, violations := range other.Violations {
 		r.mergeViolations(kind, violations)
 	}
+	r.CauseCalibration.mergeBins(&other.CauseCalibration)
 	r.StepCalibration.mergeBins(&other.StepCalibration)
 	r.TraceCalibration.mergeBins(&other.TraceCalibration)
 }
@@ -130,10 +142,14 @@ func (r *Report) Merge(other *Report) {
 // String returns the calibration table, the metrics and the violations.
 func (r *Report) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%-12s %9s %8s %8s %9s %8s %8s\n", "confidence", "steps", "stated", "right", "traces", "stated", "right")
+	fmt.Fprintf(&text, "%-12s", "confidence")
+	for _, name := range []string{"causes", "steps", "traces"} {
+		fmt.Fprintf(&text, " %9s %8s %8s", name, "stated", "right")
+	}
+	text.WriteByte('\n')
 	for i, limit := range binLimits {
 		fmt.Fprintf(&text, "from %-7g", limit)
-		for _, bin := range []Bin{r.StepCalibration[i], r.TraceCalibration[i]} {
+		for _, bin := range []Bin{r.CauseCalibration[i], r.StepCalibration[i], r.TraceCalibration[i]} {
 			fmt.Fprintf(&text, " %9d %7.2f%% %8s", bin.Right.Total, 100*bin.MeanConfidence(), bin.Right.FormatPercent())
 		}
 		text.WriteByte('\n')

@@ -20,6 +20,8 @@ type Scorer struct {
 	Report Report
 	// Details, if not nil, receives the differing links of each expected trace that is not exact.
 	Details io.Writer
+	// WrongCauses, if not nil, receives the true and the stated path of each failure whose stated cause is wrong.
+	WrongCauses io.Writer
 
 	// Over complete answers: the trace id of each observed message, and the JSON bytes of each trace id.
 	messageTraces  map[digest]string
@@ -40,8 +42,8 @@ type comparison struct {
 
 // Outcome summarizes the score of one answer.
 type Outcome struct {
-	RootCause Ratio // over the selected failure messages
-	Exact     bool
+	StatedCause Ratio // over the selected failure messages
+	Exact       bool
 }
 
 // AddAnswer scores the answer to query, which must belong to the file of oracle.

@@ -27,6 +27,7 @@ func TestMetrics(t *testing.T) {
 		"right answer": {func(*trace.Answer, *truth.File) {}, map[string]Ratio{
 			Exact: {1, 1}, ExactUnambiguous: {1, 1}, ExactQueries: {1, 1}, Complete: {1, 1}, ParentLink: {6, 6}, RequestLink: {2, 2},
 			HiddenPrecision: {2, 2}, HiddenRecall: {2, 2}, RootCause: {1, 1}, StatedCause: {1, 1}, TraceCause: {1, 1},
+			StatedOrigin: {1, 1}, ConfidentCauses: {1, 1}, ConfidentCausesWrong: {0, 1},
 			Confident: {1, 1}, ConfidentTracesWrong: {0, 1}, ConfidentSteps: {8, 8}, ConfidentStepsWrong: {0, 8},
 		}},
 		"children are unordered": {func(a *trace.Answer, _ *truth.File) { slices.Reverse(a.Traces[0].Steps[6:]) }, map[string]Ratio{Exact: {1, 1}}},
@@ -37,7 +38,12 @@ func TestMetrics(t *testing.T) {
 			findStep(a, "Move").Parent, findStep(a, "Move").Confidence, a.Traces[0].Confidence = new("0"), 0.5, 0.5
 		}, map[string]Ratio{RootCause: {0, 1}, Confident: {0, 1}, ConfidentTracesWrong: {}, ConfidentSteps: {7, 8}, ConfidentStepsWrong: {0, 7}}},
 		"wrong stated cause": {func(a *trace.Answer, _ *truth.File) { findStep(a, "Refused").Cause, a.Traces[0].Cause.Step = "6", "6" },
-			map[string]Ratio{RootCause: {1, 1}, StatedCause: {0, 1}, TraceCause: {0, 1}}},
+			map[string]Ratio{RootCause: {1, 1}, StatedCause: {0, 1}, StatedOrigin: {0, 1}, TraceCause: {0, 1}, ConfidentCausesWrong: {1, 1}}},
+		"right origin by a wrong path": {func(a *trace.Answer, _ *truth.File) { findStep(a, "Move").Parent = new("0") },
+			map[string]Ratio{StatedCause: {0, 1}, StatedOrigin: {1, 1}, ConfidentCauses: {1, 1}, ConfidentCausesWrong: {1, 1}}},
+		"unsure wrong cause": {func(a *trace.Answer, _ *truth.File) {
+			findStep(a, "Refused").Cause, findStep(a, "Refused").CauseConfidence = "6", 0.989
+		}, map[string]Ratio{StatedCause: {0, 1}, ConfidentCauses: {0, 1}, ConfidentCausesWrong: {}}},
 		"repeated hidden step": {func(a *trace.Answer, _ *truth.File) {
 			repeated := *findStep(a, "Lock")
 			repeated.ID = "repeated"
@@ -56,7 +62,7 @@ func TestMetrics(t *testing.T) {
 		"ambiguous trace": {func(_ *trace.Answer, f *truth.File) { f.Traces[0].Ambiguity = []string{"timing"} },
 			map[string]Ratio{Exact: {1, 1}, ExactUnambiguous: {}}},
 		"refusal": {func(a *trace.Answer, _ *truth.File) { *a = trace.Answer{Status: trace.Refused, Reason: "overload"} },
-			map[string]Ratio{Complete: {0, 1}, Exact: {0, 1}, ParentLink: {0, 6}, HiddenRecall: {0, 2}, RootCause: {0, 1}}},
+			map[string]Ratio{Complete: {0, 1}, Exact: {0, 1}, ParentLink: {0, 6}, HiddenRecall: {0, 2}, RootCause: {0, 1}, ConfidentCauses: {0, 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			answer, file := newRightAnswer(), newTruth()
@@ -157,6 +163,18 @@ func TestDetailsAndCalibrationShowTheWrongLink(t *testing.T) {
 	}
 	if expected := (Bin{0.7, 0.75, Ratio{0, 1}}); !slices.Contains(merged.StepCalibration[:], expected) {
 		t.Errorf("expected the bin %v in %v", expected, merged.StepCalibration)
+	}
+}
+
+func TestWrongCausesShowBothPaths(t *testing.T) {
+	var wrongCauses strings.Builder
+	answer := newRightAnswer()
+	findStep(answer, "Refused").Cause = "6"
+	addAnswer(t, &Scorer{WrongCauses: &wrongCauses}, newTruth(), answer)
+	lines := strings.Split(strings.TrimSpace(wrongCauses.String()), "\n")
+	if len(lines) != 3 || !strings.HasPrefix(lines[0], "wrong-origin at confidence 1.0000") ||
+		!strings.HasPrefix(lines[1], "  - cause Stuck") || !strings.HasPrefix(lines[2], "  + cause (inferred Blocked") {
+		t.Errorf("unexpected list:\n%v", &wrongCauses)
 	}
 }
 

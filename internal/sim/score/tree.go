@@ -108,9 +108,14 @@ func (n *node) String() string {
 }
 
 // formatLink lists the nodes of n's link, from n upwards.
-func (n *node) formatLink() string {
+func (n *node) formatLink() string { return n.formatAncestors(n.anchor) }
+
+// formatPath lists the nodes from n up to its root.
+func (n *node) formatPath() string { return n.formatAncestors(nil) }
+
+func (n *node) formatAncestors(last *node) string {
 	text := n.String()
-	for current := n; current.parent != nil && current != n.anchor; current = current.parent {
+	for current := n; current.parent != nil && current != last; current = current.parent {
 		text += " <- " + current.parent.String()
 	}
 	return text

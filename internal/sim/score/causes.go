@@ -1,0 +1,93 @@
+package score
+
+import (
+	"fmt"
+	"slices"
+)
+
+// countCauses scores the selected failure messages, and returns the ratio of StatedCause among them.
+func (c *comparison) countCauses() (statedCause Ratio) {
+	for _, failure := range c.selected {
+		if failure.Cause != nil {
+			statedCause.AddTrial(c.countCause(failure))
+		}
+	}
+	c.Report.addRatio(StatedCause, statedCause)
+	return statedCause
+}
+
+// countCause reports whether the answer states the true cause of failure.
+func (c *comparison) countCause(failure trueStep) bool {
+	cause := failure.trace.nodes[*failure.Cause]
+	isCause := func(n *node) bool { return n != nil && n.path == cause.path }
+	step, found := c.observed[failure.node.key]
+	stated, confidence := step.findStatedCause()
+	rightPath := found && step.node.path == failure.node.path
+	right := rightPath && isCause(stated)
+
+	c.Report.countTrial(RootCause, rightPath && slices.ContainsFunc(step.trace.nodes, isCause))
+	c.Report.countTrial(StatedOrigin, stated != nil && stated.hasSameEnds(cause))
+	c.Report.countTrial(TraceCause, rightPath && step.trace.Cause != nil && failure.trace.hasCause(step.trace.findNode(step.trace.Cause.Step)))
+	c.Report.countClaim(ConfidentCauses, ConfidentCausesWrong, &c.Report.CauseCalibration, confidence, right)
+	if !right && c.WrongCauses != nil {
+		c.writeWrongCause(failure, step, rightPath)
+	}
+	return right
+}
+
+// findStatedCause returns nil and 0 if the answer lacks the step, or the step has no cause.
+func (s answeredStep) findStatedCause() (cause *node, confidence float64) {
+	if s.Step == nil || s.Cause == "" {
+		return nil, 0
+	}
+	return s.trace.findNode(s.Cause), s.CauseConfidence
+}
+
+// hasSameEnds compares sender, receiver and type. A lost message has no type in an answer.
+func (n *node) hasSameEnds(other *node) bool {
+	return n.from == other.from && n.to == other.to && (n.messageType == other.messageType || n.messageType == "")
+}
+
+// hasCause reports whether stated has the path of the cause of some failure of t.
+func (t *trueTrace) hasCause(stated *node) bool {
+	for _, step := range t.Steps {
+		if step.Cause != nil && t.nodes[*step.Cause].path == stated.path {
+			return true
+		}
+	}
+	return false
+}
+
+// writeWrongCause prints one line that classifies the error, and then the paths that differ: true ("-") and
+// stated ("+").
+func (c *comparison) writeWrongCause(failure trueStep, step answeredStep, rightPath bool) {
+	cause := failure.trace.getStep(*failure.Cause)
+	stated, confidence := step.findStatedCause()
+	errorKind := "wrong-origin"
+	switch {
+	case step.Step == nil:
+		errorKind = "absent"
+	case stated == nil:
+		errorKind = "no-cause"
+	case !rightPath:
+		errorKind = "wrong-failure-path"
+	case stated.hasSameEnds(cause.node):
+		errorKind = "wrong-cause-path"
+	}
+	fmt.Fprintf(c.WrongCauses, "%s at confidence %.4f, true origin %s %s: query %d of %s, true trace %d, failure %v\n",
+		errorKind, confidence, cause.Type, cause.describeOutcome(), c.query.Index, c.query.File, failure.trace.ID, failure.node)
+	fmt.Fprintf(c.WrongCauses, "  - cause %s\n", cause.node.formatPath())
+	if stated != nil {
+		fmt.Fprintf(c.WrongCauses, "  + cause %s\n", stated.formatPath())
+	}
+	if step.Step != nil && !rightPath {
+		fmt.Fprintf(c.WrongCauses, "  - failure %s\n  + failure %s\n", failure.node.formatPath(), step.node.formatPath())
+	}
+}
+
+func (s trueStep) describeOutcome() string {
+	if s.TimedOut {
+		return "(" + s.Label + ", timeout)"
+	}
+	return "(" + s.Label + ")"
+}
