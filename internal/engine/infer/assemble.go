@@ -229,6 +229,9 @@ func (a *assembly) buildRun() *Run {
 		confidence = min(confidence, unknownConfidence)
 	}
 	run.Confidence = float64(confidence)
+	for index := range run.Steps {
+		run.Steps[index].CauseConfidence = run.Confidence
+	}
 	return run
 }
 

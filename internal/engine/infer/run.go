@@ -39,10 +39,34 @@ type Step struct {
 	Confidence            float64 // probability that the step happened and has this parent
 	Failure               bool    // a failure message
 	TimedOut              bool    // a call whose caller stopped waiting
-	// Cause, on a failure sent from this host, is the failure message or timed-out call of this run that
-	// it propagates. It is NoStep if the failure originates here, and on every other step.
-	Cause        int
+	Aborted               bool    // a call that its callee refused, or ended without a reply
+	Recovered             bool    // a failed call, or its failure reply, whose retry succeeded
+	// Stall, on a sent message, is by how many nanoseconds the wait before it exceeded every plausible delay.
+	// A call of a stalled caller can be TimedOut although its reply reached the tap in time.
+	Stall int64
+	// Cause, on a failure sent from this host, is the failure message, or the timed-out or aborted call, of this
+	// run that it propagates. It is NoStep if the failure originates here, and on every other step.
+	Cause int
+	// SharedCause, on a failure without a Cause, is the failed call of another run for which this one waited.
+	SharedCause *wire.Event
+	// CauseConfidence, on a failure or a failed call sent from this host, is the probability that the step has this
+	// position in the run, and that its chain of causes within the run ends at the true origin by the true path.
+	CauseConfidence float64
+	// Rivals lists other probable ends of that chain, the most probable first.
+	Rivals       []Origin
 	Alternatives []Alternative
+}
+
+// Origin is a step in which a failure may originate, as far as one run shows.
+type Origin struct {
+	Step        int         // index into Run.Steps, or NoStep if the run lacks the step
+	Event       *wire.Event // nil for a hidden message
+	Type        wire.TypeIndex
+	From, To    deployment.ComponentIndex
+	Rule        string
+	TimedOut    bool
+	Aborted     bool
+	Probability float64
 }
 
 // Alternative is another probable explanation of a step.
