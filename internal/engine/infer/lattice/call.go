@@ -77,7 +77,7 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 		return b.addSuccessor(result, s, label.Event, label)
 	}
 	for index := range call.Outcomes {
-		if outcome := &call.Outcomes[index]; outcome.Type != program.Timeout {
+		if outcome := &call.Outcomes[index]; outcome.Type >= 0 {
 			guessed := *s
 			guessed.addScore(outcome.Score)
 			guessed.applyOutcome(outcome, outcome.Failure, reply.Time)

@@ -9,7 +9,7 @@ import (
 )
 
 // anyMessage is the context of a decision that applies whatever the previous message was.
-const anyMessage wire.TypeIndex = -4
+const anyMessage wire.TypeIndex = -5
 
 // minFailureProbability applies to static branches however long the profile went without a failure: a test environment lacks
 // many of the faults of production.

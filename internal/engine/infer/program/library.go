@@ -41,7 +41,7 @@ func Compile(source *model.Model) (*Library, error) {
 		Model:              source,
 		Disabled:           disabled,
 		ValueDistributions: make([]ValueDistribution, 1),
-		types:              map[string]wire.TypeIndex{"": NoMessage, model.TimeoutOutcome: Timeout},
+		types:              map[string]wire.TypeIndex{"": NoMessage, model.TimeoutOutcome: Timeout, model.AbortedOutcome: Aborted},
 		handlers:           map[string][]*Handler{},
 	}
 	for index, messageType := range source.Types {
@@ -152,7 +152,7 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 		instruction.Outcomes = append(instruction.Outcomes, Outcome{
 			Type:     reply,
 			Score:    logspace.Log((float64(outcome.Count) + 1/float64(len(step.Outcomes))) / float64(total)),
-			Failure:  reply == Timeout || l.Model.Types[reply].Failure,
+			Failure:  reply < 0 || l.Model.Types[reply].Failure,
 			Case:     slices.IndexFunc(step.Cases, func(c model.Case) bool { return c.When == outcome.Reply }),
 			Bindings: l.compileBindings(reply, outcome.Fields),
 		})

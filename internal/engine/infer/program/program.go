@@ -16,6 +16,7 @@ const MaxDepth = 10
 const (
 	NoMessage wire.TypeIndex = -2
 	Timeout   wire.TypeIndex = -3
+	Aborted   wire.TypeIndex = -4
 )
 
 // Operation is the kind of an Instruction.
