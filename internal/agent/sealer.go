@@ -16,7 +16,7 @@ const (
 	sealDelay = int64(125 * time.Millisecond)
 	// maxCoveredInterruption is the longest ring overflow or clock step that a covered segment reports.
 	// A longer overflow becomes an uncovered segment, and captureClock removes a longer step.
-	maxCoveredInterruption = int64(50 * time.Millisecond)
+	maxCoveredInterruption = capture.MaxCoveredInterruption
 	// maxUnsealedSize is the size of the waiting packets at which they are sealed without sealDelay.
 	maxUnsealedSize = 16 << 20
 )

@@ -2,66 +2,44 @@ package capture
 
 import (
 	"context"
+	"fmt"
 	"maps"
-	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"sync"
 
-	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 )
 
-var captureFileName = regexp.MustCompile(`(?i)^(.+)\.(pcap|pcapng|cap)(\.gz|\.zst)?$`)
-
-// Directory is a Source over a directory with one capture file, or one subdirectory of rotated files,
-// per host. It reads a host's files when they are first needed.
+// Directory is a Source over a directory with the capture files of each host. It reads a host's files
+// when they are first needed.
 type Directory struct {
 	recordings map[string]func() (*Recording, error)
+	absent     Recording // of a host without files
 	spill      spillStore
 }
 
-// OpenDirectory lists the hosts in the directory at path.
-func OpenDirectory(path string) (*Directory, error) {
-	hostPaths, err := findHostPaths(path)
+// OpenDirectory lists the captures in the directory at path, and assigns them to hostNames. Without
+// hostNames, each file name or subdirectory names its own host.
+func OpenDirectory(path string, hostNames ...string) (*Directory, error) {
+	hostPaths, unusedNames, err := findHostPaths(path, hostNames)
 	if err != nil {
 		return nil, err
 	}
 	d := &Directory{recordings: map[string]func() (*Recording, error){}, spill: spillStore{memoryLimit: spillMemoryLimit}}
+	if len(unusedNames) > 0 {
+		detail := fmt.Sprintf("no capture is named after this host, and these match no host: %s", joinNames(unusedNames))
+		d.absent.details = map[int64]string{0: detail}
+	}
 	semaphore := make(chan struct{}, runtime.GOMAXPROCS(0)) // bounds the memory of read buffers and decompressors
-	for host, hostPath := range hostPaths {
+	for host, paths := range hostPaths {
 		d.recordings[host] = sync.OnceValues(func() (*Recording, error) {
 			semaphore <- struct{}{}
 			defer func() { <-semaphore }()
-			return openRecording(hostPath, &d.spill)
+			return openRecording(paths, &d.spill)
 		})
 	}
 	return d, nil
-}
-
-func findHostPaths(path string) (map[string]string, error) {
-	entries, err := listVisibleEntries(path)
-	if err != nil {
-		return nil, err
-	}
-	hostPaths := map[string]string{}
-	for _, entry := range entries {
-		host, hostPath := entry.Name(), filepath.Join(path, entry.Name())
-		if match := captureFileName.FindStringSubmatch(host); match != nil {
-			host = match[1]
-		} else if !entry.IsDir() {
-			continue
-		}
-		if other, found := hostPaths[host]; found {
-			return nil, input.Errorf("%s and %s are both captures of host %q; remove one, or move all its files into a subdirectory of that name", other, hostPath, host)
-		}
-		hostPaths[host] = hostPath
-	}
-	if len(hostPaths) == 0 {
-		return nil, input.Errorf("%s: no captures; expected HOST.pcap, HOST.pcapng (also .gz or .zst) or a subdirectory HOST/", path)
-	}
-	return hostPaths, nil
 }
 
 // Hosts returns the sorted names of the hosts that have a capture.
@@ -72,7 +50,7 @@ func (d *Directory) Recording(host string) (*Recording, error) {
 	if open, found := d.recordings[host]; found {
 		return open()
 	}
-	return &Recording{}, nil
+	return &d.absent, nil
 }
 
 // ReadWindow implements Source. A malformed file gives an input error.

@@ -2,8 +2,12 @@ package capture
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
@@ -11,6 +15,10 @@ import (
 
 // chunkSize is the granularity of random access. The index takes about 0.3% of a file's size in memory.
 const chunkSize = 32 << 10
+
+// maxCoveredSilence is the longest time without a packet that a file covers, unless a statistics block declares it.
+// A longer one is a clock that was set during the capture, or a corrupt timestamp.
+const maxCoveredSilence = int64(24 * time.Hour)
 
 // chunk is a run of whole records of one file, at least one of them a packet.
 type chunk struct {
@@ -40,6 +48,11 @@ type fileIndex struct {
 	covered   timeline.Range
 	busyTiles []timeline.Range // of the tiles that hold a packet
 	drops     []Drop
+	// longestSilence is the greatest time by which a packet follows all earlier ones, up to maxCoveredSilence.
+	longestSilence int64
+	silences       []timeline.Range // those above maxCoveredSilence
+	name           string           // without the directory
+	truncation     string           // describes where the content ends early, or is empty
 }
 
 type fileIndexer struct {
@@ -48,16 +61,21 @@ type fileIndexer struct {
 	spill   *spillStore // nil if the file itself allows random access
 	current chunk
 	records []byte // of current, if they are to be spilled
+
+	latestTime, lastTime int64 // the greatest and the last time of the packets so far
 }
 
 // indexFile validates and indexes the file at path. The content of a compressed file or a pipe goes to spill.
 func indexFile(path string, spill *spillStore) (*fileIndex, error) {
 	reader, err := OpenFile(path)
-	if err != nil {
+	if errors.Is(err, ErrTruncated) {
+		return &fileIndex{truncation: describeTruncation(path, 0)}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
 	indexer := fileIndexer{reader: reader}
+	indexer.name = filepath.Base(path)
 	if !isRegularFile(reader.source) {
 		indexer.spill = spill
 	}
@@ -70,6 +88,10 @@ func indexFile(path string, spill *spillStore) (*fileIndex, error) {
 	index := indexer.fileIndex // a copy does not keep the reader's buffers alive
 	index.applyMetadata(&reader.metadata)
 	return &index, nil
+}
+
+func describeTruncation(path string, offset int64) string {
+	return fmt.Sprintf("%s is cut or zero-filled at offset %d; copy it again if the original is whole", filepath.Base(path), offset)
 }
 
 func isRegularFile(source io.Reader) bool {
@@ -88,10 +110,14 @@ func (x *fileIndexer) readRecords() error {
 		isPacket, err := x.reader.readRecord()
 		if err == io.EOF {
 			return x.finishChunk()
+		} else if errors.Is(err, ErrTruncated) {
+			x.truncation = describeTruncation(x.reader.name, x.reader.offset)
+			return x.finishDamagedFile(errors.Is(err, errZeroFilled))
 		} else if err != nil {
 			return err
 		}
 		if time := x.reader.packet.Time; isPacket {
+			x.latestTime, x.lastTime = x.recordSilence(time), time
 			x.current.span = x.current.span.Hull(timeline.Range{Start: time, End: time + 1})
 			x.current.packetCount++
 			if !tileRange.Contains(time) {
@@ -109,6 +135,24 @@ func (x *fileIndexer) readRecords() error {
 			x.startChunk()
 		}
 	}
+}
+
+// recordSilence measures the silence that ends at time, and returns the new latestTime.
+func (x *fileIndexer) recordSilence(time int64) int64 {
+	if silence := time - x.latestTime; silence > x.longestSilence && silence <= maxCoveredSilence && len(x.busyTiles) > 0 {
+		x.longestSilence = silence
+	}
+	return max(x.latestTime, time)
+}
+
+// finishDamagedFile keeps the whole records. The zeros of a crash start at a page boundary, usually within the last
+// packet, so the coverage then ends before that packet.
+func (x *fileIndexer) finishDamagedFile(isZeroFilled bool) error {
+	err := x.finishChunk()
+	if isZeroFilled {
+		x.covered.End = min(x.covered.End, x.lastTime)
+	}
+	return err
 }
 
 func (x *fileIndexer) startChunk() {
@@ -131,9 +175,10 @@ func (x *fileIndexer) finishChunk() (err error) {
 func (x *fileIndex) applyMetadata(metadata *fileMetadata) {
 	// Some versions of dumpcap write the statistics' times in microseconds whatever the interface's
 	// resolution, which dates them in January 1970. Such a range must not count as covered.
-	isPlausible := metadata.declared.Start > x.covered.Start/2
-	if isPlausible {
+	if metadata.declared.Start > x.covered.Start/2 {
 		x.covered = x.covered.Hull(metadata.declared)
+	} else {
+		x.silences = findLongSilences(x.busyTiles)
 	}
 	for _, drop := range metadata.drops {
 		drop.End = cmp.Or(drop.End, x.covered.End)
@@ -142,4 +187,15 @@ func (x *fileIndex) applyMetadata(metadata *fileMetadata) {
 		}
 		x.drops = append(x.drops, drop)
 	}
+}
+
+// findLongSilences returns the intervals between busyTiles that exceed maxCoveredSilence.
+func findLongSilences(busyTiles []timeline.Range) (silences []timeline.Range) {
+	merged := timeline.MergeRanges(busyTiles)
+	for index := 1; index < len(merged); index++ {
+		if silence := (timeline.Range{Start: merged[index-1].End, End: merged[index].Start}); silence.End-silence.Start > maxCoveredSilence {
+			silences = append(silences, silence)
+		}
+	}
+	return silences
 }

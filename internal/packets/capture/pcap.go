@@ -47,6 +47,9 @@ func (f *pcapFormat) parseRecord(record []byte, result *Packet) (bool, error) {
 	result.Data = record[pcapRecordHeaderSize:len(record):len(record)]
 	result.Length = max(f.readUint32(record[12:]), uint32(len(result.Data)))
 	result.LinkType = f.linkType
+	if result.Length == 0 {
+		return false, errZeroFilled
+	}
 	return true, nil
 }
 

@@ -71,7 +71,9 @@ func (f *pcapngFormat) measureRecord(prefix []byte) (int, error) {
 		}
 	}
 	size := f.readUint32(prefix[4:])
-	if size < recordPrefixSize || size > maxBlockSize || size%4 != 0 {
+	if size == 0 {
+		return 0, errZeroFilled
+	} else if size < recordPrefixSize || size > maxBlockSize || size%4 != 0 {
 		return 0, fmt.Errorf("block length is %d, expected a multiple of 4 from %d to %d", size, recordPrefixSize, maxBlockSize)
 	}
 	return int(size), nil
@@ -79,7 +81,9 @@ func (f *pcapngFormat) measureRecord(prefix []byte) (int, error) {
 
 func (f *pcapngFormat) parseRecord(record []byte, result *Packet) (bool, error) {
 	body := record[8 : len(record)-4]
-	if trailer := f.readUint32(record[len(record)-4:]); int(trailer) != len(record) {
+	if trailer := f.readUint32(record[len(record)-4:]); trailer == 0 {
+		return false, errZeroFilled
+	} else if int(trailer) != len(record) {
 		return false, fmt.Errorf("block starts with length %d but ends with length %d", len(record), trailer)
 	}
 	switch blockType := f.readUint32(record); blockType {

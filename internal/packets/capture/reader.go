@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,8 +22,11 @@ const (
 )
 
 var (
-	// ErrTruncated is wrapped by the error for a file that ends inside a record.
+	// ErrTruncated is wrapped by the error for a file whose content ends early: inside a record, or in zeros.
 	ErrTruncated = errors.New("file is truncated")
+
+	// errZeroFilled is what a crash leaves of the pages that were not yet written.
+	errZeroFilled = fmt.Errorf("%w: zeros replace this record", ErrTruncated)
 
 	errNotCapture = errors.New("not a pcap or pcapng file")
 )
@@ -94,7 +98,9 @@ func OpenFile(path string) (*Reader, error) {
 func NewReader(source io.Reader, name string) (*Reader, error) {
 	r := &Reader{name: name, source: source, buffered: bufio.NewReaderSize(source, readBufferSize)}
 	header, err := r.buffered.Peek(pcapHeaderSize)
-	if err != nil {
+	if (err == nil || err == io.EOF) && len(bytes.TrimLeft(header, "\x00")) == 0 {
+		return nil, r.describeError(errZeroFilled)
+	} else if err != nil {
 		return nil, input.Errorf("%s: %w: cannot read a file header from its %d bytes: %v", name, errNotCapture, len(header), err)
 	}
 	if binary.LittleEndian.Uint32(header) == sectionHeaderBlock {
@@ -177,7 +183,7 @@ func (r *Reader) checkEndOfFile() error {
 
 func (r *Reader) describeError(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = fmt.Errorf("%w inside this record; copy it again, or keep its whole packets with 'editcap FILE REPAIRED.pcapng'", ErrTruncated)
+		err = fmt.Errorf("%w inside this record", ErrTruncated)
 	}
 	return input.Errorf("%s: offset %d: %w", r.name, r.offset, err)
 }

@@ -26,12 +26,15 @@ type Recording struct {
 	coverage  []timeline.Range
 	busyTiles []timeline.Range // the covered parts of the tiles that hold a packet, merged
 	drops     []Drop
+	// details holds the known causes of uncovered ranges, by their starts. The first range starts at 0.
+	details     map[int64]string
+	truncations []string
 }
 
 // OpenRecording reads the file or directory at path once, to validate and index it.
 func OpenRecording(path string) (*Recording, error) {
 	spill := &spillStore{memoryLimit: spillMemoryLimit}
-	recording, err := openRecording(path, spill)
+	recording, err := openRecording([]string{path}, spill)
 	if err != nil {
 		spill.Close()
 		return nil, err
@@ -40,26 +43,30 @@ func OpenRecording(path string) (*Recording, error) {
 	return recording, nil
 }
 
-func openRecording(path string, spill *spillStore) (*Recording, error) {
-	files, err := indexFiles(path, spill)
+func openRecording(paths []string, spill *spillStore) (*Recording, error) {
+	files, err := indexFiles(paths, spill)
 	if err != nil {
 		return nil, err
 	}
-	r := &Recording{path: path}
+	r := &Recording{path: paths[0], details: map[int64]string{}}
 	var latest *fileIndex // the file that ends last so far
 	for _, file := range files {
-		covered := file.covered
-		if latest != nil && latest.covered.End < covered.Start {
-			if isContiguous, err := areContiguous(latest, file); err != nil {
-				return nil, r.describeRereadError(err)
-			} else if isContiguous {
-				covered.Start = latest.covered.End
+		if file.truncation != "" {
+			r.truncations = append(r.truncations, file.truncation)
+			r.details[file.covered.End] = file.truncation
+		}
+		if file.covered.IsEmpty() {
+			continue
+		}
+		if latest != nil && latest.covered.End < file.covered.Start {
+			if err := r.addRotation(latest, file); err != nil {
+				return nil, err
 			}
 		}
-		if latest == nil || covered.End > latest.covered.End {
+		if latest == nil || file.covered.End > latest.covered.End {
 			latest = file
 		}
-		r.coverage = append(r.coverage, covered)
+		r.coverage = append(r.coverage, timeline.SubtractRanges([]timeline.Range{file.covered}, file.silences)...)
 		r.chunks = append(r.chunks, file.chunks...)
 		r.busyTiles = append(r.busyTiles, file.busyTiles...)
 		r.drops = append(r.drops, file.drops...)
@@ -69,11 +76,33 @@ func openRecording(path string, spill *spillStore) (*Recording, error) {
 	return r, nil
 }
 
-// indexFiles returns the indexes of the files that cover any time, ordered by their starts.
-func indexFiles(path string, spill *spillStore) ([]*fileIndex, error) {
-	paths, err := ListFiles(path)
+// addRotation adds the interval between two consecutive files to the coverage, or explains its absence.
+func (r *Recording) addRotation(earlier, later *fileIndex) error {
+	if earlier.truncation != "" {
+		return nil
+	}
+	interval := timeline.Range{Start: earlier.covered.End, End: later.covered.Start}
+	isContiguous, err := areContiguous(earlier, later)
 	if err != nil {
-		return nil, err
+		return r.describeRereadError(err)
+	}
+	if isContiguous {
+		r.coverage = append(r.coverage, interval)
+	} else {
+		r.details[interval.Start] = fmt.Sprintf("a file is absent between %s and %s, or the capture was stopped", earlier.name, later.name)
+	}
+	return nil
+}
+
+// indexFiles returns the indexes of the files at or below roots, ordered by their starts.
+func indexFiles(roots []string, spill *spillStore) ([]*fileIndex, error) {
+	var paths []string
+	for _, root := range roots {
+		listed, err := ListFiles(root)
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, listed...)
 	}
 	files, fileErrors := make([]*fileIndex, len(paths)), make([]error, len(paths))
 	var group errgroup.Group
@@ -87,7 +116,6 @@ func indexFiles(path string, spill *spillStore) ([]*fileIndex, error) {
 	if group.Wait() != nil {
 		return nil, cmp.Or(fileErrors...) // the first in file order, whatever the scheduling
 	}
-	files = slices.DeleteFunc(files, func(file *fileIndex) bool { return file.covered.IsEmpty() })
 	slices.SortStableFunc(files, func(a, b *fileIndex) int { return cmp.Compare(a.covered.Start, b.covered.Start) })
 	return files, nil
 }
@@ -116,6 +144,11 @@ func findOverlapping(ranges []timeline.Range, span timeline.Range) (first, end i
 // Coverage returns the captured ranges, sorted and disjoint. The caller must not modify them.
 func (r *Recording) Coverage() []timeline.Range { return r.coverage }
 
+func (r *Recording) isCovered(time int64) bool {
+	first, end := findOverlapping(r.coverage, timeline.Range{Start: time, End: time + 1})
+	return first < end
+}
+
 // PacketCount returns the number of packets in all files.
 func (r *Recording) PacketCount() int {
 	count := 0
@@ -142,11 +175,24 @@ func (r *Recording) ReadWindow(ctx context.Context, host string, span timeline.R
 		return Window{}, err
 	}
 	window := Window{Frames: recordedFrames{r, span}, Drops: r.findDrops(span)}
-	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, r.coverage) {
-		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: uncovered, Reason: timeline.NotCaptured})
+	first, end := findOverlapping(r.coverage, span)
+	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, r.coverage[first:end]) {
+		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: uncovered, Reason: timeline.NotCaptured, Detail: r.explainAbsence(uncovered)})
 	}
 	return window, nil
 }
+
+// explainAbsence returns the known cause of uncovered, or "".
+func (r *Recording) explainAbsence(uncovered timeline.Range) string {
+	var coverageEnd int64
+	if next, _ := findOverlapping(r.coverage, uncovered); next > 0 {
+		coverageEnd = r.coverage[next-1].End
+	}
+	return r.details[coverageEnd]
+}
+
+// ListTruncations describes each file whose content ends early.
+func (r *Recording) ListTruncations() []string { return r.truncations }
 
 // findDrops reports drops per busy tile, as the segments of an imported recording do. A statistics
 // block does not say when its packets were dropped, so each tile gets the block's whole count.

@@ -186,8 +186,8 @@ func TestTruncatedFileYieldsWholePacketsThenAnError(t *testing.T) {
 	path := writePcap(t, t.TempDir(), "a.pcap.gz", frames)
 	info, err := os.Stat(path)
 	testutil.NoError(t, errors.Join(err, os.Truncate(path, info.Size()-4)))
-	if _, err := OpenRecording(path); !errors.Is(err, ErrTruncated) {
-		t.Errorf("a gzip file without its trailer gave %v, expected ErrTruncated", err)
+	if recording := openTestRecording(t, path); len(recording.ListTruncations()) != 1 || recording.PacketCount() != len(frames) {
+		t.Errorf("a gzip file without its trailer gave %d packets and the truncations %q", recording.PacketCount(), recording.ListTruncations())
 	}
 }
 
@@ -208,7 +208,15 @@ func FuzzReader(f *testing.F) {
 	frames := capturetest.GenerateTraffic(f, 2, 1000)
 	f.Add(capturetest.EncodePcap(f, frames))
 	f.Add(encodePcapng(f, frames, Drop{getSpan(frames), 1}))
+	simplePacket := []byte{simplePacketBlock, 0, 0, 0, 20, 0, 0, 0, 4, 0, 0, 0, 1, 2, 3, 4, 20, 0, 0, 0}
+	f.Add(append(encodePcapng(f, frames), simplePacket...))
 	f.Fuzz(func(t *testing.T, content []byte) {
+		if recording, err := OpenRecording(capturetest.WriteFile(t, filepath.Join(t.TempDir(), "a.pcap"), content)); err == nil {
+			capturetest.ReadFrames(t, readTestWindow(t, recording, "a", allTime).Frames)
+			recording.Close()
+		} else if !input.IsError(err) {
+			t.Fatalf("%v is not an input error", err)
+		}
 		reader, err := NewReader(bytes.NewReader(content), "fuzz")
 		var packets []Packet
 		if err == nil {

@@ -2,99 +2,62 @@ package capture
 
 import (
 	"cmp"
-	"errors"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
+	"time"
 
-	"kilntrace/internal/base/input"
 	"kilntrace/internal/packets/packet"
 )
 
-// boundaryChunkCount is how many chunks on each side of a rotation are compared.
-const boundaryChunkCount = 16
-
-// ListFiles returns path if it is a file, or else the capture files in the directory, ordered by their
-// first packets. It ignores hidden and empty files, and those that are captures by neither name nor content.
-func ListFiles(path string) ([]string, error) {
-	if info, err := os.Stat(path); err != nil {
-		return nil, &input.Error{Err: err}
-	} else if !info.IsDir() {
-		return []string{path}, nil
-	}
-	entries, err := listVisibleEntries(path)
-	if err != nil {
-		return nil, err
-	}
-	var paths []string
-	firstTimes := map[string]int64{}
-	for _, entry := range entries {
-		if !entry.Mode().IsRegular() || entry.Size() == 0 {
-			continue
-		}
-		filePath := filepath.Join(path, entry.Name())
-		reader, err := OpenFile(filePath)
-		if errors.Is(err, errNotCapture) && !strings.Contains(strings.ToLower(entry.Name()), ".pcap") {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		first, _ := reader.Next() // the caller meets any error when it reads the file
-		reader.Close()
-		paths, firstTimes[filePath] = append(paths, filePath), first.Time
-	}
-	slices.SortStableFunc(paths, func(a, b string) int { return cmp.Compare(firstTimes[a], firstTimes[b]) })
-	return paths, nil
-}
-
-// listVisibleEntries returns the entries of a directory, sorted by name, following symbolic links.
-func listVisibleEntries(path string) ([]os.FileInfo, error) {
-	entries, err := os.ReadDir(path)
-	if err != nil {
-		return nil, &input.Error{Err: err}
-	}
-	var visible []os.FileInfo
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), ".") {
-			continue
-		}
-		info, err := os.Stat(filepath.Join(path, entry.Name()))
-		if err != nil {
-			return nil, &input.Error{Err: err}
-		}
-		visible = append(visible, info)
-	}
-	return visible, nil
-}
+const (
+	// boundaryChunkCount is how many chunks on each side of a rotation are compared.
+	boundaryChunkCount = 16
+	// MaxCoveredInterruption is the longest time without capture that counts as tap loss, which the peers' taps repair,
+	// rather than as missing coverage.
+	MaxCoveredInterruption = int64(50 * time.Millisecond)
+	// silenceFactor times the longest silence within two files is the longest ordinary silence between them. With n packets
+	// of Poisson traffic, a silence exceeds it with a probability of about 2/n².
+	silenceFactor = 2
+)
 
 // flowExtent is the sequence numbers and times that one TCP flow spans in some packets.
 type flowExtent struct {
 	firstSequence, nextSequence uint32
 	firstTime, lastTime         int64
+	packetCount                 int
 	hasSYN                      bool
 }
 
-// areContiguous reports whether the time between two consecutive files was captured. It was not if a
-// TCP flow skips sequence numbers across it, and it makes up at least half of the time in which that
-// flow was unseen. The second condition tells an absent file from ordinary tap loss near the rotation.
+// areContiguous reports whether the interval between two consecutive files was captured.
+//
+// It was not if a TCP flow skips sequence numbers across it, and it makes up at least half of the time in which that
+// flow was unseen; the second condition tells an absent file from tap loss near the rotation. Short connections and UDP
+// leave no such sign, so an unusually long interval counts only if the flows that continue across it without a skip
+// carry at least half of the packets before it.
 func areContiguous(earlier, later *fileIndex) (bool, error) {
+	interval := later.covered.Start - earlier.covered.End
+	if interval <= MaxCoveredInterruption {
+		return true, nil
+	}
 	tail, tailError := new(chunkReader).readChunks(earlier.chunks[max(0, len(earlier.chunks)-boundaryChunkCount):], earlier.covered)
 	head, headError := new(chunkReader).readChunks(later.chunks[:min(len(later.chunks), boundaryChunkCount)], later.covered)
 	if err := cmp.Or(tailError, headError); err != nil {
 		return false, err
 	}
-	interval := later.covered.Start - earlier.covered.End
 	extentsBefore := measureFlows(tail)
+	continuedCount := 0
 	for flow, after := range measureFlows(head) {
 		before, found := extentsBefore[flow]
+		if !found || after.hasSYN {
+			continue
+		}
 		// A keep-alive probe carries the sequence number before the next one.
-		hasSkipped := found && !after.hasSYN && int32(after.firstSequence-before.nextSequence) > 1
-		if hasSkipped && interval >= (after.firstTime-before.lastTime)/2 {
+		if int32(after.firstSequence-before.nextSequence) <= 1 {
+			continuedCount += before.packetCount
+		} else if interval >= (after.firstTime-before.lastTime)/2 {
 			return false, nil
 		}
 	}
-	return true, nil
+	isOrdinary := interval <= silenceFactor*max(earlier.longestSilence, later.longestSilence)
+	return isOrdinary || continuedCount > 0 && 2*continuedCount >= len(tail), nil
 }
 
 func measureFlows(frames []Packet) map[packet.Flow]*flowExtent {
@@ -119,6 +82,7 @@ func measureFlows(frames []Packet) map[packet.Flow]*flowExtent {
 			extent.nextSequence = nextSequence
 		}
 		extent.lastTime, extent.hasSYN = frames[index].Time, extent.hasSYN || isSYN
+		extent.packetCount++
 	}
 	return extents
 }

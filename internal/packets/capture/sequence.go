@@ -40,6 +40,9 @@ func (f recordedFrames) readSorted(reader *chunkReader) ([]Packet, error) {
 	if err != nil {
 		return nil, f.recording.describeRereadError(err)
 	}
+	if len(f.recording.truncations) > 0 {
+		frames = slices.DeleteFunc(frames, func(frame Packet) bool { return !f.recording.isCovered(frame.Time) })
+	}
 	SortPackets(frames)
 	return frames, nil
 }
