@@ -61,7 +61,11 @@ func (f *fileFlags) openSource() (*fileSource, error) {
 	if err != nil {
 		return nil, err
 	}
-	captures, err := capture.OpenDirectory(f.capturesPath)
+	var hostNames []string
+	for _, host := range loaded.Deployment.Hosts {
+		hostNames = append(hostNames, host.Name)
+	}
+	captures, err := capture.OpenDirectory(f.capturesPath, hostNames...)
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,9 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 	if err := config.normalize(); err != nil {
 		return err
 	}
+	for _, truncation := range recording.ListTruncations() {
+		config.Logger.Warn("the rest of a file is not uploaded", "cause", truncation)
+	}
 	coverage := recording.Coverage()
 	if len(coverage) == 0 {
 		config.Logger.Warn("the capture has no packets and covers no time; nothing to upload")

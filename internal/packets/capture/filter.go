@@ -55,6 +55,14 @@ func compileBranch(test bpf.JumpTest, value uint32, body program) program {
 	return slices.Concat(program{bpf.JumpIf{Cond: test, Val: value, SkipTrue: 1}, bpf.Jump{Skip: uint32(len(body))}}, body)
 }
 
+// compileLengthTest rejects a frame whose length is outside [minLength, maxLength], and continues otherwise.
+func compileLengthTest(minLength, maxLength uint32) program {
+	return slices.Concat(
+		program{bpf.LoadExtension{Num: bpf.ExtLen}},
+		compileBranch(bpf.JumpLessThan, minLength, rejectPacket),
+		compileBranch(bpf.JumpGreaterThan, maxLength, rejectPacket))
+}
+
 // compileProgram returns the classic BPF program for frames of linkType, which is LinkEthernet or LinkRaw.
 func (f Filter) compileProgram(linkType LinkType) program {
 	fallback := acceptPacket

@@ -1,13 +1,16 @@
 package capture
 
 import (
+	"math"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 	"golang.org/x/net/bpf"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/packets/capture/capturetest"
 	"kilntrace/internal/packets/packet"
@@ -78,4 +81,19 @@ func TestParsePortRangesNamesInvalidText(t *testing.T) {
 		_, err := ParsePortRanges([]string{text})
 		requireInputError(t, err, `"`+text+`"`)
 	}
+}
+
+func FuzzParsePortRanges(f *testing.F) {
+	f.Add("7000-7063,7100")
+	f.Fuzz(func(t *testing.T, text string) {
+		ranges, err := ParsePortRanges(strings.Split(text, ","))
+		if err != nil && !input.IsError(err) {
+			t.Fatalf("%v is not an input error", err)
+		}
+		for _, ports := range ranges {
+			if ports.First > ports.Last || ports.Last > math.MaxUint16 {
+				t.Fatalf("%q gives the range %v", text, ports)
+			}
+		}
+	})
 }

@@ -22,6 +22,8 @@ type Drop struct {
 	Count uint64
 }
 
+func (d Drop) merge(other Drop) Drop { return Drop{d.Hull(other.Range), d.Count + other.Count} }
+
 // Window is what one host's tap captured in a time range. Callers must not modify it.
 type Window struct {
 	Frames  packet.FrameSequence // may be nil if there are none

@@ -3,6 +3,7 @@ package capture
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
@@ -73,7 +75,7 @@ func buildTaggedFrame(t *testing.T, payloadSize int) Packet {
 
 func TestTapCapturesBothDirectionsLosslessly(t *testing.T) {
 	runInNamespace(t, func() {
-		tap := openTestTap(t, TapOptions{Interface: "left", BufferSize: 16 << 20, Promiscuous: true})
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"left"}, BufferSize: 16 << 20, Promiscuous: true})
 		expected := append(capturetest.GenerateTraffic(t, 20, 1000), buildTaggedFrame(t, 100), buildTaggedFrame(t, 59000))
 		for _, sender := range []string{"left", "right"} {
 			sendTime := time.Now().UnixNano()
@@ -90,7 +92,7 @@ func TestTapCapturesBothDirectionsLosslessly(t *testing.T) {
 func TestTapLocatesRingOverflow(t *testing.T) {
 	runInNamespace(t, func() {
 		const sentCount = 40
-		tap := openTestTap(t, TapOptions{Interface: "left"})
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"left"}})
 		for range 2 {
 			sendFrames(t, "left", slices.Repeat([]Packet{buildTaggedFrame(t, 50000)}, sentCount)...)
 			resumeTime := time.Now().UnixNano()
@@ -105,7 +107,7 @@ func TestTapLocatesRingOverflow(t *testing.T) {
 func TestIsolatedDropIsReportedAtItsOwnTime(t *testing.T) {
 	const margin = int64(isolatedDropMargin)
 	for retiredCount, expected := range map[int]Drop{3: {timeline.Range{Start: 1e9 - margin, End: 9e9}, 5}, 4: {timeline.Range{Start: 3e9 - margin, End: 9e9}, 1}} {
-		r := &ring{memory: make([]byte, 4*ringBlockSize), drops: make([]Drop, 4)}
+		r := &ring{ringLayout: ringLayout{blockSize: ordinaryBlockSize}, memory: make([]byte, 4*ordinaryBlockSize), drops: make([]Drop, 4)}
 		for index := range retiredCount {
 			_, header := r.getBlock(index)
 			if header.Block_status, header.Ts_first_pkt.Sec = unix.TP_STATUS_USER, uint32(1+index); index >= 2 {
@@ -130,7 +132,7 @@ func TestTapCapturesRawIPInterface(t *testing.T) {
 		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 		testutil.NoError(t, unix.IoctlIfreq(tunnel, unix.TUNSETIFF, request))
 		capturetest.RunIP(t, "link set tunnel up")
-		tap := openTestTap(t, TapOptions{Interface: "tunnel", Filter: Filter{Ports: []PortRange{{First: 7000, Last: 7000}}}})
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"tunnel"}, Filter: Filter{Ports: []PortRange{{First: 7000, Last: 7000}}}})
 		selected, other := capturetest.GenerateTraffic(t, 1, 1)[0].Data[14:], buildTaggedFrame(t, 100).Data[18:]
 		for _, data := range [][]byte{other, selected} {
 			_, err = unix.Write(tunnel, data)
@@ -146,7 +148,7 @@ func TestTapAcceptsLargestFilter(t *testing.T) {
 	runInNamespace(t, func() {
 		filter := Filter{Ports: slices.Repeat([]PortRange{{First: 1, Last: 2}}, MaxFilterPortRanges)}
 		filter.Excluded = slices.Repeat([]netip.AddrPort{netip.MustParseAddrPort("[2001:db8::9]:7400")}, MaxFilterEndpoints)
-		err := openTestTap(t, TapOptions{Interface: "left"}).SetFilter(filter)
+		err := openTestTap(t, TapOptions{Interfaces: []string{"left"}}).SetFilter(filter)
 		if errors.Is(err, unix.ENOMEM) {
 			t.Skip("net.core.optmem_max is too small for the largest filter")
 		}
@@ -157,10 +159,10 @@ func TestTapAcceptsLargestFilter(t *testing.T) {
 func TestTapSurvivesLinkDownAndReportsRemoval(t *testing.T) {
 	runInNamespace(t, func() {
 		for name, message := range map[string]string{"lo": "loopback", "absent": `"absent"`} {
-			_, err := OpenTap(TapOptions{Interface: name})
+			_, err := OpenTap(TapOptions{Interfaces: []string{name}})
 			requireInputError(t, err, message)
 		}
-		tap := openTestTap(t, TapOptions{Interface: "left"})
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"left"}})
 		capturetest.RunIP(t, "link set left down")
 		drainTap(t, tap)
 		capturetest.RunIP(t, "link set left up")
@@ -172,5 +174,92 @@ func TestTapSurvivesLinkDownAndReportsRemoval(t *testing.T) {
 		if _, err := tap.ReadBatch(); err == nil || !strings.Contains(err.Error(), "removed") {
 			t.Fatalf("error is %v, expected the removal of the interface", err)
 		}
+	})
+}
+
+func TestTapMergesInterfaces(t *testing.T) {
+	runInNamespace(t, func() {
+		capturetest.RunIP(t, "link add second type veth peer name other", "link set second up", "link set other up")
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"left", "second", "left"}})
+		expected := capturetest.GenerateTraffic(t, 20, 1000)
+		for index, frame := range expected {
+			sendFrames(t, []string{"right", "other"}[index%2], frame)
+		}
+		actual, _ := drainTap(t, tap)
+		SortPackets(actual)
+		for index := range min(len(actual), len(expected)) {
+			expected[index].Time = actual[index].Time
+		}
+		capturetest.RequireEqualFrames(t, actual, expected)
+	})
+}
+
+func TestTapCapturesFramesOfBigTCPWhole(t *testing.T) {
+	runInNamespace(t, func() {
+		const sentSize = 3 << 20
+		capturetest.RunIP(t, "link set lo up", "link set left gso_max_size 400000 mtu 1500", "link set right gso_max_size 400000 mtu 1500",
+			"link set left address 02:00:00:00:00:01", "link set right address 02:00:00:00:00:02")
+		testutil.NoError(t, os.WriteFile("/proc/sys/net/ipv6/conf/all/disable_ipv6", []byte("0"), 0))
+		// Both ends are local, so only a socket that is bound to a device sends through the pair.
+		capturetest.RunIP(t, "address add fe80::1/64 dev left nodad", "address add fe80::2/64 dev right nodad")
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"left"}, BufferSize: 64 << 20})
+		listener, err := net.Listen("tcp6", "[fe80::2%right]:7000")
+		testutil.NoError(t, err)
+		defer listener.Close()
+		sender, err := net.Dial("tcp6", "[fe80::2%left]:7000")
+		testutil.NoError(t, err)
+		receiver, err := listener.Accept()
+		testutil.NoError(t, err)
+		defer receiver.Close()
+		go func() {
+			_, _ = sender.Write(make([]byte, sentSize)) // the receiver counts the bytes
+			sender.Close()
+		}()
+		if size, err := io.Copy(io.Discard, receiver); size != sentSize {
+			t.Fatalf("received %d bytes, expected %d: %v", size, sentSize, err)
+		}
+		packets, _ := drainTap(t, tap)
+		capturedSize, maxLength := 0, 0
+		for _, frame := range packets {
+			if len(frame.Data) != int(frame.Length) {
+				t.Fatalf("captured %d of %d bytes", len(frame.Data), frame.Length)
+			}
+			capturedSize, maxLength = capturedSize+len(frame.Data), max(maxLength, len(frame.Data))
+		}
+		if capturedSize < sentSize {
+			t.Fatalf("captured %d bytes, expected at least %d", capturedSize, sentSize)
+		} else if maxLength <= ordinaryBlockSize {
+			t.Skipf("the kernel sent no frame above %d bytes", maxLength)
+		}
+	})
+}
+
+// FuzzParseBlock lays out a block as the kernel does, with each half of content as a frame.
+func FuzzParseBlock(f *testing.F) {
+	f.Add(bytes.Repeat([]byte{7}, 120), true)
+	f.Fuzz(func(t *testing.T, content []byte, isTagged bool) {
+		const frameOffset, minFrameSize, alignment = 96, 14, 16
+		if len(content) < 2*minFrameSize || len(content) > maxOrdinaryLength/2 {
+			return
+		}
+		r := &ring{ringLayout: ringLayout{blockSize: ordinaryBlockSize}, memory: make([]byte, ordinaryBlockSize), linkType: packet.LinkEthernet}
+		block, blockHeader := r.getBlock(0)
+		blockHeader.Num_pkts, blockHeader.Offset_to_first_pkt = 2, 64
+		offset := blockHeader.Offset_to_first_pkt
+		var expected []Packet
+		for _, data := range [][]byte{content[:len(content)/2], content[len(content)/2:]} {
+			size := uint32(len(data))
+			header := (*unix.Tpacket3Hdr)(unsafe.Pointer(&block[offset]))
+			*header = unix.Tpacket3Hdr{Next_offset: (frameOffset + size + alignment) &^ (alignment - 1), Nsec: offset, Snaplen: size, Len: size, Mac: frameOffset}
+			copy(block[offset+frameOffset:], data)
+			if isTagged {
+				header.Status, header.Hv1.Vlan_tpid, header.Hv1.Vlan_tci = unix.TP_STATUS_VLAN_VALID, 0x8100, 7
+				data = slices.Concat(data[:2*macAddressSize], []byte{0x81, 0, 0, 7}, data[2*macAddressSize:])
+			}
+			expected = append(expected, Packet{Time: int64(offset), Data: data, Length: uint32(len(data)), LinkType: packet.LinkEthernet})
+			offset += header.Next_offset
+		}
+		r.parseBlock(block, blockHeader)
+		capturetest.RequireEqualFrames(t, r.packets, expected)
 	})
 }

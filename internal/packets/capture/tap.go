@@ -1,6 +1,6 @@
 package capture
 
-// Tap is a live capture of one network interface.
+// Tap is a live capture of network interfaces.
 type Tap interface {
 	// ReadBatch returns the next packets. If there are none, it returns an empty batch after a
 	// fraction of a second. It is not safe for concurrent use.
@@ -13,8 +13,8 @@ type Tap interface {
 
 // Batch is the result of one Tap.ReadBatch.
 type Batch struct {
-	// Packets are valid until the next ReadBatch. They are in arrival order, which may differ slightly
-	// from time order, because the kernel timestamps a packet before it enqueues it.
+	// Packets are valid until the next ReadBatch. They are from one interface and in arrival order, which may
+	// differ slightly from time order, because the kernel timestamps a packet before it enqueues it.
 	Packets []Packet
 	// Watermark is a time such that every packet enqueued before it has been returned.
 	Watermark int64
@@ -26,8 +26,8 @@ type Batch struct {
 
 // TapOptions configures OpenTap.
 type TapOptions struct {
-	Interface   string
-	BufferSize  int // of the kernel ring, in bytes
+	Interfaces  []string
+	BufferSize  int // of each interface's ring for ordinary frames, in bytes
 	Promiscuous bool
 	Filter      Filter
 }

@@ -83,7 +83,7 @@ func (t *tap) openInput() error {
 	if interfaces[t.address] == "" {
 		return fmt.Errorf("no interface has the address %v", t.address)
 	}
-	options := capture.TapOptions{Interface: interfaces[t.address], BufferSize: ringSize}
+	options := capture.TapOptions{Interfaces: []string{interfaces[t.address]}, BufferSize: ringSize}
 	for _, protocol := range t.system.Protocols {
 		options.Filter.Ports = append(options.Filter.Ports, capture.PortRange{First: protocol.BasePort, Last: protocol.BasePort + app.PortCount - 1})
 	}
