@@ -16,6 +16,8 @@ const (
 	ClockSkew Reason = "clock_skew"
 	// NotUnderstood is final under one model: the range is captured, but its application traffic cannot be read.
 	NotUnderstood Reason = "not_understood"
+	// Expired is final: the range was stored, and retention has deleted it.
+	Expired Reason = "expired"
 )
 
 // Missing is a range of one host without coverage.
@@ -32,7 +34,9 @@ type Missing struct {
 // by an import or the model changes. It is the one definition of validity for derived data: a result that lacks only
 // final ranges may be stored and reused, and is not worth waiting for. Every other reason is transient, so a result that
 // lacks such a range is valid only while the range is still missing.
-func (r Reason) IsFinal() bool { return r == NotCaptured || r == ClockSkew || r == NotUnderstood }
+func (r Reason) IsFinal() bool {
+	return r == NotCaptured || r == ClockSkew || r == NotUnderstood || r == Expired
+}
 
 // IsTransient reports whether m may gain coverage without an import or a new model.
 func (m Missing) IsTransient() bool { return !m.Reason.IsFinal() }

@@ -1,0 +1,101 @@
+package schedule
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// These tests run on the virtual clock of package synctest, on which a sleep stands for processor work.
+
+func runFor(t *testing.T, s *Scheduler, priority Priority, duration time.Duration, onStart func()) {
+	if err := s.Run(t.Context(), priority, func(context.Context) error {
+		onStart()
+		time.Sleep(duration)
+		return nil
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTasksStartInOrderOfPriority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		var group sync.WaitGroup
+		order := make(chan Priority, 6)
+		for _, priority := range []Priority{LargeQuery, Backlog, LargeQuery, Decisions, Delta, SmallQuery} {
+			group.Go(func() { runFor(t, s, priority, time.Millisecond, func() { order <- priority }) })
+			synctest.Wait()
+		}
+		group.Wait()
+		actual := []Priority{<-order, <-order, <-order, <-order, <-order, <-order}
+		if expected := []Priority{LargeQuery, SmallQuery, Delta, Decisions, LargeQuery, Backlog}; !slices.Equal(actual, expected) {
+			t.Errorf("order %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestOverloadStarvesNoPriority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(2)
+		var group sync.WaitGroup
+		for range 1000 {
+			group.Go(func() { runFor(t, s, SmallQuery, 10*time.Millisecond, func() {}) })
+		}
+		synctest.Wait()
+		start := time.Now()
+		runFor(t, s, Backlog, 0, func() {})
+		if waited := time.Since(start); waited < maxStarvation || waited > 2*maxStarvation {
+			t.Errorf("the backlog waited %s, expected about %s", waited, maxStarvation)
+		}
+		group.Wait()
+	})
+}
+
+func TestBlockedTasksLendTheirCoresAndResumeWithinTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const coreCount, taskCount = 2, 40
+		s, start := New(coreCount), time.Now()
+		var group sync.WaitGroup
+		var runningCount atomic.Int64
+		for range taskCount {
+			group.Go(func() {
+				_ = s.Run(t.Context(), LargeQuery, func(ctx context.Context) error {
+					resume := Block(ctx)
+					time.Sleep(time.Second)
+					resume()
+					if count := runningCount.Add(1); count > 2*coreCount {
+						t.Errorf("%d tasks run on %d cores", count, coreCount)
+					}
+					time.Sleep(time.Millisecond)
+					runningCount.Add(-1)
+					return s.Run(ctx, LargeQuery, func(context.Context) error { return nil }) // must not need a second core
+				})
+			})
+		}
+		group.Wait()
+		if elapsed := time.Since(start); elapsed > time.Second+taskCount*time.Millisecond || s.runningCount != 0 {
+			t.Errorf("the tasks took %s and left %d cores in use", elapsed, s.runningCount)
+		}
+	})
+}
+
+func TestCancelledTaskLeavesTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1)
+		go runFor(t, s, Delta, time.Second, func() {})
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		err := s.Run(ctx, Delta, func(context.Context) error { return nil })
+		if !errors.Is(err, context.DeadlineExceeded) || s.GetStatistics(Delta).WaitingCount != 0 {
+			t.Errorf("error %v and statistics %+v", err, s.GetStatistics(Delta))
+		}
+		time.Sleep(time.Second)
+	})
+}
