@@ -52,6 +52,9 @@ func TestImportedWindowsEqualThoseOfTheFiles(t *testing.T) {
 		actual, err := cluster.Client(0).ReadWindow(t.Context(), "a", span)
 		requireNoError(t, err)
 		capturetest.RequireEqualFrames(t, capturetest.ReadFrames(t, actual.Frames), capturetest.ReadFrames(t, expected.Frames))
+		for index := range expected.Missing {
+			expected.Missing[index].Detail = "" // it names files, which a segment does not record
+		}
 		if !slices.Equal(actual.Missing, expected.Missing) || !slices.Equal(actual.Drops, expected.Drops) {
 			t.Errorf("offset %s: missing %v and drops %v, expected %v and %v", offset, actual.Missing, actual.Drops, expected.Missing, expected.Drops)
 		}

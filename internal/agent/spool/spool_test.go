@@ -1,7 +1,10 @@
 package spool
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -172,4 +175,31 @@ func TestSpoolBelongsToOneAgentAndOneHost(t *testing.T) {
 		t.Errorf("another host's spool gave %v, expected an input error", err)
 	}
 	acknowledgeLease(t, leaseOldest(openSpool(t, directory), 100), 0)
+}
+
+// FuzzRecovery opens a spool whose only file has arbitrary content.
+func FuzzRecovery(f *testing.F) {
+	encoded, err := segment.Encode(segment.Header{Host: "a", Range: timeline.Range{End: 1}}, nil)
+	requireNoError(f, err)
+	f.Add(append(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), encoded...))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		files := fileutil.Directory(t.TempDir())
+		requireNoError(t, os.WriteFile(filepath.Join(string(files), fmt.Sprintf(fileNameFormat, 0, 0)), content, 0o600))
+		s, err := Open(files, Options{Host: "a", MaxSize: testMaxSize})
+		if input.IsError(err) {
+			return
+		}
+		requireNoError(t, err)
+		defer s.Close()
+		if lease := s.LeaseOldest(len(content), len(content)); lease != nil {
+			defer lease.Release()
+			segments, err := lease.ReadSegments()
+			requireNoError(t, err)
+			for _, recovered := range segments {
+				if _, err := segment.ParseHeader(recovered); err != nil || !bytes.Contains(content, recovered) {
+					t.Fatalf("recovered %x, which is no segment of the file: %v", recovered, err)
+				}
+			}
+		}
+	})
 }

@@ -62,5 +62,14 @@ func (d *Directory) ReadWindow(ctx context.Context, host string, span timeline.R
 	return recording.ReadWindow(ctx, host, span)
 }
 
+// ListUncovered returns the Window.Missing of span, and reads no packet.
+func (d *Directory) ListUncovered(_ context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	recording, err := d.Recording(host)
+	if err != nil {
+		return nil, err
+	}
+	return recording.listUncovered(host, span), nil
+}
+
 // Close releases the temporary file that holds decompressed captures.
 func (d *Directory) Close() error { return d.spill.Close() }

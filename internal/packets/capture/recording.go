@@ -174,12 +174,15 @@ func (r *Recording) ReadWindow(ctx context.Context, host string, span timeline.R
 	if err := ctx.Err(); err != nil || span.IsEmpty() {
 		return Window{}, err
 	}
-	window := Window{Frames: recordedFrames{r, span}, Drops: r.findDrops(span)}
+	return Window{Frames: recordedFrames{r, span}, Drops: r.findDrops(span), Missing: r.listUncovered(host, span)}, nil
+}
+
+func (r *Recording) listUncovered(host string, span timeline.Range) (missing []timeline.Missing) {
 	first, end := findOverlapping(r.coverage, span)
 	for _, uncovered := range timeline.SubtractRanges([]timeline.Range{span}, r.coverage[first:end]) {
-		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: uncovered, Reason: timeline.NotCaptured, Detail: r.explainAbsence(uncovered)})
+		missing = append(missing, timeline.Missing{Host: host, Range: uncovered, Reason: timeline.NotCaptured, Detail: r.explainAbsence(uncovered)})
 	}
-	return window, nil
+	return missing
 }
 
 // explainAbsence returns the known cause of uncovered, or "".

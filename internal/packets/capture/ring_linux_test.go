@@ -180,7 +180,7 @@ func TestTapSurvivesLinkDownAndReportsRemoval(t *testing.T) {
 func TestTapMergesInterfaces(t *testing.T) {
 	runInNamespace(t, func() {
 		capturetest.RunIP(t, "link add second type veth peer name other", "link set second up", "link set other up")
-		tap := openTestTap(t, TapOptions{Interfaces: []string{"left", "second", "left"}})
+		tap := openTestTap(t, TapOptions{Interfaces: []string{"left", "second", "left"}, BufferSize: 16 << 20})
 		expected := capturetest.GenerateTraffic(t, 20, 1000)
 		for index, frame := range expected {
 			sendFrames(t, []string{"right", "other"}[index%2], frame)
