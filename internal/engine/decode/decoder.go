@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
@@ -40,8 +41,14 @@ type redundantCodec interface {
 	isAwaited(c *connectionDecoder, hole Hole) bool
 }
 
+const defaultMaxReplyDelay = int64(40 * time.Second)
+
 // Decoder decodes the protocols of one description. It is safe for concurrent use.
 type Decoder struct {
+	// MaxReplyDelay is how far back the call of a reply without a call id is searched, in nanoseconds. Set it
+	// to the model's MaxActivation before the first use.
+	MaxReplyDelay int64
+
 	description    *protocol.Description
 	site           *deployment.Deployment
 	types          []wire.Type
@@ -54,7 +61,7 @@ type Decoder struct {
 // NewDecoder returns a decoder. If site is nil, it decodes the packets of any addresses and leaves every
 // host and component unknown.
 func NewDecoder(description *protocol.Description, site *deployment.Deployment) *Decoder {
-	d := &Decoder{description: description, site: site, types: description.Types()}
+	d := &Decoder{MaxReplyDelay: defaultMaxReplyDelay, description: description, site: site, types: description.Types()}
 	d.workspaces.New = func() any { return &workspace{} }
 	for i := range description.Protocols {
 		d.codecs = append(d.codecs, newCodec(&description.Protocols[i]))

@@ -18,8 +18,6 @@ import (
 const UnpairedCallID = math.MaxUint64
 
 const (
-	// maxResponseDelay is how far back the request of a response is searched.
-	maxResponseDelay = int64(64 * time.Second)
 	// maxRequestHeadDuration is how long a client may take to send the header of a request.
 	maxRequestHeadDuration = int64(16 * time.Second)
 	// maxBodyDuration is how far back the header of a body is searched. Later bytes count as undecoded.
@@ -127,7 +125,7 @@ func (c *httpConnection) needsEarlierTiles(first int) bool {
 	}
 	for i := range c.responses {
 		if _, isCurrent := c.describeHead(c.responseStream, &c.responses[i]); isCurrent && !c.responses[i].isInterim() && c.slotOfResponse[i] == 0 {
-			return -first < timeline.CountTiles(maxResponseDelay)
+			return -first < timeline.CountTiles(c.MaxReplyDelay)
 		}
 	}
 	return false

@@ -29,7 +29,7 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 			data = appendIntegers(appendByteString(data, endpoint.Addr().AsSlice()), int64(endpoint.Port()))
 		}
 		data = appendIntegers(data, int64(connection.Flow.Transport), int64(connection.Peer), int64(connection.Protocol),
-			int64(connection.SequenceUnit), int64(len(connection.Rejections)))
+			int64(connection.SequenceUnit), encodeBoolean(connection.IsMulticast), int64(len(connection.Rejections)))
 		for _, rejection := range connection.Rejections {
 			data = appendIntegers(data, rejection.Time, int64(rejection.Direction))
 		}
@@ -58,6 +58,13 @@ func appendIntegers(data []byte, values ...int64) []byte {
 		data = binary.AppendUvarint(data, uint64(value))
 	}
 	return data
+}
+
+func encodeBoolean(value bool) int64 {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 func appendByteString(data, value []byte) []byte {
@@ -103,6 +110,7 @@ func (r *packetsReader) readConnection() Connection {
 	connection := Connection{
 		Flow: wire.Flow{Source: r.readEndpoint(), Destination: r.readEndpoint(), Transport: wire.Transport(r.readInteger())},
 		Peer: deployment.HostIndex(r.readInteger()), Protocol: int32(r.readInteger()), SequenceUnit: uint32(r.readInteger()),
+		IsMulticast: r.readInteger() != 0,
 	}
 	connection.Rejections = readList(r, func() Rejection { return Rejection{r.readInteger(), Direction(r.readInteger() & 1)} })
 	connection.payloads = slices.Clone(r.readByteString())

@@ -63,6 +63,7 @@ type Connection struct {
 	Peer         deployment.HostIndex
 	Protocol     int32  // index into protocol.Description.Protocols
 	SequenceUnit uint32 // see Segment.Sequence
+	IsMulticast  bool   // one address of Flow is that of a group, so each message names its own peer
 
 	payloads []byte
 }
@@ -102,6 +103,7 @@ type Packets struct {
 	Connections []Connection
 	Drops       []timeline.Range   // where the tap's drop counter rose
 	Missing     []timeline.Missing // the parts of the tile without coverage
+	Causes      []string           // why traffic of the tile is not understood
 	Counters
 
 	indexByFlow map[wire.Flow]int32 // nil if there are at most maxScannedConnections
@@ -149,8 +151,8 @@ func (p *Packets) FindConnection(flow wire.Flow) *Connection {
 func (p *Packets) SelectPeer(peer deployment.HostIndex) *Packets {
 	var connections []Connection
 	for i := range p.Connections {
-		if p.Connections[i].Peer == peer {
-			connections = append(connections, p.Connections[i])
+		if c := &p.Connections[i]; c.Peer == peer || c.IsMulticast && len(c.Segments[Outbound]) > 0 {
+			connections = append(connections, *c)
 		}
 	}
 	selected := NewPackets(connections)
@@ -170,7 +172,8 @@ func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 		}
 	}
 	replaced := NewPackets(connections)
-	replaced.Drops, replaced.Missing, replaced.Counters = p.Drops, p.Missing, p.Counters
+	replaced.Drops, replaced.Missing = p.Drops, p.Missing
+	replaced.Causes, replaced.Counters = p.Causes, p.Counters
 	return replaced
 }
 

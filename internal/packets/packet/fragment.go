@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ type fragmentHeader struct {
 
 // datagram is a fragmented IP payload under reassembly. Ranges are byte offsets.
 type datagram struct {
+	number        uint64 // see Parser.DatagramNumber
 	addresses     string
 	protocol      Protocol
 	id            uint32
@@ -44,7 +46,9 @@ func (p *Parser) parseFragment(header fragmentHeader, addresses []byte, rest lay
 	}
 	index := p.findDatagram(header, addresses)
 	pending := p.datagrams[index]
-	if pending.fragmentCount++; pending.fragmentCount > maxFragmentCount {
+	p.DatagramNumber = cmp.Or(p.DatagramNumber, pending.number)
+	pending.fragmentCount++
+	if pending.fragmentCount > maxFragmentCount {
 		return Malformed
 	}
 	pending.addFragment(header, rest)
@@ -67,7 +71,10 @@ func (p *Parser) findDatagram(header fragmentHeader, addresses []byte) int {
 	if len(p.datagrams) == maxPendingDatagrams {
 		p.datagrams = slices.Delete(p.datagrams, 0, 1)
 	}
-	p.datagrams = append(p.datagrams, &datagram{addresses: string(addresses), protocol: header.protocol, id: header.id, firstTime: p.frameTime})
+	p.datagramCount++
+	p.datagrams = append(p.datagrams, &datagram{
+		number: p.datagramCount, addresses: string(addresses), protocol: header.protocol, id: header.id, firstTime: p.frameTime,
+	})
 	return len(p.datagrams) - 1
 }
 

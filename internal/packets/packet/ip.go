@@ -16,6 +16,9 @@ const (
 	protocolAuthentication     Protocol = 51
 	protocolICMPv6             Protocol = 58
 	protocolDestinationOptions Protocol = 60
+	protocolEtherIP            Protocol = 97
+	protocolMPLS               Protocol = 137
+	protocolEthernet           Protocol = 143
 )
 
 // The sizes of headers without options.
@@ -25,6 +28,7 @@ const (
 	TCPHeaderSize  = 20
 	UDPHeaderSize  = 8
 
+	etherIPHeaderSize      = 2
 	icmpHeaderSize         = 8
 	minExtensionHeaderSize = 8
 )
@@ -113,6 +117,12 @@ func (p *Parser) parseIPPayload(protocol Protocol, addresses []byte, rest layer,
 			return p.parseIP(rest, result)
 		case protocolGRE:
 			return p.parseGRE(rest, result)
+		case protocolMPLS:
+			return p.parseMPLS(rest, result)
+		case protocolEthernet:
+			return p.parseEtherType(etherTypeEthernet, rest, result)
+		case protocolEtherIP:
+			return p.parseTunnel(tunnelHeader{size: etherIPHeaderSize, etherType: etherTypeEthernet}, rest, result)
 		case protocolFragment:
 			return p.parseIPv6Fragment(addresses, rest, result)
 		case protocolHopByHop, protocolRouting, protocolDestinationOptions, protocolAuthentication:

@@ -19,15 +19,9 @@ const (
 	LinkLinuxCookedV2 LinkType = 276
 )
 
-// The EtherTypes of IP and of VLAN tags.
 const (
-	EtherTypeIPv4       = 0x0800
-	EtherTypeIPv6       = 0x86dd
-	EtherTypeVLAN       = 0x8100
-	EtherTypeQinQ       = 0x88a8
-	etherTypeLegacyQinQ = 0x9100
-
 	noEtherType = -1
+	vlanTagSize = 4
 )
 
 // getLayout returns the size of the link-layer header and the offset of its EtherType, or noEtherType.
@@ -53,39 +47,36 @@ func (t LinkType) IsSupported() bool {
 	return supported
 }
 
-// FindIPHeader returns the offset of the outermost IP header in f.Data.
+// FindIPHeader returns the offset of an IP header that follows the link-layer header of f and its VLAN tags.
+// The templates of segment format 1 depend on exactly this set of headers.
 func (f *Frame) FindIPHeader() (offset int, found bool) {
-	offset, reason := findIPHeader(f.LinkType, layer{f.Data, len(f.Data)})
-	return offset, reason == notSkipped
-}
-
-func findIPHeader(linkType LinkType, frame layer) (int, SkipReason) {
-	headerSize, etherTypeOffset, supported := linkType.getLayout()
-	if !supported {
-		return 0, UnsupportedLink
-	}
-	for {
-		if len(frame.data) < headerSize {
-			return 0, frame.explainShortHeader(headerSize)
-		}
+	headerSize, etherTypeOffset, supported := f.LinkType.getLayout()
+	for supported && len(f.Data) >= headerSize {
 		if etherTypeOffset == noEtherType {
-			return headerSize, notSkipped
+			return headerSize, true
 		}
-		switch binary.BigEndian.Uint16(frame.data[etherTypeOffset:]) {
+		switch binary.BigEndian.Uint16(f.Data[etherTypeOffset:]) {
 		case EtherTypeIPv4, EtherTypeIPv6:
-			return headerSize, notSkipped
+			return headerSize, true
 		case EtherTypeVLAN, EtherTypeQinQ, etherTypeLegacyQinQ:
-			headerSize, etherTypeOffset = headerSize+4, headerSize+2
+			headerSize, etherTypeOffset = headerSize+vlanTagSize, headerSize+2
 		default:
-			return 0, NotIP
+			return 0, false
 		}
 	}
+	return 0, false
 }
 
 func (p *Parser) parseLink(linkType LinkType, frame layer, result *Packet) SkipReason {
-	offset, reason := findIPHeader(linkType, frame)
-	if reason != notSkipped {
-		return reason
+	headerSize, etherTypeOffset, supported := linkType.getLayout()
+	if !supported {
+		return UnsupportedLink
 	}
-	return p.parseIP(frame.skipHeader(offset), result)
+	if len(frame.data) < headerSize {
+		return frame.explainShortHeader(headerSize)
+	}
+	if etherTypeOffset == noEtherType {
+		return p.parseIP(frame.skipHeader(headerSize), result)
+	}
+	return p.parseEtherType(binary.BigEndian.Uint16(frame.data[etherTypeOffset:]), frame.skipHeader(headerSize), result)
 }

@@ -1,8 +1,8 @@
 // Package packet parses captured frames down to their innermost TCP or UDP header.
 //
-// It reads Ethernet with VLAN tags, Linux cooked, loopback and raw IP frames; IPv4 and IPv6 with
-// fragments; and GRE, ERSPAN, VXLAN and IP-in-IP encapsulation. It does not verify checksums, because
-// checksum offload leaves those of outgoing packets unfinished.
+// It reads Ethernet, Linux cooked, loopback and raw IP frames; the tags of EncapsulationEtherTypes; IPv4 and
+// IPv6 with fragments; and GRE, ERSPAN, IP-in-IP and the UDP tunnels of TunnelPorts. It does not verify
+// checksums, because checksum offload leaves those of outgoing packets unfinished.
 package packet
 
 import "net/netip"
@@ -45,12 +45,26 @@ const (
 	ACK
 )
 
+// Network is a hash of the VLAN and tunnel identifiers around a packet. It tells apart the flows of one tap
+// that have equal addresses and ports. Two taps may give one flow different values. It is 0 without
+// an identifier.
+type Network uint8
+
+func (n Network) addIdentifier(identifier uint32) Network {
+	const hashCount = 251
+	if identifier == 0 { // a tag that carries only a priority
+		return n
+	}
+	return 1 + Network((uint32(n)*31+identifier)%hashCount)
+}
+
 // Packet is a TCP segment or a UDP datagram.
 type Packet struct {
 	Flow
 	Sequence        uint32 // TCP only
 	Acknowledgement uint32 // TCP only
 	Flags           Flags  // TCP only
+	Network         Network
 	// Unreachable marks an ICMP destination unreachable error. The other fields then describe the
 	// packet that the error quotes, which was not delivered.
 	Unreachable bool
@@ -98,10 +112,16 @@ const maxIPHeaderCount = 8
 type Parser struct {
 	// Skipped counts the frames that yielded no Packet, by SkipReason.
 	Skipped [SkipReasonCount]uint64
+	// DatagramNumber is 0 unless the latest frame is an IP fragment. It is then equal for all fragments of
+	// one datagram.
+	DatagramNumber uint64
 
-	datagrams     []*datagram // incomplete, oldest first
-	ipHeaderCount int         // in the current frame
-	frameTime     int64       // of the current frame
+	datagramCount  uint64
+	tagCount       int         // in the current frame
+	isControlFrame bool        // the current frame is ARP or ICMP
+	datagrams      []*datagram // incomplete, oldest first
+	ipHeaderCount  int         // in the current frame
+	frameTime      int64       // of the current frame
 	// addressSuffixes holds the last 4 bytes of both addresses of the latest packet, for hashing.
 	addressSuffixes uint64
 }
@@ -109,13 +129,19 @@ type Parser struct {
 // Parse fills in result from frame, and reports whether frame holds or completes a TCP or UDP packet.
 // After false, result is undefined.
 func (p *Parser) Parse(frame *Frame, result *Packet) bool {
-	p.ipHeaderCount, p.frameTime, result.Unreachable = 0, frame.Time, false
+	return p.parseFrame(frame, result) == notSkipped
+}
+
+func (p *Parser) parseFrame(frame *Frame, result *Packet) SkipReason {
+	p.ipHeaderCount, p.tagCount = 0, 0
+	p.frameTime, p.DatagramNumber = frame.Time, 0
+	p.isControlFrame = false
+	result.Unreachable, result.Network = false, 0
 	reason := p.parseLink(frame.LinkType, layer{frame.Data, max(int(frame.Length), len(frame.Data))}, result)
-	if reason == notSkipped {
-		return true
+	if reason != notSkipped {
+		p.Skipped[reason]++
 	}
-	p.Skipped[reason]++
-	return false
+	return reason
 }
 
 // Reset discards incomplete datagrams and the counts.

@@ -1,5 +1,7 @@
 package packet
 
+import "slices"
+
 // Table holds the TCP and UDP packets of consecutive frames in a compact form, in buffers that can be
 // reused. The zero value is empty and ready for use. It is not safe for concurrent use.
 type Table struct {
@@ -7,11 +9,26 @@ type Table struct {
 	Flows      []Flow // a flow may occur more than once
 	Payloads   []byte
 	FrameCount int // includes the frames that gave no Row
+	// SkippedFrames holds the first maxSkippedFrames frames of each SkipReason that gave no Row, other than
+	// ARP, ICMP and IP fragments.
+	SkippedFrames []SkippedFrame
 
-	parser Parser
+	parser       Parser
+	sampleCounts [SkipReasonCount]uint8 // of SkippedFrames
 	// recentFlows is a direct-mapped cache of indexes into Flows. An entry may be stale.
 	recentFlows [1 << flowHashBits]int32
 }
+
+// SkippedFrame is a frame that gave no Row, with a copy of at most its first maxSkippedFrameSize bytes.
+type SkippedFrame struct {
+	Frame
+	Reason SkipReason
+}
+
+const (
+	maxSkippedFrames    = 8
+	maxSkippedFrameSize = 256
+)
 
 // Row is a Packet of a Table.
 type Row struct {
@@ -21,12 +38,14 @@ type Row struct {
 	Sequence, Acknowledgement uint32
 	Flow                      int32 // index into Table.Flows
 	Flags                     Flags
+	Network                   Network
 	Unreachable               bool
 }
 
 // Reset empties t and keeps its buffers.
 func (t *Table) Reset() {
 	t.Rows, t.Flows, t.Payloads, t.FrameCount = t.Rows[:0], t.Flows[:0], t.Payloads[:0], 0
+	t.SkippedFrames, t.sampleCounts = nil, [SkipReasonCount]uint8{}
 	t.parser.Reset()
 }
 
@@ -38,13 +57,25 @@ func (t *Table) GetPayload(row *Row) []byte {
 // AddFrame parses frame, and adds a row if it holds or completes a packet.
 func (t *Table) AddFrame(frame *Frame) {
 	var parsed Packet
-	if !t.parser.Parse(frame, &parsed) {
-		t.FrameCount++
+	if reason := t.parser.parseFrame(frame, &parsed); reason != notSkipped {
+		t.skipFrame(frame, reason)
 		return
 	}
 	row := t.AddRow(frame.Time, t.findParsedFlow(&parsed.Flow), parsed.Payload)
 	row.Sequence, row.Acknowledgement, row.Flags = parsed.Sequence, parsed.Acknowledgement, parsed.Flags
 	row.CutLength, row.Unreachable = uint32(parsed.CutLength), parsed.Unreachable
+	row.Network = parsed.Network
+}
+
+func (t *Table) skipFrame(frame *Frame, reason SkipReason) {
+	t.FrameCount++
+	if reason == Fragment || t.parser.isControlFrame || t.sampleCounts[reason] == maxSkippedFrames {
+		return
+	}
+	t.sampleCounts[reason]++
+	sample := SkippedFrame{Frame: *frame, Reason: reason}
+	sample.Data = slices.Clone(frame.Data[:min(len(frame.Data), maxSkippedFrameSize)])
+	t.SkippedFrames = append(t.SkippedFrames, sample)
 }
 
 // AddRow adds a frame that the caller has parsed, with a copy of payload. The result, whose other fields

@@ -45,8 +45,8 @@ func (p *Parser) parseUDP(addresses []byte, rest layer, result *Packet) SkipReas
 		rest = rest.limitLength(length)
 	}
 	rest = rest.skipHeader(UDPHeaderSize)
-	if linkType, found := findVXLANPayload(binary.BigEndian.Uint16(header[2:]), rest.data); found {
-		return p.parseLink(linkType, rest.skipHeader(vxlanHeaderSize), result)
+	if tunnel := readUDPTunnelHeader(binary.BigEndian.Uint16(header[2:]), rest.data); tunnel.etherType != 0 {
+		return p.parseTunnel(tunnel, rest, result)
 	}
 	setFlow(UDP, addresses, header, result)
 	result.Sequence, result.Acknowledgement, result.Flags = 0, 0, 0
@@ -55,6 +55,7 @@ func (p *Parser) parseUDP(addresses []byte, rest layer, result *Packet) SkipReas
 }
 
 func (p *Parser) parseICMP(protocol Protocol, rest layer, result *Packet) SkipReason {
+	p.isControlFrame = true
 	if len(rest.data) < icmpHeaderSize || result.Unreachable {
 		return OtherProtocol
 	}

@@ -42,9 +42,10 @@ type storedPacket struct {
 type template struct {
 	layout
 	checksumMode, ipv4ChecksumMode checksumMode
-	headerOffset                   int32 // in decoder.headers
-	flowIndex                      int32 // into decoder.flows
-	tableFlow                      int32 // index into packet.Table.Flows, which addToTable sets
+	network                        packet.Network // which addToTable sets
+	headerOffset                   int32          // in decoder.headers
+	flowIndex                      int32          // into decoder.flows
+	tableFlow                      int32          // index into packet.Table.Flows, which addToTable sets
 }
 
 var decoders = sync.Pool{New: func() any { return &decoder{decompressor: newDecompressor()} }}

@@ -232,6 +232,19 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+func FuzzParseHeader(f *testing.F) {
+	f.Add(encodeTestSegment(f, generateIrregularTraffic(f, 3, 0)))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		header, err := ParseHeader(encoded)
+		if err != nil && !errors.Is(err, ErrMalformed) {
+			t.Fatalf("%v does not wrap ErrMalformed", err)
+		}
+		if err == nil && header.validateFields() != nil {
+			t.Fatalf("ParseHeader accepts the invalid header %+v", header)
+		}
+	})
+}
+
 func FuzzRoundTrip(f *testing.F) {
 	frames := generateIrregularTraffic(f, 40, 0)
 	for index, frame := range frames[1:] {

@@ -80,7 +80,11 @@ func (d *decoder) addToTable(table *packet.Table, p *storedPacket) {
 	if t == nil || t.tableFlow == payloadDependentFlow || p.frameSize > math.MaxUint16 {
 		d.frameBuffer = append(d.frameBuffer[:0], make([]byte, p.frameSize)...)
 		table.AddFrame(new(d.buildFrame(p, d.frameBuffer)))
-	} else if row := table.AddRow(p.time, t.tableFlow, p.payload); t.isTCP {
+		return
+	}
+	row := table.AddRow(p.time, t.tableFlow, p.payload)
+	row.Network = t.network
+	if t.isTCP {
 		row.Sequence, row.Acknowledgement, row.Flags = p.sequence, p.acknowledgement, p.flags
 	}
 }
@@ -92,5 +96,6 @@ func (d *decoder) parseTemplate(table *packet.Table, t *template) int32 {
 	if !parser.Parse(&packet.Frame{Data: d.getHeader(t), LinkType: t.linkType}, &parsed) || parsed.MayBeTunnel() {
 		return payloadDependentFlow
 	}
+	t.network = parsed.Network
 	return table.AddFlow(&parsed.Flow)
 }
