@@ -1,21 +1,16 @@
 package input
 
 import (
-	"bytes"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"github.com/goccy/go-yaml"
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
-
-// MaxYAMLSize is the size limit of a YAML file, in bytes.
-const MaxYAMLSize = 16 << 20
 
 type fileReader struct {
 	io.Reader
@@ -76,35 +71,4 @@ func ReadText(path string, maxSize int) ([]byte, error) {
 		return nil, Errorf("%s: file exceeds the limit of %d bytes", path, maxSize)
 	}
 	return text, nil
-}
-
-// ReadYAML decodes the file at path into target. An unknown key is an error that names its line.
-// It returns the file's text, for Locate.
-func ReadYAML(path string, target any) ([]byte, error) {
-	text, err := ReadText(path, MaxYAMLSize)
-	if err != nil {
-		return nil, err
-	}
-	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
-	if err := yaml.UnmarshalWithOptions(text, target, yaml.Strict()); err != nil {
-		return nil, Errorf("%s: %w", path, err)
-	}
-	return text, nil
-}
-
-// Locate returns the line of the node at yamlPath, such as "$.hosts[2].name". For an absent node it
-// returns the line of the nearest ancestor, or 1.
-func Locate(text []byte, yamlPath string) int {
-	path, err := yaml.PathString(yamlPath)
-	if err != nil {
-		return 1
-	}
-	node, err := path.ReadNode(bytes.NewReader(text))
-	if err != nil || node == nil {
-		if end := strings.LastIndexByte(yamlPath, '.'); end > 1 {
-			return Locate(text, yamlPath[:end])
-		}
-		return 1
-	}
-	return node.GetToken().Position.Line
 }

@@ -2,6 +2,7 @@
 package deployment
 
 import (
+	"net/netip"
 	"sync"
 )
 
@@ -28,9 +29,9 @@ type Deployment struct {
 
 // Host is one machine.
 type Host struct {
-	Name      string    `json:"name"`
-	Addresses Addresses `json:"addresses"`
-	Captured  *bool     `json:"captured,omitempty"`
+	Name      string       `json:"name"`
+	Addresses []netip.Addr `json:"addresses"`
+	Captured  *bool        `json:"captured,omitempty"`
 }
 
 // IsCaptured reports whether the host has a tap.
@@ -38,7 +39,7 @@ func (h *Host) IsCaptured() bool { return h.Captured == nil || *h.Captured }
 
 // Component is one instance of a class.
 type Component struct {
-	ID    uint64   `json:"id"`
+	ID    uint64   `json:"id" input:"required"`
 	Name  string   `json:"name"`
 	Class string   `json:"class"`
 	Host  string   `json:"host"`

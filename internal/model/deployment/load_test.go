@@ -24,7 +24,7 @@ func TestByteOrderMarkCRLFAndJSONRoundTripKeepTheContent(t *testing.T) {
 
 func TestInvalidFileGivesAnInputErrorWithItsLine(t *testing.T) {
 	loader.CheckRejection(t, "10.0.0.2", "10.0.0.1", `:3: address 10.0.0.1 of host "b"`)
-	loader.CheckRejection(t, "10.0.0.2", "10.0.0", "line 3")
+	loader.CheckRejection(t, "10.0.0.2", "10.0.0", ":3: addresses")
 	loader.CheckRejection(t, "name: b", "name: a", ":3: duplicate host name")
 	loader.CheckRejection(t, "captured", "capture", `unknown field "capture"`)
 	loader.CheckRejection(t, "[point]", "[signal]", `:5: component "route" has unknown peer "signal"`)

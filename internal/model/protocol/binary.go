@@ -14,7 +14,7 @@ func (r *resolver) resolveBinary(p *Protocol, path string) messageResolver {
 	r.Require(p.HeaderSize > 0 && p.HeaderSize <= MaxFieldEnd, path+".header_size", "header_size %d is outside [1, %d]", p.HeaderSize, MaxFieldEnd)
 	if magic := p.Magic; magic != nil {
 		var err error
-		magic.Hex = Literal(strings.ToLower(string(magic.Hex)))
+		magic.Hex = strings.ToLower(magic.Hex)
 		magic.Bytes, err = hex.DecodeString(string(magic.Hex))
 		r.Require(err == nil && len(magic.Bytes) > 0, path+".magic", "magic hex %q is not a string of hexadecimal bytes", magic.Hex)
 		r.Require(isWithin(magic.Offset, len(magic.Bytes), p.HeaderSize), path+".magic", "magic at offset %d lies outside header_size %d", magic.Offset, p.HeaderSize)

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/goccy/go-yaml/ast"
-
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/interval"
 	"kilntrace/internal/model/wire"
@@ -61,19 +59,10 @@ type Protocol struct {
 
 // Magic is a constant in every message header.
 type Magic struct {
-	Offset int     `json:"offset"`
-	Hex    Literal `json:"hex"`
+	Offset int    `json:"offset"`
+	Hex    string `json:"hex"`
 
 	Bytes []byte `json:"-"`
-}
-
-// Literal is a YAML scalar as it is written: an unquoted 0012 is "0012", not the number 10.
-type Literal string
-
-// UnmarshalYAML implements yaml.NodeUnmarshaler.
-func (l *Literal) UnmarshalYAML(node ast.Node) error {
-	*l = Literal(node.GetToken().Value)
-	return nil
 }
 
 // Header locates the integers that every message of a binary protocol carries. An absent one has Size 0.

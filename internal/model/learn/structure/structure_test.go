@@ -72,7 +72,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{"MovePoint", "Move", `s.yaml:10: message type "Move"`},
 		{"MovePoint", "RouteSet", `s.yaml:10: "RouteSet" is a reply`},
 		{"fanout: all", "fanout: some", `s.yaml:11: fanout "some"`},
-		{"timeout_ms", "timeout", `[12:17] unknown field "timeout"`},
+		{"timeout_ms", "timeout", `:12: unknown field "timeout"`},
 		{"0.5", "-1", "s.yaml:12: timeout_ms -1"},
 		{"max: 2", "max: 0", "s.yaml:5: loop max 0"},
 		{"reply: RouteSet", "{reply: RouteSet, return: true}", "s.yaml:15: a step needs exactly one"},
