@@ -65,12 +65,9 @@ func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) er
 	}
 	defer workspace.Close()
 	table, err := bench.MeasureAccuracy(command.Context(), workspace, matrix)
-	if err != nil {
-		return err
-	}
 	total := table.SumRows().Accuracy
 	if f.plotPath != "" {
-		err = os.WriteFile(f.plotPath, bench.PlotCalibration(&total), 0o644)
+		err = errors.Join(err, os.WriteFile(f.plotPath, bench.PlotCalibration(&total), 0o644))
 	}
 	return errors.Join(err, f.format.writeReport(command, table, total.ViolationCount))
 }

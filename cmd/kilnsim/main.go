@@ -15,6 +15,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilnsim", Short: "Stand-in application, scorer and benchmarks"}
 	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newTruthCommand())
 	root.AddCommand(newScoreCommand())
 	root.AddCommand(newAuditCommand())
 	root.AddCommand(newDemoCommand())

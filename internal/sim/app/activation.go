@@ -13,7 +13,7 @@ type activation struct {
 	failureCount         int
 	lastCallFailureCount int // of the Call step that ended last
 	firstFailure         *Message
-	lockHolder           *LockHolder
+	link                 *Link // for the next failure message
 }
 
 func (n *Node) newActivation(component int, trigger *Message) *activation {
@@ -137,11 +137,16 @@ func (a *activation) acquireLock(lock *Lock) bool {
 	key, now := a.values[KeyVariable], a.node.runtime.Now()
 	number := key/(2*lock.Count)*lock.Count + key%lock.Count
 	holder := a.instance.locks[number]
-	if holder != nil && holder.Request.Values[KeyVariable] != key && now < holder.Time+int64(lock.Hold) {
-		a.lockHolder = holder
+	if holder.request != nil && holder.request.Values[KeyVariable] != key && now < holder.lockTime+int64(lock.Hold) {
+		a.link = &Link{LockLink, []*Message{holder.request}}
 		return false
 	}
-	request := Message{Type: a.trigger.Type, From: a.trigger.From, To: a.trigger.To, Values: a.trigger.Values}
-	a.instance.locks[number] = &LockHolder{request, now}
+	a.instance.locks[number] = lockHolder{a.trigger, now}
 	return true
+}
+
+// lockHolder is the latest request that took a lock.
+type lockHolder struct {
+	request  *Message
+	lockTime int64
 }

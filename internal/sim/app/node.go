@@ -44,7 +44,7 @@ type instance struct {
 	workers    []int64          // the time at which each worker becomes free
 	lastCallID map[int]uint64   // by callee
 	openCalls  map[callKey]openCall
-	locks      map[uint64]*LockHolder
+	locks      map[uint64]lockHolder
 }
 
 // NewNode returns the node of system.Hosts[host]. The system must be compiled.
@@ -64,7 +64,7 @@ func NewNode(system *System, host int, runtime Runtime, seed uint64) *Node {
 		}
 		node.instances = append(node.instances, &instance{
 			index: index, peers: peers, workers: make([]int64, component.WorkerCount),
-			lastCallID: map[int]uint64{}, openCalls: map[callKey]openCall{}, locks: map[uint64]*LockHolder{},
+			lastCallID: map[int]uint64{}, openCalls: map[callKey]openCall{}, locks: map[uint64]lockHolder{},
 		})
 	}
 	return node

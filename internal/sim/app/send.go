@@ -81,7 +81,7 @@ func (a *activation) newMessage(step *Step, receiver int) *Message {
 		message.Values[field.Variable] = truncateToSize(a.values[field.Variable], field.Size)
 	}
 	if message.Type.Failure {
-		message.Cause, message.LockHolder = a.firstFailure, a.lockHolder
+		message.Cause, message.Link = a.firstFailure, a.link
 	}
 	return message
 }

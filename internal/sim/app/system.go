@@ -134,21 +134,34 @@ type Message struct {
 	// Cause, on a failure message, is the failure message (as delivered) that the activation received
 	// first, or its own call (as sent) that timed out. It is nil if the failure originates here.
 	Cause *Message
-	// LockHolder is set on a refusal by a lock.
-	LockHolder *LockHolder
+	// Link is set on an originating failure whose reason lies in other requests.
+	Link *Link
 	// TimedOut is set on a call, after it was sent, when its timeout expires.
 	TimedOut bool
+	// AbortTime is set on a call when its caller finds the connection closed or refused.
+	AbortTime int64
 	// Unmodeled repeats Step.Unmodeled.
 	Unmodeled bool
 	// Tag belongs to the Runtime.
 	Tag any
 }
 
-// LockHolder describes the latest request that took a lock.
-type LockHolder struct {
-	Request Message // a copy without ground truth, so that a lock keeps no trace in memory
-	Time    int64
+// Link names the messages of other requests that explain a failure.
+type Link struct {
+	Kind     LinkKind
+	Messages []*Message
 }
+
+// LinkKind says what the messages of a Link did.
+type LinkKind string
+
+// The kinds of link.
+const (
+	LockLink    LinkKind = "lock"    // took the lock for which the request was refused
+	BreakerLink LinkKind = "breaker" // failed, and so opened the circuit breaker
+	SharedLink  LinkKind = "shared"  // is the failure of the call that the request shared
+	WaitLink    LinkKind = "wait"    // held the mutex for which the callee waited
+)
 
 // DescribeFields returns the values of the fields that protocol.yaml describes, by name.
 func (m *Message) DescribeFields() map[string]uint64 {

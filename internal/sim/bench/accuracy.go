@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -32,18 +33,19 @@ type Matrix struct {
 
 // cell is one workload of a row.
 type cell struct {
-	row       *Row
-	name      string
-	directory string
-	options   *scenario.Options // if not nil, the directory is simulated first
+	row         *Row
+	name        string
+	directory   string
+	profileName string            // an entry of directory
+	options     *scenario.Options // if not nil, the directory is simulated first
 }
 
 // MeasureAccuracy answers the failure queries of every workload from its capture files. Simulated
-// workloads stay in the workspace only if that is not temporary.
+// workloads stay in the workspace only if that is not temporary. With an error, the table holds the other workloads.
 func MeasureAccuracy(ctx context.Context, workspace *testbed.Workspace, matrix Matrix) (Table, error) {
 	table, cells := matrix.listCells(workspace.Directory)
 	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(max(1, matrix.Concurrency))
 	for index, current := range cells {
 		group.Go(func() error {
@@ -75,13 +77,19 @@ func (m *Matrix) listCells(parentDirectory string) (table Table, cells []cell) {
 			for _, seed := range m.Seeds {
 				options, name := m.Options, fmt.Sprintf("%s-%s-%d", scenarioName, application, seed)
 				options.Scenario, options.Application, options.Seed = scenarioName, application, uint64(seed)
-				cells = append(cells, cell{row, name, filepath.Join(parentDirectory, filepath.Base(name)), &options})
+				cells = append(cells, cell{row, name, filepath.Join(parentDirectory, filepath.Base(name)), workload.ProfileFile, &options})
 			}
 		}
 	}
 	for _, directory := range m.Workloads {
-		row := &Row{Name: filepath.Base(directory)}
-		table, cells = append(table, row), append(cells, cell{row, row.Name, directory, nil})
+		addRow := func(name, profileName string) {
+			row := &Row{Name: name}
+			table, cells = append(table, row), append(cells, cell{row, name, directory, profileName, nil})
+		}
+		addRow(filepath.Base(directory), workload.ProfileFile)
+		if _, err := os.Stat(filepath.Join(directory, workload.SpanDirectory)); err == nil {
+			addRow(filepath.Base(directory)+" from spans", workload.SpanDirectory)
+		}
 	}
 	return table, cells
 }
@@ -96,7 +104,8 @@ func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace,
 		}
 	}
 	opened := &subject{workspace.Kilntrace, c.directory, modelPath}
-	if err := workspace.Kilntrace.BuildModel(ctx, c.directory, modelPath, modelArgs...); err != nil {
+	args := slices.Concat([]string{"model", "build", "--output", modelPath}, workload.ListModelFlags(c.directory, c.profileName), modelArgs)
+	if _, err := workspace.Kilntrace.Run(ctx, args...); err != nil {
 		return report, cost, err
 	}
 	answers, cost, err := opened.explainOffline(ctx, workload.QueriesFile)

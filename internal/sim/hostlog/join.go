@@ -143,11 +143,12 @@ func (j *joiner) listFlows() []*simulate.Flow {
 	return slices.Collect(maps.Values(flows))
 }
 
-func (j *joiner) buildTraces() (traces []*simulate.Trace) {
-	children := map[*simulate.Step][]*simulate.Step{} // the roots are under nil
+func (j *joiner) buildTraces() []*simulate.Trace {
+	var steps []*simulate.Step
 	for _, sent := range j.sends {
-		step, parent := sent.step, j.entrySteps[sent.parent]
-		if children[parent] = append(children[parent], step); parent != nil {
+		step := sent.step
+		steps = append(steps, step)
+		if parent := j.entrySteps[sent.parent]; parent != nil {
 			step.Parent = parent.Message
 			parent.Answered = parent.Answered || step.Type.Kind == app.KindReply && step.ReceiveTime != 0
 		}
@@ -155,13 +156,5 @@ func (j *joiner) buildTraces() (traces []*simulate.Trace) {
 			step.Cause, cause.TimedOut = cause.Message, cause.Type.Kind == app.KindCall
 		}
 	}
-	for id, root := range children[nil] {
-		joined := &simulate.Trace{ID: id, Steps: []*simulate.Step{root}}
-		for index := 0; index < len(joined.Steps); index++ {
-			step := joined.Steps[index]
-			step.Trace, step.Index, joined.Steps = joined, index, append(joined.Steps, children[step]...)
-		}
-		traces = append(traces, joined)
-	}
-	return traces
+	return simulate.BuildTraces(steps)
 }

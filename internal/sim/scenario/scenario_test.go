@@ -70,7 +70,7 @@ func TestSignallingMeetsFullConditions(t *testing.T) {
 	expectRange(t, "UDP share", p.UDPShare, 0.1, 0.4)
 	expectRange(t, "lab hosts", o.Profiled.CountCapturedHosts(), 4, 12)
 	o.expectStep("refused for the opposing route of the hot one", func(step *simulate.Step) bool {
-		return step.LockHolder != nil && step.LockHolder.Request.Values[app.KeyVariable] == design.HotKey && step.LockHolder.Time < step.SendTime
+		return step.Link != nil && step.Link.Messages[0].Values[app.KeyVariable] == design.HotKey && step.ListLinkedSteps()[0].SendTime < step.SendTime
 	})
 }
 

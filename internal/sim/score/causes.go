@@ -86,8 +86,11 @@ func (c *comparison) writeWrongCause(failure trueStep, step answeredStep, rightP
 }
 
 func (s trueStep) describeOutcome() string {
-	if s.TimedOut {
+	switch {
+	case s.TimedOut:
 		return "(" + s.Label + ", timeout)"
+	case s.Aborted:
+		return "(" + s.Label + ", aborted)"
 	}
 	return "(" + s.Label + ")"
 }

@@ -77,12 +77,40 @@ func (s *Step) FindParent() *Step {
 	return s.Parent.Tag.(*Step)
 }
 
-// FindCause returns the originating failure of a failure message: a failure message or a call that timed out.
+// FindCause returns the originating failure of a failure message: a failure message or a call that timed out or was aborted.
 func (s *Step) FindCause() *Step {
 	for s.Cause != nil {
 		s = s.Cause.Tag.(*Step)
 	}
 	return s
+}
+
+// ListLinkedSteps returns the steps of s.Link.
+func (s *Step) ListLinkedSteps() (steps []*Step) {
+	if s.Link != nil {
+		for _, message := range s.Link.Messages {
+			steps = append(steps, message.Tag.(*Step))
+		}
+	}
+	return steps
+}
+
+// BuildTraces groups steps by their roots. The id of a trace is its index, and its steps are in breadth-first order.
+func BuildTraces(steps []*Step) (traces []*Trace) {
+	children := map[*Step][]*Step{} // the roots are under nil
+	for _, step := range steps {
+		children[step.FindParent()] = append(children[step.FindParent()], step)
+	}
+	for id, root := range children[nil] {
+		built := &Trace{ID: id, Steps: []*Step{root}}
+		for index := 0; index < len(built.Steps); index++ {
+			step := built.Steps[index]
+			step.Trace, step.Index = built, index
+			built.Steps = append(built.Steps, children[step]...)
+		}
+		traces = append(traces, built)
+	}
+	return traces
 }
 
 // FindLastFailure returns the failure message that was sent last, or nil.

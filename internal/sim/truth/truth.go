@@ -67,15 +67,16 @@ type Step struct {
 	Cause       *int              `json:"cause,omitempty"`     // on a failure message: the originating failure
 	TimedOut    bool              `json:"timed_out,omitempty"` // on a call
 	Unmodeled   bool              `json:"unmodeled,omitempty"` // sent by a step that structure and profile lack
-	// LockedBy, on a refusal by a lock, is the request of another trace that took the lock.
-	LockedBy *LockHolder `json:"locked_by,omitempty"`
+	// Aborted marks a call whose connection was closed or refused. A refused call between hosts is Lost.
+	Aborted bool `json:"aborted,omitempty"`
+	// Link is set on an originating failure whose reason lies in other traces.
+	Link *Link `json:"link,omitempty"`
 }
 
-// LockHolder describes the request that took a lock.
-type LockHolder struct {
-	Type     string            `json:"type"`
-	Fields   map[string]uint64 `json:"fields,omitempty"`
-	LockTime int64             `json:"lock_ns"`
+// Link names the steps of other traces that explain a failure.
+type Link struct {
+	Kind  string    `json:"kind"` // lock, breaker, shared or wait
+	Steps []StepRef `json:"steps"`
 }
 
 // Wire identifies a message between hosts. It is comparable.

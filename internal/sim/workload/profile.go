@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -35,23 +36,28 @@ type profileLine struct {
 	Fields      map[string]uint64 `json:"fields"`
 }
 
-// writeProfile simulates the profiled system, with a seed and clocks of its own, and writes every step.
-func writeProfile(writer io.Writer, plan *scenario.Plan) error {
+// simulateProfile simulates the profiled system, with a seed and clocks of its own.
+func simulateProfile(plan *scenario.Plan) (*simulate.Result, error) {
 	start := captureStart - int64(profileAge)
-	result, err := simulate.Run(context.Background(), plan.Profiled, simulate.Config{
+	return simulate.Run(context.Background(), plan.Profiled, simulate.Config{
 		Conditions: simulate.Conditions{Skew: plan.Conditions.Skew, Drift: plan.Conditions.Drift, TCPLoss: plan.Conditions.TCPLoss},
 		Span:       timeline.Range{Start: start, End: start + int64(float64(plan.ProfileMessages)/plan.ProfiledRate*1e9)},
 		Seed:       ^plan.Seed, KeepAll: true,
 	})
-	if err != nil {
-		return err
-	}
+}
+
+// WriteProfile writes every step of result to the profile of directory.
+func WriteProfile(directory string, system *app.System, result *simulate.Result) error {
+	return writeFile(filepath.Join(directory, ProfileFile), func(writer io.Writer) error { return writeProfileLines(writer, system, result) })
+}
+
+func writeProfileLines(writer io.Writer, system *app.System, result *simulate.Result) error {
 	var lines []profileLine
 	for traces := range slices.Chunk(result.Traces, tracesPerWrite) {
 		lines = lines[:0]
 		for _, trace := range traces {
 			for _, step := range trace.Steps {
-				lines = append(lines, newProfileLine(plan.Profiled, result.Clocks, step))
+				lines = append(lines, newProfileLine(system, result.Clocks, step))
 			}
 		}
 		if err := truth.WriteLines(writer, lines); err != nil {

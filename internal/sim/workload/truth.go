@@ -10,7 +10,7 @@ import (
 	"kilntrace/internal/sim/truth"
 )
 
-// BuildTruth returns the truth of the queries, the traces that they reference, and every flow.
+// BuildTruth returns the truth of the queries, the traces that they reference or that those link to, and every flow.
 func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, windowQueries []*Query) *truth.File {
 	system := plan.Production
 	file := &truth.File{Header: truth.Header{
@@ -35,6 +35,11 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 	}
 	addQueries(QueriesFile, failureQueries)
 	addQueries(WindowQueriesFile, windowQueries)
+	for _, trace := range slices.Collect(maps.Values(referenced)) {
+		for _, step := range trace.Steps {
+			referenceSteps(step.ListLinkedSteps())
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(referenced)) {
 		trace := truth.Trace{ID: id}
 		for _, step := range referenced[id].Steps {
@@ -58,6 +63,7 @@ func convertStep(system *app.System, step *simulate.Step) truth.Step {
 		Label: truth.Inferred, Kind: string(step.Type.Kind), Type: step.Type.Name,
 		From: system.Components[step.From].Name, To: system.Components[step.To].Name,
 		Fields: step.DescribeFields(), SendTime: step.SendTime, TimedOut: step.TimedOut, Unmodeled: step.Unmodeled,
+		Aborted: step.AbortTime != 0,
 	}
 	if parent := step.FindParent(); parent != nil {
 		converted.Parent = &parent.Index
@@ -68,8 +74,11 @@ func convertStep(system *app.System, step *simulate.Step) truth.Step {
 	if step.Type.Failure {
 		converted.Cause = &step.FindCause().Index
 	}
-	if holder := step.LockHolder; holder != nil {
-		converted.LockedBy = &truth.LockHolder{Type: holder.Request.Type.Name, Fields: holder.Request.DescribeFields(), LockTime: holder.Time}
+	if step.Link != nil {
+		converted.Link = &truth.Link{Kind: string(step.Link.Kind)}
+		for _, linked := range step.ListLinkedSteps() {
+			converted.Link.Steps = append(converted.Link.Steps, truth.StepRef{Trace: linked.Trace.ID, Step: linked.Index})
+		}
 	}
 	if step.Flow != nil {
 		addEvidence(&converted, system, step)

@@ -23,6 +23,7 @@ const (
 	DeploymentFile    = "deployment.yaml"
 	StructureFile     = "structure.yaml"
 	ProfileFile       = "profile.jsonl"
+	SpanDirectory     = "spans" // of a recorded workload: the run of ProfileFile as OTLP
 	CaptureDirectory  = "captures"
 	QueriesFile       = "queries.jsonl"
 	WindowQueriesFile = "window-queries.jsonl"
@@ -64,9 +65,16 @@ func Write(ctx context.Context, plan *scenario.Plan, directory string) (*Summary
 	if err := errors.Join(err, <-inputsWritten); err != nil {
 		return nil, err
 	}
-	generator := newQueryGenerator(plan, result, config.Span)
-	failures, windows := generator.generateFailureQueries(), generator.generateWindowQueries(config.KeepWindows)
-	return &Summary{result.Properties, len(failures), len(windows)}, WriteQueries(directory, BuildTruth(plan, result, failures, windows), failures, windows)
+	return GenerateQueries(directory, plan, result, config.Span, config.KeepWindows)
+}
+
+// GenerateQueries samples the queries of a run whose captures cover span, and writes them with their truth.
+// result must hold every trace with a packet in candidateWindows.
+func GenerateQueries(directory string, plan *scenario.Plan, result *simulate.Result, span timeline.Range, candidateWindows []timeline.Range) (*Summary, error) {
+	generator := newQueryGenerator(plan, result, span)
+	failures, windows := generator.generateFailureQueries(), generator.generateWindowQueries(candidateWindows)
+	summary := &Summary{result.Properties, len(failures), len(windows)}
+	return summary, WriteQueries(directory, BuildTruth(plan, result, failures, windows), failures, windows)
 }
 
 // WriteQueries writes both query files and their truth.
@@ -91,7 +99,23 @@ func WriteModelInputs(plan *scenario.Plan, directory string) error {
 			return err
 		}
 	}
-	return writeFile(filepath.Join(directory, ProfileFile), func(writer io.Writer) error { return writeProfile(writer, plan) })
+	profiled, err := simulateProfile(plan)
+	if err != nil {
+		return err
+	}
+	return WriteProfile(directory, plan.Profiled, profiled)
+}
+
+// ListModelFlags returns the input flags of kilntrace model build for directory, with its entry profileName as the profile.
+func ListModelFlags(directory, profileName string) []string {
+	flags := []string{
+		"--protocol", filepath.Join(directory, ProtocolFile), "--deployment", filepath.Join(directory, DeploymentFile),
+		"--profile", filepath.Join(directory, profileName),
+	}
+	if _, err := os.Stat(filepath.Join(directory, StructureFile)); err == nil {
+		flags = append(flags, "--structure", filepath.Join(directory, StructureFile))
+	}
+	return flags
 }
 
 // CreateEmptyDirectory creates path, or returns an input error if it already has entries.

@@ -65,9 +65,12 @@ func TestProvokedRefusalHasHiddenCauseAndLockHolder(t *testing.T) {
 	t.Parallel()
 	plan, _, file := writeWorkload(t, scenario.Options{Seed: 1, Provoke: true, HostRate: 500})
 	selected := file.Queries[0].Selected[0]
-	steps := file.Traces[slices.IndexFunc(file.Traces, func(trace truth.Trace) bool { return trace.ID == selected.Trace })].Steps
+	findSteps := func(id int) []truth.Step {
+		return file.Traces[slices.IndexFunc(file.Traces, func(trace truth.Trace) bool { return trace.ID == id })].Steps
+	}
+	steps := findSteps(selected.Trace)
 	cause := steps[*steps[selected.Step].Cause]
-	if cause.Label != truth.Inferred || cause.LockedBy == nil || cause.LockedBy.Fields["route"] != plan.Production.Provocation.First.Key {
+	if cause.Label != truth.Inferred || cause.Link == nil || findSteps(cause.Link.Steps[0].Trace)[0].Fields["route"] != plan.Production.Provocation.First.Key {
 		t.Errorf("the first query has the cause %+v", cause)
 	}
 }
