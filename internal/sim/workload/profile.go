@@ -34,6 +34,7 @@ type profileLine struct {
 	SendTime    int64             `json:"send_ns"`
 	ReceiveTime *int64            `json:"receive_ns"`
 	Fields      map[string]uint64 `json:"fields"`
+	Failure     bool              `json:"failure,omitempty"` // only of a type that the protocol lacks
 }
 
 // simulateProfile simulates the profiled system, with a seed and clocks of its own.
@@ -78,6 +79,7 @@ func newProfileLine(system *app.System, clocks []simulate.Clock, step *simulate.
 		From: from.Name, FromClass: from.Class, FromHost: system.Hosts[from.Host].Name,
 		To: to.Name, ToClass: to.Class, ToHost: system.Hosts[to.Host].Name,
 		SendTime: clocks[from.Host].ReadAt(step.SendTime), Fields: step.DescribeFields(),
+		Failure: step.Type.Failure && step.Type.Protocol == nil,
 	}
 	if parent := step.FindParent(); parent != nil {
 		line.Parent = new(formatProfileID(parent))
