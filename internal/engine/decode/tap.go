@@ -17,6 +17,8 @@ type Tap struct {
 	Signals []Signal
 	// Missing lists the absent coverage on which the other fields depend. The reader of the packets sets it.
 	Missing []timeline.Missing
+	// Causes says, sorted, why application traffic of the tile is not in Events.
+	Causes []string
 	// UnitCounts counts, by description, the units of the layers below the messages, such as RaSTA PDUs.
 	UnitCounts map[string]int
 	Counters
@@ -43,7 +45,7 @@ type Counters struct {
 	DuplicateCount        int // datagrams that repeat an earlier one, on its flow or on a redundant channel
 	UndecodedByteCount    int // captured payload bytes outside every message
 	UnknownTypeCount      int // messages that the protocol description lacks; they are in Events
-	UnknownComponentCount int // messages whose sender or receiver is not a component of that host; they are not
+	UnknownComponentCount int // messages whose sender or receiver is no component; they are not
 }
 
 // SignalKind classifies a Signal.

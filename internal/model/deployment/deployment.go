@@ -29,7 +29,8 @@ type Deployment struct {
 
 // Host is one machine.
 type Host struct {
-	Name      string       `json:"name"`
+	Name string `json:"name"`
+	// Addresses may include service addresses, which several hosts list and one holds at a time.
 	Addresses []netip.Addr `json:"addresses"`
 	Captured  *bool        `json:"captured,omitempty"`
 }
@@ -39,10 +40,13 @@ func (h *Host) IsCaptured() bool { return h.Captured == nil || *h.Captured }
 
 // Component is one instance of a class.
 type Component struct {
-	ID    uint64   `json:"id" input:"required"`
-	Name  string   `json:"name"`
-	Class string   `json:"class"`
-	Host  string   `json:"host"`
-	Peers []string `json:"peers,omitzero"` // nil: any instance; empty: none
-	Ports []uint16 `json:"ports,omitempty"`
+	ID    uint64 `json:"id" input:"required"`
+	Name  string `json:"name"`
+	Class string `json:"class"`
+	// Host is the primary host. The packets overrule it, and may show the component on any other.
+	Host string `json:"host"`
+	// StandbyHosts lists the other hosts on which the component is expected after a failover.
+	StandbyHosts []string `json:"standby_hosts,omitempty"`
+	Peers        []string `json:"peers,omitzero"` // nil: any instance; empty: none
+	Ports        []uint16 `json:"ports,omitempty"`
 }

@@ -3,6 +3,8 @@ package deployment
 import (
 	"encoding/json"
 	"fmt"
+	"math/bits"
+	"slices"
 
 	"kilntrace/internal/base/input"
 )
@@ -18,6 +20,17 @@ func Load(path string) (*Deployment, error) {
 		return nil, err
 	}
 	return d, nil
+}
+
+// CheckIDSize returns an input.Error if the id of a component exceeds size bytes, which is the largest size of the
+// source and destination fields of the binary protocols. If otherCodecs is set, it skips the components with ports.
+func (d *Deployment) CheckIDSize(size int, otherCodecs bool) error {
+	for _, component := range d.Components {
+		if bits.Len64(component.ID) > 8*size && (!otherCodecs || len(component.Ports) == 0) {
+			return input.Errorf("id %d of component %q does not fit in the %d bytes of source and destination in protocol.yaml", component.ID, component.Name, size)
+		}
+	}
+	return nil
 }
 
 // UnmarshalJSON implements json.Unmarshaler, with the validation of Load.
@@ -50,9 +63,7 @@ func (d *Deployment) validateHost(v *input.Validator, index HostIndex) {
 	v.Require(first == index, path, "duplicate host name %q", host.Name)
 	v.Require(len(host.Addresses) > 0, path, "host %q has no addresses", host.Name)
 	for _, address := range host.Addresses {
-		owner, _ := d.FindHostByAddress(address)
 		v.Require(address.IsValid(), path+".addresses", "host %q has an empty address", host.Name)
-		v.Require(owner == index, path+".addresses", "address %s of host %q also belongs to host %q", address, host.Name, d.Hosts[owner].Name)
 	}
 }
 
@@ -71,6 +82,11 @@ func (d *Deployment) validateComponent(v *input.Validator, index ComponentIndex,
 	v.Require(firstWithID == index, path, "id %d of component %q also belongs to component %q", component.ID, name, d.Components[firstWithID].Name)
 	v.Require(component.Class != "", path, "component %q has no class", name)
 	v.Require(d.GetComponentHost(index) != UnknownHost, path, "component %q has unknown host %q", name, component.Host)
+	hosts := d.ListComponentHosts(index)
+	for i, standby := range component.StandbyHosts {
+		v.Require(hosts[i+1] != UnknownHost, path+".standby_hosts", "component %q has unknown standby host %q", name, standby)
+		v.Require(slices.Index(hosts, hosts[i+1]) == i+1, path+".standby_hosts", "component %q lists host %q twice", name, standby)
+	}
 	peers := map[string]bool{}
 	for _, peer := range component.Peers {
 		_, found := d.FindComponent(peer)

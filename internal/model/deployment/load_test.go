@@ -23,7 +23,9 @@ func TestByteOrderMarkCRLFAndJSONRoundTripKeepTheContent(t *testing.T) {
 }
 
 func TestInvalidFileGivesAnInputErrorWithItsLine(t *testing.T) {
-	loader.CheckRejection(t, "10.0.0.2", "10.0.0.1", `:3: address 10.0.0.1 of host "b"`)
+	loader.CheckRejection(t, "host: a,", "host: a, standby_hosts: [c],", `:5: component "route" has unknown standby host "c"`)
+	loader.CheckRejection(t, "host: a,", "host: a, standby_hosts: [b, a],", `:5: component "route" lists host "a" twice`)
+	loader.CheckRejection(t, "id: 2, ", "", ":6:")
 	loader.CheckRejection(t, "10.0.0.2", "10.0.0", ":3: addresses")
 	loader.CheckRejection(t, "name: b", "name: a", ":3: duplicate host name")
 	loader.CheckRejection(t, "captured", "capture", `unknown field "capture"`)

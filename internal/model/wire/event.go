@@ -1,10 +1,20 @@
 package wire
 
 import (
+	"maps"
 	"slices"
+	"time"
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+)
+
+const (
+	// MaxSkew is the largest difference between two hosts' clocks at which their taps are compared and joined.
+	MaxSkew = int64(2 * time.Second)
+	// MaxCopyDistance bounds the difference between the raw times of one message at its two taps: MaxSkew and the transit.
+	MaxCopyDistance = MaxSkew + int64(100*time.Millisecond)
 )
 
 // Origin says which tap an event comes from.
@@ -53,6 +63,39 @@ type Observation struct {
 	Missing []timeline.Missing
 	// OptionalMissing lists the ranges beyond the fixed neighbourhood that were searched and never captured.
 	OptionalMissing []timeline.Missing
+	// TapMissing lists the ranges of the tile that the host's own tap lacks or that are not understood. Only they can
+	// hide a Captured event, so a selection of such events depends on no other coverage.
+	TapMissing []timeline.Missing
+	// HasMoves is set if an event shows a component on a host other than its primary one.
+	HasMoves bool
+}
+
+// GetSightings returns the sender and the receiver of an event of host, each with the host on which it ran.
+func (e *Event) GetSightings(host deployment.HostIndex) (sender, receiver deployment.Sighting) {
+	sender = deployment.Sighting{Component: e.From, Host: e.Peer}
+	receiver = deployment.Sighting{Component: e.To, Host: host}
+	if e.Outbound {
+		sender.Host, receiver.Host = host, e.Peer
+	}
+	return sender, receiver
+}
+
+// FindPlacement is Deployment.FindPlacement for consecutive observations of host.
+func FindPlacement(site *deployment.Deployment, host deployment.HostIndex, observations ...*Observation) (deployment.Placement, bool) {
+	if !slices.ContainsFunc(observations, func(o *Observation) bool { return o.HasMoves }) {
+		return deployment.Placement{}, false
+	}
+	sightings := map[deployment.Sighting]bool{}
+	for _, observation := range observations {
+		for i := range observation.Events {
+			sender, receiver := observation.Events[i].GetSightings(host)
+			sightings[sender], sightings[receiver] = true, true
+		}
+	}
+	maps.DeleteFunc(sightings, func(sighting deployment.Sighting, _ bool) bool {
+		return sighting.Component == deployment.UnknownComponent
+	})
+	return site.FindPlacement(host, slices.SortedFunc(maps.Keys(sightings), deployment.Sighting.Compare))
 }
 
 // Size returns the approximate memory use of o in bytes.

@@ -1,0 +1,223 @@
+package decode
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// maxInspectedPayloads is the number of payloads of one flow in one tile that are tested for application traffic.
+const maxInspectedPayloads = 4
+
+const cutCause = "its packets are cut short; capture with a larger snapshot length (tcpdump -s 0)"
+
+// flowSurvey is what diagnoseTable knows of one flow.
+type flowSurvey struct {
+	kind           routeKind
+	direction      Direction
+	peer           deployment.HostIndex
+	protocolIndex  int // -1 if no protocol describes its ports
+	inspectedCount int
+	isRecognized   bool // one of its payloads is a message of the application
+}
+
+// tableSurvey finds application traffic that does not reach a Connection whole.
+type tableSurvey struct {
+	*Decoder
+	host  deployment.HostIndex
+	table *packet.Table
+	flows []flowSurvey // parallel to table.Flows
+
+	hasOwnTraffic bool
+	// harmfulCutCount counts the cut packets that lack more than opaque bytes. The lengths are of captured payloads.
+	harmfulCutCount              int
+	maxCutLength, maxWholeLength uint32
+	isEncapsulated               bool
+}
+
+// diagnoseTable returns the causes for which application traffic among the frames of host cannot be decoded, sorted.
+// A cause needs a payload that reads as a described message, so other services, scanners and probes give none.
+func (d *Decoder) diagnoseTable(host deployment.HostIndex, table *packet.Table, hasUndecodedDatagrams bool) []string {
+	if d.site == nil {
+		return nil
+	}
+	s := tableSurvey{Decoder: d, host: host, table: table, flows: make([]flowSurvey, len(table.Flows))}
+	for i, flow := range table.Flows {
+		protocolIndex := d.description.FindProtocolByPorts(wire.Transport(flow.Protocol), flow.Source.Port(), flow.Destination.Port())
+		route := d.routeFlow(host, flow, protocolIndex, nil)
+		s.flows[i] = flowSurvey{kind: route.kind, direction: route.direction, peer: route.peer, protocolIndex: protocolIndex}
+		s.hasOwnTraffic = s.hasOwnTraffic || route.kind == peerRoute && protocolIndex >= 0
+	}
+	for i := range table.Rows {
+		row := &table.Rows[i]
+		if flow := &s.flows[row.Flow]; flow.kind != peerRoute || flow.protocolIndex < 0 {
+			s.inspectStrayRow(row, flow)
+		} else if row.CutLength == 0 {
+			s.maxWholeLength = max(s.maxWholeLength, row.PayloadLength)
+		} else if !row.Unreachable && !d.isCutHarmless(&d.description.Protocols[flow.protocolIndex], table.GetPayload(row), int(row.CutLength)) {
+			s.harmfulCutCount++
+			s.maxCutLength = max(s.maxCutLength, row.PayloadLength)
+		}
+	}
+	causes := append(s.diagnoseSkippedFrames(), s.describeCut(), s.describeUndescribedPort(), s.describeUnknownAddress(), s.describeForeignTraffic(), s.describeAmbiguousFlow())
+	if hasUndecodedDatagrams {
+		causes = append(causes, s.diagnoseDatagrams()...)
+	}
+	return normalizeCauses(causes)
+}
+
+// normalizeCauses sorts causes, and removes repeated and empty ones.
+func normalizeCauses(causes []string) []string {
+	causes = slices.DeleteFunc(causes, func(cause string) bool { return cause == "" })
+	if len(causes) == 0 {
+		return nil
+	}
+	slices.Sort(causes)
+	return slices.Compact(causes)
+}
+
+// inspectStrayRow tests a packet that belongs to no Connection.
+func (s *tableSurvey) inspectStrayRow(row *packet.Row, flow *flowSurvey) {
+	if row.PayloadLength == 0 || row.Unreachable || flow.kind == localRoute || flow.isRecognized || flow.inspectedCount == maxInspectedPayloads {
+		return
+	}
+	flow.inspectedCount++
+	payload := s.table.GetPayload(row)
+	if flow.protocolIndex >= 0 {
+		flow.isRecognized = s.recognizePayload(&s.description.Protocols[flow.protocolIndex], payload, true)
+		return
+	}
+	for i := 0; i < len(s.description.Protocols) && flow.kind == peerRoute; i++ {
+		flow.isRecognized = flow.isRecognized || s.recognizePayload(&s.description.Protocols[i], payload, false)
+	}
+	if ports := &s.table.Flows[row.Flow]; ports.Protocol == packet.UDP && ports.Destination.Port() != sFlowPort {
+		s.isEncapsulated = s.isEncapsulated || s.containsOwnPacket(payload)
+	}
+}
+
+// diagnoseDatagrams returns the causes for the peers of which no datagram of a protocol is well-formed.
+func (s *tableSurvey) diagnoseDatagrams() (causes []string) {
+	type trafficKey struct {
+		peer          deployment.HostIndex
+		protocolIndex int
+	}
+	malformed, hasWellFormed := map[trafficKey][2][][]byte{}, map[trafficKey]bool{}
+	for i := range s.table.Rows {
+		row := &s.table.Rows[i]
+		flow := &s.flows[row.Flow]
+		if flow.kind != peerRoute || flow.protocolIndex < 0 || s.table.Flows[row.Flow].Protocol != packet.UDP || row.Unreachable || row.CutLength > 0 {
+			continue
+		}
+		key, payload := trafficKey{flow.peer, flow.protocolIndex}, s.table.GetPayload(row)
+		if _, count := s.codecs[key.protocolIndex].(datagramCodec).numberDatagram(payload); count > 0 {
+			hasWellFormed[key] = true
+		} else if payloads := malformed[key]; len(payload) > 0 {
+			payloads[flow.direction] = append(payloads[flow.direction], payload)
+			malformed[key] = payloads
+		}
+	}
+	for key, payloads := range malformed {
+		if !hasWellFormed[key] {
+			causes = append(causes, s.describeUndecodable(&s.description.Protocols[key.protocolIndex], key.peer, payloads))
+		}
+	}
+	return causes
+}
+
+// describeCut ignores a single cut packet that is shorter than a whole one, since no snapshot length explains it.
+func (s *tableSurvey) describeCut() string {
+	if s.harmfulCutCount == 0 || s.harmfulCutCount == 1 && s.maxCutLength < s.maxWholeLength {
+		return ""
+	}
+	return cutCause
+}
+
+// listRecognizedFlows returns the flows of kind that carry application traffic, each with its survey.
+func (s *tableSurvey) listRecognizedFlows(kind routeKind) (flows []packet.Flow, surveys []flowSurvey) {
+	for i, survey := range s.flows {
+		if survey.isRecognized && survey.kind == kind {
+			flows, surveys = append(flows, s.table.Flows[i]), append(surveys, survey)
+		}
+	}
+	return flows, surveys
+}
+
+func (s *tableSurvey) describeUndescribedPort() string {
+	flows, _ := s.listRecognizedFlows(peerRoute)
+	if len(flows) == 0 {
+		return ""
+	}
+	lowest, transport := uint16(math.MaxUint16), packet.TCP
+	for _, flow := range flows {
+		if port := min(flow.Source.Port(), flow.Destination.Port()); port < lowest || port == lowest && flow.Protocol < transport {
+			lowest, transport = port, flow.Protocol
+		}
+	}
+	return fmt.Sprintf("it has application messages on %s port %d, which no protocol lists; correct ports and transport in protocol.yaml", wire.Transport(transport), lowest)
+}
+
+func (s *tableSurvey) describeUnknownAddress() string {
+	flows, surveys := s.listRecognizedFlows(unknownPeerRoute)
+	if len(flows) == 0 {
+		return ""
+	}
+	addresses := make([]netip.Addr, len(flows))
+	for i, flow := range flows {
+		if addresses[i] = flow.Source.Addr(); surveys[i].direction == Outbound {
+			addresses[i] = flow.Destination.Addr()
+		}
+	}
+	return fmt.Sprintf("it exchanges application messages with the address %s, which no host lists; add it to deployment.yaml",
+		slices.MinFunc(addresses, netip.Addr.Compare))
+}
+
+func (s *tableSurvey) describeAmbiguousFlow() string {
+	if flows, _ := s.listRecognizedFlows(ambiguousRoute); len(flows) == 0 {
+		return ""
+	}
+	return "it has application messages between two service addresses that it both lists, so their direction is unknown; let senders use their host's own address"
+}
+
+// describeForeignTraffic ignores one-way traffic beside the host's own, since a switch floods such frames to every port.
+func (s *tableSurvey) describeForeignTraffic() string {
+	flows, _ := s.listRecognizedFlows(foreignRoute)
+	if len(flows) > 0 && s.hasOwnTraffic {
+		isCaptured := map[packet.Flow]bool{}
+		for _, flow := range s.table.Flows {
+			isCaptured[flow] = true
+		}
+		flows = slices.DeleteFunc(flows, func(flow packet.Flow) bool { return !isCaptured[flow.Reverse()] })
+	}
+	if len(flows) == 0 {
+		return ""
+	}
+	var common []netip.Addr
+	for _, address := range [...]netip.Addr{flows[0].Source.Addr(), flows[0].Destination.Addr()} {
+		if !slices.ContainsFunc(flows, func(flow packet.Flow) bool {
+			return flow.Source.Addr() != address && flow.Destination.Addr() != address
+		}) {
+			common = append(common, address)
+		}
+	}
+	slices.SortFunc(common, netip.Addr.Compare)
+	const remedy = "check that the capture is this host's, and list every address that the host can hold in deployment.yaml"
+	switch len(common) {
+	case 0:
+		return "its capture holds traffic between other hosts, as a merged or mirrored one does; use the host's own capture, or filter it by the host's addresses"
+	case 1:
+		return fmt.Sprintf("its capture holds the traffic of %s, which is not its address; %s", s.describeAddress(common[0]), remedy)
+	}
+	return fmt.Sprintf("its capture holds traffic between %s and %s, neither of which is its address; %s", s.describeAddress(common[0]), s.describeAddress(common[1]), remedy)
+}
+
+func (d *Decoder) describeAddress(address netip.Addr) string {
+	if host, found := d.site.FindHostByAddress(address); found {
+		return fmt.Sprintf("%s (%s)", address, d.site.Hosts[host].Name)
+	}
+	return address.String()
+}
