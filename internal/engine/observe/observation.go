@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -45,7 +46,32 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	}
 	observation := &indexedObservation{wire.Observation{Events: events, PossibleLoss: r.listPossibleLoss(tile)}, newReplyIndex(events)}
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
+	observation.TapMissing = r.selectOwnMissing(observation.Missing, tile.Range())
+	observation.HasMoves = r.hasMoves(events)
 	return observation
+}
+
+// selectOwnMissing returns the host's own entries of missing, clipped to span.
+func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Range) (own []timeline.Missing) {
+	for _, entry := range missing {
+		if entry.Range = entry.Intersect(span); !entry.IsEmpty() && entry.Host == r.model.Deployment.Hosts[r.host].Name {
+			own = append(own, entry)
+		}
+	}
+	return own
+}
+
+// hasMoves reports whether one of events shows a component on a host other than its primary one.
+func (r *reader) hasMoves(events []wire.Event) bool {
+	hasMoved := func(sighting deployment.Sighting) bool {
+		return sighting.Component != deployment.UnknownComponent && r.primaryHosts[sighting.Component] != sighting.Host
+	}
+	for i := range events {
+		if sender, receiver := events[i].GetSightings(r.host); hasMoved(sender) || hasMoved(receiver) {
+			return true
+		}
+	}
+	return false
 }
 
 // listLostEvents returns the lost messages in span that lie in the holes that tile revealed.

@@ -14,6 +14,7 @@
 package observe
 
 import (
+	"slices"
 	"sync"
 
 	"kilntrace/internal/base/timeline"
@@ -76,17 +77,25 @@ type Store interface {
 
 // Observer derives events under one model. It is safe for concurrent use.
 type Observer struct {
-	model   *model.Model
-	decoder *decode.Decoder
+	model        *model.Model
+	decoder      *decode.Decoder
+	primaryHosts []deployment.HostIndex // by component
 	// getNeighbours returns, by host, the captured hosts with which the model lets it exchange messages.
 	getNeighbours func() [][]deployment.HostIndex
 }
 
 // NewObserver returns an observer for m.
 func NewObserver(m *model.Model) *Observer {
+	decoder := decode.NewDecoder(m.Protocol, m.Deployment)
+	decoder.MaxReplyDelay = m.Parameters.MaxActivation
+	primaryHosts := make([]deployment.HostIndex, len(m.Deployment.Components))
+	for i := range primaryHosts {
+		primaryHosts[i] = m.Deployment.GetComponentHost(deployment.ComponentIndex(i))
+	}
 	return &Observer{
+		primaryHosts:  primaryHosts,
 		model:         m,
-		decoder:       decode.NewDecoder(m.Protocol, m.Deployment),
+		decoder:       decoder,
 		getNeighbours: sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),
 	}
 }
@@ -103,8 +112,24 @@ func (o *Observer) ReadTap(store Store, host deployment.HostIndex, tile timeline
 	return checkResult(r, r.readTap(tile))
 }
 
+// ParseWindow groups the packets that host captured in one tile by connection, for DecodeTap.
+func (o *Observer) ParseWindow(host deployment.HostIndex, window capture.Window) (*decode.Packets, error) {
+	return o.decoder.ParseWindow(host, window)
+}
+
+// DecodeTap returns the messages that the tap of host alone captured in tile. Their Missing lists only what is not
+// understood; the caller knows the coverage of the packets.
+func (o *Observer) DecodeTap(host deployment.HostIndex, tile timeline.Tile, read decode.PacketReader) *decode.Tap {
+	tap := o.decoder.DecodeTile(host, tile, read)
+	tap.Missing = o.convertCauses(host, tile, slices.Concat(read(tile).Causes, tap.Causes))
+	return tap
+}
+
 // ReadExchange returns the packets that request selects.
 func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*decode.Packets, error) {
 	r := o.newReader(store, request.Host)
-	return checkResult(r, r.readPackets(request.Tile).SelectPeer(request.Peer))
+	own := r.readPackets(request.Tile)
+	exchange := own.SelectPeer(request.Peer)
+	exchange.Missing = slices.Concat(own.Missing, o.convertCauses(request.Host, request.Tile, own.Causes))
+	return checkResult(r, exchange)
 }

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxSkew is the largest clock difference at which packets are recovered from a peer.
-	maxSkew = int64(2 * time.Second)
 	// assumedSkew bounds the clock difference to a peer with which the host has no packet in common.
 	assumedSkew = int64(10 * time.Millisecond)
 	// anchorLookback is how far back such a packet is searched.
@@ -82,7 +80,7 @@ func (p *peerTap) compareTile(tile timeline.Tile) *comparison {
 // findShift sets p.shift if the host's tap holds the peer's packets of tile more than one tile away.
 func (p *peerTap) findShift(tile timeline.Tile) bool {
 	const step = 3 // compareTaps reads this many tiles
-	for distance := step; distance <= timeline.CountTiles(maxSkew)+1; distance += step {
+	for distance := step; distance <= timeline.CountTiles(wire.MaxSkew)+1; distance += step {
 		for _, center := range []timeline.Tile{tile - timeline.Tile(distance), tile + timeline.Tile(distance)} {
 			if compared := p.compareTaps(p.readExchange(tile), center); compared.hasAnchors() {
 				p.updateShift(compared.getClock())
@@ -183,7 +181,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 }
 
 // isSkewed reports whether the host's tap lacks the peer's packets of tile because the clocks differ by more
-// than maxSkew. clock is the result of findClock.
+// than wire.MaxSkew. clock is the result of findClock.
 func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
 	compared := p.compareTile(tile)
 	if p.err != nil || compared.hasAnchors() || clock != nil && len(compared.absent) < minShiftEvidence {

@@ -83,7 +83,8 @@ func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
 	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *decode.Packets {
 		window, readErr := r.store.ReadWindow(r.host, tile)
 		packets, parseErr := r.decoder.ParseWindow(r.host, window)
-		r.missing, r.err = slices.Clone(window.Missing), cmp.Or(readErr, parseErr)
+		r.missing = slices.Concat(window.Missing, r.convertCauses(r.host, tile, packets.Causes))
+		r.err = cmp.Or(readErr, parseErr)
 		return packets
 	})
 }
@@ -102,7 +103,7 @@ func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
 	}
 	for _, exchange := range exchanges {
 		for _, missing := range exchange.Missing {
-			if missing.Reason != timeline.NotCaptured { // findUnfilled adds those that leave a hole unfilled
+			if missing.IsTransient() { // findUnfilled adds those that leave a hole unfilled
 				r.missing = append(r.missing, missing)
 			}
 		}
@@ -113,7 +114,8 @@ func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
 // readTap returns the messages of the host's own tap.
 func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
 	return readStage(r, tapStage, tile, func(r *reader, tile timeline.Tile) *decode.Tap {
-		tap := r.decoder.DecodeTile(r.host, tile, r.readPackets)
+		tap := r.DecodeTap(r.host, tile, r.readPackets)
+		r.missing = append(r.missing, tap.Missing...)
 		tap.Missing, _ = splitMissing(r.missing, tile.Range())
 		return tap
 	})
@@ -140,11 +142,19 @@ func (o *Observer) findProtocol(flow wire.Flow) *protocol.Protocol {
 	return &protocol.Protocol{}
 }
 
-// splitMissing returns the absent coverage that makes a result partial, and the rest: the ranges outside
-// neighbourhood that were never captured.
+// convertCauses returns tile of host as not understood, once for each of causes.
+func (o *Observer) convertCauses(host deployment.HostIndex, tile timeline.Tile, causes []string) (missing []timeline.Missing) {
+	for _, cause := range causes {
+		missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.NotUnderstood, Detail: cause})
+	}
+	return missing
+}
+
+// splitMissing returns the absent coverage that makes a result partial, and the rest: the final ranges outside
+// neighbourhood.
 func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (required, optional []timeline.Missing) {
 	for _, missing := range timeline.NormalizeMissing(slices.Clone(all)) {
-		if missing.Reason == timeline.NotCaptured {
+		if !missing.IsTransient() {
 			for _, outside := range timeline.SubtractRanges([]timeline.Range{missing.Range}, []timeline.Range{neighbourhood}) {
 				optional = append(optional, timeline.Missing{Host: missing.Host, Range: outside, Reason: missing.Reason, Detail: missing.Detail})
 			}

@@ -75,7 +75,10 @@ func (r *reader) findReply(call *wire.Event) (reply *wire.Event, missing []timel
 	}
 	missing, _ = splitMissing(r.missing, searched)
 	name := r.model.Deployment.Hosts[r.host].Name
-	return reply, slices.DeleteFunc(missing, func(m timeline.Missing) bool { return m.Reason == timeline.NotCaptured && m.Host != name }), nil
+	return reply, slices.DeleteFunc(missing, func(m timeline.Missing) bool {
+		isDistant := m.Reason == timeline.NotUnderstood && m.Start > call.Time+pairingHorizon // a cause that hides replies is persistent
+		return !m.IsTransient() && m.Host != name || isDistant
+	}), nil
 }
 
 // lostReplyLookahead is how long after a Lost reply a captured one is still searched: a call that is merely

@@ -14,8 +14,8 @@ import (
 
 const (
 	// maxCopyDistance is the greatest distance between the raw times of one packet at two taps whose clocks
-	// agree within maxSkew. It is below stitch.MaxSkew, so every skew that prevents a join is detected.
-	maxCopyDistance = maxSkew + int64(50*time.Millisecond)
+	// agree within wire.MaxSkew. It is below wire.MaxCopyDistance, so every skew that prevents a join is detected.
+	maxCopyDistance = wire.MaxSkew + int64(50*time.Millisecond)
 	// minSkewEvidence is the number of consecutive losses that tap loss does not explain.
 	minSkewEvidence = 3
 	// minLossSeparation is the distance from which two missed packets count as two losses, not as one burst.
@@ -24,7 +24,30 @@ const (
 	maxReferenceCount = 4
 )
 
-// ExceedsMaxSkew reports whether the clocks of host and peer differ by more than maxSkew at instant, so that a
+// ExplainAbsence returns the coverage that keeps the absence of a message of flow from the tap of host, at about
+// instant, from proving loss. outbound is its direction at host. store must not belong to a call of Store.Memoize.
+func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow wire.Flow, outbound bool, instant int64) (missing []timeline.Missing, err error) {
+	site, remote := o.model.Deployment, flow.Source
+	if outbound {
+		remote = flow.Destination
+	}
+	for _, peer := range site.ListAddressHosts(remote.Addr()) {
+		if peer == host || !o.isCaptured(peer) {
+			continue
+		}
+		exceeds, absent, err := o.ExceedsMaxSkew(store, host, peer, instant)
+		if err != nil {
+			return nil, err
+		}
+		missing = append(missing, absent...)
+		if exceeds {
+			missing = append(missing, timeline.Missing{Host: site.Hosts[host].Name, Range: timeline.TileAt(instant).Range(), Reason: timeline.ClockSkew})
+		}
+	}
+	return missing, nil
+}
+
+// ExceedsMaxSkew reports whether the clocks of host and peer differ by more than wire.MaxSkew at instant, so that a
 // packet which only one of their taps holds is no sign of loss. missing lists the absent coverage on which the
 // result depends. It reads the stages of both hosts, so store must not belong to a call of Store.Memoize.
 //
@@ -32,7 +55,7 @@ const (
 // lacks every such packet on one side of instant, in at least minSkewEvidence separate bursts. Two hosts with
 // too little traffic for that test are each tested against their other peers.
 func (o *Observer) ExceedsMaxSkew(store Store, host, peer deployment.HostIndex, instant int64) (exceeds bool, missing []timeline.Missing, err error) {
-	tile, skewTiles := timeline.TileAt(instant), timeline.Tile(timeline.CountTiles(maxSkew))
+	tile, skewTiles := timeline.TileAt(instant), timeline.Tile(timeline.CountTiles(wire.MaxSkew))
 	// The past nearly always clears the two hosts, and reading it waits for no flush.
 	test := &skewTest{Observer: o, store: store, instant: instant, first: tile - skewTiles, last: tile + 1}
 	if test.isPairSkewed(host, peer) {
@@ -62,7 +85,7 @@ func (t *skewTest) isPairSkewed(host, peer deployment.HostIndex) bool {
 func (t *skewTest) isHostSkewed(host deployment.HostIndex) bool {
 	var compared []deployment.HostIndex
 	totalLossCount := 0
-	for tile := timeline.TileAt(t.instant); tile >= timeline.TileAt(t.instant-maxSkew) && len(compared) < maxReferenceCount; tile-- {
+	for tile := timeline.TileAt(t.instant); tile >= timeline.TileAt(t.instant-wire.MaxSkew) && len(compared) < maxReferenceCount; tile-- {
 		for _, peer := range t.listPeers(host, tile) {
 			if len(compared) == maxReferenceCount || slices.Contains(compared, peer) {
 				continue
@@ -109,7 +132,7 @@ func (t *skewTest) compareHosts(a, b deployment.HostIndex) (lossCount int, hasCo
 	return sides[0].countLosses() + sides[1].countLosses(), sides[0].hasCopy || sides[1].hasCopy
 }
 
-// skewSide describes the packets that two hosts received from each other within maxSkew before, or after, an instant.
+// skewSide describes the packets that two hosts received from each other within wire.MaxSkew before, or after, an instant.
 type skewSide struct {
 	hasCopy     bool    // the sender's tap holds one of them too
 	missedTimes []int64 // of those that the sender's tap lacks
@@ -135,7 +158,7 @@ func (t *skewTest) compareTiles(a, b deployment.HostIndex, first, last timeline.
 	for index, receiver := range taps {
 		sender := taps[1-index]
 		for _, received := range receiver.received {
-			if !newRangeAround(t.instant, maxSkew).Contains(received.time) {
+			if !newRangeAround(t.instant, wire.MaxSkew).Contains(received.time) {
 				continue
 			}
 			side := &sides[0]

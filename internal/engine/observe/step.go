@@ -46,11 +46,11 @@ func (r *repair) discardTimeShifted(bursts []timeline.Range) {
 }
 
 // findCopyRange returns the tiles in which the host's tap may hold copies of the recovered segments, or twice
-// r.tile. Reading later tiles delays the result by maxSkew, so a segment after which its flow merely does not
+// r.tile. Reading later tiles delays the result by wire.MaxSkew, so a segment after which its flow merely does not
 // continue is trusted if it lies in one of bursts, or near a segment that the tap has certainly missed.
 func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Tile) {
 	first, last, bursts = r.tile, r.tile, slices.Clip(bursts)
-	radius := timeline.Tile(timeline.CountTiles(maxSkew) + 1)
+	radius := timeline.Tile(timeline.CountTiles(wire.MaxSkew) + 1)
 	if len(r.recovered) > 0 && (r.isOverlaid(r.tile) || r.isOverlaid(r.tile-1)) {
 		first = r.tile - radius
 	}
