@@ -55,11 +55,8 @@ type coverageRange struct {
 	Start  trace.Time      `json:"start"`
 	End    trace.Time      `json:"end"`
 	Reason timeline.Reason `json:"reason,omitempty"`
+	Detail string          `json:"detail,omitempty"`
 	Count  uint64          `json:"count,omitempty"`
-}
-
-func newCoverageRange(span timeline.Range, reason timeline.Reason, count uint64) coverageRange {
-	return coverageRange{trace.Time(span.Start), trace.Time(span.End), reason, count}
 }
 
 func (r coverageRange) getRange() timeline.Range {
@@ -68,13 +65,13 @@ func (r coverageRange) getRange() timeline.Range {
 
 func describeCoverage(captured *hostCapture) (coverage hostCoverage) {
 	for _, span := range captured.ranges {
-		coverage.Ranges = append(coverage.Ranges, newCoverageRange(span, "", 0))
+		coverage.Ranges = append(coverage.Ranges, coverageRange{Start: trace.Time(span.Start), End: trace.Time(span.End)})
 	}
 	for _, missing := range captured.Missing {
-		coverage.Missing = append(coverage.Missing, newCoverageRange(missing.Range, missing.Reason, 0))
+		coverage.Missing = append(coverage.Missing, coverageRange{Start: trace.Time(missing.Start), End: trace.Time(missing.End), Reason: missing.Reason, Detail: missing.Detail})
 	}
 	for _, drop := range captured.Drops {
-		coverage.Drops = append(coverage.Drops, newCoverageRange(drop.Range, "", drop.Count))
+		coverage.Drops = append(coverage.Drops, coverageRange{Start: trace.Time(drop.Start), End: trace.Time(drop.End), Count: drop.Count})
 	}
 	return coverage
 }
@@ -86,7 +83,7 @@ func (c hostCoverage) restoreCapture(host string) *hostCapture {
 		captured.ranges = append(captured.ranges, span.getRange())
 	}
 	for _, missing := range c.Missing {
-		captured.Missing = append(captured.Missing, timeline.Missing{Host: host, Range: missing.getRange(), Reason: missing.Reason})
+		captured.Missing = append(captured.Missing, timeline.Missing{Host: host, Range: missing.getRange(), Reason: missing.Reason, Detail: missing.Detail})
 	}
 	for _, drop := range c.Drops {
 		captured.Drops = append(captured.Drops, capture.Drop{Range: drop.getRange(), Count: drop.Count})
@@ -122,16 +119,38 @@ func writeBundle(ctx context.Context, output io.Writer, subject *Subject) error 
 		return err
 	}
 	for index, original := range subject.Answers {
-		if original.Status == trace.Complete && !bytes.Equal(original.AppendJSON(nil), answers[index].AppendJSON(nil)) {
-			return fmt.Errorf("the complete answer to query %d differs from its recomputation, which is %s", index+1, answers[index].Status)
+		if err := checkRecomputation(original, answers[index]); err != nil {
+			return fmt.Errorf("query %d: %w", index+1, err)
 		}
 	}
 	captures, err := source.takeSnapshot()
 	if err != nil {
 		return err
 	}
-	subject.Answers = answers
+	removeUnrelatedFrames(captures, subject.Model.Protocol, answers)
+	if subject.Answers, err = explainQueries(ctx, subject.Model, captures, subject.Queries); err != nil {
+		return err
+	}
+	for index, original := range answers {
+		if err := checkRecomputation(original, subject.Answers[index]); err != nil {
+			return fmt.Errorf("query %d without the packets of other ports: %w", index+1, err)
+		}
+	}
 	return writeArchive(output, subject, captures)
+}
+
+// checkRecomputation requires that a complete answer is unchanged, and that one which lacks a range permanently stays partial.
+func checkRecomputation(original, recomputed *trace.Answer) error {
+	if original.Status == trace.Complete && !bytes.Equal(original.AppendJSON(nil), recomputed.AppendJSON(nil)) {
+		return fmt.Errorf("the complete answer differs from its recomputation, which is %s", recomputed.Status)
+	}
+	for _, missing := range original.Missing {
+		if recomputed.Status == trace.Complete && timeline.Reason(missing.Reason).IsFinal() {
+			return fmt.Errorf("the answer lacks %s to %s of host %q (%s), but its recomputation is complete; if a capture was just imported, export again",
+				missing.Start, missing.End, missing.Host, missing.Reason)
+		}
+	}
+	return nil
 }
 
 func writeArchive(output io.Writer, subject *Subject, captures snapshot) error {

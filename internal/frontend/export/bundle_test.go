@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,13 +13,19 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/engine/trace/tracetest"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
+
+const syslogPort = 514
 
 // simulateSubject returns some complete answers, and a partial one at the start of the captures.
 func simulateSubject(t testing.TB) *Subject {
@@ -81,6 +88,34 @@ func TestBundle(t *testing.T) {
 			t.Error("a second export has other bytes")
 		}
 	})
+	t.Run("omits undescribed ports", func(t *testing.T) {
+		content, err := parseBundle(bundle)
+		testutil.NoError(t, err)
+		countUnrelated := func(source capture.Source) (count int) {
+			for host, captured := range content.captures {
+				frames, err := capture.ReadFrames(t.Context(), source, host, captured.ranges[0])
+				testutil.NoError(t, err)
+				for _, frame := range frames {
+					var parsed packet.Packet
+					if new(packet.Parser).Parse(&frame, &parsed) && parsed.Destination.Port() == syslogPort {
+						count++
+					}
+				}
+			}
+			return count
+		}
+		if inSource, inBundle := countUnrelated(subject.Source), countUnrelated(content.captures); inSource == 0 || inBundle > 0 {
+			t.Errorf("the bundle holds %d of %d syslog packets, expected none of several", inBundle, inSource)
+		}
+	})
+	t.Run("does not complete a partial answer", func(t *testing.T) {
+		partial := *subject.Answers[0]
+		partial.Status, partial.Missing = trace.Partial, []trace.Missing{{Host: "a", End: 1, Reason: string(timeline.NotCaptured)}}
+		changed := &Subject{Model: subject.Model, Source: subject.Source, Queries: subject.Queries[:1], Answers: []*trace.Answer{&partial}}
+		if err := writeBundle(t.Context(), io.Discard, changed); err == nil || !strings.Contains(err.Error(), "its recomputation is complete") {
+			t.Errorf("error is %v, expected one that names the lost range", err)
+		}
+	})
 	t.Run("detects changed bytes", func(t *testing.T) {
 		variants := [][]byte{nil, bundle[1:], bundle[:len(bundle)-1], append(slices.Clone(bundle), 0)}
 		for distance := 1; distance <= len(bundle); distance += 1 + distance/16 {
@@ -128,22 +163,29 @@ func TestBundle(t *testing.T) {
 	})
 }
 
-// The release with solver revision 1 exported this bundle.
+// The release with solver revision 2 exported this bundle.
 func TestBundleOfAnotherSolverRevision(t *testing.T) {
-	bundle, err := os.ReadFile("testdata/solver-revision-1.zip")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, err = Verify(t.Context(), bundle, computeDigest(bundle))
-	if !input.IsError(err) || errors.Is(err, ErrMismatch) || !strings.Contains(err.Error(), "is intact") || !strings.Contains(err.Error(), "by solver revision 1") {
-		t.Errorf("error is %v, expected an input error that calls the bundle intact and names its revision", err)
+	bundle, err := os.ReadFile("testdata/solver-revision-2.zip")
+	testutil.NoError(t, err)
+	result, err := Verify(t.Context(), bundle, computeDigest(bundle))
+	testutil.NoError(t, err)
+	if result.SolverRevision != 2 || len(MergeAnswers(result.Answers).Traces) == 0 {
+		t.Errorf("revision %d with %d answers, expected revision 2 with a trace", result.SolverRevision, len(result.Answers))
 	}
 	damaged := slices.Clone(bundle)
 	damaged[len(damaged)/2] ^= 1
-	edited := resealBundle(t, bundle, func(c *bundleContent) { c.manifest.ModelVersion = "0" })
-	for name, variant := range map[string][]byte{"damaged": damaged, "edited": edited} {
+	variants := map[string][]byte{"damaged": damaged, "version": resealBundle(t, bundle, func(c *bundleContent) { c.manifest.ModelVersion = "0" })}
+	for original, edited := range map[string]string{
+		`"route":`: `"route":9`, `"sequence":`: `"sequence":1`, `"type":"SetRoute"`: `"type":"RouteSet"`, `"label":"inferred"`: `"label":"observed"`,
+		`"capture_time":"2027`: `"capture_time":"2028`, `"to":"route-manager-01"`: `"to":"interlocking-01"`,
+	} {
+		variants[edited] = resealBundle(t, bundle, func(c *bundleContent) {
+			c.members[answersName] = bytes.Replace(c.members[answersName], []byte(original), []byte(edited), 1)
+		})
+	}
+	for name, variant := range variants {
 		if _, err := Verify(t.Context(), variant, ""); !errors.Is(err, ErrMismatch) {
-			t.Errorf("%s bundle: error is %v, expected a mismatch", name, err)
+			t.Errorf("bundle with %s: error is %v, expected a mismatch", name, err)
 		}
 	}
 }
@@ -157,8 +199,11 @@ func FuzzParseBundle(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(seed.Bytes()[:seed.Len()-digestLength])
+	released, err := os.ReadFile("testdata/solver-revision-2.zip")
+	testutil.NoError(f, err)
+	f.Add(released[:len(released)-digestLength])
 	f.Fuzz(func(t *testing.T, sealed []byte) {
-		if _, err := parseBundle(slices.Concat(sealed, []byte(computeDigest(sealed)))); !input.IsError(err) && !errors.Is(err, ErrMismatch) {
+		if _, err := parseBundle(slices.Concat(sealed, []byte(computeDigest(sealed)))); err != nil && !input.IsError(err) && !errors.Is(err, ErrMismatch) {
 			t.Errorf("error is %v, expected an input error or a mismatch", err)
 		}
 	})

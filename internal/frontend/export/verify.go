@@ -27,10 +27,13 @@ type Verification struct {
 	Digest                 string // SHA-256 of the whole file
 	HostCount, PacketCount int
 	Answers                []*trace.Answer
+	// SolverRevision computed Answers. Unless it is that of this release, only their observed steps were checked.
+	SolverRevision int
 }
 
 // Verify checks every hash of the bundle in data, recomputes its answers from its own model and captures,
-// and compares them byte for byte. If expectedDigest is not empty, it must be the SHA-256 of data.
+// and compares them byte for byte. Of another solver revision's answers it checks the observed steps.
+// If expectedDigest is not empty, it must be the SHA-256 of data.
 func Verify(ctx context.Context, data []byte, expectedDigest string) (*Verification, error) {
 	result := &Verification{Digest: computeDigest(data)}
 	if expectedDigest != "" && !strings.EqualFold(expectedDigest, result.Digest) {
@@ -40,11 +43,28 @@ func Verify(ctx context.Context, data []byte, expectedDigest string) (*Verificat
 	if err != nil {
 		return nil, err
 	}
-	if result.Answers, err = explainQueries(ctx, content.model, content.captures, content.queries); err != nil {
+	result.HostCount, result.SolverRevision = len(content.captures), content.manifest.SolverRevision
+	for _, captured := range content.captures {
+		result.PacketCount += len(captured.frames)
+	}
+	checkAnswers := recomputeAnswers
+	if result.SolverRevision != model.SolverRevision {
+		checkAnswers = checkObservedSteps
+	}
+	if result.Answers, err = checkAnswers(ctx, content); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// recomputeAnswers returns the answers that the captures of content give, if they equal the recorded ones.
+func recomputeAnswers(ctx context.Context, content *bundleContent) ([]*trace.Answer, error) {
+	answers, err := explainQueries(ctx, content.model, content.captures, content.queries)
+	if err != nil {
 		return nil, err
 	}
 	recorded := content.members[answersName]
-	for index, answer := range result.Answers {
+	for index, answer := range answers {
 		var matches bool
 		if recorded, matches = bytes.CutPrefix(recorded, append(answer.AppendJSON(nil), '\n')); !matches {
 			return nil, fmt.Errorf("%w: line %d of %s differs from the answer that the captures give", ErrMismatch, index+1, answersName)
@@ -53,11 +73,7 @@ func Verify(ctx context.Context, data []byte, expectedDigest string) (*Verificat
 	if len(recorded) > 0 {
 		return nil, fmt.Errorf("%w: %s has more lines than %s", ErrMismatch, answersName, queriesName)
 	}
-	result.HostCount = len(content.captures)
-	for _, captured := range content.captures {
-		result.PacketCount += len(captured.frames)
-	}
-	return result, nil
+	return answers, nil
 }
 
 // bundleContent is a parsed bundle whose hashes match.
@@ -131,25 +147,17 @@ func (c *bundleContent) parseManifest() error {
 }
 
 func (c *bundleContent) parseModel() (err error) {
-	if c.manifest.SolverRevision > model.SolverRevision { // its model may have fields that this release lacks
-		return c.newRevisionError()
-	}
-	if c.model, err = model.Parse(c.members[modelName]); err != nil {
+	c.model, err = model.Parse(c.members[modelName])
+	if err != nil && c.manifest.SolverRevision > model.SolverRevision {
+		return input.Errorf("the bundle is intact, but solver revision %d wrote it, and this release (revision %d) cannot read its model: %w",
+			c.manifest.SolverRevision, model.SolverRevision, err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", modelName, err)
 	}
 	if version := c.model.ComputeVersion(c.manifest.SolverRevision); version != c.manifest.ModelVersion {
 		return fmt.Errorf("%w: %s has version %s, and %s says %q", ErrMismatch, modelName, version, manifestName, c.manifest.ModelVersion)
 	}
-	if c.manifest.SolverRevision != model.SolverRevision {
-		return c.newRevisionError()
-	}
 	return nil
-}
-
-func (c *bundleContent) newRevisionError() error {
-	return input.Errorf("the bundle is intact: its digest and the hashes of all members match. Its answers were computed by solver revision %d, "+
-		"and this release has revision %d, so it cannot recompute them; for that, run verify with the release that exported the bundle",
-		c.manifest.SolverRevision, model.SolverRevision)
 }
 
 func (c *bundleContent) parseQueries() error {
