@@ -21,7 +21,7 @@ done
 
 for architecture in amd64 arm64; do
 	name=kilntrace-$version-linux-$architecture
-	GOOS=linux GOARCH=$architecture go build -trimpath -ldflags='-s -w' -o "$staging_directory/$name/bin/" ./cmd/kilntrace ./cmd/kilnsim
+	GOOS=linux GOARCH=$architecture go build -trimpath -ldflags="-s -w -X main.releaseVersion=$version" -o "$staging_directory/$name/bin/" ./cmd/kilntrace ./cmd/kilnsim
 	cp -R "$staging_directory/completions" "$staging_directory/$name/"
 	git ls-files -z deploy docs examples ':(glob)*.md' ':(glob)LICENSE*' | xargs -0 cp --parents -t "$staging_directory/$name"
 	tar --sort=name --owner=0 --group=0 --numeric-owner --mode=u+rw,go=rX --mtime="@$commit_time" \

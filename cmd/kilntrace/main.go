@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -12,12 +13,15 @@ import (
 	"kilntrace/internal/model"
 )
 
+// releaseVersion is set by scripts/release.sh. Other builds report the version that Go derives.
+var releaseVersion string
+
 func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "kilntrace", Short: "Explain failures from passive captures"}
 	if build, found := debug.ReadBuildInfo(); found {
-		root.Version = fmt.Sprintf("%s, solver revision %d", build.Main.Version, model.SolverRevision)
+		root.Version = fmt.Sprintf("%s, solver revision %d", cmp.Or(releaseVersion, build.Main.Version), model.SolverRevision)
 	}
 	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newDecommissionCommand())
 	root.AddCommand(newModelCommand())

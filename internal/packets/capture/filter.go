@@ -37,7 +37,7 @@ func ParsePortRanges(texts []string) ([]PortRange, error) {
 // Filter selects the packets that the kernel copies to a Tap.
 type Filter struct {
 	// Ports, unless empty, keeps only the TCP and UDP packets with a source or destination port in it,
-	// and the packets whose ports the kernel cannot see: ICMP, later fragments, tunnels and nested VLANs.
+	// and the packets whose ports the kernel cannot see: ICMP, later fragments, tunnels and link-layer tags.
 	Ports []PortRange
 	// Excluded lists TCP endpoints whose connections are never captured.
 	Excluded []netip.AddrPort
@@ -81,9 +81,16 @@ func (f Filter) compileProgram(linkType LinkType) program {
 		program{bpf.LoadAbsolute{Off: etherTypeOffset, Size: 2}},
 		compileBranch(bpf.JumpEqual, packet.EtherTypeIPv4, f.compileIPv4(ipOffset)),
 		compileBranch(bpf.JumpEqual, packet.EtherTypeIPv6, f.compileIPv6(ipOffset)),
-		compileBranch(bpf.JumpEqual, packet.EtherTypeVLAN, acceptPacket),
-		compileBranch(bpf.JumpEqual, packet.EtherTypeQinQ, acceptPacket),
+		compileAcceptance(packet.EncapsulationEtherTypes),
 		fallback)
+}
+
+// compileAcceptance accepts a packet if the accumulator is one of values, and continues otherwise.
+func compileAcceptance(values []uint16) (tests program) {
+	for _, value := range values {
+		tests = slices.Concat(tests, program{bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: uint32(value), SkipTrue: 1}}, acceptPacket)
+	}
+	return tests
 }
 
 func (f Filter) compileIPv4(ipOffset uint32) program {
@@ -110,9 +117,10 @@ func (f Filter) compileTransport(ipOffset, sourceOffset, addressSize uint32) pro
 	if len(f.Ports) > 0 {
 		portTests = slices.Concat(f.compilePortTest(ipOffset), f.compilePortTest(ipOffset+2), rejectPacket)
 	}
+	tunnelTests := slices.Concat(program{bpf.LoadIndirect{Off: ipOffset + 2, Size: 2}}, compileAcceptance(packet.TunnelPorts))
 	return slices.Concat(
 		compileBranch(bpf.JumpEqual, uint32(packet.TCP), slices.Concat(exclusions, portTests)),
-		compileBranch(bpf.JumpEqual, uint32(packet.UDP), portTests),
+		compileBranch(bpf.JumpEqual, uint32(packet.UDP), slices.Concat(tunnelTests, portTests)),
 		acceptPacket)
 }
 

@@ -97,3 +97,20 @@ func FuzzParsePortRanges(f *testing.F) {
 		}
 	})
 }
+
+func TestPortFilterAcceptsEncapsulations(t *testing.T) {
+	filter := Filter{Ports: []PortRange{{First: 7000, Last: 7000}}}
+	var frames [][]byte
+	for _, port := range packet.TunnelPorts {
+		source := netip.MustParseAddrPort("198.51.100.1:40000")
+		frames = append(frames, buildFlowFrame(t, layers.IPProtocolUDP, source, netip.AddrPortFrom(source.Addr().Next(), port)))
+	}
+	for _, etherType := range packet.EncapsulationEtherTypes {
+		frames = append(frames, capturetest.BuildFrame(t, capturetest.NewEthernet(1, 2, layers.EthernetType(etherType))).Data)
+	}
+	for _, frame := range frames {
+		if !runFilter(t, filter, packet.LinkEthernet, frame) {
+			t.Errorf("the filter rejects %x", frame)
+		}
+	}
+}
