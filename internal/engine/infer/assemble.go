@@ -50,6 +50,7 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 		run.Steps = nil
 		run.addUnmodeled(event, NoStep)
 	}
+	run.linkUnmodeledFailures()
 	return run, nil
 }
 
@@ -119,7 +120,7 @@ func (a *assembly) assembleRun(start part) (*Run, error) {
 			}
 		}
 	}
-	return a.buildRun(), nil
+	return a.buildRun()
 }
 
 func isRequest(m *move) bool { return m.event != nil && m.event.Kind != wire.KindReply }
@@ -194,7 +195,7 @@ func (a *assembly) addTimeoutTiles(call *move) {
 	}
 }
 
-func (a *assembly) buildRun() *Run {
+func (a *assembly) buildRun() (*Run, error) {
 	whole := a.reconcileParts()
 	confidence := whole.pathConfidence
 	for _, next := range a.parts {
@@ -229,10 +230,8 @@ func (a *assembly) buildRun() *Run {
 		confidence = min(confidence, unknownConfidence)
 	}
 	run.Confidence = float64(confidence)
-	for index := range run.Steps {
-		run.Steps[index].CauseConfidence = run.Confidence
-	}
-	return run
+	run.linkUnmodeledFailures()
+	return run, a.stateOrigins(run, moves)
 }
 
 func (r *Run) findStep(event *wire.Event) int {
@@ -254,6 +253,7 @@ func (r *Run) addUnmodeled(event *wire.Event, parent int) {
 	step := newWireStep(event, parent, UnmodeledRule)
 	if parent != NoStep {
 		step.After = []int{parent}
+		r.Steps[parent].Aborted = r.Steps[parent].Aborted || event.IsConnectionFailure()
 	}
 	if event.Outbound && event.Kind != wire.KindReply || parent == NoStep && event.Kind == wire.KindReply {
 		step.Confidence = unknownConfidence

@@ -1,6 +1,11 @@
 package infer
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
 
 // bound is the earliest wire event that waits for a step.
 type bound struct {
@@ -52,4 +57,48 @@ func (r *replayer) estimateTimes() {
 		step.SendTime = ready + int64(scale*float64(findDelay(index)))
 		step.ReceiveTime = step.SendTime + max(int64(min(scale, 1)*float64(transit)), 1)
 	}
+}
+
+// minStall is the shortest excess over all plausible delays that counts as a stall of the process.
+const minStall = int64(20 * time.Millisecond)
+
+// measureStalls sets Step.Stall.
+func (r *replayer) measureStalls() {
+	first, last := &r.steps[0], slices.MaxFunc(r.steps, func(a, b Step) int { return cmp.Compare(a.SendTime, b.SendTime) })
+	if last.SendTime-first.SendTime < minStall || len(r.joins) > 0 {
+		return
+	}
+	// limits holds the latest plausible time of each step.
+	r.limits = append(r.limits[:0], first.ReceiveTime)
+	for index := 1; index < len(r.steps); index++ {
+		step, more := &r.steps[index], &r.details[index]
+		limit := step.SendTime
+		if more.instruction != nil {
+			limit = r.findLatestWait(more) + more.instruction.Delay.Longest.Nanoseconds() + r.library.Transit.Longest.Nanoseconds()
+		}
+		if step.Event != nil {
+			if excess := step.SendTime - step.Event.Uncertainty - limit; excess >= minStall {
+				step.Stall = excess
+			}
+			limit = step.SendTime + step.Event.Uncertainty
+		}
+		r.limits = append(r.limits, limit)
+	}
+}
+
+// findLatestWait returns the latest plausible time at which the delay of a step begins. A reply that reached the tap
+// before the timeout of its call would have ended the wait, had the process been running.
+func (r *replayer) findLatestWait(more *detail) int64 {
+	latest := int64(math.MinInt64)
+	for _, wait := range more.waits {
+		end := r.limits[wait.step] + wait.offset
+		if reply := r.details[wait.step].reply; wait.offset > 0 && reply != NoStep && r.steps[reply].Event != nil {
+			end = min(end, r.limits[reply])
+		}
+		if r.steps[wait.step].TimedOut && wait.offset == 0 || r.steps[wait.step].Aborted && r.steps[wait.step].Event == nil {
+			return math.MaxInt64 / 2 // the model lacks the length of this wait
+		}
+		latest = max(latest, end)
+	}
+	return latest
 }

@@ -84,12 +84,19 @@ func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
 			}
 		}
 	}
-	return &Run{Steps: a.replayer.replayMoves(a.moves), Confidence: 1}, nil
+	run := &Run{Steps: a.replayer.replayMoves(a.moves), Confidence: 1}
+	if reply := &run.Steps[len(run.Steps)-1]; len(run.Steps) > 1 && reply.Failure {
+		reply.CauseConfidence = 1
+		if handler.Mined && !a.moves[1].instruction.IsProfiled {
+			reply.CauseConfidence = minedGuessConfidence
+		}
+	}
+	return run, nil
 }
 
 // lacksRule reports whether event is a sent call or event of a type that no rule of its host sends.
 func lacksRule(host *program.Host, event *wire.Event) bool {
-	return event.Outbound && event.Kind != wire.KindReply && event.Origin != wire.Lost &&
+	return event.Outbound && event.Kind != wire.KindReply && event.Origin != wire.Lost && !event.IsConnectionAttempt() &&
 		!slices.ContainsFunc(host.Streams, func(stream program.Stream) bool { return stream.Type == event.Type })
 }
 

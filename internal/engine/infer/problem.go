@@ -48,6 +48,7 @@ type problem struct {
 	// budget is the work of one round, and wideningWork what widening has used of it.
 	budget, wideningWork int
 	moves                []move // scratch
+	replayer             replayer
 }
 
 // loadScope indexes the events of a scope and lists the runs that can be active in its contested range.

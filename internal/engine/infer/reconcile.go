@@ -63,6 +63,7 @@ func (a *assembly) spliceParts() partialRun {
 	moves = slices.DeleteFunc(moves, isForeign)
 	for index := range moves {
 		moves[index].confidence *= unknownConfidence
+		moves[index].origin = nil
 	}
 	return partialRun{moves: moves, pathConfidence: unknownConfidence * unknownConfidence}
 }

@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"cmp"
 	"slices"
 
 	"kilntrace/internal/engine/infer/lattice"
@@ -22,6 +21,8 @@ type replayer struct {
 	predecessors []int
 	bounds       []bound
 	fields       fieldCells
+	joins        []join
+	limits       []int64
 }
 
 // detail holds what replay knows about a step beyond Step.
@@ -29,9 +30,19 @@ type detail struct {
 	instruction *program.Instruction // nil unless the step was sent on this host
 	receiver    *program.Program     // of the activation that the step starts on this host, if it has a step
 	iteration   uint8
+	move        int // index of the move that made the step
 	reply       int // of a call, or NoStep
 	// waits lists the instants after which the step's delay begins.
 	waits []instant
+	// causeLink is set on a failure that was sent on this host.
+	causeLink
+}
+
+// join is a wait of an activation for a call that another run sent.
+type join struct {
+	*move
+	activation int // the step that started it
+	position   int // the number of steps before the wait
 }
 
 // instant is offset nanoseconds after a step was sent, or received.
@@ -57,7 +68,9 @@ func (r *replayer) replayMoves(moves []move) []Step {
 	}
 	r.steps, r.after, r.details, r.waits = make([]Step, 0, capacity), make([]int, 0, capacity), r.details[:0], r.waits[:0]
 	clear(r.stack[:])
+	r.joins = r.joins[:0]
 	for index := range moves {
+		firstStep := len(r.steps)
 		switch next := &moves[index]; next.action {
 		case lattice.Start:
 			r.replayStart(next)
@@ -65,12 +78,20 @@ func (r *replayer) replayMoves(moves []move) []Step {
 			r.replayTransmission(next)
 		case lattice.Expire:
 			r.steps[r.stack[next.depth+1]].TimedOut = true
+		case lattice.Abort:
+			r.steps[r.stack[next.depth+1]].Aborted = true
+		case lattice.Join:
+			r.joins = append(r.joins, join{next, r.stack[next.depth], len(r.steps)})
+		}
+		for step := firstStep; step < len(r.steps); step++ {
+			r.details[step].move = index
 		}
 	}
 	hasHiddenStep := slices.ContainsFunc(r.steps, func(step Step) bool { return step.Event == nil })
 	if hasHiddenStep {
 		r.estimateTimes()
 	}
+	r.measureStalls()
 	r.linkCauses()
 	if hasHiddenStep {
 		r.inferFields()
@@ -80,9 +101,12 @@ func (r *replayer) replayMoves(moves []move) []Step {
 
 // addStep appends a step of the given type, which the rule supplies for a hidden or lost message.
 func (r *replayer) addStep(step Step, messageType wire.TypeIndex, more detail) int {
-	if step.Event == nil || step.Event.Origin == wire.Lost && messageType >= 0 {
+	if step.Event == nil || (step.Event.Origin == wire.Lost || step.Event.IsConnectionAttempt()) && messageType >= 0 {
 		description := &r.library.Model.Types[messageType]
-		step.Type, step.Kind, step.Failure = messageType, description.Kind, description.Failure
+		step.Type, step.Failure = messageType, description.Failure
+		if step.Kind != wire.KindCall {
+			step.Kind = description.Kind
+		}
 	}
 	more.reply = NoStep
 	r.steps, r.details = append(r.steps, step), append(r.details, more)
@@ -130,6 +154,7 @@ func (r *replayer) replayTransmission(m *move) {
 	}
 	r.steps[index].TimedOut = m.outcome == program.Timeout
 	if m.reply != nil {
+		r.steps[index].Aborted = m.reply.IsConnectionFailure() && !r.steps[index].TimedOut
 		reply := newWireStep(m.reply, index, m.instruction.Name)
 		reply.From, reply.To, reply.After = step.To, step.From, r.storeAfter(index)
 		replyIndex := r.addStep(reply, m.outcome, detail{})
@@ -174,37 +199,6 @@ func (r *replayer) linkPredecessors(step *Step, more *detail) {
 func (r *replayer) storeAfter(steps ...int) []int {
 	r.after = append(r.after, steps...)
 	return slices.Clip(r.after[len(r.after)-len(steps):])
-}
-
-// linkCauses attributes each failure that was sent here to the first one that its activation took in
-// or sent.
-func (r *replayer) linkCauses() {
-	for index := range r.steps {
-		step := &r.steps[index]
-		if !step.Failure || r.details[index].instruction == nil {
-			continue
-		}
-		if r.steps[step.Parent].Failure {
-			step.Cause = step.Parent
-			continue
-		}
-		var failures []instant
-		for earlier := step.Parent + 1; earlier < index; earlier++ {
-			call := &r.details[earlier]
-			switch {
-			case r.steps[earlier].Parent != step.Parent || call.isConcurrentWith(&r.details[index]):
-			case r.steps[earlier].Failure:
-				failures = append(failures, instant{step: earlier})
-			case r.steps[earlier].TimedOut:
-				failures = append(failures, instant{step: earlier, offset: call.instruction.Timeout.Nanoseconds()})
-			case call.reply != NoStep && r.steps[call.reply].Failure:
-				failures = append(failures, instant{step: call.reply, received: true})
-			}
-		}
-		if len(failures) > 0 {
-			step.Cause = slices.MinFunc(failures, func(a, b instant) int { return cmp.Compare(r.findTime(a), r.findTime(b)) }).step
-		}
-	}
 }
 
 func (r *replayer) findTime(at instant) int64 {

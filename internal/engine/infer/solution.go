@@ -43,10 +43,13 @@ type move struct {
 	program          *program.Program
 	instruction      *program.Instruction
 	event, reply     *wire.Event
+	shared           *wire.Event // the call that a lattice.Join waits for, unless that is hidden
 	alternatives     *[]Alternative
+	origin           *originEstimate // on a failure or a failed call
 	to               deployment.ComponentIndex
 	outcome          wire.TypeIndex
 	confidence       float32
+	edge             int32 // of the lattice, during extraction
 	action           lattice.Action
 	depth, iteration uint8
 }
@@ -131,23 +134,19 @@ func (p *problem) findLink(run int) *wire.Event {
 	return link
 }
 
-// extractPartialRun fills target from the chosen path of a run.
-func (p *problem) extractPartialRun(run int, target *partialRun) {
-	moves := p.moves[:0]
-	estimate := p.estimateConfidence(run)
-	target.pathConfidence, target.eventConfidence = estimate.path, estimate.computeEventConfidence()
-	for _, edge := range p.assignment.Lattices[run].Path {
+// appendMoves appends the moves of a path of a run.
+func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
+	for _, edge := range path {
 		label := p.labels[run][edge]
 		if label == nil {
 			continue
 		}
 		next := move{
 			program: label.Program, instruction: label.Instruction, to: label.To, outcome: label.Outcome,
-			action: label.Action, depth: label.Depth, iteration: label.Iteration,
+			edge: edge, action: label.Action, depth: label.Depth, iteration: label.Iteration,
 		}
-		next.confidence, next.alternatives = estimate.computeStepConfidence(edge)
-		if label.Latest > p.window.Horizon && label.Instruction.Operation != program.Reply {
-			target.resumptions = append(target.resumptions, timeline.Range{Start: p.window.Origin + label.Earliest.Nanoseconds(), End: p.window.Origin + label.Latest.Nanoseconds()})
+		if label.Action == lattice.Join && label.Shared != assign.None {
+			next.shared = p.window.Events[label.Shared].Source
 		}
 		if label.Event == assign.None {
 			moves = append(moves, next)
@@ -159,17 +158,43 @@ func (p *problem) extractPartialRun(run int, target *partialRun) {
 				next.reply = p.window.Events[event.Partner].Source
 			}
 			if event.IsFollower || event.Next != assign.None {
-				next.to, next.outcome = event.Source.To, program.NoMessage
-				if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil && (next.reply != nil || label.Outcome != wire.UnknownType) {
-					next.outcome = outcome.Type
-				}
-				if label.Outcome == program.Timeout && (next.reply == nil || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
-					next.outcome = program.Timeout // assumed, since the call outlasts the run's reply
-				}
+				next.to, next.outcome = event.Source.To, p.findBurstOutcome(run, label, event)
 			}
 			moves = append(moves, next)
 		}
 	}
+	return moves
+}
+
+// findBurstOutcome returns how one message of the burst of label ended.
+func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice.Event) wire.TypeIndex {
+	hasReply := event.Partner != assign.None
+	if label.Outcome == program.Timeout && (!hasReply || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
+		return program.Timeout // assumed, since the call outlasts the run's reply
+	}
+	if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil && (hasReply || label.Outcome != wire.UnknownType) {
+		return outcome.Type
+	}
+	return program.NoMessage
+}
+
+// extractPartialRun fills target from the chosen path of a run.
+func (p *problem) extractPartialRun(run int, target *partialRun) {
+	estimate := p.estimateConfidence(run)
+	target.pathConfidence, target.eventConfidence = estimate.path, estimate.computeEventConfidence()
+	moves := p.appendMoves(p.moves[:0], run, p.assignment.Lattices[run].Path)
+	for index := range moves {
+		next := &moves[index]
+		if index > 0 && next.edge == moves[index-1].edge {
+			next.confidence, next.alternatives = moves[index-1].confidence, moves[index-1].alternatives
+			continue
+		}
+		next.confidence, next.alternatives = estimate.computeStepConfidence(next.edge)
+		if label := p.labels[run][next.edge]; label.Latest > p.window.Horizon && label.Instruction.Operation != program.Reply {
+			target.resumptions = append(target.resumptions, timeline.Range{Start: p.window.Origin + label.Earliest.Nanoseconds(), End: p.window.Origin + label.Latest.Nanoseconds()})
+		}
+	}
+	estimate.estimateOrigins(moves)
 	// A later tile may give the run an event that this tile only considered.
 	latest := assign.None
 	for index, edge := range p.assignment.Lattices[run].Edges {

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/program"
@@ -13,9 +12,16 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// GreedySolver is the model.Parameters.Solver of the baseline, in which each run takes its likeliest free
-// events in time order. It is for benchmarks only: journal/solver.md compares it with the joint solver.
+// GreedySolver is the model.Parameters.Solver that selects Options.Greedy.
 const GreedySolver = "greedy"
+
+// Options selects variants of the solver for benchmarks. Each only lowers accuracy, so the product uses none.
+type Options struct {
+	// Greedy lets each run take its likeliest free events in time order. journal/solver.md has the figures.
+	Greedy bool
+	// DisabledEvidence names the kinds of program.Evidence to ignore. journal/solver-evidence.md has the figures.
+	DisabledEvidence []string
+}
 
 // maxTrieSize is the size in bytes at which the cache of delay tables is replaced by an empty one.
 const maxTrieSize = 256 << 20
@@ -30,17 +36,18 @@ type Solver struct {
 
 // NewSolver compiles a model.
 func NewSolver(source *model.Model) (*Solver, error) {
-	name := source.Parameters.Solver
-	if name != "" && name != "joint" && name != GreedySolver {
-		return nil, input.Errorf("unknown solver %q; expected joint or %s", name, GreedySolver)
-	}
-	library, err := program.Compile(source)
+	return NewSolverWithOptions(source, Options{Greedy: source.Parameters.Solver == GreedySolver})
+}
+
+// NewSolverWithOptions is NewSolver for benchmarks.
+func NewSolverWithOptions(source *model.Model, options Options) (*Solver, error) {
+	library, err := program.Compile(source, options.DisabledEvidence...)
 	if err != nil {
 		return nil, err
 	}
-	solver := &Solver{library: library, greedy: name == GreedySolver}
+	solver := &Solver{library: library, greedy: options.Greedy}
 	solver.trie.Store(delay.NewTrie())
-	solver.problems.New = func() any { return &problem{solver: solver} }
+	solver.problems.New = func() any { return &problem{solver: solver, replayer: replayer{library: library}} }
 	solver.assemblies.New = func() any { return &assembly{solver: solver, replayer: replayer{library: library}} }
 	return solver, nil
 }

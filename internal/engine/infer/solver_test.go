@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kilntrace/internal/base/input"
-	"kilntrace/internal/model"
 )
 
 const grantedRun = "Request (Check) (Free) Move Moved Granted"
@@ -123,12 +122,9 @@ func TestEveryEventIsInExactlyOneRunAcrossATileBoundary(t *testing.T) {
 	}
 }
 
-func TestUnknownParametersAreInputErrors(t *testing.T) {
-	for _, parameters := range []model.Parameters{{Solver: "oracle"}, {DisabledEvidence: []string{"colour"}}} {
-		source := newTestModel(time.Second)
-		source.Parameters = parameters
-		if _, err := NewSolver(source); !input.IsError(err) {
-			t.Errorf("parameters %+v: error %v", parameters, err)
-		}
+func TestUnknownEvidenceIsAnInputError(t *testing.T) {
+	_, err := NewSolverWithOptions(newTestModel(time.Second), Options{DisabledEvidence: []string{"colour"}})
+	if !input.IsError(err) {
+		t.Errorf("error %v, expected an input error", err)
 	}
 }

@@ -81,7 +81,7 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 		case program.Loop:
 			// Only the last iteration matters.
 			first := w.boundBlock(key, bound, instruction.Branches[0], at).joinBranch(at)
-			at = at.addDelay(delay.Ticks(min(int64(first.sinceTrigger-at.sinceTrigger)*int64(max(instruction.MaxIterations-1, 0)), int64(delay.MaxTicks))))
+			at = at.addDelay(delay.Ticks(min(int64(first.sinceTrigger-at.sinceTrigger)*int64(max(instruction.LikelyIterations-1, 0)), int64(delay.MaxTicks))))
 		case program.Parallel:
 			if instruction.Replies {
 				at.sinceReply = max(at.sinceReply, 0)

@@ -37,6 +37,10 @@ const (
 	Transmit
 	// Expire is the timeout of the hidden call that ended last.
 	Expire
+	// Abort is the end without a reply of the hidden call that ended last.
+	Abort
+	// Join waits for a call of another run instead of sending it. Label.Shared is that call, unless it is hidden.
+	Join
 	// Suspend ends a thread that continues between Label.Earliest and Label.Latest, beyond the horizon.
 	Suspend
 	// Deviate ends a run that stops following its rule.
@@ -48,6 +52,7 @@ type Label struct {
 	Program     *program.Program // of the activation that acts
 	Instruction *program.Instruction
 	Event       int32 // the wire message, or assign.None
+	Shared      int32 // for Join
 	To          deployment.ComponentIndex
 	Outcome     wire.TypeIndex // of a wire call
 	// Signature identifies the step within its run: its ancestors, type, receiver and loop iterations.
@@ -108,7 +113,9 @@ type Builder struct {
 	hashes                     []uint32
 	// thresholds holds, by stratum, the score that a match needs to stay in the beam. It starts from floors.
 	thresholds, floors [stratumCount]logspace.Score
-	matches            []match
+	// loopExits holds, by stratum, the best score with which a state has left the enclosing loops.
+	loopExits [stratumCount]logspace.Score
+	matches   []match
 	// order, scans and scanned are the scratch memory of findMatches.
 	order   []int64
 	scans   []scan
@@ -151,6 +158,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	b.usedEvents, b.workLimit = b.usedEvents[:0], workLimit
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
 	b.callerHashes, b.floors = append(b.callerHashes[:0], 0), noScores
+	b.loopExits = noScores
 	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
 	if b.Beam.Exhaustive {
 		b.reorder = maxReorder
@@ -264,6 +272,7 @@ func (b *Builder) addLabel(label *Label) int32 {
 func (b *Builder) advanceState(s *state, event, label int32) {
 	b.addStateEdge(s, b.nodeCount, event, label)
 	s.node, s.pending, s.bias = b.nodeCount, 0, 0
+	s.lastLabel = max(s.lastLabel, label)
 	b.nodeCount++
 }
 
@@ -277,7 +286,7 @@ func (b *Builder) addDeviation(s *state) {
 
 func (f *frame) newLabel(action Action, instruction *program.Instruction, to deployment.ComponentIndex) Label {
 	return Label{
-		Action: action, Program: f.program, Instruction: instruction, Event: assign.None, To: to, Outcome: program.NoMessage,
+		Action: action, Program: f.program, Instruction: instruction, Event: assign.None, Shared: assign.None, To: to, Outcome: program.NoMessage,
 		Depth: f.depth, Iteration: f.iteration, Signature: mixSignature(f.signature+uint32(f.iteration), instruction.Type, to),
 	}
 }

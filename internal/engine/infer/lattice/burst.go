@@ -238,8 +238,10 @@ func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (
 		return outcome, outcome != nil
 	}
 	reply := &w.Events[message.Partner]
-	switch {
-	case instruction.Timeout == 0 || reply.Time < expiry-slack:
+	switch isInTime := instruction.Timeout == 0 || reply.Time < expiry-slack; {
+	case isInTime && reply.Source.IsConnectionFailure():
+		outcome = &instruction.Aborts[0]
+	case isInTime:
 		outcome = instruction.FindOutcome(reply.Source.Type)
 	case reply.Time > expiry+slack:
 		outcome = instruction.FindOutcome(program.Timeout)
@@ -258,7 +260,7 @@ func (b *Builder) consumeBurst(s *state, label *Label) bool {
 	for member := first; member != limit; member = b.Window.Events[member].Next {
 		event := &b.Window.Events[member]
 		switch outcome, _ := b.Window.FindOutcome(event, call); {
-		case call.AssumedTimeout != nil && s.bounded && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):
+		case s.bounded && b.canAssumeTimeout(call, event) && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):
 			b.assumeTimeout(s, call, event)
 			end, label.Outcome = s.clock, program.Timeout
 		case event.Partner == assign.None && s.bounded && (outcome == nil || event.Time+call.Timeout-findTimeoutSlack(call) > b.deadline):
@@ -283,4 +285,14 @@ func (b *Builder) consumeBurst(s *state, label *Label) bool {
 	}
 	s.clock = end
 	return !s.bounded || end[0].anchor-2*end[0].uncertainty <= b.deadline
+}
+
+// HasFailed reports whether a sent message is a failure, or would be a failed call of instruction.
+func (w *Window) HasFailed(index int32, instruction *program.Instruction) bool {
+	message := &w.Events[index]
+	if message.Source.Kind == wire.KindReply || message.lastAnswered != assign.None {
+		return message.Source.Failure
+	}
+	outcome, _ := w.FindOutcome(message, instruction)
+	return message.Source.Failure || outcome != nil && outcome.Failure || message.Partner != assign.None && w.Events[message.Partner].Source.Failure
 }

@@ -3,13 +3,25 @@ package lattice
 import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
 
+// unknownReplyScore is the least log probability that a reply of an unexpected type is handled like a given outcome.
+const unknownReplyScore = -3 * logspace.Bit
+
+// FindCall returns the wire message that the edge sends or joins, or assign.None.
+func (l *Label) FindCall() int32 {
+	if l.Action == Join {
+		return l.Shared
+	}
+	return l.Event
+}
+
 // awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
 func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) []state {
-	call, reply := &b.Window.Events[label.Event], &noReply
+	call, reply := &b.Window.Events[label.FindCall()], &noReply
 	if call.Partner != assign.None {
 		reply = &b.Window.Events[call.Partner]
 		if reply.Source.Origin == wire.Lost {
@@ -23,7 +35,7 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 
 // endCall is awaitReply for a given reply, whose Source is nil if there is none.
 func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result []state) []state {
-	call, instruction := &b.Window.Events[label.Event], at.instruction
+	call, instruction := &b.Window.Events[label.FindCall()], at.instruction
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
 		if (reply.Time >= expiry-slack || reply.Source != nil && reply.Source.DeliveryUnknown) && expiry-slack < b.Window.Horizon {
@@ -36,7 +48,7 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 			}
 		}
 	}
-	if instruction.AssumedTimeout != nil && s.bounded && reply.Time > b.deadline {
+	if s.bounded && reply.Time > b.deadline && b.canAssumeTimeout(instruction, call) {
 		b.assumeTimeout(s, instruction, call)
 		label.Outcome = program.Timeout
 		return b.addSuccessor(result, s, label.Event, label)
@@ -57,6 +69,14 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 	return b.consumeReply(instruction, s, reply, label, result)
 }
 
+// canAssumeTimeout reports whether a timeout that the model lacks can have ended call before the run's reply.
+func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event) bool {
+	if instruction.AssumedTimeout == nil {
+		return false
+	}
+	return call.Source.IsConnectionAttempt() || instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
+}
+
 // assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.
 func (b *Builder) assumeTimeout(s *state, instruction *program.Instruction, call *Event) {
 	outcome := instruction.AssumedTimeout
@@ -72,14 +92,22 @@ var undetectedReply = wire.Event{Message: wire.Message{Type: wire.UnknownType}, 
 // consumeReply appends the state after a reply; if its type is not known, one for each type.
 func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event, label *Label, result []state) []state {
 	if outcome := call.FindOutcome(reply.Source.Type); outcome != nil {
-		b.consumeKnownReply(s, outcome, &b.Window.Events[label.Event], reply)
+		b.consumeKnownReply(s, outcome, &b.Window.Events[label.FindCall()], reply)
 		label.Outcome = outcome.Type
 		return b.addSuccessor(result, s, label.Event, label)
 	}
-	for index := range call.Outcomes {
-		if outcome := &call.Outcomes[index]; outcome.Type >= 0 {
+	outcomes, isAborted := call.Outcomes, reply.Source.IsConnectionFailure()
+	if isAborted {
+		outcomes = call.Aborts
+	}
+	for index := range outcomes {
+		if outcome := &outcomes[index]; outcome.Type >= 0 || isAborted {
 			guessed := *s
-			guessed.addScore(outcome.Score)
+			if reply.Source.Origin == wire.Lost || isAborted {
+				guessed.addScore(outcome.Score)
+			} else {
+				guessed.addScore(max(outcome.Score, unknownReplyScore)) // the profile says little about a type that it lacks
+			}
 			guessed.applyOutcome(outcome, outcome.Failure, reply.Time)
 			label.Outcome = outcome.Type
 			result = b.addSuccessor(result, &guessed, label.Event, label)

@@ -1,6 +1,8 @@
 package lattice
 
 import (
+	"slices"
+
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
@@ -121,21 +123,32 @@ func (b *Builder) predictReplyBias(f *frame, block []program.Instruction) logspa
 	return recoveryBias
 }
 
+// executeLoop repeats the body while a state stays within the beam's margin of the best that has left the loop, or
+// an enclosing one. The cost therefore follows the probable iterations, not Instruction.MaxIterations.
 func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states []state) []state {
 	var result []state
-	body := *f
+	body, outerExits := *f, b.loopExits
 	for iteration := 1; len(states) > 0; iteration++ {
 		body.iteration = f.iteration*7 + uint8(iteration-1)
+		firstLabel := int32(len(b.labels))
 		states, result = b.extractStates(b.executeBlock(&body, instruction.Branches[0], states), result, isStopped)
 		if iteration >= instruction.MaxIterations {
 			break
 		}
 		choice := b.prepareDecision(instruction, states, iteration)
-		result = b.concatenateStates(result, b.enterBranch(&choice, 0, 0))
-		repeating := b.enterBranch(&choice, 1, 0)
+		exiting := b.enterBranch(&choice, 0, 0)
+		for stratum, best := range b.findStratumBests(exiting) {
+			b.loopExits[stratum] = max(b.loopExits[stratum], best)
+		}
+		result = b.concatenateStates(result, exiting)
+		repeating := slices.DeleteFunc(b.enterBranch(&choice, 1, 0), func(s state) bool {
+			// After an iteration without a message, repeating only leads to states that the iteration itself has reached.
+			return s.lastLabel < firstLabel || s.score < b.loopExits[b.findStratum(&s)]-b.Beam.Margin
+		})
 		b.releaseStates(states)
 		states = repeating
 	}
+	b.loopExits = outerExits
 	return b.mergeStates(b.concatenateStates(result, states))
 }
 

@@ -36,14 +36,28 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 		b.advanceState(s, assign.None, labelIndex)
 		b.enterActivation(s, &callee, mark)
 	}
-	states = b.executeBlock(&callee, receiver.Body, states)
-	label.Action = Expire
+	refused := b.refuseCall(instruction, states)
+	states = b.concatenateStates(refused, b.executeBlock(&callee, receiver.Body, states))
 	for index := range states {
-		if s := &states[index]; b.leaveActivation(s, &callee) {
+		s := &states[index]
+		if label.Action = b.leaveActivation(s, &callee); label.Action != 0 {
 			b.advanceState(s, assign.None, b.addLabel(&label))
 		}
 	}
 	return b.mergeStates(states)
+}
+
+// refuseCall returns the states, just entered into a hidden callee, in which that aborts the call without a step.
+func (b *Builder) refuseCall(call *program.Instruction, states []state) []state {
+	outcome := call.FindOutcome(program.Aborted)
+	if outcome == nil {
+		return nil
+	}
+	refused := b.copyStates(states, outcome.Score)
+	for index := range refused {
+		refused[index].status = returned
+	}
+	return refused
 }
 
 func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
@@ -54,26 +68,48 @@ func (b *Builder) enterActivation(s *state, callee *frame, mark int) {
 	copy(entered.slots[program.LocalSlots:], s.slots[program.LocalSlots:])
 	passFields(&s.registers, call.Bindings, &entered, callee.program.Bindings)
 	s.previous = call.Type
-	if call.Operation == program.Call && call.Timeout == 0 {
+	if call.Operation == program.Call && call.Timeout == 0 && call.FindOutcome(program.Aborted) == nil {
 		s.clock = clock{} // the reply replaces it, so states that differ only here can merge
 	}
 	entered.caller = b.saveCaller(mark, &s.registers)
 	s.registers = entered
 }
 
-// leaveActivation resumes the sender, and reports whether its call timed out.
-func (b *Builder) leaveActivation(s *state, callee *frame) bool {
+// leaveActivation resumes the sender. It returns Expire or Abort if that ended its call, and otherwise 0.
+func (b *Builder) leaveActivation(s *state, callee *frame) Action {
 	call, resumed := callee.call, b.callers[s.caller]
 	returnFields(&resumed, call.Bindings, &s.registers, callee.program.Bindings)
 	if call.Operation == program.Call && !s.replied {
-		if outcome := call.FindOutcome(program.Timeout); outcome != nil && call.Timeout > 0 {
-			resumed.expireCall(call, outcome)
-		} else {
-			resumed.clock, resumed.status = s.clock, suspended
-		}
+		b.endUnansweredCall(s, call, &resumed)
 	}
 	s.registers = resumed
-	return s.previous == program.Timeout
+	switch s.previous {
+	case program.Timeout:
+		return Expire
+	case program.Aborted:
+		return Abort
+	}
+	return 0
+}
+
+// endUnansweredCall updates the registers of a caller whose hidden callee, in state s, stops without a reply.
+func (b *Builder) endUnansweredCall(s *state, call *program.Instruction, caller *registers) {
+	abort, timeout := call.FindOutcome(program.Aborted), call.FindOutcome(program.Timeout)
+	switch {
+	case abort != nil && s.status != suspended:
+		if abort.Delay != nil && s.clock[0].anchor == caller.clock[0].anchor {
+			caller.clock.addDelay(abort.Delay)
+		} else {
+			caller.clock = s.clock
+			caller.clock.addDelay(b.Window.Library.Transit)
+		}
+		caller.applyOutcome(abort, true, caller.clock.estimateTime())
+		s.hasHiddenFailure = true
+	case timeout != nil && call.Timeout > 0:
+		caller.expireCall(call, timeout)
+	default:
+		caller.clock, caller.status = s.clock, suspended
+	}
 }
 
 func (b *Builder) executeReply(f *frame, instruction *program.Instruction, states []state) []state {

@@ -153,7 +153,7 @@ func (b *Builder) endsBeforeDeadline(call *Event, instruction *program.Instructi
 	if instruction.Timeout > 0 && call.Time-call.Uncertainty+instruction.Timeout-findTimeoutSlack(instruction) <= b.deadline {
 		return true
 	}
-	if call.Partner == assign.None || b.Beam.Exhaustive && instruction.AssumedTimeout != nil {
+	if call.Partner == assign.None || b.Beam.Exhaustive && b.canAssumeTimeout(instruction, call) {
 		return b.Beam.Exhaustive
 	}
 	reply := &b.Window.Events[call.Partner]

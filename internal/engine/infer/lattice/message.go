@@ -37,6 +37,16 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	if peerCount == 0 {
 		return states
 	}
+	var skipped, joined []state
+	if targets.IsOptional {
+		for index := range states {
+			states[index].addScore(-logspace.Bit)
+		}
+		skipped = b.copyStates(states, 0)
+	}
+	if instruction.Sharing != nil {
+		joined = b.joinCall(f, instruction, states)
+	}
 	states = b.beginMessage(instruction, states)
 	switch {
 	case instruction.FanoutAll && peerCount > 1:
@@ -48,10 +58,11 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	default:
 		states = b.sendToOne(f, instruction, states)
 	}
-	if len(instruction.Branches) == 0 {
-		return states
+	states = b.concatenateStates(joined, states)
+	if len(instruction.Branches) > 0 {
+		states = b.executeCases(f, instruction, states)
 	}
-	return b.executeCases(f, instruction, states)
+	return b.concatenateStates(skipped, states)
 }
 
 func (b *Builder) sendToOne(f *frame, instruction *program.Instruction, states []state) []state {

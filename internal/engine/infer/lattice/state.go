@@ -54,6 +54,8 @@ type state struct {
 	configuration
 	used usedSet
 	node int32
+	// lastLabel is the highest index into Builder.labels on a path to the state.
+	lastLabel int32
 	// hasHiddenFailure: the best path to the state has a hidden failure or timeout.
 	hasHiddenFailure bool
 	// pending and bias accumulate since node, for the next edge.
@@ -89,6 +91,7 @@ func (b *Builder) findExcess(states []state) logspace.Score {
 
 // mergePath accounts for the path of other, which has merged into s.
 func (s *state) mergePath(other *state) {
+	s.lastLabel = max(s.lastLabel, other.lastLabel)
 	if other.score > s.score {
 		s.score, s.hasHiddenFailure = other.score, other.hasHiddenFailure
 	}

@@ -116,26 +116,50 @@ func (w *Window) Add(source *wire.Event) {
 	case source.Outbound && source.Origin == wire.Lost:
 		w.lost = append(w.lost, index)
 	case source.Outbound:
-		for streamIndex, key := range slices.Backward(w.Host.Streams) {
-			if key.Type != source.Type || key.From != source.From && source.From != deployment.UnknownComponent {
-				continue
-			}
-			if _, isPeer := slices.BinarySearch(w.Host.Receivers[streamIndex], source.To); isPeer {
-				target := &w.streams[streamIndex]
-				target.candidates = append(target.candidates, candidate{event.Time, index, source.To, makeValueFilter(source)})
-				target.maxUncertainty = max(target.maxUncertainty, event.Uncertainty)
-				event.Stream = int32(streamIndex)
-				if source.Failure {
-					target.lastFailure = event.Time
-				}
-			}
-		}
+		w.addToStreams(&event, index)
 	}
 	if source.Outbound || source.Kind == wire.KindReply {
 		w.countValues(source)
 	}
 	w.Events = append(w.Events, event)
 	w.times = append(w.times[:index], source.Time)
+}
+
+// addToStreams makes a sent call or event a candidate of each stream that can hold it. A connection attempt can
+// stand for a message of any type.
+func (w *Window) addToStreams(event *Event, index int32) {
+	source := event.Source
+	for streamIndex, key := range slices.Backward(w.Host.Streams) {
+		if key.Type != source.Type && !source.IsConnectionAttempt() || key.From != source.From && source.From != deployment.UnknownComponent {
+			continue
+		}
+		to := w.findReceiver(w.Host.Receivers[streamIndex], source)
+		if to == deployment.UnknownComponent {
+			continue
+		}
+		target := &w.streams[streamIndex]
+		target.candidates = append(target.candidates, candidate{event.Time, index, to, makeValueFilter(source)})
+		target.maxUncertainty = max(target.maxUncertainty, event.Uncertainty)
+		event.Stream = int32(streamIndex)
+		if source.Failure {
+			target.lastFailure = event.Time
+		}
+	}
+}
+
+// findReceiver returns the one of receivers, which are sorted, to which message goes, or UnknownComponent.
+func (w *Window) findReceiver(receivers []deployment.ComponentIndex, message *wire.Event) deployment.ComponentIndex {
+	if _, isPeer := slices.BinarySearch(receivers, message.To); isPeer {
+		return message.To
+	}
+	if message.To == deployment.UnknownComponent && message.IsConnectionAttempt() {
+		for _, receiver := range receivers {
+			if w.Library.Model.Deployment.GetComponentHost(receiver) == message.Peer {
+				return receiver
+			}
+		}
+	}
+	return deployment.UnknownComponent
 }
 
 // FindRange returns the indexes from which and before which the events have their wire.Message.Time in span.

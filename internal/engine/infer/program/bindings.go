@@ -27,7 +27,12 @@ func (l *Library) compileBinding(source *model.Binding) Binding {
 	if !l.Disabled[Lookups] {
 		binding.KeySlot, binding.Lookup = findSlot(source.Key), source.Lookup
 	}
-	if len(source.Values) > 0 && !source.PerInstance && !l.Disabled[ValueOrigins] {
+	switch {
+	case l.Disabled[ValueOrigins]:
+	case len(source.Stated) > 0:
+		binding.Source, binding.Fresh = int32(len(l.ValueDistributions)), true
+		l.ValueDistributions = append(l.ValueDistributions, estimateStatedValues(source))
+	case len(source.Values) > 0 && !source.PerInstance:
 		binding.Source = int32(len(l.ValueDistributions))
 		l.ValueDistributions = append(l.ValueDistributions, estimateValues(source.Values))
 	}
@@ -56,6 +61,19 @@ func estimateValues(counts map[uint64]int) ValueDistribution {
 	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: 0.003 + (float32(singletonCount)+0.1)/float32(total+singletonCount+1)}
 	for value, count := range counts {
 		distribution.Shares[value] = (1 - distribution.Unseen) * float32(count) / float32(max(total, 1))
+	}
+	return distribution
+}
+
+// estimateStatedValues divides nearly all probability among the values that the structure states.
+func estimateStatedValues(source *model.Binding) ValueDistribution {
+	total := 0
+	for _, value := range source.Stated {
+		total += source.Values[value] + 1
+	}
+	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: unstatedValueProbability}
+	for _, value := range source.Stated {
+		distribution.Shares[value] = float32(source.Values[value]+1) / float32(total)
 	}
 	return distribution
 }

@@ -34,7 +34,7 @@ type Cause struct {
 
 // Matches reports whether event can be such a cause.
 func (c *Cause) Matches(event *wire.Event) bool {
-	if c.outbound != event.Outbound || c.messageType != event.Type && event.Origin != wire.Lost {
+	if c.outbound != event.Outbound || c.messageType != event.Type && event.Origin != wire.Lost && event.ConnectionError == wire.NoConnectionError {
 		return false
 	}
 	local := findEndpoint(event).component
@@ -54,7 +54,7 @@ func (h *Host) ListCauses(sent *wire.Event) []Cause { return h.causes[findEndpoi
 // CanSendNear reports whether the run of a sent or received reply can send a call or an event at about that
 // time, if it started long before.
 func (h *Host) CanSendNear(reply *wire.Event) bool {
-	return reply.Origin == wire.Lost || h.activeReplies[findEndpoint(reply)]
+	return reply.Origin == wire.Lost || reply.IsConnectionFailure() || h.activeReplies[findEndpoint(reply)]
 }
 
 // CanStartRun reports whether a call or an event can be a trigger, or the first message of a timer's run.
@@ -105,17 +105,25 @@ type flow struct {
 	replies map[wire.TypeIndex][]Cause
 }
 
+func newFlow() flow { return flow{map[endpoint][]Cause{}, map[wire.TypeIndex][]Cause{}} }
+
+type programLoop struct {
+	program *Program
+	loop    *Instruction
+}
+
 // flowAnalysis computes flows, hidden receivers first. A recursive reference sees the flow of the previous pass.
 type flowAnalysis struct {
-	transit *delay.Delay
-	flows   map[*Program]flow
-	visited map[*Program]bool
+	transit       *delay.Delay
+	flows         map[*Program]flow
+	visited       map[*Program]bool
+	iterationEnds map[programLoop][]Cause
 }
 
 func (h *Host) indexCauses(transit *delay.Delay) {
 	analysis := flowAnalysis{transit: transit, flows: map[*Program]flow{}}
 	for range 2 {
-		analysis.visited = map[*Program]bool{}
+		analysis.visited, analysis.iterationEnds = map[*Program]bool{}, map[programLoop][]Cause{}
 		for _, root := range h.Programs {
 			analysis.analyzeProgram(root)
 		}
@@ -170,11 +178,23 @@ func (h *Host) addActiveReply(reply endpoint) {
 func (a *flowAnalysis) analyzeProgram(program *Program) flow {
 	if !a.visited[program] {
 		a.visited[program] = true
-		result := flow{map[endpoint][]Cause{}, map[wire.TypeIndex][]Cause{}}
+		result := newFlow()
 		a.walkBlock(program, result, program.Body, []Cause{{endpoint: entry}})
 		a.flows[program] = result
 	}
 	return a.flows[program]
+}
+
+// analyzeIteration returns the causes of the end of a loop's body, in which entry stands for its start. Remembering
+// them keeps the cost of nested loops from doubling with each level.
+func (a *flowAnalysis) analyzeIteration(program *Program, loop *Instruction) []Cause {
+	key := programLoop{program, loop}
+	ends, found := a.iterationEnds[key]
+	if !found {
+		ends = a.walkBlock(program, newFlow(), loop.Branches[0], []Cause{{endpoint: entry}})
+		a.iterationEnds[key] = ends
+	}
+	return ends
 }
 
 // walkBlock takes the causes of the start of block and returns those of its end.
@@ -190,8 +210,8 @@ func (a *flowAnalysis) walkBlock(program *Program, result flow, block []Instruct
 			}
 			causes = ends
 		case Loop:
-			causes = a.walkBlock(program, result, instruction.Branches[0], causes)
-			causes = mergeCauses(causes, a.walkBlock(program, result, instruction.Branches[0], causes))
+			repeated := substituteEntry(a.analyzeIteration(program, instruction), causes)
+			causes = a.walkBlock(program, result, instruction.Branches[0], mergeCauses(causes, repeated))
 		default:
 			causes = delayCauses(causes, Cause{Typical: instruction.Delay.Median, Reach: instruction.Delay.Longest})
 			if instruction.Operation == Reply {
@@ -237,6 +257,8 @@ func (a *flowAnalysis) walkRequest(program *Program, result flow, instruction *I
 			end := delayCauses(substituteEntry(hidden.replies[outcome.Type], received), transit)
 			if outcome.Type == Timeout {
 				end = delayCauses(causes, Cause{Timeout: instruction.Timeout})
+			} else if outcome.Delay != nil {
+				end = delayCauses(causes, Cause{Typical: outcome.Delay.Median, Reach: outcome.Delay.Longest})
 			}
 			ends[1+outcome.Case] = mergeCauses(ends[1+outcome.Case], end)
 		}

@@ -1,15 +1,14 @@
 package program
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
 )
-
-// anyMessage is the context of a decision that applies whatever the previous message was.
-const anyMessage wire.TypeIndex = -5
 
 // minFailureProbability applies to static branches however long the profile went without a failure: a test environment lacks
 // many of the faults of production.
@@ -17,28 +16,71 @@ const minFailureProbability = 3e-4
 
 // decision holds the branch scores of a choice or loop in one context.
 type decision struct {
-	failed    bool
 	previous  wire.TypeIndex
 	iteration int
 	scores    []logspace.Score
 }
 
+// decisionTable holds the profiled contexts, sorted by iteration, and the scores of all others.
+type decisionTable struct {
+	contexts []decision
+	fallback []logspace.Score
+}
+
+// listContexts returns the contexts from the first one of iteration on.
+func (t *decisionTable) listContexts(iteration int) []decision {
+	if iteration <= 1 {
+		return t.contexts
+	}
+	return t.contexts[sort.Search(len(t.contexts), func(index int) bool { return t.contexts[index].iteration >= iteration }):]
+}
+
 // ScoreBranches returns the log probability of each branch of a Choice, or of {exit, repeat} for a Loop,
 // in the context that model.Decision describes.
 func (i *Instruction) ScoreBranches(failed bool, previous wire.TypeIndex, iteration int) []logspace.Score {
-	for index := range i.decisions {
-		d := &i.decisions[index]
-		if d.failed == failed && (d.previous == anyMessage || d.previous == previous && d.iteration == iteration) {
-			return d.scores
+	table := &i.decisions[0]
+	if failed {
+		table = &i.decisions[1]
+	}
+	for _, context := range table.listContexts(iteration) {
+		if context.iteration > iteration {
+			break
+		}
+		if context.previous == previous && context.iteration == iteration {
+			return context.scores
 		}
 	}
-	panic("compileDecisions adds a default decision for both values of failed")
+	return table.fallback
+}
+
+// countLikelyIterations returns Instruction.LikelyIterations.
+func countLikelyIterations(loop *Instruction) int {
+	count := 1
+	for _, table := range loop.decisions {
+		iteration := 1
+		for total := logspace.Score(0); iteration < loop.MaxIterations && total > negligibleLoopScore; iteration++ {
+			repeat := logspace.Impossible
+			for _, context := range table.listContexts(iteration) {
+				if context.iteration > iteration {
+					break
+				}
+				repeat = max(repeat, context.scores[1])
+			}
+			if !repeat.IsPossible() {
+				repeat = table.fallback[1]
+			}
+			total += repeat
+		}
+		count = max(count, iteration)
+	}
+	return count
 }
 
 // compileDecisions smooths the counts of each context toward those of all contexts with the same failure
 // state, and these toward a prior in which failures propagate and rarely originate.
 func (l *Library) compileDecisions(handler *Handler, step *model.Step, instruction *Instruction) {
-	for _, failed := range []bool{false, true} {
+	for index, failed := range []bool{false, true} {
+		table := &instruction.decisions[index]
 		prior := computePrior(instruction, failed)
 		pooled := make([]int, len(prior))
 		for _, counted := range step.Decisions {
@@ -64,10 +106,14 @@ func (l *Library) compileDecisions(handler *Handler, step *model.Step, instructi
 		for _, counted := range step.Decisions {
 			if counted.Failed == failed && !l.Disabled[BranchContext] {
 				scores := convertToScores(smoothCounts(counted.Counts, shared, 3), floors)
-				instruction.decisions = append(instruction.decisions, decision{failed, l.findType(counted.Previous), counted.Iteration, scores})
+				table.contexts = append(table.contexts, decision{l.findType(counted.Previous), counted.Iteration, scores})
 			}
 		}
-		instruction.decisions = append(instruction.decisions, decision{failed, anyMessage, 0, convertToScores(shared, floors)})
+		slices.SortStableFunc(table.contexts, func(a, b decision) int { return cmp.Compare(a.iteration, b.iteration) })
+		table.fallback = convertToScores(shared, floors)
+	}
+	if instruction.Operation == Loop {
+		instruction.LikelyIterations = countLikelyIterations(instruction)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"kilntrace/internal/base/input"
 )
 
-// Evidence names a kind of evidence that a model can disable, to measure what it contributes.
+// Evidence names a kind of evidence that a benchmark can disable, to measure what it contributes.
 // Disabling one only lowers accuracy; journal/solver-evidence.md has the figures.
 type Evidence string
 

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"kilntrace/internal/engine/infer/delay"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -32,8 +31,8 @@ var operations = map[model.Operation]Operation{
 }
 
 // Compile compiles the rules of a validated model.
-func Compile(source *model.Model) (*Library, error) {
-	disabled, err := parseEvidence(source.Parameters.DisabledEvidence)
+func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) {
+	disabled, err := parseEvidence(disabledEvidence)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +51,7 @@ func Compile(source *model.Model) (*Library, error) {
 		rule := &source.Rules[index]
 		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
 	}
+	library.boundAssumedTimeouts()
 	for index := range source.Deployment.Hosts {
 		library.hosts = append(library.hosts, sync.OnceValue(func() *Host { return library.linkHost(deployment.HostIndex(index)) }))
 	}
@@ -127,6 +127,7 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction *Instruction) {
 	instruction.Index = len(handler.Messages)
 	handler.Messages = append(handler.Messages, instruction)
+	instruction.IsProfiled = step.Count > 0
 	instruction.Name, instruction.Class, instruction.FanoutAll = step.Name, step.To, step.FanoutAll
 	instruction.Type = l.findType(step.Message)
 	instruction.Failure = l.Model.Types[instruction.Type].Failure
@@ -143,24 +144,9 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	for _, callCase := range step.Cases {
 		instruction.Branches = append(instruction.Branches, l.compileBlock(handler, callCase.Steps))
 	}
-	total := 1
-	for _, outcome := range step.Outcomes {
-		total += outcome.Count
-	}
-	for _, outcome := range step.Outcomes {
-		reply := l.findType(outcome.Reply)
-		instruction.Outcomes = append(instruction.Outcomes, Outcome{
-			Type:     reply,
-			Score:    logspace.Log((float64(outcome.Count) + 1/float64(len(step.Outcomes))) / float64(total)),
-			Failure:  reply < 0 || l.Model.Types[reply].Failure,
-			Case:     slices.IndexFunc(step.Cases, func(c model.Case) bool { return c.When == outcome.Reply }),
-			Bindings: l.compileBindings(reply, outcome.Fields),
-		})
-	}
-	if handler.Mined && instruction.Operation == Call && step.Timeout == 0 {
-		instruction.AssumedTimeout = &Outcome{Type: Timeout, Score: -logspace.Log(float64(min(total+1, 256))), Failure: true, Case: -1}
-		if failure := slices.IndexFunc(instruction.Outcomes, func(outcome Outcome) bool { return outcome.Failure }); failure >= 0 {
-			instruction.AssumedTimeout.Case = instruction.Outcomes[failure].Case
-		}
+	instruction.endIndex = len(handler.Messages)
+	if instruction.Operation == Call {
+		l.compileOutcomes(handler, step, instruction)
+		instruction.Sharing = compileSharing(step)
 	}
 }

@@ -77,7 +77,15 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 	if instruction.Operation == Reply {
 		return targets
 	}
-	for _, peer := range l.listPeers(sender, instruction.Class) {
+	peers := l.listPeers(sender, instruction.Class)
+	if len(peers) == 0 {
+		for _, local := range host.Components {
+			if local != sender && l.Model.Deployment.Components[local].Class == instruction.Class {
+				peers, targets.IsOptional = append(peers, local), true
+			}
+		}
+	}
+	for _, peer := range peers {
 		if l.Model.Deployment.GetComponentHost(peer) != l.Model.Deployment.GetComponentHost(sender) {
 			targets.Remote = append(targets.Remote, peer)
 		} else if receiver := host.FindProgram(peer, instruction.Type); receiver != nil {

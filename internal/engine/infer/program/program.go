@@ -3,7 +3,6 @@ package program
 
 import (
 	"kilntrace/internal/engine/infer/delay"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -53,27 +52,38 @@ type Handler struct {
 
 // Instruction is a compiled model.Step.
 type Instruction struct {
-	Operation Operation
-	FanoutAll bool
-	Failure   bool // the message type is a failure
-	Replies   bool // it is a Reply, or one of its branches holds one
-	Index     int  // into Handler.Messages
-	Name      string
-	Type      wire.TypeIndex
-	Class     string
-	Delay     *delay.Delay
-	Spread    *delay.Delay
-	Bindings  []Binding
+	Operation  Operation
+	FanoutAll  bool
+	Failure    bool // the message type is a failure
+	Replies    bool // it is a Reply, or one of its branches holds one
+	IsProfiled bool // the profile has the message
+	Index      int  // into Handler.Messages
+	Name       string
+	Type       wire.TypeIndex
+	Class      string
+	Delay      *delay.Delay
+	Spread     *delay.Delay
+	Bindings   []Binding
 	// Destination binds the receiving component; its Slot and KeySlot may be NoSlot.
 	Destination Binding
 	Timeout     delay.Ticks
 	Outcomes    []Outcome
-	// AssumedTimeout is set on a mined call for which the profile shows no timeout, though it may have one.
+	// Aborts lists how the handler can continue after the connection of a call failed.
+	Aborts []Outcome
+	// AssumedTimeout is set on a call without a known timeout. MayTimeOut: the rule is mined, so it may have one.
+	// That would exceed CalleeDuration, the typical time of the callee's slowest profiled path.
 	AssumedTimeout *Outcome
+	MayTimeOut     bool
+	CalleeDuration delay.Ticks
+	Sharing        *Sharing // nil unless activations can share the call
 	// Branches holds the branches of a Choice or Parallel, the body of a Loop, or the cases of a Call.
 	Branches      [][]Instruction
 	MaxIterations int
-	decisions     []decision
+	// LikelyIterations bounds the iterations of a Loop, except with negligible probability.
+	LikelyIterations int
+	decisions        [2]decisionTable // by whether the activation has failed
+	// endIndex is the Index of the first message after a call and its cases.
+	endIndex int
 	// threads lists the branches of Parallel instructions that enclose a message, outermost first.
 	threads []thread
 }
@@ -93,23 +103,9 @@ func (i *Instruction) IsConcurrentWith(other *Instruction) bool {
 	return i == other
 }
 
-// Outcome is one way in which a call ends.
-type Outcome struct {
-	Type     wire.TypeIndex // a reply type or Timeout
-	Score    logspace.Score
-	Failure  bool
-	Case     int // index into Instruction.Branches, or -1
-	Bindings []Binding
-}
-
-// FindOutcome returns the outcome with the given type, or nil.
-func (i *Instruction) FindOutcome(outcome wire.TypeIndex) *Outcome {
-	for index := range i.Outcomes {
-		if i.Outcomes[index].Type == outcome {
-			return &i.Outcomes[index]
-		}
-	}
-	return nil
+// Encloses reports whether message is in a case of the call i.
+func (i *Instruction) Encloses(message *Instruction) bool {
+	return message.Index > i.Index && message.Index < i.endIndex
 }
 
 // Slot is an index into the variables of an activation: first the local ones, then the trace-wide ones.
@@ -157,6 +153,9 @@ type Targets struct {
 	Stream int
 	// IsAssumed: the deployment lists no peers, so these are all instances of the class.
 	IsAssumed bool
+	// IsOptional: the peers list has no component of the class, so the step may send nothing. Hidden then
+	// holds those on the same host, in case that the list is incomplete.
+	IsOptional bool
 	// Future holds the streams of the later instructions of the program, in program order.
 	Future StreamSet
 }

@@ -1,0 +1,95 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+)
+
+// An activation can share the call of another one: it joins a call that is open (single flight), or waits for the
+// next (a batch). It then consumes no event, and continues after that call's reply.
+
+// maxJoinCandidates bounds the calls that one state can join.
+const maxJoinCandidates = 4
+
+// joinCall returns the successors of the states that share a call, and charges the states for sending it themselves.
+func (b *Builder) joinCall(f *frame, instruction *program.Instruction, states []state) []state {
+	at := &site{f, instruction, &f.program.Targets[instruction.Index], deployment.UnknownComponent}
+	result := b.allocateStates()
+	for index := range states {
+		s := &states[index]
+		if s.awaited == 0 && at.targets.Stream >= 0 {
+			result = b.joinWireCall(at, s, result)
+		}
+		if s.awaited == 0 && len(at.targets.Hidden) > 0 {
+			result = b.joinHiddenCall(at, s, result)
+		}
+		s.addScore(instruction.Sharing.SendScore)
+	}
+	return b.mergeStates(result)
+}
+
+func (b *Builder) joinWireCall(at *site, s *state, result []state) []state {
+	candidates, sharing := b.Window.streams[at.targets.Stream].candidates, at.instruction.Sharing
+	earliest, typical := s.clock.findEarliest(0), s.clock.estimateTime()
+	first := findFirstCandidate(candidates, typical)
+	count := 0
+	tryCall := func(entry candidate, score logspace.Score) {
+		call := &b.Window.Events[entry.event]
+		if call.Next != assign.None || s.bounded && !b.endsBeforeDeadline(call, at.instruction) {
+			return
+		}
+		// Equal fields are a condition here, and no evidence: the call exists whether or not this run joins it.
+		score += min(b.scoreFields(&s.registers, at.instruction.Bindings, call.Source), 0)
+		if score < -b.Beam.Margin {
+			return
+		}
+		joined, label := *s, at.newLabel(Join, at.instruction, entry.to)
+		label.Shared = entry.event
+		joined.addScore(score)
+		result = b.awaitReply(at, &joined, &label, result)
+		count++
+	}
+	for index := first - 1; index >= max(first-maxScan, 0) && count < maxJoinCandidates; index-- {
+		if reply := b.Window.Events[candidates[index].event].Partner; reply == assign.None || b.Window.Events[reply].Time >= earliest {
+			tryCall(candidates[index], sharing.OpenScore)
+		}
+	}
+	count = 0
+	for index := first; index < min(first+maxScan, len(candidates)) && count < maxJoinCandidates; index++ {
+		if candidates[index].time > typical+sharing.MaxWait {
+			break
+		}
+		// A call that was sent just after the estimate of the state's time may have been open already.
+		score := sharing.EarlyScore
+		if candidates[index].time <= typical+(typical-earliest)+reorderLimit {
+			score = max(score, sharing.OpenScore-logspace.Bit)
+		}
+		tryCall(candidates[index], score-logspace.Score(2*count)*logspace.Bit)
+	}
+	return result
+}
+
+// joinHiddenCall joins a call that no capture shows, which ends at any time within the callee's duration.
+func (b *Builder) joinHiddenCall(at *site, s *state, result []state) []state {
+	sharing := at.instruction.Sharing
+	radius := at.instruction.CalleeDuration
+	if sharing.EarlyScore > sharing.OpenScore {
+		radius += sharing.MaxWait / 4
+	}
+	// Sharing.OpenScore may assume a call with the same key, which is not known to exist here.
+	score := logspace.Log(max(1-sharing.SendScore.Exp(), 1e-3))
+	for index := range at.instruction.Outcomes {
+		outcome := &at.instruction.Outcomes[index]
+		joined, label := *s, at.newLabel(Join, at.instruction, at.targets.Hidden[0].Component)
+		joined.clock = clock{{b.Trie.AfterInbound, min(s.clock.estimateTime()+radius, delay.MaxTicks), s.clock[0].uncertainty + radius}}
+		joined.addScore(score + outcome.Score)
+		joined.applyOutcome(outcome, outcome.Failure, joined.clock[0].anchor)
+		joined.hasHiddenFailure = joined.hasHiddenFailure || outcome.Failure
+		label.Outcome = outcome.Type
+		result = b.addSuccessor(result, &joined, assign.None, &label)
+	}
+	return result
+}

@@ -1,0 +1,291 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// The probability of a failure's origin is summed over the explanations of its run: the paths through the run's own
+// events, and the exchanges with other runs. Paths with the same failures form one class, and one replay stands for
+// the class, so a branch that has nothing to do with the failure costs no confidence.
+
+// originEstimate says how certain the origin of a failure step is.
+type originEstimate struct {
+	confidence float32
+	rivals     []rival
+}
+
+// rival is another probable origin: the message of a move, or with isReply its reply.
+type rival struct {
+	move    // its confidence is the probability of the origin
+	isReply bool
+}
+
+// originVote is the probability of one origin of one failure. Steps are identified by hashPath.
+type originVote struct {
+	failure, origin uint64
+	probability     float64
+	description     rival
+	// isGuess: only a path that the profile never took supports the origin, and no packet shows it.
+	isGuess bool
+}
+
+// hashFailure returns a key that is not 0 for the edges on which the origin of a failure can depend.
+func (p *problem) hashFailure(label *lattice.Label) uint64 {
+	if label == nil || label.Instruction == nil || label.Action == lattice.Suspend {
+		return 0
+	}
+	isFailure := label.Instruction.Failure || label.Action == lattice.Expire || label.Action == lattice.Abort ||
+		label.Outcome == program.Timeout || label.Outcome == program.Aborted || label.Outcome >= 0 && p.solver.library.Model.Types[label.Outcome].Failure
+	for index := label.FindCall(); index != assign.None && !isFailure; index = p.window.Events[index].Next {
+		isFailure = p.window.HasFailed(index, label.Instruction)
+	}
+	if !isFailure {
+		return 0
+	}
+	identity := uint64(label.Signature)<<32 | uint64(label.Instruction.Index)<<20 | uint64(uint16(label.Outcome))<<4 | uint64(label.Action)
+	return mixHash(assign.HashEvent(label.FindCall()), identity)
+}
+
+func mixHash(hash, value uint64) uint64 {
+	hash = (hash ^ value) * 0x9e3779b97f4a7c15
+	return (hash ^ hash>>29) * 0xbf58476d1ce4e5b9
+}
+
+func (p *problem) hashFailures(run int, path []int32) (key uint64) {
+	for _, edge := range path {
+		key += p.hashFailure(p.labels[run][edge])
+	}
+	return key
+}
+
+// estimateOrigins sets move.origin for the failures and failed calls among moves, which are those of the chosen path.
+func (e *estimate) estimateOrigins(moves []move) {
+	chosen := &e.assignment.Lattices[e.run]
+	chosenKey := e.hashFailures(e.run, chosen.Path)
+	if chosenKey == 0 {
+		return
+	}
+	// An exchange that leaves the failures alone has the same classes as the chosen path.
+	ownOdds := 1.0
+	var votes []originVote
+	for _, alternative := range chosen.Alternatives {
+		if e.hashFailures(e.run, alternative.Path) == chosenKey {
+			ownOdds += float64(alternative.Odds)
+		} else {
+			votes = e.addVotes(votes, e.appendMoves(nil, e.run, alternative.Path), float64(alternative.Odds/e.totalOdds))
+		}
+	}
+	classes := chosen.ListPathClasses(e.marginals, func(edge int32) uint64 { return e.hashFailure(e.labels[e.run][edge]) })
+	for _, class := range classes {
+		classMoves := moves
+		if class.Key != chosenKey {
+			classMoves = e.appendMoves(nil, e.run, class.Path)
+		}
+		votes = e.addVotes(votes, classMoves, class.Probability*ownOdds/float64(e.totalOdds))
+	}
+	r := &e.replayer
+	r.replayMoves(moves)
+	for index := range r.steps {
+		if r.steps[index].HasFailed() && r.details[index].instruction != nil {
+			moves[r.details[index].move].origin = e.countVotes(votes, r.hashPath(index), r.hashPath(r.findOrigin(index)))
+		}
+	}
+}
+
+// countVotes returns the estimate for a failure whose chosen origin is given.
+func (e *estimate) countVotes(votes []originVote, failure, origin uint64) *originEstimate {
+	result := new(originEstimate)
+	for _, vote := range votes {
+		switch {
+		case vote.failure != failure:
+		case vote.origin == origin:
+			result.confidence = min(float32(vote.probability), 1) * e.maxConfidence
+			if vote.isGuess {
+				result.confidence = min(result.confidence, vote.description.getGuessConfidence())
+			}
+		case vote.probability >= minRivalProbability:
+			vote.description.confidence = float32(vote.probability)
+			result.rivals = append(result.rivals, vote.description)
+		}
+	}
+	slices.SortStableFunc(result.rivals, func(a, b rival) int { return cmp.Compare(b.confidence, a.confidence) })
+	result.rivals = result.rivals[:min(len(result.rivals), maxAlternatives)]
+	return result
+}
+
+// getGuessConfidence returns the most that is stated for an origin that the profile never showed.
+func (m *move) getGuessConfidence() float32 {
+	if m.program.Mined {
+		return minedGuessConfidence
+	}
+	return staticGuessConfidence
+}
+
+// addVotes adds probability to the origin of each failure of one explanation.
+func (e *estimate) addVotes(votes []originVote, moves []move, probability float64) []originVote {
+	if len(moves) == 0 || moves[0].action != lattice.Start {
+		return votes
+	}
+	r := &e.replayer
+	r.replayMoves(moves)
+	addVote := func(failure, origin int, share float64) {
+		next := originVote{failure: r.hashPath(failure), origin: r.hashPath(origin)}
+		index := slices.IndexFunc(votes, func(vote originVote) bool { return vote.failure == next.failure && vote.origin == next.origin })
+		if index < 0 {
+			next.description, next.isGuess = r.describeOrigin(origin, moves), r.isGuess(origin)
+			index, votes = len(votes), append(votes, next)
+		}
+		votes[index].probability += float64(probability * share)
+	}
+	var counted []uint64 // equal hidden steps, as in a loop, vote once
+	for failure := range r.steps {
+		if !r.steps[failure].HasFailed() || r.details[failure].instruction == nil || slices.Contains(counted, r.hashPath(failure)) {
+			continue
+		}
+		counted = append(counted, r.hashPath(failure))
+		share, index := 1.0, failure
+		for ; r.details[index].isLinked; index = r.steps[index].Cause {
+			link := &r.details[index].causeLink
+			if link.rival != NoStep {
+				addVote(failure, r.findOrigin(link.rival), share*link.rivalProbability)
+			}
+			share = float64(share * link.probability)
+			if r.steps[index].Cause == NoStep {
+				break
+			}
+		}
+		addVote(failure, index, share)
+	}
+	return votes
+}
+
+// findOrigin returns the step at which the chain of causes from a step ends.
+func (r *replayer) findOrigin(index int) int {
+	for r.steps[index].Cause != NoStep {
+		index = r.steps[index].Cause
+	}
+	return index
+}
+
+// hashPath identifies a step by the messages from the start of the run to it, and by the call that it shares.
+func (r *replayer) hashPath(index int) (hash uint64) {
+	for ; index != NoStep; index = r.steps[index].Parent {
+		step := &r.steps[index]
+		if step.Event != nil {
+			hash = mixHash(mixHash(hash, uint64(step.Event.Time)), step.Event.ID.Sequence)
+		}
+		hash = mixHash(hash, uint64(uint16(step.Type))<<48|uint64(uint32(step.From))<<24^uint64(uint32(step.To)))
+	}
+	return hash
+}
+
+// isGuess is originVote.isGuess for an origin.
+func (r *replayer) isGuess(origin int) bool {
+	step, instruction := &r.steps[origin], r.details[origin].instruction
+	switch {
+	case instruction == nil || step.SharedCause != nil:
+		return false
+	case step.TimedOut:
+		return instruction.Timeout == 0 && r.details[origin].reply != NoStep
+	}
+	return step.Failure && !instruction.IsProfiled
+}
+
+func (r *replayer) describeOrigin(origin int, moves []move) rival {
+	step, source := &r.steps[origin], &moves[r.details[origin].move]
+	description := rival{
+		move:    move{action: source.action, program: source.program, instruction: source.instruction, event: source.event, to: step.To, outcome: program.NoMessage},
+		isReply: origin > 0 && r.details[origin].instruction == nil,
+	}
+	switch {
+	case description.isReply:
+		description.to, description.outcome = step.From, step.Type
+	case step.TimedOut:
+		description.outcome = program.Timeout
+	case step.Aborted:
+		description.outcome = program.Aborted
+	}
+	return description
+}
+
+// stateOrigins sets Step.CauseConfidence and Step.Rivals from the moves that r has replayed into run.
+func (a *assembly) stateOrigins(run *Run, moves []move) error {
+	r := &a.replayer
+	for index, more := range r.details {
+		step := &run.Steps[index]
+		if more.instruction == nil || !step.HasFailed() {
+			continue
+		}
+		// A run that no tile saw whole has only the confidence of its steps.
+		estimate := cmp.Or(moves[more.move].origin, &originEstimate{confidence: unknownConfidence})
+		step.CauseConfidence = min(float64(estimate.confidence), run.findPathConfidence(index), run.findPathConfidence(r.findOrigin(index)))
+		if step.CauseConfidence >= maxConfidenceWithRivals {
+			continue
+		}
+		for _, other := range estimate.rivals {
+			origin, err := a.convertRival(run, &other)
+			if err != nil {
+				return err
+			}
+			step.Rivals = append(step.Rivals, origin)
+		}
+	}
+	return nil
+}
+
+// findPathConfidence returns the least confidence of the steps from the start of the run to a step.
+func (r *Run) findPathConfidence(index int) float64 {
+	confidence := 1.0
+	for ; index != NoStep; index = r.Steps[index].Parent {
+		confidence = min(confidence, r.Steps[index].Confidence)
+	}
+	return confidence
+}
+
+func (a *assembly) convertRival(run *Run, source *rival) (Origin, error) {
+	origin := Origin{
+		Event: source.event, Type: source.program.Trigger, From: source.program.Component, To: source.to, Rule: source.program.Name,
+		TimedOut: source.outcome == program.Timeout, Aborted: source.outcome == program.Aborted, Probability: float64(source.confidence),
+	}
+	if source.instruction != nil {
+		origin.Type, origin.Rule = source.instruction.Type, source.instruction.Name
+	} else if source.event != nil {
+		origin.From = source.event.From
+	}
+	if source.isReply {
+		reply, err := a.solutions.FindReply(source.event)
+		if err != nil {
+			return origin, err
+		}
+		origin.Event, origin.Type, origin.From, origin.To = reply, source.outcome, origin.To, origin.From
+	}
+	origin.Step = slices.IndexFunc(run.Steps, func(step Step) bool {
+		return isSameEvent(step.Event, origin.Event) && (origin.Event != nil || step.Rule == origin.Rule && step.From == origin.From && step.To == origin.To)
+	})
+	return origin, nil
+}
+
+// linkUnmodeledFailures gives each failure that this host sent outside its rule the likeliest cause: the first
+// failure that the run's outermost activation took in.
+func (r *Run) linkUnmodeledFailures() {
+	for index := range r.Steps {
+		step := &r.Steps[index]
+		if step.Rule != UnmodeledRule || !step.Failure || !step.Event.Outbound {
+			continue
+		}
+		step.CauseConfidence = unknownConfidence * step.Confidence
+		for earlier := 1; earlier < index && step.Cause == NoStep; earlier++ {
+			other := &r.Steps[earlier]
+			isTakenIn := other.Parent == 0 && !other.Failure || other.Kind == wire.KindReply && other.Parent > 0 && r.Steps[other.Parent].Parent == 0
+			if isTakenIn && other.HasFailed() && !other.Recovered && other.SendTime <= step.SendTime {
+				step.Cause = earlier
+			}
+		}
+	}
+}

@@ -1,0 +1,14 @@
+package program
+
+import "kilntrace/internal/engine/infer/logspace"
+
+const (
+	// assumedTimeoutScore spreads an unknown timeout over three decades instead of the one range that the run allows.
+	assumedTimeoutScore = -3 * logspace.Bit
+	// keyedJoinScore is the log probability of joining an open call with the same key.
+	keyedJoinScore = -1 * logspace.Bit
+	// unstatedValueProbability is the probability of a value other than those that the structure states.
+	unstatedValueProbability = 1e-4
+	// negligibleLoopScore is the log probability at which a number of iterations no longer bounds a run's duration.
+	negligibleLoopScore = -13 * logspace.Bit
+)

@@ -1,0 +1,279 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// A failure that an activation sends propagates one of those that it took in: a failure as its trigger, a failure
+// reply, or a call that timed out or was aborted. That is the first that no retry recovered, unless the control
+// flow or a copied field shows another.
+
+// causeLink says how certain Step.Cause is, given the steps of the run.
+type causeLink struct {
+	isLinked    bool
+	probability float64
+	// rival is the next most probable cause, with rivalProbability. It is the step itself for an origin.
+	rival            int
+	rivalProbability float64
+}
+
+// intake is a failure that an activation took in, or sent earlier.
+type intake struct {
+	step   int   // as Step.Cause; NoStep for a shared call
+	sender int   // the step of the activation that led to it, or NoStep for a shared call
+	shared *move // the join, for a shared call
+	time   int64
+	weight float64
+}
+
+// HasFailed reports whether the step is a failure message, or a call that timed out or was aborted.
+func (s *Step) HasFailed() bool { return s.Failure || s.TimedOut || s.Aborted }
+
+// linkCauses sets Step.Recovered, Step.Cause and Step.SharedCause.
+func (r *replayer) linkCauses() {
+	if !slices.ContainsFunc(r.steps, func(step Step) bool { return step.HasFailed() }) {
+		return
+	}
+	r.markRecovered()
+	// The fields of a later failure are evidence for the causes of the hidden ones that it propagates.
+	for index := len(r.steps) - 1; index > 0; index-- {
+		if step := &r.steps[index]; step.Failure && r.details[index].instruction != nil && !r.details[index].isLinked {
+			var fields []wire.Value
+			if step.Event != nil {
+				fields = step.Event.Fields
+			}
+			r.linkCause(index, fields)
+		}
+	}
+}
+
+// findFailure returns the step in which call failed, which is the call or its reply, or NoStep.
+func (r *replayer) findFailure(call int) int {
+	switch reply := r.details[call].reply; {
+	case r.steps[call].TimedOut || r.steps[call].Aborted:
+		return call
+	case reply != NoStep && r.steps[reply].Failure:
+		return reply
+	}
+	return NoStep
+}
+
+func (r *replayer) markRecovered() {
+	for call := 1; call < len(r.steps); call++ {
+		if r.details[call].instruction == nil || r.findFailure(call) == NoStep {
+			continue
+		}
+		for retry := call + 1; retry < len(r.steps) && !r.steps[call].Recovered; retry++ {
+			r.steps[call].Recovered = r.isRetry(call, retry) && r.details[retry].reply != NoStep && r.findFailure(retry) == NoStep
+		}
+		if reply := r.details[call].reply; reply != NoStep {
+			r.steps[reply].Recovered = r.steps[call].Recovered && r.steps[reply].Failure
+		}
+	}
+}
+
+// isRetry reports whether the later of two steps repeats the request of the earlier call.
+func (r *replayer) isRetry(call, later int) bool {
+	first, second := &r.steps[call], &r.steps[later]
+	if first.Parent != second.Parent || first.Type != second.Type || r.details[later].instruction == nil ||
+		r.details[call].isConcurrentWith(&r.details[later]) {
+		return false
+	}
+	instruction := r.details[later].instruction
+	if instruction.FanoutAll && first.To != second.To {
+		return false
+	}
+	// A request for another key is no retry. A field without a variable, such as an attempt counter, may differ.
+	return first.Event == nil || second.Event == nil || !slices.ContainsFunc(instruction.Bindings, func(binding program.Binding) bool {
+		return binding.Slot != program.NoSlot && binding.Field < min(len(first.Event.Fields), len(second.Event.Fields)) &&
+			first.Event.Fields[binding.Field].Number != second.Event.Fields[binding.Field].Number
+	})
+}
+
+// listIntakes returns the failures that can have caused a failure step, the earliest first.
+func (r *replayer) listIntakes(index int) (intakes []intake) {
+	activation := r.steps[index].Parent
+	for earlier := activation + 1; earlier < index; earlier++ {
+		step, more := &r.steps[earlier], &r.details[earlier]
+		if step.Parent != activation || step.Recovered || more.instruction == nil || more.isConcurrentWith(&r.details[index]) {
+			continue
+		}
+		next := intake{step: r.findFailure(earlier), sender: earlier, time: step.SendTime}
+		switch {
+		case step.Failure:
+			next.step = earlier
+		case next.step == NoStep:
+			continue
+		case step.TimedOut:
+			next.time += more.instruction.Timeout.Nanoseconds()
+		case more.reply != NoStep:
+			next.time = r.steps[more.reply].ReceiveTime
+		}
+		intakes = append(intakes, next)
+	}
+	for _, joined := range r.joins {
+		hasFailed := joined.outcome == program.Timeout || joined.outcome == program.Aborted || joined.outcome >= 0 && r.library.Model.Types[joined.outcome].Failure
+		if hasFailed && joined.activation == activation && joined.position <= index {
+			intakes = append(intakes, intake{step: NoStep, sender: NoStep, shared: joined.move, time: r.steps[joined.position-1].ReceiveTime})
+		}
+	}
+	slices.SortStableFunc(intakes, func(a, b intake) int { return cmp.Compare(a.time, b.time) })
+	return intakes
+}
+
+// linkCause chooses the cause of a failure that was sent on this host, whose fields have the given values where
+// those are present. It returns the likelihood of the values.
+func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
+	step, link := &r.steps[index], &r.details[index].causeLink
+	*link = causeLink{isLinked: true, probability: 1, rival: NoStep}
+	if r.steps[step.Parent].Failure {
+		step.Cause = step.Parent
+		return unknownValueLikelihood
+	}
+	intakes := r.listIntakes(index)
+	if len(intakes) == 0 {
+		return r.weighOwnFields(index, fields)
+	}
+	r.weighOrder(index, intakes)
+	var priorTotal, total float64
+	for position := range intakes {
+		next := &intakes[position]
+		priorTotal += next.weight
+		next.weight = float64(next.weight * r.weighCopiedFields(index, next, fields))
+		total += next.weight
+	}
+	slices.SortStableFunc(intakes, func(a, b intake) int { return cmp.Compare(b.weight, a.weight) })
+	step.Cause, link.probability = intakes[0].step, intakes[0].weight/total
+	if shared := intakes[0].shared; shared != nil {
+		step.SharedCause = shared.shared
+		if shared.shared == nil {
+			link.probability = min(link.probability, unknownConfidence) // the origin is hidden in another run
+		}
+	}
+	if len(intakes) > 1 {
+		link.rival, link.rivalProbability = intakes[1].step, intakes[1].weight/total
+	}
+	likelihood := total / priorTotal
+	if likelihood <= mismatchLikelihood && step.Event != nil && r.hasWireOrigin(index) {
+		link.probability = min(link.probability, unknownConfidence) // the fields name a failure that the run lacks
+	}
+	return likelihood
+}
+
+// hasWireOrigin reports whether the chain of causes from a step ends at a received message.
+func (r *replayer) hasWireOrigin(index int) bool {
+	return r.details[r.findOrigin(index)].instruction == nil
+}
+
+// weighOrder gives each intake its weight by control flow and time.
+func (r *replayer) weighOrder(index int, intakes []intake) {
+	getCall := func(next *intake) *program.Instruction {
+		if next.shared != nil {
+			return next.shared.instruction
+		}
+		return r.details[next.sender].instruction
+	}
+	failure := r.details[index].instruction
+	isInCase := slices.ContainsFunc(intakes, func(next intake) bool { return getCall(&next).Encloses(failure) })
+	for position := range intakes {
+		next := &intakes[position]
+		next.weight = 1
+		if position > 0 {
+			next.weight = r.estimateOvertakeOdds(&intakes[0], next)
+		}
+		// An earlier failure that the activation sent stands for its own cause.
+		if isInCase && !getCall(next).Encloses(failure) && next.step != next.sender {
+			next.weight *= toleratedFailureOdds
+		}
+	}
+}
+
+// estimateOvertakeOdds returns the odds that the activation propagates later rather than first.
+func (r *replayer) estimateOvertakeOdds(first, later *intake) float64 {
+	if first.shared != nil || later.shared != nil || !r.details[first.sender].isConcurrentWith(&r.details[later.sender]) {
+		return laterFailureOdds
+	}
+	spread := float64(r.estimateTimeError(first) + r.estimateTimeError(later))
+	distance := float64(later.time-first.time) / spread
+	squared := float64(distance * distance)
+	return max(1/(1+distance+squared+float64(squared*squared)), laterFailureOdds)
+}
+
+// estimateTimeError returns the typical error of the time at which an activation took in a failure.
+func (r *replayer) estimateTimeError(next *intake) int64 {
+	if event := r.steps[next.step].Event; event != nil {
+		return event.Uncertainty + intakeJitter
+	}
+	if r.steps[next.step].TimedOut {
+		return r.details[next.sender].instruction.Delay.Median.Nanoseconds() + intakeJitter
+	}
+	anchor := r.steps[next.sender].SendTime - r.details[next.sender].instruction.Delay.Median.Nanoseconds()
+	for index := next.sender + 1; index < next.step; index++ {
+		if step := &r.steps[index]; step.Event != nil && step.SendTime <= next.time {
+			anchor = max(anchor, step.SendTime)
+		}
+	}
+	return max(next.time-anchor, 0)/3 + intakeJitter
+}
+
+// weighOwnFields returns the likelihood of the given field values for a failure that originates in its sender.
+func (r *replayer) weighOwnFields(index int, fields []wire.Value) float64 {
+	likelihood := 1.0
+	for field, value := range fields {
+		if !value.Present {
+			continue
+		}
+		share := unknownValueLikelihood
+		for _, binding := range r.details[index].instruction.Bindings {
+			if distribution := &r.library.ValueDistributions[binding.Source]; binding.Field == field && binding.Source != 0 {
+				share = float64(distribution.Shares[value.Number] + float32(distribution.Unseen*unknownValueLikelihood))
+			}
+		}
+		likelihood = float64(likelihood * share)
+	}
+	return likelihood
+}
+
+// weighCopiedFields returns the likelihood of the given field values of a failure step, if it propagates source.
+// Only the fields that the activation copies from replies count.
+func (r *replayer) weighCopiedFields(index int, source *intake, fields []wire.Value) float64 {
+	var outcome *program.Outcome
+	if source.step != source.sender {
+		outcome = r.details[source.sender].instruction.FindOutcome(r.steps[source.step].Type)
+	}
+	likelihood := 1.0
+	var sourceFields []wire.Value // what fields implies for a hidden source
+	for _, binding := range r.details[index].instruction.Bindings {
+		if binding.Slot == program.NoSlot || binding.Slot >= program.LocalSlots || binding.Fresh || binding.Field >= len(fields) || !fields[binding.Field].Present {
+			continue
+		}
+		position := -1
+		if outcome != nil {
+			position = slices.IndexFunc(outcome.Bindings, func(received program.Binding) bool { return received.Slot == binding.Slot })
+		}
+		if position < 0 {
+			likelihood = float64(likelihood * unknownValueLikelihood)
+			continue
+		}
+		field, event := outcome.Bindings[position].Field, r.steps[source.step].Event
+		switch {
+		case event == nil:
+			if sourceFields == nil {
+				sourceFields = make([]wire.Value, r.countFields(&r.steps[source.step]))
+			}
+			sourceFields[field] = fields[binding.Field]
+		case field >= len(event.Fields) || !event.Fields[field].Present:
+			likelihood = float64(likelihood * unknownValueLikelihood)
+		case event.Fields[field].Number != fields[binding.Field].Number:
+			likelihood = float64(likelihood * max(1-float64(binding.MatchProbability), mismatchLikelihood) * unknownValueLikelihood)
+		}
+	}
+	if sourceFields != nil {
+		likelihood = float64(likelihood * r.linkCause(source.step, sourceFields))
+	}
+	return likelihood
+}
