@@ -62,15 +62,15 @@ func (b *binaryCodec) readSize(data []byte) int {
 type binaryHeader struct {
 	message  *protocol.Message // nil if the type is not described
 	from, to deployment.ComponentIndex
-	// hasComponents is set if from and to are on the hosts of the flow, or if there is no deployment.
+	// hasComponents is set if from and to are known, on whichever hosts, or if there is no deployment.
 	hasComponents bool
 }
 
-func (b *binaryCodec) readHeader(c *connectionDecoder, direction Direction, data []byte) binaryHeader {
+func (b *binaryCodec) readHeader(c *connectionDecoder, data []byte) binaryHeader {
 	from := c.componentByID.getValue(b.sourceField.readValue(data))
 	to := c.componentByID.getValue(b.destinationField.readValue(data))
 	message := b.messageByID.getValue(b.typeField.readValue(data))
-	return binaryHeader{message, from, to, c.site == nil || c.areEndpoints(direction, from, to)}
+	return binaryHeader{message, from, to, c.site == nil || from != deployment.UnknownComponent && to != deployment.UnknownComponent}
 }
 
 // getHosts returns the hosts at the ends of one direction of the current connection.
@@ -81,21 +81,28 @@ func (c *connectionDecoder) getHosts(direction Direction) (source, destination d
 	return c.current.Peer, c.host
 }
 
-// areEndpoints reports whether from and to are components on the source and the destination host.
-func (c *connectionDecoder) areEndpoints(direction Direction, from, to deployment.ComponentIndex) bool {
+// isOnItsHost reports whether the deployment places the sender or the receiver of header at its end of the flow.
+func (c *connectionDecoder) isOnItsHost(direction Direction, header binaryHeader) bool {
 	source, destination := c.getHosts(direction)
-	return from != deployment.UnknownComponent && to != deployment.UnknownComponent &&
-		c.componentHosts[from] == source && c.componentHosts[to] == destination
+	return c.site == nil || c.site.MayRunOn(header.from, source) || c.site.MayRunOn(header.to, destination)
 }
 
 // addMessage adds the message of size bytes at the start of data, which may lack its end.
 func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequence uint64, data []byte, size int, when arrival) {
-	header := b.readHeader(c, direction, data)
+	header := b.readHeader(c, data)
 	if !header.hasComponents {
 		c.tap.UnknownComponentCount++
 		return
 	}
+	peer, isOwn := c.current.Peer, true
+	if c.current.IsMulticast {
+		peer, isOwn = c.routeGroupMessage(c.host, peer, direction, header.to)
+	}
+	if !isOwn {
+		return
+	}
 	event := c.addEvent(direction, sequence, size, when)
+	event.Peer = peer
 	event.From, event.To, event.CallID = header.from, header.to, b.callIDField.readValue(data)
 	if header.message == nil {
 		c.tap.UnknownTypeCount++
@@ -106,6 +113,30 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 }
 
 func (b *binaryCodec) getSequenceBits() int { return min(32, 8*b.Header.Sequence.Size) }
+
+// measureDatagram finds the next datagram by its header, if the protocol has no length field. With one, a
+// datagram may hold several messages anyway.
+func (b *binaryCodec) measureDatagram(payload []byte) int {
+	if b.Header.Length.Size > 0 || b.readSize(payload) == 0 {
+		return len(payload)
+	}
+	mask := uint64(1)<<b.getSequenceBits() - 1
+	sequence, source := b.sequenceField.readValue(payload), b.sourceField.readValue(payload)
+	for size := b.HeaderSize; size+b.HeaderSize <= len(payload); size++ {
+		next := payload[size:]
+		if (b.sequenceField.readValue(next)-sequence)&mask != 1 || b.readSize(next) == 0 {
+			continue
+		}
+		// Offload joins only datagrams of one size, and a last one that is shorter.
+		isSameSource := b.sourceField.readValue(next) == source
+		hasSameDestination := b.destinationField.readValue(next) == b.destinationField.readValue(payload)
+		isDescribed := b.messageByID.getValue(b.typeField.readValue(next)) != nil
+		if isDescribed && (b.Magic != nil || isSameSource && hasSameDestination) && (len(next) <= size || b.readSize(next[size:]) > 0) {
+			return size
+		}
+	}
+	return len(payload)
+}
 
 func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
 	for size := b.readSize(payload); size > 0; size = b.readSize(payload) {

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -13,7 +14,8 @@ const (
 	contextSegmentCount = 6
 	// chainLength is the number of headers after a candidate header that must be valid too.
 	chainLength = 2
-	// maxLookahead is how long after its tile the last byte of a message may arrive.
+	// maxLookahead is how long after its tile the last byte of a message may arrive, unless
+	// its sender is blocked.
 	maxLookahead = int64(time.Second)
 )
 
@@ -25,7 +27,10 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 	}
 	s := &c.streams[direction]
 	if first := c.findFirstTransmission(direction, lowest); first < -1 || !isContiguous || !b.frameContinuation(c, direction, lowest) {
-		for last := 0; last <= timeline.CountTiles(maxLookahead); last++ {
+		for last := 0; last <= timeline.CountTiles(maxLookahead) || c.isSenderBlocked(direction, last); last++ {
+			if last > 1 && len(c.getSegments(last, direction)) == 0 {
+				continue
+			}
 			c.assembleStream(direction, lowest, first, last)
 			if last == 0 && s.hasGapBefore(s.findFinalPiece(c.span)) {
 				continue // needsLaterTile would be true whatever the framing
@@ -48,6 +53,21 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 	c.countUndecoded(direction)
 }
 
+// isSenderBlocked reports whether the rest of an incomplete message can still start in the tile at offset:
+// the stream that reaches to the tile before ends inside it, and nothing later is acknowledged.
+func (c *connectionDecoder) isSenderBlocked(direction Direction, offset int) bool {
+	s := &c.streams[direction]
+	if offset > timeline.CountTiles(maxLookback) || s.hasGapBefore(len(s.pieces)-1) || len(c.read(c.tile+timeline.Tile(offset-1)).Missing) > 0 {
+		return false
+	}
+	end := s.getSequence(s.pieces[len(s.pieces)-1].end)
+	_, isClosed := c.findSegment(direction, 0, offset-1, (*Segment).isClosing)
+	_, isPassed := c.findSegment(direction.Reverse(), 0, offset-1, func(s *Segment) bool { return s.isClosing() || s.Acknowledges(end+1) })
+	isPartial := slices.ContainsFunc(c.extents[direction], func(message extent) bool { return message.end > s.pieces[len(s.pieces)-1].end })
+	// Acknowledged bytes outside every message are not of the protocol.
+	return !isClosed && !isPassed && (isPartial || !c.isAcknowledged(direction, end))
+}
+
 // frameContinuation frames a tile whose segments are contiguous from lowest on, with only the last
 // segments of the previous tile. It fails unless they end at lowest and the tile ends with a message.
 func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Direction, lowest uint32) bool {
@@ -57,7 +77,7 @@ func (b *binaryCodec) frameContinuation(c *connectionDecoder, direction Directio
 	}
 	s := &c.streams[direction]
 	s.reset(lowest)
-	s.addSegments(c.previous, previous[len(previous)-contextSegmentCount:])
+	s.addSegments(c.getConnection(-1), previous[len(previous)-contextSegmentCount:])
 	s.addSegments(c.current, c.getSegments(0, direction))
 	s.copyPieces()
 	b.frameStream(c, direction, s)
@@ -93,7 +113,7 @@ func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *
 	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
 		for data := s.getBytes(position); len(data) > 0; {
 			size, followsMessage := b.readSize(data), len(extents) > 0 && extents[len(extents)-1].end == position
-			if size > 0 && (followsMessage && b.isPlausible(c, direction, data) ||
+			if size > 0 && (followsMessage && b.isPlausible(c, data) ||
 				b.isSynchronized(c, direction, data, s.startsSegment(position)) && !b.overlapsKnownHeader(c, direction, data)) {
 				extents = append(extents, extent{position, position + size})
 			} else {
@@ -106,28 +126,29 @@ func (b *binaryCodec) frameStream(c *connectionDecoder, direction Direction, s *
 }
 
 // isPlausible reports whether a header at which the previous message ends is credible.
-func (b *binaryCodec) isPlausible(c *connectionDecoder, direction Direction, data []byte) bool {
+func (b *binaryCodec) isPlausible(c *connectionDecoder, data []byte) bool {
 	if b.Magic != nil {
 		return true
 	}
-	header := b.readHeader(c, direction, data)
+	header := b.readHeader(c, data)
 	return header.hasComponents || header.message != nil
 }
 
 // isSynchronized reports whether a message starts at data, of which nothing earlier is framed. Its type and
-// components must be known; at the start of a segment with a magic, either suffices. Its length must
-// lead to further valid headers, as far as data reaches.
+// components must be known; at the start of a segment with a magic, either suffices. Within a segment, one of
+// the components must also be on its host. Its length must lead to further valid headers, as far as data reaches.
 func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, data []byte, startsSegment bool) bool {
-	header := b.readHeader(c, direction, data)
+	header := b.readHeader(c, data)
 	isDescribed := header.message != nil
-	if !(header.hasComponents && isDescribed || startsSegment && b.Magic != nil && (header.hasComponents || isDescribed)) {
+	isKnown := header.hasComponents && isDescribed && (startsSegment || c.isOnItsHost(direction, header))
+	if !isKnown && !(startsSegment && b.Magic != nil && (header.hasComponents || isDescribed)) {
 		return false
 	}
 	for range chainLength {
 		if data = data[min(b.readSize(data), len(data)):]; len(data) < b.HeaderSize {
 			break
 		}
-		if b.readSize(data) == 0 || !b.isPlausible(c, direction, data) {
+		if b.readSize(data) == 0 || !b.isPlausible(c, data) {
 			return false
 		}
 	}
@@ -137,7 +158,7 @@ func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, 
 // overlapsKnownHeader reports whether data starts with messages of unknown components, one of which would
 // cover a header with a known type and known components. They are then opaque bytes that hold the magic.
 func (b *binaryCodec) overlapsKnownHeader(c *connectionDecoder, direction Direction, data []byte) bool {
-	for size := b.readSize(data); size > 0 && !b.readHeader(c, direction, data).hasComponents; size = b.readSize(data) {
+	for size := b.readSize(data); size > 0 && !b.readHeader(c, data).hasComponents; size = b.readSize(data) {
 		size = min(size, len(data))
 		for offset := 1; offset < size; offset++ {
 			if b.readSize(data[offset:]) > 0 && b.isSynchronized(c, direction, data[offset:], false) {

@@ -29,6 +29,9 @@ type datagramCodec interface {
 	// numberDatagram returns the sequence number of the first message of payload, and the number of
 	// messages, which is 0 if payload is not of the protocol.
 	numberDatagram(payload []byte) (first, count uint32)
+	// measureDatagram returns the size of the first datagram of payload, which holds several if the tap
+	// captured them before segmentation offload or after receive offload.
+	measureDatagram(payload []byte) int
 	// getSequenceBits returns the width at which those numbers wrap, at most 32.
 	getSequenceBits() int
 }
@@ -49,13 +52,12 @@ type Decoder struct {
 	// to the model's MaxActivation before the first use.
 	MaxReplyDelay int64
 
-	description    *protocol.Description
-	site           *deployment.Deployment
-	types          []wire.Type
-	codecs         []codec // parallel to description.Protocols
-	componentByID  idTable[deployment.ComponentIndex]
-	componentHosts []deployment.HostIndex // by component
-	workspaces     sync.Pool
+	description   *protocol.Description
+	site          *deployment.Deployment
+	types         []wire.Type
+	codecs        []codec // parallel to description.Protocols
+	componentByID idTable[deployment.ComponentIndex]
+	workspaces    sync.Pool
 }
 
 // NewDecoder returns a decoder. If site is nil, it decodes the packets of any addresses and leaves every
@@ -68,10 +70,9 @@ func NewDecoder(description *protocol.Description, site *deployment.Deployment) 
 	}
 	d.componentByID.absent = deployment.UnknownComponent
 	if site != nil {
-		for index, component := range site.Components {
+		for _, component := range site.Components {
 			first, _ := site.FindComponentByID(component.ID)
 			d.componentByID.setValue(component.ID, first)
-			d.componentHosts = append(d.componentHosts, site.GetComponentHost(deployment.ComponentIndex(index)))
 		}
 	}
 	return d
@@ -114,6 +115,10 @@ type connectionDecoder struct {
 	flows  [2]wire.Flow   // of the current connection, by Direction
 	tap    *Tap
 	values []wire.Value // unused storage for field values
+	// isIdle is set if the codec has found that the current connection has no open call, so that its close
+	// ends none.
+	isIdle              bool
+	attemptedPortCounts map[scanKey]int
 }
 
 // DecodeTile returns the messages of host whose first byte was first captured in tile.
@@ -122,18 +127,36 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 	defer d.workspaces.Put(buffers)
 	packets := read(tile)
 	c := &connectionDecoder{Decoder: d, workspace: buffers, host: host, span: tile.Range(), tap: &Tap{Counters: packets.Counters}}
+	c.tile, c.read = tile, read
 	for i := range packets.Connections {
-		c.history = newHistory(&packets.Connections[i], tile, read)
-		c.flows = [2]wire.Flow{c.current.GetFlow(Inbound), c.current.GetFlow(Outbound)}
-		c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
-		d.codecs[c.current.Protocol].decodeConnection(c)
-		c.addHoles()
-		c.addSignals()
+		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
 	}
 	c.tap.Events, c.events = c.sorter.sortEvents(c.events, tile), c.events[:0]
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
+	d.diagnoseTap(c.tap, packets)
 	return c.tap
+}
+
+func (c *connectionDecoder) decodeIncarnation() {
+	c.flows = [2]wire.Flow{c.current.GetFlow(Inbound), c.current.GetFlow(Outbound)}
+	c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
+	c.isIdle = false
+	codec := c.codecs[c.current.Protocol]
+	codec.decodeConnection(c)
+	c.addHoles()
+	c.addSignals()
+	if c.current.Flow.Transport != wire.TCP {
+		return
+	}
+	c.addAttempt()
+	if binary, isBinary := codec.(*binaryCodec); isBinary && c.site != nil {
+		binary.addAborts(c)
+	}
+}
+
+func (c *connectionDecoder) getProtocol() *protocol.Protocol {
+	return &c.description.Protocols[c.current.Protocol]
 }
 
 // addEvent appends a message of unknown type. The pointer is valid until the next call.
@@ -182,6 +205,9 @@ func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time
 
 // addSignals adds the signals of the transport layer.
 func (c *connectionDecoder) addSignals() {
+	if c.isIdle {
+		return
+	}
 	for direction := range directionCount {
 		for i := range c.current.Segments[direction] {
 			if segment := &c.current.Segments[direction][i]; segment.Flags&packet.RST != 0 {

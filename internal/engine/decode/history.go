@@ -1,12 +1,11 @@
 package decode
 
 import (
-	"bytes"
-	"iter"
 	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
@@ -15,30 +14,157 @@ const (
 	lookback = int64(time.Second)
 	// maxLookback is that time for a segment that is not acknowledged, and for a series of retransmissions.
 	maxLookback = int64(16 * time.Second)
+	// maxAbortDelay is how long before the close of a connection its open calls are searched.
+	maxAbortDelay = int64(5 * time.Second)
 	// retransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.
 	retransmissionBurst = int64(10 * time.Millisecond)
 )
 
-// history gives access to one connection in the tiles around the one being decoded.
+// history gives access to one connection in the tiles around the one being decoded. For TCP it follows one
+// incarnation, and on redundant channels it omits the copies that a slower channel delivers.
 type history struct {
-	current, previous *Connection
-	tile              timeline.Tile
-	read              PacketReader
+	current *Connection
+	tile    timeline.Tile
+	read    PacketReader
+
+	// earlier and later hold the tiles that have been read, by their distance from the current one minus 1.
+	earlier, later []*Connection
+	// earliest and latest are the outermost parts of the current incarnation in those tiles.
+	earliest, latest *incarnation
+	// incarnations holds those of the current flow by tile offset, if its current tile has several.
+	incarnations map[int][]incarnation
 }
 
-func newHistory(current *Connection, tile timeline.Tile, read PacketReader) history {
-	return history{current: current, previous: read(tile - 1).FindConnection(current.Flow), tile: tile, read: read}
+// visitIncarnations calls visit with h set to each incarnation of connection. UDP has one.
+func (h *history) visitIncarnations(connection *Connection, visit func()) {
+	h.current, h.incarnations = connection, nil
+	h.earlier, h.later = h.earlier[:0], h.later[:0]
+	if connection.Flow.Transport != wire.TCP {
+		h.current = h.removeLateCopies(connection, 0)
+		visit()
+		return
+	}
+	incarnations := splitIncarnations(connection)
+	if len(incarnations) > 1 {
+		h.incarnations = map[int][]incarnation{}
+	}
+	for i := range incarnations {
+		h.current = incarnations[i].connection
+		h.earliest, h.latest = &incarnations[i], &incarnations[i]
+		h.earlier, h.later = h.earlier[:0], h.later[:0]
+		visit()
+	}
 }
 
 // getConnection returns the packets of the tile at offset from the current one.
 func (h *history) getConnection(offset int) *Connection {
-	switch offset {
-	case 0:
-		return h.current
-	case -1:
-		return h.previous
+	for len(h.earlier) < -offset {
+		h.earlier = append(h.earlier, h.followConnection(-len(h.earlier)-1))
 	}
+	for len(h.later) < offset {
+		h.later = append(h.later, h.followConnection(len(h.later)+1))
+	}
+	switch {
+	case offset < 0:
+		return h.earlier[-offset-1]
+	case offset > 0:
+		return h.later[offset-1]
+	}
+	return h.current
+}
+
+func (h *history) readConnection(offset int) *Connection {
 	return h.read(h.tile + timeline.Tile(offset)).FindConnection(h.current.Flow)
+}
+
+// followConnection returns the packets of the tile at offset, which adjoins the tiles that have been read.
+func (h *history) followConnection(offset int) *Connection {
+	if h.current.Flow.Transport != wire.TCP {
+		return h.removeLateCopies(h.readConnection(offset), offset)
+	}
+	candidates, found := h.incarnations[offset]
+	if !found {
+		candidates = splitIncarnations(h.readConnection(offset))
+	}
+	if h.incarnations != nil {
+		h.incarnations[offset] = candidates
+	}
+	outermost, index := &h.latest, 0
+	if offset > 0 {
+		index = h.latest.findSuccessor(candidates)
+	} else {
+		outermost, index = &h.earliest, findPredecessor(candidates, h.earliest.firstDirection, &h.earliest.first)
+	}
+	if index < 0 {
+		return &emptyConnection
+	}
+	*outermost = &candidates[index]
+	return candidates[index].connection
+}
+
+func (h *history) getSpan(offset int) timeline.Range { return (h.tile + timeline.Tile(offset)).Range() }
+
+// locatedSegment is a segment with the tile offset and the connection that hold it.
+type locatedSegment struct {
+	*Segment
+	connection *Connection
+	offset     int
+}
+
+func (s locatedSegment) getArrival() arrival { return s.connection.describeSegment(s.Segment) }
+
+// findSegment returns the first segment of direction at the offsets first to last that isMatch accepts.
+func (h *history) findSegment(direction Direction, first, last int, isMatch func(*Segment) bool) (_ locatedSegment, found bool) {
+	for offset := first; offset <= last; offset++ {
+		connection := h.getConnection(offset)
+		for i := range connection.Segments[direction] {
+			if segment := &connection.Segments[direction][i]; isMatch(segment) {
+				return locatedSegment{segment, connection, offset}, true
+			}
+		}
+	}
+	return locatedSegment{}, false
+}
+
+// isOpenedAt reports whether the tile at offset holds a SYN, so that no earlier one holds payload.
+func (h *history) isOpenedAt(offset int) bool {
+	for _, segments := range h.getConnection(offset).Segments {
+		if len(segments) > 0 && segments[0].isOpening() {
+			return true
+		}
+	}
+	return false
+}
+
+// findFirstClose returns the first FIN or RST of direction at the offsets first to last, unless it answers
+// one of the other direction. Of two FINs that cross, each is the first.
+func (h *history) findFirstClose(direction Direction, first, last int) (closing locatedSegment, found bool) {
+	closing, found = h.findSegment(direction, first, last, (*Segment).isClosing)
+	if !found {
+		return closing, false
+	}
+	other, isOtherClosed := h.findSegment(direction.Reverse(), first, closing.offset, (*Segment).isClosing)
+	if isOtherClosed && (other.Flags|closing.Flags)&packet.RST != 0 {
+		return closing, closing.Time < other.Time
+	}
+	return closing, !isOtherClosed || !closing.Acknowledges(other.getControlEnd())
+}
+
+// isClosedFirst reports whether the current tile holds a FIN or RST of direction, whose sender closed first.
+func (h *history) isClosedFirst(direction Direction) bool {
+	if _, found := h.findSegment(direction, 0, 0, (*Segment).isClosing); !found {
+		return false
+	}
+	_, found := h.findFirstClose(direction, -1, 0)
+	return found
+}
+
+// findBase returns a sequence number of direction near the current tile, which must hold a segment.
+func (h *history) findBase(direction Direction) uint32 {
+	if segments := h.getSegments(0, direction); len(segments) > 0 {
+		return segments[0].Sequence
+	}
+	return h.getSegments(0, direction.Reverse())[0].Acknowledgement
 }
 
 func (h *history) getSegments(offset int, direction Direction) []Segment {
@@ -60,11 +186,15 @@ func (h *history) isAcknowledged(direction Direction, end uint32) bool {
 // It is at most -1.
 func (h *history) findFirstTransmission(direction Direction, sequence uint32) int {
 	first, earliestCopy, hasContext := -1, 0, false
-	for offset := -1; offset >= -timeline.CountTiles(maxLookback); offset-- {
+	// A sender whose receiver has a closed window or is unreachable repeats bytes at growing intervals.
+	isStalled := h.hasUnsolicitedAcknowledgement(0, direction, sequence)
+	for offset := -1; offset >= -timeline.CountTiles(maxLookback) && (offset == -1 || !h.isOpenedAt(offset+1) && !h.isOpenedAt(0)); offset-- {
 		segments := h.getSegments(offset, direction)
+		isStalled = isStalled || h.hasUnsolicitedAcknowledgement(offset, direction, sequence)
 		switch {
 		case hasBytesFrom(segments, sequence):
 			first, earliestCopy, hasContext = offset, offset, Subtract(segments[0].GetEnd(), sequence) <= 0
+			isStalled = true
 		case len(segments) > 0:
 			if !hasContext {
 				first, hasContext = offset, true
@@ -73,14 +203,19 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) in
 				return first
 			}
 		}
-		if len(segments) > 0 && segments[0].Flags&packet.SYN != 0 {
-			break
-		}
-		if earliestCopy-offset >= timeline.CountTiles(lookback) && (hasContext || h.isAcknowledged(direction, sequence+1)) {
+		if earliestCopy-offset >= timeline.CountTiles(lookback) && (hasContext || !isStalled && h.isAcknowledged(direction, sequence+1)) {
 			break
 		}
 	}
 	return first
+}
+
+// hasUnsolicitedAcknowledgement reports whether the receiver of direction, in the tile at offset, sent an
+// empty segment that acknowledges the bytes before sequence, and no earlier segment of that tile caused it.
+// A window update does that.
+func (h *history) hasUnsolicitedAcknowledgement(offset int, direction Direction, sequence uint32) bool {
+	sent, reverse := h.getSegments(offset, direction), h.getSegments(offset, direction.Reverse())
+	return len(reverse) > 0 && reverse[0].Length == 0 && reverse[0].Acknowledgement == sequence && (len(sent) == 0 || reverse[0].Time < sent[0].Time)
 }
 
 // hasBytesFrom reports whether one of segments ends after sequence.
@@ -106,33 +241,4 @@ func (h *history) precedesFirstTransmission(offset int, direction Direction, seq
 		isAcknowledged = isAcknowledged || reverse[i].Acknowledges(earliest.GetEnd())
 	}
 	return earliest.Time < h.tile.Range().Start-retransmissionBurst && (isAcknowledged || h.isAcknowledged(direction, earliest.GetEnd()))
-}
-
-// duplicateWindow is the number of earlier datagrams of a flow among which a duplicate is recognized.
-const duplicateWindow = 32
-
-// hasRecentDatagram reports whether one of the last datagrams of direction has sequence and payload.
-func (c *Connection) hasRecentDatagram(direction Direction, sequence uint32, payload []byte) bool {
-	datagrams := c.Segments[direction]
-	for i := max(0, len(datagrams)-duplicateWindow); i < len(datagrams); i++ {
-		if datagrams[i].Sequence == sequence && bytes.Equal(c.GetPayload(&datagrams[i]), payload) {
-			return true
-		}
-	}
-	return false
-}
-
-// iterateDatagrams yields the datagrams of the tile at offset, each with the connection that holds it, if
-// they do not repeat one of the tile before. ParseWindow has removed the duplicates within a tile.
-func (h *history) iterateDatagrams(offset int, direction Direction) iter.Seq2[*Connection, *Segment] {
-	return func(yield func(*Connection, *Segment) bool) {
-		connection := h.getConnection(offset)
-		for i := range connection.Segments[direction] {
-			datagram := &connection.Segments[direction][i]
-			isRepeat := i < duplicateWindow && h.getConnection(offset-1).hasRecentDatagram(direction, datagram.Sequence, connection.GetPayload(datagram))
-			if !isRepeat && !yield(connection, datagram) {
-				return
-			}
-		}
-	}
 }

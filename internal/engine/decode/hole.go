@@ -57,11 +57,13 @@ func subtractRange(holes []Hole, start, end uint32) []Hole {
 func FindHoles(tile timeline.Tile, read PacketReader) []Hole {
 	var holes []Hole
 	packets := read(tile)
+	h := history{tile: tile, read: read}
 	for i := range packets.Connections {
-		h := newHistory(&packets.Connections[i], tile, read)
-		for direction := range directionCount {
-			holes = append(holes, h.findHoles(direction, 0)...)
-		}
+		h.visitIncarnations(&packets.Connections[i], func() {
+			for direction := range directionCount {
+				holes = append(holes, h.findHoles(direction, 0)...)
+			}
+		})
 	}
 	return holes
 }
@@ -110,11 +112,7 @@ func (s *holeScanner) scanSegments(segments, reverse []Segment) {
 			s.isStarted = false
 		}
 		s.advanceSequence(segment.Sequence, segment.Time)
-		end := segment.GetEnd()
-		if segment.Flags&packet.FIN != 0 {
-			end++
-		}
-		if Subtract(end, s.frontier) >= 0 {
+		if end := segment.getControlEnd(); Subtract(end, s.frontier) >= 0 {
 			s.frontier, s.time = end, segment.Time
 		}
 	}
@@ -147,6 +145,7 @@ func (h *history) isGapless(direction Direction, maxJump int) bool {
 }
 
 // findHoles returns the holes that the current tile reveals and that no tile up to lastOffset fills.
+// On redundant channels, each later tile stands for the delay of a slow channel.
 func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 	connection := h.current
 	scanner := holeScanner{maxJump: maxStreamHole, from: h.tile.Range().Start}
@@ -159,14 +158,19 @@ func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 	for offset := -1; offset <= 0; offset++ {
 		scanner.scanSegments(h.getSegments(offset, direction), h.getSegments(offset, direction.Reverse()))
 	}
+	firstOffset, reordering := -1, maxDatagramReordering
+	if connection.Flow.Transport == wire.RedundantUDP {
+		firstOffset, reordering = -timeline.CountTiles(maxChannelDelay), maxChannelDelay
+		lastOffset *= timeline.CountTiles(maxChannelDelay)
+	}
 	var holes []Hole
 	for _, hole := range scanner.holes {
 		hole.Flow, hole.Unit, hole.Peer, hole.Outbound = connection.GetFlow(direction), connection.SequenceUnit, connection.Peer, direction == Outbound
 		parts := []Hole{hole}
-		for offset := -1; offset <= lastOffset && len(parts) > 0; offset++ {
+		for offset := firstOffset; offset <= lastOffset && len(parts) > 0; offset++ {
 			segments := h.getSegments(offset, direction)
 			if connection.Flow.Transport != wire.TCP {
-				segments = SelectSegments(segments, hole.Span.Widen(maxDatagramReordering))
+				segments = SelectSegments(segments, hole.Span.Widen(reordering))
 			}
 			parts = SubtractSegments(parts, segments)
 		}

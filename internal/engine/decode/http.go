@@ -2,6 +2,7 @@ package decode
 
 import (
 	"math"
+	"net/http"
 	"slices"
 	"time"
 	"unicode"
@@ -10,7 +11,6 @@ import (
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
-	"kilntrace/internal/packets/packet"
 )
 
 // UnpairedCallID is the CallID of an HTTP response whose request was not captured. Any other HTTP message
@@ -31,9 +31,12 @@ type httpCodec struct{ *protocol.Protocol }
 type httpConnection struct {
 	*connectionDecoder
 	*httpExchanges
-	protocol       *protocol.Protocol
-	toServer       Direction
-	caller, callee deployment.ComponentIndex
+	protocol        *protocol.Protocol
+	toServer        Direction
+	caller, callee  deployment.ComponentIndex
+	isServerClosing bool // in the current tile, and before the client
+	isOpened        bool // the streams start with the SYN in opening
+	opening         locatedSegment
 }
 
 func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
@@ -44,14 +47,16 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 			first, hasPayload = min(first, c.findFirstTransmission(direction, lowest)), true
 		}
 	}
-	if !hasPayload {
+	c.findRoles()
+	c.isServerClosing = c.site != nil && c.isClosedFirst(c.toServer.Reverse())
+	if !hasPayload && !c.isServerClosing {
 		return
 	}
-	c.findRoles()
-	for last := 0; ; {
+	last := 0
+	for {
 		c.assembleMessages(first, last)
 		if c.needsEarlierTiles(first) {
-			first *= 2
+			first = max(2*first, -timeline.CountTiles(max(c.MaxReplyDelay, maxAbortDelay)))
 		} else if c.needsLaterTile(last) {
 			last++
 		} else {
@@ -60,6 +65,9 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 	}
 	c.addRequests()
 	c.addResponses()
+	if c.site != nil {
+		c.addAborts(first, last)
+	}
 }
 
 // findRoles finds the server, the component that listens there, and the one that can have called it.
@@ -73,25 +81,18 @@ func (c *httpConnection) findRoles() {
 		return
 	}
 	clientHost, serverHost := c.getHosts(c.toServer)
-	for _, component := range c.site.ListHostComponents(serverHost) {
-		if slices.Contains(c.site.Components[component].Ports, c.current.GetFlow(c.toServer).Destination.Port()) {
-			c.callee, c.caller = component, c.site.FindSoleCaller(clientHost, component)
-		}
+	c.callee = c.site.FindListener(serverHost, c.flows[c.toServer].Destination.Port())
+	if c.callee != deployment.UnknownComponent {
+		c.caller = c.site.FindSoleCaller(clientHost, c.callee)
 	}
 }
 
 // assembleMessages frames and pairs the messages of the tiles at the offsets first to last.
 func (c *httpConnection) assembleMessages(first, last int) {
-	var bases [2]uint32
-	for direction := range directionCount {
-		if segments := c.getSegments(0, direction); len(segments) > 0 {
-			bases[direction] = segments[0].Sequence
-		} else {
-			bases[direction] = c.getSegments(0, direction.Reverse())[0].Acknowledgement
-		}
-	}
 	toClient := c.toServer.Reverse()
-	c.httpExchanges = newHTTPExchanges(c.assembleStream(c.toServer, bases[c.toServer], first, last), c.assembleStream(toClient, bases[toClient], first, last))
+	requestStream := c.assembleStream(c.toServer, c.findBase(c.toServer), first, last)
+	c.httpExchanges = newHTTPExchanges(requestStream, c.assembleStream(toClient, c.findBase(toClient), first, last))
+	c.opening, c.isOpened = c.findSegment(c.toServer, first, 0, (*Segment).isOpening)
 	for direction := range directionCount {
 		c.extents[direction] = c.extents[direction][:0]
 		for _, message := range c.getMessages(direction) {
@@ -108,13 +109,15 @@ func (c *httpConnection) getMessages(direction Direction) []httpMessage {
 }
 
 // needsEarlierTiles reports whether the tiles before offset first can hold the request of a response of
-// the current tile, or the header of a body that reaches into it.
+// the current tile, the header of a body that reaches into it, or a request that its close aborts.
 func (c *httpConnection) needsEarlierTiles(first int) bool {
 	for offset := first; offset <= 0; offset++ {
-		missing := c.read(c.tile + timeline.Tile(offset)).Missing
-		if len(missing) > 0 || slices.ContainsFunc(c.getSegments(offset, c.toServer), func(s Segment) bool { return s.Flags&packet.SYN != 0 }) {
+		if c.isOpened || len(c.read(c.tile+timeline.Tile(offset)).Missing) > 0 {
 			return false
 		}
+	}
+	if len(c.requestStream.pieces)+len(c.responseStream.pieces) == 0 {
+		return -first < timeline.CountTiles(maxAbortDelay)
 	}
 	for direction := range directionCount {
 		s, extents := &c.streams[direction], c.extents[direction]
@@ -183,12 +186,55 @@ func (c *httpConnection) addResponses() {
 	for i := range c.responses {
 		response := &c.responses[i]
 		if when, isCurrent := c.describeHead(c.responseStream, response); isCurrent {
-			if c.tap.countUnit("HTTP responses"); !response.isInterim() {
-				c.addMessage(response, c.slots[c.slotOfResponse[i]].request, c.protocol.MatchStatus(response.status), nil, when)
+			c.tap.countUnit("HTTP responses")
+			if request := c.slots[c.slotOfResponse[i]].request; !response.isInterim() && (request != nil || c.mayAnswerLostRequest(response)) {
+				c.addMessage(response, request, c.protocol.MatchStatus(response.status), nil, when)
 			}
 		}
 	}
 	c.countUndecoded(c.toServer.Reverse())
+}
+
+// mayAnswerLostRequest reports whether the tap may lack the request of response. Otherwise the server has
+// timed out an idle connection, or rejected bytes that are no request.
+func (c *httpConnection) mayAnswerLostRequest(response *httpMessage) bool {
+	if response.status == http.StatusRequestTimeout {
+		return false
+	}
+	if !c.isOpened || len(c.requests) > 0 {
+		return true
+	}
+	start := Subtract(c.opening.Sequence, c.requestStream.base)
+	// The acknowledgement may include a FIN.
+	return c.responseStream.getAcknowledged(response.start, c.requestStream) > start+len(c.requestStream.getBytes(start))+1
+}
+
+// addAborts adds a connection failure for each request that is open when the server closes the connection.
+// The streams hold the tiles at the offsets first to last.
+func (c *httpConnection) addAborts(first, last int) {
+	open := c.listOpenRequests()
+	c.isIdle = len(open) == 0 && (len(c.requests) > 0 || c.isOpened && len(c.requestStream.pieces) == 0)
+	if len(open) == 0 || c.callee == deployment.UnknownComponent {
+		return
+	}
+	closing, found := c.findFirstClose(c.toServer.Reverse(), first, last)
+	for i := 0; i < len(open) && found; i++ {
+		// The response may be among bytes that the tap lacks.
+		accounted := c.requestStream.getAcknowledged(open[i].start, c.responseStream)
+		if len(c.responses) > 0 {
+			accounted = max(accounted, c.responses[len(c.responses)-1].end)
+		}
+		if closing.follows(c.responseStream.getSequence(accounted)) {
+			call := wire.Message{From: c.caller, To: c.callee, CallID: c.getCallID(&open[i])}
+			call.ID.Sequence = uint64(c.requestStream.getSequence(open[i].start))
+			when, _ := c.describeHead(c.requestStream, &open[i])
+			c.addConnectionFailure(call, when.first, c.toServer, wire.ConnectionAborted, closing.getArrival())
+		}
+	}
+}
+
+func (c *httpConnection) getCallID(request *httpMessage) uint64 {
+	return uint64(c.flows[c.toServer].Source.Port())<<32 | uint64(c.requestStream.getSequence(request.start))
 }
 
 // addMessage adds request or a response to it. request and described are nil if they are unknown.
@@ -204,7 +250,7 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 	event := c.addEvent(direction, uint64(c.streams[direction].getSequence(message.start)), min(message.end-message.start, math.MaxInt32), when)
 	event.Kind, event.From, event.To, event.CallID = kind, from, to, UnpairedCallID
 	if request != nil {
-		event.CallID = uint64(c.current.GetFlow(c.toServer).Source.Port())<<32 | uint64(c.requestStream.getSequence(request.start))
+		event.CallID = c.getCallID(request)
 	}
 	if described == nil {
 		c.tap.UnknownTypeCount++

@@ -2,7 +2,9 @@ package decode
 
 import (
 	"bytes"
+	"iter"
 	"math"
+	"net/http"
 	"regexp"
 	"strconv"
 )
@@ -18,20 +20,45 @@ type httpMessage struct {
 	status uint16 // 0 for a request
 	header []byte // the captured lines after the start line
 	// headEnd is the position after the empty line that ends the header, or after its last captured line.
-	headEnd int
-	hasEnd  bool // the message is known to end at extent.end
+	headEnd       int
+	hasEnd        bool // the message is known to end at extent.end
+	isUnsolicited bool // the server sent the response to close an idle connection
 }
 
-func (m *httpMessage) isInterim() bool { return m.status/100 == 1 }
+// isInterim reports whether m is a response that ends no request. Status 101 is the last response of its
+// connection.
+func (m *httpMessage) isInterim() bool {
+	return m.status/100 == 1 && m.status != http.StatusSwitchingProtocols || m.isUnsolicited
+}
+
+// iterateHeaders yields the values of the header fields with name.
+func (m *httpMessage) iterateHeaders(name string) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for line := range bytes.Lines(m.header) {
+			isMatch := len(line) > len(name) && line[len(name)] == ':' && bytes.EqualFold(line[:len(name)], []byte(name))
+			if isMatch && !yield(bytes.TrimSpace(line[len(name)+1:])) {
+				return
+			}
+		}
+	}
+}
 
 // findHeader returns the value of the first header field with name.
 func (m *httpMessage) findHeader(name string) (value []byte, found bool) {
-	for line := range bytes.Lines(m.header) {
-		if len(line) > len(name) && line[len(name)] == ':' && bytes.EqualFold(line[:len(name)], []byte(name)) {
-			return bytes.TrimSpace(line[len(name)+1:]), true
-		}
+	for value := range m.iterateHeaders(name) {
+		return value, true
 	}
 	return nil, false
+}
+
+// findTransferCoding returns the last of the transfer codings, which may be on several lines, or nil.
+func (m *httpMessage) findTransferCoding() (coding []byte) {
+	for value := range m.iterateHeaders("Transfer-Encoding") {
+		if value = bytes.TrimRight(value, ", \t"); len(value) > 0 {
+			coding = bytes.TrimSpace(value[bytes.LastIndexByte(value, ',')+1:])
+		}
+	}
+	return coding
 }
 
 var (
@@ -83,33 +110,49 @@ func parseHTTPHead(s *stream, position int, isRequest bool) (m httpMessage, foun
 	return m, true
 }
 
-// skipBody extends m, whose header is whole, over its body.
-//
-// A response to HEAD announces a body that it lacks. Responses are paired only after framing, so a status
-// line in place of the body marks one, if the connection has such a request at all.
+// skipBody extends m, whose header is whole, over its body. hasHeadRequest is set if m is a response and the
+// stream of the requests holds a HEAD.
 func (m *httpMessage) skipBody(s *stream, hasHeadRequest bool) {
-	if m.isInterim() || m.status == 204 || m.status == 304 {
+	if m.status == http.StatusSwitchingProtocols { // another protocol follows
+		m.end = s.pieces[len(s.pieces)-1].end
 		return
 	}
-	if hasHeadRequest {
-		if _, isFollowed := parseHTTPHead(s, m.end, false); isFollowed || len(s.getBytes(m.end)) == 0 {
-			m.hasEnd = isFollowed
-			return
-		}
+	if m.isInterim() || m.status == http.StatusNoContent || m.status == http.StatusNotModified || m.omitsBody(s, hasHeadRequest) {
+		return
 	}
-	encoding, _ := m.findHeader("Transfer-Encoding")
+	if hasHeadRequest && len(s.getBytes(m.end)) == 0 {
+		m.hasEnd = false
+		return
+	}
 	lengthText, hasLength := m.findHeader("Content-Length")
-	switch {
-	case bytes.HasSuffix(bytes.ToLower(encoding), []byte("chunked")):
+	switch coding := m.findTransferCoding(); {
+	case bytes.EqualFold(coding, []byte("chunked")):
 		m.hasEnd = m.skipChunks(s)
-	case hasLength:
-		length, err := strconv.ParseUint(string(lengthText), 10, 48)
-		if m.hasEnd = err == nil; m.hasEnd {
+	case hasLength && (coding == nil || m.status == 0 || bytes.EqualFold(coding, []byte("identity"))):
+		lengthText, _, _ = bytes.Cut(lengthText, []byte(",")) // a proxy may join equal fields
+		length, err := strconv.ParseUint(string(bytes.TrimSpace(lengthText)), 10, 48)
+		m.hasEnd = err == nil
+		if m.hasEnd {
 			m.end += int(length)
 		}
 	case m.status != 0: // the body ends with the connection
 		m.end = s.pieces[len(s.pieces)-1].end
 	}
+}
+
+// omitsBody reports whether the next message follows the header of m, whatever body that announces. It does
+// after a response to HEAD, and after a request whose expectation the server refused. The message of the
+// other direction may lie in a tile that was not read, but it shows in the acknowledgements.
+func (m *httpMessage) omitsBody(s *stream, hasHeadRequest bool) bool {
+	isRequest := m.status == 0
+	if _, hasExpectation := m.findHeader("Expect"); isRequest && !hasExpectation {
+		return false
+	}
+	if _, isFollowed := parseHTTPHead(s, m.end, isRequest); !isFollowed {
+		return false
+	}
+	own, next := s.pieces[s.findPiece(m.start)].segment, s.pieces[s.findPiece(m.end)].segment
+	return hasHeadRequest || next.Acknowledgement != own.Acknowledgement
 }
 
 // skipChunks extends m over its chunks and trailer, and reports whether it reached their end.
@@ -181,6 +224,13 @@ func findStatusLine(line []byte) int {
 // frameHTTP returns the requests or the responses whose start lines s holds.
 func frameHTTP(s *stream, isRequest, hasHeadRequest bool) (messages []httpMessage) {
 	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
+		if data := s.getBytes(position); data[0] == '\r' || data[0] == '\n' { // RFC 9112, section 2.2
+			position++
+			if last := len(messages) - 1; last >= 0 && messages[last].end == position-1 {
+				messages[last].end = position
+			}
+			continue
+		}
 		message, isMessage := parseHTTPHead(s, position, isRequest)
 		if !isMessage {
 			position += findHTTPStart(s.getBytes(position), isRequest)

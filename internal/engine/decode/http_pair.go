@@ -2,6 +2,7 @@ package decode
 
 import (
 	"math"
+	"net/http"
 	"slices"
 	"sort"
 )
@@ -21,12 +22,34 @@ type httpExchanges struct {
 }
 
 func newHTTPExchanges(requestStream, responseStream *stream) *httpExchanges {
-	x := &httpExchanges{requestStream: requestStream, responseStream: responseStream, requests: frameHTTP(requestStream, true, false)}
-	hasHeadRequest := slices.ContainsFunc(x.requests, func(m httpMessage) bool { return string(m.method) == "HEAD" })
+	x := &httpExchanges{requestStream: requestStream, responseStream: responseStream}
+	x.requests = frameHTTP(requestStream, true, false)
+	hasHeadRequest := slices.ContainsFunc(x.requests, func(m httpMessage) bool { return string(m.method) == http.MethodHead })
 	x.responses = frameHTTP(responseStream, false, hasHeadRequest)
+	x.markIdleTimeout()
 	x.listSlots()
 	x.pairResponses()
 	return x
+}
+
+// markIdleTimeout marks a last response with status 408 that acknowledges nothing new.
+func (x *httpExchanges) markIdleTimeout() {
+	if count := len(x.responses); count > 1 && x.responses[count-1].status == http.StatusRequestTimeout {
+		previous, last := &x.responses[count-2], &x.responses[count-1]
+		acknowledged := x.responseStream.getAcknowledged(previous.start, x.requestStream)
+		last.isUnsolicited = !previous.isInterim() && (len(x.requests) == 0 || x.requests[len(x.requests)-1].start < acknowledged)
+	}
+}
+
+// listOpenRequests returns the requests after the last one that has a response.
+func (x *httpExchanges) listOpenRequests() []httpMessage {
+	answered := math.MinInt
+	for i := range x.responses {
+		if !x.responses[i].isInterim() {
+			answered = max(answered, x.slots[x.slotOfResponse[i]].start)
+		}
+	}
+	return x.requests[sort.Search(len(x.requests), func(i int) bool { return x.requests[i].start > answered }):]
 }
 
 // getAcknowledged returns the position in other up to which the sender of position in s had received.

@@ -3,6 +3,7 @@ package decode
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"net/netip"
 	"slices"
 
@@ -31,7 +32,7 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 		data = appendIntegers(data, int64(connection.Flow.Transport), int64(connection.Peer), int64(connection.Protocol),
 			int64(connection.SequenceUnit), encodeBoolean(connection.IsMulticast), int64(len(connection.Rejections)))
 		for _, rejection := range connection.Rejections {
-			data = appendIntegers(data, rejection.Time, int64(rejection.Direction))
+			data = appendIntegers(data, rejection.Time, int64(rejection.Sequence), int64(rejection.Direction))
 		}
 		data = appendByteString(data, connection.payloads)
 		data = appendSegments(appendSegments(data, connection.Segments[Inbound]), connection.Segments[Outbound])
@@ -47,7 +48,7 @@ func appendSegments(data []byte, segments []Segment) []byte {
 		s := &segments[i]
 		data = appendIntegers(data, s.Time-previous.Time, int64(s.Sequence-previous.GetEnd()), int64(s.Length),
 			int64(s.Acknowledgement-previous.Acknowledgement), int64(s.Flags),
-			int64(s.payloadStart-previous.payloadEnd), int64(s.payloadEnd-s.payloadStart))
+			int64(s.payloadStart-previous.getPayloadEnd()), int64(bits.RotateLeft32(s.sizeAndNetwork, -8)))
 		previous = s
 	}
 	return data
@@ -112,7 +113,9 @@ func (r *packetsReader) readConnection() Connection {
 		Peer: deployment.HostIndex(r.readInteger()), Protocol: int32(r.readInteger()), SequenceUnit: uint32(r.readInteger()),
 		IsMulticast: r.readInteger() != 0,
 	}
-	connection.Rejections = readList(r, func() Rejection { return Rejection{r.readInteger(), Direction(r.readInteger() & 1)} })
+	connection.Rejections = readList(r, func() Rejection {
+		return Rejection{r.readInteger(), uint32(r.readInteger()), Direction(r.readInteger() & 1)}
+	})
 	connection.payloads = slices.Clone(r.readByteString())
 	for direction := range directionCount {
 		connection.Segments[direction] = r.readSegments(len(connection.payloads))
@@ -128,9 +131,9 @@ func (r *packetsReader) readSegments(payloadSize int) []Segment {
 		s := &segments[i]
 		s.Time, s.Sequence, s.Length = previous.Time+r.readInteger(), previous.GetEnd()+uint32(r.readInteger()), uint32(r.readInteger())
 		s.Acknowledgement, s.Flags = previous.Acknowledgement+uint32(r.readInteger()), packet.Flags(r.readInteger())
-		s.payloadStart = previous.payloadEnd + uint32(r.readInteger())
-		s.payloadEnd = s.payloadStart + uint32(r.readInteger())
-		if s.payloadStart > s.payloadEnd || int(s.payloadEnd) > payloadSize {
+		s.payloadStart = previous.getPayloadEnd() + uint32(r.readInteger())
+		s.sizeAndNetwork = bits.RotateLeft32(uint32(r.readInteger()), 8)
+		if s.payloadStart > s.getPayloadEnd() || int(s.getPayloadEnd()) > payloadSize {
 			r.MarkFailed()
 		}
 		previous = s

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"unsafe"
 
@@ -29,17 +30,37 @@ type Segment struct {
 	Time int64
 	// Sequence and Length give the sequence numbers of the payload. For TCP they count bytes, cut ones
 	// included. For UDP they count messages, in units of Connection.SequenceUnit so that they wrap at 2^32.
-	Sequence, Length         uint32
-	Acknowledgement          uint32
-	payloadStart, payloadEnd uint32 // of the captured bytes in Connection.payloads
-	Flags                    packet.Flags
-	Recovered                bool // it comes from the peer's tap
-	MissedByPeer             bool // the peer's tap is known to lack it
-	DeliveryUnknown          bool // see wire.Event
+	Sequence, Length uint32
+	Acknowledgement  uint32
+	payloadStart     uint32 // of the captured bytes in Connection.payloads
+	sizeAndNetwork   uint32 // their number, above the packet.Network in the lowest byte
+	Flags            packet.Flags
+	Recovered        bool // it comes from the peer's tap
+	MissedByPeer     bool // the peer's tap is known to lack it
+	DeliveryUnknown  bool // see wire.Event
 }
 
 // GetEnd returns the sequence number that follows the payload.
 func (s *Segment) GetEnd() uint32 { return s.Sequence + s.Length }
+
+// maxPayloadSize is the number of captured bytes that a Segment can hold. No interface has such frames.
+const maxPayloadSize = 1<<24 - 1
+
+func (s *Segment) getPayloadEnd() uint32 { return s.payloadStart + s.sizeAndNetwork>>8 }
+
+func (s *Segment) getNetwork() packet.Network { return packet.Network(s.sizeAndNetwork) }
+
+// getControlEnd is GetEnd, with the sequence number of a FIN.
+func (s *Segment) getControlEnd() uint32 { return s.GetEnd() + uint32(s.Flags&packet.FIN) }
+
+// isOpening reports whether s is the SYN of a client.
+func (s *Segment) isOpening() bool { return s.Flags&(packet.SYN|packet.ACK) == packet.SYN }
+
+func (s *Segment) isClosing() bool { return s.Flags&(packet.FIN|packet.RST) != 0 }
+
+// follows reports whether the sender of s, which closes its connection, sent no payload from sequence on.
+// An RST may come after a FIN.
+func (s *Segment) follows(sequence uint32) bool { return Subtract(s.GetEnd(), sequence) <= 1 }
 
 // Acknowledges reports whether s acknowledges every sequence number before end.
 func (s *Segment) Acknowledges(end uint32) bool {
@@ -52,6 +73,7 @@ func Subtract(a, b uint32) int { return int(int32(a - b)) }
 // Rejection is an ICMP destination unreachable error for a packet of a connection.
 type Rejection struct {
 	Time      int64
+	Sequence  uint32    // in the TCP header of the rejected packet
 	Direction Direction // of the rejected packet
 }
 
@@ -70,12 +92,47 @@ type Connection struct {
 
 // GetPayload returns the captured bytes of segment, which must be one of c's.
 func (c *Connection) GetPayload(segment *Segment) []byte {
-	return c.payloads[segment.payloadStart:segment.payloadEnd:segment.payloadEnd]
+	end := segment.getPayloadEnd()
+	return c.payloads[segment.payloadStart:end:end]
+}
+
+func (c *Connection) hasPayload() bool {
+	for _, segments := range c.Segments {
+		for i := range segments {
+			if segments[i].Length > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// iterateSegments yields the segments of both directions in time order.
+func (c *Connection) iterateSegments() iter.Seq2[Direction, *Segment] {
+	return func(yield func(Direction, *Segment) bool) {
+		for rest := c.Segments; len(rest[Inbound])+len(rest[Outbound]) > 0; {
+			direction := Inbound
+			if len(rest[Inbound]) == 0 || len(rest[Outbound]) > 0 && rest[Outbound][0].precedes(&rest[Inbound][0]) {
+				direction = Outbound
+			}
+			if !yield(direction, &rest[direction][0]) {
+				return
+			}
+			rest[direction] = rest[direction][1:]
+		}
+	}
+}
+
+// precedes reports whether s is earlier than other, a segment of the reverse direction. A coarse clock can
+// give a SYN the time of its answer.
+func (s *Segment) precedes(other *Segment) bool {
+	return s.Time < other.Time || s.Time == other.Time && s.Flags&packet.SYN != 0 && other.Acknowledges(s.Sequence)
 }
 
 // storePayload appends a copy of payload to c, and makes it that of segment.
 func (c *Connection) storePayload(segment *Segment, payload []byte) {
-	segment.payloadStart, segment.payloadEnd = uint32(len(c.payloads)), uint32(len(c.payloads)+len(payload))
+	payload = payload[:min(len(payload), maxPayloadSize)]
+	segment.payloadStart, segment.sizeAndNetwork = uint32(len(c.payloads)), uint32(len(payload))<<8
 	c.payloads = append(c.payloads, payload...)
 }
 

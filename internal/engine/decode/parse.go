@@ -65,6 +65,7 @@ func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) 
 		}
 	}
 	packets.Counters, packets.Missing = w.counters, slices.Clone(window.Missing)
+	packets.Causes = d.diagnoseTable(host, &w.table, w.counters.UndecodedByteCount > 0)
 	for _, drop := range window.Drops {
 		packets.Drops = append(packets.Drops, drop.Range)
 	}
@@ -115,27 +116,38 @@ func (w *windowParser) allocateConnections() []Connection {
 
 func (w *windowParser) addRow(connection *Connection, target route, row *packet.Row) {
 	if row.Unreachable {
-		connection.Rejections = append(connection.Rejections, Rejection{row.Time, target.direction})
+		connection.Rejections = append(connection.Rejections, Rejection{row.Time, row.Sequence, target.direction})
 		return
 	}
 	if row.CutLength > 0 {
 		w.counters.CutPacketCount++
 	}
 	if connection.Flow.Transport != wire.TCP {
-		w.addDatagram(connection, target, row)
+		w.addDatagrams(connection, target, row)
 		return
 	}
 	segment := connection.addSegment(target.direction, row.Time, w.table.GetPayload(row))
 	segment.Sequence, segment.Length = row.Sequence, row.PayloadLength+row.CutLength
 	segment.Acknowledgement, segment.Flags = row.Acknowledgement, row.Flags
+	segment.sizeAndNetwork |= uint32(row.Network)
 	if row.Flags&packet.SYN != 0 {
 		segment.Sequence++
 	}
 }
 
-// addDatagram adds row unless it is a duplicate, or not of the connection's protocol.
-func (w *windowParser) addDatagram(connection *Connection, target route, row *packet.Row) {
-	builder, payload := &w.builders[target.connection], w.table.GetPayload(row)
+// addDatagrams adds the datagrams of row.
+func (w *windowParser) addDatagrams(connection *Connection, target route, row *packet.Row) {
+	builder := &w.builders[target.connection]
+	for payload := w.table.GetPayload(row); len(payload) > 0; {
+		size := builder.numberer.measureDatagram(payload)
+		w.addDatagram(connection, target, row, payload[:size])
+		payload = payload[size:]
+	}
+}
+
+// addDatagram adds payload unless it is a duplicate, or not of the connection's protocol.
+func (w *windowParser) addDatagram(connection *Connection, target route, row *packet.Row, payload []byte) {
+	builder := &w.builders[target.connection]
 	first, count := builder.numberer.numberDatagram(payload)
 	if count == 0 {
 		w.counters.UndecodedByteCount += len(payload)

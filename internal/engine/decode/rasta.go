@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -12,7 +13,8 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// rastaHorizon is how far from a telegram its retransmission, or the command that it answers, is searched.
+// rastaHorizon is how far from a telegram its retransmission is searched. After that time, a command is also
+// superseded by the next one.
 const rastaHorizon = int64(2 * time.Second)
 
 // rastaCodec decodes EULYNX SCI telegrams over RaSTA.
@@ -22,6 +24,13 @@ type rastaCodec struct {
 }
 
 func (r rastaCodec) getSequenceBits() int { return 32 }
+
+func (r rastaCodec) measureDatagram(payload []byte) int {
+	if size := int(readInteger(payload[:min(2, len(payload))], true)); size < len(payload) && r.checkCode.isIntact(payload[:size]) {
+		return size
+	}
+	return len(payload)
+}
 
 func (r rastaCodec) numberDatagram(payload []byte) (first, count uint32) {
 	if !r.checkCode.isIntact(payload) {
@@ -49,10 +58,11 @@ func (r rastaCodec) readPDUs(c *connectionDecoder, offset int, direction Directi
 	return pdus
 }
 
-// readFlows returns both directions from rastaHorizon before the tile until its PDUs are confirmed.
-func (r rastaCodec) readFlows(c *connectionDecoder) (flows [2]rastaFlow) {
+// readFlows returns both directions from the tile at offset first until the PDUs of the current tile are
+// confirmed.
+func (r rastaCodec) readFlows(c *connectionDecoder, first int) (flows [2]rastaFlow) {
 	horizon := timeline.CountTiles(rastaHorizon)
-	for offset, isOpen := -horizon, true; offset <= 0 || offset <= horizon && isOpen; offset++ {
+	for offset, isOpen := first, true; offset <= 0 || offset <= horizon && isOpen; offset++ {
 		for direction := range directionCount {
 			flows[direction].sent = append(flows[direction].sent, r.readPDUs(c, offset, direction)...)
 			flows[direction.Reverse()].received = flows[direction].sent
@@ -63,11 +73,14 @@ func (r rastaCodec) readFlows(c *connectionDecoder) (flows [2]rastaFlow) {
 			isOpen = isOpen || len(current) > 0 && !flows[direction].isConfirmed(current[len(current)-1].Sequence)
 		}
 	}
+	for direction := range directionCount {
+		flows[direction].indexRequests()
+	}
 	return flows
 }
 
 func (r rastaCodec) isAwaited(c *connectionDecoder, hole Hole) bool {
-	flows := r.readFlows(c)
+	flows := r.readFlows(c, -timeline.CountTiles(rastaHorizon))
 	return flows[Inbound].isRejected(hole.Start)
 }
 
@@ -82,6 +95,7 @@ type sciMessage struct {
 	ordinal          uint32
 	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
 	asReply, asRequest *protocol.Message
+	command            *sciMessage // the call that it answers, or nil
 }
 
 func (m *sciMessage) getCallID() uint64 { return uint64(m.sequence)<<16 | uint64(m.ordinal) }
@@ -95,14 +109,47 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 	if hasData := r.addSignals(c); !hasData {
 		return
 	}
-	flows := r.readFlows(c)
-	messages := slices.Concat(r.listMessages(flows[Inbound].listAccepted(), Inbound), r.listMessages(flows[Outbound].listTransmissions(), Outbound))
-	slices.SortStableFunc(messages, func(a, b sciMessage) int { return cmp.Compare(a.when.first, b.when.first) })
-	for i := range messages {
-		if c.span.Contains(messages[i].when.first) {
-			r.addMessage(c, &messages[i], findCommand(&messages[i], messages[:i]))
+	limit := -timeline.CountTiles(max(c.MaxReplyDelay, rastaHorizon))
+	for first := -timeline.CountTiles(rastaHorizon); ; first = max(2*first, limit) {
+		flows := r.readFlows(c, first)
+		messages := slices.Concat(r.listMessages(flows[Inbound].listAccepted(), Inbound), r.listMessages(flows[Outbound].listTransmissions(), Outbound))
+		slices.SortStableFunc(messages, func(a, b sciMessage) int { return cmp.Compare(a.when.first, b.when.first) })
+		isDecided := pairStatuses(messages, c.span, &flows, max(c.MaxReplyDelay, rastaHorizon))
+		if !isDecided && first > limit && !c.lacksWholeTile(first) {
+			continue
 		}
+		for i := range messages {
+			if c.span.Contains(messages[i].when.first) {
+				r.addMessage(c, &messages[i])
+			}
+		}
+		return
 	}
+}
+
+// lacksWholeTile reports whether the tap was not capturing in the tile at offset.
+func (h *history) lacksWholeTile(offset int) bool {
+	span := h.getSpan(offset)
+	return slices.ContainsFunc(h.read(h.tile+timeline.Tile(offset)).Missing, func(m timeline.Missing) bool { return m.Intersect(span) == span })
+}
+
+// pairStatuses sets the command of each of messages that lies in span. It reports whether earlier messages
+// cannot change the result.
+func pairStatuses(messages []sciMessage, span timeline.Range, flows *[2]rastaFlow, maxDelay int64) (isDecided bool) {
+	isDecided = true
+	for i := range messages {
+		status := &messages[i]
+		if !span.Contains(status.when.first) || status.asReply == nil {
+			continue
+		}
+		start, isConnectionStart := flows[status.direction].findConnectionStart(status.when.first)
+		start = max(start, status.when.first-maxDelay)
+		first := sort.Search(i, func(j int) bool { return messages[j].when.first >= start })
+		command, isFinal := findCommand(status, messages[first:i])
+		status.command = command
+		isDecided = isDecided && (isFinal || isConnectionStart)
+	}
+	return isDecided
 }
 
 // addSignals adds the heartbeats and disconnections of the tile, and counts its PDUs and telegrams.
@@ -157,10 +204,11 @@ func (r rastaCodec) describeTelegram(t telegram) (asReply, asRequest *protocol.M
 }
 
 // findCommand returns the call that status answers, or nil: the latest one between its two names that its
-// sender had accepted and that no earlier status answered. SCI has no call id.
-func findCommand(status *sciMessage, earlier []sciMessage) *sciMessage {
+// sender had accepted and that no earlier status answered. SCI has no call id. isFinal is false if the
+// search reached the start of earlier.
+func findCommand(status *sciMessage, earlier []sciMessage) (command *sciMessage, isFinal bool) {
 	var unpaired []*sciMessage // the statuses after earlier[i] that have no command yet, latest first
-	for i := len(earlier) - 1; i >= 0 && status.asReply != nil && status.when.first-earlier[i].when.first <= rastaHorizon; i-- {
+	for i := len(earlier) - 1; i >= 0; i-- {
 		other := &earlier[i]
 		if other.sender == status.sender && other.receiver == status.receiver && other.asReply != nil {
 			unpaired = append(unpaired, other)
@@ -172,21 +220,23 @@ func findCommand(status *sciMessage, earlier []sciMessage) *sciMessage {
 				index--
 			}
 			if index < 0 {
-				return other
+				return other, true
+			}
+			if status.when.first-other.when.first > rastaHorizon {
+				return nil, true
 			}
 			unpaired = slices.Delete(unpaired, index, index+1)
 		}
 	}
-	return nil
+	return nil, false
 }
 
-// addMessage adds message, as a reply unless command is nil.
-func (r rastaCodec) addMessage(c *connectionDecoder, message, command *sciMessage) {
+func (r rastaCodec) addMessage(c *connectionDecoder, message *sciMessage) {
 	from, to := deployment.UnknownComponent, deployment.UnknownComponent
 	if c.site != nil {
 		from, _ = c.site.FindComponent(message.sender)
 		to, _ = c.site.FindComponent(message.receiver)
-		if !c.areEndpoints(message.direction, from, to) {
+		if from == deployment.UnknownComponent || to == deployment.UnknownComponent {
 			c.tap.UnknownComponentCount++
 			return
 		}
@@ -194,8 +244,8 @@ func (r rastaCodec) addMessage(c *connectionDecoder, message, command *sciMessag
 	event := c.addEvent(message.direction, uint64(message.sequence), len(message.telegram), message.when)
 	event.ID.Ordinal, event.Kind, event.From, event.To, event.CallID = message.ordinal, wire.KindEvent, from, to, message.getCallID()
 	described := message.asRequest
-	if command != nil {
-		described, event.CallID = message.asReply, command.getCallID()
+	if message.command != nil {
+		described, event.CallID = message.asReply, message.command.getCallID()
 	}
 	if described == nil {
 		c.tap.UnknownTypeCount++

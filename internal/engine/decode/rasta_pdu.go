@@ -8,6 +8,8 @@ import (
 
 // The types of a PDU of the safety and retransmission layer.
 const (
+	connectionRequestPDU      = 6200
+	connectionResponsePDU     = 6201
 	retransmissionRequestPDU  = 6212
 	retransmissionResponsePDU = 6213
 	disconnectionPDU          = 6216

@@ -12,7 +12,34 @@ type capturedPDU struct {
 }
 
 // rastaFlow is one direction of a RaSTA connection around a tile. Its lists are in time order.
-type rastaFlow struct{ sent, received []capturedPDU }
+type rastaFlow struct {
+	sent, received []capturedPDU
+	requests       []capturedPDU // the retransmission requests among received
+	openings       []int64       // the times of the connection requests and responses among sent
+}
+
+// indexRequests sets f.requests and f.openings.
+func (f *rastaFlow) indexRequests() {
+	for _, pdu := range f.received {
+		if pdu.kind == retransmissionRequestPDU {
+			f.requests = append(f.requests, pdu)
+		}
+	}
+	for _, pdu := range f.sent {
+		if pdu.kind == connectionRequestPDU || pdu.kind == connectionResponsePDU {
+			f.openings = append(f.openings, pdu.when.first)
+		}
+	}
+}
+
+// findConnectionStart returns when the connection was last established before time.
+func (f *rastaFlow) findConnectionStart(time int64) (start int64, found bool) {
+	index, _ := slices.BinarySearch(f.openings, time)
+	if index == 0 {
+		return 0, false
+	}
+	return f.openings[index-1], true
+}
 
 func isAfter(a, b uint32) bool { return Subtract(a, b) > 0 }
 
@@ -23,8 +50,8 @@ func (f *rastaFlow) isConfirmed(sequence uint32) bool {
 
 // isRejected reports whether the receiver asked for the PDU with sequence again, and so did not accept it.
 func (f *rastaFlow) isRejected(sequence uint32) bool {
-	for _, request := range f.received {
-		if request.kind != retransmissionRequestPDU || sequence-request.confirmed-1 >= maxDatagramHole {
+	for _, request := range f.requests {
+		if sequence-request.confirmed-1 >= maxDatagramHole {
 			continue
 		}
 		isAfterResponse := slices.ContainsFunc(f.sent, func(pdu capturedPDU) bool {

@@ -62,7 +62,7 @@ type provenance struct {
 func (c *Connection) describeSegment(segment *Segment) arrival {
 	when := arrival{first: segment.Time, readable: segment.Time}
 	if segment.Recovered {
-		recovery := c.payloads[segment.payloadEnd:]
+		recovery := c.payloads[segment.getPayloadEnd():]
 		when.peerTime = int64(binary.LittleEndian.Uint64(recovery[peerTimeOffset:]))
 		when.uncertainty = int32(binary.LittleEndian.Uint32(recovery[uncertaintyOffset:]))
 		when.origin, when.deliveryUnknown = wire.Recovered, segment.DeliveryUnknown

@@ -3,7 +3,6 @@ package decode
 import (
 	"net/netip"
 
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
@@ -25,13 +24,17 @@ const (
 // findRoute classifies a packet, and adds its connection if that is new.
 func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
 	protocolIndex := w.description.FindProtocolByPorts(wire.Transport(flow.Protocol), flow.Source.Port(), flow.Destination.Port())
-	direction, peer, isOwn := w.orientFlow(flow)
-	if protocolIndex < 0 || !isOwn {
+	if protocolIndex < 0 {
 		return route{connection: unrelatedFlow, coversFlow: true}
 	}
-	if w.site != nil && peer == deployment.UnknownHost {
+	located := w.routeFlow(w.host, flow, protocolIndex, payload)
+	if located.kind == unknownPeerRoute {
 		return route{connection: unknownPeerFlow, coversFlow: true}
 	}
+	if located.kind != peerRoute {
+		return route{connection: unrelatedFlow, coversFlow: true}
+	}
+	direction := located.direction
 	transport := wire.Transport(flow.Protocol)
 	if redundant, isRedundant := w.codecs[protocolIndex].(redundantCodec); isRedundant {
 		source, destination, valid := redundant.identifyEndpoints(payload)
@@ -39,7 +42,7 @@ func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
 			return route{connection: unrelatedFlow}
 		}
 		flow.Source, flow.Destination, transport = w.nameEndpoint(flow.Source, source), w.nameEndpoint(flow.Destination, destination), wire.RedundantUDP
-		direction, _, _ = w.orientFlow(flow)
+		direction = w.routeFlow(w.host, flow, protocolIndex, payload).direction
 	}
 	outbound := wire.Flow{Source: wire.NewEndpoint(flow.Source), Destination: wire.NewEndpoint(flow.Destination), Transport: transport}
 	if direction == Inbound {
@@ -47,7 +50,7 @@ func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
 	}
 	index, found := w.indexByFlow[outbound]
 	if !found {
-		index = w.addConnection(Connection{Flow: outbound, Peer: peer, Protocol: int32(protocolIndex)})
+		index = w.addConnection(Connection{Flow: outbound, Peer: located.peer, Protocol: int32(protocolIndex), IsMulticast: located.isMulticast})
 	}
 	return route{index, direction, transport != wire.RedundantUDP}
 }
@@ -71,22 +74,9 @@ func (w *windowParser) nameEndpoint(channel netip.AddrPort, id uint16) netip.Add
 	if w.site == nil {
 		return netip.AddrPortFrom(netip.IPv4Unspecified(), id)
 	}
-	host, _ := w.site.FindHostByAddress(channel.Addr())
-	return netip.AddrPortFrom(w.site.Hosts[host].Addresses[0].WithZone(""), id)
-}
-
-// orientFlow returns the direction and peer of flow, and whether exactly one of its ends is on w.host.
-func (w *windowParser) orientFlow(flow packet.Flow) (direction Direction, peer deployment.HostIndex, isOwn bool) {
-	if w.site == nil {
-		if flow.Source.Compare(flow.Destination) < 0 {
-			direction = Outbound
-		}
-		return direction, deployment.UnknownHost, true
+	hosts := w.site.ListAddressHosts(channel.Addr())
+	if len(hosts) != 1 { // a service address
+		return netip.AddrPortFrom(channel.Addr(), id)
 	}
-	source, _ := w.site.FindHostByAddress(flow.Source.Addr())
-	destination, _ := w.site.FindHostByAddress(flow.Destination.Addr())
-	if source == w.host {
-		return Outbound, destination, destination != w.host
-	}
-	return Inbound, source, destination == w.host
+	return netip.AddrPortFrom(w.site.Hosts[hosts[0]].Addresses[0].WithZone(""), id)
 }

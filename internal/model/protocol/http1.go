@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 
@@ -34,7 +35,7 @@ func (r *resolver) resolveHTTPMessage(message *Message, path string) {
 		parameters = r.resolvePath(message, path)
 	} else {
 		var err error
-		message.StatusRanges, err = interval.ParseRanges(message.Status, interval.Range{First: 200, Last: 999})
+		message.StatusRanges, err = interval.ParseRanges(message.Status, interval.Range{First: http.StatusSwitchingProtocols, Last: 999})
 		r.Require(message.Method == "" && message.Path == "", path, "reply %q cannot have method or path", name)
 		r.Require(len(message.Status) > 0, path, "reply %q has no status", name)
 		r.Require(err == nil, path, "status %v", err)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -69,12 +70,16 @@ func addQueryValues(message *Message, rawQuery string, values map[string]string)
 	}
 }
 
-// MatchStatus returns the first reply of an http1 protocol that lists status, or nil.
+// MatchStatus returns the first reply of an http1 protocol that lists status, or nil. A successful
+// upgrade that none lists counts as status 200.
 func (p *Protocol) MatchStatus(status uint16) *Message {
 	for i := range p.Messages {
 		if p.Messages[i].StatusRanges.Contains(status) {
 			return &p.Messages[i]
 		}
+	}
+	if status == http.StatusSwitchingProtocols {
+		return p.MatchStatus(http.StatusOK)
 	}
 	return nil
 }

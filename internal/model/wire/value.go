@@ -34,15 +34,20 @@ func (f *Field) ParseValue(text string) (Value, error) {
 	if f.Text {
 		return NewTextValue(text), nil
 	}
-	var names []string
-	for _, number := range slices.Sorted(maps.Keys(f.ValueNames)) {
-		if strings.EqualFold(f.ValueNames[number], text) {
-			return NewNumberValue(number), nil
+	// Outputs print a name with its number, as in "Locked(3)".
+	printedName, _, _ := strings.Cut(text, "(")
+	for number, name := range f.ValueNames { // the names are distinct in any letter case
+		value := NewNumberValue(number)
+		if strings.EqualFold(name, text) || strings.EqualFold(name, printedName) && text == printedName+"("+f.FormatValue(value)+")" {
+			return value, nil
 		}
-		names = append(names, f.ValueNames[number])
 	}
 	if number, valid := ParseInteger(text); valid {
 		return NewNumberValue(number), nil
+	}
+	var names []string
+	for _, number := range slices.Sorted(maps.Keys(f.ValueNames)) {
+		names = append(names, f.ValueNames[number])
 	}
 	if len(names) > 0 {
 		return Value{}, fmt.Errorf("value %q of field %q is neither an integer nor one of %s", text, f.Name, strings.Join(names, ", "))

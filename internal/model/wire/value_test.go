@@ -28,6 +28,8 @@ func TestFieldParsesAndFormatsValues(t *testing.T) {
 		text, expected, expectedError string
 	}{
 		{field: reason, text: "JAMMED", expected: "2"},
+		{field: reason, text: "Jammed(2)", expected: "2"},
+		{field: reason, text: "Jammed(1)", expectedError: "is neither an integer nor one of"},
 		{field: reason, text: "0XfF", expected: "255"},
 		{field: reason, text: "-1", expected: "18446744073709551615"},
 		{field: reason, text: "18446744073709551615", expected: "18446744073709551615"},

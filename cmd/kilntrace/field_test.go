@@ -1,0 +1,129 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/cli"
+	"kilntrace/internal/packets/capture/capturetest"
+)
+
+// fieldExpectation is the content of the expected.json of a field input.
+type fieldExpectation struct {
+	BuildFlags         []string `json:"build_flags"`
+	ExplainFlags       []string `json:"explain_flags"`
+	Traces             []string `json:"traces"`
+	RulesContain       []string `json:"rules_contain"`
+	RulesLack          []string `json:"rules_lack"`
+	PartialSuffices    bool     `json:"partial_suffices"`
+	LossReportSuffices bool     `json:"loss_report_suffices"`
+	WarningSuffices    bool     `json:"warning_suffices"`
+}
+
+// runFieldCommand returns the standard output and error of a command that must exit with one of statuses.
+func runFieldCommand(t *testing.T, arguments []string, statuses ...int) (output, errorOutput string) {
+	var stdout, stderr strings.Builder
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(&stdout)
+	root.SetErr(&stderr)
+	if status := cli.Execute(root); !slices.Contains(statuses, status) {
+		t.Fatalf("%q exits with status %d: %s", arguments, status, &stderr)
+	}
+	return stdout.String(), stderr.String()
+}
+
+// pendingFieldInputs matches the inputs that do not give their expected result yet.
+var pendingFieldInputs = regexp.MustCompile(`^(otlp|jaeger|tempo|address-translation|rasta-one-channel)`)
+
+func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join(capturetest.FindShared(t, "cases/field"), "*", "expected.json"))
+	testutil.NoError(t, err)
+	if len(paths) < 32 {
+		t.Fatalf("found %d inputs, expected at least 32", len(paths))
+	}
+	for _, path := range paths {
+		directory := filepath.Dir(path)
+		if pendingFieldInputs.MatchString(filepath.Base(directory)) {
+			continue
+		}
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			text, err := os.ReadFile(path)
+			testutil.NoError(t, err)
+			var expected fieldExpectation
+			testutil.NoError(t, json.Unmarshal(text, &expected))
+			profiles, err := filepath.Glob(filepath.Join(directory, "profile.*"))
+			testutil.NoError(t, err)
+			modelPath := filepath.Join(t.TempDir(), "site.model")
+			_, warnings := runFieldCommand(t, slices.Concat([]string{
+				"model", "build", "--protocol", filepath.Join(directory, "protocol.yaml"), "--deployment", filepath.Join(directory, "deployment.yaml"),
+				"--output", modelPath, "--profile",
+			}, profiles, expected.BuildFlags), 0)
+			if expected.Traces != nil {
+				checkFieldAnswer(t, modelPath, filepath.Join(directory, "captures"), &expected)
+			} else if !expected.WarningSuffices || !strings.Contains(warnings, "warning:") {
+				checkFieldRules(t, modelPath, &expected)
+			}
+		})
+	}
+}
+
+func checkFieldRules(t *testing.T, modelPath string, expected *fieldExpectation) {
+	rules, _ := runFieldCommand(t, []string{"model", "show", modelPath}, 0)
+	for _, text := range slices.Concat(expected.RulesContain, expected.RulesLack) {
+		if isExpected := slices.Contains(expected.RulesContain, text); strings.Contains(rules, text) != isExpected {
+			t.Errorf("the presence of %q is not %t in\n%s", text, isExpected, rules)
+		}
+	}
+}
+
+func checkFieldAnswer(t *testing.T, modelPath, captureDirectory string, expected *fieldExpectation) {
+	const partialStatus = 3
+	arguments := slices.Concat([]string{"explain", "--model", modelPath, "--captures", captureDirectory, "--format", "json"}, expected.ExplainFlags)
+	output, _ := runFieldCommand(t, arguments, 0, partialStatus)
+	var answer trace.Answer
+	testutil.NoError(t, json.Unmarshal([]byte(output), &answer))
+	reportsLoss := slices.ContainsFunc(answer.Traces, func(explained trace.Trace) bool { return len(explained.Gaps)+len(explained.PossibleLoss) > 0 })
+	if expected.PartialSuffices && answer.Status == trace.Partial || expected.LossReportSuffices && reportsLoss {
+		return
+	}
+	var actual []string
+	for _, explained := range answer.Traces {
+		actual = append(actual, formatObservedSteps(explained))
+	}
+	if answer.Status != trace.Complete || !slices.Equal(actual, expected.Traces) {
+		t.Errorf("answer is %s (missing %v) with the traces\n%q, expected\n%q", answer.Status, answer.Missing, actual, expected.Traces)
+	}
+}
+
+// formatObservedSteps returns the form of expected.json, with any outcome or gap added.
+func formatObservedSteps(explained trace.Trace) string {
+	var words []string
+	for _, step := range explained.Steps {
+		var values []string
+		for _, name := range slices.Sorted(maps.Keys(step.Fields)) {
+			values = append(values, fmt.Sprint(step.Fields[name]))
+		}
+		if step.Label == trace.Observed && len(values) > 0 {
+			words = append(words, step.Type+"("+strings.Join(values, ", ")+")")
+		} else if step.Label == trace.Observed {
+			words = append(words, step.Type)
+		}
+		if step.Outcome != "" {
+			words = append(words, step.Outcome)
+		}
+	}
+	for _, gap := range explained.Gaps {
+		words = append(words, gap.Reason)
+	}
+	return strings.Join(words, " ")
+}

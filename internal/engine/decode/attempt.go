@@ -1,0 +1,247 @@
+package decode
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+const (
+	// connectTimeout is how long after its first SYN a connection may be established without being a failure.
+	connectTimeout = int64(4 * time.Second)
+	// initialSYNInterval is the time to the first retransmission of a SYN (RFC 6298). It then doubles at most.
+	initialSYNInterval = int64(time.Second)
+	// maxSYNInterval is how far back the earlier transmission of an unanswered SYN is searched.
+	maxSYNInterval = int64(17 * time.Second)
+	// maxRejectionDelay is how soon after accepting a connection a server must close it to reject it. A later
+	// close is an idle timeout.
+	maxRejectionDelay = int64(250 * time.Millisecond)
+	// attemptCallID is a flag that separates the call ids of attempts from those of messages.
+	attemptCallID = 1 << 62
+)
+
+// attempt is the outcome of a SYN.
+type attempt struct {
+	syn       locatedSegment
+	direction Direction // of syn
+	outcome   wire.ConnectionError
+	end       arrival // of the packet that shows outcome; unused for wire.ConnectionTimeout
+}
+
+// addAttempt adds the events of the current incarnation that lie in the tile, if it failed before it
+// carried payload.
+func (c *connectionDecoder) addAttempt() {
+	a, found := c.findFailedAttempt()
+	if !found {
+		return
+	}
+	from, to, isExpected := c.findAttemptComponents(a)
+	if !isExpected {
+		return
+	}
+	initialSequence := a.syn.Sequence - 1
+	call := wire.Message{Kind: wire.KindCall, From: from, To: to}
+	call.ID.Sequence = uint64(initialSequence)
+	call.CallID = attemptCallID | uint64(c.flows[a.direction].Source.Port())<<32 | uint64(initialSequence)
+	if c.span.Contains(a.syn.Time) {
+		c.addConnectionError(call, a.direction, a.outcome, a.syn.getArrival())
+	}
+	if a.outcome != wire.ConnectionTimeout {
+		c.addConnectionFailure(call, a.syn.Time, a.direction, a.outcome, a.end)
+	}
+}
+
+// addConnectionError adds an event with the kind, the components, the call id and the sequence of message.
+func (c *connectionDecoder) addConnectionError(message wire.Message, direction Direction, outcome wire.ConnectionError, when arrival) {
+	event := c.addEvent(direction, message.ID.Sequence, 0, when)
+	event.ID.Ordinal, event.ConnectionError = wire.ConnectionErrorOrdinal, outcome
+	event.Kind, event.Failure = message.Kind, message.Kind == wire.KindReply
+	event.From, event.To = message.From, message.To
+	event.CallID = message.CallID
+}
+
+// addConnectionFailure adds the reply that ends call, which was sent in direction, if it lies in the tile.
+// The callee may have closed the connection before the call arrived; the reply then follows the call.
+func (c *connectionDecoder) addConnectionFailure(call wire.Message, callTime int64, direction Direction, outcome wire.ConnectionError, when arrival) {
+	when.first = max(when.first, callTime+1)
+	when.readable = when.first
+	if c.span.Contains(when.first) {
+		reply := wire.Message{ID: call.ID, CallID: call.CallID, Kind: wire.KindReply, From: call.To, To: call.From}
+		c.addConnectionError(reply, direction.Reverse(), outcome, when)
+	}
+}
+
+// findFailedAttempt returns the failed attempt to which the segments of the current tile belong.
+func (c *connectionDecoder) findFailedAttempt() (a attempt, found bool) {
+	if c.site == nil || c.current.hasPayload() {
+		return a, false
+	}
+	// Only an ICMP error can be late: a router first waits for ARP.
+	firstOffset := -1
+	if len(c.current.Rejections) > 0 {
+		firstOffset = -timeline.CountTiles(connectTimeout)
+	}
+	for a, found = c.findSYN(firstOffset, 0); found; {
+		c.findOutcome(&a)
+		if a.outcome == wire.NoConnectionError || a.syn.offset < -timeline.CountTiles(connectTimeout) {
+			break
+		}
+		interval := connectTimeout
+		if a.outcome == wire.ConnectionTimeout {
+			interval = maxSYNInterval
+		}
+		earlier, isRetransmission := c.findSYN(a.syn.offset-timeline.CountTiles(interval)-1, a.syn.offset-1)
+		if !isRetransmission {
+			return a, true
+		}
+		a = earlier
+	}
+	return a, false
+}
+
+// findSYN returns the first SYN of the latest tile at the offsets first to last that has one, unless a
+// payload follows it.
+func (h *history) findSYN(first, last int) (a attempt, found bool) {
+	for offset := last; offset >= first && !h.getConnection(offset).hasPayload(); offset-- {
+		for direction := range directionCount {
+			if syn, found := h.findSegment(direction, offset, offset, (*Segment).isOpening); found {
+				return attempt{syn: syn, direction: direction}, true
+			}
+		}
+	}
+	return a, false
+}
+
+// findOutcome sets a.outcome and a.end. It reads later tiles only while the SYN can still be retransmitted.
+func (c *connectionDecoder) findOutcome(a *attempt) {
+	latestSYN := a.syn.Time
+	deadline := latestSYN + initialSYNInterval
+	for offset := a.syn.offset; c.getSpan(offset).Start <= deadline+timeline.TileLength; offset++ {
+		connection := c.getConnection(offset)
+		for direction, segment := range connection.iterateSegments() {
+			switch {
+			case segment.isOpening():
+				interval := max(initialSYNInterval, 2*(segment.Time-latestSYN))
+				latestSYN, deadline = segment.Time, min(segment.Time+interval, a.syn.Time+connectTimeout-timeline.TileLength)
+			case direction != a.direction && segment.Flags&packet.RST != 0:
+				a.outcome, a.end = wire.ConnectionRefused, connection.describeSegment(segment)
+				return
+			default:
+				c.findRejection(a, offset, segment.Time)
+				return
+			}
+		}
+		for _, rejection := range connection.Rejections {
+			if rejection.Direction == a.direction && rejection.Sequence+1 == a.syn.Sequence {
+				a.outcome, a.end = wire.ConnectionUnreachable, arrival{first: rejection.Time}
+				return
+			}
+		}
+		if c.mayLackPackets(offset, timeline.Range{Start: a.syn.Time, End: a.syn.Time + maxRejectionDelay}) {
+			return
+		}
+	}
+	a.outcome = wire.ConnectionTimeout
+}
+
+// mayLackPackets reports whether the tap dropped packets or was not capturing in span, in the tile at offset.
+func (h *history) mayLackPackets(offset int, span timeline.Range) bool {
+	packets := h.read(h.tile + timeline.Tile(offset))
+	return slices.ContainsFunc(packets.Drops, span.Overlaps) ||
+		slices.ContainsFunc(packets.Missing, func(missing timeline.Missing) bool { return missing.Overlaps(span) })
+}
+
+// findRejection sets the outcome of a, which was established at establishTime in the tile at offset, if the
+// server closed the connection at once and the client sent nothing.
+func (c *connectionDecoder) findRejection(a *attempt, offset int, establishTime int64) {
+	closing, found := c.findFirstClose(a.direction.Reverse(), offset, offset+1)
+	if !found || closing.Time-establishTime > maxRejectionDelay || closing.Acknowledges(a.syn.Sequence+1) {
+		return
+	}
+	// A server of a binary protocol may close a redundant connection, which is no failure.
+	if closing.Flags&packet.RST == 0 && c.getProtocol().Codec != protocol.HTTP1 {
+		return
+	}
+	for next := offset; next <= closing.offset+1; next++ {
+		if c.getConnection(next).hasPayload() {
+			return
+		}
+	}
+	a.outcome, a.end = wire.ConnectionAborted, closing.getArrival()
+}
+
+// findAttemptComponents returns the caller and the callee of a, each unknown if several are possible.
+// isExpected is false if the deployment has no such pair, so that a comes from a scanner or a probe.
+func (c *connectionDecoder) findAttemptComponents(a attempt) (from, to deployment.ComponentIndex, isExpected bool) {
+	clientHost, serverHost := c.getHosts(a.direction)
+	port := c.flows[a.direction].Destination.Port()
+	if !c.getProtocol().PortRanges.Contains(port) {
+		return from, to, false
+	}
+	callees := []deployment.ComponentIndex{c.site.FindListener(serverHost, port)}
+	if !c.site.MayRunOn(callees[0], serverHost) {
+		// Only the components of an HTTP protocol must list their ports.
+		hasPorts := func(component deployment.ComponentIndex) bool { return len(c.site.Components[component].Ports) > 0 }
+		callees = slices.DeleteFunc(c.listPossibleComponents(serverHost), hasPorts)
+		if c.getProtocol().Codec == protocol.HTTP1 || c.countAttemptedPorts(a) > len(callees) {
+			return from, to, false
+		}
+	}
+	callers := c.listPossibleComponents(clientHost)
+	for _, callee := range callees {
+		if !slices.ContainsFunc(callers, func(caller deployment.ComponentIndex) bool { return c.site.HasPeer(caller, callee) }) {
+			continue
+		}
+		caller := c.site.FindSoleCaller(clientHost, callee)
+		if !isExpected {
+			from, to = caller, callee
+			isExpected = true
+			continue
+		}
+		to = deployment.UnknownComponent
+		if caller != from {
+			from = deployment.UnknownComponent
+		}
+	}
+	return from, to, isExpected
+}
+
+func (d *Decoder) listPossibleComponents(host deployment.HostIndex) []deployment.ComponentIndex {
+	return slices.Concat(d.site.ListHostComponents(host), d.site.ListStandbyComponents(host))
+}
+
+// scanKey identifies the SYNs between two hosts for one protocol, in and next to one tile.
+type scanKey struct {
+	offset    int
+	peer      deployment.HostIndex
+	protocol  int32
+	direction Direction
+}
+
+// countAttemptedPorts returns the number of server ports to which the client of a sent a SYN at about that
+// time. A port scan tries more of them than the server has components.
+func (c *connectionDecoder) countAttemptedPorts(a attempt) int {
+	key := scanKey{a.syn.offset, c.current.Peer, c.current.Protocol, a.direction}
+	if count, found := c.attemptedPortCounts[key]; found {
+		return count
+	}
+	ports := map[uint16]bool{}
+	for offset := key.offset - 1; offset <= key.offset+1; offset++ {
+		for _, connection := range c.read(c.tile + timeline.Tile(offset)).Connections {
+			segments := connection.Segments[a.direction]
+			if connection.Peer == key.peer && connection.Protocol == key.protocol && len(segments) > 0 && segments[0].isOpening() {
+				ports[connection.GetFlow(a.direction).Destination.Port()] = true
+			}
+		}
+	}
+	if c.attemptedPortCounts == nil {
+		c.attemptedPortCounts = map[scanKey]int{}
+	}
+	c.attemptedPortCounts[key] = len(ports)
+	return len(ports)
+}
