@@ -91,10 +91,8 @@ func checkTransit(step *trace.Step) *Violation {
 }
 
 func (c *traceChecker) checkReferences(node int, step *trace.Step) *Violation {
-	if step.Cause != "" {
-		if _, found := c.nodes[step.Cause]; !found {
-			return newViolation(Malformed, "cause %q names no node", step.Cause)
-		}
+	if violation := c.checkStepCause(step); violation != nil {
+		return violation
 	}
 	for _, id := range step.After {
 		predecessor, found := c.nodes[id]
@@ -106,6 +104,21 @@ func (c *traceChecker) checkReferences(node int, step *trace.Step) *Violation {
 		}
 	}
 	return c.checkOrder(c.parents[node], node)
+}
+
+func (c *traceChecker) checkStepCause(step *trace.Step) *Violation {
+	if step.Cause == "" {
+		return nil
+	}
+	if _, found := c.nodes[step.Cause]; !found || step.CauseConfidence <= 0 || step.CauseConfidence > 1 {
+		return newViolation(Malformed, "cause %q names no node, or its confidence %v is outside (0, 1]", step.Cause, step.CauseConfidence)
+	}
+	for _, candidate := range step.CauseCandidates {
+		if _, found := c.nodes[candidate.Step]; candidate.Step != "" && !found || !isProbability(candidate.Probability) {
+			return newViolation(Malformed, "candidate %q names no node, or has probability %v", candidate.Step, candidate.Probability)
+		}
+	}
+	return nil
 }
 
 // checkOrder verifies that step node is listed after predecessor, and sent once that is received.

@@ -6,110 +6,198 @@ import (
 
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/trace"
-	"kilntrace/internal/model/wire"
+	"kilntrace/internal/model/deployment"
 )
 
-// getOutcome says how a call failed. It is empty for any other node.
-func (n *node) getOutcome() string {
-	view := cmp.Or(n.sender, n.receiver)
-	switch {
-	case n.reply == nil && (n.sender.isUnanswered() || n.receiver.isUnanswered()):
-		return trace.Unanswered
-	case view.TimedOut:
-		return trace.Timeout
-	case n.sender.isUnanswered(): // the reply did not arrive
-		return trace.Unanswered
-	}
-	return ""
-}
+const (
+	maxCandidates = 3
+	// minProbability is the least that roundDown does not turn into 0.
+	minProbability = 1e-4
+)
 
-func (e *end) isUnanswered() bool {
-	return e != nil && slices.Contains(e.vertex.match.Unanswered, e.index)
-}
-
-func (n *node) isFailure() bool { return n.primary.Failure || n.getOutcome() != "" }
-
-// getPropagated returns the failure that n's sender took in and passed on as n, or nil.
-func (n *node) getPropagated(root *vertex) *node {
-	if n.sender == nil || n.sender.Cause == infer.NoStep || n.sender.vertex.root != root || n.parent == nil {
-		return nil
-	}
-	return n.sender.vertex.ends[n.sender.Cause].node
-}
-
-// listPropagation returns the failures from n, which is one, back to the one in which it originates.
-func (t *tree) listPropagation(n *node) []*node {
-	var chain []*node
-	for ; n != nil && len(chain) < len(t.nodes); n = n.getPropagated(t.root) {
-		chain = append(chain, n)
-	}
-	for !chain[len(chain)-1].isFailure() { // absent coverage can leave a call's outcome unknown
-		chain = chain[:len(chain)-1]
-	}
-	return chain
-}
-
-// findCause returns the origin of the failure that came nearest to the root, the earliest of several.
-// It returns nil if the trace has no failure.
-func (t *tree) findCause() *trace.Cause {
-	var outermost *node
+// assignCauses explains every failure step, and returns the cause of the trace, or nil.
+func (t *tree) assignCauses() *trace.Cause {
 	for _, n := range t.nodes {
-		if !n.isLost() && n.isFailure() && (outermost == nil || n.getFailureRank() < outermost.getFailureRank()) {
-			outermost = n
+		if n.step != nil && n.step.Failure {
+			t.assignCause(n)
+			t.addStallLink(n)
 		}
 	}
+	outermost := t.findOutermostFailure()
 	if outermost == nil {
 		return nil
 	}
-	chain := t.listPropagation(outermost)
-	origin := chain[len(chain)-1]
-	cause := &trace.Cause{Step: origin.id, Confidence: t.estimateCauseConfidence(chain)}
-	for n := origin; n != nil; n = n.parent {
+	cause := &trace.Cause{Step: outermost.step.Cause, Confidence: outermost.step.CauseConfidence, Effect: outermost.id}
+	for n := outermost.origin; n != nil; n = n.parent {
 		cause.Path = append(cause.Path, n.id)
 	}
 	slices.Reverse(cause.Path)
 	return cause
 }
 
-// estimateCauseConfidence returns the probability that the first failure of chain originates in the last.
-func (t *tree) estimateCauseConfidence(chain []*node) float64 {
+func (t *tree) assignCause(failure *node) {
+	chain, step := t.listPropagation(failure), failure.step
+	failure.origin = chain[len(chain)-1]
+	confidence := t.estimateChainConfidence(chain, true)
+	if sender := failure.origin.sender; sender != nil && sender.SharedCause != nil {
+		// The origin is in another trace, which Stitcher.ResolveLinks adds as a candidate.
+		t.followers = append(t.followers, follower{failure, t.estimateChainConfidence(chain, false)})
+		confidence = min(confidence, 1-sender.CauseConfidence)
+	}
+	step.Recovered = failure.isRecovered()
+	step.Cause, step.CauseConfidence = failure.origin.id, max(roundDown(confidence), minProbability)
+	if step.CauseConfidence < trace.Confident {
+		step.CauseCandidates = t.listCandidates(chain)
+	}
+}
+
+// entersRun reports whether chain[index] is the first failure of chain that its run sent. Its CauseConfidence
+// covers the following ones of that run.
+func entersRun(chain []*node, index int) bool {
+	sender := chain[index].sender
+	return sender != nil && (index == 0 || chain[index-1].sender.vertex != sender.vertex)
+}
+
+// getCauseConfidence returns the probability that the run of e is right about the origin of e, a sent failure.
+func (e *end) getCauseConfidence() float64 {
+	switch {
+	case !e.Failure && !e.TimedOut && !e.Aborted: // only the wire shows that the call failed
+		return e.Confidence
+	case e.Failure && e.Rule == infer.UnmodeledRule: // no rule says whether it propagates another failure
+		return min(cmp.Or(e.CauseConfidence, 1), conflictConfidence)
+	}
+	return e.CauseConfidence
+}
+
+// estimateChainConfidence returns the probability that the first failure of chain originates in the last. With
+// includesPaths, the paths from the root to both must also be right.
+func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float64 {
+	var risks runRisks
 	origin := chain[len(chain)-1]
-	for n := origin; n != nil; n = n.parent {
-		chain = append(chain, n)
+	for index, n := range chain {
+		if entersRun(chain, index) {
+			risks.addConfidence(n.sender.vertex, n.sender.getCauseConfidence())
+		}
 	}
-	confidence := t.combineConfidences(chain)
-	if origin.sender != nil && origin.sender.Failure && origin.sender.Rule == infer.UnmodeledRule {
-		confidence *= conflictConfidence // no rule says whether it propagates another failure
+	if includesPaths {
+		risks.addPath(chain[0])
+		risks.addPath(origin)
 	}
-	if len(t.missing) > 0 {
-		confidence = min(confidence, incompleteConfidence)
+	confidence := t.combineRisks(risks)
+	if t.mayHideCause(origin) {
+		confidence *= conflictConfidence
 	}
-	return max(roundDown(confidence), 1e-4)
+	return confidence
 }
 
-// getFailureRank orders failures by the depth of the activation that took them in. A failure event ranks
-// after the failed calls of the activation that sent it, since it reports one of them.
-func (n *node) getFailureRank() int {
-	switch n.primary.Kind {
-	case wire.KindReply:
-		return 2 * (n.depth - 1)
-	case wire.KindCall:
-		return 2 * n.depth
+// mayHideCause reports whether origin is a failure message that may propagate a failure which the trace lacks.
+func (t *tree) mayHideCause(origin *node) bool {
+	switch sender := origin.sender; {
+	case !origin.primary.Failure:
+		return false
+	case sender == nil || sender.vertex.root != t.root:
+		return t.canPropagate(origin.from, origin.primary.Type)
 	}
-	return 2*n.depth + 1
+	return origin.sender.Cause != infer.NoStep // listPropagation did not reach it
 }
 
-// combineConfidences returns the probability that all of nodes are right. Errors within a run are
-// correlated and those of different runs are not, so it multiplies the least confidence of each run.
-func (t *tree) combineConfidences(nodes []*node) float64 {
-	errorRates := map[*vertex]float64{}
-	for _, n := range nodes {
-		v := cmp.Or(n.sender, n.receiver).vertex
-		errorRates[v] = max(errorRates[v], 1-n.confidence)
+// listCandidates returns the most probable origins of chain[0]: the end of chain, and the rivals of each run.
+func (t *tree) listCandidates(chain []*node) []trace.Candidate {
+	var candidates []trace.Candidate
+	if origin := chain[len(chain)-1]; origin.sender == nil || origin.sender.SharedCause == nil {
+		candidates = addCandidate(candidates, t.newReference(origin), t.estimateChainConfidence(chain, false))
 	}
-	product := 1.0
-	for _, v := range t.vertices {
-		product *= 1 - errorRates[v]
+	reachProbability := 1.0 // that chain is right up to the current run
+	for index, n := range chain {
+		if !entersRun(chain, index) {
+			continue
+		}
+		for _, rival := range n.sender.Rivals {
+			reference, probability := t.resolveRival(n.sender, rival, chain[:index+1])
+			candidates = addCandidate(candidates, reference, reachProbability*probability)
+		}
+		reachProbability *= n.sender.getCauseConfidence()
 	}
-	return product
+	return selectCandidates(candidates)
+}
+
+// resolveRival returns the origin to which a rival of sender leads, and its probability. A received failure leads on
+// into the run that sent it.
+func (t *tree) resolveRival(sender *end, rival infer.Origin, visited []*node) (trace.Reference, float64) {
+	n := t.getStepNode(sender, rival.Step)
+	switch {
+	case n == nil:
+		return t.newRivalReference(sender.vertex.host, rival), rival.Probability
+	case !n.isFailure() || n.sender != nil && n.sender.vertex == sender.vertex || slices.Contains(visited, n):
+		reference := t.newReference(n)
+		reference.Outcome = cmp.Or(getRivalOutcome(rival), reference.Outcome)
+		return reference, rival.Probability
+	}
+	chain := t.listPropagation(n)
+	return t.newReference(chain[len(chain)-1]), rival.Probability * t.estimateChainConfidence(chain, false)
+}
+
+func getRivalOutcome(rival infer.Origin) string {
+	switch {
+	case rival.TimedOut:
+		return trace.Timeout
+	case rival.Aborted:
+		return trace.Aborted
+	}
+	return ""
+}
+
+// newReference describes n, whose step is already formatted unless it is lost.
+func (t *tree) newReference(n *node) trace.Reference {
+	if n.step != nil {
+		return trace.NewReference(n.step)
+	}
+	return trace.Reference{
+		Step: n.id, Label: trace.Lost, Type: t.getTypeName(n.primary.Type), Outcome: n.getOutcome(),
+		From: t.getComponentName(n.from), To: t.getComponentName(n.to), FromHost: t.getHostName(n.from), ToHost: t.getHostName(n.to),
+	}
+}
+
+// newRivalReference describes an origin on host that the trace does not hold.
+func (s *Site) newRivalReference(host deployment.HostIndex, rival infer.Origin) trace.Reference {
+	reference := trace.Reference{Label: trace.Inferred, Rule: rival.Rule, Type: s.getTypeName(rival.Type), Outcome: getRivalOutcome(rival)}
+	from, to := participant{component: rival.From, host: host}, participant{component: rival.To, host: host}
+	if event := rival.Event; event != nil {
+		from, to = placeParticipants(from, to, event)
+		reference.Label = trace.Lost
+		if !isLostEvent(event) {
+			reference.Label, reference.Wire = trace.Observed, trace.NewWire(event.ID)
+			reference.Trace = NewLocator(host, &event.Message).String()
+			reference.Fields, reference.ValueNames = s.formatFields(event.Type, event.Fields)
+		}
+	}
+	reference.From, reference.FromHost = s.getComponentName(from), s.getHostName(from)
+	reference.To, reference.ToHost = s.getComponentName(to), s.getHostName(to)
+	return reference
+}
+
+// addCandidate adds probability to the candidate that is the same message as reference, or to a new one.
+func addCandidate(candidates []trace.Candidate, reference trace.Reference, probability float64) []trace.Candidate {
+	for index := range candidates {
+		other := &candidates[index]
+		if other.Step == reference.Step && other.Trace == reference.Trace && other.Type == reference.Type &&
+			other.From == reference.From && other.To == reference.To && other.Outcome == reference.Outcome {
+			other.Probability += probability
+			return candidates
+		}
+	}
+	return append(candidates, trace.Candidate{Reference: reference, Probability: probability})
+}
+
+// selectCandidates returns the maxCandidates most probable candidates, with rounded probabilities.
+func selectCandidates(candidates []trace.Candidate) []trace.Candidate {
+	slices.SortStableFunc(candidates, func(a, b trace.Candidate) int { return cmp.Compare(b.Probability, a.Probability) })
+	candidates = candidates[:min(len(candidates), maxCandidates)]
+	remaining := 1.0
+	for index := range candidates {
+		probability := &candidates[index].Probability
+		*probability = max(roundDown(min(*probability, remaining)), minProbability)
+		remaining -= *probability
+	}
+	return candidates
 }

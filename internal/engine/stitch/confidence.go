@@ -1,8 +1,9 @@
 package stitch
 
 import (
-	"cmp"
 	"math"
+
+	"kilntrace/internal/model/wire"
 )
 
 // conflictConfidence is the factor for each choice that the evidence leaves open: two hosts' views that
@@ -13,7 +14,7 @@ const conflictConfidence = 0.5
 // independently, so their confidences multiply.
 func (t *tree) assignConfidences() {
 	for _, v := range t.vertices {
-		t.confidence *= v.match.Run.Confidence
+		t.confidence *= v.match.Run.Confidence * t.estimateCoverageConfidence(v)
 	}
 	for _, n := range t.nodes {
 		if n.parent == nil && t.root.ends[0].isInbound() && t.hasTap(n.from.host) {
@@ -23,7 +24,13 @@ func (t *tree) assignConfidences() {
 			n.confidence *= conflictConfidence
 		}
 		t.confidence *= n.confidence
-		n.confidence *= cmp.Or(n.sender, n.receiver).Confidence
+		if n.sender != nil && n.sender.lacksOpposite() && t.canContinue(n) {
+			t.confidence *= conflictConfidence
+		}
+		n.confidence *= n.getView().Confidence
+		if n.primary.Kind != wire.KindReply && n.sender != nil || n.isHidden() {
+			n.confidence *= t.estimateCoverageConfidence(n.sender.vertex)
+		}
 		if n.parent != nil && !n.parent.isObserved() {
 			n.confidence = min(n.confidence, n.parent.confidence)
 		}
@@ -31,6 +38,41 @@ func (t *tree) assignConfidences() {
 	for _, n := range t.nodes {
 		t.confidence = min(t.confidence, n.confidence)
 	}
+}
+
+// runRisk is the probability that a run is wrong about the steps in question.
+type runRisk struct {
+	vertex    *vertex
+	errorRate float64
+}
+
+// runRisks holds one entry for each run. Errors within a run are correlated, so its greatest error rate counts.
+type runRisks []runRisk
+
+func (r *runRisks) addConfidence(v *vertex, confidence float64) {
+	for index := range *r {
+		if risk := &(*r)[index]; risk.vertex == v {
+			risk.errorRate = max(risk.errorRate, 1-confidence)
+			return
+		}
+	}
+	*r = append(*r, runRisk{v, 1 - confidence})
+}
+
+// addPath adds the parent links from the root to n.
+func (r *runRisks) addPath(n *node) {
+	for ; n != nil; n = n.parent {
+		r.addConfidence(n.getView().vertex, n.confidence)
+	}
+}
+
+// combineRisks returns the probability that all runs are right. They are solved independently.
+func (s *Site) combineRisks(risks runRisks) float64 {
+	product := 1.0
+	for _, risk := range risks {
+		product *= min(1-risk.errorRate, s.estimateCoverageConfidence(risk.vertex))
+	}
+	return product
 }
 
 // lacksView reports whether a host that has a tap has no event for n.

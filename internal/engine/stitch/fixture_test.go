@@ -49,17 +49,18 @@ const (
 
 // fixture is a Source over runs that a test writes by hand.
 type fixture struct {
-	model   *model.Model
-	runs    []*testRun
-	missing map[deployment.HostIndex][]timeline.Missing
-	count   int64 // of messages; each is sent a millisecond after the previous
+	model    *model.Model
+	runs     []*testRun
+	missing  map[deployment.HostIndex][]timeline.Missing
+	selected []trace.Selection // by the latest query
+	count    int64             // of messages; each is sent a millisecond after the previous
 }
 
 func newFixture() *fixture {
 	site := &deployment.Deployment{}
 	for index, name := range []string{"desk", "alpha", "beta", "gamma"} {
 		site.Hosts = append(site.Hosts, deployment.Host{Name: name, Captured: new(index > 0)})
-		site.Components = append(site.Components, deployment.Component{Name: name, Host: name})
+		site.Components = append(site.Components, deployment.Component{Name: name, Class: name, Host: name})
 	}
 	return &fixture{model: &model.Model{Deployment: site, Types: testTypes}, missing: map[deployment.HostIndex][]timeline.Missing{}}
 }
@@ -108,7 +109,7 @@ func (r *testRun) addStep(parent int, message wire.Event, after ...int) *infer.S
 	}
 	step := infer.Step{
 		Parent: parent, After: after, Kind: message.Kind, Type: message.Type, From: message.From, To: message.To, Rule: "rule",
-		SendTime: message.Time, ReceiveTime: message.Time, Confidence: 1, Failure: message.Failure, Cause: infer.NoStep,
+		SendTime: message.Time, ReceiveTime: message.Time, Confidence: 1, CauseConfidence: 1, Failure: message.Failure, Cause: infer.NoStep,
 	}
 	if message.From != message.To {
 		step.Event = &message
@@ -146,7 +147,11 @@ func (f *fixture) stitchFrom(t *testing.T, source Source, probes ...Probe) []tra
 		stitcher.Select(probe)
 	}
 	traces, missing, err := stitcher.Finish()
-	answer := &trace.Answer{Status: trace.Complete, Traces: traces}
+	if err == nil {
+		_, err = stitcher.ResolveLinks(t.Context())
+	}
+	f.selected = stitcher.ListSelectedFailures(traces)
+	answer := &trace.Answer{Status: trace.Complete, Selected: f.selected, Traces: traces}
 	for _, absent := range missing {
 		answer.Status, answer.Missing = trace.Partial, append(answer.Missing, trace.Missing{Host: absent.Host, End: 1, Reason: string(absent.Reason)})
 	}

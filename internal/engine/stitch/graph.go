@@ -28,6 +28,7 @@ type vertex struct {
 	match Match
 	ends  []end   // parallel to match.Run.Steps
 	root  *vertex // of the trace; set by assignRoot
+	tree  *tree   // of a root, if its trace holds an observed message; set by buildTrace
 	// entry is the end, in parent, of the first message of this run. assignParent leaves both nil for a root.
 	entry  *end
 	parent *vertex
@@ -70,8 +71,10 @@ func newVertex(host deployment.HostIndex, match Match, site *Site) *vertex {
 	return v
 }
 
+func isLostEvent(event *wire.Event) bool { return event != nil && event.Origin == wire.Lost }
+
 func (e *end) isInbound() bool  { return e.Event != nil && !e.Event.Outbound }
-func (e *end) isLost() bool     { return e != nil && e.Event != nil && e.Event.Origin == wire.Lost }
+func (e *end) isLost() bool     { return e != nil && isLostEvent(e.Event) }
 func (e *end) isCaptured() bool { return e != nil && e.Event != nil && e.Event.Origin == wire.Captured }
 
 // getJoined returns the opposite end if each of the two lookups yielded the other, or nil.

@@ -14,14 +14,28 @@ import (
 // defaultTransit is the network delay assumed if the profile has no sample.
 const defaultTransit = int64(100 * time.Microsecond)
 
-// unknownType names a message type that the protocol description lacks.
-const unknownType = "unknown"
+const (
+	// unknownType names a message type that the protocol description lacks.
+	unknownType = "unknown"
+	// connectionType names a failed connection for which no rule gives the message that it was to carry.
+	connectionType = "connection"
+)
 
 // Site holds what stitching needs from a model. It is immutable.
 type Site struct {
 	deployment *deployment.Deployment
 	types      []wire.Type
 	transit    clock.Transit
+	timeouts   map[string]int64 // of calls, by rule
+	// propagators holds, for each failure that a rule sends, whether that rule can take in another failure.
+	propagators map[classMessage]bool
+	// continuations holds, for each rule, whether it sends anything but a reply.
+	continuations map[classMessage]bool
+}
+
+// classMessage is a message type that a class sends or handles.
+type classMessage struct {
+	class, messageType string
 }
 
 // NewSite returns the Site of a model.
@@ -30,7 +44,53 @@ func NewSite(source *model.Model) *Site {
 		Typical:     cmp.Or(source.RemoteTransit.Percentile(50), defaultTransit),
 		Uncertainty: cmp.Or(source.RemoteTransit.Percentile(99), defaultTransit),
 	}
-	return &Site{source.Deployment, source.Types, transit}
+	site := &Site{
+		deployment: source.Deployment, types: source.Types, transit: transit,
+		timeouts: map[string]int64{}, propagators: map[classMessage]bool{}, continuations: map[classMessage]bool{},
+	}
+	for index := range source.Rules {
+		site.addRule(source, &source.Rules[index])
+	}
+	return site
+}
+
+func (s *Site) addRule(source *model.Model, rule *model.Rule) {
+	trigger, found := source.FindType(rule.Trigger)
+	takesFailure, continues := found && source.Types[trigger].Failure, false
+	for step := range model.WalkSteps(rule.Steps) {
+		takesFailure = takesFailure || step.Operation == model.Call
+		continues = continues || step.Operation == model.Call || step.Operation == model.Send
+		if step.Timeout > 0 {
+			s.timeouts[step.Name] = step.Timeout
+		}
+	}
+	s.continuations[classMessage{rule.Class, rule.Trigger}] = continues
+	for step := range model.WalkSteps(rule.Steps) {
+		if key := (classMessage{rule.Class, step.Message}); step.IsMessage() {
+			s.propagators[key] = s.propagators[key] || takesFailure
+		}
+	}
+}
+
+// findFlag returns the entry of flags for the class of p and messageType.
+func (s *Site) findFlag(flags map[classMessage]bool, p participant, messageType wire.TypeIndex) (value, found bool) {
+	if p.component != deployment.UnknownComponent {
+		value, found = flags[classMessage{s.deployment.Components[p.component].Class, s.getTypeName(messageType)}]
+	}
+	return value, found
+}
+
+// canPropagate reports whether a failure of messageType from sender can stem from another failure. Without a rule,
+// it can unless the sender has no tap, since it is then outside the application that the model describes.
+func (s *Site) canPropagate(sender participant, messageType wire.TypeIndex) bool {
+	propagates, found := s.findFlag(s.propagators, sender, messageType)
+	return propagates || !found && s.hasTap(sender.host)
+}
+
+// canContinue reports whether the receiver of n can have sent anything for it that the sender's tap did not see.
+func (s *Site) canContinue(n *node) bool {
+	continues, found := s.findFlag(s.continuations, n.to, n.primary.Type)
+	return n.primary.Kind != wire.KindReply && (continues || !found || n.primary.Kind == wire.KindCall && n.reply == nil)
 }
 
 func (s *Site) hasTap(host deployment.HostIndex) bool {
@@ -70,7 +130,7 @@ func (s *Site) getComponentName(p participant) string {
 // completeParticipants fills in unknown components from the pairs that the deployment allows between two
 // hosts. It takes the first pair, and reports whether that was the only one.
 func (s *Site) completeParticipants(from, to *participant) (unique bool) {
-	senders, receivers, pairCount := s.listCandidates(*from), s.listCandidates(*to), 0
+	senders, receivers, pairCount := s.listComponents(*from), s.listComponents(*to), 0
 	for _, sender := range senders {
 		for _, receiver := range receivers {
 			if s.deployment.HasPeer(sender, receiver) {
@@ -83,7 +143,7 @@ func (s *Site) completeParticipants(from, to *participant) (unique bool) {
 	return pairCount <= 1
 }
 
-func (s *Site) listCandidates(p participant) []deployment.ComponentIndex {
+func (s *Site) listComponents(p participant) []deployment.ComponentIndex {
 	if p.component == deployment.UnknownComponent {
 		return s.deployment.ListHostComponents(p.host)
 	}

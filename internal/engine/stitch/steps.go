@@ -6,13 +6,15 @@ import (
 
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 // assignIDs numbers the steps and the lost messages in the order of t.nodes.
 func (t *tree) assignIDs() {
 	stepCount, gapCount := 0, 0
-	for _, n := range t.nodes {
+	for position, n := range t.nodes {
+		n.position = position
 		if n.isLost() {
 			gapCount++
 			n.id = formatGapID(gapCount)
@@ -35,54 +37,63 @@ func (t *tree) formatSteps() []trace.Step {
 	steps := make([]trace.Step, 0, len(t.nodes))
 	for _, n := range t.nodes {
 		if !n.isLost() {
-			steps = append(steps, t.formatStep(n))
+			steps = steps[:len(steps)+1]
+			n.step = &steps[len(steps)-1]
+			t.formatStep(n)
 		}
 	}
 	return steps
 }
 
-func (t *tree) formatStep(n *node) trace.Step {
-	explanation := cmp.Or(n.sender, n.receiver)
-	step := trace.Step{
-		ID: n.id, Parent: n.parent.copyID(), After: make([]string, len(n.after)), Label: trace.Inferred, Rule: explanation.Rule,
+// formatStep fills n.step, except for its cause.
+func (t *tree) formatStep(n *node) {
+	view, step := n.getView(), n.step
+	*step = trace.Step{
+		ID: n.id, Parent: n.parent.copyID(), After: make([]string, len(n.after)), Label: trace.Inferred, Rule: view.Rule,
 		Kind: cmp.Or(n.primary.Kind, wire.KindEvent).String(), Type: t.getTypeName(n.primary.Type),
 		From: t.getComponentName(n.from), To: t.getComponentName(n.to), FromHost: t.getHostName(n.from), ToHost: t.getHostName(n.to),
-		SendTime: trace.Time(n.times.Send), ReceiveTime: trace.Time(n.times.Receive),
+		SendTime: trace.Time(n.times.Send), ReceiveTime: trace.Time(n.times.Receive), EstimatedTime: trace.BothEstimated,
 		Confidence: roundDown(n.confidence), Failure: n.isFailure(), Outcome: n.getOutcome(),
 	}
 	for index, predecessor := range n.after {
 		step.After[index] = predecessor.id
 	}
-	if step.Failure {
-		chain := t.listPropagation(n)
-		step.Cause, step.CauseConfidence = chain[len(chain)-1].id, t.estimateCauseConfidence(chain)
-	}
-	for _, alternative := range explanation.Alternatives {
-		step.Alternatives = append(step.Alternatives, t.formatAlternative(alternative))
+	for _, alternative := range view.Alternatives {
+		step.Alternatives = append(step.Alternatives, t.formatAlternative(view.vertex.host, alternative))
 	}
 	if n.isHidden() {
-		t.addFields(&step, n.primary.Type, n.primary.Fields)
-		return step
+		step.Fields, step.ValueNames = t.formatFields(n.primary.Type, n.primary.Fields)
+		return
 	}
-	t.addFields(&step, n.primary.Type, n.primary.Event.Fields)
+	step.Fields, step.ValueNames = t.formatFields(n.primary.Type, n.primary.Event.Fields)
 	step.Label, step.Wire, step.Evidence = trace.Observed, trace.NewWire(n.primary.Event.ID), t.formatEvidence(n)
 	if step.Delivery = t.getDelivery(n); step.Delivery == trace.NotDelivered {
 		step.ReceiveTime = 0
 	}
-	return step
-}
-
-func (s *Site) addFields(step *trace.Step, messageType wire.TypeIndex, values []wire.Value) {
-	if len(values) > 0 {
-		step.AddFields(&s.types[messageType], values)
+	step.EstimatedTime = n.getEstimatedTime()
+	if n.primary.Type == wire.UnknownType && n.getConnectionError() != wire.NoConnectionError {
+		step.Type = connectionType
+	}
+	if n.abort != nil {
+		step.Abort = &trace.Abort{Time: trace.Time(n.abort.times.Receive), Evidence: t.formatEvidence(n.abort)}
 	}
 }
 
-func (s *Site) formatAlternative(alternative infer.Alternative) trace.Alternative {
+func (s *Site) formatFields(messageType wire.TypeIndex, values []wire.Value) (fields map[string]any, valueNames map[string]string) {
+	if len(values) == 0 {
+		return nil, nil
+	}
+	var step trace.Step
+	step.AddFields(&s.types[messageType], values)
+	return step.Fields, step.ValueNames
+}
+
+func (s *Site) formatAlternative(host deployment.HostIndex, alternative infer.Alternative) trace.Alternative {
 	result := trace.Alternative{Rule: alternative.Rule, Confidence: roundDown(alternative.Probability)}
 	if trigger := alternative.Trigger; trigger != nil && trigger.Origin != wire.Lost {
-		result.Type, result.Wire = s.getTypeName(trigger.Type), trace.NewWire(trigger.ID)
+		result.Type, result.Wire, result.Trace = s.getTypeName(trigger.Type), trace.NewWire(trigger.ID), NewLocator(host, &trigger.Message).String()
 		result.From = s.getComponentName(participant{trigger.From, trigger.Peer, trigger.ID.Flow.Source.Addr()})
+		result.Fields, result.ValueNames = s.formatFields(trigger.Type, trigger.Fields)
 	}
 	return result
 }

@@ -38,7 +38,7 @@ func TestCauseCrossesHostsToHiddenStep(t *testing.T) {
 	caller.Run.Confidence, callee.Run.Confidence = 0.89999, 0.5
 
 	result := f.expectTraces(t, "Request>alpha(Refused>desk Request>beta(Refused>alpha Request>beta(Refused>beta)))")[0]
-	if expected := (&trace.Cause{Step: "s4", Path: []string{"s1", "s2", "s3", "s4"}, Confidence: 0.675}); !reflect.DeepEqual(result.Cause, expected) {
+	if expected := (&trace.Cause{Step: "s4", Path: []string{"s1", "s2", "s3", "s4"}, Confidence: 0.675, Effect: "s6"}); !reflect.DeepEqual(result.Cause, expected) {
 		t.Errorf("cause %+v, expected %+v", result.Cause, expected)
 	}
 	if last := result.Steps[5]; last.Cause != "s4" || !slices.Equal(last.After, []string{"s5"}) || result.Confidence != 0.4499 {

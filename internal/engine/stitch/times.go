@@ -35,7 +35,7 @@ func (t *tree) alignClocks() []trace.Clock {
 func (t *tree) listSamples(clockIndexes map[deployment.HostIndex]int) []clock.Sample {
 	samples := make([]clock.Sample, 0, len(t.nodes))
 	for _, n := range t.nodes {
-		if n.isHidden() || n.sender == nil || n.receiver == nil {
+		if n.isHidden() || n.sender == nil || n.receiver == nil || n.getConnectionError() != wire.NoConnectionError {
 			continue
 		}
 		sent, received := n.sender.Event, n.receiver.Event
@@ -82,4 +82,18 @@ func (t *tree) assignTimes(n *node, getOffset func(*end) int64) {
 	default:
 		n.times = n.times.ClampAfter(earliest)
 	}
+}
+
+// getEstimatedTime says which times of an observed step come from no tap of their own host.
+func (n *node) getEstimatedTime() string {
+	isSendMeasured, isReceiveMeasured := n.sender.isCaptured(), n.receiver.isCaptured() || n.step.ReceiveTime == 0
+	switch {
+	case isSendMeasured && isReceiveMeasured:
+		return ""
+	case isSendMeasured:
+		return trace.ReceiveEstimated
+	case isReceiveMeasured:
+		return trace.SendEstimated
+	}
+	return trace.BothEstimated
 }

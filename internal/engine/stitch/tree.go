@@ -19,7 +19,11 @@ type node struct {
 	// primary is the end that describes the message: the better captured one, or else the sender's.
 	primary    *end
 	parent     *node
-	reply      *node // of a call
+	reply      *node       // of a call
+	abort      *node       // of a call: the connection failure that ended it
+	origin     *node       // of a failure step
+	step       *trace.Step // nil for a lost message and an abort
+	position   int         // in tree.nodes
 	after      []*node
 	from, to   participant
 	times      clock.Interval
@@ -41,12 +45,12 @@ type tree struct {
 	root       *vertex
 	vertices   []*vertex
 	nodes      []*node // in causal order
+	anchor     *node   // the first observed node, whose locator is the id
+	id         string
+	followers  []follower
 	confidence float64
 	missing    []timeline.Missing
 }
-
-// incompleteConfidence bounds the confidence of a trace of which absent coverage may hide a part.
-const incompleteConfidence = 0.5
 
 // buildTrace returns the trace under root, and the absent coverage on which it depends. The trace has an
 // empty ID if it holds no observed message.
@@ -57,18 +61,45 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	if first < 0 {
 		return trace.Trace{}, t.missing
 	}
-	anchor := t.nodes[first].primary
+	t.anchor, root.tree = t.nodes[first], t
+	t.id = t.anchor.formatLocator()
 	t.markEffects()
 	t.assignConfidences()
-	result := trace.Trace{ID: NewLocator(anchor.vertex.host, &anchor.Event.Message).String(), Clocks: t.alignClocks()}
+	result := trace.Trace{ID: t.id, Confidence: roundDown(t.confidence), Clocks: t.alignClocks()}
+	t.removeAborts()
 	slices.SortStableFunc(t.nodes, func(a, b *node) int { return cmp.Compare(a.times.Send, b.times.Send) })
 	t.assignIDs()
 	result.Steps, result.Gaps, result.PossibleLoss = t.formatSteps(), t.formatGaps(), t.formatPossibleLoss()
-	result.Cause, result.Confidence = t.findCause(), roundDown(t.confidence)
-	if len(t.missing) > 0 {
-		result.Confidence = min(result.Confidence, incompleteConfidence)
-	}
+	result.Cause = t.assignCauses()
 	return result, t.missing
+}
+
+// formatLocator returns the id that selects n, which is observed.
+func (n *node) formatLocator() string {
+	return NewLocator(n.primary.vertex.host, &n.primary.Event.Message).String()
+}
+
+// removeAborts leaves each abort to its call. A node that followed an abort then follows what its call did.
+func (t *tree) removeAborts() {
+	if !slices.ContainsFunc(t.nodes, (*node).isAbort) {
+		return
+	}
+	t.nodes = slices.DeleteFunc(t.nodes, (*node).isAbort)
+	for _, n := range t.nodes {
+		var after []*node
+		for _, predecessor := range n.after {
+			replacements := []*node{predecessor}
+			if predecessor.isAbort() {
+				replacements = predecessor.parent.after
+			}
+			for _, replacement := range replacements {
+				if !slices.Contains(after, replacement) {
+					after = append(after, replacement)
+				}
+			}
+		}
+		n.after = after
+	}
 }
 
 // addRun adds the steps of v, each followed by the run that it started. Since each run is in causal order,
@@ -113,7 +144,10 @@ func (t *tree) addNode(current, opposite *end, parent *node) {
 	}
 	if parent != nil {
 		n.depth = parent.depth + 1
-		if n.primary.Kind == wire.KindReply && parent.reply == nil {
+		isFirstReply := n.primary.Kind == wire.KindReply && parent.reply == nil && parent.abort == nil
+		if isFirstReply && n.getConnectionError() != wire.NoConnectionError && parent.isObserved() {
+			parent.abort = n
+		} else if isFirstReply {
 			parent.reply = n
 		}
 	}
@@ -132,15 +166,10 @@ func (t *tree) assignParticipants(n *node) {
 	if event == nil {
 		return
 	}
-	n.from.address, n.to.address = event.ID.Flow.Source.Addr(), event.ID.Flow.Destination.Addr()
-	if event.Outbound {
-		n.to.host = event.Peer
-	} else {
-		n.from.host = event.Peer
-	}
+	n.from, n.to = placeParticipants(n.from, n.to, event)
 	sender, receiver := cmp.Or(n.sender, primary), cmp.Or(n.receiver, primary)
 	callee, caller := deployment.UnknownComponent, deployment.UnknownComponent
-	if n.parent != nil && n.parent.reply == n {
+	if n.parent != nil && (n.parent.reply == n || n.isAbort()) {
 		callee, caller = n.parent.to.component, n.parent.from.component
 	}
 	n.from.component = selectKnown(event.From, callee, sender.From, receiver.From)
@@ -154,6 +183,17 @@ func (t *tree) assignParticipants(n *node) {
 	}
 }
 
+// placeParticipants returns from and to, which are on the host of event, with the hosts and addresses on the wire.
+func placeParticipants(from, to participant, event *wire.Event) (participant, participant) {
+	from.address, to.address = event.ID.Flow.Source.Addr(), event.ID.Flow.Destination.Addr()
+	if event.Outbound {
+		to.host = event.Peer
+	} else {
+		from.host = event.Peer
+	}
+	return from, to
+}
+
 func selectKnown(components ...deployment.ComponentIndex) deployment.ComponentIndex {
 	for _, component := range components {
 		if component != deployment.UnknownComponent {
@@ -165,6 +205,9 @@ func selectKnown(components ...deployment.ComponentIndex) deployment.ComponentIn
 
 func (t *tree) markEffects() {
 	for _, n := range slices.Backward(t.nodes) {
+		if n.getConnectionError() == wire.ConnectionUnreachable && n.isAbort() {
+			continue // a router sent it, so it proves no delivery
+		}
 		for _, predecessor := range n.after {
 			predecessor.hasEffect = true
 		}

@@ -65,10 +65,12 @@ func (e *end) getMessageKey() messageKey {
 func (x endIndex) addVertex(v *vertex) {
 	for index := range v.ends {
 		if current := &v.ends[index]; current.Event != nil && !current.isLost() {
-			x[current.getMessageKey()] = append(x[current.getMessageKey()], current)
+			x.addEnd(current)
 		}
 	}
 }
+
+func (x endIndex) addEnd(e *end) { x[e.getMessageKey()] = append(x[e.getMessageKey()], e) }
 
 func (x endIndex) overlapsVertex(v *vertex) bool {
 	for index := range v.ends {

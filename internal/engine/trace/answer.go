@@ -15,6 +15,7 @@ const (
 const (
 	Observed = "observed"
 	Inferred = "inferred"
+	Lost     = "lost" // only of a Reference: every tap missed the message
 )
 
 // The kinds of a step.
@@ -27,9 +28,23 @@ const (
 
 // The outcomes of a failed call.
 const (
-	Timeout    = "timeout"
-	Unanswered = "unanswered"
+	Timeout           = "timeout"
+	Unanswered        = "unanswered"
+	Aborted           = "aborted" // the callee ended it without a reply
+	ConnectionRefused = "connection_refused"
+	ConnectionTimeout = "connection_timeout"
+	HostUnreachable   = "host_unreachable"
 )
+
+// The values of Step.EstimatedTime.
+const (
+	SendEstimated    = "send"
+	ReceiveEstimated = "receive"
+	BothEstimated    = "both"
+)
+
+// UnmodeledRule is the rule of an observed message that the model does not explain.
+const UnmodeledRule = "unmodeled"
 
 // The deliveries of a step other than the normal one.
 const (
@@ -45,11 +60,12 @@ const (
 
 // Answer is the result of one query.
 type Answer struct {
-	ModelVersion string    `json:"model_version"`
-	Status       Status    `json:"status"`
-	Reason       string    `json:"reason,omitempty"`
-	Missing      []Missing `json:"missing"`
-	Traces       []Trace   `json:"traces"`
+	ModelVersion string      `json:"model_version"`
+	Status       Status      `json:"status"`
+	Reason       string      `json:"reason,omitempty"`
+	Missing      []Missing   `json:"missing"`
+	Selected     []Selection `json:"selected,omitempty"` // in the order of Traces
+	Traces       []Trace     `json:"traces"`
 }
 
 // Missing is a capture range that an answer depends on and did not have.
@@ -72,13 +88,6 @@ type Trace struct {
 	Clocks       []Clock        `json:"clocks"`
 }
 
-// Cause is the originating failure of a trace.
-type Cause struct {
-	Step       string   `json:"step"`
-	Path       []string `json:"path"` // step ids from the root to Step
-	Confidence float64  `json:"confidence"`
-}
-
 // Step is a message or a timer.
 type Step struct {
 	ID          string            `json:"id"`
@@ -96,16 +105,25 @@ type Step struct {
 	ValueNames  map[string]string `json:"value_names,omitempty"` // by field, for named values
 	SendTime    Time              `json:"send_time"`
 	ReceiveTime Time              `json:"receive_time,omitzero"`
-	Confidence  float64           `json:"confidence"`
-	Failure     bool              `json:"failure,omitempty"`
-	Outcome     string            `json:"outcome,omitempty"` // of a failed call: "timeout" or "unanswered"
-	Cause       string            `json:"cause,omitempty"`   // of a failure: the id of its originating failure
+	// EstimatedTime says which of the two times no tap measured.
+	EstimatedTime string  `json:"estimated_time,omitempty"`
+	Confidence    float64 `json:"confidence"`
+
+	Failure   bool   `json:"failure,omitempty"`
+	Outcome   string `json:"outcome,omitempty"`   // of a failed call
+	Recovered bool   `json:"recovered,omitempty"` // a retry of the failed call, or of one above it, succeeded
+	Cause     string `json:"cause,omitempty"`     // of a failure: the id of its originating failure
 	// CauseConfidence, of a failure, is the probability that Cause is its origin, by that path. It is never 0.
-	CauseConfidence float64       `json:"cause_confidence,omitempty"`
-	Delivery        string        `json:"delivery,omitempty"`
-	Wire            *Wire         `json:"wire,omitempty"`
-	Evidence        []Evidence    `json:"evidence,omitempty"`
-	Alternatives    []Alternative `json:"alternatives,omitempty"`
+	CauseConfidence float64 `json:"cause_confidence,omitempty"`
+	// CauseCandidates lists the most probable origins if CauseConfidence is below Confident.
+	CauseCandidates []Candidate `json:"cause_candidates,omitempty"`
+	Links           []Link      `json:"links,omitempty"`
+	Abort           *Abort      `json:"abort,omitempty"`
+
+	Delivery     string        `json:"delivery,omitempty"`
+	Wire         *Wire         `json:"wire,omitempty"`
+	Evidence     []Evidence    `json:"evidence,omitempty"`
+	Alternatives []Alternative `json:"alternatives,omitempty"`
 }
 
 // Wire identifies an observed message.
@@ -125,13 +143,17 @@ type Evidence struct {
 	Filter      string `json:"filter,omitempty"` // Wireshark display filter that selects the packet
 }
 
-// Alternative is a close rival to a step's explanation.
+// Alternative is another explanation of a step.
 type Alternative struct {
-	Rule       string  `json:"rule"`
-	Type       string  `json:"type,omitempty"` // Type, From and Wire describe the rival's trigger
-	From       string  `json:"from,omitempty"`
-	Wire       *Wire   `json:"wire,omitempty"`
-	Confidence float64 `json:"confidence"`
+	Rule string `json:"rule"`
+	// The fields from Type to Trace describe the trigger of the other request to which the step may belong.
+	Type       string            `json:"type,omitempty"`
+	From       string            `json:"from,omitempty"`
+	Fields     map[string]any    `json:"fields,omitempty"`
+	ValueNames map[string]string `json:"value_names,omitempty"`
+	Wire       *Wire             `json:"wire,omitempty"`
+	Trace      string            `json:"trace,omitempty"` // an id that selects its trace
+	Confidence float64           `json:"confidence"`
 }
 
 // Gap is a message that one tap (Step is set) or every tap (Step is nil) missed.

@@ -2,8 +2,8 @@ package trace
 
 import "io"
 
-// The encoder gives the bytes of encoding/json for the tags in answer.go, without reflection or allocation.
-// A test compares the two with every field set. Keys are passed with their punctuation.
+// The encoder gives the bytes of encoding/json for the tags in answer.go, without reflection or allocation, and
+// with the additional escapes of AppendEscapedJSON. A test compares the two with every field set. Keys are passed with their punctuation.
 
 // WriteJSON writes a as one line. a must have passed the checker.
 func (a *Answer) WriteJSON(output io.Writer) error {
@@ -24,6 +24,7 @@ func (a *Answer) AppendJSONChunk(buffer []byte, start, end int) []byte {
 		e.addString(`,"status":`, string(a.Status))
 		e.addOptionalString(`,"reason":`, a.Reason)
 		addArray(e, `,"missing":`, a.Missing, (*encoder).addMissing)
+		addOptionalArray(e, `,"selected":`, a.Selected, (*encoder).addSelection)
 		e.addLiteral(`,"traces":[`)
 	}
 	for index := start; index < end; index++ {
@@ -31,7 +32,7 @@ func (a *Answer) AppendJSONChunk(buffer []byte, start, end int) []byte {
 		e.addTrace(&a.Traces[index])
 	}
 	if end == len(a.Traces) {
-		e.addLiteral(answerEnd + "\n")
+		e.addLiteral("]}\n")
 	}
 	return e.data
 }
@@ -50,15 +51,16 @@ func (e *encoder) addRange(start, end Time) {
 }
 
 func (e *encoder) addTrace(t *Trace) {
-	e.addString(traceStart, t.ID)
+	e.addString(`{"id":`, t.ID)
 	e.addFloat(`,"confidence":`, t.Confidence)
 	if t.Cause != nil {
 		e.addString(`,"cause":{"step":`, t.Cause.Step)
 		e.addStrings(`,"path":`, t.Cause.Path)
 		e.addFloat(`,"confidence":`, t.Cause.Confidence)
+		e.addString(`,"effect":`, t.Cause.Effect)
 		e.addLiteral("}")
 	}
-	addArray(e, stepsKey, t.Steps, (*encoder).addStep)
+	addArray(e, `,"steps":`, t.Steps, (*encoder).addStep)
 	addArray(e, `,"gaps":`, t.Gaps, (*encoder).addGap)
 	addOptionalArray(e, `,"possible_loss":`, t.PossibleLoss, (*encoder).addPossibleLoss)
 	addArray(e, `,"clocks":`, t.Clocks, (*encoder).addClock)
@@ -77,25 +79,51 @@ func (e *encoder) addStep(step *Step) {
 	e.addString(`,"to":`, step.To)
 	e.addString(`,"from_host":`, step.FromHost)
 	e.addString(`,"to_host":`, step.ToHost)
-	addOptionalMap(e, `,"fields":`, step.Fields, (*encoder).addFieldValue)
-	addOptionalMap(e, `,"value_names":`, step.ValueNames, (*encoder).addString)
+	e.addFields(step.Fields, step.ValueNames)
 	e.addTime(`,"send_time":`, step.SendTime)
-	if step.ReceiveTime != 0 {
-		e.addTime(`,"receive_time":`, step.ReceiveTime)
-	}
+	e.addOptionalTime(`,"receive_time":`, step.ReceiveTime)
+	e.addOptionalString(`,"estimated_time":`, step.EstimatedTime)
 	e.addFloat(`,"confidence":`, step.Confidence)
-	if step.Failure {
-		e.addLiteral(`,"failure":true`)
-	}
-	e.addOptionalString(`,"outcome":`, step.Outcome)
-	e.addOptionalString(`,"cause":`, step.Cause)
-	if step.CauseConfidence != 0 {
-		e.addFloat(`,"cause_confidence":`, step.CauseConfidence)
-	}
+	e.addFailure(step)
 	e.addOptionalString(`,"delivery":`, step.Delivery)
 	e.addOptionalWire(step.Wire)
 	addOptionalArray(e, `,"evidence":`, step.Evidence, (*encoder).addEvidence)
 	addOptionalArray(e, `,"alternatives":`, step.Alternatives, (*encoder).addAlternative)
+	e.addLiteral("}")
+}
+
+func (e *encoder) addFields(fields map[string]any, valueNames map[string]string) {
+	addOptionalMap(e, `,"fields":`, fields, (*encoder).addFieldValue)
+	addOptionalMap(e, `,"value_names":`, valueNames, (*encoder).addString)
+}
+
+// addFailure adds the keys that only a failure has. The rare ones take the slow path.
+func (e *encoder) addFailure(step *Step) {
+	if step.Failure {
+		e.addLiteral(`,"failure":true`)
+	}
+	e.addOptionalString(`,"outcome":`, step.Outcome)
+	if step.Recovered {
+		e.addLiteral(`,"recovered":true`)
+	}
+	e.addOptionalString(`,"cause":`, step.Cause)
+	if step.CauseConfidence != 0 {
+		e.addFloat(`,"cause_confidence":`, step.CauseConfidence)
+	}
+	if len(step.CauseCandidates) > 0 {
+		e.addValue(`,"cause_candidates":`, step.CauseCandidates)
+	}
+	if len(step.Links) > 0 {
+		e.addValue(`,"links":`, step.Links)
+	}
+	if step.Abort != nil {
+		e.addValue(`,"abort":`, step.Abort)
+	}
+}
+
+func (e *encoder) addSelection(selection *Selection) {
+	e.addString(`{"trace":`, selection.Trace)
+	e.addStrings(`,"steps":`, selection.Steps)
 	e.addLiteral("}")
 }
 
@@ -125,7 +153,9 @@ func (e *encoder) addAlternative(alternative *Alternative) {
 	e.addString(`{"rule":`, alternative.Rule)
 	e.addOptionalString(`,"type":`, alternative.Type)
 	e.addOptionalString(`,"from":`, alternative.From)
+	e.addFields(alternative.Fields, alternative.ValueNames)
 	e.addOptionalWire(alternative.Wire)
+	e.addOptionalString(`,"trace":`, alternative.Trace)
 	e.addFloat(`,"confidence":`, alternative.Confidence)
 	e.addLiteral("}")
 }

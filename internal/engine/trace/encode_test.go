@@ -17,7 +17,7 @@ import (
 func TestWriteJSONEqualsStandardEncoding(t *testing.T) {
 	for _, traceCount := range []int{0, 1, 2, 5000} {
 		answer, _ := tracetest.NewRefusal()
-		answer.Traces[0].Steps[0].Fields = map[string]any{"z": "<b>\"\x00\xff\u2028\b", "a": json.Number("18446744073709551615")}
+		answer.Traces[0].Steps[0].Fields = map[string]any{"z": "<b>\"\x00\xff\u2028\b\u009b", "a": json.Number("18446744073709551615")}
 		answer.Traces = slices.Repeat(answer.Traces, traceCount)
 		verifyEncoding(t, answer)
 	}
@@ -30,6 +30,7 @@ func verifyEncoding(t *testing.T, answer *trace.Answer) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	expected = trace.AppendEscapedJSON(nil, expected)
 	if actual := answer.AppendJSON(nil); !bytes.Equal(actual, expected) {
 		t.Fatalf("%d traces: %.2000s\nexpected %.2000s", len(answer.Traces), actual, expected)
 	}
@@ -119,5 +120,18 @@ func TestParseAnswerRejectsTruncatedInput(t *testing.T) {
 		if _, err := trace.ParseAnswer(encoded[:size]); err == nil {
 			t.Fatalf("the first %d of %d bytes parse without an error", size, len(encoded))
 		}
+	}
+}
+
+func TestEscapedJSONHoldsOnlyPrintableCharacters(t *testing.T) {
+	const text = "é\x1b\x7f\u009b\u202e\U000e0041 日"
+	encoded, _ := json.Marshal(text)
+	escaped := trace.AppendEscapedJSON(nil, append(encoded, '\n'))
+	if expected := `"é\u001b\u007f\u009b\u202e\udb40\udc41 日"` + "\n"; string(escaped) != expected {
+		t.Errorf("escaped JSON %s, expected %s", escaped, expected)
+	}
+	var decoded string
+	if err := json.Unmarshal(escaped, &decoded); err != nil || decoded != text {
+		t.Errorf("escaped JSON decodes as %q with error %v, expected %q", decoded, err, text)
 	}
 }

@@ -31,7 +31,7 @@ func (e *encoder) addValue(key string, value any) {
 	if err != nil {
 		encoded = []byte("null")
 	}
-	e.data = append(append(e.data, key...), encoded...)
+	e.data = AppendEscapedJSON(append(e.data, key...), encoded)
 }
 
 // isVerbatim holds, by byte, whether encoding/json copies it into a string unchanged.
@@ -83,6 +83,12 @@ func (e *encoder) addFloat(key string, value float64) {
 		e.data = strconv.AppendFloat(append(e.data, key...), value, 'f', -1, 64)
 	} else {
 		e.addValue(key, value)
+	}
+}
+
+func (e *encoder) addOptionalTime(key string, value Time) {
+	if value != 0 {
+		e.addTime(key, value)
 	}
 }
 

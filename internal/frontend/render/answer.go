@@ -41,7 +41,7 @@ func (p *printer) printLine(format string, args ...any) {
 	p.output.WriteByte('\n')
 }
 
-// WriteAnswer writes each trace of answer as its cause, the path to the cause, and the whole tree.
+// WriteAnswer writes each trace of answer as the causes of its selected failures, the paths to them, and the whole tree.
 func WriteAnswer(output io.Writer, answer *trace.Answer, options Options) error {
 	p := &printer{options, bufio.NewWriter(output)}
 	if answer.Status == trace.Refused {
@@ -49,8 +49,12 @@ func WriteAnswer(output io.Writer, answer *trace.Answer, options Options) error 
 		return p.output.Flush()
 	}
 	p.printMissing(answer.Missing)
+	selected := make(map[string][]string, len(answer.Selected))
+	for _, selection := range answer.Selected {
+		selected[selection.Trace] = selection.Steps
+	}
 	err := trace.WriteChunks(p.output, answer.Traces, func(buffer []byte, start, end int) []byte {
-		return appendTraces(buffer, answer.Traces[start:end], options)
+		return appendTraces(buffer, answer.Traces[start:end], selected, options)
 	})
 	if err != nil {
 		return err
@@ -59,7 +63,7 @@ func WriteAnswer(output io.Writer, answer *trace.Answer, options Options) error 
 		p.printLine("No captured message matches the query.")
 	} else if !options.ObservedOnly {
 		p.printLine("%s", p.applyStyle(styleDetail,
-			"● captured by a tap   ○ hidden, inferred from the model [rule, confidence]   ? lost by every tap"))
+			"● captured by a tap   ○ hidden, inferred from the model [rule, confidence]   ? lost by every tap   ~ estimated time"))
 	}
 	p.printLine("%s, status %s, model %s", FormatCount(len(answer.Traces), "trace"),
 		Escape(string(answer.Status)), Escape(answer.ModelVersion))
@@ -73,11 +77,11 @@ func WriteMissing(output io.Writer, missing []trace.Missing, options Options) er
 	return p.output.Flush()
 }
 
-func appendTraces(buffer []byte, traces []trace.Trace, options Options) []byte {
+func appendTraces(buffer []byte, traces []trace.Trace, selected map[string][]string, options Options) []byte {
 	output := bytes.NewBuffer(buffer)
 	p := &printer{options, bufio.NewWriter(output)}
 	for index := range traces {
-		current := newTracePrinter(p, &traces[index])
+		current := newTracePrinter(p, &traces[index], selected[traces[index].ID])
 		if options.ObservedOnly {
 			current.printObserved()
 		} else {

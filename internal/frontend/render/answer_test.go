@@ -84,3 +84,26 @@ func TestSelectObservedDropsInference(t *testing.T) {
 		t.Error("SelectObserved modified its argument")
 	}
 }
+
+func TestCauseIsThatOfTheSelectedFailure(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	independent := &answer.Traces[0].Steps[4]
+	independent.Failure, independent.Cause, independent.CauseConfidence = true, independent.ID, 0.6
+	independent.CauseCandidates = []trace.Candidate{
+		{Reference: trace.NewReference(independent), Probability: 0.6},
+		{Reference: trace.Reference{Label: trace.Inferred, Type: "Jam", From: "motor", To: "point-17", FromHost: "h", ToHost: "h"}, Probability: 0.4},
+	}
+	for selected, expected := range map[string][]string{
+		"s7": {"Cause: RouteBlocked", "confidence 0.998,"},
+		"s5": {"Cause: Audit", "confidence 0.600, UNCERTAIN", "0.400  Jam from motor on h to point-17 (inferred, not in the tree below)"},
+		"s3": {"No reply: ReadPoint"},
+	} {
+		answer.Selected = []trace.Selection{{Trace: answer.Traces[0].ID, Steps: []string{selected}}}
+		output := formatAnswer(t, answer, Options{})
+		for _, text := range expected {
+			if !strings.HasPrefix(output, expected[0]) || !strings.Contains(output, text) || strings.Contains(output, "\nCause:") {
+				t.Errorf("the output for %s lacks %q, or has another cause:\n%s", selected, text, output)
+			}
+		}
+	}
+}

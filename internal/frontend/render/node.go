@@ -2,13 +2,11 @@ package render
 
 import (
 	"cmp"
-	"fmt"
+	"slices"
 	"strings"
 
 	"kilntrace/internal/engine/trace"
 )
-
-var outcomeDescriptions = map[string]string{trace.Timeout: "timed out", trace.Unanswered: "was never answered"}
 
 func getLabel(node *trace.Node) string {
 	if node.Step == nil {
@@ -20,22 +18,8 @@ func getLabel(node *trace.Node) string {
 // formatName returns a component or host name, or "?" if it is unknown.
 func formatName(name string) string { return Escape(cmp.Or(name, "?")) }
 
-// describeCause returns one sentence about an originating failure.
-func describeCause(node *trace.Node) string {
-	step := node.Step
-	if step == nil {
-		return fmt.Sprintf("a message from %s to %s that every tap missed", formatName(node.Gap.From), formatName(node.Gap.To))
-	}
-	description := joinWords(Escape(step.Type), FormatFields(step.Fields, step.ValueNames),
-		"from", formatName(step.From), "on", formatName(step.FromHost), "to", formatName(step.To))
-	if step.ToHost != step.FromHost {
-		description += " on " + formatName(step.ToHost)
-	}
-	description = joinWords(description, cmp.Or(outcomeDescriptions[step.Outcome], Escape(step.Outcome)))
-	if step.Delivery == trace.NotDelivered {
-		description += "; the network did not deliver it"
-	}
-	return description
+func hasEstimatedSend(node *trace.Node) bool {
+	return node.Step == nil || node.Step.EstimatedTime == trace.SendEstimated || node.Step.EstimatedTime == trace.BothEstimated
 }
 
 func (t *tracePrinter) formatLabel(node *trace.Node) string {
@@ -50,7 +34,7 @@ func (t *tracePrinter) formatLabel(node *trace.Node) string {
 
 func (t *tracePrinter) formatNode(node *trace.Node) string {
 	causeMarker := ""
-	if node == t.cause {
+	if slices.ContainsFunc(t.explained, func(failure *trace.Step) bool { return failure.Cause == node.ID() && !failure.Recovered }) {
 		causeMarker = t.applyStyle(styleFailure, "◀ CAUSE")
 	}
 	if gap := node.Gap; gap != nil {
@@ -69,8 +53,11 @@ func (t *tracePrinter) formatNode(node *trace.Node) string {
 // formatFindings returns what went wrong with step. A timeout is a conclusion of inference.
 func (t *tracePrinter) formatFindings(step *trace.Step) string {
 	var failure, delivery string
-	if step.Failure && !(t.ObservedOnly && step.Outcome == trace.Timeout) {
-		failure = "✗ " + Escape(strings.ToUpper(cmp.Or(step.Outcome, "failure")))
+	if step.Failure && !(t.ObservedOnly && hasInferredOutcome(step)) {
+		failure = "✗ " + Escape(strings.ToUpper(strings.ReplaceAll(cmp.Or(step.Outcome, "failure"), "_", " ")))
+	}
+	if step.Recovered && !t.ObservedOnly {
+		failure += " (recovered)"
 	}
 	if step.Delivery == trace.NotDelivered {
 		delivery = t.applyStyle(styleFailure, "NOT DELIVERED")
@@ -87,11 +74,11 @@ func (t *tracePrinter) formatBasis(step *trace.Step) string {
 	}
 	basis := Escape(step.Rule) + ", " + formatConfidence(step.Confidence)
 	switch {
-	case step.Rule == "unmodeled":
+	case step.Rule == trace.UnmodeledRule:
 		return t.applyStyle(styleWarning, "[unmodeled]")
-	case step.Confidence < uncertainBelow && step.Label == trace.Observed:
+	case step.Confidence < trace.Confident && step.Label == trace.Observed:
 		return t.applyStyle(styleWarning, "["+basis+", UNCERTAIN PARENT]")
-	case step.Confidence < uncertainBelow:
+	case step.Confidence < trace.Confident:
 		return t.applyStyle(styleWarning, "["+basis+", UNCERTAIN]")
 	case step.Label == trace.Inferred:
 		return t.applyStyle(styleDetail, "["+basis+"]")
@@ -99,18 +86,16 @@ func (t *tracePrinter) formatBasis(step *trace.Step) string {
 	return ""
 }
 
-// listNotes returns the lines under a step: the taps that missed it, then its rivals or its evidence.
+// listNotes returns the lines under a step: the taps that missed it, then its alternatives or its evidence.
 func (t *tracePrinter) listNotes(node *trace.Node) []string {
 	if node.Step == nil {
 		return nil
 	}
 	var notes []string
 	for _, gap := range node.TapGaps {
-		text := "gap: missed by the tap of "
-		if gap.Reason == trace.NetworkLoss {
-			text = "gap: lost in the network before "
+		if gap.Reason != trace.NetworkLoss {
+			notes = append(notes, t.applyStyle(styleWarning, "gap: missed by the tap of "+formatName(gap.Host)))
 		}
-		notes = append(notes, t.applyStyle(styleWarning, text+formatName(gap.Host)))
 	}
 	if t.ObservedOnly {
 		for _, evidence := range node.Step.Evidence {
@@ -120,12 +105,12 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 		return notes
 	}
 	for _, alternative := range node.Step.Alternatives {
-		note := "rival (" + formatConfidence(alternative.Confidence) + "): " + Escape(alternative.Rule)
+		note := "alternative (" + formatConfidence(alternative.Confidence) + "): " + Escape(alternative.Rule)
 		if alternative.Type != "" {
-			note += ", triggered by " + Escape(alternative.Type) + " from " + formatName(alternative.From)
+			note = joinWords(note+", for", Escape(alternative.Type), FormatFields(alternative.Fields, alternative.ValueNames), "from", formatName(alternative.From))
 		}
-		if alternative.Wire != nil {
-			note += fmt.Sprintf(" (sequence %d)", alternative.Wire.Sequence)
+		if alternative.Trace != "" {
+			note += ", trace " + Escape(alternative.Trace)
 		}
 		notes = append(notes, t.applyStyle(styleWarning, note))
 	}

@@ -7,6 +7,7 @@ import "kilntrace/internal/engine/trace"
 // cause and each timeout. The result is therefore a list of steps rather than a tree.
 func SelectObserved(answer *trace.Answer) *trace.Answer {
 	result := *answer
+	result.Selected = nil
 	result.Traces = make([]trace.Trace, len(answer.Traces))
 	for index, current := range answer.Traces {
 		steps, gaps := []trace.Step{}, []trace.Gap{}
@@ -26,12 +27,18 @@ func SelectObserved(answer *trace.Answer) *trace.Answer {
 }
 
 func removeInference(step trace.Step) trace.Step {
-	step.After, step.Cause, step.Alternatives, step.Confidence = []string{}, "", nil, 1
+	step.After, step.Alternatives, step.Confidence = []string{}, nil, 1
+	step.Cause, step.CauseConfidence, step.CauseCandidates, step.Links, step.Recovered = "", 0, nil, nil, false
 	if step.Kind != trace.KindReply {
 		step.Parent = nil
 	}
-	if step.Outcome == trace.Timeout {
+	if hasInferredOutcome(&step) {
 		step.Failure, step.Outcome = false, ""
 	}
 	return step
+}
+
+// hasInferredOutcome reports whether step is a call whose failure no packet proves.
+func hasInferredOutcome(step *trace.Step) bool {
+	return step.Outcome == trace.Timeout || step.Outcome == trace.Aborted && step.Abort == nil
 }

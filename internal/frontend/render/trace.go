@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// uncertainBelow is the confidence under which a step or a cause is marked as uncertain.
-	uncertainBelow = 0.99
 	// maxIndentDepth limits the tree's indentation, so that the output is linear in the number of steps.
 	maxIndentDepth = 40
 	// noteIndent is as wide as the time and label columns.
@@ -22,14 +20,14 @@ type tracePrinter struct {
 	*printer
 	trace      *trace.Trace
 	tree       *trace.Tree
-	cause      *trace.Node // nil if the trace has no failure
+	explained  []*trace.Step // the failures whose causes are printed
 	start, end trace.Time
 }
 
-func newTracePrinter(p *printer, current *trace.Trace) *tracePrinter {
+func newTracePrinter(p *printer, current *trace.Trace, selectedIDs []string) *tracePrinter {
 	t := &tracePrinter{printer: p, trace: current, tree: trace.NewTree(current)}
-	if current.Cause != nil && !p.ObservedOnly {
-		t.cause = t.tree.ByID[current.Cause.Step]
+	if !p.ObservedOnly {
+		t.explained = listExplained(current, t.tree, selectedIDs)
 	}
 	for index, node := range t.tree.Nodes {
 		if index == 0 || node.Time < t.start {
@@ -43,8 +41,8 @@ func newTracePrinter(p *printer, current *trace.Trace) *tracePrinter {
 }
 
 func (t *tracePrinter) printTrace() {
-	if t.cause != nil {
-		t.printCause()
+	for _, failure := range t.explained {
+		t.printCause(failure)
 	}
 	t.printHeading()
 	for _, root := range t.tree.Roots {
@@ -67,24 +65,6 @@ func (t *tracePrinter) printObserved() {
 	t.printPossibleLoss()
 }
 
-func (t *tracePrinter) printCause() {
-	t.printLine("%s %s", t.applyStyle(styleFailure, "Cause:"), t.applyStyle(styleHeading, describeCause(t.cause)))
-	certainty := "confidence " + formatConfidence(t.trace.Cause.Confidence)
-	if t.trace.Cause.Confidence < uncertainBelow {
-		certainty = t.applyStyle(styleWarning, certainty+", UNCERTAIN")
-	}
-	t.printLine("       %s, %s, at %s", getLabel(t.cause), certainty, FormatTime(t.cause.Time, t.Location))
-	t.printList("Path to the cause", t.cause.Path())
-	var effects []*trace.Node
-	for _, node := range t.tree.Nodes {
-		if node != t.cause && node.Step != nil && node.Step.Cause == t.cause.ID() {
-			effects = append(effects, node)
-		}
-	}
-	t.printList("Failures that it caused", effects)
-	t.printLine("")
-}
-
 func (t *tracePrinter) printList(title string, nodes []*trace.Node) {
 	if len(nodes) > 0 {
 		t.printLine("\n%s", t.applyStyle(styleHeading, title))
@@ -104,10 +84,16 @@ func (t *tracePrinter) printHeading() {
 		}
 	}
 	delete(hosts, "")
+	gapCount := 0
+	for _, gap := range t.trace.Gaps {
+		if gap.Reason != trace.NetworkLoss {
+			gapCount++
+		}
+	}
 	t.printLine("%s  confidence %s", t.applyStyle(styleHeading, "Trace "+Escape(t.trace.ID)), formatConfidence(t.trace.Confidence))
 	t.printLine("  starts %s, lasts %s; %d observed, %d inferred, %s, %s",
 		FormatTime(t.start, t.Location), formatMilliseconds(t.end-t.start), observedCount,
-		len(t.trace.Steps)-observedCount, FormatCount(len(t.trace.Gaps), "gap"), FormatCount(len(hosts), "host"))
+		len(t.trace.Steps)-observedCount, FormatCount(gapCount, "gap"), FormatCount(len(hosts), "host"))
 }
 
 // printSubtree prints node after connector, and its descendants after indent.
@@ -130,7 +116,11 @@ func (t *tracePrinter) printSubtree(node *trace.Node, connector, indent string, 
 }
 
 func (t *tracePrinter) printNode(node *trace.Node, connector, noteConnector string) {
-	t.printLine("%13s  %s  %s%s", "+"+formatMilliseconds(node.Time-t.start), t.formatLabel(node), connector, t.formatNode(node))
+	sign := "+"
+	if hasEstimatedSend(node) {
+		sign = "~"
+	}
+	t.printLine("%13s  %s  %s%s", sign+formatMilliseconds(node.Time-t.start), t.formatLabel(node), connector, t.formatNode(node))
 	for _, note := range t.listNotes(node) {
 		t.printLine("%s%s%s", noteIndent, noteConnector, note)
 	}

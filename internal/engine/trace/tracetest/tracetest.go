@@ -42,13 +42,13 @@ func (b *builder) addStep(parent, kind, typeName, from, to string) *trace.Step {
 	step := trace.Step{
 		ID: fmt.Sprint("s", index+1), After: []string{}, Label: trace.Inferred, Rule: "Rule/" + typeName,
 		Kind: kind, Type: typeName, From: from, To: to, FromHost: b.hosts[from], ToHost: b.hosts[to],
-		SendTime: sendTime, ReceiveTime: sendTime + transitTime, Confidence: 0.999,
+		SendTime: sendTime, ReceiveTime: sendTime + transitTime, EstimatedTime: trace.BothEstimated, Confidence: 0.999,
 	}
 	if parent != "" {
 		step.Parent = &parent
 	}
 	if step.FromHost != step.ToHost {
-		step.Label, step.Confidence = trace.Observed, 1
+		step.Label, step.Confidence, step.EstimatedTime = trace.Observed, 1, ""
 		step.Wire = &trace.Wire{Transport: "tcp", Source: "192.0.2.1:40000", Destination: "192.0.2.2:7000", Sequence: uint64(index)}
 		step.Evidence = []trace.Evidence{
 			{Host: step.FromHost, Direction: "send", CaptureTime: step.SendTime, Filter: fmt.Sprint("tcp.seq_raw == ", index)},
@@ -61,7 +61,7 @@ func (b *builder) addStep(parent, kind, typeName, from, to string) *trace.Step {
 
 func (b *builder) addFailure(parent, typeName, from, to, cause string) *trace.Step {
 	step := b.addStep(parent, "reply", typeName, from, to)
-	step.Failure, step.Cause = true, cause
+	step.Failure, step.Cause, step.CauseConfidence = true, cause, 0.9987
 	return step
 }
 
@@ -89,13 +89,13 @@ func NewRefusal() (*trace.Answer, *deployment.Deployment) {
 	uncertain.Confidence = 0.8
 	uncertain.Alternatives = []trace.Alternative{{Rule: "Rule/Poll", Type: "CancelRoute", From: "desk-a", Confidence: 0.2}}
 	recovered := b.addStep("s3", "reply", "PointState", "point-17", "lock-01")
-	recovered.Evidence = recovered.Evidence[:1]
+	recovered.Evidence, recovered.EstimatedTime = recovered.Evidence[:1], trace.ReceiveEstimated
 	b.addStep("g1", "event", "Audit", "point-17", "recorder-01")
 	cause := b.addFailure("s2", "RouteBlocked", "lock-01", "route-01", "s6")
 	cause.After = []string{"s4"}
 	cause.Fields, cause.ValueNames = map[string]any{"reason": json.Number("3")}, map[string]string{"reason": "PointLocked"}
 	b.addFailure("s1", "RouteRefused", "route-01", "desk-a", "s6")
-	b.trace.Cause = &trace.Cause{Step: "s6", Path: []string{"s1", "s2", "s6"}, Confidence: 0.9987}
+	b.trace.Cause = &trace.Cause{Step: "s6", Path: []string{"s1", "s2", "s6"}, Confidence: 0.9987, Effect: "s7"}
 	b.trace.Gaps = []trace.Gap{
 		{ID: "g1", Parent: new("s1"), Reason: "capture_loss", From: "route-01", To: "point-17", Host: "ctl-001", Start: Start + 250_000, End: Start + 350_000},
 		{ID: "g2", Step: new("s4"), Reason: "capture_loss", From: "point-17", To: "lock-01", Host: "ctl-001", Start: Start + 250_000, End: Start + 350_000},
@@ -121,8 +121,9 @@ func NewFanout(hostCount, callCount int) (*trace.Answer, *deployment.Deployment)
 		path = []string{"s1", move, run, b.addStep(run, "reply", "MotorState", motor, point).ID}
 		b.addStep(move, "reply", "PointState", point, "route-01")
 	}
-	b.trace.Steps[len(b.trace.Steps)-2].Failure = true
-	b.trace.Cause = &trace.Cause{Step: path[3], Path: path, Confidence: 0.999}
-	b.addFailure("s1", "RouteRefused", "route-01", "desk-a", path[3])
+	origin := &b.trace.Steps[len(b.trace.Steps)-2]
+	origin.Failure, origin.Cause, origin.CauseConfidence = true, origin.ID, 1
+	refusal := b.addFailure("s1", "RouteRefused", "route-01", "desk-a", path[3])
+	b.trace.Cause = &trace.Cause{Step: path[3], Path: path, Confidence: refusal.CauseConfidence, Effect: refusal.ID}
 	return b.buildAnswer(), &b.site
 }

@@ -1,0 +1,119 @@
+package stitch
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/wire"
+)
+
+var connectionOutcomes = [...]string{
+	wire.ConnectionRefused:     trace.ConnectionRefused,
+	wire.ConnectionUnreachable: trace.HostUnreachable,
+	wire.ConnectionTimeout:     trace.ConnectionTimeout,
+	wire.ConnectionAborted:     trace.Aborted,
+}
+
+// getConnectionError returns the error of a connection attempt or of a connection failure. n may be nil.
+func (n *node) getConnectionError() wire.ConnectionError {
+	if n == nil || n.isHidden() {
+		return wire.NoConnectionError
+	}
+	return n.primary.Event.ConnectionError
+}
+
+// isAbort reports whether n is a packet that ended its parent without a reply. It is then no step of its own.
+func (n *node) isAbort() bool { return n.parent != nil && n.parent.abort == n }
+
+// getOutcome says how a call failed. It is empty for any other node.
+func (n *node) getOutcome() string {
+	view := n.getView()
+	switch {
+	case !n.isHidden() && n.primary.Event.IsConnectionAttempt():
+		return connectionOutcomes[n.getConnectionError()]
+	case n.abort != nil && !view.TimedOut:
+		return connectionOutcomes[n.abort.getConnectionError()]
+	case view.Aborted && n.reply == nil:
+		return trace.Aborted
+	case n.reply == nil && (n.sender.isUnanswered() || n.receiver.isUnanswered()):
+		return trace.Unanswered
+	case view.TimedOut:
+		return trace.Timeout
+	case n.sender.isUnanswered(): // the reply did not arrive
+		return trace.Unanswered
+	}
+	return ""
+}
+
+func (e *end) isUnanswered() bool {
+	return e != nil && slices.Contains(e.vertex.match.Unanswered, e.index)
+}
+
+func (n *node) isFailure() bool { return n.primary.Failure || n.getOutcome() != "" }
+
+// isRecovered reports whether n lies in or under a failed call whose retry succeeded.
+func (n *node) isRecovered() bool {
+	for ; n != nil; n = n.parent {
+		if n.getView().Recovered || n.receiver != nil && n.receiver.Recovered {
+			return true
+		}
+	}
+	return false
+}
+
+// getStepNode returns the node of the step at index in e's run, which stands for its call if it is an abort.
+// It returns nil if index is infer.NoStep, or if the step is in another trace.
+func (t *tree) getStepNode(e *end, index int) *node {
+	if index == infer.NoStep || e.vertex.root != t.root {
+		return nil
+	}
+	n := e.vertex.ends[index].node
+	if n != nil && n.isAbort() {
+		return n.parent
+	}
+	return n
+}
+
+// listPropagation returns the failures from n, which is one, back to the one in which it originates.
+func (t *tree) listPropagation(n *node) []*node {
+	chain := []*node{n}
+	for n.sender != nil && n.parent != nil && len(chain) < len(t.nodes) {
+		if n = t.getStepNode(n.sender, n.sender.Cause); n == nil {
+			break
+		}
+		chain = append(chain, n)
+	}
+	for !chain[len(chain)-1].isFailure() { // absent coverage can leave a call's outcome unknown
+		chain = chain[:len(chain)-1]
+	}
+	return chain
+}
+
+// findOutermostFailure returns the failure that came nearest to the root, the earliest of several. It returns
+// nil if the trace has no failure, or only recovered ones.
+func (t *tree) findOutermostFailure() *node {
+	var outermost *node
+	for _, n := range t.nodes {
+		if n.step != nil && n.step.Failure && !n.step.Recovered && (outermost == nil || n.getFailureRank() < outermost.getFailureRank()) {
+			outermost = n
+		}
+	}
+	return outermost
+}
+
+// getFailureRank orders failures by the depth of the activation that took them in. A failure event ranks
+// after the failed calls of the activation that sent it, since it reports one of them.
+func (n *node) getFailureRank() int {
+	switch n.primary.Kind {
+	case wire.KindReply:
+		return 2 * (n.depth - 1)
+	case wire.KindCall:
+		return 2 * n.depth
+	}
+	return 2*n.depth + 1
+}
+
+// getView returns the end whose run explains n.
+func (n *node) getView() *end { return cmp.Or(n.sender, n.receiver) }
