@@ -111,3 +111,21 @@ func yieldSteps(steps []Step, yield func(*Step) bool) bool {
 	}
 	return true
 }
+
+// CloneSteps returns a copy of steps whose control flow, bindings and sharing can be edited. Histograms,
+// outcomes and decisions stay shared.
+func CloneSteps(steps []Step) []Step {
+	clones := slices.Clone(steps)
+	for index := range clones {
+		step := &clones[index]
+		step.Cases, step.Branches = slices.Clone(step.Cases), slices.Clone(step.Branches)
+		step.Fields = slices.Clone(step.Fields)
+		if step.Sharing != nil {
+			step.Sharing = new(*step.Sharing)
+		}
+		for _, sequence := range step.ListSequences() {
+			*sequence = CloneSteps(*sequence)
+		}
+	}
+	return clones
+}

@@ -70,6 +70,8 @@ type Step struct {
 	Branches      [][]Step   `json:"branches,omitempty"`
 	MaxIterations int        `json:"max_iterations,omitempty"`
 	Decisions     []Decision `json:"decisions,omitempty"`
+	// HasFallback: the last branch of a choice was mined from the activations that the others do not parse.
+	HasFallback bool `json:"has_fallback,omitempty"`
 	// StartGaps is empty, or has one entry for each branch of a parallel step: the time of the branch's
 	// first send minus that of the nearest earlier branch that sent anything. Entry 0 is empty.
 	StartGaps []SignedHistogram `json:"start_gaps,omitempty"`

@@ -239,6 +239,15 @@ func (d *nodeDecoder) decodeStruct(node *yaml.Node, target reflect.Value, name s
 
 var booleans = map[string]bool{"true": true, "yes": true, "on": true, "false": false, "no": false, "off": false}
 
+// ParseBoolean accepts true, yes, on, false, no and off in any letter case.
+func ParseBoolean(text string) (bool, error) {
+	value, found := booleans[strings.ToLower(text)]
+	if !found {
+		return false, errors.New("expected true or false")
+	}
+	return value, nil
+}
+
 func decodeScalar(text string, target reflect.Value) error {
 	switch pointer := target.Addr().Interface().(type) {
 	case encoding.TextUnmarshaler:
@@ -246,13 +255,14 @@ func decodeScalar(text string, target reflect.Value) error {
 	case ScalarShorthand:
 		return pointer.SetFromScalar(text)
 	}
-	boolean, isBoolean := booleans[strings.ToLower(text)]
 	number, numberErr := strconv.ParseFloat(text, 64)
 	switch {
 	case target.Kind() == reflect.String:
 		target.SetString(text)
-	case target.Kind() == reflect.Bool && isBoolean:
-		target.SetBool(boolean)
+	case target.Kind() == reflect.Bool:
+		value, err := ParseBoolean(text)
+		target.SetBool(value)
+		return err
 	case target.CanFloat() && numberErr == nil && !math.IsNaN(number) && !math.IsInf(number, 0):
 		target.SetFloat(number)
 	case (target.CanInt() || target.CanUint()) && integerPattern.MatchString(text):

@@ -15,10 +15,13 @@ func (b *builder) countRule(rule *model.Rule) []align.Path {
 	triggers := b.activations[handler{rule.Class, rule.Trigger}]
 	paths := b.environment.Align(rule, triggers).Paths
 	rule.Count = len(paths)
+	branches := indexBranches(rule.Steps)
 	for _, path := range paths {
+		abortShifts := shiftAborts(path)
 		for index := range path.Executions {
-			countExecution(&path.Executions[index])
+			countExecution(&path.Executions[index], abortShifts)
 		}
+		countStartGaps(path, branches)
 	}
 	if b.types[rule.Trigger].Kind == wire.KindTimer {
 		lastFirings := map[*profile.Endpoint]int64{}
@@ -42,7 +45,36 @@ func removePauses(periods model.Histogram) {
 	maps.DeleteFunc(periods, func(bin, _ int) bool { return model.BinDuration(bin) > limit })
 }
 
-func countExecution(execution *align.Execution) {
+// abortReaction is the assumed time from an abort to the next send, where the profile lacks the abort's time.
+const abortReaction = 50_000
+
+// shiftAborts corrects the aborts of a path for which alignment had only a lower bound. It moves the excess
+// of the delay that follows each into the abort, and returns that excess by call.
+func shiftAborts(path align.Path) map[*profile.Message]int64 {
+	var shifts map[*profile.Message]int64
+	for index, execution := range path.Executions {
+		for _, call := range execution.Messages {
+			if !execution.AssumesAbort || call.FindEndTime() != 0 {
+				continue
+			}
+			later := path.Executions[index+1:]
+			next := slices.IndexFunc(later, func(e align.Execution) bool {
+				return len(e.Messages) > 0 && e.SendTime-e.Delay == align.EstimateAbortTime(call)
+			})
+			if next < 0 {
+				continue
+			}
+			if shifts == nil {
+				shifts = map[*profile.Message]int64{}
+			}
+			shifts[call] = later[next].Delay - min(later[next].Delay/2, abortReaction)
+			later[next].Delay -= shifts[call]
+		}
+	}
+	return shifts
+}
+
+func countExecution(execution *align.Execution, abortShifts map[*profile.Message]int64) {
 	step := execution.Step
 	if execution.Iteration == 0 {
 		step.Count++
@@ -51,15 +83,91 @@ func countExecution(execution *align.Execution) {
 		countDecision(execution)
 	}
 	for index, message := range execution.Messages {
-		if index == 0 {
+		switch {
+		case message.Shared != nil:
+			countJoin(execution, message)
+		case index == 0:
 			step.Delay.Add(execution.Delay)
-		} else {
-			step.Spread.Add(message.SendTime - execution.Messages[0].SendTime)
+		default:
+			step.Spread.Add(message.SendTime - execution.SendTime)
 		}
-		if reply := execution.FindReply(message); reply != nil {
-			step.FindOutcome(reply.Type).Count++
-		} else if step.Operation == model.Call && execution.Timeout != align.NoTimeout {
-			step.FindOutcome(model.TimeoutOutcome).Count++
+		if step.Operation == model.Call {
+			countOutcome(execution, message, abortShifts[message])
+		}
+	}
+}
+
+func countJoin(execution *align.Execution, call *profile.Message) {
+	step := execution.Step
+	if step.Sharing == nil {
+		step.Sharing = &model.Sharing{}
+	}
+	step.Sharing.Count++
+	if wait := call.Shared.SendTime - (execution.SendTime - execution.Delay); wait > 0 {
+		step.Sharing.EarlyCount++
+		step.Sharing.Wait.Add(wait)
+	}
+}
+
+func countOutcome(execution *align.Execution, call *profile.Message, abortShift int64) {
+	step, end := execution.Step, execution.FindOutcome(call)
+	if end.Name == "" {
+		return
+	}
+	if step.FindOutcome(end.Name) == nil { // only the profile shows that the call can be aborted
+		step.Outcomes = append(step.Outcomes, model.Outcome{Reply: end.Name})
+	}
+	outcome := step.FindOutcome(end.Name)
+	outcome.Count++
+	if end.Name == model.AbortedOutcome {
+		outcome.Delay.Add(end.Time + abortShift - call.GetSentCall().SendTime)
+	}
+}
+
+// parallelBranch identifies a branch of a parallel step.
+type parallelBranch struct {
+	fork  *model.Step
+	index int
+}
+
+// indexBranches returns the parallel branches that enclose each step.
+func indexBranches(steps []model.Step) map[*model.Step][]parallelBranch {
+	branches := map[*model.Step][]parallelBranch{}
+	for fork := range model.WalkSteps(steps) {
+		for index := 0; fork.Operation == model.Parallel && index < len(fork.Branches); index++ {
+			for step := range model.WalkSteps(fork.Branches[index]) {
+				branches[step] = append(branches[step], parallelBranch{fork, index})
+			}
+		}
+	}
+	return branches
+}
+
+// countStartGaps fills model.Step.StartGaps. Executions are in program order, so the branches of a parallel
+// step follow each other.
+func countStartGaps(path align.Path, branches map[*model.Step][]parallelBranch) {
+	type branchStart struct {
+		index int
+		time  int64
+	}
+	latest := map[*model.Step]branchStart{} // by parallel step, in its current execution
+	for _, execution := range path.Executions {
+		delete(latest, execution.Step)
+		if len(execution.Messages) == 0 || execution.Messages[0].Shared != nil {
+			continue
+		}
+		for _, branch := range branches[execution.Step] {
+			previous, found := latest[branch.fork]
+			if found && previous.index == branch.index {
+				continue
+			}
+			if found && branch.fork.StartGaps == nil {
+				branch.fork.StartGaps = make([]model.SignedHistogram, len(branch.fork.Branches))
+			}
+			if found {
+				branch.fork.StartGaps[branch.index].Add(execution.SendTime - previous.time)
+			}
+			latest[branch.fork] = branchStart{branch.index, execution.SendTime}
 		}
 	}
 }

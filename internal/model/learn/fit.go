@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/align"
 	"kilntrace/internal/model/learn/mine"
 	"kilntrace/internal/model/learn/profile"
 	"kilntrace/internal/model/wire"
@@ -18,18 +19,6 @@ func forEachRule(rules []model.Rule, visit func(index int, rule *model.Rule)) {
 		group.Go(func() { visit(index, &rules[index]) })
 	}
 	group.Wait()
-}
-
-func cloneSteps(steps []model.Step) []model.Step {
-	clones := slices.Clone(steps)
-	for index := range clones {
-		step := &clones[index]
-		step.Cases, step.Branches = slices.Clone(step.Cases), slices.Clone(step.Branches)
-		for _, sequence := range step.ListSequences() {
-			*sequence = cloneSteps(*sequence)
-		}
-	}
-	return clones
 }
 
 // addRule inserts rule in order, unless the model has one for its class and trigger.
@@ -72,7 +61,7 @@ func (b *builder) collectActivations() {
 // fitRules gives each static or profiled handler control flow that covers its activations.
 func (b *builder) fitRules() {
 	for _, rule := range b.Structure.Rules {
-		rule.Steps = cloneSteps(rule.Steps)
+		rule.Steps = model.CloneSteps(rule.Steps)
 		b.addRule(rule)
 	}
 	for key := range b.activations {
@@ -87,8 +76,11 @@ func (b *builder) fitRules() {
 // a static handler misses most activations, and an alternative branch mined from the rest.
 func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	triggers := b.activations[handler{rule.Class, rule.Trigger}]
+	timeouts := mine.InferTimeouts(triggers, rule.Steps)
 	if rule.Mined {
-		rule.Steps = mine.DiscoverSteps(b.environment, triggers)
+		rule.Steps = mine.DiscoverSteps(b.environment, triggers, timeouts)
+	} else {
+		b.addAbortCases(rule, triggers)
 	}
 	unparsed := b.environment.Align(rule, triggers).Unparsed
 	if len(unparsed) == 0 {
@@ -101,7 +93,7 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	if !rule.Mined {
 		addWarning("add paths that the static handler lacks")
 	}
-	mine.Repair(b.environment, rule, triggers, unparsed)
+	mine.Repair(b.environment, rule, triggers, unparsed, timeouts)
 	unparsed = b.environment.Align(rule, triggers).Unparsed
 	if !rule.Mined && 2*len(unparsed) > len(triggers) {
 		rule.Mined = true
@@ -111,7 +103,8 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 		return warnings
 	}
 	extended := *rule
-	extended.Steps = []model.Step{{Operation: model.Choice, Branches: [][]model.Step{rule.Steps, mine.DiscoverSteps(b.environment, unparsed)}}}
+	fallback := mine.DiscoverSteps(b.environment, unparsed, timeouts)
+	extended.Steps = []model.Step{{Operation: model.Choice, Branches: [][]model.Step{rule.Steps, fallback}, HasFallback: true}}
 	if remaining := b.environment.Align(&extended, unparsed).Unparsed; len(remaining) < len(unparsed) {
 		*rule, unparsed = extended, remaining
 	}
@@ -119,4 +112,50 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 		addWarning("fit no control flow and are ignored")
 	}
 	return warnings
+}
+
+// addAbortCases gives each static call that the profile aborts, and that has no case for it, a copy of its
+// timeout case: a program handles both on its error path.
+func (b *builder) addAbortCases(rule *model.Rule, triggers []*profile.Message) {
+	trial := *rule
+	trial.Steps = model.CloneSteps(rule.Steps)
+	originals := map[*model.Step]*model.Step{} // by the step of trial that has an added case
+	steps := slices.Collect(model.WalkSteps(rule.Steps))
+	for index, step := range slices.Collect(model.WalkSteps(trial.Steps)) {
+		if step.FindCase(model.TimeoutOutcome) != nil && step.FindCase(model.AbortedOutcome) == nil {
+			originals[step] = steps[index]
+		}
+	}
+	for step, original := range originals {
+		copyTimeoutCase(step, original)
+	}
+	candidates := slices.DeleteFunc(slices.Clone(triggers), func(trigger *profile.Message) bool {
+		return !slices.ContainsFunc(trigger.Children, func(call *profile.Message) bool { return call.Kind == wire.KindCall && !call.IsAnswered() })
+	})
+	aborted := listAbortedSteps(b.environment.Align(&trial, candidates).Paths)
+	for _, step := range slices.Collect(model.WalkSteps(trial.Steps)) {
+		if original := originals[step]; original != nil && aborted[step] {
+			copyTimeoutCase(original, original)
+		}
+	}
+}
+
+// copyTimeoutCase gives target an aborted case with the steps of the timeout case of source.
+func copyTimeoutCase(target, source *model.Step) {
+	steps := model.CloneSteps(source.FindCase(model.TimeoutOutcome).Steps)
+	target.Cases = append(target.Cases, model.Case{When: model.AbortedOutcome, Steps: steps})
+}
+
+func listAbortedSteps(paths []align.Path) map[*model.Step]bool {
+	aborted := map[*model.Step]bool{}
+	for _, path := range paths {
+		for _, execution := range path.Executions {
+			for _, message := range execution.Messages {
+				if message.Kind == wire.KindCall && execution.FindOutcome(message).Name == model.AbortedOutcome {
+					aborted[execution.Step] = true
+				}
+			}
+		}
+	}
+	return aborted
 }

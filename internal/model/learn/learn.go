@@ -57,12 +57,12 @@ func LoadInputs(files Files) (inputs Inputs, err error) {
 }
 
 func listNames(inputs Inputs) structure.Names {
-	names := structure.Names{Classes: listDeployedClasses(inputs.Deployment), Kinds: map[string]wire.Kind{}}
+	names := structure.Names{Classes: listDeployedClasses(inputs.Deployment), Kinds: map[string]wire.Kind{}, Fields: map[string][]wire.Field{}}
 	for _, message := range inputs.Profile.Messages {
 		names.Classes[message.From.Class], names.Classes[message.To.Class] = true, true
 	}
 	for _, messageType := range inputs.Profile.Types {
-		names.Kinds[messageType.Name] = messageType.Kind
+		names.Kinds[messageType.Name], names.Fields[messageType.Name] = messageType.Kind, messageType.Fields
 	}
 	return names
 }

@@ -87,7 +87,7 @@ func (b *builder) widenUndecidedFanouts(rule *model.Rule) {
 	}
 	for _, step := range slices.Backward(slices.Collect(model.WalkSteps(rule.Steps))) {
 		if peerCounts[step.To] > 1 && !step.FanoutAll {
-			all := cloneSteps([]model.Step{*step})
+			all := model.CloneSteps([]model.Step{*step})
 			all[0].FanoutAll, all[0].Destination = true, nil
 			*step = model.Step{Operation: model.Choice, Count: step.Count, Branches: [][]model.Step{{*step}, all}}
 		}

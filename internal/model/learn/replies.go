@@ -31,7 +31,7 @@ func (b *builder) collectReplies() *replyIndex {
 				index.addReply(handler{rule.Class, rule.Trigger}, step.Message)
 			}
 			for _, branch := range step.Cases {
-				if branch.When != model.TimeoutOutcome {
+				if model.IsReplyOutcome(branch.When) {
 					index.addReply(handler{step.To, step.Message}, branch.When)
 				}
 			}

@@ -169,6 +169,9 @@ func (b *builder) listOutcomes(call *model.Step, replies *replyIndex) {
 	if call.Timeout > 0 || len(names) == 0 {
 		names = append(names, model.TimeoutOutcome)
 	}
+	if call.FindCase(model.AbortedOutcome) != nil {
+		names = append(names, model.AbortedOutcome)
+	}
 	for _, name := range slices.Compact(names) {
 		call.Outcomes = append(call.Outcomes, model.Outcome{Reply: name})
 	}

@@ -10,7 +10,6 @@ import (
 
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn/profile"
-	"kilntrace/internal/model/wire"
 )
 
 // Path is the parse of one activation.
@@ -30,72 +29,15 @@ type Execution struct {
 	Delay      int64 // as model.Step.Delay
 	Timeout    int64 // the round trip above which a call of this execution timed out
 	InParallel bool
+	SendTime   int64 // of the first message; earlier than its own SendTime if that is only an upper bound
+	// AssumesAbort: the unanswered calls were aborted, at a time that the profile lacks.
+	AssumesAbort bool
 
 	// Choices and loops, as in model.Decision.
 	Failed    bool
 	Previous  string
 	Iteration int
 	Branch    int
-}
-
-// NoTimeout is the Execution.Timeout of calls that waited until their reply or the end of the profile.
-const NoTimeout = math.MaxInt64
-
-// FindReply returns the reply to call that the activation took in, or nil if it took in none.
-func (e *Execution) FindReply(call *profile.Message) *profile.Message {
-	if call.IsAnswered() && call.RoundTrip() <= e.Timeout {
-		return call.Reply
-	}
-	return nil
-}
-
-// Environment holds what a whole profile shows about the test environment.
-type Environment struct {
-	peers    map[peerGroup]map[*profile.Endpoint]bool
-	hostEnds map[string]int64 // the last time on each host's clock
-}
-
-type peerGroup struct {
-	sender *profile.Endpoint
-	class  string
-}
-
-// NewEnvironment indexes the messages of a profile.
-func NewEnvironment(messages []*profile.Message) *Environment {
-	e := &Environment{map[peerGroup]map[*profile.Endpoint]bool{}, map[string]int64{}}
-	for _, message := range messages {
-		e.hostEnds[message.From.Host] = max(e.hostEnds[message.From.Host], message.SendTime)
-		e.hostEnds[message.To.Host] = max(e.hostEnds[message.To.Host], message.ReceiveTime)
-		if message.Kind == wire.KindCall || message.Kind == wire.KindEvent {
-			group := peerGroup{message.From, message.To.Class}
-			if e.peers[group] == nil {
-				e.peers[group] = map[*profile.Endpoint]bool{}
-			}
-			e.peers[group][message.To] = true
-		}
-	}
-	return e
-}
-
-// CountPeers returns the number of instances of class to which sender sent a call or an event.
-func (e *Environment) CountPeers(sender *profile.Endpoint, class string) int {
-	return len(e.peers[peerGroup{sender, class}])
-}
-
-// endMargin is the time before the end of a host's profile in which an activation can be cut off.
-const endMargin = 20_000_000
-
-// MayBeTruncated reports whether an activation can have stopped before the end of its handler: it never
-// replied to its trigger, or it was active when the profile ended.
-func (e *Environment) MayBeTruncated(trigger *profile.Message) bool {
-	last := trigger.ReceiveTime
-	for _, message := range trigger.Children {
-		last = max(last, message.SendTime)
-		if message.IsAnswered() {
-			last = max(last, message.Reply.ReceiveTime)
-		}
-	}
-	return trigger.Kind == wire.KindCall && trigger.Reply == nil || last > e.hostEnds[trigger.To.Host]-endMargin
 }
 
 // Result holds the parses of a rule's activations.
@@ -110,7 +52,7 @@ const refinementRounds = 2
 
 // Align returns the most probable parse of each activation.
 func (e *Environment) Align(rule *model.Rule, triggers []*profile.Message) Result {
-	p := parser{environment: e, rule: rule}
+	p := parser{environment: e, rule: rule, order: newBranchOrder(rule.Steps, triggers)}
 	result := Result{Paths: make([]Path, 0, len(triggers))}
 	var ambiguous []int
 	for _, trigger := range triggers {

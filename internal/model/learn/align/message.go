@@ -13,6 +13,8 @@ const (
 	reorderTolerance = 200_000
 	// maxCandidates limits the messages tried for one step of a parallel branch.
 	maxCandidates = 4
+	// maxReplyLead is how long before the next message a reply whose time is an upper bound is assumed to be sent.
+	maxReplyLead = 20_000
 )
 
 func (p *parser) canMatch(step *model.Step, index int) bool {
@@ -28,7 +30,7 @@ func (p *parser) parseMessage(step *model.Step, state thread, next func(thread))
 		if !p.canMatch(step, index) {
 			continue
 		}
-		if !state.inParallel && p.trigger.Children[firstUnused].SendTime < message.SendTime-reorderTolerance {
+		if !state.inParallel && !message.IsSendTimeBound && p.trigger.Children[firstUnused].SendTime < message.SendTime-reorderTolerance {
 			return // no later step could match the earlier message
 		}
 		if message.SendTime >= state.time-reorderTolerance {
@@ -66,18 +68,36 @@ func (p *parser) parseFanout(step *model.Step, first int, state thread, next fun
 	}
 }
 
+// findSendTime returns the send time of a used message. If that is an upper bound, the message precedes the
+// unused ones, which later steps send.
+func (p *parser) findSendTime(message *profile.Message, state thread) int64 {
+	if !message.IsSendTimeBound || state.inParallel || p.unusedCount == 0 {
+		return message.SendTime
+	}
+	nextTime := p.trigger.Children[slices.Index(p.used, false)].SendTime
+	return min(message.SendTime, nextTime-min(maxReplyLead, max(nextTime-state.time, 0)/2))
+}
+
 func (p *parser) consumeMessages(step *model.Step, indexes []int, state thread, next func(thread)) {
 	execution := Execution{Step: step, InParallel: state.inParallel, Messages: make([]*profile.Message, len(indexes))}
 	for position, index := range indexes {
 		p.used[index], execution.Messages[position] = true, p.trigger.Children[index]
 	}
 	p.unusedCount -= len(indexes)
-	execution.Delay = execution.Messages[0].SendTime - state.time
+	state.cost += p.scoreOrder(step, indexes[0], state)
+	execution.SendTime = p.findSendTime(execution.Messages[0], state)
+	if execution.SendTime < execution.Messages[0].SendTime-reorderTolerance {
+		state.cost += anomalyCost / 2
+	}
+	execution.Delay = execution.SendTime - state.time
 	state.cost += p.statistics.scoreDelay(step, execution.Delay)
 	if execution.Delay < 0 {
 		state.cost += anomalyCost
 	}
-	state.time, state.previous = max(state.time, execution.Messages[len(indexes)-1].SendTime), step.Message
+	state.time, state.previous = max(state.time, execution.SendTime), step.Message
+	if len(indexes) > 1 {
+		state.time = max(state.time, execution.Messages[len(indexes)-1].SendTime)
+	}
 	if step.Operation == model.Call {
 		p.parseCall(execution, state, next)
 	} else {
@@ -89,59 +109,4 @@ func (p *parser) consumeMessages(step *model.Step, indexes []int, state thread, 
 	for _, index := range indexes {
 		p.used[index] = false
 	}
-}
-
-// parseCall applies the step's timeout. A real timer is inexact, so a reply near it is also tried on its
-// other side.
-func (p *parser) parseCall(execution Execution, state thread, next func(thread)) {
-	timeout := execution.Step.Timeout
-	if execution.Timeout = timeout; timeout == 0 {
-		execution.Timeout = NoTimeout
-	}
-	p.parseOutcomes(execution, state, next)
-	state.cost += anomalyCost
-	for _, call := range execution.Messages {
-		if timeout > 0 && call.IsAnswered() && call.RoundTrip() > timeout-timeout/8 {
-			if execution.Timeout = call.RoundTrip(); execution.Timeout <= timeout {
-				execution.Timeout--
-			}
-			p.parseOutcomes(execution, state, next)
-		}
-	}
-}
-
-func (p *parser) parseOutcomes(execution Execution, state thread, next func(thread)) {
-	step := execution.Step
-	caseIndex := len(step.Cases)
-	var last, failure outcome
-	for _, call := range execution.Messages {
-		current := outcome{model.TimeoutOutcome, call.SendTime + min(step.Timeout, execution.Timeout)}
-		reply := execution.FindReply(call)
-		if reply != nil {
-			current = outcome{reply.Type, reply.ReceiveTime}
-		} else if step.Timeout == 0 || p.truncatable && current.time > p.environment.hostEnds[call.From.Host] {
-			state.stopped, execution.Timeout = true, NoTimeout
-			continue
-		}
-		if reply == nil || reply.Failure {
-			failure = chooseEarlier(failure, current)
-		}
-		if current.time >= last.time {
-			last = current
-		}
-		if index := slices.IndexFunc(step.Cases, func(c model.Case) bool { return c.When == current.name }); index >= 0 {
-			caseIndex = min(caseIndex, index)
-		}
-	}
-	state.time, state.previous = max(state.time, last.time), last.name
-	if failure.name != "" {
-		state.failed, state.previous, state.firstFailure = true, failure.name, chooseEarlier(state.firstFailure, failure)
-	}
-	var caseSteps []model.Step
-	if caseIndex < len(step.Cases) {
-		caseSteps = step.Cases[caseIndex].Steps
-	}
-	p.pushExecution(execution)
-	p.parseSteps(caseSteps, state, next)
-	p.popExecution()
 }

@@ -24,6 +24,7 @@ type parser struct {
 	environment *Environment
 	rule        *model.Rule
 	statistics  statistics
+	order       branchOrder
 
 	trigger     *profile.Message
 	truncatable bool
@@ -44,21 +45,9 @@ type thread struct {
 	failed   bool
 	previous string
 	// firstFailure is the earliest failure outcome since the innermost fork; empty if there is none.
-	firstFailure outcome
+	firstFailure Outcome
 	inParallel   bool
 	stopped      bool // it returned, or waits forever
-}
-
-type outcome struct {
-	name string
-	time int64
-}
-
-func chooseEarlier(a, b outcome) outcome {
-	if a.name == "" || b.name != "" && b.time < a.time {
-		return b
-	}
-	return a
 }
 
 func (p *parser) parseActivation(trigger *profile.Message) {
@@ -107,7 +96,7 @@ func (p *parser) parseSteps(steps []model.Step, state thread, next func(thread))
 		p.popExecution()
 	case model.Parallel:
 		joined := state
-		joined.firstFailure = outcome{}
+		joined.firstFailure = Outcome{}
 		p.pushExecution(Execution{Step: step})
 		p.parseBranches(step.Branches, state, joined, parseRest)
 		p.popExecution()
@@ -129,6 +118,9 @@ func (p *parser) takeBranch(step *model.Step, branch, iteration int, state threa
 
 func (p *parser) parseChoice(step *model.Step, state thread, next func(thread)) {
 	for index, branch := range step.Branches {
+		if step.HasFallback && index == len(step.Branches)-1 && p.parseCount > 0 {
+			return
+		}
 		p.parseSteps(branch, p.takeBranch(step, index, 0, state), next)
 		p.popExecution()
 	}
@@ -154,13 +146,13 @@ func (p *parser) parseIteration(step *model.Step, iteration int, state thread, n
 // accumulates the ends of the earlier ones.
 func (p *parser) parseBranches(branches [][]model.Step, fork, joined thread, next func(thread)) {
 	if len(branches) == 0 {
-		joined.previous = joined.firstFailure.name
+		joined.previous = joined.firstFailure.Name
 		joined.firstFailure = chooseEarlier(fork.firstFailure, joined.firstFailure)
 		next(joined)
 		return
 	}
 	start := fork
-	start.cost, start.inParallel, start.firstFailure = joined.cost, true, outcome{}
+	start.cost, start.inParallel, start.firstFailure = joined.cost, true, Outcome{}
 	p.parseSteps(branches[0], start, func(end thread) {
 		merged := joined
 		merged.cost, merged.time = end.cost, max(joined.time, end.time)

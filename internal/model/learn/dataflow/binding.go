@@ -116,6 +116,10 @@ func (s *site) storeBinding(binding model.Binding, variable model.Variable) {
 		}
 	}
 	switch {
+	case s.isSent && s.step.FindBinding(s.field) != nil:
+		stated := s.step.FindBinding(s.field)
+		binding.Stated, binding.PerInstance = stated.Stated, false
+		*stated = binding
 	case variable == 0 && binding.Key == 0 && !binding.PerInstance && len(binding.Values) == 0:
 	case s.isDestination():
 		s.step.Destination = &binding

@@ -96,7 +96,7 @@ func (f *ruleFlow) listSites(types map[string]*wire.Type) {
 			f.addSite(site{siteName: name, isSent: true})
 		}
 		for index := range step.Outcomes {
-			if outcome := &step.Outcomes[index]; outcome.Reply != model.TimeoutOutcome {
+			if outcome := &step.Outcomes[index]; model.IsReplyOutcome(outcome.Reply) {
 				f.addFieldSites(site{siteName: name, bindings: &outcome.Fields}, types[outcome.Reply])
 			}
 		}
@@ -161,8 +161,10 @@ func (f *ruleFlow) listSamples(path align.Path) []sample {
 			firstFailure = parallelFailure
 		}
 		for _, message := range execution.Messages {
-			samples = f.appendFields(samples, execution.Step, message, message.SendTime)
-			if destination, found := f.indexes[siteName{step: execution.Step}]; found {
+			if message.Shared == nil {
+				samples = f.appendFields(samples, execution.Step, message, message.SendTime)
+			}
+			if destination, found := f.indexes[siteName{step: execution.Step}]; found && message.Shared == nil {
 				f.instances[message.To] = cmp.Or(f.instances[message.To], uint64(len(f.instances)+1))
 				samples = append(samples, sample{site: destination, value: f.instances[message.To], time: message.SendTime, message: message})
 			}

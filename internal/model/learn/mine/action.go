@@ -3,9 +3,11 @@ package mine
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/align"
 	"kilntrace/internal/model/learn/profile"
 	"kilntrace/internal/model/wire"
 )
@@ -46,7 +48,8 @@ type action struct {
 }
 
 // listActions converts each activation into actions sorted by start, and fills m.steps and m.failures.
-func (m *miner) listActions(triggers []*profile.Message, fanouts *fanoutDetector, timeouts map[signature]int64) [][]action {
+// The end of an activation that never replied is an action with a return step, which counts as a failure reply.
+func (m *miner) listActions(triggers []*profile.Message, fanouts *fanoutDetector, timeouts Timeouts) [][]action {
 	type laneGroup struct {
 		signature
 		isFanout bool
@@ -57,7 +60,7 @@ func (m *miner) listActions(triggers []*profile.Message, fanouts *fanoutDetector
 		ends := map[label]int64{}
 		for _, group := range fanouts.groupMessages(trigger) {
 			key := laneGroup{computeSignature(group[0]), fanouts.isFanout(group)}
-			current := makeAction(group, timeouts[key.signature])
+			current := makeAction(trigger, group, timeouts[key.signature])
 			lane := 0
 			for key.operation == model.Call && lane < min(len(lanes[key]), maxLanes-1) && ends[lanes[key][lane]] > current.start {
 				lane++
@@ -72,19 +75,27 @@ func (m *miner) listActions(triggers []*profile.Message, fanouts *fanoutDetector
 			sequences[index] = append(sequences[index], current)
 		}
 	}
+	returnLabel := label(len(m.steps))
+	m.steps, m.failures[returnLabel] = append(m.steps, model.Step{Operation: model.Return}), true
+	for index, trigger := range triggers {
+		if fanouts.environment.EndsWithoutReply(trigger) {
+			sequences[index] = append(sequences[index], action{label: returnLabel, start: math.MaxInt64, end: math.MaxInt64})
+		}
+	}
 	return sequences
 }
 
-func makeAction(group []*profile.Message, timeout int64) action {
-	result := action{start: group[0].SendTime}
-	for _, message := range group {
-		end := message.SendTime
-		if message.IsAnswered() && (timeout == 0 || message.RoundTrip() <= timeout) {
-			end, result.outcomes = message.Reply.ReceiveTime, append(result.outcomes, message.Reply.Type)
-		} else if timeout > 0 {
-			end, result.outcomes = end+timeout, append(result.outcomes, model.TimeoutOutcome)
+func makeAction(trigger *profile.Message, group []*profile.Message, timeout int64) action {
+	result := action{start: group[0].SendTime, end: group[len(group)-1].SendTime}
+	if group[0].Kind != wire.KindCall {
+		return result
+	}
+	execution := align.Execution{Step: &model.Step{Timeout: timeout}, Timeout: cmp.Or(timeout, align.NoTimeout)}
+	for _, call := range group {
+		execution.AssumesAbort = isLikelyAborted(trigger, call, timeout)
+		if outcome := execution.FindOutcome(call); outcome.Name != "" {
+			result.end, result.outcomes = max(result.end, outcome.Time), append(result.outcomes, outcome.Name)
 		}
-		result.end = max(result.end, end)
 	}
 	return result
 }
@@ -136,7 +147,11 @@ func findMaximumKey[K, V cmp.Ordered](values map[K]V) (best K) {
 	return best
 }
 
-func (m *miner) isReply(a action) bool { return m.steps[a.label].Operation == model.Reply }
+func (m *miner) isReply(a action) bool { return m.isReplyLabel(a.label) }
+
+func (m *miner) isReplyLabel(l label) bool {
+	return m.steps[l].Operation == model.Reply || m.steps[l].Operation == model.Return
+}
 
 // splitExits makes a cursor for each activation. An exit is a reply other than the most frequent success,
 // everything after it, and the actions before it that never accompany that success.

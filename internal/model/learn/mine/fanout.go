@@ -72,7 +72,7 @@ func isConcurrent(group []*profile.Message) bool {
 }
 
 func isOpenAt(call *profile.Message, time int64) bool {
-	return !call.IsAnswered() || call.Reply.ReceiveTime > time
+	return call.FindEndTime() == 0 || call.FindEndTime() > time
 }
 
 // groupMessages partitions the messages of an activation, in order. A group holds one message, or

@@ -40,11 +40,10 @@ type scope struct {
 func (s scope) enterBlock() scope { return scope{depth: s.depth + 1} }
 
 // DiscoverSteps returns control flow that covers the activations of triggers.
-func DiscoverSteps(environment *align.Environment, triggers []*profile.Message) []model.Step {
-	timeouts := inferTimeouts(triggers)
+func DiscoverSteps(environment *align.Environment, triggers []*profile.Message, timeouts Timeouts) []model.Step {
 	complete := slices.DeleteFunc(slices.Clone(triggers), func(trigger *profile.Message) bool {
-		return environment.MayBeTruncated(trigger) || slices.ContainsFunc(trigger.Children, func(message *profile.Message) bool {
-			return message.Kind == wire.KindCall && !message.IsAnswered() && timeouts[computeSignature(message)] == 0
+		return environment.MayBeTruncated(trigger) || slices.ContainsFunc(trigger.Children, func(call *profile.Message) bool {
+			return call.Kind == wire.KindCall && call.FindEndTime() == 0 && timeouts[computeSignature(call)] == 0 && !isLikelyAborted(trigger, call, 0)
 		})
 	})
 	if 2*len(complete) > len(triggers) {
@@ -107,6 +106,9 @@ func (m *miner) mineExits(cursors []*cursor, s scope) []model.Step {
 	steps := m.mineSequence(cursors, s.enterBlock())
 	for _, c := range cursors {
 		c.returned = true
+	}
+	if len(steps) > 0 && steps[len(steps)-1].Operation == model.Return {
+		return steps
 	}
 	return append(steps, model.Step{Operation: model.Return})
 }

@@ -85,7 +85,7 @@ func (m *miner) collectComponent(head label, pairs concurrency) labelSet {
 	for size := 0; size < len(component); {
 		size = len(component)
 		for pair, isFrequent := range pairs {
-			if component[pair.first] && (isFrequent || size > 1 && m.steps[pair.second].Operation != model.Reply) {
+			if component[pair.first] && (isFrequent || size > 1 && !m.isReplyLabel(pair.second)) {
 				component[pair.second] = true
 			}
 		}

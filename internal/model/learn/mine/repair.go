@@ -17,8 +17,8 @@ const (
 
 // Repair edits rule.Steps, one step at a time, while that lets more of unparsed parse. Except for an
 // inferred timeout, an edit only adds paths. triggers holds all activations of the rule.
-func Repair(environment *align.Environment, rule *model.Rule, triggers, unparsed []*profile.Message) {
-	r := repairer{detector: newFanoutDetector(environment, triggers), timeouts: inferTimeouts(triggers)}
+func Repair(environment *align.Environment, rule *model.Rule, triggers, unparsed []*profile.Message, timeouts Timeouts) {
+	r := repairer{detector: newFanoutDetector(environment, triggers), timeouts: timeouts}
 	for round, work := 0, 0; round < maxRepairRounds && work < maxRepairWork && len(unparsed) > 0; round++ {
 		sample := unparsed[:min(len(unparsed), repairSampleSize)]
 		r.listMessages(sample)
@@ -44,20 +44,25 @@ func Repair(environment *align.Environment, rule *model.Rule, triggers, unparsed
 }
 
 type repairer struct {
-	detector   *fanoutDetector
-	timeouts   map[signature]int64
-	signatures []signature        // of the messages of the unparsed activations
-	maxCounts  map[signature]int  // the most actions of a signature in one of them
-	fanouts    map[signature]bool // whether one of them sends a signature to all peers
+	detector     *fanoutDetector
+	timeouts     Timeouts
+	signatures   []signature        // of the messages of the unparsed activations
+	maxCounts    map[signature]int  // the most actions of a signature in one of them
+	fanouts      map[signature]bool // whether one of them sends a signature to all peers
+	hasOpenCalls map[signature]bool // whether one of them has a call of a signature without a reply
+	canOmitReply bool               // one of them ends without a reply
 }
 
 func (r *repairer) listMessages(triggers []*profile.Message) {
 	r.signatures, r.maxCounts, r.fanouts = nil, map[signature]int{}, map[signature]bool{}
+	r.hasOpenCalls = map[signature]bool{}
+	r.canOmitReply = slices.ContainsFunc(triggers, r.detector.environment.EndsWithoutReply)
 	for _, trigger := range triggers {
 		counts := map[signature]int{}
 		for _, group := range r.detector.groupMessages(trigger) {
 			key := computeSignature(group[0])
 			r.fanouts[key] = r.fanouts[key] || r.detector.isFanout(group)
+			r.hasOpenCalls[key] = r.hasOpenCalls[key] || slices.ContainsFunc(group, func(call *profile.Message) bool { return !call.IsAnswered() })
 			if counts[key]++; r.maxCounts[key] == 0 {
 				r.signatures = append(r.signatures, key)
 			}
@@ -96,6 +101,9 @@ func (r *repairer) listInsertions() (insertions []model.Step) {
 		} else {
 			insertions = append(insertions, MakeOptional(step))
 		}
+	}
+	if r.canOmitReply {
+		insertions = append(insertions, MakeOptional(model.Step{Operation: model.Return}))
 	}
 	return insertions
 }
@@ -142,8 +150,34 @@ func (r *repairer) generalizeStep(step model.Step) (variants []model.Step) {
 			corrected.Timeout = r.timeouts[key]
 		}
 		variants = append(variants, corrected, MakeOptional(step))
+		variants = append(variants, r.listErrorCases(corrected)...)
 		if count := min(r.maxCounts[key], model.MaxLoopIterations); count > 1 {
 			variants = append(variants, model.Step{Operation: model.Loop, MaxIterations: count, Branches: [][]model.Step{{step}}})
+		}
+	}
+	return variants
+}
+
+// listErrorCases returns the variants of a call with one more case, for a timeout or an abort: a copy of
+// another case, or a reply or nothing followed by a return.
+func (r *repairer) listErrorCases(call model.Step) (variants []model.Step) {
+	var bodies [][]model.Step
+	for _, existing := range call.Cases {
+		bodies = append(bodies, existing.Steps)
+	}
+	for _, insertion := range r.listInsertions() {
+		if body := insertion.Branches[1]; body[len(body)-1].Operation == model.Return {
+			bodies = append(bodies, body)
+		}
+	}
+	for _, outcome := range []string{model.TimeoutOutcome, model.AbortedOutcome} {
+		if call.Operation != model.Call || call.FindCase(outcome) != nil || !r.hasOpenCalls[computeStepSignature(&call)] {
+			continue
+		}
+		for _, body := range bodies {
+			variant := call
+			variant.Cases = slices.Concat(call.Cases, []model.Case{{When: outcome, Steps: model.CloneSteps(body)}})
+			variants = append(variants, variant)
 		}
 	}
 	return variants

@@ -1,21 +1,49 @@
 package mine
 
 import (
-	"iter"
 	"slices"
 	"time"
 
+	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn/profile"
 	"kilntrace/internal/model/wire"
 )
 
-// timeoutResolution is the unit in which applications are assumed to configure timeouts.
-const timeoutResolution = int64(time.Millisecond)
+const (
+	// timeoutResolution is the unit in which applications are assumed to configure timeouts.
+	timeoutResolution = int64(time.Millisecond)
+	// timerLead is how long before the send of its call a timer may have started.
+	timerLead = int64(250 * time.Microsecond)
+	// minUnprovenTimeout is the shortest timeout that calls without any reply can establish.
+	minUnprovenTimeout = int64(5 * time.Millisecond)
+)
+
+// Timeouts holds the timeout of each call signature of a handler, in nanoseconds.
+type Timeouts map[signature]int64
+
+// computeLatestReaction returns the longest time from a send to the first message after its timeout.
+func computeLatestReaction(timeout int64) int64 { return timeout + timeout/10 + 2*timeoutResolution }
+
+// isLikelyAborted reports whether the activation of trigger continued after an unanswered call, and not at
+// its timeout, which may be 0 for none.
+func isLikelyAborted(trigger, call *profile.Message, timeout int64) bool {
+	isContinued := false
+	for _, message := range trigger.Children {
+		offset := message.SendTime - call.SendTime
+		if timeout > 0 && offset >= timeout-timerLead && offset <= computeLatestReaction(timeout) {
+			return false
+		}
+		isContinued = isContinued || offset > 0 && (timeout == 0 || offset < timeout)
+	}
+	return isContinued && !call.IsAnswered()
+}
 
 // continuation is a message that an activation sent after an idle period, while a call was open.
 type continuation struct {
 	message signature
 	offset  int64 // from the send of the call
+	// isProven: the callee replied, so the caller did not continue because of an abort.
+	isProven bool
 }
 
 // timeoutEvidence collects the observations of one call signature.
@@ -23,18 +51,21 @@ type timeoutEvidence struct {
 	roundTrips    []int64
 	awaitedTrips  []int64 // of the calls whose reply was the last event before another message
 	continuations []continuation
+	expiries      []int64             // the durations of the calls that the profile marks as timed out
+	abandonments  []int64             // the durations of the calls that were abandoned for an unknown reason
 	firstOverlaps map[signature]int64 // the least offset at which a message was sent during a call
 }
 
-// inferTimeouts estimates the timeout of each call signature after which activations continued without
+// InferTimeouts estimates the timeout of each call signature after which activations continued without
 // the reply. A message of a parallel branch differs from such a continuation in two ways: it closely
 // follows another event of the activation, and it also overlaps calls with ordinary round trips.
-func inferTimeouts(triggers []*profile.Message) map[signature]int64 {
+// A timeout that staticSteps state is kept unless significantCount activations show another.
+func InferTimeouts(triggers []*profile.Message, staticSteps []model.Step) Timeouts {
 	evidence := map[signature]*timeoutEvidence{}
 	for _, trigger := range triggers {
 		previousEvents := listPreviousEvents(trigger)
 		for index, call := range trigger.Children {
-			if key := computeSignature(call); call.Kind == wire.KindCall {
+			if key := computeSignature(call); call.Kind == wire.KindCall && call.Shared == nil {
 				if evidence[key] == nil {
 					evidence[key] = &timeoutEvidence{firstOverlaps: map[signature]int64{}}
 				}
@@ -42,9 +73,15 @@ func inferTimeouts(triggers []*profile.Message) map[signature]int64 {
 			}
 		}
 	}
-	timeouts := map[signature]int64{}
+	timeouts := Timeouts{}
+	for step := range model.WalkSteps(staticSteps) {
+		key := computeStepSignature(step)
+		timeouts[key] = max(timeouts[key], step.Timeout)
+	}
 	for key, entry := range evidence {
-		timeouts[key] = entry.estimateTimeout()
+		if timeout, support := entry.estimateTimeout(); timeouts[key] == 0 || support >= significantCount {
+			timeouts[key] = timeout
+		}
 	}
 	return timeouts
 }
@@ -54,8 +91,8 @@ func inferTimeouts(triggers []*profile.Message) map[signature]int64 {
 func listPreviousEvents(trigger *profile.Message) []int64 {
 	var receipts []int64
 	for _, message := range trigger.Children {
-		if message.IsAnswered() {
-			receipts = append(receipts, message.Reply.ReceiveTime)
+		if end := message.FindEndTime(); end != 0 {
+			receipts = append(receipts, end)
 		}
 	}
 	slices.Sort(receipts)
@@ -70,9 +107,18 @@ func listPreviousEvents(trigger *profile.Message) []int64 {
 }
 
 func (e *timeoutEvidence) addCall(call *profile.Message, later []*profile.Message, previousEvents []int64) {
-	if call.IsAnswered() {
+	switch duration := call.AbandonTime - call.SendTime + timerLead; {
+	case call.IsAnswered():
 		e.roundTrips = append(e.roundTrips, call.RoundTrip())
+	case call.AbandonReason == profile.TimedOut:
+		e.expiries = append(e.expiries, duration)
+	case call.AbandonTime != 0 && call.AbandonReason != profile.Aborted:
+		e.abandonments = append(e.abandonments, duration)
 	}
+	if call.AbandonTime != 0 {
+		return
+	}
+	isContinued := false
 	for index, message := range later {
 		if !isOpenAt(call, message.SendTime) {
 			if previousEvents[index] == call.Reply.ReceiveTime {
@@ -85,36 +131,66 @@ func (e *timeoutEvidence) addCall(call *profile.Message, later []*profile.Messag
 			e.firstOverlaps[key] = offset
 		}
 		if idle := message.SendTime - previousEvents[index]; idle >= max(timeoutResolution, offset/8) {
-			e.continuations = append(e.continuations, continuation{key, offset})
-		}
-	}
-}
-
-// listOffsets yields the offsets of the continuations that no parallel branch explains.
-func (e *timeoutEvidence) listOffsets() iter.Seq[int64] {
-	var ordinaryTrip int64
-	if slices.Sort(e.roundTrips); len(e.roundTrips) > 0 {
-		ordinaryTrip = e.roundTrips[len(e.roundTrips)/2]
-	}
-	return func(yield func(int64) bool) {
-		for _, c := range e.continuations {
-			if e.firstOverlaps[c.message] > ordinaryTrip && !yield(c.offset) {
-				return
+			if !isContinued || call.Reply != nil {
+				e.continuations = append(e.continuations, continuation{key, offset, call.Reply != nil})
 			}
+			isContinued = true
 		}
 	}
 }
 
-// estimateTimeout returns the earliest continuation, rounded down, that is not contradicted by a larger
-// number of activations that waited longer. It returns 0 if there is none.
-func (e *timeoutEvidence) estimateTimeout() int64 {
-	offsets := slices.Sorted(e.listOffsets())
+// listOffsets returns, in ascending order, the times from a send at which callers gave up.
+func (e *timeoutEvidence) listOffsets() []int64 {
+	offsets, unproven := slices.Clone(e.expiries), slices.Clone(e.abandonments)
+	var ordinaryTrip, slowTrip int64
+	slices.Sort(e.roundTrips)
+	if count := len(e.roundTrips); count > 0 {
+		ordinaryTrip, slowTrip = e.roundTrips[count/2], e.roundTrips[count*9/10]
+	}
+	for _, c := range e.continuations {
+		if c.isProven && e.firstOverlaps[c.message] > ordinaryTrip { // no parallel branch explains it
+			offsets = append(offsets, c.offset)
+		} else if !c.isProven {
+			unproven = append(unproven, c.offset)
+		}
+	}
+	offsets = append(offsets, selectTimerOffsets(unproven, max(minUnprovenTimeout, 2*slowTrip))...)
+	slices.Sort(offsets)
+	return offsets
+}
+
+// selectTimerOffsets separates timeouts from aborts among calls that got no reply. A timer fires at one
+// offset, of at least minOffset, whereas aborts are spread like replies. It returns the largest cluster, if
+// that holds most of the offsets from minOffset on.
+func selectTimerOffsets(offsets []int64, minOffset int64) (cluster []int64) {
+	offsets = slices.DeleteFunc(offsets, func(offset int64) bool { return offset < minOffset })
+	slices.Sort(offsets)
+	for start, offset := range offsets {
+		if end, _ := slices.BinarySearch(offsets, offset+offset/20+timeoutResolution); end-start >= len(cluster) {
+			cluster = offsets[start:end]
+		}
+	}
+	if 2*len(cluster) <= len(offsets) {
+		return nil
+	}
+	return cluster
+}
+
+// estimateTimeout returns the earliest offset, rounded down, that is not contradicted by a larger number of
+// activations that waited longer, and the number of offsets near it. It returns 0 if there is none.
+func (e *timeoutEvidence) estimateTimeout() (timeout int64, support int) {
+	offsets := e.listOffsets()
 	slices.Sort(e.awaitedTrips)
 	for index, offset := range offsets {
 		shorterCount, _ := slices.BinarySearch(e.awaitedTrips, offset)
 		if len(e.awaitedTrips)-shorterCount < len(offsets)-index {
-			return offset / timeoutResolution * timeoutResolution
+			end, _ := slices.BinarySearch(offsets, computeLatestReaction(offset))
+			return max(offset/timeoutResolution, 1) * timeoutResolution, end - index
 		}
 	}
-	return 0
+	if len(e.expiries) > 0 { // a deadline that the callers inherit; the longest wait bounds it
+		longest := slices.Max(slices.Concat(e.expiries, e.awaitedTrips))
+		return (longest/timeoutResolution + 1) * timeoutResolution, 0
+	}
+	return 0, 0
 }

@@ -38,6 +38,7 @@ type record struct {
 	Send      json.RawMessage            `json:"send_ns"`
 	Receive   json.RawMessage            `json:"receive_ns"`
 	Fields    map[string]json.RawMessage `json:"fields"`
+	Aborted   json.RawMessage            `json:"aborted_ns"`
 	Failure   bool                       `json:"failure"`
 }
 
@@ -187,6 +188,15 @@ func (r *record) convertToMessage() (message *Message, err error) {
 		}
 	} else if message.Kind == wire.KindTimer {
 		message.Received, message.ReceiveTime = true, message.SendTime
+	}
+	if text := formatScalar(r.Aborted); text != "" {
+		message.AbandonReason = Aborted
+		if message.AbandonTime, err = parseTime("aborted_ns", text); err != nil {
+			return nil, err
+		}
+		if message.Kind != wire.KindCall || message.AbandonTime < message.SendTime {
+			return nil, fmt.Errorf("aborted_ns %s is not on a call, or precedes send_ns %d", text, message.SendTime)
+		}
 	}
 	return message, nil
 }

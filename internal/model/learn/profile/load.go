@@ -15,6 +15,7 @@ import (
 	"unicode"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -125,6 +126,9 @@ func (l *loader) readFile(path string) error {
 // resolveType returns the type of a message, and adds it if it is new.
 func (l *loader) resolveType(message *Message) (*wire.Type, error) {
 	messageType := cmp.Or(l.described[message.Type], l.added[message.Type])
+	if messageType == nil && !model.IsReplyOutcome(message.Type) {
+		return nil, fmt.Errorf("type name %q is reserved for an outcome of calls", message.Type)
+	}
 	if messageType == nil {
 		if len(l.added) == MaxAddedTypes {
 			return nil, fmt.Errorf("type %q exceeds the limit of %d types that the protocol lacks", message.Type, MaxAddedTypes)

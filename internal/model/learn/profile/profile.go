@@ -47,8 +47,28 @@ type Message struct {
 	Received    bool
 	Failure     bool
 
+	// AbandonTime, on the clock of From.Host, is when the sender of a call stopped waiting for a reply that
+	// it had not received; 0 if the profile does not say.
+	AbandonTime   int64
+	AbandonReason AbandonReason
+	// IsSendTimeBound: SendTime is an upper bound, as for a reply that is derived from the end of a span.
+	IsSendTimeBound bool
+	// Shared is set on a call that was not sent: from SendTime on, the activation waited for that call of
+	// another activation. No profile holds such calls; package share adds them.
+	Shared *Message
+
 	id, parentID string
 }
+
+// AbandonReason is why a caller stopped waiting.
+type AbandonReason uint8
+
+// The reasons.
+const (
+	UnknownReason AbandonReason = iota
+	TimedOut
+	Aborted
+)
 
 // Location is the source of a message. Line is 0 for a span.
 type Location struct {
@@ -64,10 +84,40 @@ func (l Location) String() string {
 }
 
 // IsAnswered reports whether the sender of a call received a reply, in time or not.
-func (m *Message) IsAnswered() bool { return m.Reply != nil && m.Reply.Received }
+func (m *Message) IsAnswered() bool { return m.Reply != nil && m.Reply.Received && m.AbandonTime == 0 }
 
 // RoundTrip returns the time from a call to its reply on the caller's clock. It requires IsAnswered.
-func (m *Message) RoundTrip() int64 { return m.Reply.ReceiveTime - m.SendTime }
+func (m *Message) RoundTrip() int64 { return m.Reply.ReceiveTime - m.GetSentCall().SendTime }
+
+// GetSentCall returns m.Shared, or else m.
+func (m *Message) GetSentCall() *Message { return cmp.Or(m.Shared, m) }
+
+// FindEndTime returns when the sender of a call received its reply or abandoned it, or 0 if neither is known.
+func (m *Message) FindEndTime() int64 {
+	if m.IsAnswered() {
+		return m.Reply.ReceiveTime
+	}
+	return m.AbandonTime
+}
+
+// FindLastEventTime returns the time of the last send or receipt of the activation that m starts.
+func (m *Message) FindLastEventTime() int64 {
+	last := m.ReceiveTime
+	for _, child := range m.Children {
+		last = max(last, child.SendTime, child.FindEndTime())
+	}
+	return last
+}
+
+// FindField returns the value of the named field.
+func (m *Message) FindField(name string) (value uint64, found bool) {
+	for _, field := range m.Fields {
+		if field.Name == name {
+			return field.Value, true
+		}
+	}
+	return 0, false
+}
 
 func compareMessages(a, b *Message) int {
 	if a.SendTime != b.SendTime {

@@ -23,7 +23,8 @@ type Structure struct {
 // Names holds the classes and types that the other inputs define.
 type Names struct {
 	Classes map[string]bool
-	Kinds   map[string]wire.Kind // by type name
+	Kinds   map[string]wire.Kind    // by type name
+	Fields  map[string][]wire.Field // by type name
 }
 
 type document struct {
@@ -37,7 +38,7 @@ type document struct {
 type step struct {
 	Call     *message `json:"call"`
 	Send     *message `json:"send"`
-	Reply    *string  `json:"reply"`
+	Reply    *reply   `json:"reply"`
 	Return   *bool    `json:"return"`
 	Choice   [][]step `json:"choice"`
 	Parallel [][]step `json:"parallel"`
@@ -48,15 +49,19 @@ type step struct {
 }
 
 type message struct {
-	To        string  `json:"to"`
-	Message   string  `json:"message"`
-	Fanout    string  `json:"fanout"`
-	TimeoutMS float64 `json:"timeout_ms"`
+	To        string       `json:"to"`
+	Message   string       `json:"message"`
+	Fanout    string       `json:"fanout"`
+	TimeoutMS float64      `json:"timeout_ms"`
+	Fields    statedFields `json:"fields"`
+	Shared    *sharing     `json:"shared"`
 	Cases     []struct {
 		When  string `json:"when"`
 		Steps []step `json:"steps"`
 	} `json:"cases"`
 }
+
+func (m *message) isFanout() bool { return strings.EqualFold(m.Fanout, "all") }
 
 // Load reads a DOT file (.dot or .gv), or else structure.yaml. There, every class must be in names. So
 // must every type, unless the file both sends and receives it: a message that never leaves its host needs
@@ -129,12 +134,12 @@ func (c *converter) convertStep(node string, source step, depth int) (steps []mo
 		steps = append(steps, c.convertMessage(node+".call", model.Call, source.Call, depth))
 	}
 	if source.Send != nil {
-		c.Require(source.Send.TimeoutMS == 0 && source.Send.Cases == nil, node, "send takes neither timeout_ms nor cases")
+		c.Require(source.Send.TimeoutMS == 0 && source.Send.Cases == nil && source.Send.Shared == nil, node, "send takes none of timeout_ms, cases and shared")
 		steps = append(steps, c.convertMessage(node+".send", model.Send, source.Send, depth))
 	}
 	if source.Reply != nil {
-		c.references = append(c.references, reference{node, *source.Reply, wire.KindReply, true}, reference{node, c.trigger, wire.KindCall, false})
-		steps = append(steps, model.Step{Operation: model.Reply, Message: *source.Reply})
+		c.references = append(c.references, reference{node, source.Reply.Message, wire.KindReply, true}, reference{node, c.trigger, wire.KindCall, false})
+		steps = append(steps, model.Step{Operation: model.Reply, Message: source.Reply.Message, Fields: c.convertFields(node+".reply", source.Reply.Message, source.Reply.Fields)})
 	}
 	if source.Return != nil {
 		c.Require(*source.Return, node, "return must be true")
@@ -172,12 +177,13 @@ func (c *converter) convertMessage(node string, operation model.Operation, sourc
 	c.Require(source.TimeoutMS >= 0 && source.TimeoutMS <= float64(limit), node+".timeout_ms", "timeout_ms %v is outside [0, %d]", source.TimeoutMS, limit)
 	c.references = append(c.references, reference{node + ".message", source.Message, operation.MessageKind(), true})
 	result := model.Step{
-		Operation: operation, Message: source.Message, To: source.To, FanoutAll: fanout == "all",
+		Operation: operation, Message: source.Message, To: source.To, FanoutAll: source.isFanout(),
 		Timeout: int64(math.Round(source.TimeoutMS * float64(time.Millisecond))),
+		Fields:  c.convertFields(node, source.Message, source.Fields), Sharing: c.convertSharing(node+".shared", source),
 	}
 	for index, branch := range source.Cases {
 		caseNode := fmt.Sprintf("%s.cases[%d]", node, index)
-		if branch.When != model.TimeoutOutcome {
+		if model.IsReplyOutcome(branch.When) {
 			c.references = append(c.references, reference{caseNode, branch.When, wire.KindReply, false})
 		}
 		result.Cases = append(result.Cases, model.Case{When: branch.When, Steps: c.convertSteps(caseNode+".steps", branch.Steps, depth)})

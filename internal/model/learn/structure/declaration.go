@@ -1,0 +1,89 @@
+package structure
+
+import (
+	"maps"
+	"slices"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
+)
+
+// reply is a reply step: a type name, or a mapping.
+type reply struct {
+	Message string       `json:"message" input:"required"`
+	Fields  statedFields `json:"fields"`
+}
+
+// SetFromScalar implements input.ScalarShorthand.
+func (r *reply) SetFromScalar(text string) error {
+	r.Message = text
+	return nil
+}
+
+// statedFields holds the values that a step can send, by field name.
+type statedFields map[string]scalarList
+
+// scalarList is one scalar or a list of them.
+type scalarList []string
+
+// SetFromScalar implements input.ScalarShorthand.
+func (l *scalarList) SetFromScalar(text string) error {
+	*l = scalarList{text}
+	return nil
+}
+
+// sharing is the key shared of a call: a boolean, or a mapping.
+type sharing struct {
+	Key        string `json:"key"`
+	isDisabled bool
+}
+
+// SetFromScalar implements input.ScalarShorthand.
+func (s *sharing) SetFromScalar(text string) error {
+	isEnabled, err := input.ParseBoolean(text)
+	s.isDisabled = !isEnabled
+	return err
+}
+
+// findField returns a field of a type, or nil after recording a violation at node.
+func (c *converter) findField(node, typeName, fieldName string) *wire.Field {
+	fields := c.names.Fields[typeName]
+	index := slices.IndexFunc(fields, func(field wire.Field) bool { return field.Name == fieldName })
+	if !c.Require(index >= 0, node, "type %q has no field %q in the protocol or the profile", typeName, fieldName) {
+		return nil
+	}
+	return &fields[index]
+}
+
+// convertFields returns a binding with Stated values for each field of source.
+func (c *converter) convertFields(node, typeName string, source statedFields) (bindings []model.Binding) {
+	node += ".fields"
+	for _, name := range slices.Sorted(maps.Keys(source)) {
+		field := c.findField(node, typeName, name)
+		if field == nil {
+			return nil
+		}
+		c.Require(len(source[name]) > 0, node, "field %q has no value", name)
+		var values []uint64
+		for _, text := range source[name] {
+			value, err := field.ParseValue(text)
+			c.Require(err == nil, node, "%v", err)
+			values = append(values, value.Number)
+		}
+		slices.Sort(values)
+		bindings = append(bindings, model.Binding{Field: name, Stated: slices.Compact(values)})
+	}
+	return bindings
+}
+
+func (c *converter) convertSharing(node string, source *message) *model.Sharing {
+	if source.Shared == nil || source.Shared.isDisabled {
+		return nil
+	}
+	c.Require(!source.isFanout(), node, "a call with fanout all cannot be shared")
+	if source.Shared.Key != "" {
+		c.findField(node, source.Message, source.Shared.Key)
+	}
+	return &model.Sharing{KeyField: source.Shared.Key}
+}
