@@ -35,7 +35,7 @@ func (b *builder) collectActivations() {
 	b.activations = map[handler][]*profile.Message{}
 	var forbidden []*profile.Message
 	for _, trigger := range b.Profile.Messages {
-		if !trigger.Received || trigger.Kind == wire.KindReply {
+		if !trigger.Received || trigger.IsUntraced || trigger.Kind == wire.KindReply {
 			continue
 		}
 		key := handler{trigger.To.Class, trigger.Type}

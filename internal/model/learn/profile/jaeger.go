@@ -4,14 +4,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"strings"
 )
 
-// jaegerDocument is a response of Jaeger's query API, or a single trace.
-type jaegerDocument struct {
-	Data []jaegerTrace `json:"data"`
-	jaegerTrace
-}
-
+// jaegerTrace is one trace of a response of Jaeger's query API.
 type jaegerTrace struct {
 	Spans     []jaegerSpan              `json:"spans"`
 	Processes map[string]*jaegerProcess `json:"processes"`
@@ -23,12 +19,16 @@ type jaegerSpan struct {
 	ParentSpanID  string `json:"parentSpanID"`
 	OperationName string `json:"operationName"`
 	References    []struct {
+		Type    string `json:"refType"`
 		TraceID string `json:"traceID"`
 		SpanID  string `json:"spanID"`
 	} `json:"references"`
-	StartTime uint64         `json:"startTime"` // microseconds
-	Duration  uint64         `json:"duration"`  // microseconds
-	Tags      []jaegerTag    `json:"tags"`
+	StartTime int64       `json:"startTime"` // microseconds
+	Duration  json.Number `json:"duration"`  // microseconds; a negative one may have wrapped around 64 bits
+	Tags      []jaegerTag `json:"tags"`
+	Logs      []struct {
+		Fields []jaegerTag `json:"fields"`
+	} `json:"logs"`
 	ProcessID string         `json:"processID"`
 	Process   *jaegerProcess `json:"process"`
 }
@@ -43,41 +43,64 @@ type jaegerTag struct {
 	Value json.RawMessage `json:"value"`
 }
 
-func parseJaegerJSON(data []byte) (spans []*span, err error) {
-	err = decodeDocuments(data, func(document jaegerDocument) error {
-		for _, trace := range append(document.Data, document.jaegerTrace) {
-			for _, source := range trace.Spans {
-				process := cmp.Or(source.Process, trace.Processes[source.ProcessID])
-				if process == nil {
-					return fmt.Errorf("span %q names process %q, which its trace lacks", source.SpanID, source.ProcessID)
-				}
-				spans = append(spans, source.convertToSpan(process))
-			}
+func (r *spanReader) parseJaegerTrace(document json.RawMessage) error {
+	var trace jaegerTrace
+	if err := json.Unmarshal(document, &trace); err != nil {
+		return fmt.Errorf("invalid Jaeger JSON: %w", err)
+	}
+	for _, source := range trace.Spans {
+		process := cmp.Or(source.Process, trace.Processes[source.ProcessID])
+		if process == nil {
+			return fmt.Errorf("invalid Jaeger JSON: span %q names process %q, which its trace lacks", source.SpanID, source.ProcessID)
 		}
-		return nil
-	})
-	return spans, err
+		r.spans = append(r.spans, source.convertToSpan(process))
+	}
+	return nil
 }
 
 func (s *jaegerSpan) convertToSpan(process *jaegerProcess) *span {
 	result := &span{
-		traceID: s.TraceID, id: s.SpanID, parentID: s.ParentSpanID, name: s.OperationName,
-		start: convertMicroseconds(s.StartTime), end: convertMicroseconds(s.StartTime + s.Duration),
+		id: newSpanID(s.TraceID, s.SpanID), parentID: newSpanID(s.TraceID, s.ParentSpanID), name: s.OperationName,
 		process: convertTags(process.Tags), attributes: convertTags(s.Tags),
 	}
 	result.process[serviceNameKey] = process.ServiceName
-	result.kind, result.failed = parseSpanKind(result.attributes["span.kind"]), result.attributes["error"] == "true"
+	result.kind = parseSpanKind(result.attributes["span.kind"])
+	result.setMicrosecondTimes(s.StartTime, s.Duration)
+	result.readStatusAttributes()
+	for _, log := range s.Logs {
+		result.addException(convertTags(log.Fields))
+	}
+	var predecessor spanID
 	for _, reference := range s.References {
-		if reference.TraceID == s.TraceID {
-			result.parentID = cmp.Or(result.parentID, reference.SpanID)
+		switch target := newSpanID(reference.TraceID, reference.SpanID); {
+		case target.trace != result.id.trace:
+			result.links = append(result.links, target)
+		case strings.EqualFold(reference.Type, "FOLLOWS_FROM"):
+			result.links, predecessor = append(result.links, target), cmp.Or(predecessor, target)
+		case result.parentID.span == "":
+			result.parentID = target
 		}
+	}
+	if result.parentID.span == "" {
+		result.parentID = predecessor
 	}
 	return result
 }
 
-// convertMicroseconds returns nanoseconds. It saturates above maxTime instead of overflowing.
-func convertMicroseconds(microseconds uint64) int64 {
-	return int64(min(microseconds, maxTime/1000+1)) * 1000
+// setMicrosecondTimes sets start and end. An invalid duration gives an end before the start.
+func (s *span) setMicrosecondTimes(start int64, duration json.Number) {
+	s.start = convertMicroseconds(start)
+	if microseconds, err := cmp.Or(duration, "0").Int64(); err == nil && microseconds >= 0 {
+		s.end = s.start + convertMicroseconds(microseconds)
+	}
+}
+
+// readStatusAttributes sets the status and scope from the tags to which Jaeger and Zipkin map them.
+func (s *span) readStatusAttributes() {
+	errorTag, hasErrorTag := s.attributes["error"]
+	s.failed = hasErrorTag && errorTag != "false" || strings.EqualFold(s.attributes["otel.status_code"], "error")
+	s.errorText = s.attributes["otel.status_description"] + " " + errorTag
+	s.scope = s.findAttribute("otel.scope.name", "otel.library.name")
 }
 
 func convertTags(tags []jaegerTag) map[string]string {

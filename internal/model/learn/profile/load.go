@@ -1,18 +1,13 @@
 package profile
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/model"
@@ -30,7 +25,7 @@ const (
 // loader accumulates the files of one profile.
 type loader struct {
 	description *protocol.Description
-	site        *deployment.Deployment
+	deployment  *deployment.Deployment
 	types       []wire.Type           // of description
 	described   map[string]*wire.Type // types, by name
 	added       map[string]*wire.Type // the types that only the profile has
@@ -38,13 +33,14 @@ type loader struct {
 	count       int // of messages
 	files       [][]*Message
 	spans       []*span
+	warnings    warningSet
 }
 
 // Load reads the profile files at paths; a directory stands for the files in it. The content of each file
 // determines its format. The description and the deployment resolve value names, span names and services.
 func Load(paths []string, description *protocol.Description, site *deployment.Deployment) (*Profile, error) {
 	l := loader{
-		description: description, site: site, types: description.Types(),
+		description: description, deployment: site, types: description.Types(),
 		described: map[string]*wire.Type{}, added: map[string]*wire.Type{}, endpoints: map[Endpoint]*Endpoint{},
 	}
 	for index := range l.types {
@@ -55,18 +51,27 @@ func Load(paths []string, description *protocol.Description, site *deployment.De
 			return nil, err
 		}
 	}
-	spanMessages, warnings, err := l.convertSpans()
+	converted, err := l.convertSpans()
 	if err != nil {
 		return nil, err
 	}
 	if l.count == 0 {
 		return nil, input.Errorf("%s: the profile holds no messages", strings.Join(paths, ", "))
 	}
-	result := &Profile{Types: slices.Clone(l.types), Warnings: warnings}
+	result := &Profile{Types: slices.Clone(l.types), Warnings: l.warnings.listWarnings()}
 	for _, name := range slices.Sorted(maps.Keys(l.added)) {
 		result.Types = append(result.Types, *l.added[name])
 	}
-	if err := result.assembleTraces(append(l.files, spanMessages)); err != nil {
+	files := append(l.files, converted.messages)
+	orphans, err := linkParents(files)
+	if err != nil {
+		return nil, err
+	}
+	if len(orphans) > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("%d messages name a parent that the profile lacks and count as roots, such as %v", len(orphans), orphans[0].Location))
+	}
+	correctTimes(converted.exchanges)
+	if err := result.listTraces(slices.Concat(files...)); err != nil {
 		return nil, err
 	}
 	return result, nil
@@ -86,41 +91,6 @@ func expandDirectories(paths []string) (files []string) {
 	}
 	slices.Sort(files)
 	return slices.Compact(files)
-}
-
-// detectionSize is the number of leading bytes that determine a file's format.
-const detectionSize = 512
-
-var (
-	otlpStart   = regexp.MustCompile(`^\s*\{\s*"(resourceSpans|resource_spans)"`)
-	jaegerStart = regexp.MustCompile(`^\s*\{\s*"(data|total|limit|offset|errors|traceID|spans|processes)"`)
-)
-
-func (l *loader) readFile(path string) error {
-	file, err := input.OpenText(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	reader := bufio.NewReader(file)
-	start, err := reader.Peek(detectionSize)
-	switch {
-	case err != nil && err != io.EOF:
-	case bytes.ContainsFunc(start, func(r rune) bool { return r < ' ' && !unicode.IsSpace(r) }):
-		err = l.readSpans(path, reader, parseOTLPProtobuf)
-	case otlpStart.Match(start):
-		err = l.readSpans(path, reader, parseOTLPJSON)
-	case jaegerStart.Match(start):
-		err = l.readSpans(path, reader, parseJaegerJSON)
-	default:
-		messages, err := l.readLines(path, reader)
-		l.files = append(l.files, messages)
-		return err
-	}
-	if err != nil {
-		return input.Errorf("%s: %w", path, err)
-	}
-	return nil
 }
 
 // resolveType returns the type of a message, and adds it if it is new.

@@ -2,7 +2,6 @@ package profile
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -11,16 +10,12 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// The attributes that identify a span's process, type and reply.
+// The attributes that name the type, the reply and the fields of a span's message.
 const (
-	serviceNameKey = "service.name"
-	classKey       = "kilntrace.class"
 	typeKey        = "kilntrace.type"
 	replyKey       = "kilntrace.reply"
+	fieldKeyPrefix = "kilntrace.field."
 )
-
-// maxListedNames limits the names in one warning.
-const maxListedNames = 10
 
 // NormalizeName returns the letters and digits of name in lower case. Names from other tools match types
 // and classes in this form, so "/geo.Geo/Nearby" is GeoGeoNearby and "route-manager" is RouteManager.
@@ -48,126 +43,162 @@ func ListFollowingReplies(types []wire.Type, call string) (replies []string) {
 	return replies
 }
 
-// spanNames maps the names in spans to those of the protocol and the deployment.
-type spanNames struct {
-	*loader
-	classes  map[string]string     // by normalized class or component name
-	triggers map[string]*wire.Type // calls and events, by normalized name
+// exchange holds the spans of one message. One of them is nil if that side is not instrumented.
+type exchange struct{ sender, receiver *span }
 
-	unknownServices, unknownOperations, unknownReceivers map[string]bool
+// listSpans returns the spans that exist, that of the receiver first.
+func (e exchange) listSpans() []*span {
+	return slices.DeleteFunc([]*span{e.receiver, e.sender}, func(s *span) bool { return s == nil })
 }
-
-func newSpanNames(l *loader) *spanNames {
-	n := &spanNames{l, map[string]string{}, map[string]*wire.Type{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
-	for _, component := range l.site.Components {
-		n.classes[NormalizeName(component.Name)] = cmp.Or(n.classes[NormalizeName(component.Name)], component.Class)
-		n.classes[NormalizeName(component.Class)] = component.Class
-	}
-	for index, messageType := range l.types {
-		if messageType.Kind != wire.KindReply {
-			n.triggers[NormalizeName(messageType.Name)] = &l.types[index]
-		}
-	}
-	return n
-}
-
-func (n *spanNames) findEndpoint(process map[string]string) *Endpoint {
-	service := cmp.Or(process[classKey], process[serviceNameKey], "unknown_service")
-	class := n.classes[NormalizeName(service)]
-	if class == "" {
-		class, n.unknownServices[service] = service, true
-	}
-	host := cmp.Or(process["host.name"], process["hostname"], process["ip"], process["service.instance.id"], service)
-	return &Endpoint{cmp.Or(process[serviceNameKey], service) + "@" + cmp.Or(process["service.instance.id"], host), class, host}
-}
-
-// findPeer returns the receiver that a sender's span names, or nil.
-func (n *spanNames) findPeer(sender *span) *Endpoint {
-	for _, key := range []string{"peer.service", "service.peer.name", "server.address", "net.peer.name"} {
-		if service := sender.attributes[key]; n.classes[NormalizeName(service)] != "" {
-			return n.findEndpoint(map[string]string{serviceNameKey: service})
-		}
-	}
-	n.unknownReceivers[sender.name] = true
-	return nil
-}
-
-// exchange holds the receiver's and the sender's span of one message.
-type exchange [2]*span
 
 func (e exchange) findAttribute(keys ...string) string {
 	for _, key := range keys {
-		if value := cmp.Or(e[0].attributes[key], e[1].attributes[key]); value != "" {
-			return value
+		for _, s := range [...]*span{e.receiver, e.sender} {
+			if s != nil && s.attributes[key] != "" {
+				return s.attributes[key]
+			}
 		}
 	}
 	return ""
 }
 
-// findFields returns the attributes that are named like a field of messageType.
-func (e exchange) findFields(messageType *wire.Type) map[string]string {
+// typeResolver maps the names in spans to the types and fields of the protocol.
+type typeResolver struct {
+	*loader
+	triggers   map[string]*wire.Type // calls and events, by normalized name
+	fieldNames map[string]bool       // of all types
+	headerKeys map[[2]string]string  // the attribute of each HTTP header field, by type and field
+}
+
+func newTypeResolver(l *loader) *typeResolver {
+	r := &typeResolver{l, map[string]*wire.Type{}, map[string]bool{}, listHeaderKeys(l.description)}
+	for index, messageType := range l.types {
+		if messageType.Kind != wire.KindReply {
+			r.triggers[NormalizeName(messageType.Name)] = &l.types[index]
+		}
+		for _, field := range messageType.Fields {
+			r.fieldNames[field.Name] = true
+		}
+	}
+	return r
+}
+
+// findFields returns the attributes that are named like a field of a described type and hold a value of it.
+func (r *typeResolver) findFields(e exchange, messageType *wire.Type) map[string]string {
 	fields := map[string]string{}
 	for _, field := range messageType.Fields {
-		if value := e.findAttribute("kilntrace.field."+field.Name, field.Name); value != "" {
+		header := parseHeaderValue(e.findAttribute(r.headerKeys[[2]string{messageType.Name, field.Name}]))
+		if value := cmp.Or(e.findAttribute(fieldKeyPrefix+field.Name), header, e.findAttribute(field.Name)); value != "" {
 			fields[field.Name] = value
 		}
 	}
 	return fields
 }
 
-// findType returns the type of a call or event, and its fields.
-func (n *spanNames) findType(e exchange) (*wire.Type, map[string]string) {
-	httpName, httpFields := n.matchHTTPRequest(e)
-	lastWord := e[0].name[strings.LastIndexAny(e[0].name, "/.: ")+1:]
-	names := []string{e.findAttribute(typeKey), httpName, e[0].name, e[1].name, e.findAttribute("rpc.method"), lastWord}
-	for _, name := range names {
-		if messageType := n.triggers[NormalizeName(name)]; messageType != nil {
-			fields := e.findFields(messageType)
-			maps.Copy(fields, httpFields)
-			return messageType, fields
+func (r *typeResolver) removeInvalidFields(messageType *wire.Type, fields map[string]string) map[string]string {
+	for _, field := range messageType.Fields {
+		if value, found := fields[field.Name]; found {
+			if _, err := field.ParseValue(value); err != nil {
+				r.warnings.addName("fields with span attributes that are ignored because they are no value of the field", messageType.Name+"."+field.Name)
+				delete(fields, field.Name)
+			}
 		}
 	}
-	unknown := &wire.Type{Name: cmp.Or(names[0], e[0].name, "unnamed"), Kind: wire.KindCall}
-	if e[0].kind == consumerSpan || e[1].kind == producerSpan {
-		unknown.Kind = wire.KindEvent
-	}
-	n.unknownOperations[unknown.Name] = true
-	return unknown, nil
+	return fields
 }
 
-// findReplyType returns the type that an attribute or the HTTP status names. Failing that, it returns the
-// first reply with the span's error status whose name extends the call's, or that follows the call.
-func (n *spanNames) findReplyType(e exchange, call string) *wire.Type {
-	if named := cmp.Or(n.described[e.findAttribute(replyKey)], n.described[n.matchHTTPStatus(e, call)]); named != nil {
-		return named
-	}
-	var candidates []string
-	for _, candidate := range n.types {
-		if suffix, found := strings.CutPrefix(candidate.Name, call); found && candidate.Kind == wire.KindReply && slices.Contains(replySuffixes, NormalizeName(suffix)) {
-			candidates = append(candidates, candidate.Name)
+// findHiddenFields returns the attributes of s that are fields of a type that the protocol lacks: those with
+// fieldKeyPrefix, those named like any field of the protocol, and integers without a namespace.
+func (r *typeResolver) findHiddenFields(s *span) map[string]string {
+	fields := map[string]string{}
+	for key, value := range s.attributes {
+		if _, isInteger := wire.ParseInteger(value); r.fieldNames[key] || isInteger && !strings.Contains(key, ".") {
+			fields[key] = value
 		}
 	}
-	candidates = append(candidates, ListFollowingReplies(n.types, call)...)
-	if len(candidates) > 0 {
-		index := slices.IndexFunc(candidates, func(name string) bool { return n.described[name].Failure == e[0].failed })
-		return n.described[candidates[max(index, 0)]]
+	for key, value := range s.attributes {
+		if name, found := strings.CutPrefix(key, fieldKeyPrefix); found {
+			fields[name] = value
+		}
 	}
-	if e[0].failed {
-		return &wire.Type{Name: call + " failure", Failure: true}
+	return fields
+}
+
+// findDescribedType returns the call or event of the protocol that the spans name, with its fields, or nil.
+func (r *typeResolver) findDescribedType(e exchange) (*wire.Type, map[string]string) {
+	httpName, httpFields := r.matchHTTPRequest(e)
+	spans := e.listSpans()
+	first, last := spans[0].name, spans[len(spans)-1].name
+	lastWord := first[strings.LastIndexAny(first, "/.: ")+1:]
+	for _, name := range []string{e.findAttribute(typeKey), httpName, first, last, e.findAttribute("rpc.method"), lastWord} {
+		if messageType := r.triggers[NormalizeName(name)]; messageType != nil {
+			fields := r.findFields(e, messageType)
+			maps.Copy(fields, httpFields)
+			return messageType, r.removeInvalidFields(messageType, fields)
+		}
 	}
-	return &wire.Type{Name: call + " reply"}
+	return nil, nil
+}
+
+func (r *typeResolver) isDescribed(e exchange) bool {
+	messageType, _ := r.findDescribedType(e)
+	return messageType != nil
+}
+
+// findType returns the type of a call or event, and its fields.
+func (r *typeResolver) findType(e exchange) (*wire.Type, map[string]string) {
+	if messageType, fields := r.findDescribedType(e); messageType != nil {
+		return messageType, fields
+	}
+	spans := e.listSpans()
+	hidden := &wire.Type{Name: cmp.Or(e.findAttribute(typeKey), spans[0].name, "unnamed"), Kind: wire.KindCall}
+	if slices.ContainsFunc(spans, func(s *span) bool { return s.kind == consumerSpan || s.kind == producerSpan }) {
+		hidden.Kind = wire.KindEvent
+	}
+	if len(spans) == 1 || findHost(e.sender.process) != findHost(e.receiver.process) || findHost(e.sender.process) == "" {
+		r.warnings.addName("span names that match no type of the protocol, and so no captured message", hidden.Name)
+	}
+	return hidden, r.findHiddenFields(cmp.Or(e.sender, e.receiver))
+}
+
+// findReplyType returns the type and the fields of a reply.
+func (r *typeResolver) findReplyType(e exchange, call string) (*wire.Type, map[string]string) {
+	name, isFailed := e.findAttribute(replyKey), e.listSpans()[0].failed
+	described := cmp.Or(r.described[name], r.described[r.matchHTTPStatus(e, call)])
+	if described == nil && name == "" {
+		described = r.guessReplyType(call, isFailed)
+	}
+	if described != nil {
+		return described, r.removeInvalidFields(described, r.findFields(e, described))
+	}
+	if name == "" && isFailed {
+		name = call + " failure"
+	}
+	// The attributes of the call are no fields of its reply.
+	fields := map[string]string{}
+	if e.sender != nil && e.receiver != nil {
+		fields = r.findHiddenFields(e.receiver)
+		maps.DeleteFunc(fields, func(key, _ string) bool { return e.sender.findAttribute(key, fieldKeyPrefix+key) != "" })
+	}
+	return &wire.Type{Name: cmp.Or(name, call+" reply"), Failure: isFailed}, fields
 }
 
 var replySuffixes = []string{"reply", "response", "result", "ok", "error", "failed", "failure"}
 
-func (n *spanNames) listWarnings() (warnings []string) {
-	addWarning := func(names map[string]bool, description string) {
-		if sorted := slices.Sorted(maps.Keys(names)); len(sorted) > 0 {
-			warnings = append(warnings, fmt.Sprintf("%s (%d): %q", description, len(sorted), sorted[:min(len(sorted), maxListedNames)]))
+// guessReplyType returns a reply whose name extends the call's or that follows the call, or nil. It prefers
+// one whose Failure is isFailed.
+func (r *typeResolver) guessReplyType(call string, isFailed bool) *wire.Type {
+	var candidates []string
+	for _, candidate := range r.types {
+		suffix, found := strings.CutPrefix(candidate.Name, call)
+		if found && candidate.Kind == wire.KindReply && slices.Contains(replySuffixes, NormalizeName(suffix)) {
+			candidates = append(candidates, candidate.Name)
 		}
 	}
-	addWarning(n.unknownServices, "services that match no class or component of the deployment")
-	addWarning(n.unknownOperations, "span names that match no type of the protocol, and so no captured message")
-	addWarning(n.unknownReceivers, "client or producer spans that are ignored because their receiver is unknown")
-	return warnings
+	candidates = append(candidates, ListFollowingReplies(r.types, call)...)
+	if len(candidates) == 0 {
+		return nil
+	}
+	index := slices.IndexFunc(candidates, func(name string) bool { return r.described[name].Failure == isFailed })
+	return r.described[candidates[max(index, 0)]]
 }

@@ -1,5 +1,5 @@
 // Package profile reads what a test environment recorded: every message with its parent. The sources are
-// profile.jsonl, and spans in the OTLP and Jaeger formats.
+// profile.jsonl, and spans in the formats of OTLP, Jaeger, Tempo and Zipkin.
 package profile
 
 import (
@@ -53,6 +53,8 @@ type Message struct {
 	AbandonReason AbandonReason
 	// IsSendTimeBound: SendTime is an upper bound, as for a reply that is derived from the end of a span.
 	IsSendTimeBound bool
+	// IsUntraced: what the activation sent is unknown, as for a client span whose server span was lost.
+	IsUntraced bool
 	// Shared is set on a call that was not sent: from SendTime on, the activation waited for that call of
 	// another activation. No profile holds such calls; package share adds them.
 	Shared *Message
@@ -186,19 +188,14 @@ func attachChild(parent, child *Message) error {
 		return input.Errorf("%v: sender %q is not %q, the receiver of parent %q", child.Location, child.From.Name, parent.To.Name, parent.id)
 	}
 	child.Parent, parent.Children = parent, append(parent.Children, child)
+	if child.Kind == wire.KindReply && (parent.Reply == nil || compareMessages(child, parent.Reply) < 0) {
+		parent.Reply = child
+	}
 	return nil
 }
 
-// assembleTraces links the messages of all files and lists them in canonical order.
-func (p *Profile) assembleTraces(files [][]*Message) error {
-	orphans, err := linkParents(files)
-	if err != nil {
-		return err
-	}
-	if len(orphans) > 0 {
-		p.Warnings = append(p.Warnings, fmt.Sprintf("%d messages name a parent that the profile lacks and count as roots, such as %v", len(orphans), orphans[0].Location))
-	}
-	messages := slices.Concat(files...)
+// listTraces lists linked messages in canonical order.
+func (p *Profile) listTraces(messages []*Message) error {
 	var roots []*Message
 	for _, message := range messages {
 		if message.Trace = -1; message.Parent == nil {
@@ -227,9 +224,6 @@ func (p *Profile) appendTrace(root *Message, traceIndex int) {
 		slices.SortFunc(message.Children, compareMessages)
 		for _, child := range slices.Backward(message.Children) {
 			stack = append(stack, child)
-			if child.Kind == wire.KindReply {
-				message.Reply = child
-			}
 		}
 	}
 }

@@ -1,0 +1,84 @@
+package profile
+
+import (
+	"regexp"
+)
+
+// The texts with which HTTP and RPC libraries describe a call that got no reply.
+var (
+	timeoutText = regexp.MustCompile(`(?i)time(d|-|\s|_)*out|deadline`)
+	abortText   = regexp.MustCompile(`(?i)connection\W*(refused|reset|closed|abort)|\bEOF\b|ECONN|broken pipe|hang up|disconnect|unreachable|no route to host|closed idle|connect(ion)?(exception|error)`)
+)
+
+// The status codes that a gRPC client reports by itself.
+const (
+	grpcCancelled        = "1"
+	grpcDeadlineExceeded = "4"
+	grpcUnavailable      = "14"
+)
+
+var (
+	httpMethodKeys = []string{"http.request.method", "http.method"}
+	httpStatusKeys = []string{"http.response.status_code", "http.status_code"}
+)
+
+// addException records the attributes of an exception event or an error log.
+func (s *span) addException(attributes map[string]string) {
+	for _, key := range []string{"exception.type", "exception.message", "error.kind", "error.object"} {
+		if text := attributes[key]; text != "" {
+			s.errorText += " " + text
+		}
+	}
+}
+
+// namesReply reports whether an attribute of the span identifies a reply.
+func (s *span) namesReply() bool {
+	status := s.findAttribute(httpStatusKeys...)
+	return s.attributes[replyKey] != "" || status != "" && status != "0"
+}
+
+// findAbandonReason returns the reason that the error of a client span states.
+func (s *span) findAbandonReason() AbandonReason {
+	text, code := s.errorText+" "+s.attributes["error.type"], s.attributes["rpc.grpc.status_code"]
+	switch {
+	case code == grpcDeadlineExceeded || timeoutText.MatchString(text):
+		return TimedOut
+	case code == grpcUnavailable || abortText.MatchString(text):
+		return Aborted
+	}
+	return UnknownReason
+}
+
+// isAbandoned reports whether the caller stopped waiting without a reply. An error status alone does not say
+// so, since a failure reply sets it too, and may describe a timeout further down.
+func (e exchange) isAbandoned() bool {
+	client, server := e.sender, e.receiver
+	switch {
+	case client == nil || !client.failed || client.namesReply():
+		return false
+	case client.findAttribute(httpMethodKeys...) != "":
+		return true
+	case server == nil:
+		return client.findAbandonReason() != UnknownReason || client.attributes["rpc.grpc.status_code"] == grpcCancelled
+	case !server.failed && client.findAbandonReason() != UnknownReason:
+		return true
+	case server.failed && client.errorText == server.errorText && client.findAbandonReason() == UnknownReason:
+		return false // the server span may outlast its reply
+	}
+	isOutlasted := server.end-server.start > client.end-client.start
+	return isOutlasted || client.findAbandonReason() == Aborted && server.findAbandonReason() == UnknownReason && !server.namesReply()
+}
+
+// isReplySent reports whether the server answered a call that its client abandoned.
+func (e exchange) isReplySent() bool {
+	if e.receiver == nil || e.sender.findAbandonReason() == Aborted {
+		return false
+	}
+	return e.receiver.namesReply() || e.receiver.findAttribute(httpMethodKeys...) == ""
+}
+
+// isAbortedByServer reports whether an HTTP handler without a client span ended with an error and no response.
+func (e exchange) isAbortedByServer() bool {
+	server := e.receiver
+	return e.sender == nil && server.failed && server.findAttribute(httpMethodKeys...) != "" && !server.namesReply()
+}
