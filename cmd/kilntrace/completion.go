@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/frontend/httpapi"
+	"kilntrace/internal/frontend/render"
 	"kilntrace/internal/model"
 	"kilntrace/internal/search/index"
 )
@@ -44,7 +46,8 @@ func completeNames(selectNames func(*httpapi.Site) []string) cobra.CompletionFun
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}
-		return selectNames(site), cobra.ShellCompDirectiveNoFileComp
+		names := slices.DeleteFunc(selectNames(site), func(name string) bool { return render.Escape(name) != name })
+		return names, cobra.ShellCompDirectiveNoFileComp
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn"
@@ -39,7 +41,7 @@ func newModelBuildCommand() *cobra.Command {
 	flags.StringVar(&options.files.Protocol, "protocol", "", "protocol description `FILE`")
 	flags.StringVar(&options.files.Deployment, "deployment", "", "production deployment `FILE`")
 	flags.StringVar(&options.files.Structure, "structure", "", "`FILE` of static handlers (YAML) or a call graph (.dot, .gv); absent handlers are mined")
-	flags.StringArrayVar(&options.files.Profiles, "profile", nil, "profile `FILE` or directory: JSON lines, OTLP or Jaeger, also .gz or .zst; repeatable")
+	flags.StringArrayVar(&options.files.Profiles, "profile", nil, "profile `FILE` or directory: JSON lines, or OTLP, Jaeger, Tempo or Zipkin spans; also .gz or .zst; repeatable")
 	flags.StringVar(&options.outputPath, "output", "", "`MODEL` file to write")
 	flags.DurationVar(&options.maxActivation, "max-activation", learn.DefaultMaxActivation, "longest time from a call to its reply")
 	flags.StringVar(&options.parameters.Solver, "solver", "", "for benchmarks: \""+infer.GreedySolver+"\" selects the baseline solver")
@@ -74,15 +76,26 @@ func (o *modelBuildOptions) buildModel(command *cobra.Command) error {
 		return err
 	}
 	o.parameters.MaxActivation = int64(o.maxActivation)
-	result, warnings, err := learn.BuildFromFiles(o.files, o.parameters)
-	if err != nil {
-		return err
+	var result *model.Model
+	var warnings []string
+	done := make(chan error, 1)
+	go func() { // learning writes nothing, so a signal abandons it
+		var err error
+		if result, warnings, err = learn.BuildFromFiles(o.files, o.parameters); err == nil {
+			_, err = infer.NewSolver(result)
+		}
+		done <- err
+	}()
+	select {
+	case <-command.Context().Done():
+		return fmt.Errorf("%s is not written: %w", o.outputPath, context.Cause(command.Context()))
+	case err := <-done:
+		if err != nil {
+			return err
+		}
 	}
 	for _, warning := range warnings {
-		command.PrintErrln("warning:", warning)
-	}
-	if _, err := infer.NewSolver(result); err != nil {
-		return err
+		command.PrintErrln("warning:", cli.EscapeControls(warning))
 	}
 	data, err := result.Marshal()
 	if err != nil {

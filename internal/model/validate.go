@@ -47,6 +47,12 @@ func (m *Model) Validate() error {
 			return fmt.Errorf("rule %q: %w", rule.Name(), v.err)
 		}
 	}
+	for index := 0; index < len(m.Resources) && v.err == nil; index++ {
+		v.checkResource(&m.Resources[index])
+		if v.err != nil {
+			return fmt.Errorf("resource %q: %w", m.Resources[index].Name, v.err)
+		}
+	}
 	return v.err
 }
 

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
+	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -42,7 +45,7 @@ func Execute(root *cobra.Command) int {
 	if status, found := errors.AsType[ExitStatus](err); found {
 		return int(status)
 	}
-	root.PrintErrf("%s: %v\n", root.Name(), err)
+	root.PrintErrf("%s: %s\n", root.Name(), EscapeControls(err.Error()))
 	if !started {
 		root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 	}
@@ -63,4 +66,20 @@ func recordStart(command *cobra.Command, started *bool) {
 	for _, child := range command.Commands() {
 		recordStart(child, started)
 	}
+}
+
+// EscapeControls returns a message with Go escapes for invalid UTF-8 and for each character that is not
+// printable, except newline and tab. A message may quote a file name or a file's content.
+func EscapeControls(message string) string {
+	var escaped strings.Builder
+	for len(message) > 0 {
+		r, size := utf8.DecodeRuneInString(message)
+		text := message[:size]
+		if !strconv.IsPrint(r) && r != '\n' && r != '\t' || !utf8.ValidString(text) {
+			text = strings.Trim(strconv.Quote(text), `"`)
+		}
+		escaped.WriteString(text)
+		message = message[size:]
+	}
+	return escaped.String()
 }

@@ -80,7 +80,8 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	if rule.Mined {
 		rule.Steps = mine.DiscoverSteps(b.environment, triggers, timeouts)
 	} else {
-		b.addAbortCases(rule, triggers)
+		for round := 0; round < maxAbortCaseRounds && b.addAbortCases(rule, triggers); round++ {
+		}
 	}
 	unparsed := b.environment.Align(rule, triggers).Unparsed
 	if len(unparsed) == 0 {
@@ -114,9 +115,12 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	return warnings
 }
 
+// maxAbortCaseRounds limits the aborts in a row, as of a call and its retries, that get cases.
+const maxAbortCaseRounds = 4
+
 // addAbortCases gives each static call that the profile aborts, and that has no case for it, a copy of its
 // timeout case: a program handles both on its error path.
-func (b *builder) addAbortCases(rule *model.Rule, triggers []*profile.Message) {
+func (b *builder) addAbortCases(rule *model.Rule, triggers []*profile.Message) (isChanged bool) {
 	trial := *rule
 	trial.Steps = model.CloneSteps(rule.Steps)
 	originals := map[*model.Step]*model.Step{} // by the step of trial that has an added case
@@ -136,8 +140,10 @@ func (b *builder) addAbortCases(rule *model.Rule, triggers []*profile.Message) {
 	for _, step := range slices.Collect(model.WalkSteps(trial.Steps)) {
 		if original := originals[step]; original != nil && aborted[step] {
 			copyTimeoutCase(original, original)
+			isChanged = true
 		}
 	}
+	return isChanged
 }
 
 // copyTimeoutCase gives target an aborted case with the steps of the timeout case of source.

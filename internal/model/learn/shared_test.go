@@ -1,10 +1,15 @@
 package learn_test
 
 import (
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/model/learn"
 )
 
@@ -43,5 +48,38 @@ func TestJaegerExportGivesTheSameControlFlow(t *testing.T) {
 		if actual, expected := formatExercised(rule.Steps), formatExercised(fromLines.Rules[index].Steps); actual != expected || rule.Count != 1000 {
 			t.Errorf("%s is %q from %d activations, expected %q from 1000", rule.Name(), actual, rule.Count, expected)
 		}
+	}
+}
+
+func TestSpanInputsOfTheFieldCases(t *testing.T) {
+	profiles, _ := filepath.Glob("../../../../shared/cases/field/*/profile.*")
+	profiles = slices.DeleteFunc(profiles, func(path string) bool { return filepath.Ext(path) == ".jsonl" })
+	if len(profiles) == 0 {
+		t.Skip("shared/cases/field is absent")
+	}
+	for _, path := range profiles {
+		directory := filepath.Dir(path)
+		t.Run(filepath.Base(directory), func(t *testing.T) {
+			var expected struct {
+				Present []string `json:"rules_contain"`
+				Absent  []string `json:"rules_lack"`
+			}
+			data, err := os.ReadFile(filepath.Join(directory, "expected.json"))
+			if err := errors.Join(err, json.Unmarshal(data, &expected)); err != nil {
+				t.Fatal(err)
+			}
+			files := listFiles(directory)
+			files.Structure, files.Profiles = "", []string{path}
+			result, _ := buildModel(t, files)
+			var text strings.Builder
+			if err := describe.WriteModel(&text, result, describe.Options{}); err != nil {
+				t.Fatal(err)
+			}
+			for _, part := range slices.Concat(expected.Present, expected.Absent) {
+				if isExpected := slices.Contains(expected.Present, part); strings.Contains(text.String(), part) != isExpected {
+					t.Errorf("presence of %q is not %t in:\n%s", part, isExpected, &text)
+				}
+			}
+		})
 	}
 }

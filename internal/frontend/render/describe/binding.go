@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -105,17 +106,25 @@ func (p *printer) formatBinding(binding model.Binding, field wire.Field) string 
 
 func (p *printer) formatOrigin(binding model.Binding, field wire.Field) string {
 	switch {
+	case len(binding.Stated) > 0:
+		return "stated " + formatValues(binding.Stated, field)
 	case len(binding.Lookup) > 0:
 		return fmt.Sprintf("table[%s]", p.formatVariable(binding.Key))
 	case binding.Key != 0:
 		return "function of " + p.formatVariable(binding.Key)
 	case binding.PerInstance:
 		return "per instance"
-	case len(binding.Values) > maxListedValues || len(binding.Values) > 0 && field.Text:
-		return fmt.Sprintf("one of %d", len(binding.Values))
+	}
+	return formatValues(slices.Sorted(maps.Keys(binding.Values)), field)
+}
+
+// formatValues lists ascending values, or counts them. The model has only the hash of a text that is no number.
+func formatValues(values []uint64, field wire.Field) string {
+	if len(values) > maxListedValues || len(values) > 0 && field.Text && values[len(values)-1] > math.MaxUint32 {
+		return fmt.Sprintf("one of %d", len(values))
 	}
 	var texts []string
-	for _, value := range slices.Sorted(maps.Keys(binding.Values)) {
+	for _, value := range values {
 		text := fmt.Sprint(value)
 		if field.Signed {
 			text = fmt.Sprint(int64(value))

@@ -54,6 +54,18 @@ func WriteModel(output io.Writer, m *model.Model, options Options) error {
 	return err
 }
 
+// FormatRules returns, by rule name, the text that WriteModel prints for each rule.
+func FormatRules(m *model.Model) map[string]string {
+	p := printer{model: m, traceNames: nameTraceVariables(m)}
+	texts := make(map[string]string, len(m.Rules))
+	for index := range m.Rules {
+		p.text.Reset()
+		p.printRule(&m.Rules[index])
+		texts[m.Rules[index].Name()] = strings.TrimPrefix(p.text.String(), "\n")
+	}
+	return texts
+}
+
 // Summarize returns one line with the version and size of m.
 func Summarize(m *model.Model) string {
 	minedCount, activationCount := 0, 0
@@ -208,6 +220,9 @@ func (p *printer) printMessage(step *model.Step, depth int) {
 		line += " after " + formatDelay(step.Delay)
 	}
 	p.printLine(depth, "%s", line)
+	if sharing := step.Sharing; sharing != nil {
+		p.printLine(depth+2, "or shares the call of another activation%s: %s", formatSharingKey(sharing), formatShare(sharing.Count, step.Count))
+	}
 	total := 0
 	for _, outcome := range step.Outcomes {
 		total += outcome.Count
@@ -217,6 +232,9 @@ func (p *printer) printMessage(step *model.Step, depth int) {
 		if outcome.Reply == model.TimeoutOutcome && step.Timeout > 0 {
 			name += " at " + FormatDuration(step.Timeout)
 		}
+		if len(outcome.Delay) > 0 {
+			name += " after " + formatDelay(outcome.Delay)
+		}
 		p.printLine(depth+2, "on %s: %s", name, formatShare(outcome.Count, total))
 		if outcome.Count == 0 && total > 0 {
 			p.addUnexercised([]model.Step{*step}, outcome.Reply+" of ")
@@ -225,6 +243,13 @@ func (p *printer) printMessage(step *model.Step, depth int) {
 			p.printSteps(branch.Steps, depth+3)
 		}
 	}
+}
+
+func formatSharingKey(sharing *model.Sharing) string {
+	if sharing.KeyField == "" {
+		return ""
+	}
+	return " with the same " + sharing.KeyField
 }
 
 func formatShare(count, total int) string {

@@ -13,8 +13,8 @@ const (
 	reorderTolerance = 200_000
 	// maxCandidates limits the messages tried for one step of a parallel branch.
 	maxCandidates = 4
-	// maxReplyLead is how long before the next message a reply whose time is an upper bound is assumed to be sent.
-	maxReplyLead = 20_000
+	// maxReplyLead limits how long before the next message a reply whose time is an upper bound is put.
+	maxReplyLead = 100_000
 )
 
 func (p *parser) canMatch(step *model.Step, index int) bool {
@@ -75,7 +75,7 @@ func (p *parser) findSendTime(message *profile.Message, state thread) int64 {
 		return message.SendTime
 	}
 	nextTime := p.trigger.Children[slices.Index(p.used, false)].SendTime
-	return min(message.SendTime, nextTime-min(maxReplyLead, max(nextTime-state.time, 0)/2))
+	return min(message.SendTime, nextTime-min(maxReplyLead, max(nextTime-state.time, 0)/4))
 }
 
 func (p *parser) consumeMessages(step *model.Step, indexes []int, state thread, next func(thread)) {
