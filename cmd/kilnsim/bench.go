@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,8 +20,8 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure accuracy, wait, ingest and storage on a local cluster and a simulated workload",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if config.CollectorCount < 2 {
-				return input.Errorf("--collector-count %d is below 2, the number of copies that an acknowledgement needs", config.CollectorCount)
+			if err := checkCollectorCount(config.CollectorCount); err != nil {
+				return err
 			}
 			workspace, err := testbed.OpenWorkspace(command.Context(), location.Kilntrace, location.Directory)
 			if err != nil {
@@ -47,12 +46,28 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&config.ColdCount, "cold-queries", 5, "queries of each file to repeat, each after a restart of all collectors")
 	flags.BoolVar(&config.OnDemand, "on-demand", false, "measure only collectors that do not solve at ingest")
 	addQueryRateFlag(command, &config.QueryRate)
-	command.AddCommand(newBenchQueriesCommand())
+	command.AddCommand(newBenchQueriesCommand(), newBenchHistoryCommand(), newBenchReplayCommand())
 	return command
+}
+
+func checkCollectorCount(count int) error {
+	if count < 2 {
+		return input.Errorf("--collector-count %d is below 2, the number of copies that an acknowledgement needs", count)
+	}
+	return nil
 }
 
 func addQueryRateFlag(command *cobra.Command, rate *float64) {
 	command.Flags().Float64Var(rate, "query-rate", 0, "failure queries per second, arriving open-loop (default: one at a time)")
+}
+
+// defaultToTemporary sets an empty *directory to a temporary one, which remove deletes.
+func defaultToTemporary(directory *string) (remove func(), err error) {
+	if *directory != "" {
+		return func() {}, nil
+	}
+	*directory, err = os.MkdirTemp("", "kilnsim-")
+	return func() { os.RemoveAll(*directory) }, err
 }
 
 func newBenchQueriesCommand() *cobra.Command {
@@ -67,12 +82,11 @@ func newBenchQueriesCommand() *cobra.Command {
 			if config.Collectors, err = collectors.newClients(); err != nil {
 				return err
 			}
-			if config.Directory == "" {
-				if config.Directory, err = os.MkdirTemp("", "kilnsim-"); err != nil {
-					return err
-				}
-				defer os.RemoveAll(config.Directory)
+			removeOutput, err := defaultToTemporary(&config.Directory)
+			if err != nil {
+				return err
 			}
+			defer removeOutput()
 			config.Workload, config.Progress = args[0], command.ErrOrStderr()
 			report, err := load.RunWorkload(command.Context(), config)
 			if err != nil {
@@ -87,6 +101,5 @@ func newBenchQueriesCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&config.QueryLimit, "queries", 0, "largest number of failure queries (default: all)")
 	flags.StringVar(&config.Directory, "output", "", "`DIR` in which to keep the answers, the waits and the wrong links")
-	flags.TimeVar(&config.ReplayStart, "replay-start", time.Time{}, []string{time.RFC3339}, "the --start `TIME` of the kilnsim replay that feeds the cluster")
 	return command
 }

@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/sim/demo"
+	"kilntrace/internal/sim/load"
 	"kilntrace/internal/sim/scenario"
 )
 
@@ -24,7 +25,7 @@ func newDemoCommand() *cobra.Command {
 	}
 	addSizeFlags(command, &config.Options)
 	addWorkspaceFlags(command, &config.Kilntrace, &config.Directory)
-	addScheduleFlags(command, &config.Load)
+	addScheduleFlags(command, &config.Load, load.DefaultSchedule)
 	command.Flags().BoolVar(&config.Simulated, "simulated", false, "feed simulated captures to the cluster, as where user namespaces are unavailable")
 	command.Flags().DurationVar(&config.Load.Duration, "load", 0, "afterwards run the queries of kilnsim load for this long")
 	return command

@@ -44,8 +44,8 @@ func addWorkspaceFlags(command *cobra.Command, kilntrace *testbed.Program, direc
 	flags.StringVar(directory, "directory", "", "empty `DIR` in which to keep inputs, data and logs (default: a temporary one)")
 }
 
-func addScheduleFlags(command *cobra.Command, schedule *load.Schedule) {
-	flags, defaults := command.Flags(), load.DefaultSchedule
+func addScheduleFlags(command *cobra.Command, schedule *load.Schedule, defaults load.Schedule) {
+	flags := command.Flags()
 	flags.Float64Var(&schedule.Rate, "query-rate", defaults.Rate, "failure queries per second")
 	flags.DurationVar(&schedule.WindowInterval, "window-interval", defaults.WindowInterval, "time between queries for 2,000 messages; 0 sends none")
 	flags.DurationVar(&schedule.FreshnessInterval, "freshness-interval", defaults.FreshnessInterval, "time between queries for a failure as it happens; 0 sends none")

@@ -33,7 +33,7 @@ func newLoadCommand() *cobra.Command {
 	}
 	addSiteFlag(command, &sitePath)
 	collectors.register(command)
-	addScheduleFlags(command, &config.Schedule)
+	addScheduleFlags(command, &config.Schedule, load.DefaultSchedule)
 	addFormatFlag(command, &format)
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "output", "", "`DIR` for the answers, the waits and the wrong links")

@@ -2,33 +2,41 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/sim/replay"
-	"kilntrace/internal/sim/workload"
 )
 
 func newReplayCommand() *cobra.Command {
 	var config replay.Config
 	command := &cobra.Command{
 		Use:   "replay WORKLOAD --start TIME --collectors ADDRESS,...",
-		Short: "Upload the captures of a simulated workload at real-time pace, as live agents would",
-		Example: `  start=$(date -u -d '20 seconds' +%FT%TZ)
-  kilnsim replay work --start $start --collectors 127.0.0.1:7400 &
-  kilnsim bench queries work --replay-start $start --query-rate 20 --collectors 127.0.0.1:7400`,
+		Short: "Upload a looped workload at real-time pace, as live agents would",
+		Example: `  kilnsim simulate --loop --duration 15s --output work
+  kilnsim replay work --start $(date -u -d '10 seconds' +%FT%TZ) --duration 15m --collectors 127.0.0.1:7400`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			config.CaptureDirectory = filepath.Join(args[0], workload.CaptureDirectory)
+			config.Workload = args[0]
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-			return replay.Run(command.Context(), config)
+			report, err := replay.Run(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), report)
+			return err
 		},
 	}
 	flags := command.Flags()
-	flags.TimeVar(&config.Start, "start", time.Time{}, []string{time.RFC3339}, "future `TIME` (RFC 3339) at which the captures start")
+	flags.TimeVar(&config.Start, "start", time.Time{}, []string{time.RFC3339}, "future `TIME` (RFC 3339) of the first packet")
+	flags.DurationVar(&config.Duration, "duration", 15*time.Minute, "time for which the workload is repeated")
+	flags.IntVar(&config.ShardCount, "shard-count", 1, "number of machines that share the hosts")
+	flags.IntVar(&config.ShardIndex, "shard-index", 0, "index of this machine, from 0")
+	flags.IntVar(&config.StoppedCount, "stop-agents", 0, "number of agents, of all shards, that stop early")
+	flags.DurationVar(&config.StopAfter, "stop-after", 0, "time from --start at which they stop; with 0 they never start")
 	flags.StringSliceVar(&config.Collectors, "collectors", nil, "`ADDRESS`es (HOST:PORT) of some collectors")
 	flags.StringVar(&config.CredentialsDirectory, "agent-credentials", "", "`DIR` with HOST.pem for each host; not needed on loopback")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("start"), command.MarkFlagRequired("collectors")))

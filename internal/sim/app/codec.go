@@ -28,7 +28,7 @@ const (
 	typeOffset        = 4
 	sourceOffset      = 6
 	destinationOffset = 8
-	callIDOffset      = 10
+	CallIDOffset      = 10
 )
 
 // Protocol is the binary encoding on one transport.
@@ -42,8 +42,10 @@ type Protocol struct {
 	SequenceSize int // bytes; 0 if the header has no sequence number
 }
 
-func (p *Protocol) getSequenceOffset() int { return callIDOffset + p.CallIDSize }
-func (p *Protocol) getHeaderSize() int     { return p.getSequenceOffset() + p.SequenceSize }
+// GetSequenceOffset returns the offset of the sequence field in a message.
+func (p *Protocol) GetSequenceOffset() int { return CallIDOffset + p.CallIDSize }
+
+func (p *Protocol) getHeaderSize() int { return p.GetSequenceOffset() + p.SequenceSize }
 
 // WrapSequence reduces sequence to the range of the header's field.
 func (p *Protocol) WrapSequence(sequence uint64) uint64 {
@@ -125,11 +127,11 @@ func (s *System) DecodeMessage(protocol *Protocol, data []byte) (message *Messag
 		return nil, 0, 0, nil
 	}
 	message = &Message{Type: s.Types[typeID-1], From: from - 1, To: to - 1}
-	message.CallID = protocol.readInteger(data, callIDOffset, protocol.CallIDSize)
+	message.CallID = protocol.readInteger(data, CallIDOffset, protocol.CallIDSize)
 	offset := protocol.getHeaderSize()
 	for _, field := range message.Type.Fields {
 		message.Values[field.Variable] = protocol.readInteger(data, offset, field.Size)
 		offset += field.Size
 	}
-	return message, protocol.readInteger(data, protocol.getSequenceOffset(), protocol.SequenceSize), size, nil
+	return message, protocol.readInteger(data, protocol.GetSequenceOffset(), protocol.SequenceSize), size, nil
 }

@@ -50,7 +50,7 @@ func (p *Protocol) appendFraming(text []byte) []byte {
 	}{
 		{"length", lengthOffset, wordSize}, {"type", typeOffset, wordSize},
 		{"source", sourceOffset, wordSize}, {"destination", destinationOffset, wordSize},
-		{"call_id", callIDOffset, p.CallIDSize}, {"sequence", p.getSequenceOffset(), p.SequenceSize},
+		{"call_id", CallIDOffset, p.CallIDSize}, {"sequence", p.GetSequenceOffset(), p.SequenceSize},
 	} {
 		if field.size > 0 {
 			text = fmt.Appendf(text, "      %s: {offset: %d, size: %d}\n", field.name, field.offset, field.size)

@@ -124,6 +124,12 @@ func (h *host) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observation, e
 	return &wire.Observation{Events: h.events[findIndex(tile.Range().Start):findIndex(tile.Range().End)]}, nil
 }
 
+// LoadEvents implements infer.Solutions.
+func (h *host) LoadEvents(tile timeline.Tile) ([]wire.Event, error) {
+	observation, err := h.ReadObservation(tile, false)
+	return observation.Events, err
+}
+
 // ReadSolution implements infer.Solutions.
 func (h *host) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
 	if h.solutions[tile] == nil {

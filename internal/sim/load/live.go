@@ -43,6 +43,13 @@ type Schedule struct {
 // DefaultSchedule is the query load of a full site.
 var DefaultSchedule = Schedule{Duration: time.Minute, Rate: 20, WindowInterval: 30 * time.Second, FreshnessInterval: time.Second}
 
+func (s Schedule) checkLimits() error {
+	if !(s.Rate >= MinRate && s.Rate <= MaxRate) || s.Duration <= 0 || min(s.WindowInterval, s.FreshnessInterval) < 0 {
+		return input.Errorf("%+v: expected a positive duration, a rate of %g to %d and no negative interval", s, MinRate, MaxRate)
+	}
+	return nil
+}
+
 // LiveConfig configures RunLive.
 type LiveConfig struct {
 	Config
@@ -61,8 +68,8 @@ type liveRunner struct {
 // RunLive queries a cluster that ingests a live application. The hosts must serve their logs until it
 // returns. The directory also receives the truth of the first failure queries.
 func RunLive(ctx context.Context, config LiveConfig) (*Report, error) {
-	if !(config.Rate >= MinRate && config.Rate <= MaxRate) || config.Duration <= 0 || min(config.WindowInterval, config.FreshnessInterval) < 0 {
-		return nil, input.Errorf("%+v: expected a positive duration, a rate of %g to %d and no negative interval", config.Schedule, MinRate, MaxRate)
+	if err := config.checkLimits(); err != nil {
+		return nil, err
 	}
 	base, err := newRunner(config.Config)
 	if err != nil {
@@ -195,7 +202,11 @@ func (r *liveRunner) scoreBatch(ctx context.Context, scorer *sampleScorer, sampl
 	for i, sample := range samples {
 		file.Queries[i].File, file.Queries[i].Index = sample.Kind, sample.Index
 	}
-	return scorer.scoreAnswers(file, file.Queries, samples, answers)
+	indexed, err := indexTruth(file)
+	if err == nil {
+		scorer.scoreAnswers(indexed, file.Queries, samples, answers)
+	}
+	return err
 }
 
 func (r *liveRunner) selectSteps(traces []*simulate.Trace, queries []*workload.Query, kind string) {

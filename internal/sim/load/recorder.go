@@ -27,7 +27,8 @@ const answersFile = "answers.jsonl"
 // Sample is one query and its outcome.
 type Sample struct {
 	Kind         string        `json:"kind"`
-	Index        int           `json:"index"` // in its query file, or among the samples of its kind in a live run
+	Index        int           `json:"index"`               // in its query file, or among the samples of its kind in a live run
+	Iteration    int           `json:"iteration,omitempty"` // of a looped workload
 	Query        trace.Query   `json:"query"`
 	Due          time.Time     `json:"due"`
 	SendDelay    time.Duration `json:"send_delay_ns"` // from Due to the first request

@@ -21,10 +21,11 @@ const (
 
 // Report is the result of a run.
 type Report struct {
-	Traffic     *Traffic     `json:"traffic,omitempty"` // of a live run
-	BusiestHost string       `json:"busiest_host"`
-	OutageStart time.Time    `json:"outage_start,omitzero"` // of the first collector that stayed down
-	Kinds       []KindReport `json:"kinds"`
+	Traffic     *Traffic      `json:"traffic,omitempty"` // of a live run
+	Cluster     *ClusterUsage `json:"cluster,omitempty"` // of a run on a replay
+	BusiestHost string        `json:"busiest_host"`
+	OutageStart time.Time     `json:"outage_start,omitzero"` // of the first collector that stayed down
+	Kinds       []KindReport  `json:"kinds"`
 	// TimelyCause counts the Failure queries with the right stated cause within TargetWait.
 	TimelyCause    score.Ratio `json:"timely_stated_cause"`
 	ViolationCount int         `json:"violation_count"`
@@ -136,6 +137,9 @@ func (r *Report) String() string {
 		for _, subset := range kind.Subsets {
 			fmt.Fprintf(&summary, "  %s: %v\n", subset.Condition, subset.Summary)
 		}
+	}
+	if r.Cluster != nil {
+		fmt.Fprint(&summary, r.Cluster)
 	}
 	fmt.Fprintf(&summary, "load generator: sent at most %.1f ms late, resent %d queries\n", 1e3*r.MaxSendDelay.Seconds(), r.ResentCount)
 	return fmt.Sprintf("%v%vviolations: %d\nright stated cause within %v: %v\n", &accuracy, &summary, r.ViolationCount, TargetWait, r.TimelyCause)

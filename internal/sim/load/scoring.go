@@ -2,8 +2,10 @@ package load
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,7 +21,8 @@ type sampleScorer struct {
 	busiestHost string
 
 	mutex   sync.Mutex
-	scorer  score.Scorer            // one for all kinds, since it compares traces across answers
+	details io.Writer
+	scorers map[int]*score.Scorer   // by iteration, not by kind, since a scorer compares traces across answers
 	reports map[string]score.Report // by kind
 }
 
@@ -32,7 +35,7 @@ func (r *runner) buildReport(busiestHost string, scoreSamples func(*sampleScorer
 	}
 	defer file.Close()
 	details := bufio.NewWriter(file)
-	scorer := &sampleScorer{busiestHost: busiestHost, scorer: score.Scorer{Details: details, WrongCauses: details}, reports: map[string]score.Report{}}
+	scorer := &sampleScorer{busiestHost: busiestHost, details: details, scorers: map[int]*score.Scorer{}, reports: map[string]score.Report{}}
 	if err := errors.Join(scoreSamples(scorer), details.Flush(), r.recorder.writeSamples()); err != nil {
 		return nil, err
 	}
@@ -43,27 +46,36 @@ func (r *runner) buildReport(busiestHost string, scoreSamples func(*sampleScorer
 	return report, nil
 }
 
-// scoreAnswers takes, for each sample, its query in file and its answer.
-func (s *sampleScorer) scoreAnswers(file *truth.File, queries []truth.Query, samples []*Sample, answers []*score.Answer) error {
-	oracle, err := score.NewOracle(file)
-	if err != nil {
-		return err
-	}
+// indexedTruth is a truth file prepared for scoring.
+type indexedTruth struct {
+	oracle *score.Oracle
+	traces map[int]*truth.Trace
+}
+
+func indexTruth(file *truth.File) (indexedTruth, error) {
 	traces := map[int]*truth.Trace{}
 	for i := range file.Traces {
 		traces[file.Traces[i].ID] = &file.Traces[i]
 	}
+	oracle, err := score.NewOracle(file)
+	return indexedTruth{oracle, traces}, err
+}
+
+// scoreAnswers takes, for each sample, its query in the truth and its answer.
+func (s *sampleScorer) scoreAnswers(indexed indexedTruth, queries []truth.Query, samples []*Sample, answers []*score.Answer) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i, sample := range samples {
-		s.scorer.Report = s.reports[sample.Kind]
-		outcome := s.scorer.AddAnswer(oracle, &queries[i], answers[i])
-		s.reports[sample.Kind] = s.scorer.Report
+		scorer := cmp.Or(s.scorers[sample.Iteration], &score.Scorer{Details: s.details, WrongCauses: s.details})
+		s.scorers[sample.Iteration] = scorer
+		indexed.oracle.RewindSequences(answers[i], sample.Iteration)
+		scorer.Report = s.reports[sample.Kind]
+		outcome := scorer.AddAnswer(indexed.oracle, &queries[i], answers[i])
+		s.reports[sample.Kind] = scorer.Report
 		sample.SelectedCount, sample.Exact = len(queries[i].Selected), outcome.Exact
 		sample.RightCause = sample.Status == trace.Complete && outcome.StatedCause.Share() == 1
-		s.recordEvidence(sample, queries[i].Selected, traces)
+		s.recordEvidence(sample, queries[i].Selected, indexed.traces)
 	}
-	return nil
 }
 
 // recordEvidence sets the fields of sample that depend on the packets of the selected traces.

@@ -21,8 +21,6 @@ type WorkloadConfig struct {
 	// query is sent when the previous one is answered.
 	Rate       float64
 	QueryLimit int // of Failure queries; 0 is unlimited
-	// ReplayStart, unless zero, is the start time of the replay that feeds or fed the cluster.
-	ReplayStart time.Time
 }
 
 // RunWorkload sends each query of a simulated workload at most once.
@@ -39,20 +37,16 @@ func RunWorkload(ctx context.Context, config WorkloadConfig) (*Report, error) {
 		return nil, err
 	}
 	defer r.recorder.answers.Close()
+	stopMonitoring := r.startMonitoring(ctx)
 	r.sendPlan(ctx, plan)
+	stopMonitoring()
 	if err := errors.Join(ctx.Err(), r.recorder.checkAnyAnswered()); err != nil {
 		return nil, err
 	}
-	// The truth is loaded only now, because collecting its garbage would delay queries.
-	file, err := truth.Load(filepath.Join(config.Workload, workload.TruthFile))
-	if err != nil {
-		return nil, err
-	}
-	return r.buildReport(findBusiestHost(file), func(scorer *sampleScorer) error { return r.scoreWorkload(scorer, file) })
+	return r.scoreWorkload(config.Workload)
 }
 
 func (r *runner) sendPlan(ctx context.Context, plan queryPlan) {
-	defer r.startMonitoring(ctx)()
 	for _, sample := range plan.scheduled {
 		r.queries.Go(func() {
 			if wait.Sleep(ctx, time.Until(sample.Due)) {
@@ -67,7 +61,37 @@ func (r *runner) sendPlan(ctx context.Context, plan queryPlan) {
 	}
 }
 
-func (r *runner) scoreWorkload(scorer *sampleScorer, file *truth.File) error {
+// scoreWorkload loads the truth, which must wait until the last answer: collecting its garbage would delay queries.
+func (r *runner) scoreWorkload(directory string) (*Report, error) {
+	file, err := truth.Load(filepath.Join(directory, workload.TruthFile))
+	if err != nil {
+		return nil, err
+	}
+	queries, err := findTrueQueries(file, r.recorder.samples)
+	if err != nil {
+		return nil, err
+	}
+	return r.buildReport(findBusiestHost(file), func(scorer *sampleScorer) error {
+		indexed, err := indexTruth(file)
+		if err != nil {
+			return err
+		}
+		// Batches bound the memory of the parsed answers.
+		for start := 0; start < len(queries); start += scoringBatchSize {
+			end := min(start+scoringBatchSize, len(queries))
+			answers, err := r.recorder.readAnswers(r.recorder.samples[start:end])
+			if err != nil {
+				return err
+			}
+			scorer.scoreAnswers(indexed, queries[start:end], r.recorder.samples[start:end], answers)
+		}
+		return nil
+	})
+}
+
+const scoringBatchSize = 16
+
+func findTrueQueries(file *truth.File, samples []*Sample) (queries []truth.Query, err error) {
 	type line struct {
 		file  string
 		index int
@@ -76,19 +100,14 @@ func (r *runner) scoreWorkload(scorer *sampleScorer, file *truth.File) error {
 	for _, query := range file.Queries {
 		trueQueries[line{query.File, query.Index}] = query
 	}
-	var queries []truth.Query
-	for _, sample := range r.recorder.samples {
+	for _, sample := range samples {
 		query, found := trueQueries[line{GetQueryFile(sample.Kind), sample.Index}]
 		if !found {
-			return input.Errorf("%s lacks query %d of %s", workload.TruthFile, sample.Index, GetQueryFile(sample.Kind))
+			return nil, input.Errorf("%s lacks query %d of %s", workload.TruthFile, sample.Index, GetQueryFile(sample.Kind))
 		}
 		queries = append(queries, query)
 	}
-	answers, err := r.recorder.readAnswers(r.recorder.samples)
-	if err != nil {
-		return err
-	}
-	return scorer.scoreAnswers(file, queries, r.recorder.samples, answers)
+	return queries, nil
 }
 
 // findBusiestHost returns the captured host with the most observed messages, of those in the traces of file.

@@ -1,14 +1,17 @@
-// Package replay feeds the captures of a simulated workload to a cluster at real-time pace, with present
-// timestamps. Each host has the product's live agent, whose tap reads the capture file. No packet is sent
+// Package replay feeds a looped workload to a cluster at real-time pace, with present
+// timestamps. Each host has the product's live agent, whose tap reads the host's packet file. No packet is sent
 // on a network.
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +21,7 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/credentials"
-	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/sim/loop"
 	"kilntrace/internal/sim/workload"
 )
 
@@ -29,45 +32,96 @@ const (
 
 // Config describes a replay.
 type Config struct {
-	CaptureDirectory string
-	// Start is the time to which the start of the captures is moved. Machines that each replay some of the
-	// hosts need the same value.
-	Start      time.Time
-	Collectors []string
+	Workload string // a directory that kilnsim simulate --loop wrote
+	// Start is the time of iteration 0. All shards need the same value.
+	Start    time.Time
+	Duration time.Duration
+	// The replay runs the hosts whose index modulo ShardCount is ShardIndex.
+	ShardIndex, ShardCount int
+	// StoppedCount agents of all shards stop StopAfter after Start. With a StopAfter of 0 they never start.
+	StoppedCount int
+	StopAfter    time.Duration
+	Collectors   []string
 	// CredentialsDirectory holds HOST.pem for each host. It may be empty on loopback.
 	CredentialsDirectory string
 	Logger               *slog.Logger
 }
 
-// Run replays every capture, and returns nil once all segments are acknowledged.
-func Run(ctx context.Context, config Config) error {
-	captures, err := capture.OpenDirectory(config.CaptureDirectory)
+// Report shows whether the machine kept up with its shard.
+type Report struct {
+	HostCount, PacketCount int
+	Duration               time.Duration
+	// MaxDelay is the longest time by which an agent was late in reading its tap.
+	MaxDelay time.Duration
+}
+
+func (r Report) String() string {
+	return fmt.Sprintf("%d hosts, %.0f packets/s; a tap was read at most %v late",
+		r.HostCount, float64(r.PacketCount)/r.Duration.Seconds(), r.MaxDelay.Round(time.Millisecond))
+}
+
+// Run replays the hosts of a shard, and returns once all their segments are acknowledged.
+func Run(ctx context.Context, config Config) (Report, error) {
+	report := Report{Duration: config.Duration}
+	loopDirectory := filepath.Join(config.Workload, workload.LoopDirectory)
+	manifest, err := loop.LoadManifest(loopDirectory)
 	if err != nil {
-		return err
+		return report, err
 	}
-	defer captures.Close()
+	durations, err := config.listDurations(manifest.Hosts)
+	if err != nil {
+		return report, err
+	}
 	spoolRoot, err := os.MkdirTemp("", "kilnsim-")
 	if err != nil {
-		return err
+		return report, err
 	}
 	defer os.RemoveAll(spoolRoot)
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, host := range captures.Hosts() {
-		group.Go(func() error {
-			tap, err := openTap(captures, host, workload.ComputeTimeShift(config.Start))
-			if err == nil {
-				err = config.runAgent(groupContext, tap, filepath.Join(spoolRoot, host))
+	var taps []*loopTap
+	for host, duration := range durations {
+		tap := &loopTap{}
+		taps = append(taps, tap)
+		group.Go(func() (err error) {
+			if tap.reader, err = manifest.OpenReader(loopDirectory, host, config.Start); err != nil {
+				return err
 			}
-			if err != nil {
+			defer tap.Close()
+			if err := config.runAgent(groupContext, host, tap, duration, filepath.Join(spoolRoot, host)); err != nil {
 				return fmt.Errorf("host %s: %w", host, err)
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	err = cmp.Or(group.Wait(), ctx.Err())
+	for _, tap := range taps {
+		report.HostCount++
+		report.PacketCount += tap.packetCount
+		report.MaxDelay = max(report.MaxDelay, tap.maxDelay)
 	}
-	return ctx.Err()
+	return report, err
+}
+
+// listDurations returns the time for which each agent of the shard runs.
+func (c *Config) listDurations(hosts []string) (map[string]time.Duration, error) {
+	switch {
+	case c.ShardIndex < 0 || c.ShardIndex >= c.ShardCount:
+		return nil, input.Errorf("shard index %d is outside the range 0 to %d", c.ShardIndex, c.ShardCount-1)
+	case c.StoppedCount < 0 || c.StoppedCount > len(hosts):
+		return nil, input.Errorf("cannot stop %d agents of %d", c.StoppedCount, len(hosts))
+	case c.Duration <= 0 || c.StopAfter < 0:
+		return nil, input.Errorf("duration %v must be positive, and stop time %v must not be negative", c.Duration, c.StopAfter)
+	}
+	stopped := rand.New(rand.NewPCG(1, 1)).Perm(len(hosts))[:c.StoppedCount]
+	durations := map[string]time.Duration{}
+	for index := c.ShardIndex; index < len(hosts); index += c.ShardCount {
+		if !slices.Contains(stopped, index) {
+			durations[hosts[index]] = c.Duration
+		} else if c.StopAfter > 0 {
+			durations[hosts[index]] = min(c.StopAfter, c.Duration)
+		}
+	}
+	return durations, nil
 }
 
 func (c *Config) newUploader(host string) (*api.Uploader, error) {
@@ -82,8 +136,8 @@ func (c *Config) newUploader(host string) (*api.Uploader, error) {
 	return api.NewUploader(c.Collectors, identity)
 }
 
-func (c *Config) runAgent(ctx context.Context, tap *fileTap, spoolDirectory string) error {
-	uploader, err := c.newUploader(tap.host)
+func (c *Config) runAgent(ctx context.Context, host string, tap *loopTap, duration time.Duration, spoolDirectory string) error {
+	uploader, err := c.newUploader(host)
 	if err != nil {
 		return err
 	}
@@ -93,19 +147,19 @@ func (c *Config) runAgent(ctx context.Context, tap *fileTap, spoolDirectory stri
 		return err
 	}
 	defer directory.Close()
-	logger := c.Logger.With("host", tap.host)
-	segments, err := spool.Open(directory, spool.Options{Host: tap.host, MaxSize: spoolSize, Logger: logger})
+	logger := c.Logger.With("host", host)
+	segments, err := spool.Open(directory, spool.Options{Host: host, MaxSize: spoolSize, Logger: logger})
 	if err != nil {
 		return err
 	}
 	defer segments.Close()
 	if delay := time.Since(c.Start); delay > 0 {
-		return input.Errorf("the capture was ready %v after the start time %s; choose a later one", delay.Round(time.Millisecond), c.Start.Format(time.RFC3339))
+		return input.Errorf("the agent was ready %v after the start time %s; choose a later one", delay.Round(time.Millisecond), c.Start.Format(time.RFC3339))
 	}
-	ctx, cancel := context.WithDeadline(ctx, tap.endTime)
+	ctx, cancel := context.WithDeadline(ctx, c.Start.Add(duration))
 	defer cancel()
 	err = agent.Capture(ctx, agent.CaptureConfig{
-		Config: agent.Config{Host: tap.host, Uploader: uploader, Logger: logger}, Tap: tap, Spool: segments, FlushTimeout: flushTimeout,
+		Config: agent.Config{Host: host, Uploader: uploader, Logger: logger}, Tap: tap, Spool: segments, FlushTimeout: flushTimeout,
 	})
 	if pendingCount := segments.GetBacklog().SegmentCount; err == nil && pendingCount > 0 {
 		return fmt.Errorf("%d segments were not acknowledged within %v of the end", pendingCount, flushTimeout)

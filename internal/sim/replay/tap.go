@@ -1,65 +1,50 @@
 package replay
 
 import (
-	"context"
 	"time"
 
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/sim/loop"
 )
 
 // batchInterval equals the block timeout of the kernel's packet ring.
 const batchInterval = 100 * time.Millisecond
 
-// fileTap is a capture.Tap that returns each packet of a recording once its shifted time has passed.
-type fileTap struct {
-	host      string
-	recording *capture.Recording
-	timeShift int64
-	endTime   time.Time // of the shifted recording
+// loopTap is a capture.Tap that returns each packet of a loop once its time has passed. As in the kernel's
+// ring, a batch is valid until the next one is read.
+type loopTap struct {
+	reader  *loop.Reader
+	buffer  []byte
+	packets []capture.Packet
 
-	readEnd int64            // the unshifted time up to which the recording has been read
-	pending []capture.Packet // read and shifted, but not yet returned
-}
-
-func openTap(captures *capture.Directory, host string, timeShift time.Duration) (*fileTap, error) {
-	recording, err := captures.Recording(host)
-	if err != nil {
-		return nil, err
-	}
-	tap := &fileTap{host: host, recording: recording, timeShift: int64(timeShift)}
-	if coverage := recording.Coverage(); len(coverage) > 0 {
-		tap.readEnd, tap.endTime = coverage[0].Start, time.Unix(0, coverage[len(coverage)-1].End).Add(timeShift)
-	}
-	return tap, nil
+	packetCount int
+	watermark   time.Time
+	maxDelay    time.Duration // by which a batch followed its predecessor later than batchInterval
 }
 
 // ReadBatch implements capture.Tap.
-func (t *fileTap) ReadBatch() (capture.Batch, error) {
+func (t *loopTap) ReadBatch() (capture.Batch, error) {
 	time.Sleep(batchInterval)
-	now := time.Now().UnixNano()
-	// A recording is indexed by tile, so reading whole tiles parses each packet once.
-	if end := timeline.TileAt(now - t.timeShift).Range().End; end > t.readEnd {
-		frames, err := capture.ReadFrames(context.Background(), t.recording, t.host, timeline.Range{Start: t.readEnd, End: end})
-		if err != nil {
-			return capture.Batch{}, err
-		}
-		t.readEnd, t.pending = end, append(t.pending, frames...)
-		for index := len(t.pending) - len(frames); index < len(t.pending); index++ {
-			t.pending[index].Time += t.timeShift
-		}
+	now := time.Now()
+	if !t.watermark.IsZero() {
+		t.maxDelay = max(t.maxDelay, now.Sub(t.watermark)-batchInterval)
 	}
-	count := 0
-	for count < len(t.pending) && t.pending[count].Time < now {
-		count++
+	t.watermark, t.buffer, t.packets = now, t.buffer[:0], t.packets[:0]
+	for {
+		extended, rawTime, err := t.reader.AppendFrame(t.buffer, now.UnixNano())
+		frame := extended[len(t.buffer):]
+		if len(frame) == 0 {
+			t.packetCount += len(t.packets)
+			return capture.Batch{Packets: t.packets, Watermark: now.UnixNano()}, err
+		}
+		t.buffer = extended
+		t.packets = append(t.packets, capture.Packet{Time: rawTime, Data: frame, Length: uint32(len(frame)), LinkType: packet.LinkEthernet})
 	}
-	batch := capture.Batch{Packets: t.pending[:count], Watermark: now}
-	t.pending = t.pending[count:]
-	return batch, nil
 }
 
-// SetFilter implements capture.Tap. A recording holds none of the agent's own traffic.
-func (t *fileTap) SetFilter(capture.Filter) error { return nil }
+// SetFilter implements capture.Tap. A loop holds none of the agent's own traffic.
+func (t *loopTap) SetFilter(capture.Filter) error { return nil }
 
 // Close implements capture.Tap.
-func (t *fileTap) Close() error { return nil }
+func (t *loopTap) Close() error { return t.reader.Close() }

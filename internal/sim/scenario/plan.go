@@ -35,6 +35,8 @@ const (
 const (
 	labLoadShare    = 0.2
 	maxLabHostCount = 18
+	// loopDrainTime is the typical time from the last request of a loop to its last packet.
+	loopDrainTime = 700 * time.Millisecond
 )
 
 // Options selects a workload. A zero field means its default, except Seed.
@@ -52,6 +54,9 @@ type Options struct {
 	ProfileProduction bool
 	// Provoke adds the system's provocation, and makes its refusal the first query.
 	Provoke bool
+	// Loop writes packets that a replay can repeat. The load is raised, so that HostRate is the mean of a
+	// period that includes the time in which the last traces end.
+	Loop bool
 }
 
 // Plan is everything that determines a workload. Its systems are compiled.
@@ -104,6 +109,9 @@ func Build(options Options) (*Plan, error) {
 	}
 	if options.Provoke && b.Production.Provocation == nil {
 		return nil, input.Errorf("application %s has no refusal to provoke", options.Application)
+	}
+	if conditions := b.Conditions; options.Loop && (conditions.Wrap || conditions.ClockStep != 0 || conditions.CrashCount > 0) {
+		return nil, input.Errorf("scenario %s cannot be looped", options.Scenario)
 	}
 	return b.Plan, errors.Join(b.Production.Compile(), b.Profiled.Compile())
 }
@@ -168,7 +176,11 @@ func (b *builder) buildProduction() error {
 		return err
 	}
 	b.parameters.ServiceScale = reference.findServiceScale()
-	if b.pilot, err = b.deploySystem(b.HostCount, b.HostRate); err != nil {
+	hostRate := b.HostRate
+	if b.Loop {
+		hostRate *= 1 + loopDrainTime.Seconds()/b.Duration.Seconds()
+	}
+	if b.pilot, err = b.deploySystem(b.HostCount, hostRate); err != nil {
 		return err
 	}
 	b.Production = b.pilot.system

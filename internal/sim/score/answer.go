@@ -37,10 +37,17 @@ func ParseAnswer(line []byte) (*Answer, error) {
 
 // ListWires returns the wire of every step that has one.
 func (a *Answer) ListWires() (wires []truth.Wire) {
+	for _, wire := range a.listWires() {
+		wires = append(wires, *convertWire(wire))
+	}
+	return wires
+}
+
+func (a *Answer) listWires() (wires []*trace.Wire) {
 	for _, answered := range a.Traces {
 		for _, step := range answered.Steps {
 			if step.Wire != nil {
-				wires = append(wires, *convertWire(step.Wire))
+				wires = append(wires, step.Wire)
 			}
 		}
 	}

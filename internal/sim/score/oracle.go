@@ -13,6 +13,7 @@ type Oracle struct {
 	traces         map[int]*trueTrace
 	observed       map[string]trueStep // by node key
 	links, trees   map[digest]bool
+	strides        map[truth.Wire]uint32   // of a looped workload, by the key of flows
 	flows          map[truth.Wire][]uint64 // sorted sequences, by a wire whose Sequence is 0
 }
 
@@ -34,7 +35,7 @@ func (t *trueTrace) getStep(index int) trueStep { return trueStep{&t.Steps[index
 func NewOracle(file *truth.File) (*Oracle, error) {
 	o := &Oracle{
 		componentHosts: file.Header.ComponentHosts, traces: map[int]*trueTrace{}, observed: map[string]trueStep{},
-		links: map[digest]bool{}, trees: map[digest]bool{}, flows: map[truth.Wire][]uint64{},
+		links: map[digest]bool{}, trees: map[digest]bool{}, flows: map[truth.Wire][]uint64{}, strides: map[truth.Wire]uint32{},
 	}
 	for i := range file.Traces {
 		if err := o.addTrace(&file.Traces[i]); err != nil {
@@ -45,6 +46,7 @@ func NewOracle(file *truth.File) (*Oracle, error) {
 		key := truth.Wire{Transport: flow.Transport, Source: flow.Source, Destination: flow.Destination}
 		o.flows[key] = append(o.flows[key], flow.Sequences...)
 		slices.Sort(o.flows[key])
+		o.strides[key] = flow.Stride
 	}
 	for _, query := range file.Queries {
 		for _, reference := range slices.Concat(query.Selected, query.Optional) {
@@ -91,6 +93,17 @@ func (o *Oracle) resolveSteps(references []truth.StepRef) []trueStep {
 		steps[i] = o.traces[reference.Trace].getStep(reference.Step)
 	}
 	return steps
+}
+
+// RewindSequences changes an answer about one iteration of a looped workload into one about iteration 0.
+func (o *Oracle) RewindSequences(answer *Answer, iteration int) {
+	if iteration == 0 {
+		return
+	}
+	for _, wire := range answer.listWires() {
+		stride := o.strides[truth.Wire{Transport: wire.Transport, Source: wire.Source, Destination: wire.Destination}]
+		wire.Sequence = uint64(uint32(wire.Sequence) - uint32(iteration)*stride)
+	}
 }
 
 func (o *Oracle) isInFlow(wire truth.Wire) bool {

@@ -27,10 +27,12 @@ type Flow struct {
 	Source, Destination netip.AddrPort
 	Hosts               [2]int   // by Side
 	ObservedSequences   []uint64 // of every observed message
+	Stride              uint32   // with Config.Loop: how far the sequence advances in one period
 
-	nextSequence uint32
-	packetID     uint16
-	openPacket   *packet // has not left yet, and accepts further messages
+	firstSequence, nextSequence uint32
+	counter, reverseCounter     uint32 // indexes into loopCounters.strides
+	packetID                    uint16
+	openPacket                  *packet // has not left yet, and accepts further messages
 	// A flow keeps its order at each stage.
 	lastDeparture, lastArrival, lastDelivery int64
 }
@@ -46,8 +48,9 @@ type packet struct {
 
 // content names the parts of one message that a packet holds.
 type content struct {
-	step  *Step
-	parts parts
+	step   *Step
+	parts  parts
+	offset int // of the message in the payload; negative if it starts in the previous segment
 }
 
 type network struct {
@@ -62,9 +65,9 @@ func newNetwork() network {
 	return network{datagramFlows: map[[2]int]*Flow{}, connections: map[[2]int]*stream{}, portCounts: map[int]int{}}
 }
 
-func (n *network) addFlow(transport app.Transport, source, destination netip.AddrPort, hosts [2]int) *Flow {
-	flow := &Flow{Transport: transport, Source: source, Destination: destination, Hosts: hosts}
-	n.flows = append(n.flows, flow)
+func (s *simulator) addFlow(transport app.Transport, source, destination netip.AddrPort, hosts [2]int) *Flow {
+	flow := &Flow{Transport: transport, Source: source, Destination: destination, Hosts: hosts, counter: s.loop.addCounter()}
+	s.network.flows = append(s.network.flows, flow)
 	return flow
 }
 
@@ -87,8 +90,8 @@ func (s *simulator) appendMessage(flow *Flow, step *Step) (current *packet, depa
 		departure = flow.lastDeparture
 	}
 	step.Flow, step.Sequence = flow, flow.nextSequence
+	current.contents = append(current.contents, content{step, allParts, len(current.payload)})
 	current.payload = app.AppendMessage(current.payload, step.Message, uint64(step.Sequence), s.random)
-	current.contents = append(current.contents, content{step, allParts})
 	return current, departure
 }
 
@@ -129,8 +132,9 @@ func (s *simulator) writeDatagram(step *Step) {
 	flow := s.network.datagramFlows[key]
 	if flow == nil {
 		hosts := [2]int{s.system.Components[step.From].Host, s.system.Components[step.To].Host}
-		flow = s.network.addFlow(app.UDP, s.system.Endpoint(step.From, protocol), s.system.Endpoint(step.To, protocol), hosts)
-		flow.nextSequence = s.sampleInitialSequence(1)
+		flow = s.addFlow(app.UDP, s.system.Endpoint(step.From, protocol), s.system.Endpoint(step.To, protocol), hosts)
+		flow.firstSequence = s.sampleInitialSequence(1)
+		flow.nextSequence = flow.firstSequence
 		s.network.datagramFlows[key] = flow
 	}
 	flow.nextSequence = uint32(protocol.WrapSequence(uint64(flow.nextSequence)))

@@ -52,6 +52,7 @@ packets          %d; taps lost %.2f%%
 type counters struct {
 	load                          Load
 	messages, hidden, events, udp int
+	allMessages                   int // also those outside the span
 	maxHiddenDepth                uint8
 	gaps, queuedGaps              int
 	gapSamples                    []time.Duration
@@ -73,7 +74,11 @@ func (s *simulator) getSpanSeconds() float64 { return float64(s.Span.End-s.Span.
 
 func (s *simulator) countStep(step *Step, local bool) {
 	c, kind := &s.counters, step.Type.Kind
-	if kind == app.KindTimer || !s.Span.Contains(s.now) {
+	if kind == app.KindTimer {
+		return
+	}
+	c.allMessages++
+	if !s.Span.Contains(s.now) {
 		return
 	}
 	c.messages++

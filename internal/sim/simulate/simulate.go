@@ -35,6 +35,9 @@ type Config struct {
 	Warmup time.Duration
 	// CaptureDirectory receives one HOST.pcap for each captured host. If it is empty there are no taps.
 	CaptureDirectory string
+	// Loop writes CaptureDirectory in the format of package loop, and captures until every trace has ended.
+	// It needs a Warmup of 0.
+	Loop bool
 	// ProvokeTime, if not 0, is the time at which the system's provocation starts.
 	ProvokeTime int64
 	// Result.Traces holds every trace if KeepAll is set. Otherwise it holds those with a failure message,
@@ -71,6 +74,7 @@ type simulator struct {
 	taps     []*tap // by host; nil where there is none
 	network  network
 	counters counters
+	loop     loopCounters
 }
 
 // Run simulates system, which must be compiled. Equal arguments give equal results and files.
@@ -78,6 +82,7 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 	s := &simulator{
 		eventQueue: newEventQueue(config.Span.Start - int64(config.Warmup)), Config: config, system: system,
 		random: rand.New(rand.NewPCG(config.Seed, 1<<32)), network: newNetwork(), counters: newCounters(system),
+		loop: loopCounters{callCounters: map[[2]int]uint32{}},
 	}
 	for host := range system.Hosts {
 		node := app.NewNode(system, host, s, config.Seed)
@@ -99,6 +104,9 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 	err := s.openTaps()
 	for limit := s.now; err == nil && s.runUntil(limit); limit += cancellationInterval {
 		err = ctx.Err()
+	}
+	if err == nil && config.Loop {
+		err = s.saveManifest()
 	}
 	if err := errors.Join(err, s.closeTaps()); err != nil {
 		return nil, err
@@ -126,6 +134,9 @@ func (s *simulator) Send(message *app.Message) {
 	}
 	step := s.recordStep(message, s.now, s.KeepAll)
 	s.countStep(step, local)
+	if s.Loop && !local && message.Type.Kind == app.KindCall {
+		s.loop.countCall(message)
+	}
 	switch {
 	case message.Type.Kind == app.KindTimer:
 		s.scheduleDelivery(step, s.now)

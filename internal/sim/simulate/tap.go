@@ -14,6 +14,7 @@ import (
 	"github.com/gopacket/gopacket/pcapgo"
 
 	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/loop"
 )
 
 const (
@@ -28,7 +29,8 @@ var logServer = netip.MustParseAddrPort("10.20.255.254:514")
 type tap struct {
 	file         *os.File
 	buffer       *bufio.Writer
-	writer       *pcapgo.Writer
+	writer       *pcapgo.Writer // nil in a loop
+	loop         *loopCounters
 	encoder      *frameEncoder
 	ownBursts    *BurstProcess
 	sharedBursts *BurstProcess
@@ -42,16 +44,24 @@ func (s *simulator) openTaps() error {
 		if !host.Captured || s.CaptureDirectory == "" {
 			continue
 		}
-		file, err := os.Create(filepath.Join(s.CaptureDirectory, host.Name+".pcap"))
+		path := filepath.Join(s.CaptureDirectory, host.Name+".pcap")
+		if s.Loop {
+			path = loop.LocateFile(s.CaptureDirectory, host.Name)
+		}
+		file, err := os.Create(path)
 		if err != nil {
 			return err
 		}
 		buffer := bufio.NewWriterSize(file, 1<<16)
 		opened := &tap{
-			file: file, buffer: buffer, writer: pcapgo.NewWriterNanos(buffer), encoder: encoder,
+			file: file, buffer: buffer, loop: &s.loop, encoder: encoder,
 			ownBursts: NewBurstProcess(s.TapLoss, s.now, s.random), sharedBursts: sharedBursts,
 		}
-		s.taps[index], opened.err = opened, opened.writer.WriteFileHeader(snapshotLength, layers.LinkTypeEthernet)
+		if !s.Loop {
+			opened.writer = pcapgo.NewWriterNanos(buffer)
+			opened.err = opened.writer.WriteFileHeader(snapshotLength, layers.LinkTypeEthernet)
+		}
+		s.taps[index] = opened
 		s.scheduleBackground(index, s.Span.Start)
 	}
 	return nil
@@ -85,8 +95,13 @@ func (t *tap) writePacket(captured *packet, rawTime int64) {
 	if t.err != nil {
 		return
 	}
-	var frame []byte
-	if frame, t.err = t.encoder.encodeFrame(captured); t.err == nil {
+	frame, err := t.encoder.encodeFrame(captured)
+	switch {
+	case err != nil:
+		t.err = err
+	case t.writer == nil:
+		_, t.err = t.buffer.Write(loop.AppendRecord(t.buffer.AvailableBuffer(), rawTime, frame, t.loop.listFields(captured)))
+	default:
 		info := gopacket.CaptureInfo{Timestamp: time.Unix(0, rawTime), CaptureLength: len(frame), Length: len(frame)}
 		t.err = t.writer.WritePacket(info, frame)
 	}
@@ -96,9 +111,10 @@ func (t *tap) writePacket(captured *packet, rawTime int64) {
 func (s *simulator) tapPacket(offered *packet, side Side) {
 	host := offered.flow.Hosts[side]
 	hostTap := s.taps[host]
-	if hostTap == nil || !s.Span.Contains(s.now) {
+	if hostTap == nil || !s.Loop && !s.Span.Contains(s.now) {
 		return
 	}
+	s.loop.lastPacketTime = s.now
 	s.counters.packets++
 	if hostTap.ownBursts.SampleDrop(s.now, s.random) || hostTap.sharedBursts.SampleDrop(s.now, s.random) {
 		s.counters.droppedPackets++

@@ -65,12 +65,16 @@ func (s *simulator) openConnection(clientHost int, message *app.Message) *stream
 	port := firstEphemeralPort + (clientHost*997+s.network.portCounts[clientHost])%ephemeralPortCount
 	source := netip.AddrPortFrom(s.system.Hosts[clientHost].Address, uint16(port))
 	destination, serverHost := s.system.Endpoint(message.To, message.Type.Protocol), s.system.Components[message.To].Host
-	client := &stream{Flow: s.network.addFlow(app.TCP, source, destination, [2]int{clientHost, serverHost})}
-	server := &stream{Flow: s.network.addFlow(app.TCP, destination, source, [2]int{serverHost, clientHost}), reverse: client}
+	client := &stream{Flow: s.addFlow(app.TCP, source, destination, [2]int{clientHost, serverHost})}
+	server := &stream{Flow: s.addFlow(app.TCP, destination, source, [2]int{serverHost, clientHost}), reverse: client}
 	client.reverse, client.lastDeparture = server, s.now+int64(handshakeTime)
 	for _, direction := range []*stream{client, server} {
 		first := s.sampleInitialSequence(typicalMessageSize)
 		direction.nextSequence, direction.sentSequence, direction.expectedSequence = first, first, first
+		direction.firstSequence, direction.reverseCounter = first, direction.reverse.counter
+	}
+	if s.Loop {
+		return client // it stays open from one iteration to the next
 	}
 	s.sendControl(client, flagSYN, func() {
 		s.sendControl(server, flagSYN|flagACK, func() { s.sendControl(client, flagACK, nil) })
@@ -117,15 +121,18 @@ func (s *simulator) writeStream(direction *stream, step *Step) {
 // splitAt shortens p to size bytes and returns a segment with the rest.
 func (p *packet) splitAt(size int) *packet {
 	remainder := &packet{flow: p.flow, sequence: p.sequence + uint32(size), payload: p.payload[size:]}
-	count := slices.IndexFunc(p.contents, func(held content) bool { return held.step.Sequence-p.sequence >= uint32(size) })
+	count := slices.IndexFunc(p.contents, func(held content) bool { return held.offset >= size })
 	if count < 0 {
 		count = len(p.contents)
 	}
-	if count == len(p.contents) || p.contents[count].step.Sequence != remainder.sequence {
+	if count == len(p.contents) || p.contents[count].offset != size {
 		p.contents[count-1].parts = headPart
-		remainder.contents = []content{{p.contents[count-1].step, tailPart}}
+		remainder.contents = []content{{p.contents[count-1].step, tailPart, p.contents[count-1].offset}}
 	}
 	remainder.contents = append(remainder.contents, p.contents[count:]...)
+	for index := range remainder.contents {
+		remainder.contents[index].offset -= size
+	}
 	p.payload, p.contents = p.payload[:size], p.contents[:count]
 	return remainder
 }

@@ -100,4 +100,6 @@ type Flow struct {
 	Source      string   `json:"source"`
 	Destination string   `json:"destination"`
 	Sequences   []uint64 `json:"sequences"`
+	// Stride, in a looped workload, is what each iteration adds to the sequences, modulo 2^32.
+	Stride uint32 `json:"stride,omitempty"`
 }

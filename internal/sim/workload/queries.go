@@ -20,7 +20,8 @@ const (
 	// A window query selects about windowMessageCount messages. Later candidates replace windows whose
 	// traces reach outside the captures.
 	windowQueryCount     = 2
-	windowCandidateCount = 4
+	loopWindowQueryCount = 8
+	candidatesPerWindow  = 2
 	windowMessageCount   = 2000
 	// indexInterval is the width of a bucket of the failure index.
 	indexInterval = int64(10 * time.Millisecond)
@@ -37,12 +38,20 @@ func NewQuery(window timeline.Range) *Query {
 	return &Query{Start: formatTime(window.Start), End: formatTime(window.End), Window: window}
 }
 
+func countWindowQueries(plan *scenario.Plan) int {
+	if plan.Loop {
+		return loopWindowQueryCount
+	}
+	return windowQueryCount
+}
+
 // listCandidateWindows returns disjoint windows, each long enough to hold windowMessageCount messages.
 func listCandidateWindows(plan *scenario.Plan, span timeline.Range) (windows []timeline.Range) {
 	allowed := shrinkRange(span, queryMargin+plan.Conditions.Skew)
-	spacing := (allowed.End - allowed.Start) / windowCandidateCount
+	candidateCount := int64(candidatesPerWindow * countWindowQueries(plan))
+	spacing := (allowed.End - allowed.Start) / candidateCount
 	length := min(spacing, int64(2*windowMessageCount/(plan.HostRate*float64(plan.HostCount))*1e9))
-	for i := range int64(windowCandidateCount) {
+	for i := range candidateCount {
 		start := allowed.Start + i*spacing
 		windows = append(windows, timeline.Range{Start: start, End: start + length})
 	}
@@ -116,7 +125,7 @@ func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (que
 		q := NewQuery(window)
 		g.visitObservedSteps(func(step *simulate.Step) { q.AddIfSelected(g.plan.Production, step) })
 		if g.isAnswerable(q) {
-			if queries = append(queries, q); len(queries) == windowQueryCount {
+			if queries = append(queries, q); len(queries) == countWindowQueries(g.plan) {
 				break
 			}
 		}

@@ -51,7 +51,7 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 		if len(flow.ObservedSequences) > 0 {
 			file.Flows = append(file.Flows, truth.Flow{
 				Transport: string(flow.Transport), Source: flow.Source.String(), Destination: flow.Destination.String(),
-				Sequences: flow.ObservedSequences,
+				Sequences: flow.ObservedSequences, Stride: flow.Stride,
 			})
 		}
 	}

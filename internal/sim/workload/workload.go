@@ -25,6 +25,7 @@ const (
 	ProfileFile       = "profile.jsonl"
 	SpanDirectory     = "spans" // of a recorded workload: the run of ProfileFile as OTLP
 	CaptureDirectory  = "captures"
+	LoopDirectory     = "loop" // replaces CaptureDirectory in a looped workload
 	QueriesFile       = "queries.jsonl"
 	WindowQueriesFile = "window-queries.jsonl"
 	TruthFile         = "truth.jsonl"
@@ -36,21 +37,21 @@ const warmup = 600 * time.Millisecond
 // captureStart is the true time at which every workload's captures start.
 var captureStart = time.Date(2027, time.January, 8, 0, 0, 0, 0, time.UTC).UnixNano()
 
-// ComputeTimeShift returns what a replay that starts at start adds to the times of a workload.
-func ComputeTimeShift(start time.Time) time.Duration { return start.Sub(time.Unix(0, captureStart)) }
-
 // Summary describes a written workload.
 type Summary struct {
 	simulate.Properties
 	QueryCount, WindowQueryCount int
 }
 
-// Write simulates plan into directory, whose captures subdirectory must be absent or empty.
+// Write simulates plan into directory, whose subdirectory for the packets must be absent or empty.
 func Write(ctx context.Context, plan *scenario.Plan, directory string) (*Summary, error) {
 	config := simulate.Config{
 		Conditions: plan.Conditions, Seed: plan.Seed, Warmup: warmup,
 		Span:             timeline.Range{Start: captureStart, End: captureStart + int64(plan.Duration)},
 		CaptureDirectory: filepath.Join(directory, CaptureDirectory),
+	}
+	if plan.Loop {
+		config.Loop, config.Warmup, config.CaptureDirectory = true, 0, filepath.Join(directory, LoopDirectory)
 	}
 	if err := CreateEmptyDirectory(config.CaptureDirectory); err != nil {
 		return nil, err

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kilntrace/internal/sim/bench"
+	"kilntrace/internal/sim/load"
+	"kilntrace/internal/sim/testbed"
+)
+
+func addHistoryScheduleFlags(command *cobra.Command, schedule *load.Schedule) {
+	addScheduleFlags(command, schedule, load.DefaultHistorySchedule)
+	command.Flags().DurationVar(&schedule.Duration, "query-duration", load.DefaultHistorySchedule.Duration,
+		"length of the phase of failure queries; the other three phases take half as long")
+}
+
+func newBenchHistoryCommand() *cobra.Command {
+	var config load.HistoryConfig
+	var collectors collectorFlags
+	var format reportFormat
+	command := &cobra.Command{
+		Use:   "history WORKLOAD --replay-start TIME --collectors ADDRESS,...",
+		Short: "Time and score queries of any age on a running cluster that ingests a replay",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			if config.Collectors, err = collectors.newClients(); err != nil {
+				return err
+			}
+			removeOutput, err := defaultToTemporary(&config.Directory)
+			if err != nil {
+				return err
+			}
+			defer removeOutput()
+			config.Workload, config.Progress = args[0], command.ErrOrStderr()
+			report, err := load.RunHistory(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			return format.writeReport(command, report, report.ViolationCount)
+		},
+	}
+	collectors.register(command)
+	addFormatFlag(command, &format)
+	addHistoryScheduleFlags(command, &config.Schedule)
+	flags := command.Flags()
+	flags.TimeVar(&config.ReplayStart, "replay-start", time.Time{}, []string{time.RFC3339}, "the --start `TIME` of the kilnsim replay that feeds the cluster")
+	flags.DurationVar(&config.From, "from", 0, "start of the queried history, counted from --replay-start")
+	flags.DurationVar(&config.To, "to", 0, "end of the queried history (default: 5 s ago)")
+	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the choice of queries")
+	flags.StringVar(&config.Directory, "output", "", "`DIR` in which to keep the answers, the waits and the wrong links")
+	cobra.CheckErr(command.MarkFlagRequired("replay-start"))
+	return command
+}
+
+func newBenchReplayCommand() *cobra.Command {
+	var config bench.ReplayConfig
+	var location testbed.Workspace
+	var format reportFormat
+	command := &cobra.Command{
+		Use:   "replay",
+		Short: "Run simulate --loop, replay, a cold restart and bench history on a local cluster",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkCollectorCount(config.CollectorCount); err != nil {
+				return err
+			}
+			workspace, err := testbed.OpenWorkspace(command.Context(), location.Kilntrace, location.Directory)
+			if err != nil {
+				return err
+			}
+			defer workspace.Close()
+			config.Progress = command.ErrOrStderr()
+			report, err := bench.RunReplay(command.Context(), workspace, config)
+			if err != nil {
+				return err
+			}
+			return format.writeReport(command, report, report.ViolationCount)
+		},
+	}
+	addScenarioFlags(command, &config.Options)
+	addCaptureFlags(command, &config.Options)
+	addWorkspaceFlags(command, &location.Kilntrace, &location.Directory)
+	addFormatFlag(command, &format)
+	addHistoryScheduleFlags(command, &config.Schedule)
+	flags := command.Flags()
+	flags.StringVar(&config.Workload, "workload", "", "use this looped workload `DIR` instead of simulating one")
+	flags.IntVar(&config.CollectorCount, "collector-count", 3, "number of collectors")
+	flags.StringArrayVar(&config.CollectorArgs, "collector-flag", nil, "`FLAG` for every collector, such as --cache-size=2GiB; repeatable")
+	flags.DurationVar(&config.History, "history", 2*time.Minute, "time for which the cluster ingests before the restart")
+	flags.IntVar(&config.StoppedCount, "stop-agents", 0, "number of agents that never start")
+	return command
+}

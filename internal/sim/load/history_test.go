@@ -1,0 +1,46 @@
+package load
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/sim/loop"
+)
+
+// newHistory returns a loop of 10 s with a query every 100 ms.
+func newHistory(start time.Time) *history {
+	h := &history{manifest: &loop.Manifest{Period: 10 * time.Second}, start: start}
+	for index := range 100 {
+		h.samples = append(h.samples, &Sample{Index: index, Query: trace.Query{End: trace.Time(index) * 100e6}})
+	}
+	return h
+}
+
+func TestHistoryDrawsOneQueryFromEachPart(t *testing.T) {
+	start := time.Unix(1000, 0)
+	from, to := start.Add(25*time.Second), start.Add(625*time.Second)
+	samples := newHistory(start).drawSamples(from, to, make([]time.Time, 600), rand.New(rand.NewPCG(1, 1)))
+	seconds, ascendingCount := map[int64]bool{}, 0
+	for index, sample := range samples {
+		end := sample.getWindowEnd()
+		if expected := start.Add(time.Duration(100*sample.Iteration+sample.Index) * 100 * time.Millisecond); !end.Equal(expected) || end.Before(from) || !end.Before(to) {
+			t.Fatalf("query %d of iteration %d ends at %v", sample.Index, sample.Iteration, end)
+		}
+		seconds[end.Unix()] = true
+		if index > 0 && end.After(samples[index-1].getWindowEnd()) {
+			ascendingCount++
+		}
+	}
+	if len(seconds) != 600 || ascendingCount < 250 || ascendingCount > 350 {
+		t.Errorf("the queries cover %d of 600 seconds, and %d follow an earlier one", len(seconds), ascendingCount)
+	}
+}
+
+func TestShortHistoryRepeatsNoQuery(t *testing.T) {
+	start := time.Unix(1000, 0)
+	if samples := newHistory(start).drawSamples(start, start.Add(time.Second), make([]time.Time, 50), rand.New(rand.NewPCG(1, 1))); len(samples) != 10 {
+		t.Errorf("got %d queries, expected the 10 of one second", len(samples))
+	}
+}
