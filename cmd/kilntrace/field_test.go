@@ -43,7 +43,7 @@ func runFieldCommand(t *testing.T, arguments []string, statuses ...int) (output,
 }
 
 // pendingFieldInputs matches the inputs that do not give their expected result yet.
-var pendingFieldInputs = regexp.MustCompile(`^(otlp|jaeger|tempo|address-translation|rasta-one-channel)`)
+var pendingFieldInputs = regexp.MustCompile(`^(address-translation|rasta-one-channel)`)
 
 func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(capturetest.FindShared(t, "cases/field"), "*", "expected.json"))

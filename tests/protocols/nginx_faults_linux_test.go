@@ -36,7 +36,7 @@ func requireSoleTrace(t *testing.T, answer *trace.Answer, expectedTypes []string
 	}
 }
 
-func TestCloseWithoutResponseIsAnUnansweredCall(t *testing.T) {
+func TestCloseWithoutResponseIsAnAbortedCall(t *testing.T) {
 	closeConnection := func(service, id string) {
 		if service == "fleet" && id == faultRequestID {
 			panic(http.ErrAbortHandler)
@@ -47,7 +47,7 @@ func TestCloseWithoutResponseIsAnUnansweredCall(t *testing.T) {
 			sendRequest(newHTTPClient("127.0.1.1"), http.MethodGet, "http://127.0.1.2:8080/trains/7", faultRequestID, "7")
 		})
 		requireSoleTrace(t, explainRequests(t, profile, frames),
-			[]string{"GetTrain", "FindTimetable", "Ok", "ReserveVehicle", "ServerError"}, "GetTrain > PlanJourney > ReserveVehicle unanswered")
+			[]string{"GetTrain", "FindTimetable", "Ok", "ReserveVehicle", "ServerError"}, "GetTrain > PlanJourney > ReserveVehicle aborted")
 	})
 }
 

@@ -135,12 +135,14 @@ func (b *binaryCodec) isPlausible(c *connectionDecoder, data []byte) bool {
 }
 
 // isSynchronized reports whether a message starts at data, of which nothing earlier is framed. Its type and
-// components must be known; at the start of a segment with a magic, either suffices. Within a segment, one of
-// the components must also be on its host. Its length must lead to further valid headers, as far as data reaches.
+// components must be known; at the start of a segment with a magic, either suffices. One of the components
+// must be on its host, unless the message is whole and starts a segment. Its length must lead to further
+// valid headers, as far as data reaches.
 func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, data []byte, startsSegment bool) bool {
 	header := b.readHeader(c, data)
 	isDescribed := header.message != nil
-	isKnown := header.hasComponents && isDescribed && (startsSegment || c.isOnItsHost(direction, header))
+	isWhole := startsSegment && b.readSize(data) <= len(data)
+	isKnown := header.hasComponents && isDescribed && (isWhole || c.isOnItsHost(direction, header))
 	if !isKnown && !(startsSegment && b.Magic != nil && (header.hasComponents || isDescribed)) {
 		return false
 	}

@@ -93,3 +93,14 @@ func TestFieldsAndUndescribedMessages(t *testing.T) {
 		t.Errorf("fields of a short message are %v, expected %v", result.Events[2].Fields, expected)
 	}
 }
+
+func TestDatagramsJoinedByOffloadAreSeparateMessages(t *testing.T) {
+	tap := newServerTap(t, unframedPort)
+	body := []byte("123456789")
+	tap.addPacket(0, Inbound, 0, 0, slices.Concat(encodeReport(254, body), encodeReport(255, body), encodeReport(256, nil)))
+	// A body that holds a header with another number is not split.
+	tap.addPacket(1, Inbound, 0, 0, encodeReport(257, encodeReport(300, body)))
+	if result := tap.decodeAll(); !slices.Equal(listCallIDs(result), []int{254, 255, 256, 257}) || len(result.Holes) > 0 {
+		t.Errorf("messages are %v with the holes %+v", listCallIDs(result), result.Holes)
+	}
+}

@@ -23,6 +23,7 @@ const (
 	streamPort   = 7000
 	noMagicPort  = 7001
 	datagramPort = 7002
+	unframedPort = 7003
 	httpPort     = 80
 	rastaPort    = 8888
 	clientPort   = 40000
@@ -32,18 +33,23 @@ const (
 type serverTap struct {
 	testing.TB
 	decoder *Decoder
+	host    deployment.HostIndex // whose tap decodes the frames
 	port    uint16
 	frames  []capture.Packet
 }
 
 func newServerTap(t testing.TB, port uint16) *serverTap {
+	var ports []uint16
+	if port == httpPort {
+		ports = []uint16{httpPort}
+	}
 	description, err := protocol.Load("testdata/protocol.yaml")
 	testutil.NoError(t, err)
 	site := &deployment.Deployment{}
 	for i, name := range []string{"server", "client"} {
 		address, _ := netip.AddrFromSlice(capturetest.NewIPv4(byte(i+1), 0, 0).SrcIP)
 		site.Hosts = append(site.Hosts, deployment.Host{Name: name, Addresses: []netip.Addr{address.Unmap()}})
-		site.Components = append(site.Components, deployment.Component{ID: uint64(i + 1), Name: name, Host: name, Ports: []uint16{httpPort}})
+		site.Components = append(site.Components, deployment.Component{ID: uint64(i + 1), Name: name, Host: name, Ports: ports})
 	}
 	return &serverTap{TB: t, decoder: NewDecoder(description, site), port: port}
 }
@@ -54,7 +60,7 @@ func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, a
 	source, destination := ports[direction], ports[direction.Reverse()]
 	var transport gopacket.SerializableLayer = &layers.TCP{SrcPort: layers.TCPPort(source), DstPort: layers.TCPPort(destination), Seq: sequence, Ack: acknowledgement, ACK: true}
 	network := capturetest.NewIPv4(hosts[direction], hosts[direction.Reverse()], layers.IPProtocolTCP)
-	if s.port == datagramPort || s.port == rastaPort {
+	if s.port == datagramPort || s.port == unframedPort || s.port == rastaPort {
 		transport, network.Protocol = &layers.UDP{SrcPort: layers.UDPPort(source), DstPort: layers.UDPPort(destination)}, layers.IPProtocolUDP
 	}
 	frame := capturetest.BuildFrame(s, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network, transport, gopacket.Payload(payload))
@@ -63,7 +69,7 @@ func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, a
 }
 
 func (s *serverTap) parseFrames(frames packet.Frames) *Packets {
-	packets, err := s.decoder.ParseWindow(0, capture.Window{Frames: frames})
+	packets, err := s.decoder.ParseWindow(s.host, capture.Window{Frames: frames})
 	testutil.NoError(s, err)
 	return packets
 }
@@ -79,9 +85,17 @@ func (s *serverTap) decodeAll() (all Tap) {
 			tiles = append(tiles, tile)
 		}
 	}
+	parsed := map[timeline.Tile]*Packets{}
+	read := func(tile timeline.Tile) *Packets {
+		if parsed[tile] == nil {
+			parsed[tile] = s.parseFrames(windows[tile])
+		}
+		return parsed[tile]
+	}
 	for _, tile := range tiles {
-		tap := s.decoder.DecodeTile(0, tile, func(tile timeline.Tile) *Packets { return s.parseFrames(windows[tile]) })
+		tap := s.decoder.DecodeTile(s.host, tile, read)
 		all.Events, all.Holes = append(all.Events, tap.Events...), append(all.Holes, tap.Holes...)
+		all.Signals = append(all.Signals, tap.Signals...)
 		all.UndecodedByteCount += tap.UndecodedByteCount
 		all.UnknownComponentCount += tap.UnknownComponentCount
 		for _, event := range tap.Events {

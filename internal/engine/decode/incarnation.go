@@ -27,6 +27,7 @@ type incarnation struct {
 	first          Segment
 	firstDirection Direction
 	hasPayload     bool
+	isReplaced     bool // a later SYN on its VLAN has opened another incarnation
 }
 
 // sequenceSpace is what the segments of a tile show about one direction of an incarnation.
@@ -117,7 +118,16 @@ func (n *incarnation) matchSegment(direction Direction, segment *Segment) (rank 
 	if !isPossible || n.isOnOtherNetwork(direction, segment) {
 		return noMatch
 	}
+	if n.isReplaced {
+		return distance + 2*maxStreamHole
+	}
 	return distance
+}
+
+// isReplacedBy reports whether later, which does not continue n, starts with a SYN on the VLAN of n.
+func (n *incarnation) isReplacedBy(later *incarnation) bool {
+	own := &n.spaces[later.firstDirection]
+	return later.first.isOpening() && (!own.hasNetwork || own.network == later.first.getNetwork())
 }
 
 const noMatch = math.MaxInt
@@ -133,12 +143,15 @@ func findPredecessor(incarnations []incarnation, direction Direction, segment *S
 	return best
 }
 
-// findSuccessor returns the index of the incarnation that continues n in a later tile, or -1.
+// findSuccessor returns the index of the incarnation that continues n in a later tile, or -1. It updates
+// n.isReplaced.
 func (n *incarnation) findSuccessor(incarnations []incarnation) int {
 	best, bestRank := -1, noMatch
-	for i := range min(len(incarnations), maxIncarnationCandidates) {
+	for i := 0; i < min(len(incarnations), maxIncarnationCandidates) && !n.isReplaced; i++ {
 		if rank := n.matchSegment(incarnations[i].firstDirection, &incarnations[i].first); rank < bestRank {
 			best, bestRank = i, rank
+		} else if rank == noMatch && n.isReplacedBy(&incarnations[i]) {
+			n.isReplaced = true
 		}
 	}
 	return best
@@ -152,6 +165,9 @@ func splitIncarnations(connection *Connection) (incarnations []incarnation) {
 		if index < 0 {
 			index = len(incarnations)
 			incarnations = append(incarnations, incarnation{connection: connection, first: *segment, firstDirection: direction})
+			for i := max(0, index-maxIncarnationCandidates); i < index; i++ {
+				incarnations[i].isReplaced = incarnations[i].isReplaced || incarnations[i].isReplacedBy(&incarnations[index])
+			}
 			if index == 1 {
 				incarnations[0].connection = connection.selectPrefix(counts)
 			}

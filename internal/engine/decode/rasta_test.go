@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kilntrace/internal/model/wire"
 )
@@ -42,6 +43,33 @@ func TestStatusAnswersOnlyAConfirmedCommand(t *testing.T) {
 	}
 	if result.Events[2].CallID != result.Events[0].CallID || result.Events[3].ID.Ordinal != 1 || len(result.Holes) != 1 {
 		t.Errorf("result is %+v", result)
+	}
+}
+
+func TestSlowChannelAndSlowStatusChangeNoMessage(t *testing.T) {
+	const command, status = 1, 2
+	for _, channelDelay := range []time.Duration{0, 450 * millisecond, 1900 * millisecond} {
+		tap := newServerTap(t, rastaPort)
+		for index := range uint32(200) {
+			commands, statuses := map[uint32][]byte{5: {command}, 150: {command}}[index], map[uint32][]byte{90: {status}, 151: {status}}[index]
+			for _, delay := range []time.Duration{0, channelDelay} {
+				at := time.Duration(index)*100*millisecond + delay
+				tap.addPacket(at, Outbound, 0, 0, encodePDU(Outbound, dataPDU, index, 499+index, commands...))
+				if delay > 0 || index != 90 || channelDelay == 0 { // the tap misses one copy
+					tap.addPacket(at+millisecond, Inbound, 0, 0, encodePDU(Inbound, dataPDU, 500+index, index, statuses...))
+				}
+			}
+		}
+		result := tap.decodeAll()
+		replyCount := 0
+		for _, event := range result.Events {
+			if event.Kind == wire.KindReply && event.CallID == map[uint64]uint64{590: 5, 651: 150}[event.ID.Sequence]<<16 {
+				replyCount++
+			}
+		}
+		if len(result.Events) != 4 || replyCount != 2 || len(result.Holes) > 0 {
+			t.Errorf("channel delay %v: %d events with %d replies and the holes %+v", channelDelay, len(result.Events), replyCount, result.Holes)
+		}
 	}
 }
 

@@ -2,7 +2,7 @@ protocols:
   - name: stream
     codec: binary
     transport: tcp
-    ports: ["7000"]
+    ports: ["7000", "7010-7019"]
     byte_order: big
     magic: {offset: 0, hex: "4b4d"}
     header_size: 10
@@ -21,8 +21,18 @@ protocols:
           - {name: level, offset: 10, size: 2, signed: true}
           - {name: state, offset: 12, size: 1, bits: {offset: 4, size: 3}, values: {5: Jammed}, failure_values: [Jammed]}
           - {name: label, offset: 13, size: 6, string: true}
+      - {id: 20, name: Ask, kind: call}
+      - {id: 21, name: Answer, kind: reply}
   - {name: no-magic, codec: binary, transport: tcp, ports: ["7001"], byte_order: big, header_size: 10, header: *header, messages: *messages}
   - {name: datagram, codec: binary, transport: udp, ports: ["7002"], byte_order: big, header_size: 10, header: *header, messages: *messages}
+  - name: unframed-datagram
+    codec: binary
+    transport: udp
+    ports: ["7003"]
+    byte_order: big
+    header_size: 10
+    header: {type: {offset: 4, size: 1}, source: {offset: 5, size: 1}, destination: {offset: 6, size: 1}, call_id: {offset: 7, size: 2}, sequence: {offset: 9, size: 1}}
+    messages: *messages
   - name: http
     codec: http1
     transport: tcp

@@ -1,0 +1,232 @@
+package decode
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// connectionCase is a scripted connection with its result from describeExchanges.
+type connectionCase struct {
+	name, expected string
+	script         func(s *session)
+}
+
+// checkConnectionCases runs each case at both taps, and with a tile boundary after each of its first packets.
+func checkConnectionCases(t *testing.T, port uint16, cases []connectionCase) {
+	template := newServerTap(t, port)
+	for _, test := range cases {
+		for start := 250*millisecond - 250*time.Microsecond; start <= 250*millisecond; start += 20 * time.Microsecond {
+			var identifiers [2][]wire.ID
+			for host := range deployment.HostIndex(2) {
+				tap := &serverTap{TB: t, decoder: template.decoder, port: port, host: host}
+				test.script(tap.newSession(start, 1<<32-20, 77777))
+				result := tap.decodeAll()
+				if actual := describeExchanges(result); actual != test.expected {
+					t.Fatalf("port %d, host %d, %s from %v: result is %q, expected %q", port, host, test.name, start, actual, test.expected)
+				}
+				for _, event := range result.Events {
+					identifiers[host] = append(identifiers[host], event.ID)
+					if event.From != 1 && event.From != 0 || event.To != 1-event.From || event.Failure != event.IsConnectionFailure() {
+						t.Errorf("port %d, %s: event is %+v", port, test.name, event)
+					}
+				}
+			}
+			if !slices.Equal(identifiers[0], identifiers[1]) {
+				t.Errorf("port %d, %s: the taps give the ids %v", port, test.name, identifiers)
+			}
+		}
+	}
+}
+
+// repeatSYN sends a SYN, and again after each of intervals, which are in seconds.
+func repeatSYN(s *session, intervals ...time.Duration) {
+	for _, interval := range intervals {
+		s.sendAgain(toServer, packet.SYN, "")
+		s.wait(interval * (time.Second + 30*millisecond))
+	}
+}
+
+// newExchange returns a script that opens a connection, makes one answered call and then runs rest.
+func newExchange(rest func(s *session)) func(s *session) {
+	return func(s *session) {
+		s.openConnection()
+		s.sendCall(1)
+		s.sendReply(1)
+		rest(s)
+	}
+}
+
+var connectionErrorCases = []connectionCase{
+	{"refused", "attempt:refused", (*session).refuseConnection},
+	{"refused after a lost SYN", "attempt:refused", func(s *session) { repeatSYN(s, 1); s.refuseConnection() }},
+	{"never answered", "attempt", func(s *session) { repeatSYN(s, 1, 2, 4, 8, 16, 0) }},
+	{"abandoned after one SYN", "attempt", func(s *session) { repeatSYN(s, 0) }},
+	{"unreachable after ARP", "attempt:unreachable", func(s *session) { repeatSYN(s, 1, 1, 1); s.sendUnreachable() }},
+	{"established at the third SYN", "call:reply", func(s *session) { repeatSYN(s, 1, 2); newExchange(func(*session) {})(s) }},
+	{"reset on accept", "attempt:aborted", func(s *session) { s.openConnection(); s.sendSegment(toClient, packet.RST|packet.ACK, "") }},
+	{"connect probe", "", func(s *session) { s.openConnection(); s.closeConnection(toServer) }},
+	{"probe that resets", "", func(s *session) { s.openConnection(); s.sendSegment(toServer, packet.RST|packet.ACK, "") }},
+	{"idle timeout without a call", "", func(s *session) { s.openConnection(); s.wait(2 * time.Second); s.closeConnection(toClient) }},
+	{"idle timeout", "call:reply", newExchange(func(s *session) { s.wait(2 * time.Second); s.closeConnection(toClient) })},
+	{"close after the reply", "call:reply", newExchange(func(s *session) { s.closeConnection(toClient) })},
+	{"close without a reply", "call:reply call:aborted", newExchange(func(s *session) { s.sendCall(2); s.closeConnection(toClient) })},
+	{"late reset of two calls", "call:reply call:aborted call:aborted", newExchange(func(s *session) {
+		s.sendCall(2)
+		s.sendCall(3)
+		s.wait(3 * time.Second)
+		s.sendSegment(toClient, packet.RST, "")
+	})},
+	{"call that crosses the close", "call:reply call:aborted", newExchange(func(s *session) {
+		s.sendAgain(toClient, packet.FIN|packet.ACK, "")
+		s.sendCall(2)
+		s.sendSegment(toClient, packet.RST, "")
+	})},
+	{"caller closes first", "call:reply call", newExchange(func(s *session) { s.sendCall(2); s.wait(time.Second); s.closeConnection(toServer) })},
+	{"tap misses the reply", "call:reply call hole", newExchange(func(s *session) {
+		s.sendCall(2)
+		s.isHidden = true
+		s.sendReply(2)
+		s.isHidden = false
+		s.sendSegment(toClient, packet.FIN|packet.ACK, "")
+		s.sendSegment(toServer, packet.ACK, "")
+	})},
+}
+
+func TestFailedConnectionsBecomeEventsAtBothTaps(t *testing.T) {
+	checkConnectionCases(t, httpPort, connectionErrorCases)
+	checkConnectionCases(t, streamPort, connectionErrorCases)
+}
+
+func TestReplyOnAnotherConnectionIsNoAbort(t *testing.T) {
+	checkConnectionCases(t, streamPort, []connectionCase{{"one-way connections", "call:reply", func(s *session) {
+		s.openConnection()
+		s.sendCall(1)
+		other := s.tap.newSession(s.now, 5, 6)
+		other.ports = [2]uint16{streamPort, clientPort + 1}
+		other.sendReply(1)
+		s.wait(time.Second)
+		s.closeConnection(toClient)
+	}}})
+}
+
+func TestScansAreNoAttempts(t *testing.T) {
+	refusePorts := func(tap *serverTap, ports ...uint16) {
+		for _, port := range ports {
+			s := tap.newSession(0, 1, 2)
+			s.ports[toClient] = port
+			s.refuseConnection()
+		}
+	}
+	scanned, unlisted := newServerTap(t, streamPort), newServerTap(t, httpPort)
+	refusePorts(scanned, 7010, 7011, 7012)
+	unlisted.decoder.site.Components[1].Peers = []string{}
+	refusePorts(unlisted, httpPort)
+	for _, tap := range []*serverTap{scanned, unlisted} {
+		if actual := describeExchanges(tap.decodeAll()); actual != "" {
+			t.Errorf("port %d: result is %q", tap.port, actual)
+		}
+	}
+}
+
+// TestConnectionsOfOneFlowStaySeparate reuses one client port on two VLANs, on one of which the tap gets each
+// frame a second time with another tag.
+func TestConnectionsOfOneFlowStaySeparate(t *testing.T) {
+	for seed := range uint64(48) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		tap := newServerTap(t, []uint16{httpPort, streamPort}[seed%2])
+		callCount := 0
+		for index, vlans := range [][]uint16{{10}, {20, 30}} {
+			base, now := uint32(index)*[]uint32{100_000, 1 << 30}[seed/8%2], time.Duration(0)
+			for range 12 {
+				// The initial sequence numbers are random, follow a clock, rise slowly or are constant.
+				initial := base + []uint32{random.Uint32(), uint32(now / 64), uint32(now / (4 * millisecond)), 0}[seed/2%4]
+				s := tap.newSession(now, initial, 3*initial)
+				s.vlans = vlans
+				s.openConnection()
+				for range 1 + random.IntN(3) {
+					callCount++
+					s.wait([]time.Duration{0, 5, 300}[random.IntN(3)] * millisecond)
+					s.sendCall(callCount)
+					s.wait([]time.Duration{0, 5, 300}[random.IntN(3)] * millisecond)
+					s.sendReply(callCount)
+				}
+				s.closeConnection(Direction(random.IntN(2)))
+				now = s.now + []time.Duration{25, 100, 400}[random.IntN(3)]*millisecond
+			}
+		}
+		if actual, expected := describeExchanges(tap.decodeAll()), strings.TrimSpace(strings.Repeat("call:reply ", callCount)); actual != expected {
+			t.Errorf("seed %d: result is %q, expected %d answered calls", seed, strings.ReplaceAll(actual, "call:reply", "."), callCount)
+		}
+	}
+}
+
+func TestStalledSenderRepeatsNoMessage(t *testing.T) {
+	for port, call := range map[uint16]string{httpPort: string(encodeRequest(2)), streamPort: "KM\x00\x0c\x14\x02\x01\x00\x02\x00ab"} {
+		newStall := func(repeated string, intervals ...time.Duration) func(*session) {
+			return newExchange(func(s *session) {
+				s.wait(2 * time.Second)
+				for _, interval := range intervals {
+					s.sendAgain(toServer, packet.ACK, repeated)
+					s.sendAgain(toClient, packet.ACK, "")
+					s.wait(interval * millisecond)
+				}
+				s.sendAgain(toClient, packet.ACK, "") // the window opens
+				s.sendPayload(toServer, call)
+				s.sendReply(2)
+			})
+		}
+		checkConnectionCases(t, port, []connectionCase{
+			{"zero-window probes", "call:reply call:reply", newStall(call[:1], 400, 800, 1600, 3200)},
+			{"retransmissions", "call:reply call:reply", newStall(call, 200, 400, 800, 1600, 3200)},
+			{"window closes within the message", "call:reply call:reply", newExchange(func(s *session) {
+				s.sendPayload(toServer, call[:11])
+				s.wait(3 * time.Second)
+				s.sendPayload(toServer, call[11:])
+				s.sendReply(2)
+			})},
+		})
+	}
+}
+
+func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
+	const get, ok = "GET /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"
+	// newDialogue alternates between the client and the server. An empty payload is no segment.
+	newDialogue := func(payloads ...string) func(*session) {
+		return func(s *session) {
+			s.openConnection()
+			for index, payload := range payloads {
+				if payload != "" {
+					s.sendPayload(Direction(index%2), payload)
+				}
+				s.wait(time.Duration(index%2) * 450 * millisecond)
+			}
+			s.closeConnection(toClient)
+		}
+	}
+	const one, two = "call:reply", "call:reply call:reply"
+	checkConnectionCases(t, httpPort, []connectionCase{
+		{"HEAD", two, newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\n", get, ok)},
+		{"HEAD of a chunked body", two, newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", get, ok)},
+		{"upgrade", one, newDialogue(get, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\n\r\n", "\x81\x01a", "\x81\x01b")},
+		{"two transfer codings", two, newDialogue(get, "HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\ntransfer-encoding: Chunked\r\n\r\n1\r\na\r\n0\r\n\r\n", get, ok)},
+		{"joined lengths", two, newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 1, 1\r\n\r\na", get, ok)},
+		{"empty line", two, newDialogue(get, ok, "\r\nPROPFIND /1 HTTP/1.1\r\n\r\n", ok)},
+		{"refused expectation", two, newDialogue("PUT /1 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 500\r\n\r\n", ok, get, ok)},
+		{"met expectation", two, newDialogue("PUT /1 HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n", "HTTP/1.1 100 Continue\r\n\r\n", "ab", ok, get, ok)},
+		{"early hints", one, newDialogue(get, "HTTP/1.1 103 Early Hints\r\n\r\n", "", ok)},
+		{"PROXY protocol", one, newDialogue("PROXY TCP4 198.51.100.7 198.51.100.1 1 80\r\n"+get, ok)},
+		{"line feeds only", two, newDialogue("GET /1 HTTP/1.1\n\n", "HTTP/1.1 204\n\n", get, ok)},
+		{"body that ends with the connection", one, newDialogue("GET /1 HTTP/1.0\r\n\r\n", "HTTP/1.0 200 OK\r\n\r\nbody", "", "more")},
+		{"408 on an unused connection", "", newDialogue("", "", "", "HTTP/1.1 408 Request Timeout\r\n\r\n")},
+		{"408 on an idle connection", one, newDialogue(get, ok, "", "HTTP/1.1 408 Request Timeout\r\n\r\n")},
+		{"400 to a scanner", "", newDialogue("\x16\x03\x01\x00\x05hello", "HTTP/1.1 400 Bad Request\r\n\r\n")},
+		{"close on accept", "attempt:aborted", newDialogue()},
+	})
+}
