@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,12 +13,11 @@ import (
 )
 
 type accuracyFlags struct {
-	matrix           bench.Matrix
-	location         testbed.Workspace
-	format           reportFormat
-	solver, plotPath string
-	disabledEvidence []string
-	wrongCauses      bool
+	matrix      bench.Matrix
+	location    testbed.Workspace
+	format      reportFormat
+	plotPath    string
+	wrongCauses bool
 }
 
 func newAccuracyCommand() *cobra.Command {
@@ -28,7 +26,7 @@ func newAccuracyCommand() *cobra.Command {
 		Use:   "accuracy [WORKLOAD...]",
 		Short: "Tabulate accuracy over scenarios, applications and seeds, and over workload directories",
 		Example: `  kilnsim accuracy --scenarios all --seeds 101,102 --plot calibration.svg
-  kilnsim accuracy --solver greedy my-workload`,
+  kilnsim accuracy --wrong-causes my-workload`,
 		RunE: options.runMatrix,
 	}
 	addSizeFlags(command, &options.matrix.Options)
@@ -40,8 +38,6 @@ func newAccuracyCommand() *cobra.Command {
 	flags.StringSliceVar(&options.matrix.Applications, "applications", []string{"signalling", "random"}, "application `NAMES`")
 	flags.UintSliceVar(&options.matrix.Seeds, "seeds", []uint{1}, "`SEEDS`, whose counts are summed")
 	flags.IntVar(&options.matrix.Concurrency, "jobs", 2, "number of workloads to measure at once")
-	flags.StringVar(&options.solver, "solver", "", "passed to kilntrace model build")
-	flags.StringSliceVar(&options.disabledEvidence, "disable-evidence", nil, "passed to kilntrace model build")
 	flags.StringVar(&options.plotPath, "plot", "", "write a calibration plot of all answers to this SVG `FILE`")
 	flags.BoolVar(&options.wrongCauses, "wrong-causes", false, "print the true (-) and the stated (+) path of each wrong cause to standard error")
 	return command
@@ -50,7 +46,6 @@ func newAccuracyCommand() *cobra.Command {
 func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) error {
 	matrix := f.matrix
 	matrix.Workloads, matrix.Progress = workloads, command.ErrOrStderr()
-	matrix.ModelArgs = []string{"--solver=" + f.solver, "--disable-evidence=" + strings.Join(f.disabledEvidence, ",")}
 	if f.wrongCauses {
 		matrix.WrongCauses = command.ErrOrStderr()
 	}

@@ -9,14 +9,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kilntrace/internal/model"
+	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/sim/audit"
 	"kilntrace/internal/sim/scenario"
 )
 
 func newAuditCommand() *cobra.Command {
 	var options scenario.Options
-	var parameters model.Parameters
+	var solverOptions infer.Options
 	var duration time.Duration
 	var showDetails bool
 	var profilePath string
@@ -44,7 +44,7 @@ func newAuditCommand() *cobra.Command {
 			if showDetails {
 				details = command.OutOrStdout()
 			}
-			report, err := audit.Run(command.Context(), plan, parameters, duration, details)
+			report, err := audit.Run(command.Context(), plan, solverOptions, duration, details)
 			if err != nil {
 				return err
 			}
@@ -55,8 +55,8 @@ func newAuditCommand() *cobra.Command {
 	flags := command.Flags()
 	addScenarioFlags(command, &options)
 	flags.DurationVar(&duration, "duration", time.Second, "simulated time in which the audited runs start")
-	flags.StringVar(&parameters.Solver, "solver", "", "joint (default) or greedy")
-	flags.StringSliceVar(&parameters.DisabledEvidence, "disable-evidence", nil, "kinds of evidence to ignore")
+	flags.BoolVar(&solverOptions.Greedy, "greedy", false, "use the greedy baseline instead of the joint solver")
+	flags.StringSliceVar(&solverOptions.DisabledEvidence, "disable-evidence", nil, "kinds of evidence to ignore")
 	flags.BoolVar(&showDetails, "details", false, "print the differing steps of each wrong run")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	return command

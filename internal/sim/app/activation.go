@@ -1,5 +1,7 @@
 package app
 
+import "kilntrace/internal/sim/truth"
+
 // activation is one run of a handler. Steps run in continuation-passing style: each calls next when it
 // has ended, and Return ends the handler by not calling it.
 type activation struct {
@@ -138,7 +140,7 @@ func (a *activation) acquireLock(lock *Lock) bool {
 	number := key/(2*lock.Count)*lock.Count + key%lock.Count
 	holder := a.instance.locks[number]
 	if holder.request != nil && holder.request.Values[KeyVariable] != key && now < holder.lockTime+int64(lock.Hold) {
-		a.link = &Link{LockLink, []*Message{holder.request}}
+		a.link = &Link{truth.LockLink, []*Message{holder.request}}
 		return false
 	}
 	a.instance.locks[number] = lockHolder{a.trigger, now}

@@ -148,20 +148,9 @@ type Message struct {
 
 // Link names the messages of other requests that explain a failure.
 type Link struct {
-	Kind     LinkKind
+	Kind     string // as in truth.Link
 	Messages []*Message
 }
-
-// LinkKind says what the messages of a Link did.
-type LinkKind string
-
-// The kinds of link.
-const (
-	LockLink    LinkKind = "lock"    // took the lock for which the request was refused
-	BreakerLink LinkKind = "breaker" // failed, and so opened the circuit breaker
-	SharedLink  LinkKind = "shared"  // is the failure of the call that the request shared
-	WaitLink    LinkKind = "wait"    // held the mutex for which the callee waited
-)
 
 // DescribeFields returns the values of the fields that protocol.yaml describes, by name.
 func (m *Message) DescribeFields() map[string]uint64 {

@@ -51,17 +51,17 @@ type Report struct {
 }
 
 // Run simulates plan and audits the runs that start within duration. It describes each wrong run on details.
-func Run(ctx context.Context, plan *scenario.Plan, parameters model.Parameters, duration time.Duration, details io.Writer) (*Report, error) {
+func Run(ctx context.Context, plan *scenario.Plan, options infer.Options, duration time.Duration, details io.Writer) (*Report, error) {
 	directory, err := os.MkdirTemp("", "kilnsim-audit-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	learned, err := buildModel(plan, parameters, directory)
+	learned, err := buildModel(plan, directory)
 	if err != nil {
 		return nil, err
 	}
-	solver, err := infer.NewSolver(learned)
+	solver, err := infer.NewSolverWithOptions(learned, options)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func Run(ctx context.Context, plan *scenario.Plan, parameters model.Parameters, 
 	return summarize(hosts, comparisons, result.Traces, span, details), nil
 }
 
-func buildModel(plan *scenario.Plan, parameters model.Parameters, directory string) (*model.Model, error) {
+func buildModel(plan *scenario.Plan, directory string) (*model.Model, error) {
 	if err := workload.WriteModelInputs(plan, directory); err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func buildModel(plan *scenario.Plan, parameters model.Parameters, directory stri
 	if plan.Structure != nil {
 		files.Structure = filepath.Join(directory, workload.StructureFile)
 	}
-	learned, _, err := learn.BuildFromFiles(files, parameters)
+	learned, _, err := learn.BuildFromFiles(files, model.Parameters{})
 	return learned, err
 }
 

@@ -6,23 +6,22 @@ import (
 	"time"
 
 	"kilntrace/internal/engine/infer"
-	"kilntrace/internal/model"
 	"kilntrace/internal/sim/scenario"
 )
 
 func TestJointSolverIsCalibratedAndBeatsGreedy(t *testing.T) {
-	auditSolver := func(solver string) Counts {
+	auditSolver := func(options infer.Options) Counts {
 		plan, err := scenario.Build(scenario.Options{HostCount: 12, Seed: 41, ProfileMessages: 30_000})
 		if err != nil {
 			t.Fatal(err)
 		}
-		report, err := Run(t.Context(), plan, model.Parameters{Solver: solver}, 750*time.Millisecond, io.Discard)
+		report, err := Run(t.Context(), plan, options, 750*time.Millisecond, io.Discard)
 		if err != nil {
 			t.Fatal(err)
 		}
 		return report.Others
 	}
-	joint, greedy := auditSolver(""), auditSolver(infer.GreedySolver)
+	joint, greedy := auditSolver(infer.Options{}), auditSolver(infer.Options{Greedy: true})
 	if joint.Runs < 5000 || joint.WrongEvents > joint.Runs/50 || 2*joint.WrongEvents > greedy.WrongEvents {
 		t.Errorf("%d of %d runs have wrong events, and %d with the greedy solver", joint.WrongEvents, joint.Runs, greedy.WrongEvents)
 	}

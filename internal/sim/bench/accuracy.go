@@ -25,7 +25,6 @@ type Matrix struct {
 	Scenarios, Applications []string
 	Seeds                   []uint
 	Workloads               []string
-	ModelArgs               []string // added to model build
 	Concurrency             int
 	Progress                io.Writer
 	WrongCauses             io.Writer // if not nil, it receives the wrong causes of each workload under its name
@@ -51,7 +50,7 @@ func MeasureAccuracy(ctx context.Context, workspace *testbed.Workspace, matrix M
 		group.Go(func() error {
 			modelPath := filepath.Join(workspace.Directory, fmt.Sprintf("%d-%s.model", index, current.name))
 			var wrongCauses bytes.Buffer
-			report, cost, err := current.measureAccuracy(ctx, workspace, modelPath, matrix.ModelArgs, &wrongCauses)
+			report, cost, err := current.measureAccuracy(ctx, workspace, modelPath, &wrongCauses)
 			if err != nil {
 				return fmt.Errorf("%s: %w", current.name, err)
 			}
@@ -94,7 +93,7 @@ func (m *Matrix) listCells(parentDirectory string) (table Table, cells []cell) {
 	return table, cells
 }
 
-func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace, modelPath string, modelArgs []string, wrongCauses io.Writer) (report score.Report, cost Cost, err error) {
+func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace, modelPath string, wrongCauses io.Writer) (report score.Report, cost Cost, err error) {
 	if c.options != nil {
 		if err := simulateWorkload(ctx, *c.options, c.directory); err != nil {
 			return report, cost, err
@@ -104,7 +103,7 @@ func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace,
 		}
 	}
 	opened := &subject{workspace.Kilntrace, c.directory, modelPath}
-	args := slices.Concat([]string{"model", "build", "--output", modelPath}, workload.ListModelFlags(c.directory, c.profileName), modelArgs)
+	args := slices.Concat([]string{"model", "build", "--output", modelPath}, workload.ListModelFlags(c.directory, c.profileName))
 	if _, err := workspace.Kilntrace.Run(ctx, args...); err != nil {
 		return report, cost, err
 	}

@@ -61,17 +61,20 @@ var (
 		score.StatedCause, score.ConfidentCauses, score.ConfidentCausesWrong, score.Exact, score.ConfidentTracesWrong, score.ConfidentStepsWrong,
 	}
 	tableMetrics = append(slices.Clip(rangeMetrics),
-		score.StatedOrigin, score.RootCause, score.RequestLink, score.HiddenPrecision, score.HiddenRecall, score.Confident, score.ConfidentSteps, score.Complete)
+		score.StatedOrigin, score.CandidateOrigin, score.RootCause, score.RequestLink, score.HiddenPrecision, score.HiddenRecall,
+		score.Confident, score.ConfidentSteps, score.Complete)
 )
 
 // String returns the table in Markdown.
 func (t Table) String() string {
 	var text strings.Builder
+	total := t.SumRows()
+	metrics := slices.Concat(tableMetrics, total.Accuracy.ListOptionalMetrics())
 	fmt.Fprintf(&text, "| workload | failures | traces | %s | violations | CPU s |\n|%s\n",
-		strings.Join(tableMetrics, " | "), strings.Repeat("---|", len(tableMetrics)+5))
-	for _, row := range append(t, t.SumRows()) {
+		strings.Join(metrics, " | "), strings.Repeat("---|", len(metrics)+5))
+	for _, row := range append(t, total) {
 		fmt.Fprintf(&text, "| %s | %d | %d |", row.Name, row.Accuracy.Metrics[score.StatedCause].Total, row.Accuracy.Metrics[score.Exact].Total)
-		for _, metric := range tableMetrics {
+		for _, metric := range metrics {
 			fmt.Fprintf(&text, " %s |", row.formatMetric(metric))
 		}
 		fmt.Fprintf(&text, " %d | %.1f |\n", row.Accuracy.ViolationCount, row.CPUTime.Seconds())

@@ -27,7 +27,7 @@ type record struct {
 	TimedOut          bool  `json:"timed_out"`
 	AbortTime         int64 `json:"aborted_ns"`
 	Link              *struct {
-		Kind     app.LinkKind
+		Kind     string
 		Messages []string
 	}
 }

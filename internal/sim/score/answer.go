@@ -35,7 +35,7 @@ func ParseAnswer(line []byte) (*Answer, error) {
 	return answer, nil
 }
 
-// ListWires returns the wire of every step that has one.
+// ListWires returns the wire of every step and of every linked request that has one.
 func (a *Answer) ListWires() (wires []truth.Wire) {
 	for _, wire := range a.listWires() {
 		wires = append(wires, *convertWire(wire))
@@ -48,6 +48,11 @@ func (a *Answer) listWires() (wires []*trace.Wire) {
 		for _, step := range answered.Steps {
 			if step.Wire != nil {
 				wires = append(wires, step.Wire)
+			}
+			for _, link := range step.Links {
+				if link.Request != nil && link.Request.Wire != nil {
+					wires = append(wires, link.Request.Wire)
+				}
 			}
 		}
 	}
@@ -76,7 +81,7 @@ func newAnsweredTrace(source *trace.Trace, encoding digest) (*answeredTrace, err
 	var parentIDs []*string
 	for _, step := range source.Steps {
 		t.indexes[step.ID] = len(t.nodes)
-		t.nodes = append(t.nodes, newNode(step.Label, step.Type, step.From, step.To, convertWire(step.Wire)))
+		t.nodes = append(t.nodes, newStepNode(&step))
 		parentIDs = append(parentIDs, step.Parent)
 	}
 	for _, gap := range source.Gaps {
@@ -104,6 +109,21 @@ func newAnsweredTrace(source *trace.Trace, encoding digest) (*answeredTrace, err
 		return nil, errors.New("the parents form a cycle")
 	}
 	return t, nil
+}
+
+// connectionErrorOrdinal is set in Wire.Ordinal of a step that stands for a failed attempt to connect.
+const connectionErrorOrdinal = 1 << 28
+
+func isConnectionError(step *trace.Step) bool {
+	return step.Wire != nil && step.Wire.Ordinal&connectionErrorOrdinal != 0
+}
+
+// newStepNode treats a call without a connection as the truth does: no tap holds the message, so it is lost.
+func newStepNode(step *trace.Step) *node {
+	if isConnectionError(step) {
+		return newNode(truth.Lost, "", step.From, step.To, nil)
+	}
+	return newNode(step.Label, step.Type, step.From, step.To, convertWire(step.Wire))
 }
 
 func listReferences(source *trace.Trace) (ids []string) {

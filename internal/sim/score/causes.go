@@ -3,6 +3,9 @@ package score
 import (
 	"fmt"
 	"slices"
+
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/sim/truth"
 )
 
 // countCauses scores the selected failure messages, and returns the ratio of StatedCause among them.
@@ -23,10 +26,15 @@ func (c *comparison) countCause(failure trueStep) bool {
 	step, found := c.observed[failure.node.key]
 	stated, confidence := step.findStatedCause()
 	rightPath := found && step.node.path == failure.node.path
-	right := rightPath && isCause(stated)
+	leadsToOrigin := c.countCauseLinks(failure.trace.getStep(*failure.Cause), step.listCauseLinks(cause))
+	right := rightPath && isCause(stated) && leadsToOrigin
 
 	c.Report.countTrial(RootCause, rightPath && slices.ContainsFunc(step.trace.nodes, isCause))
 	c.Report.countTrial(StatedOrigin, stated != nil && stated.hasSameEnds(cause))
+	c.Report.countTrial(CandidateOrigin, stated != nil && (stated.hasSameEnds(cause) || step.hasCandidate(cause)))
+	if len(c.oracle.moves) > 0 && !c.oracle.crossesSwitch(failure.trace) {
+		c.Report.countTrial(StatedCauseOutsideSwitch, right)
+	}
 	c.Report.countTrial(TraceCause, rightPath && step.trace.Cause != nil && failure.trace.hasCause(step.trace.findNode(step.trace.Cause.Step)))
 	c.Report.countClaim(ConfidentCauses, ConfidentCausesWrong, &c.Report.CauseCalibration, confidence, right)
 	if !right && c.WrongCauses != nil {
@@ -41,6 +49,20 @@ func (s answeredStep) findStatedCause() (cause *node, confidence float64) {
 		return nil, 0
 	}
 	return s.trace.findNode(s.Cause), s.CauseConfidence
+}
+
+// listCauseLinks returns the links of the stated cause, if that has the ends of the true one.
+func (s answeredStep) listCauseLinks(trueCause *node) []trace.Link {
+	if stated, _ := s.findStatedCause(); stated == nil || stated.label == truth.Lost || !stated.hasSameEnds(trueCause) {
+		return nil
+	}
+	return s.trace.Steps[s.trace.indexes[s.Cause]].Links
+}
+
+func (s answeredStep) hasCandidate(cause *node) bool {
+	return slices.ContainsFunc(s.CauseCandidates, func(candidate trace.Candidate) bool {
+		return (&node{messageType: candidate.Type, from: candidate.From, to: candidate.To}).hasSameEnds(cause)
+	})
 }
 
 // hasSameEnds compares sender, receiver and type. A lost message has no type in an answer.
@@ -71,6 +93,8 @@ func (c *comparison) writeWrongCause(failure trueStep, step answeredStep, rightP
 		errorKind = "no-cause"
 	case !rightPath:
 		errorKind = "wrong-failure-path"
+	case stated.path == cause.node.path:
+		errorKind = "wrong-shared-call"
 	case stated.hasSameEnds(cause.node):
 		errorKind = "wrong-cause-path"
 	}

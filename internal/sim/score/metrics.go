@@ -17,6 +17,7 @@ const (
 	RootCause            = "root-cause"
 	StatedCause          = "stated-cause"
 	StatedOrigin         = "stated-origin"
+	CandidateOrigin      = "candidate-origin"
 	ConfidentCauses      = "confident-causes"
 	ConfidentCausesWrong = "confident-causes-wrong"
 	TraceCause           = "trace-cause"
@@ -26,10 +27,26 @@ const (
 	ConfidentStepsWrong  = "confident-steps-wrong"
 )
 
+// The names of the metrics that only some workloads have.
+const (
+	StatedCauseOutsideSwitch = "stated-cause-outside-switch"
+	LockHolder               = "lock-holder"
+	BreakerOpener            = "breaker-opener"
+	SharedCall               = "shared-call"
+	QueuedBehind             = "queued-behind"
+	ConfidentLinks           = "confident-links"
+	ConfidentLinksWrong      = "confident-links-wrong"
+)
+
+// OptionalMetricNames lists the metrics that are printed only if they have trials.
+var OptionalMetricNames = []string{
+	StatedCauseOutsideSwitch, LockHolder, BreakerOpener, SharedCall, QueuedBehind, ConfidentLinks, ConfidentLinksWrong,
+}
+
 // MetricNames lists the metrics in the order in which they are printed.
 var MetricNames = []string{
 	Exact, ExactUnambiguous, ExactQueries, Complete, ParentLink, RequestLink, HiddenPrecision, HiddenRecall,
-	RootCause, StatedCause, StatedOrigin, TraceCause, ConfidentCauses, ConfidentCausesWrong,
+	RootCause, StatedCause, StatedOrigin, CandidateOrigin, TraceCause, ConfidentCauses, ConfidentCausesWrong,
 	Confident, ConfidentTracesWrong, ConfidentSteps, ConfidentStepsWrong,
 }
 

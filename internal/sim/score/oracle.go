@@ -10,6 +10,7 @@ import (
 // Oracle is ground truth, indexed for scoring.
 type Oracle struct {
 	componentHosts map[string]string
+	moves          []truth.Move
 	traces         map[int]*trueTrace
 	observed       map[string]trueStep // by node key
 	links, trees   map[digest]bool
@@ -34,7 +35,8 @@ func (t *trueTrace) getStep(index int) trueStep { return trueStep{&t.Steps[index
 // NewOracle indexes file. It returns an input error if an index in file refers to nothing.
 func NewOracle(file *truth.File) (*Oracle, error) {
 	o := &Oracle{
-		componentHosts: file.Header.ComponentHosts, traces: map[int]*trueTrace{}, observed: map[string]trueStep{},
+		componentHosts: file.Header.ComponentHosts, moves: file.Header.Moves,
+		traces: map[int]*trueTrace{}, observed: map[string]trueStep{},
 		links: map[digest]bool{}, trees: map[digest]bool{}, flows: map[truth.Wire][]uint64{}, strides: map[truth.Wire]uint32{},
 	}
 	for i := range file.Traces {

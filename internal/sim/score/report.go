@@ -17,6 +17,7 @@ type Report struct {
 	ViolationCount   int                   `json:"violation_count"`
 	Violations       map[string]Violations `json:"violations,omitempty"` // by kind
 	CauseCalibration Calibration           `json:"cause_calibration"`
+	LinkCalibration  Calibration           `json:"link_calibration"`
 	StepCalibration  Calibration           `json:"step_calibration"`
 	TraceCalibration Calibration           `json:"trace_calibration"`
 }
@@ -135,27 +136,33 @@ func (r *Report) Merge(other *Report) {
 		r.mergeViolations(kind, violations)
 	}
 	r.CauseCalibration.mergeBins(&other.CauseCalibration)
+	r.LinkCalibration.mergeBins(&other.LinkCalibration)
 	r.StepCalibration.mergeBins(&other.StepCalibration)
 	r.TraceCalibration.mergeBins(&other.TraceCalibration)
+}
+
+// ListOptionalMetrics returns those of OptionalMetricNames that have trials.
+func (r *Report) ListOptionalMetrics() []string {
+	return slices.DeleteFunc(slices.Clone(OptionalMetricNames), func(metric string) bool { return r.Metrics[metric].Total == 0 })
 }
 
 // String returns the calibration table, the metrics and the violations.
 func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%-12s", "confidence")
-	for _, name := range []string{"causes", "steps", "traces"} {
+	for _, name := range []string{"causes", "steps", "traces", "links"} {
 		fmt.Fprintf(&text, " %9s %8s %8s", name, "stated", "right")
 	}
 	text.WriteByte('\n')
 	for i, limit := range binLimits {
 		fmt.Fprintf(&text, "from %-7g", limit)
-		for _, bin := range []Bin{r.CauseCalibration[i], r.StepCalibration[i], r.TraceCalibration[i]} {
+		for _, bin := range []Bin{r.CauseCalibration[i], r.StepCalibration[i], r.TraceCalibration[i], r.LinkCalibration[i]} {
 			fmt.Fprintf(&text, " %9d %7.2f%% %8s", bin.Right.Total, 100*bin.MeanConfidence(), bin.Right.FormatPercent())
 		}
 		text.WriteByte('\n')
 	}
 	text.WriteByte('\n')
-	for _, metric := range MetricNames {
+	for _, metric := range slices.Concat(MetricNames, r.ListOptionalMetrics()) {
 		fmt.Fprintf(&text, "%-24s %v\n", metric, r.Metrics[metric])
 	}
 	fmt.Fprintf(&text, "%-24s %d\n", "violations", r.ViolationCount)

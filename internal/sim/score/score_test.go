@@ -19,6 +19,13 @@ func addAnswer(t *testing.T, scorer *Scorer, file *truth.File, answer *trace.Ans
 	return &scorer.Report
 }
 
+// addLinks links the true cause to trace 1, and the stated one to statedTrace.
+func addLinks(answer *trace.Answer, file *truth.File, kind string, relation trace.Relation, statedTrace int) {
+	file.Traces[0].Steps[3].Link = &truth.Link{Kind: kind, Steps: []truth.StepRef{{Trace: 1, Step: 1}}}
+	request := trace.NewReference(&newRightTrace(file.Traces[statedTrace]).Steps[0])
+	findStep(answer, "Stuck").Links = []trace.Link{{Relation: relation, Confidence: 1, Request: &request}}
+}
+
 func TestMetrics(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(*trace.Answer, *truth.File)
@@ -44,6 +51,22 @@ func TestMetrics(t *testing.T) {
 		"unsure wrong cause": {func(a *trace.Answer, _ *truth.File) {
 			findStep(a, "Refused").Cause, findStep(a, "Refused").CauseConfidence = "6", 0.989
 		}, map[string]Ratio{StatedCause: {0, 1}, ConfidentCauses: {0, 1}, ConfidentCausesWrong: {}}},
+		"right lock holder": {func(a *trace.Answer, f *truth.File) { addLinks(a, f, truth.LockLink, "held_by", 1) },
+			map[string]Ratio{LockHolder: {1, 1}, ConfidentLinksWrong: {0, 1}, SharedCall: {}}},
+		"wrong lock holder": {func(a *trace.Answer, f *truth.File) { addLinks(a, f, truth.LockLink, "held_by", 0) },
+			map[string]Ratio{LockHolder: {0, 1}, ConfidentLinksWrong: {1, 1}, StatedCause: {1, 1}}},
+		"follower without its leader": {func(a *trace.Answer, f *truth.File) { addLinks(a, f, truth.SharedLink, "held_by", 1) },
+			map[string]Ratio{SharedCall: {0, 1}, ConfidentLinksWrong: {1, 1}, StatedCause: {0, 1}}},
+		"origin among the candidates": {func(a *trace.Answer, _ *truth.File) {
+			refused := findStep(a, "Refused")
+			refused.Cause, refused.CauseCandidates = "6", []trace.Candidate{{Reference: trace.NewReference(findStep(a, "Stuck"))}}
+		}, map[string]Ratio{StatedOrigin: {0, 1}, CandidateOrigin: {1, 1}}},
+		"switch of a component of the trace": {func(_ *trace.Answer, f *truth.File) { f.Header.Moves = []truth.Move{{Component: "lock", Host: "b"}} },
+			map[string]Ratio{StatedCause: {1, 1}, StatedCauseOutsideSwitch: {}}},
+		"later switch": {func(_ *trace.Answer, f *truth.File) {
+			f.Header.Moves = []truth.Move{{Component: "lock", Host: "b", Time: 1e9}}
+		},
+			map[string]Ratio{StatedCauseOutsideSwitch: {1, 1}}},
 		"repeated hidden step": {func(a *trace.Answer, _ *truth.File) {
 			repeated := *findStep(a, "Lock")
 			repeated.ID = "repeated"

@@ -101,7 +101,7 @@ func (c *comparison) checkStep(step answeredStep) {
 	case trace.Observed:
 		c.checkObservedStep(step)
 	case trace.Inferred:
-		if c.oracle.componentHosts[step.From] != c.oracle.componentHosts[step.To] {
+		if !c.oracle.mayShareHost(step.From, step.To, int64(step.SendTime)) {
 			c.addStepViolation(CrossHostInferred, step, "its ends are on different hosts")
 		}
 	default:
@@ -122,6 +122,9 @@ func (c *comparison) checkStep(step answeredStep) {
 func (c *comparison) checkObservedStep(step answeredStep) {
 	if step.Wire == nil || len(step.Evidence) == 0 {
 		c.addStepViolation(ObservedNotCaptured, step, "it lacks wire or evidence")
+		return
+	}
+	if isConnectionError(step.Step) {
 		return
 	}
 	c.checkUniqueness(step)

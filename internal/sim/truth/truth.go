@@ -14,6 +14,14 @@ type Header struct {
 	Workload       string            `json:"workload"`
 	Seed           uint64            `json:"seed"`
 	ComponentHosts map[string]string `json:"component_hosts"`
+	Moves          []Move            `json:"moves,omitempty"` // in order of time
+}
+
+// Move says that Component runs on Host from Time on.
+type Move struct {
+	Component string `json:"component"`
+	Host      string `json:"host"`
+	Time      int64  `json:"time_ns"`
 }
 
 // Query lists the messages that line Index (from 0) of the query file File selects.
@@ -75,9 +83,17 @@ type Step struct {
 
 // Link names the steps of other traces that explain a failure.
 type Link struct {
-	Kind  string    `json:"kind"` // lock, breaker, shared or wait
+	Kind  string    `json:"kind"`
 	Steps []StepRef `json:"steps"`
 }
+
+// The values of Link.Kind, by what the linked steps did.
+const (
+	LockLink    = "lock"    // took the lock for which the request was refused
+	BreakerLink = "breaker" // failed, and so opened the circuit breaker
+	SharedLink  = "shared"  // is the failure of the call that the request shared
+	WaitLink    = "wait"    // held the mutex or the workers for which the callee waited
+)
 
 // Wire identifies a message between hosts. It is comparable.
 type Wire struct {

@@ -75,7 +75,7 @@ func convertStep(system *app.System, step *simulate.Step) truth.Step {
 		converted.Cause = &step.FindCause().Index
 	}
 	if step.Link != nil {
-		converted.Link = &truth.Link{Kind: string(step.Link.Kind)}
+		converted.Link = &truth.Link{Kind: step.Link.Kind}
 		for _, linked := range step.ListLinkedSteps() {
 			converted.Link.Steps = append(converted.Link.Steps, truth.StepRef{Trace: linked.Trace.ID, Step: linked.Index})
 		}
