@@ -156,12 +156,17 @@ func isExactTrace(explained trace.Trace, labels map[trace.Wire]labelledMessage) 
 		slices.Equal(hidden, []string{"PlanJourney", expectedReply}) && cause == expectedCause
 }
 
-// runWithServices starts the services in a namespace, and runs body with a profile of their normal work.
-func runWithServices(t *testing.T, injectFault func(service, id string), body func(profile *profileWriter)) {
-	nginxPath, err := exec.LookPath("nginx")
+func findNginx(t *testing.T) (path string) {
+	path, err := exec.LookPath("nginx")
 	if err != nil {
 		t.Skipf("nginx is absent: %v", err)
 	}
+	return path
+}
+
+// runWithServices starts the services in a namespace, and runs body with a profile of their normal work.
+func runWithServices(t *testing.T, injectFault func(service, id string), body func(profile *profileWriter)) {
+	nginxPath := findNginx(t)
 	capturetest.RunInNamespace(t, func() {
 		capturetest.RunIP(t, "link set lo up")
 		startServices(t, nginxPath, injectFault)

@@ -57,6 +57,12 @@ func (w *profileWriter) writeMessage(message profileMessage) string {
 
 // newEngine learns a model from the profile, without a structure file.
 func (w *profileWriter) newEngine(protocolPath, captureDirectory string) *query.Engine {
+	engine, _ := w.openCaptures(protocolPath, captureDirectory)
+	return engine
+}
+
+// openCaptures is newEngine, and also returns the captures.
+func (w *profileWriter) openCaptures(protocolPath, captureDirectory string) (*query.Engine, *capture.Directory) {
 	profilePath := capturetest.WriteFile(w.t, filepath.Join(w.t.TempDir(), "profile.jsonl"), w.lines.Bytes())
 	learned, _, err := learn.BuildFromFiles(learn.Files{Protocol: protocolPath, Deployment: w.deploymentPath, Profiles: []string{profilePath}}, model.Parameters{})
 	testutil.NoError(w.t, err)
@@ -65,5 +71,5 @@ func (w *profileWriter) newEngine(protocolPath, captureDirectory string) *query.
 	w.t.Cleanup(func() { captures.Close() })
 	engine, err := query.NewEngine(learned, captures, query.Options{})
 	testutil.NoError(w.t, err)
-	return engine
+	return engine, captures
 }

@@ -79,6 +79,10 @@ func startServices(t *testing.T, nginxPath string, injectFault func(service, id 
 		sendRequest(client, http.MethodGet, fmt.Sprint("http://127.0.1.3:8082/timetable?train=", train), id, train)
 		return cmp.Or(sendRequest(client, http.MethodPost, "http://127.0.1.4:8083/reservations", id, train), http.StatusBadGateway)
 	})
+	startNginx(t, nginxPath)
+}
+
+func startNginx(t *testing.T, nginxPath string) {
 	configuration, err := filepath.Abs("testdata/nginx/nginx.conf")
 	testutil.NoError(t, err)
 	nginx := exec.CommandContext(t.Context(), nginxPath, "-p", t.TempDir(), "-c", configuration, "-e", "stderr")
