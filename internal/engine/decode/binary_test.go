@@ -104,3 +104,13 @@ func TestDatagramsJoinedByOffloadAreSeparateMessages(t *testing.T) {
 		t.Errorf("messages are %v with the holes %+v", listCallIDs(result), result.Holes)
 	}
 }
+
+func TestRestartedDatagramSenderLeavesNoHole(t *testing.T) {
+	tap := newServerTap(t, unframedPort)
+	for index, number := range []int{65000, 65001, 0, 1, 2, 4} {
+		tap.addPacket(time.Duration(index)*millisecond, Inbound, 0, 0, encodeReport(number, nil))
+	}
+	if holes := tap.decodeAll().Holes; len(holes) != 1 || holes[0].GetLength() != 1 {
+		t.Errorf("holes are %+v, expected only number 3", holes)
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/interval"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -154,6 +155,25 @@ func (d *Description) UnmarshalJSON(data []byte) error {
 
 // Types returns the distinct message types in file order, by wire.TypeIndex.
 func (d *Description) Types() []wire.Type { return slices.Clone(d.types) }
+
+// CheckComponentIDs returns an input.Error if the id of a component of site fits no binary header of d.
+func (d *Description) CheckComponentIDs(site *deployment.Deployment) error {
+	size, hasHTTP := 0, false
+	for i := range d.Protocols {
+		switch p := &d.Protocols[i]; p.Codec {
+		case Binary:
+			size = max(size, p.Header.Source.Size, p.Header.Destination.Size)
+		case HTTP1:
+			hasHTTP = true
+		case RaSTA: // its components are identified by name, and have no mark in the deployment
+			return nil
+		}
+	}
+	if size == 0 {
+		return nil
+	}
+	return site.CheckIDSize(size, hasHTTP)
+}
 
 // FindProtocol returns the index of the protocol of flow, or -1. Both directions of a flow have the same
 // protocol: if two protocols match, the one that lists the lower port applies.

@@ -31,7 +31,7 @@ protocols:
     ports: ["7003"]
     byte_order: big
     header_size: 10
-    header: {type: {offset: 4, size: 1}, source: {offset: 5, size: 1}, destination: {offset: 6, size: 1}, call_id: {offset: 7, size: 2}, sequence: {offset: 9, size: 1}}
+    header: {type: {offset: 4, size: 1}, source: {offset: 5, size: 1}, destination: {offset: 6, size: 1}, call_id: {offset: 7, size: 2}, sequence: {offset: 7, size: 2}}
     messages: *messages
   - name: http
     codec: http1

@@ -1,0 +1,48 @@
+# Telling TCP connections apart, and events for failed ones
+
+## Problem
+
+`90afa06` reassembled one stream for each 5-tuple. A reused port or a second VLAN with the same addresses mixed two
+sequence spaces, and a body that ends with its connection swallowed the next response. With real nginx, 12,000 healthy
+connections from 500 ports (`tests/protocols`, `TestHealthyShortConnectionsGiveNoFinding`) gave **5,747** `unanswered`
+findings. A connection without payload gave no event, so a dead back end was blamed on its caller at confidence 1.
+
+## Separating connections
+
+| option | result |
+|---|---|
+| Add the VLAN id to the flow | Not built. One tap sees a tag and the other does not, so the flow would differ between them. One connection that is mirrored with and without tags (`link/vlan-same-addresses.pcap`) would be three. |
+| Add the initial sequence number to the flow | Not built. A tile in the middle of a connection does not know it, and a pure function cannot search back without a bound. |
+| Split each tile by SYN and by the nearest sequence and acknowledgement numbers, and link the parts between tiles | Chosen. The same capture gives **0** findings, and all 24,000 steps without a gap. |
+
+The VLAN is only a hint: a segment on another VLAN starts a new part unless it continues the old one, and parts whose
+numbers overlap in both directions are merged again.
+
+What failed on the way:
+
+- "A SYN with the same number after payload is a new connection" split the corpus capture, whose copies are 50 ms apart.
+  Such a SYN is now a copy if it has another VLAN.
+- Nearest distance alone failed on 5 of 48 generated cases with constant or slowly rising initial numbers: the closed
+  connection was as near as its successor. A SYN now marks the earlier parts of its VLAN as replaced.
+- Accepting known components on any host at the start of a segment let a protocol without a magic lock onto a shifted
+  header, which lost 217 of 282 messages in one generated stream. Such a header must now belong to a whole message.
+
+Two VLANs with equal addresses, ports *and* sequence numbers stay one connection; their message ids would be equal anyway.
+
+## Failed connections
+
+| option | why not, or why |
+|---|---|
+| An outcome field on the call | The tile of the call would have to read ahead until the connection ends, which delays every open call. |
+| A reply event for the RST, FIN or ICMP error, and a call event for a SYN that led to no request | Chosen. The closing tile looks back, as for any reply, and pairing, recovery and the solver need no new mechanism. |
+
+A SYN needs a look-ahead, which follows its retransmissions for at most 4 s: a connection that succeeds at the second or
+third SYN has recovered and is no failure. An abort is stated only if the callee's sequence numbers leave no room for a reply
+that the tap missed.
+
+## Left open
+
+A retransmission more than 1 s after the previous one, with nothing from the receiver between them, looks like a new message
+at the sender's tap. Finding it needs 64 earlier tiles for every flow that was idle for a second, which an ingest pass cannot keep.
+
+Tuning inputs: the field cases, the capture corpus, and the generated tests (seeds 0 to 59).
