@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -213,6 +214,11 @@ func (s *tableSurvey) describeForeignTraffic() string {
 		return fmt.Sprintf("its capture holds the traffic of %s, which is not its address; %s", s.describeAddress(common[0]), remedy)
 	}
 	return fmt.Sprintf("its capture holds traffic between %s and %s, neither of which is its address; %s", s.describeAddress(common[0]), s.describeAddress(common[1]), remedy)
+}
+
+// NamesAddress reports whether one of Packets.Causes is about traffic of address.
+func NamesAddress(cause string, address netip.Addr) bool {
+	return slices.Contains(strings.Fields(strings.ReplaceAll(cause, ",", " ")), address.String())
 }
 
 func (d *Decoder) describeAddress(address netip.Addr) string {

@@ -13,14 +13,18 @@ import (
 type callKey struct {
 	id             uint64
 	caller, callee deployment.ComponentIndex
-	peer           deployment.HostIndex // tells apart the callers that the wire does not name
+	peer           deployment.HostIndex // set only to tell apart the components that the wire does not name
 }
 
 func getCallKey(event *wire.Event) callKey {
+	key := callKey{id: event.CallID, caller: event.From, callee: event.To}
 	if event.Kind == wire.KindReply {
-		return callKey{event.CallID, event.To, event.From, event.Peer}
+		key.caller, key.callee = event.To, event.From
 	}
-	return callKey{event.CallID, event.From, event.To, event.Peer}
+	if key.caller == deployment.UnknownComponent || key.callee == deployment.UnknownComponent {
+		key.peer = event.Peer
+	}
+	return key
 }
 
 // callTable is a chained hash table of the open calls among a list of events, by callKey. Each chain runs
@@ -55,15 +59,15 @@ func (t *callTable) addCall(index int) {
 	t.next[index], *head = *head, int32(index+1)
 }
 
-// removeCall removes and returns the latest call with key, or returns nil.
-func (t *callTable) removeCall(key callKey) *wire.Event {
+// removeCall removes the latest call with key and returns its index, or returns -1.
+func (t *callTable) removeCall(key callKey) int32 {
 	for link := t.getHead(key); *link != 0; link = &t.next[*link-1] {
-		if call := &t.events[*link-1]; getCallKey(call) == key {
-			*link = t.next[*link-1]
-			return call
+		if index := *link - 1; getCallKey(&t.events[index]) == key {
+			*link = t.next[index]
+			return index
 		}
 	}
-	return nil
+	return -1
 }
 
 // listCalls returns the calls in the order of events.

@@ -8,11 +8,12 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 var directions = [...]decode.Direction{decode.Inbound, decode.Outbound}
 
-// absentSegment is a segment of the peer's tap whose payload the host's tap lacks.
+// absentSegment is a segment of the peer's tap whose payload, SYN, FIN or RST the host's tap lacks.
 type absentSegment struct {
 	*decode.Segment
 	connection *decode.Connection // the peer's
@@ -44,6 +45,13 @@ func (r *repair) compareTaps(exchange *decode.Packets, center timeline.Tile) *co
 	for i := range exchange.Connections {
 		connection := &exchange.Connections[i]
 		local := r.readLocalConnections(connection.Flow.Reverse(), center)
+		if local[0].Flow == local[1].Flow && local[1].Flow == local[2].Flow && local[1].Flow != connection.Flow.Reverse() {
+			if flow, found := r.findTranslatedFlow(connection, center); found {
+				translated := *connection
+				translated.Flow = flow.Reverse()
+				connection, local = &translated, r.readLocalConnections(flow, center)
+			}
+		}
 		for _, direction := range directions {
 			r.compareFlow(result, connection, local, direction)
 		}
@@ -67,7 +75,8 @@ func (r *repair) compareFlow(result *comparison, connection *decode.Connection, 
 		if _, peerCount := r.peerIndex.findCopies(connection, segment); count == 1 && peerCount == 1 {
 			result.anchors = append(result.anchors, anchor{segment.Time, match.Time - segment.Time, direction})
 		}
-		if (count == 0 || match.Length < segment.Length) && !r.localIndex.containsPayload(connection, segment) {
+		if (count == 0 || match.Length < segment.Length) && !r.localIndex.containsPayload(connection, segment) ||
+			count == 0 && segment.Length == 0 && segment.Flags&controlFlags != 0 && !containsControl(local, direction, segment) {
 			result.absent = append(result.absent, absentSegment{segment, connection, direction})
 		}
 	}
@@ -75,6 +84,21 @@ func (r *repair) compareFlow(result *comparison, connection *decode.Connection, 
 		first, last := added[0].offset, added[len(added)-1].offset
 		result.minOffset, result.maxOffset = min(result.minOffset, first, last), max(result.maxOffset, first, last)
 	}
+}
+
+const controlFlags = packet.SYN | packet.FIN | packet.RST
+
+// containsControl reports whether direction of local has the SYN, FIN or RST of segment, which offload may have joined
+// to a payload.
+func containsControl(local [3]*decode.Connection, direction decode.Direction, segment *decode.Segment) bool {
+	for _, connection := range local {
+		for i := range connection.Segments[direction] {
+			if other := &connection.Segments[direction][i]; other.Flags&controlFlags == segment.Flags&controlFlags && other.GetEnd() == segment.GetEnd() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func countSegments(packets *decode.Packets) (count int) {

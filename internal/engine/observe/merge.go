@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -23,7 +24,7 @@ func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
 		index, found := indexByFlow[segment.source.connection.Flow]
 		if !found {
 			index, indexByFlow[segment.source.connection.Flow] = len(changed), len(changed)
-			changed = append(changed, r.copyConnection(own, segment.source.connection))
+			changed = append(changed, copyConnection(own, segment.source.connection, segment.peer))
 			result.size += (len(changed[index].Segments[0]) + len(changed[index].Segments[1])) * int(unsafe.Sizeof(decode.Segment{}))
 		}
 		r.insertSegment(&changed[index], segment)
@@ -36,10 +37,10 @@ func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
 }
 
 // copyConnection returns a modifiable copy of the host's side of a peer's connection.
-func (r *repair) copyConnection(own *decode.Packets, atPeer *decode.Connection) decode.Connection {
+func copyConnection(own *decode.Packets, atPeer *decode.Connection, peer deployment.HostIndex) decode.Connection {
 	connection := own.FindConnection(atPeer.Flow.Reverse()).Clone()
 	connection.Flow, connection.Protocol, connection.SequenceUnit = atPeer.Flow.Reverse(), atPeer.Protocol, atPeer.SequenceUnit
-	connection.Peer, _ = r.model.Deployment.FindHostByAddress(atPeer.Flow.Source.Addr())
+	connection.Peer, connection.IsMulticast = peer, atPeer.IsMulticast
 	return connection
 }
 

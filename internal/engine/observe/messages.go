@@ -41,13 +41,17 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		r.missing = append(r.missing, tap.Missing...)
 		result := &messages{Tap: *tap, openCallsByKey: map[callKey][]*wire.Event{}, orphanCounts: map[callKey]int{}}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
-		result.pairEvents()
+		applyHandovers(result.Events, r.listResolutions(tile))
+		callIndexes := result.pairEvents()
+		r.missing = append(r.missing, r.convertCauses(r.host, tile, r.diagnoseRequirements(tile, result.Events, callIndexes))...)
 		return result
 	})
 }
 
-// pairEvents pairs each reply with the latest earlier call that has its key and no reply.
-func (m *messages) pairEvents() {
+// pairEvents pairs each reply with the latest earlier call that has its key and no reply. callIndexes is
+// parallel to m.Events, and valid for those replies.
+func (m *messages) pairEvents() (callIndexes []int32) {
+	callIndexes = make([]int32, len(m.Events))
 	open := acquireCallTable(m.Events)
 	defer open.returnToPool()
 	references := make([]wire.Ref, 0, countReplies(m.Events))
@@ -56,7 +60,9 @@ func (m *messages) pairEvents() {
 		case wire.KindCall:
 			open.addCall(i)
 		case wire.KindReply:
-			if call := open.removeCall(getCallKey(event)); call != nil {
+			if callIndex := open.removeCall(getCallKey(event)); callIndex >= 0 {
+				call := &m.Events[callIndex]
+				callIndexes[i] = callIndex
 				references = append(references, call.Ref())
 				event.Call, call.DeliveryUnknown = &references[len(references)-1], false
 			} else {
@@ -69,6 +75,7 @@ func (m *messages) pairEvents() {
 	for _, call := range m.openCalls {
 		m.openCallsByKey[getCallKey(call)] = append(m.openCallsByKey[getCallKey(call)], call)
 	}
+	return callIndexes
 }
 
 func countReplies(events []wire.Event) (count int) {

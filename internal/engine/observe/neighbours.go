@@ -38,7 +38,11 @@ func (r *reader) readNeighbourExchanges(tile timeline.Tile) exchangeList {
 		for _, neighbour := range r.listConsultedNeighbours() {
 			requests = append(requests, ExchangeRequest{Host: neighbour, Peer: r.host, Tile: tile})
 		}
-		return new(exchangeList(r.readExchanges(requests)))
+		exchanges := r.readExchanges(requests)
+		for _, exchange := range exchanges {
+			r.missing = append(r.missing, selectTransient(exchange.Missing)...)
+		}
+		return new(exchangeList(exchanges))
 	})
 }
 

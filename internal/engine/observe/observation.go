@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -45,10 +46,27 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		events = slices.Insert(events, index, event)
 	}
 	observation := &indexedObservation{wire.Observation{Events: events, PossibleLoss: r.listPossibleLoss(tile)}, newReplyIndex(events)}
+	if r.hasRaSTA {
+		cause := r.diagnoseSilence(tile)
+		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
+	}
+	observation.Resets = listResets(r.readMessages(tile).Signals)
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
 	observation.TapMissing = r.selectOwnMissing(observation.Missing, tile.Range())
 	observation.HasMoves = r.hasMoves(events)
 	return observation
+}
+
+func listResets(signals []decode.Signal) (resets []wire.Message) {
+	for _, signal := range signals {
+		if signal.Kind == decode.Reset || signal.Kind == decode.Disconnect {
+			resets = append(resets, wire.Message{
+				ID: wire.ID{Flow: signal.Flow}, Time: signal.Time, Peer: signal.Peer, Outbound: signal.Outbound,
+				Type: wire.UnknownType, From: deployment.UnknownComponent, To: deployment.UnknownComponent,
+			})
+		}
+	}
+	return resets
 }
 
 // selectOwnMissing returns the host's own entries of missing, clipped to span.

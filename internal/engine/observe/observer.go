@@ -3,6 +3,7 @@
 // Each stage is a pure function of the model, a host and a tile, and reads only earlier stages:
 //
 //	packets      the host's own packets, grouped by connection
+//	resolution   the same, with the peers of service addresses and without address translation
 //	tap holes    the sequence numbers that those lack
 //	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
 //	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
@@ -21,6 +22,7 @@ import (
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 )
@@ -30,6 +32,7 @@ type Stage uint8
 
 const (
 	packetStage Stage = iota
+	resolutionStage
 	tapStage
 	tapHoleStage
 	neighbourStage
@@ -58,6 +61,7 @@ type Result interface {
 }
 
 // ExchangeRequest selects the packets between Host and Peer that Host's tap captured in Tile.
+// Those of a service address count for every host that lists it.
 type ExchangeRequest struct {
 	Host, Peer deployment.HostIndex
 	Tile       timeline.Tile
@@ -77,9 +81,13 @@ type Store interface {
 
 // Observer derives events under one model. It is safe for concurrent use.
 type Observer struct {
-	model        *model.Model
-	decoder      *decode.Decoder
-	primaryHosts []deployment.HostIndex // by component
+	model                           *model.Model
+	decoder                         *decode.Decoder
+	primaryHosts                    []deployment.HostIndex // by component
+	hasSecondaryAddresses, hasRaSTA bool
+	protocolsOfType                 map[wire.TypeIndex][]int32
+	// getRequirements returns, by component, the messages without which it does not succeed.
+	getRequirements func() [][]requirement
 	// getNeighbours returns, by host, the captured hosts with which the model lets it exchange messages.
 	getNeighbours func() [][]deployment.HostIndex
 }
@@ -93,10 +101,14 @@ func NewObserver(m *model.Model) *Observer {
 		primaryHosts[i] = m.Deployment.GetComponentHost(deployment.ComponentIndex(i))
 	}
 	return &Observer{
-		primaryHosts:  primaryHosts,
-		model:         m,
-		decoder:       decoder,
-		getNeighbours: sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),
+		primaryHosts:          primaryHosts,
+		model:                 m,
+		decoder:               decoder,
+		hasSecondaryAddresses: hasSecondaryAddresses(m.Deployment),
+		hasRaSTA:              slices.ContainsFunc(m.Protocol.Protocols, func(p protocol.Protocol) bool { return p.Codec == protocol.RaSTA }),
+		protocolsOfType:       listProtocolsOfTypes(m.Protocol),
+		getRequirements:       sync.OnceValue(func() [][]requirement { return findRequirements(m) }),
+		getNeighbours:         sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),
 	}
 }
 
@@ -121,15 +133,18 @@ func (o *Observer) ParseWindow(host deployment.HostIndex, window capture.Window)
 // understood; the caller knows the coverage of the packets.
 func (o *Observer) DecodeTap(host deployment.HostIndex, tile timeline.Tile, read decode.PacketReader) *decode.Tap {
 	tap := o.decoder.DecodeTile(host, tile, read)
-	tap.Missing = o.convertCauses(host, tile, slices.Concat(read(tile).Causes, tap.Causes))
+	tap.Missing = o.convertCauses(host, tile, slices.Concat(read(tile).Causes, tap.Causes)...)
 	return tap
 }
 
 // ReadExchange returns the packets that request selects.
 func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*decode.Packets, error) {
 	r := o.newReader(store, request.Host)
-	own := r.readPackets(request.Tile)
+	own := r.readCapturedPackets(request.Tile)
 	exchange := own.SelectPeer(request.Peer)
-	exchange.Missing = slices.Concat(own.Missing, o.convertCauses(request.Host, request.Tile, own.Causes))
+	if o.hasSecondaryAddresses {
+		exchange = decode.NewPackets(slices.Concat(exchange.Connections, r.selectServiceConnections(own, request.Peer)))
+	}
+	exchange.Missing = slices.Concat(own.Missing, o.convertCauses(request.Host, request.Tile, own.Causes...))
 	return checkResult(r, exchange)
 }

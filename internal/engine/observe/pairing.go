@@ -99,15 +99,15 @@ func (s *callSearch) findCall(skipCount int) callLink {
 			}
 		}
 		if s.isUncovered(tile) {
-			if s.fallback.IsEmpty() && distance > timeline.CountTiles(lostCallLookback) && s.hasRecentSameTileReply() {
-				// A loss without a sign is more probable than a call from before the capture.
-				s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
-			}
 			break
 		}
 	}
 	if link, found := s.findLoss(timeline.Range{Start: s.reply.Time - lostCallLookback, End: s.reply.Time}); found {
 		return link
+	}
+	if s.fallback.IsEmpty() && !isUnpaired && s.isCovered(s.reply.Time-lostCallLookback) && s.hasRecentSameTileReply() {
+		// A loss without a sign is more probable than a call from before the capture, or from beyond MaxActivation.
+		s.fallback = timeline.Range{Start: s.reply.Time - burstRadius, End: s.reply.Time}
 	}
 	return callLink{lossSpan: s.fallback}
 }

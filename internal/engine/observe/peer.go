@@ -59,6 +59,7 @@ func (r *repair) fetchExchanges(tiles []peerTile) {
 		}
 	}
 	for i, exchange := range r.readExchanges(requests) {
+		r.missing = append(r.missing, selectTransient(exchange.Missing)...) // findUnfilled adds the final ranges that leave a hole
 		r.peers[requests[i].Host].exchanges[requests[i].Tile] = exchange
 	}
 }
@@ -171,13 +172,23 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 			segment.Time, uncertainty = clock.convertTime(absent.Time, absent.direction)
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
-		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
+		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && p.belongsToHost(absent, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift})
 		}
 	}
 	if len(p.recovered) > earlierCount && p.isSkewed(tile, clock) {
 		p.recovered = p.recovered[:earlierCount]
 	}
+}
+
+// belongsToHost reports whether a segment of the peer's tap, at localTime, is the host's. One of a group or a service
+// address may be another host's.
+func (p *peerTap) belongsToHost(absent absentSegment, localTime int64) bool {
+	connection := absent.connection
+	if connection.IsMulticast && absent.direction == decode.Inbound {
+		return p.decoder.FindReceiverHost(int(connection.Protocol), connection.GetPayload(absent.Segment)) == p.host
+	}
+	return !p.isServiceAddress(connection.Flow.Destination) || p.heldAddress(connection.Flow.Destination, localTime)
 }
 
 // isSkewed reports whether the host's tap lacks the peer's packets of tile because the clocks differ by more
@@ -187,9 +198,9 @@ func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
 	if p.err != nil || compared.hasAnchors() || clock != nil && len(compared.absent) < minShiftEvidence {
 		return false
 	}
-	exceeds, missing, err := p.ExceedsMaxSkew(p.store, p.host, p.peer, compared.absent[0].Time)
-	p.missing, p.err = append(p.missing, missing...), err
-	return exceeds
+	verdict, missing := p.testSkew(p.peer, compared.absent[0].Time)
+	p.missing = append(p.missing, missing...)
+	return verdict >= skewUnproved
 }
 
 // isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
@@ -199,6 +210,9 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 		return !slices.ContainsFunc(sent.connection.Rejections, func(rejection decode.Rejection) bool {
 			return rejection.Direction == decode.Outbound && rejection.Time >= sent.Time && rejection.Time < sent.Time+burstRadius
 		})
+	}
+	if sent.Length == 0 {
+		return p.isControlDelivered(sent, localTime)
 	}
 	if isAcknowledged, isDecided := findOutcome(sent.Segment, sent.connection); isDecided {
 		return isAcknowledged
@@ -215,6 +229,23 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 	}
 	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
 	return isAcknowledged || !isDecided && !isRefused
+}
+
+// isControlDelivered is isDelivered for a SYN, FIN or RST without a payload. Nothing acknowledges an RST, but a host
+// that has not received it goes on sending.
+func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
+	if sent.Flags&packet.RST != 0 {
+		local := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
+		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool {
+			return countSegmentsBefore(c.Segments[decode.Outbound], localTime+burstRadius) < len(c.Segments[decode.Outbound])
+		})
+	}
+	end := sent.GetEnd()
+	if sent.Flags&packet.FIN != 0 {
+		end++
+	}
+	answers := decode.SelectSegments(sent.connection.Segments[decode.Inbound], timeline.Range{Start: sent.Time, End: sent.Time + maxAcknowledgementDelay})
+	return slices.ContainsFunc(answers, func(answer decode.Segment) bool { return answer.Acknowledges(end) })
 }
 
 // findOutcome reports whether the sender's connection shows that sent was acknowledged or retransmitted,

@@ -78,12 +78,12 @@ func readStage[T any, P sizedPointer[T]](r *reader, stage Stage, tile timeline.T
 	return value.(P)
 }
 
-// readPackets returns the packets of the host's own tap.
-func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
+// readCapturedPackets returns the packets of the host's own tap.
+func (r *reader) readCapturedPackets(tile timeline.Tile) *decode.Packets {
 	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *decode.Packets {
 		window, readErr := r.store.ReadWindow(r.host, tile)
 		packets, parseErr := r.decoder.ParseWindow(r.host, window)
-		r.missing = slices.Concat(window.Missing, r.convertCauses(r.host, tile, packets.Causes))
+		r.missing = slices.Concat(window.Missing, r.convertCauses(r.host, tile, packets.Causes...))
 		r.err = cmp.Or(readErr, parseErr)
 		return packets
 	})
@@ -92,7 +92,8 @@ func (r *reader) readPackets(tile timeline.Tile) *decode.Packets {
 // noPackets is the immutable content of a tile that has not been read.
 var noPackets = &decode.Packets{}
 
-// readExchanges returns the result of each request, from one batch, or nil after an error.
+// readExchanges returns the result of each request, from one batch, or nil after an error. The caller adds the
+// absent coverage on which it depends.
 func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
 	if len(requests) == 0 || r.err != nil {
 		return nil
@@ -100,13 +101,6 @@ func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
 	exchanges, err := r.store.ReadExchanges(requests)
 	if r.err = err; err != nil {
 		return nil
-	}
-	for _, exchange := range exchanges {
-		for _, missing := range exchange.Missing {
-			if missing.IsTransient() { // findUnfilled adds those that leave a hole unfilled
-				r.missing = append(r.missing, missing)
-			}
-		}
 	}
 	return exchanges
 }
@@ -142,10 +136,12 @@ func (o *Observer) findProtocol(flow wire.Flow) *protocol.Protocol {
 	return &protocol.Protocol{}
 }
 
-// convertCauses returns tile of host as not understood, once for each of causes.
-func (o *Observer) convertCauses(host deployment.HostIndex, tile timeline.Tile, causes []string) (missing []timeline.Missing) {
+// convertCauses returns tile of host as not understood, once for each of causes that is not empty.
+func (o *Observer) convertCauses(host deployment.HostIndex, tile timeline.Tile, causes ...string) (missing []timeline.Missing) {
 	for _, cause := range causes {
-		missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.NotUnderstood, Detail: cause})
+		if cause != "" {
+			missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.NotUnderstood, Detail: cause})
+		}
 	}
 	return missing
 }

@@ -84,7 +84,10 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	r.consultPeers(r.propagateSuspectedLosses(suspected))
 	slices.SortStableFunc(r.recovered, func(a, b recoveredSegment) int { return cmp.Compare(a.Time, b.Time) })
 	r.discardTimeShifted(bursts)
+	r.discardUnconfirmedControls(bursts)
 	r.markUnknownDelivery(bursts)
+	cause := r.diagnoseAbsentTraffic()
+	r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
 	return r.mergeRecovered(own)
 }
 
@@ -219,6 +222,24 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 // isCovered reports whether the host's tap was capturing at time.
 func (r *reader) isCovered(time int64) bool {
 	return !slices.ContainsFunc(r.readPackets(timeline.TileAt(time)).Missing, func(m timeline.Missing) bool { return m.Contains(time) })
+}
+
+// discardUnconfirmedControls removes the recovered segments without a payload whose connection the host's tap lacks,
+// unless it was missing other packets then. A firewall can have answered in the host's name.
+func (r *repair) discardUnconfirmedControls(bursts []timeline.Range) {
+	bursts = slices.Clip(bursts)
+	for i := range r.recovered {
+		if r.recovered[i].Length > 0 {
+			bursts = append(bursts, newRangeAround(r.recovered[i].Time, burstRadius))
+		}
+	}
+	r.recovered = slices.DeleteFunc(r.recovered, func(segment recoveredSegment) bool {
+		if segment.Length > 0 || slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(segment.Time) }) {
+			return false
+		}
+		local := r.readLocalConnections(segment.source.connection.Flow.Reverse(), r.tile)
+		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool { return findFirstSegment(c) != nil })
+	})
 }
 
 // markUnknownDelivery marks the inbound datagrams that lie neither in one of bursts nor near another

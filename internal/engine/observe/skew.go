@@ -13,57 +13,101 @@ import (
 )
 
 const (
-	// maxCopyDistance is the greatest distance between the raw times of one packet at two taps whose clocks
-	// agree within wire.MaxSkew. It is below wire.MaxCopyDistance, so every skew that prevents a join is detected.
-	maxCopyDistance = wire.MaxSkew + int64(50*time.Millisecond)
-	// minSkewEvidence is the number of consecutive losses that tap loss does not explain.
-	minSkewEvidence = 3
+	// maxSkewTiles is wire.MaxSkew in tiles.
+	maxSkewTiles = timeline.Tile(wire.MaxSkew / timeline.TileLength)
+	// maxAgreedDistance is the greatest distance between the raw times of one packet at two taps whose clocks count as
+	// agreeing. It is below wire.MaxCopyDistance, so every skew that prevents a join is detected.
+	maxAgreedDistance = (wire.MaxSkew + wire.MaxCopyDistance) / 2
+	// minSeparateLosses is the number of consecutive losses that tap loss does not explain.
+	minSeparateLosses = 3
 	// minLossSeparation is the distance from which two missed packets count as two losses, not as one burst.
 	minLossSeparation = int64(100 * time.Millisecond)
 	// maxReferenceCount limits the peers against which the clock of one host is tested.
 	maxReferenceCount = 4
 )
 
+// offsetSearches holds the growing ranges around an instant in which a packet of both taps is searched. Only the
+// last one waits for coverage.
+var offsetSearches = [...]struct{ before, after time.Duration }{{8 * time.Second, 0}, {32 * time.Second, 0}, {32 * time.Second, 8 * time.Second}}
+
+// skewVerdict is the result of a test of two clocks.
+type skewVerdict uint8
+
+const (
+	skewUnknown skewVerdict = iota // there is too little traffic
+	skewWithinLimit
+	skewUnproved // the taps share no packet, but absent coverage may hold the copies
+	skewBeyondLimit
+)
+
 // ExplainAbsence returns the coverage that keeps the absence of a message of flow from the tap of host, at about
 // instant, from proving loss. outbound is its direction at host. store must not belong to a call of Store.Memoize.
 func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow wire.Flow, outbound bool, instant int64) (missing []timeline.Missing, err error) {
-	site, remote := o.model.Deployment, flow.Source
-	if outbound {
-		remote = flow.Destination
-	}
-	for _, peer := range site.ListAddressHosts(remote.Addr()) {
-		if peer == host || !o.isCaptured(peer) {
+	r, tile := o.newReader(store, host), timeline.TileAt(instant)
+	flow = getOutboundFlow(flow, outbound)
+	for _, peer := range r.listCandidatePeers(flow) {
+		if !o.isCaptured(peer) {
 			continue
 		}
-		exceeds, absent, err := o.ExceedsMaxSkew(store, host, peer, instant)
-		if err != nil {
-			return nil, err
+		if r.isTranslated(peer, flow, tile) {
+			missing = append(missing, o.convertCauses(host, tile, translationCause)...)
+			continue
 		}
+		verdict, absent := r.testSkew(peer, instant)
 		missing = append(missing, absent...)
-		if exceeds {
-			missing = append(missing, timeline.Missing{Host: site.Hosts[host].Name, Range: timeline.TileAt(instant).Range(), Reason: timeline.ClockSkew})
+		if verdict == skewBeyondLimit {
+			missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.ClockSkew})
 		}
 	}
-	return missing, nil
+	return append(missing, selectTransient(r.missing)...), r.err
 }
 
-// ExceedsMaxSkew reports whether the clocks of host and peer differ by more than wire.MaxSkew at instant, so that a
-// packet which only one of their taps holds is no sign of loss. missing lists the absent coverage on which the
-// result depends. It reads the stages of both hosts, so store must not belong to a call of Store.Memoize.
-//
-// A packet that one tap received has passed the other tap. The clocks count as too far apart if the other tap
-// lacks every such packet on one side of instant, in at least minSkewEvidence separate bursts. Two hosts with
-// too little traffic for that test are each tested against their other peers.
-func (o *Observer) ExceedsMaxSkew(store Store, host, peer deployment.HostIndex, instant int64) (exceeds bool, missing []timeline.Missing, err error) {
-	tile, skewTiles := timeline.TileAt(instant), timeline.Tile(timeline.CountTiles(wire.MaxSkew))
-	// The past nearly always clears the two hosts, and reading it waits for no flush.
-	test := &skewTest{Observer: o, store: store, instant: instant, first: tile - skewTiles, last: tile + 1}
-	if test.isPairSkewed(host, peer) {
-		test.first, test.last = tile-2*skewTiles-1, tile+2*skewTiles+1
-		exceeds = test.isPairSkewed(host, peer)
+// ExceedsMaxSkew reports whether the clocks of host and peer differ by more than wire.MaxSkew at instant.
+func (o *Observer) ExceedsMaxSkew(store Store, host, peer deployment.HostIndex, instant int64) (bool, []timeline.Missing, error) {
+	r := o.newReader(store, host)
+	verdict, missing := r.testSkew(peer, instant)
+	return verdict == skewBeyondLimit, missing, r.err
+}
+
+const translationCause = "its capture shows a peer's connection with other ports or addresses, so they are translated on the way; capture on the same side of the translation"
+
+// isTranslated reports whether the host's tap holds, under another flow, the connection that the tap of peer holds
+// in tile as the reverse of flow.
+func (r *reader) isTranslated(peer deployment.HostIndex, flow wire.Flow, tile timeline.Tile) bool {
+	for _, exchange := range r.readExchanges([]ExchangeRequest{{Host: peer, Peer: r.host, Tile: tile}}) {
+		if atPeer := exchange.FindConnection(flow.Reverse()); atPeer.Flow == flow.Reverse() {
+			_, found := r.findTranslatedFlow(atPeer, tile)
+			return found
+		}
 	}
-	missing, _ = splitMissing(test.missing, timeline.Range{})
-	return exceeds, missing, test.err
+	return false
+}
+
+// testSkew tests whether the clocks of the host and peer differ by more than wire.MaxSkew at instant, so that a packet
+// which only one of their taps holds is no sign of loss. missing lists the absent coverage on which the verdict depends.
+//
+// A packet that one tap received has passed the other tap. The clocks count as too far apart if the other tap has
+// traffic between the two hosts, but lacks every such packet on one side of instant, in at least minSeparateLosses
+// bursts. Two hosts with too little traffic for that test are each tested against their other peers. If that does not
+// decide either, the nearest packet that both taps hold does.
+func (r *reader) testSkew(peer deployment.HostIndex, instant int64) (verdict skewVerdict, missing []timeline.Missing) {
+	tile := timeline.TileAt(instant)
+	// The past nearly always clears the two hosts, and reading it waits for no flush.
+	test := &skewTest{Observer: r.Observer, store: r.store, instant: instant, first: tile - maxSkewTiles, last: tile + 1, err: r.err}
+	if verdict = test.testPair(r.host, peer); verdict >= skewUnproved {
+		test.first, test.last = tile-2*maxSkewTiles-1, tile+2*maxSkewTiles+1
+		verdict = test.testPair(r.host, peer)
+	}
+	if verdict == skewUnknown || verdict == skewUnproved {
+		verdict = cmp.Or(test.searchOffset(r.host, peer), verdict)
+	}
+	r.err = test.err
+	var required timeline.Range
+	if verdict == skewUnproved {
+		required = newRangeAround(instant, 2*wire.MaxSkew)
+	}
+	missing, _ = splitMissing(test.missing, required)
+	return verdict, missing
 }
 
 // skewTest compares taps in the tiles from first to last. After an error, every read returns nothing.
@@ -76,75 +120,107 @@ type skewTest struct {
 	err         error
 }
 
-func (t *skewTest) isPairSkewed(host, peer deployment.HostIndex) bool {
-	lossCount, hasCopy := t.compareHosts(host, peer)
-	return lossCount >= minSkewEvidence || !hasCopy && (t.isHostSkewed(host) || t.isHostSkewed(peer))
+func (t *skewTest) testPair(host, peer deployment.HostIndex) skewVerdict {
+	evidence := t.compareHosts(host, peer)
+	switch {
+	case evidence.lossCount >= minSeparateLosses:
+		return skewBeyondLimit
+	case evidence.lossCount+evidence.uncoveredCount >= minSeparateLosses:
+		return skewUnproved
+	case evidence.hasCopy:
+		return skewWithinLimit
+	}
+	first := t.testHost(host)
+	if first == skewBeyondLimit {
+		return first
+	}
+	second := t.testHost(peer)
+	if second == skewBeyondLimit || !evidence.canHaveCopy {
+		return cmp.Or(second, skewWithinLimit)
+	}
+	return min(first, second)
 }
 
-// isHostSkewed reports whether the tap of host shares no packet with those of its most recent peers.
-func (t *skewTest) isHostSkewed(host deployment.HostIndex) bool {
+// testHost tests whether the tap of host shares a packet with those of its most recent peers.
+func (t *skewTest) testHost(host deployment.HostIndex) skewVerdict {
 	var compared []deployment.HostIndex
-	totalLossCount := 0
+	lossCount := 0
 	for tile := timeline.TileAt(t.instant); tile >= timeline.TileAt(t.instant-wire.MaxSkew) && len(compared) < maxReferenceCount; tile-- {
 		for _, peer := range t.listPeers(host, tile) {
 			if len(compared) == maxReferenceCount || slices.Contains(compared, peer) {
 				continue
 			}
-			lossCount, hasCopy := t.compareHosts(host, peer)
-			if hasCopy {
-				return false
+			evidence := t.compareHosts(host, peer)
+			if evidence.hasCopy {
+				return skewWithinLimit
 			}
-			compared, totalLossCount = append(compared, peer), totalLossCount+lossCount
+			compared, lossCount = append(compared, peer), lossCount+evidence.lossCount
 		}
 	}
-	return totalLossCount > max(len(compared), minSkewEvidence-1) // one burst at host can hit all its peers
+	if lossCount > max(len(compared), minSeparateLosses-1) { // one burst at host can hit all its peers
+		return skewBeyondLimit
+	}
+	return skewUnknown
 }
 
 // listPeers returns the captured hosts from which host received packets in tile, the busiest first.
 func (t *skewTest) listPeers(host deployment.HostIndex, tile timeline.Tile) []deployment.HostIndex {
+	r := t.newReader(t.store, host)
+	r.err = t.err
 	packetCounts := map[deployment.HostIndex]int{}
-	for _, connection := range t.readConnections(host, tile) {
+	for _, connection := range r.readPackets(tile).Connections {
 		if count := len(connection.Segments[decode.Inbound]); count > 0 && t.isCaptured(connection.Peer) {
 			packetCounts[connection.Peer] += count
 		}
 	}
+	t.missing, t.err = append(t.missing, r.missing...), r.err
 	return slices.SortedFunc(maps.Keys(packetCounts), func(a, b deployment.HostIndex) int {
 		return cmp.Or(cmp.Compare(packetCounts[b], packetCounts[a]), cmp.Compare(a, b))
 	})
 }
 
-func (t *skewTest) readConnections(host deployment.HostIndex, tile timeline.Tile) []decode.Connection {
-	r := t.newReader(t.store, host)
-	r.err = t.err
-	connections := r.readPackets(tile).Connections
-	t.missing, t.err = append(t.missing, r.missing...), r.err
-	return connections
+// skewEvidence describes the packets that two hosts received from each other within wire.MaxSkew of an instant.
+type skewEvidence struct {
+	hasCopy bool // the sender's tap holds one of them too
+	// The counts are of bursts, on those sides of the instant on which the taps share no packet. The copies of the
+	// uncovered ones may lie in absent coverage.
+	lossCount, uncoveredCount int
+	// canHaveCopy is set if there is such a packet, or a datagram that may have been received.
+	canHaveCopy bool
 }
 
-// compareHosts returns the number of losses on those sides of t.instant on which the taps of a and b share
-// no packet, and whether they share one on either side.
-func (t *skewTest) compareHosts(a, b deployment.HostIndex) (lossCount int, hasCopy bool) {
+func (t *skewTest) compareHosts(a, b deployment.HostIndex) skewEvidence {
 	tile := timeline.TileAt(t.instant)
-	sides := t.compareTiles(a, b, tile, tile)
+	taps := t.readTaps(a, b, tile, tile)
+	sides := t.compareLogs(taps)
 	if !sides[0].hasCopy || !sides[1].hasCopy {
-		sides = t.compareTiles(a, b, t.first, t.last)
+		taps = t.readTaps(a, b, t.first, t.last)
+		sides = t.compareLogs(taps)
 	}
-	return sides[0].countLosses() + sides[1].countLosses(), sides[0].hasCopy || sides[1].hasCopy
+	evidence := skewEvidence{hasCopy: sides[0].hasCopy || sides[1].hasCopy}
+	for _, tap := range taps {
+		evidence.canHaveCopy = evidence.canHaveCopy || len(tap.received) > 0 || tap.hasSentDatagram
+	}
+	for _, side := range sides {
+		if !side.hasCopy && !taps[0].isEmpty() && !taps[1].isEmpty() {
+			evidence.lossCount += countSeparateLosses(side.missedTimes)
+			evidence.uncoveredCount += countSeparateLosses(side.uncoveredTimes)
+		}
+	}
+	return evidence
 }
 
-// skewSide describes the packets that two hosts received from each other within wire.MaxSkew before, or after, an instant.
+// skewSide is the part of a skewEvidence before, or after, the instant.
 type skewSide struct {
-	hasCopy     bool    // the sender's tap holds one of them too
-	missedTimes []int64 // of those that the sender's tap lacks
+	hasCopy                     bool
+	missedTimes, uncoveredTimes []int64
 }
 
-func (s *skewSide) countLosses() (count int) {
-	if s.hasCopy {
-		return 0
-	}
-	slices.Sort(s.missedTimes)
+// countSeparateLosses sorts times, and returns the number of bursts that they form.
+func countSeparateLosses(times []int64) (count int) {
+	slices.Sort(times)
 	var burstStart int64
-	for _, missed := range s.missedTimes {
+	for _, missed := range times {
 		if count == 0 || missed-burstStart >= minLossSeparation {
 			count, burstStart = count+1, missed
 		}
@@ -152,45 +228,52 @@ func (s *skewSide) countLosses() (count int) {
 	return count
 }
 
-// compareTiles returns the sides before and after t.instant, from the tiles first to last of both taps.
-func (t *skewTest) compareTiles(a, b deployment.HostIndex, first, last timeline.Tile) (sides [2]skewSide) {
-	taps := t.readTaps(a, b, first, last)
+func (t *skewTest) compareLogs(taps [2]*exchangeLog) (sides [2]skewSide) {
 	for index, receiver := range taps {
 		sender := taps[1-index]
 		for _, received := range receiver.received {
 			if !newRangeAround(t.instant, wire.MaxSkew).Contains(received.time) {
 				continue
 			}
-			side := &sides[0]
+			side, reach := &sides[0], newRangeAround(received.time, maxAgreedDistance)
 			if received.time >= t.instant {
 				side = &sides[1]
 			}
-			if slices.ContainsFunc(sender.sendTimes[received.packetKey], newRangeAround(received.time, maxCopyDistance).Contains) {
+			switch {
+			case slices.ContainsFunc(sender.sendTimes[received.packetKey], reach.Contains):
 				side.hasCopy = true
-			} else if !slices.ContainsFunc(sender.missing, func(m timeline.Missing) bool { return m.Contains(received.time) }) {
+			case !slices.ContainsFunc(sender.missing, func(m timeline.Missing) bool { return m.Overlaps(reach) }):
 				side.missedTimes = append(side.missedTimes, received.time)
+			case !slices.ContainsFunc(sender.missing, func(m timeline.Missing) bool { return m.Contains(received.time) }):
+				side.uncoveredTimes = append(side.uncoveredTimes, received.time)
 			}
 		}
 	}
 	return sides
 }
 
-// packetKey identifies a packet with a payload at both taps.
-type packetKey struct {
-	flow     wire.Flow
-	sequence uint32
-}
-
-type receivedPacket struct {
-	packetKey
-	time int64
-}
-
-// exchangeLog is what one tap holds of the payloads between two hosts.
-type exchangeLog struct {
-	sendTimes map[packetKey][]int64
-	received  []receivedPacket
-	missing   []timeline.Missing
+// searchOffset returns the verdict of the packet nearest to t.instant that the taps of a and b both hold.
+func (t *skewTest) searchOffset(a, b deployment.HostIndex) skewVerdict {
+	for _, search := range offsetSearches {
+		taps := t.readTaps(a, b, timeline.TileAt(t.instant-int64(search.before)), timeline.TileAt(t.instant+int64(search.after))+1)
+		verdict, nearest := skewUnknown, int64(0)
+		for index, receiver := range taps {
+			for _, received := range receiver.received {
+				sendTimes, distance := taps[1-index].sendTimes[received.packetKey], measureDistance(received.time, t.instant)
+				if len(sendTimes) == 0 || verdict != skewUnknown && distance >= nearest {
+					continue
+				}
+				verdict, nearest = skewBeyondLimit, distance
+				if slices.ContainsFunc(sendTimes, newRangeAround(received.time, maxAgreedDistance).Contains) {
+					verdict = skewWithinLimit
+				}
+			}
+		}
+		if verdict != skewUnknown {
+			return verdict
+		}
+	}
+	return skewUnknown
 }
 
 // readTaps returns the logs of a and of b, from one batch of reads.
@@ -212,20 +295,4 @@ func (t *skewTest) readTaps(a, b deployment.HostIndex, first, last timeline.Tile
 		t.missing = append(t.missing, exchange.Missing...)
 	}
 	return logs
-}
-
-func (l *exchangeLog) addPackets(packets *decode.Packets) {
-	l.missing = append(l.missing, packets.Missing...)
-	for _, connection := range packets.Connections {
-		for _, segment := range connection.Segments[decode.Outbound] {
-			if key := (packetKey{connection.Flow, segment.Sequence}); segment.Length > 0 && len(l.sendTimes[key]) < maxCopyCandidates {
-				l.sendTimes[key] = append(l.sendTimes[key], segment.Time)
-			}
-		}
-		for _, segment := range connection.Segments[decode.Inbound] {
-			if segment.Length > 0 {
-				l.received = append(l.received, receivedPacket{packetKey{connection.Flow.Reverse(), segment.Sequence}, segment.Time})
-			}
-		}
-	}
 }

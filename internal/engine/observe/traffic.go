@@ -41,7 +41,7 @@ func (r *reader) summarizeFlow(hole decode.Hole, tile timeline.Tile) (traffic fl
 		events := r.readMessages(next).Events
 		for i := range events {
 			event := &events[i]
-			if event.Peer != hole.Peer {
+			if event.Peer != hole.Peer || event.ConnectionError != wire.NoConnectionError {
 				continue
 			}
 			pair, kind := componentPair{event.From, event.To}, event.Kind
@@ -92,9 +92,11 @@ func (t *flowTraffic) countMessage(pair componentPair, kind wire.Kind) {
 // Components share outgoing connections more often than a listening port.
 func (r *reader) findSoleComponent(seen []deployment.ComponentIndex, flow wire.Flow, endpoint wire.Endpoint) deployment.ComponentIndex {
 	site := r.model.Deployment
-	host, _ := site.FindHostByAddress(endpoint.Addr())
-	if components := site.ListHostComponents(host); len(components) == 1 {
-		return components[0]
+	if hosts := site.ListAddressHosts(endpoint.Addr()); len(hosts) == 1 && len(site.ListStandbyComponents(hosts[0])) == 0 {
+		components := site.ListHostComponents(hosts[0])
+		if len(components) == 1 && !slices.ContainsFunc(seen, func(other deployment.ComponentIndex) bool { return other != components[0] }) {
+			return components[0]
+		}
 	}
 	requiredCount := minSampleCount
 	if r.findProtocol(flow).PortRanges.Contains(endpoint.Port()) {

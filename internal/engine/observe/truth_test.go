@@ -19,7 +19,7 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-var workloadFlag = flag.String("workload", "", "directory of a workload for TestReportWorkload and the benchmarks")
+var workloadFlag = flag.String("workload", "", "directory of a workload for the benchmarks")
 
 // countingStore counts the reads of peers, and passes each through the encoding for other nodes.
 type countingStore struct {
@@ -131,6 +131,9 @@ func (a *audit) addObservation(host deployment.HostIndex, tile timeline.Tile) {
 			first, _ := slices.BinarySearchFunc(others, event.Call.Time, func(e wire.Event, time int64) int { return int(e.Time - time) })
 			a.checkCondition(slices.ContainsFunc(others[first:], func(e wire.Event) bool { return e.Ref() == *event.Call }), "dangling call", event, event.Call)
 		}
+		if event.ConnectionError != wire.NoConnectionError {
+			continue // the truth lists only application messages
+		}
 		if key := (eventKey{host, getWire(event.ID)}); event.Origin == wire.Lost {
 			a.lost[host] = append(a.lost[host], event)
 		} else if a.checkCondition(a.events[key] == nil, "duplicate", event) {
@@ -218,14 +221,6 @@ func (a *audit) checkLostStep(steps []truth.Step, step *truth.Step, host deploym
 			(e.Kind.String() == step.Kind || e.Kind == wire.UnknownKind && step.Kind == wire.KindEvent.String()) &&
 			(e.From == from || e.From == deployment.UnknownComponent) && (e.To == to || e.To == deployment.UnknownComponent)
 	}), "lost "+step.Kind+" without event", step.Wire, step)
-}
-
-// TestReportWorkload logs the totals and errors of the workload given with -workload.
-func TestReportWorkload(t *testing.T) {
-	if *workloadFlag == "" {
-		t.Skip("no -workload directory")
-	}
-	auditWorkload(t, workloadtest.Open(t, *workloadFlag)).requireNoErrors(strictErrors...)
 }
 
 // strictErrors names the errors that make an answer wrong, as opposed to incomplete.

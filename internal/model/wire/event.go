@@ -66,6 +66,8 @@ type Observation struct {
 	// TapMissing lists the ranges of the tile that the host's own tap lacks or that are not understood. Only they can
 	// hide a Captured event, so a selection of such events depends on no other coverage.
 	TapMissing []timeline.Missing
+	// Resets holds the TCP resets and RaSTA disconnections, sorted by Time, with only ID.Flow, Time, Peer and Outbound known.
+	Resets []Message
 	// HasMoves is set if an event shows a component on a host other than its primary one.
 	HasMoves bool
 }

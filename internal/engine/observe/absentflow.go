@@ -1,0 +1,214 @@
+package observe
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// A tap that loses packets misses some of each kind. One on the wrong interface, or behind a wrong filter, misses
+// all of one kind, and so also those that no peer's tap can supply.
+
+const (
+	// absenceLookback is how far back the last captured packet of a kind is searched.
+	absenceLookback = int64(16 * time.Second)
+	// maxSubstituteCount limits the hosts that are tested for having taken over an address.
+	maxSubstituteCount = 8
+)
+
+// trafficKind is what a capture filter or the choice of an interface can tell apart.
+type trafficKind struct {
+	peer      deployment.HostIndex
+	direction decode.Direction // relative to the host
+	transport wire.Transport
+	port      uint16 // the one that the protocol lists
+}
+
+func (r *reader) getTrafficKind(peer deployment.HostIndex, connection *decode.Connection, direction decode.Direction) trafficKind {
+	flow := connection.Flow
+	kind := trafficKind{peer, direction, flow.Transport, min(flow.Source.Port(), flow.Destination.Port())}
+	if flow.Transport == wire.RedundantUDP {
+		kind.port = 0
+	} else if !r.model.Protocol.Protocols[connection.Protocol].PortRanges.Contains(kind.port) {
+		kind.port = max(flow.Source.Port(), flow.Destination.Port())
+	}
+	return kind
+}
+
+// hasTrafficKind reports whether the host's tap holds a packet of kind in tile.
+func (r *reader) hasTrafficKind(kind trafficKind, tile timeline.Tile) bool {
+	connections := r.readPackets(tile).Connections
+	for i := range connections {
+		if c := &connections[i]; c.Peer == kind.peer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(c.Peer, c, kind.direction) == kind {
+			return true
+		}
+	}
+	return false
+}
+
+// hasPassedHost reports whether a segment of the peer's connection, with direction at the host, certainly passed the
+// host's interface: the peer received it, or it was acknowledged.
+func hasPassedHost(connection *decode.Connection, segment *decode.Segment, direction decode.Direction) bool {
+	if segment.Length == 0 || direction == decode.Outbound {
+		return segment.Length > 0
+	}
+	isAcknowledged, _ := findOutcome(segment, connection)
+	return isAcknowledged
+}
+
+// diagnoseAbsentTraffic returns the cause if the host's tap lacks a whole kind of the recovered segments, or "".
+func (r *repair) diagnoseAbsentTraffic() string {
+	drops := r.readPackets(r.tile).Drops
+	isCapturedKind := map[trafficKind]bool{}
+	kinds := make([]trafficKind, len(r.recovered))
+	var lossTimes []int64 // of kinds that the tap does capture
+	for i := range r.recovered {
+		segment := &r.recovered[i]
+		kinds[i] = r.getTrafficKind(segment.peer, segment.source.connection, segment.source.direction)
+		isCaptured, found := isCapturedKind[kinds[i]]
+		if !found {
+			isCaptured = r.hasTrafficKind(kinds[i], r.tile) || r.hasTrafficKind(kinds[i], r.tile-1) || r.hasTrafficKind(kinds[i], r.tile+1)
+			isCapturedKind[kinds[i]] = isCaptured
+		}
+		if isCaptured {
+			lossTimes = append(lossTimes, segment.Time)
+		}
+	}
+	var tested []trafficKind
+	for i := range r.recovered {
+		segment, burst := &r.recovered[i], newRangeAround(r.recovered[i].Time, burstRadius)
+		if isCapturedKind[kinds[i]] || slices.Contains(tested, kinds[i]) || !r.tile.Range().Contains(segment.Time) ||
+			slices.ContainsFunc(lossTimes, burst.Contains) || slices.ContainsFunc(drops, burst.Overlaps) ||
+			!hasPassedHost(segment.source.connection, segment.source.Segment, segment.source.direction) {
+			continue
+		}
+		tested = append(tested, kinds[i])
+		if r.isAlwaysAbsent(kinds[i]) {
+			return r.describeAbsentKind(kinds[i])
+		}
+		if cause := r.diagnoseMovedAddress(segment); cause != "" {
+			return cause
+		}
+	}
+	return ""
+}
+
+// isAlwaysAbsent reports whether the host's tap has missed packets of kind in minSeparateLosses bursts since it last
+// captured one.
+func (r *repair) isAlwaysAbsent(kind trafficKind) bool {
+	tap := r.peers[kind.peer]
+	var missedTimes []int64
+	first, end := r.tile-1, r.tile+2
+	for length := 1; first < end; length *= 4 {
+		var tiles []peerTile
+		for tile := first; tile < end; tile++ {
+			tiles = append(tiles, peerTile{tap, tile - tap.shift})
+		}
+		r.fetchExchanges(tiles)
+		for _, next := range tiles {
+			missedTimes = r.appendPassedTimes(missedTimes, tap.exchanges[next.tile], kind, int64(tap.shift)*timeline.TileLength)
+		}
+		if countSeparateLosses(missedTimes) >= minSeparateLosses {
+			return true
+		}
+		end = first
+		for limit := max(first-timeline.Tile(4*length), r.tile-timeline.Tile(timeline.CountTiles(absenceLookback))); first > limit; first-- {
+			if r.hasTrafficKind(kind, first-1) || r.hasTrafficKind(kind, first-2) || r.isUncovered(first-1) {
+				break
+			}
+		}
+	}
+	return false
+}
+
+// appendPassedTimes appends the times, plus offset, of the segments of kind in a peer's exchange that passed the host
+// while its tap was capturing.
+func (r *reader) appendPassedTimes(times []int64, exchange *decode.Packets, kind trafficKind, offset int64) []int64 {
+	for i := range exchange.Connections {
+		connection := &exchange.Connections[i]
+		if r.getTrafficKind(kind.peer, connection, kind.direction) != kind || r.isServiceAddress(connection.Flow.Destination) {
+			continue
+		}
+		segments := connection.Segments[kind.direction.Reverse()]
+		for j := range segments {
+			time := segments[j].Time + offset
+			isNew := len(times) == 0 || measureDistance(time, times[len(times)-1]) > burstRadius
+			if isNew && hasPassedHost(connection, &segments[j], kind.direction) && r.isCovered(time) &&
+				!slices.ContainsFunc(r.readPackets(timeline.TileAt(time)).Drops, newRangeAround(time, burstRadius).Overlaps) {
+				times = append(times, time)
+			}
+		}
+	}
+	return times
+}
+
+// describeAbsentKind names the widest set of packets around kind of which the host's tap holds none near the tile.
+func (r *repair) describeAbsentKind(kind trafficKind) string {
+	var hasAny, hasDirection, hasTransport, hasPeer bool
+	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
+		for _, connection := range r.readPackets(tile).Connections {
+			hasAny, hasPeer = true, hasPeer || connection.Peer == kind.peer
+			hasDirection = hasDirection || len(connection.Segments[kind.direction]) > 0
+			hasTransport = hasTransport || connection.Flow.Transport == kind.transport
+		}
+	}
+	const prefix = "its capture lacks all "
+	switch peer := r.model.Deployment.Hosts[kind.peer].Name; {
+	case !hasAny:
+		return prefix + "the application traffic that its peers' captures show; check the interface, the capture filter and the clock, and that the capture is this host's"
+	case !hasDirection:
+		return prefix + [...]string{"the packets that it receives", "the packets that it sends"}[kind.direction] + "; capture both directions"
+	case !hasTransport || kind.port == 0:
+		return fmt.Sprintf(prefix+"the %s traffic that its peers' captures show; check the capture filter and the interface", kind.transport)
+	case !hasPeer:
+		return fmt.Sprintf(prefix+"the traffic with %s that the capture of that host shows; check the interface, the capture filter and the addresses in deployment.yaml", peer)
+	}
+	return fmt.Sprintf(prefix+"packets of one or both directions on %s port %d that its peers' captures show; check the capture filter and the interface", kind.transport, kind.port)
+}
+
+// diagnoseMovedAddress returns the cause if the host's tap lacks the connection of segment from its SYN on, and the
+// tap of a host that can stand in for it holds traffic that is not understood, or else "".
+func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
+	atPeer := segment.source.connection
+	if !slices.ContainsFunc(atPeer.Segments[decode.Inbound], func(s decode.Segment) bool { return s.Flags&packet.SYN != 0 }) &&
+		findFirstSegment(r.peers[segment.peer].readExchange(segment.peerTile-1).FindConnection(atPeer.Flow)) == nil && atPeer.Flow.Transport == wire.TCP {
+		return ""
+	}
+	var requests []ExchangeRequest
+	for _, substitute := range r.listSubstitutes() {
+		requests = append(requests, ExchangeRequest{Host: substitute, Peer: segment.peer, Tile: r.tile})
+	}
+	for i, exchange := range r.readExchanges(requests) {
+		r.missing = append(r.missing, selectTransient(exchange.Missing)...)
+		if slices.ContainsFunc(exchange.Missing, func(m timeline.Missing) bool { return decode.NamesAddress(m.Detail, atPeer.Flow.Destination.Addr()) }) {
+			return fmt.Sprintf("the traffic of its address %s is in the capture of %s; list that address under both hosts in deployment.yaml",
+				atPeer.Flow.Destination.Addr(), r.model.Deployment.Hosts[requests[i].Host].Name)
+		}
+	}
+	return ""
+}
+
+// listSubstitutes returns the captured standby hosts of the host's components, and the hosts of the other instances of
+// their classes, unless there are more than maxSubstituteCount.
+func (r *reader) listSubstitutes() (hosts []deployment.HostIndex) {
+	site := r.model.Deployment
+	for _, component := range site.ListHostComponents(r.host) {
+		for _, instance := range site.ListClassComponents(site.Components[component].Class) {
+			for _, host := range site.ListComponentHosts(instance) {
+				if host != r.host && r.isCaptured(host) && !slices.Contains(hosts, host) {
+					hosts = append(hosts, host)
+				}
+			}
+			if len(hosts) > maxSubstituteCount {
+				return nil
+			}
+		}
+	}
+	return hosts
+}

@@ -1,0 +1,50 @@
+package observe
+
+import (
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/wire"
+)
+
+// packetKey identifies a packet with a payload at both taps. It has no addresses, since they may be translated.
+type packetKey struct {
+	sourcePort, destinationPort uint16
+	sequence                    uint32
+	transport                   wire.Transport
+}
+
+func getPacketKey(flow wire.Flow, segment *decode.Segment) packetKey {
+	return packetKey{flow.Source.Port(), flow.Destination.Port(), segment.Sequence, flow.Transport}
+}
+
+type receivedPacket struct {
+	packetKey
+	time int64
+}
+
+// exchangeLog is what one tap holds of the payloads between two hosts.
+type exchangeLog struct {
+	sendTimes       map[packetKey][]int64
+	received        []receivedPacket
+	missing         []timeline.Missing
+	hasSentDatagram bool
+}
+
+func (l *exchangeLog) isEmpty() bool { return len(l.sendTimes)+len(l.received) == 0 }
+
+func (l *exchangeLog) addPackets(packets *decode.Packets) {
+	l.missing = append(l.missing, packets.Missing...)
+	for _, connection := range packets.Connections {
+		for _, segment := range connection.Segments[decode.Outbound] {
+			if key := getPacketKey(connection.Flow, &segment); segment.Length > 0 && len(l.sendTimes[key]) < maxCopyCandidates {
+				l.sendTimes[key] = append(l.sendTimes[key], segment.Time)
+				l.hasSentDatagram = l.hasSentDatagram || connection.Flow.Transport != wire.TCP
+			}
+		}
+		for _, segment := range connection.Segments[decode.Inbound] {
+			if segment.Length > 0 {
+				l.received = append(l.received, receivedPacket{getPacketKey(connection.Flow.Reverse(), &segment), segment.Time})
+			}
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package observe
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/protocol"
+	"kilntrace/internal/model/wire"
+)
+
+// A capture filter that lacks a port or a transport on every host leaves no sign in any tap. Only the model shows it:
+// calls are answered successfully although a call that their handler always makes first is not on the wire, or a
+// protocol on which running components must be sending has no packet at all.
+
+const (
+	// minActivationCount and minActivationSpread describe the activations in one tile that no loss burst explains.
+	minActivationCount  = 3
+	minActivationSpread = int64(100 * time.Millisecond)
+	// timerSilenceTiles is the number of tiles without a packet of a protocol in which timers are expected to have fired.
+	timerSilenceTiles = 4
+)
+
+// successes counts the activations of one requirement that start and succeed in one tile.
+type successes struct {
+	*requirement
+	count int
+	span  timeline.Range
+}
+
+// diagnoseRequirements returns the cause if the events of tile lack a required message, or "". callIndexes is the
+// result of pairEvents.
+func (r *reader) diagnoseRequirements(tile timeline.Tile, events []wire.Event, callIndexes []int32) string {
+	for _, group := range r.countSuccesses(events, callIndexes) {
+		if group.count < minActivationCount || group.span.End-group.span.Start < minActivationSpread {
+			continue
+		}
+		for _, message := range group.Messages {
+			// A sender may drop an event for a peer that is down, so only the silence of its whole protocol counts.
+			isCall := r.model.Types[message.Type].Kind == wire.KindCall
+			if !canHoldMessage(events, message) && !r.hasMoves(events) {
+				if silent := r.findSilentProtocol(message.Type, tile-1, tile); silent != nil {
+					return describeSilentProtocol(silent)
+				} else if isCall {
+					return r.describeAbsentCall(message)
+				}
+			}
+		}
+	}
+	return r.diagnoseTimers(tile, events)
+}
+
+func (r *reader) countSuccesses(events []wire.Event, callIndexes []int32) (groups []successes) {
+	requirements := r.getRequirements()
+	for i := range events {
+		reply := &events[i]
+		if !reply.Outbound || reply.Call == nil || reply.Failure || reply.Type == wire.UnknownType || reply.From == deployment.UnknownComponent {
+			continue
+		}
+		trigger := events[callIndexes[i]].Type
+		for j := range requirements[reply.From] {
+			if required := &requirements[reply.From][j]; required.Trigger == trigger {
+				index := slices.IndexFunc(groups, func(group successes) bool { return group.requirement == required })
+				if index < 0 {
+					index, groups = len(groups), append(groups, successes{requirement: required})
+				}
+				groups[index].count++
+				groups[index].span = groups[index].span.Hull(newRangeAround(reply.Time, 0))
+			}
+		}
+	}
+	return groups
+}
+
+// canHoldMessage reports whether events hold message, or one that may stand for it, such as a connection attempt.
+func canHoldMessage(events []wire.Event, message requiredMessage) bool {
+	for i := range events {
+		event := &events[i]
+		if (event.Type == message.Type || event.Type == wire.UnknownType) && event.Outbound && event.Kind != wire.KindReply &&
+			(event.From == message.Sender || event.From == deployment.UnknownComponent) &&
+			(event.To == message.Receiver || event.To == deployment.UnknownComponent || message.Receiver == deployment.UnknownComponent) {
+			return true
+		}
+	}
+	return false
+}
+
+// diagnoseTimers returns the cause if a protocol is silent on which a timer must have sent, or "". The timer's
+// component may have stopped, so it must send something else, or the timer of another component must be silent too.
+func (r *reader) diagnoseTimers(tile timeline.Tile, events []wire.Event) string {
+	if len(events) == 0 || len(r.model.Protocol.Protocols) == 1 {
+		return ""
+	}
+	silentCount := 0
+	for _, component := range r.model.Deployment.ListHostComponents(r.host) {
+		silent := r.findSilentTimerProtocol(component, tile)
+		if silent == nil {
+			continue
+		}
+		silentCount++
+		if !r.hasMoves(events) && slices.ContainsFunc(events, func(event wire.Event) bool {
+			return event.Outbound && event.ConnectionError == wire.NoConnectionError && (event.From == component || silentCount > 1)
+		}) {
+			return describeSilentProtocol(silent)
+		}
+	}
+	return ""
+}
+
+func (r *reader) findSilentTimerProtocol(component deployment.ComponentIndex, tile timeline.Tile) *protocol.Protocol {
+	for _, required := range r.getRequirements()[component] {
+		if required.Period > 0 && minActivationCount*required.Period <= timerSilenceTiles*timeline.TileLength {
+			if silent := r.findSilentProtocol(required.Messages[0].Type, tile-timerSilenceTiles+1, tile); silent != nil {
+				return silent
+			}
+		}
+	}
+	return nil
+}
+
+// findSilentProtocol returns a protocol that carries messageType if the tiles first to last are covered and hold no
+// packet of any such protocol, or else nil.
+func (r *reader) findSilentProtocol(messageType wire.TypeIndex, first, last timeline.Tile) *protocol.Protocol {
+	carriers := r.protocolsOfType[messageType]
+	if len(carriers) == 0 {
+		return nil
+	}
+	for tile := last; tile >= first; tile-- {
+		packets := r.readPackets(tile)
+		for i := range packets.Connections {
+			if slices.Contains(carriers, packets.Connections[i].Protocol) {
+				return nil
+			}
+		}
+		if len(packets.Missing) > 0 || len(packets.Connections) == 0 {
+			return nil
+		}
+	}
+	return &r.model.Protocol.Protocols[carriers[0]]
+}
+
+// listProtocolsOfTypes returns the indexes of the protocols that carry each message type.
+func listProtocolsOfTypes(description *protocol.Description) map[wire.TypeIndex][]int32 {
+	protocols := map[wire.TypeIndex][]int32{}
+	for i := range description.Protocols {
+		for _, message := range description.Protocols[i].Messages {
+			protocols[message.Type] = append(protocols[message.Type], int32(i))
+		}
+	}
+	return protocols
+}
+
+func describeSilentProtocol(silent *protocol.Protocol) string {
+	return fmt.Sprintf("its capture has no packet of protocol %q, on which the model requires its running components to send; "+
+		"check that the capture filter admits the %s ports of protocol.yaml", silent.Name, silent.Transport)
+}
+
+func (r *reader) describeAbsentCall(call requiredMessage) string {
+	components, receiver := r.model.Deployment.Components, ""
+	if call.Receiver != deployment.UnknownComponent {
+		receiver = " to " + components[call.Receiver].Name
+	}
+	return fmt.Sprintf("requests succeed without the call %s from %s%s that the model requires; "+
+		"check that the capture filter admits every port of protocol.yaml, or else rebuild the model",
+		r.model.Types[call.Type].Name, components[call.Sender].Name, receiver)
+}

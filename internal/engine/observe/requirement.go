@@ -1,0 +1,119 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// maxHiddenDepth bounds the chain of hidden calls that is followed from a trigger.
+const maxHiddenDepth = 4
+
+// requirement lists the messages on the wire without which an activation does not succeed.
+type requirement struct {
+	Component deployment.ComponentIndex
+	Trigger   wire.TypeIndex
+	Period    int64 // of a timer, at the 99th percentile; otherwise 0
+	Messages  []requiredMessage
+}
+
+type requiredMessage struct {
+	Sender   deployment.ComponentIndex
+	Type     wire.TypeIndex
+	Receiver deployment.ComponentIndex // UnknownComponent stands for any
+}
+
+// requirementFinder derives requirements from a model.
+type requirementFinder struct {
+	*model.Model
+	rules map[[2]string]*model.Rule // by class and trigger
+}
+
+// findRequirements returns, by component, the requirements of its triggers that have any.
+func findRequirements(m *model.Model) [][]requirement {
+	finder := requirementFinder{m, map[[2]string]*model.Rule{}}
+	for i := range m.Rules {
+		finder.rules[[2]string{m.Rules[i].Class, m.Rules[i].Trigger}] = &m.Rules[i]
+	}
+	requirements := make([][]requirement, len(m.Deployment.Components))
+	for i := range m.Rules {
+		rule := &m.Rules[i]
+		trigger, _ := m.FindType(rule.Trigger)
+		for _, component := range m.Deployment.ListClassComponents(rule.Class) {
+			if messages := finder.listMessages(component, rule, 0); len(messages) > 0 {
+				requirements[component] = append(requirements[component], requirement{component, trigger, rule.Period.Percentile(99), messages})
+			}
+		}
+	}
+	return requirements
+}
+
+func (f requirementFinder) listMessages(component deployment.ComponentIndex, rule *model.Rule, depth int) (messages []requiredMessage) {
+	if rule == nil || rule.Count == 0 || depth > maxHiddenDepth {
+		return nil
+	}
+	for _, step := range f.listRequiredSteps(rule.Steps) {
+		messageType, _ := f.FindType(step.Message)
+		local, remote := f.splitReceivers(component, step.To)
+		switch {
+		case len(local) == 1 && len(remote) == 0 && step.Operation == model.Call:
+			messages = append(messages, f.listMessages(local[0], f.rules[[2]string{step.To, step.Message}], depth+1)...)
+		case step.FanoutAll && f.Deployment.Components[component].Peers != nil:
+			for _, receiver := range remote {
+				messages = append(messages, requiredMessage{component, messageType, receiver})
+			}
+		case len(local) == 0 && len(remote) > 0:
+			messages = append(messages, requiredMessage{component, messageType, deployment.UnknownComponent})
+		}
+	}
+	return messages
+}
+
+// splitReceivers returns the peers of sender that have class, by whether they may run on its primary host.
+func (f requirementFinder) splitReceivers(sender deployment.ComponentIndex, class string) (local, remote []deployment.ComponentIndex) {
+	site := f.Deployment
+	for _, receiver := range listReceivers(site, &site.Components[sender], []string{class}) {
+		switch {
+		case site.Components[receiver].Class != class:
+		case site.MayRunOn(receiver, site.GetComponentHost(sender)):
+			local = append(local, receiver)
+		default:
+			remote = append(remote, receiver)
+		}
+	}
+	return local, remote
+}
+
+// listRequiredSteps returns the calls and sends of steps that precede every successful end of the activation.
+func (f requirementFinder) listRequiredSteps(steps []model.Step) (required []*model.Step) {
+	for i := range steps {
+		switch step := &steps[i]; step.Operation {
+		case model.Call, model.Send:
+			if step.Count > 0 && step.Sharing == nil {
+				required = append(required, step)
+			}
+		case model.Parallel, model.Loop:
+			for _, branch := range step.Branches {
+				required = append(required, f.listRequiredSteps(branch)...)
+			}
+		}
+		if f.canEndSuccessfully(steps[i : i+1]) {
+			break
+		}
+	}
+	return required
+}
+
+// canEndSuccessfully reports whether steps hold a successful reply, or a return without any reply.
+func (f requirementFinder) canEndSuccessfully(steps []model.Step) bool {
+	var operations []model.Operation
+	for step := range model.WalkSteps(steps) {
+		if replyType, found := f.FindType(step.Message); step.Operation == model.Reply && found && !f.Types[replyType].Failure {
+			return true
+		}
+		operations = append(operations, step.Operation)
+	}
+	return slices.Contains(operations, model.Return) && !slices.Contains(operations, model.Reply)
+}

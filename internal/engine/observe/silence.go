@@ -1,0 +1,51 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// maxSilence is how far from a tile the PDUs on both sides of a silence of a RaSTA connection are searched.
+	maxSilence = int64(4 * time.Second)
+	// minSilentPDUCount is the number of absent PDUs that a lost heartbeat does not explain.
+	minSilentPDUCount = 2
+	// maxSilentPDUCount tells absent PDUs from the random first sequence number of a new connection.
+	maxSilentPDUCount = 1 << 12
+)
+
+const silenceCause = "RaSTA sequence numbers show PDUs that no capture holds; capture both channels of the connection"
+
+// diagnoseSilence returns the cause if tile lies in a range in which the host sent RaSTA PDUs that no tap holds, and
+// that is too long for a hole. Heartbeats keep such a connection from being idle, so the search is usually short.
+func (r *reader) diagnoseSilence(tile timeline.Tile) string {
+	radius := timeline.Tile(timeline.CountTiles(maxSilence))
+	latest := map[wire.Flow]decode.Segment{} // the PDU before the silence that may reach into tile
+	for next := tile - radius; next <= tile+radius && (next <= tile || len(latest) > 0); next++ {
+		if r.isUncovered(next) {
+			clear(latest)
+		}
+		for _, connection := range r.readRepairedPackets(next).Connections {
+			sent := connection.Segments[decode.Outbound]
+			if connection.Flow.Transport != wire.RedundantUDP || len(sent) == 0 {
+				continue
+			}
+			if previous, found := latest[connection.Flow]; found && next >= tile && next > timeline.TileAt(previous.Time)+1 {
+				lowest := slices.MinFunc(sent, func(a, b decode.Segment) int { return decode.Subtract(a.Sequence, b.Sequence) })
+				if count := decode.Subtract(lowest.Sequence, previous.GetEnd()); count >= minSilentPDUCount && count < maxSilentPDUCount {
+					return silenceCause
+				}
+			}
+			if next > tile {
+				delete(latest, connection.Flow)
+			} else {
+				latest[connection.Flow] = slices.MaxFunc(sent, func(a, b decode.Segment) int { return decode.Subtract(a.Sequence, b.Sequence) })
+			}
+		}
+	}
+	return ""
+}
