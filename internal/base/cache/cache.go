@@ -7,10 +7,15 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"kilntrace/internal/base/schedule"
 )
 
 // Sized is a value that knows its approximate memory use in bytes. The size must not change.
-type Sized interface{ Size() int }
+type Sized interface {
+	comparable
+	Size() int
+}
 
 // Statistics describes a Cache.
 type Statistics struct {
@@ -24,117 +29,142 @@ type Cache[Key comparable, Value Sized] struct {
 
 	mutex      sync.Mutex
 	values     *simplelru.LRU[Key, Value]
-	flights    map[Key]*flight[Value]
+	flights    map[flightKey[Key]]*flight[Value]
 	statistics Statistics
+}
+
+// Loader supplies the values of one caller of Cache.Load.
+type Loader[Value any] struct {
+	// Group selects the callers for whose computations this one may wait.
+	Group uint8
+	// IsValid reports whether the caller can use a value that another has computed. It may block.
+	IsValid func(Value) bool
+	// Compute returns the value, and whether other callers may get it.
+	Compute func() (value Value, isShared bool, err error)
+}
+
+type flightKey[Key comparable] struct {
+	key   Key
+	group uint8
 }
 
 // flight is a computation in progress. Its other fields may be read once done is closed.
 type flight[Value any] struct {
-	done  chan struct{}
-	value Value
-	// Neither is set after an error.
-	shared, private bool
+	done                   chan struct{}
+	value                  Value
+	hasSucceeded, isShared bool
 }
 
 // New returns a Cache that holds at most capacity bytes.
 func New[Key comparable, Value Sized](capacity int64) *Cache[Key, Value] {
-	c := &Cache[Key, Value]{capacity: capacity, flights: map[Key]*flight[Value]{}}
+	c := &Cache[Key, Value]{capacity: capacity, flights: map[flightKey[Key]]*flight[Value]{}}
 	// NewLRU fails only for a count below 1.
 	c.values, _ = simplelru.NewLRU(math.MaxInt, func(_ Key, value Value) { c.statistics.Size -= int64(value.Size()) })
 	return c
 }
 
-// Get returns the cached value of key, if isValid accepts it.
-func (c *Cache[Key, Value]) Get(key Key, isValid func(Value) bool) (value Value, found bool) {
+// Get returns the cached value of key.
+func (c *Cache[Key, Value]) Get(key Key) (value Value, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.findValue(key, isValid)
-}
-
-func (c *Cache[Key, Value]) findValue(key Key, isValid func(Value) bool) (value Value, found bool) {
-	cached, found := c.values.Get(key)
-	if !found || !isValid(cached) {
-		return value, false
+	value, found = c.values.Get(key)
+	if found {
+		c.statistics.HitCount++
 	}
-	c.statistics.HitCount++
-	return cached, true
+	return value, found
 }
 
-// Compute is Load for a caller that must not wait for another: it always calls compute.
-func (c *Cache[Key, Value]) Compute(key Key, compute func() (value Value, shared bool, err error)) (Value, error) {
-	value, shared, err := compute()
+// Add stores value under key.
+func (c *Cache[Key, Value]) Add(key Key, value Value) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.statistics.MissCount++; shared && err == nil {
-		c.addValue(key, value)
-	}
-	return value, err
-}
-
-// Load returns the cached value of key if isValid accepts it, and otherwise the result of compute.
-//
-// Callers wait for a computation of key that is in progress. Its value is cached and given to them only if
-// compute returns shared; otherwise they compute their own, in parallel. After an error, one of them takes over.
-func (c *Cache[Key, Value]) Load(ctx context.Context, key Key, isValid func(Value) bool,
-	compute func() (value Value, shared bool, err error)) (Value, error) {
-	for {
-		value, current, isOwner := c.findOrStart(key, isValid)
-		if current == nil {
-			return value, nil
-		}
-		if isOwner {
-			return c.runFlight(key, current, compute)
-		}
-		select {
-		case <-current.done:
-			if current.shared && isValid(current.value) {
-				return current.value, nil
-			} else if current.private {
-				return c.Compute(key, compute)
-			}
-		case <-ctx.Done():
-			return value, context.Cause(ctx)
-		}
-	}
-}
-
-// findOrStart returns a valid value, or else the flight of key and whether the caller must run it.
-func (c *Cache[Key, Value]) findOrStart(key Key, isValid func(Value) bool) (value Value, current *flight[Value], isOwner bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if cached, found := c.findValue(key, isValid); found {
-		return cached, nil, false
-	}
-	if current = c.flights[key]; current != nil {
-		return value, current, false
-	}
 	c.statistics.MissCount++
-	c.flights[key] = &flight[Value]{done: make(chan struct{})}
-	return value, c.flights[key], true
-}
-
-func (c *Cache[Key, Value]) runFlight(key Key, current *flight[Value], compute func() (Value, bool, error)) (Value, error) {
-	defer c.finishFlight(key, current)
-	value, shared, err := compute()
-	current.value, current.shared, current.private = value, shared && err == nil, !shared && err == nil
-	return value, err
-}
-
-func (c *Cache[Key, Value]) finishFlight(key Key, current *flight[Value]) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.flights, key)
-	close(current.done)
-	if current.shared {
-		c.addValue(key, current.value)
-	}
-}
-
-func (c *Cache[Key, Value]) addValue(key Key, value Value) {
 	c.values.Remove(key)
 	c.values.Add(key, value)
-	for c.statistics.Size += int64(value.Size()); c.statistics.Size > c.capacity; {
+	c.statistics.Size += int64(value.Size())
+	for c.statistics.Size > c.capacity {
 		c.values.RemoveOldest()
+	}
+}
+
+// Remove deletes the value of key.
+func (c *Cache[Key, Value]) Remove(key Key) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.values.Remove(key)
+}
+
+// Load returns the cached value of key if it is valid, and otherwise computes it.
+//
+// A caller waits for a computation of key that is in progress in its group. If it cannot use the result, it computes
+// its own, in parallel with the other such callers. After an error, one of them takes over.
+func (c *Cache[Key, Value]) Load(ctx context.Context, key Key, loader Loader[Value]) (Value, error) {
+	var rejected *Value
+	for id := (flightKey[Key]{key, loader.Group}); ; {
+		value, current, isOwner := c.findOrStart(id, rejected)
+		switch {
+		case current == nil && loader.IsValid(value):
+			return value, nil
+		case current == nil:
+			rejected = new(value)
+			continue
+		case isOwner:
+			defer c.finishFlight(id, current)
+			return c.computeValue(key, loader, current)
+		}
+		if err := current.waitUntilDone(ctx); err != nil {
+			return value, err
+		}
+		if current.isShared && loader.IsValid(current.value) {
+			return current.value, nil
+		}
+		if current.hasSucceeded {
+			return c.computeValue(key, loader, &flight[Value]{})
+		}
+	}
+}
+
+// findOrStart returns a cached value other than rejected, or else the flight of id and whether the caller must run it.
+func (c *Cache[Key, Value]) findOrStart(id flightKey[Key], rejected *Value) (value Value, current *flight[Value], isOwner bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached, found := c.values.Get(id.key); found && (rejected == nil || cached != *rejected) {
+		c.statistics.HitCount++
+		return cached, nil, false
+	}
+	if current = c.flights[id]; current != nil {
+		return value, current, false
+	}
+	current = &flight[Value]{done: make(chan struct{})}
+	c.flights[id] = current
+	return value, current, true
+}
+
+func (c *Cache[Key, Value]) computeValue(key Key, loader Loader[Value], current *flight[Value]) (Value, error) {
+	value, isShared, err := loader.Compute()
+	current.value = value
+	current.hasSucceeded = err == nil
+	current.isShared = isShared && err == nil
+	if current.isShared {
+		c.Add(key, value)
+	}
+	return value, err
+}
+
+func (c *Cache[Key, Value]) finishFlight(id flightKey[Key], current *flight[Value]) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.flights, id)
+	close(current.done)
+}
+
+func (f *flight[Value]) waitUntilDone(ctx context.Context) error {
+	defer schedule.Block(ctx)()
+	select {
+	case <-f.done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 

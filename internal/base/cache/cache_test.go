@@ -17,8 +17,12 @@ func (b block) Size() int { return int(b) }
 
 func acceptAll(block) bool { return true }
 
+func newLoader(isValid func(block) bool, compute func() (block, bool, error)) Loader[block] {
+	return Loader[block]{IsValid: isValid, Compute: compute}
+}
+
 func loadBlock(t *testing.T, c *Cache[string, block], key string, computed block) block {
-	value, _ := c.Load(t.Context(), key, acceptAll, func() (block, bool, error) { return computed, true, nil })
+	value, _ := c.Load(t.Context(), key, newLoader(acceptAll, func() (block, bool, error) { return computed, true, nil }))
 	return value
 }
 
@@ -37,7 +41,7 @@ func TestEvictsLeastRecentlyUsedBytes(t *testing.T) {
 func TestReplacesInvalidValue(t *testing.T) {
 	c := New[string, block](100)
 	loadBlock(t, c, "a", 40)
-	value, _ := c.Load(t.Context(), "a", func(b block) bool { return b != 40 }, func() (block, bool, error) { return 7, true, nil })
+	value, _ := c.Load(t.Context(), "a", newLoader(func(b block) bool { return b != 40 }, func() (block, bool, error) { return 7, true, nil }))
 	if value != 7 || c.Statistics().Size != 7 {
 		t.Errorf("value %d and size %d, expected 7", value, c.Statistics().Size)
 	}
@@ -54,11 +58,11 @@ func TestConcurrentLoadsShareOnlySharedValues(t *testing.T) {
 			var callers sync.WaitGroup
 			for range 5 {
 				callers.Go(func() {
-					value, err := c.Load(t.Context(), "a", acceptAll, func() (block, bool, error) {
+					value, err := c.Load(t.Context(), "a", newLoader(acceptAll, func() (block, bool, error) {
 						computeCount.Add(1)
 						time.Sleep(time.Second)
 						return 9, test.shared, test.err
-					})
+					}))
 					if value != 9 || err != test.err {
 						t.Errorf("%s: value %d, error %v", name, value, err)
 					}
@@ -75,11 +79,22 @@ func TestWaitEndsWithContext(t *testing.T) {
 	c := New[string, block](100)
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := c.Load(t.Context(), "a", acceptAll, func() (block, bool, error) {
-		_, err := c.Load(canceled, "a", acceptAll, nil)
+	_, err := c.Load(t.Context(), "a", newLoader(acceptAll, func() (block, bool, error) {
+		_, err := c.Load(canceled, "a", newLoader(acceptAll, nil))
 		return 0, false, err
-	})
+	}))
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("error %v, expected context.Canceled", err)
+	}
+}
+
+func TestLoadDoesNotWaitForAnotherGroup(t *testing.T) {
+	c := New[string, block](100)
+	value, err := c.Load(t.Context(), "a", newLoader(acceptAll, func() (block, bool, error) {
+		inner, err := c.Load(t.Context(), "a", Loader[block]{1, acceptAll, func() (block, bool, error) { return 5, true, nil }})
+		return inner, true, err
+	}))
+	if value != 5 || err != nil {
+		t.Errorf("value %d and error %v, expected 5", value, err)
 	}
 }

@@ -99,3 +99,34 @@ func TestCancelledTaskLeavesTheQueue(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestForEachUsesIdleCoresOnlyForQueries(t *testing.T) {
+	for priority, expected := range map[Priority]time.Duration{SmallQuery: 2 * time.Second, Delta: 8 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s, start := New(4), time.Now()
+			var sum atomic.Int64
+			err := s.Run(t.Context(), priority, func(ctx context.Context) error {
+				return ForEach(ctx, 8, func(_ context.Context, index int) error {
+					time.Sleep(time.Second)
+					sum.Add(1 << index)
+					return nil
+				})
+			})
+			if err != nil || sum.Load() != 255 || time.Since(start) != expected || s.runningCount != 0 {
+				t.Errorf("%s: error %v, indexes %b and %d cores in use after %s", priority, err, sum.Load(), s.runningCount, time.Since(start))
+			}
+		})
+	}
+}
+
+func TestRunAllStopsAtTheFirstError(t *testing.T) {
+	errFailed := errors.New("failed")
+	var callCount atomic.Int64
+	err := RunAll(t.Context(), 1000, 4, func(context.Context, int) error {
+		callCount.Add(1)
+		return errFailed
+	})
+	if err != errFailed || callCount.Load() > 4 {
+		t.Errorf("error %v after %d calls", err, callCount.Load())
+	}
+}

@@ -141,3 +141,8 @@ func (t *task) requestCore() (granted chan struct{}) {
 	}
 	return t.enqueue(&s.resuming)
 }
+
+// Detach returns ctx without its task, for the goroutines that a blocked task starts.
+func Detach(ctx context.Context) context.Context {
+	return context.WithValue(ctx, taskKey{}, (*task)(nil))
+}

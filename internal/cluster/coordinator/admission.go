@@ -1,65 +1,119 @@
 package coordinator
 
 import (
+	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/engine/query"
-	"kilntrace/internal/engine/trace"
 )
 
-// Work is estimated in scanned tiles. The estimates assume that every collector has this one's core count.
 const (
 	// maxTilesPerCore is about what one core scans within queryTimeout.
 	maxTilesPerCore = 4000
-	// A query is large if it scans more than 1/largeScanDivisor of the limit, or selects every message of
-	// more than largeWindowLength.
-	largeScanDivisor  = 8
-	largeWindowLength = int64(100 * time.Millisecond)
+	// A query is large if it scans more than 1/largeScanDivisor of the limit, or selects more than largeSelectedCount.
+	largeScanDivisor   = 8
+	largeSelectedCount = 10_000
+	// paceLifetime is how long the duration of one large query predicts that of others.
+	paceLifetime = 30 * time.Second
 )
-
-func getTileLimit(collectorCount int) int64 {
-	return int64(collectorCount * runtime.GOMAXPROCS(0) * maxTilesPerCore)
-}
 
 // costClass groups the queries of similar duration. Each class has its own queryGate, so that no query waits
 // behind much slower ones.
 type costClass int
 
 const (
-	presolvedClass costClass = iota
-	onDemandClass
-	recentClass // spends most of its time waiting for agents
+	noClass costClass = iota
+	smallClass
+	mediumClass
 	largeClass
 	costClassCount
 )
 
 // admission limits the queries that one collector coordinates.
-type admission [costClassCount]*queryGate
+type admission struct {
+	gates [costClassCount]*queryGate
+	pace  atomic.Pointer[pace]
+}
+
+// pace is the time that the latest large query took for each selected message.
+type pace struct {
+	perMessage time.Duration
+	measuredAt time.Time
+}
 
 func newAdmission() *admission {
 	coreCount := runtime.GOMAXPROCS(0)
-	return &admission{
-		presolvedClass: newQueryGate(8, 4*coreCount, time.Second),
-		onDemandClass:  newQueryGate(max(4, coreCount/2), 4*coreCount, 2*time.Second),
-		recentClass:    newQueryGate(16, 8*coreCount, maxFlushWait+2*time.Second),
-		largeClass:     newQueryGate(4, 4, 4*time.Second),
-	}
+	largeCount := max(coreCount/4, 1)
+	return &admission{gates: [...]*queryGate{
+		smallClass:  newQueryGate(max(8, 2*coreCount), max(8, 4*coreCount), time.Second),
+		mediumClass: newQueryGate(max(2, coreCount/2), max(2, coreCount), 2*time.Second),
+		largeClass:  newQueryGate(largeCount, largeCount, 4*time.Second),
+	}}
 }
 
-func (c *Coordinator) classifyPlan(engine *query.Engine, plan *query.Plan, tileLimit int64) costClass {
-	window, request := plan.Window(), plan.Query
+// ticket is the admission of one attempt at a query. It is not safe for concurrent use.
+type ticket struct {
+	*admission
+	maxTileCount int64
+	class        costClass
+	leaveGate    func()
+	// The number of selected messages of a large query, and the time at which it began to follow them.
+	selectedCount int
+	selectedAt    time.Time
+}
+
+// newTicket assumes that each of collectorCount collectors has this one's core count.
+func (a *admission) newTicket(collectorCount int) *ticket {
+	return &ticket{admission: a, maxTileCount: int64(collectorCount * runtime.GOMAXPROCS(0) * maxTilesPerCore), leaveGate: func() {}}
+}
+
+func (t *ticket) classifyCost(cost query.Cost) costClass {
 	switch {
-	case plan.CountTiles() > tileLimit/largeScanDivisor, selectsEverything(request) && window.End-window.Start > largeWindowLength:
+	case cost.IsSmall():
+		return smallClass
+	case cost.TileCount > t.maxTileCount/largeScanDivisor || cost.SelectedCount > largeSelectedCount:
 		return largeClass
-	case engine.IsPresolvedAt(window.End-1, c.node.CoverageGeneration()):
-		return presolvedClass
-	case time.Since(time.Unix(0, window.End)).Abs() <= maxFlushWait:
-		return recentClass
 	}
-	return onDemandClass
+	return mediumClass
 }
 
-func selectsEverything(request trace.Query) bool {
-	return request.Host+request.Component+request.Type+request.Trace == "" && len(request.Fields) == 0 && !request.Failures
+// admitCost is the Admit of query.Limits. A query that turns out larger than expected moves to the gate of its class.
+func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
+	hasSelected := t.class != noClass
+	if class := t.classifyCost(cost); class > t.class {
+		t.release()
+		leaveGate, err := t.gates[class].admitQuery(ctx)
+		if err != nil {
+			return err
+		}
+		t.class, t.leaveGate = class, leaveGate
+	}
+	if !hasSelected || cost.SelectedCount <= largeSelectedCount {
+		return nil
+	}
+	deadline, hasDeadline := ctx.Deadline()
+	if expected := t.estimateDuration(cost.SelectedCount); hasDeadline && expected > time.Until(deadline) {
+		return query.Refusef("the %d selected messages would take this collector about %s more, beyond the limit of %s; narrow the window, add a filter or repeat the query later",
+			cost.SelectedCount, expected.Round(100*time.Millisecond), queryTimeout)
+	}
+	t.selectedCount, t.selectedAt = cost.SelectedCount, time.Now()
+	return nil
+}
+
+// estimateDuration returns 0 if no large query has ended recently.
+func (a *admission) estimateDuration(selectedCount int) time.Duration {
+	if latest := a.pace.Load(); latest != nil && time.Since(latest.measuredAt) < paceLifetime {
+		return latest.perMessage * time.Duration(selectedCount)
+	}
+	return 0
+}
+
+func (t *ticket) release() {
+	if t.selectedCount > 0 {
+		t.pace.Store(&pace{time.Since(t.selectedAt) / time.Duration(t.selectedCount), time.Now()})
+	}
+	t.leaveGate()
+	t.leaveGate, t.selectedCount = func() {}, 0
 }

@@ -3,17 +3,14 @@ package coordinator
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/input"
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
-	"kilntrace/internal/cluster/coordinator/presolve"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/scenario"
@@ -31,7 +28,7 @@ func TestClusterLifecycle(t *testing.T) {
 	offline := w.NewEngine(t, w.Captures, query.Options{})
 	var coordinators []*Coordinator
 	cluster := collectortest.Start(t, 4, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
-		attached, err := Attach(node, Options{CacheSize: 64 << 20, Presolve: presolve.All})
+		attached, err := Attach(node, Options{CacheSize: 64 << 20, Presolves: true})
 		if err == nil {
 			coordinators = append(coordinators, attached)
 			go attached.Run(ctx)
@@ -65,32 +62,14 @@ func TestClusterLifecycle(t *testing.T) {
 		t.Errorf("with an unknown model version: error %v, expected an input error", err)
 	}
 
-	isPresolved := func(name string) bool {
-		host, _ := w.Model.Deployment.FindHost(name)
-		return slices.ContainsFunc(coordinators, func(c *Coordinator) bool {
-			engine, err := c.FindEngine("", int64(window.Start))
-			return err == nil && engine.IsPresolved(host, timeline.TileAt(int64(window.Start)), c.node.CoverageGeneration())
-		})
-	}
-	waitUntilPresolved := func(hostCount int) {
-		t.Helper()
-		collectortest.WaitUntil(t, fmt.Sprintf("%d hosts are presolved", hostCount), func() bool {
-			return len(hosts)-len(slices.DeleteFunc(slices.Clone(hosts), isPresolved)) >= hostCount
-		})
-	}
 	w.ImportHosts(t, cluster.Addresses, hosts[1:])
-	waitUntilPresolved(1) // the import of the last host must invalidate these tiles
 	answer, err := client.Explain(t.Context(), window, w.Model.Version())
 	if err != nil || !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == hosts[0] }) {
 		t.Fatalf("the answer does not name %s as missing; error %v", hosts[0], err)
 	}
 	w.ImportHosts(t, cluster.Addresses, hosts[:1])
 	expectOfflineAnswers(0, 1)
-	waitUntilPresolved(len(hosts))
 	expectOfflineAnswers(2, 3)
-	if !slices.ContainsFunc(coordinators, func(c *Coordinator) bool { return c.resources.CachedRunCount.Load() > 0 }) {
-		t.Error("the run caches answered no lookup")
-	}
 
 	cluster.Stop(3)
 	expectOfflineAnswers(0)

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// minConcurrency is the number of queries that a queryGate runs at once however slow they are.
+	// minConcurrency is the number of queries that a queryGate runs at once however slow they are, unless it
+	// starts with fewer.
 	minConcurrency = 2
 	// A queue longer than burstLength is an overload rather than one client's burst. It takes only the
 	// queries that will probably start within targetQueueTime.
@@ -110,7 +111,7 @@ func (g *queryGate) finishQuery(start time.Time) {
 	g.meanLatency += (latency - g.meanLatency) / 4
 	switch {
 	case latency > g.targetLatency && !start.Before(g.decreasedAt): // earlier queries ran under the previous limit
-		g.limit, g.decreasedAt = max(g.limit/2, minConcurrency), time.Now()
+		g.limit, g.decreasedAt = max(g.limit/2, min(minConcurrency, g.initialLimit)), time.Now()
 	case latency < g.targetLatency/2 && g.limit < g.initialLimit, latency < g.targetLatency/4 && len(g.queue) > 0 && g.limit < g.maxLimit:
 		g.limit++
 	}

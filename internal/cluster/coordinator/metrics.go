@@ -1,19 +1,24 @@
 package coordinator
 
 import (
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kilntrace/internal/base/panics"
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/engine/check"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 )
 
 type metrics struct {
-	durations *prometheus.HistogramVec
-	steps     *prometheus.CounterVec
+	durations      *prometheus.HistogramVec
+	steps, defects *prometheus.CounterVec
+	restarts       prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *metrics {
@@ -25,7 +30,12 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 	addCounter("cache_misses_total", "Derived tiles computed.", func() uint64 { return resources.CacheStatistics().MissCount })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Size of the cached derived tiles."},
 		func() float64 { return float64(resources.CacheStatistics().Size) })
-	return &metrics{
+	registerSchedulerMetrics(registerer, resources.Scheduler)
+	m := &metrics{
+		defects: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "defects_total", Help: "Queries that a defect of this program has ended, by kind: violation or panic.",
+		}, []string{"kind"}),
+		restarts: factory.NewCounter(prometheus.CounterOpts{Name: "restarts_total", Help: "Attempts at a query that a change of the coverage has discarded."}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "duration_seconds", Help: "Time to answer a query, by status: complete, partial, refused or error.",
 		}, []string{"status"}),
@@ -33,11 +43,39 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 			Name: "steps_total", Help: "Nodes of answered traces, by kind: observed, inferred, unmodeled or gap.",
 		}, []string{"kind"}),
 	}
+	m.defects.WithLabelValues(violationDefect)
+	m.defects.WithLabelValues(panicDefect)
+	return m
+}
+
+const (
+	violationDefect = "violation"
+	panicDefect     = "panic"
+)
+
+func registerSchedulerMetrics(registerer prometheus.Registerer, scheduler *schedule.Scheduler) {
+	for priority := range schedule.PriorityCount {
+		factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"priority": priority.String()}, registerer))
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "kilntrace_scheduler_busy_seconds_total", Help: "Time for which tasks have held a core."},
+			func() float64 { return scheduler.GetStatistics(priority).BusyTime.Seconds() })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "kilntrace_scheduler_waiting_tasks", Help: "Tasks that wait for a core."},
+			func() float64 { return float64(scheduler.GetStatistics(priority).WaitingCount) })
+	}
+}
+
+// recordDefect counts err if it is a checker violation or a panic.
+func (m *metrics) recordDefect(err error) {
+	if _, isViolation := errors.AsType[*check.Violation](err); isViolation {
+		m.defects.WithLabelValues(violationDefect).Inc()
+	} else if _, isPanic := errors.AsType[*panics.Error](err); isPanic {
+		m.defects.WithLabelValues(panicDefect).Inc()
+	}
 }
 
 // recordQuery counts a finished query. answer is nil after an error.
-func (m *metrics) recordQuery(answer *trace.Answer, duration time.Duration) {
+func (m *metrics) recordQuery(answer *trace.Answer, err error, duration time.Duration) {
 	if answer == nil {
+		m.recordDefect(err)
 		m.durations.WithLabelValues("error").Observe(duration.Seconds())
 		return
 	}

@@ -4,31 +4,21 @@ import (
 	"sort"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/runcache"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/wire"
 )
 
-// eventReader serves the events of one host to a search.
-type eventReader interface {
-	// readEvents returns, in time order, the events of tile in span. It may omit those that do not satisfy
-	// condition. optional is as in infer.Observations.
-	readEvents(tile timeline.Tile, span timeline.Range, condition runcache.Condition, optional bool) ([]wire.Event, error)
-	// isUnanswered reports whether the captures prove that call, a result of readEvents, has no reply.
-	isUnanswered(call *wire.Event) (bool, error)
-}
-
 // findEvent returns the event that probe asks for, or nil. It reads tiles in the order of their distance
 // from probe.Time, until no nearer event is possible. Every tile after the first is optional.
-func findEvent(reader eventReader, probe stitch.Probe, optional bool) (*wire.Event, error) {
+func (r *hostReader) findEvent(probe stitch.Probe, optional bool) (*wire.Event, error) {
 	var nearest *wire.Event
 	tile := timeline.TileAt(probe.Time)
 	for first, last := tile, tile; ; optional = true {
-		events, err := reader.readEvents(tile, timeline.Range{Start: probe.Time - probe.Radius, End: probe.Time + probe.Radius + 1}, runcache.Condition{ID: &probe.ID}, optional)
+		observation, err := r.ReadObservation(tile, optional)
 		if err != nil {
 			return nil, err
 		}
-		if event := findNearestEvent(events, &probe); event != nil {
+		if event := findNearestEvent(observation.Events, &probe); event != nil {
 			nearest, probe.Radius = event, max(event.Time-probe.Time, probe.Time-event.Time)-1
 		}
 		backward, forward := probe.Time-first.Range().Start+1, last.Range().End-probe.Time

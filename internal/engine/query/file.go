@@ -43,6 +43,9 @@ func ReadQueries(path string, times timespec.Parser) (queries []trace.Query, lin
 	} else if err != nil {
 		return nil, nil, input.Errorf("%s:%d: %w", path, lineNumber, err)
 	}
+	if len(queries) == 0 {
+		return nil, nil, input.Errorf("%s: the file holds no query; expected one JSON object on each line", path)
+	}
 	return queries, lineNumbers, nil
 }
 

@@ -55,6 +55,14 @@ func TestReadQueriesNamesTheLine(t *testing.T) {
 	}
 }
 
+func TestReadQueriesRejectsAFileWithoutAQuery(t *testing.T) {
+	for _, text := range []string{"", "\ufeff\r\n \n"} {
+		if _, err := readQueryText(t, text); !input.IsError(err) || !strings.Contains(err.Error(), "holds no query") {
+			t.Errorf("%q: error %v, expected an input error", text, err)
+		}
+	}
+}
+
 func FuzzParseQuery(f *testing.F) {
 	f.Add([]byte(validLine))
 	f.Add([]byte(`{"trace":"00"}`))

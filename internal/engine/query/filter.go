@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/input"
-	"kilntrace/internal/engine/runcache"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -101,15 +100,6 @@ func (f *Filter) canMatchContent(message *wire.Message) bool {
 	})
 }
 
-// getCondition returns the part of f that the run cache can test.
-func (f *Filter) getCondition() runcache.Condition {
-	condition := runcache.Condition{Failures: f.failures}
-	if f.messageType != wire.UnknownType {
-		condition.Type = &f.messageType
-	}
-	return condition
-}
-
 // acceptsAll reports whether every message matches.
 func (f *Filter) acceptsAll() bool {
 	return f.component == deployment.UnknownComponent && f.messageType == wire.UnknownType && len(f.fields) == 0 && !f.failures
@@ -129,21 +119,36 @@ func (f fieldFilter) compareField(message *wire.Message) (present, equal bool) {
 	return true, condition.expected.Present && message.Fields[condition.index].Number == condition.expected.Number
 }
 
-// Hosts returns the hosts whose taps can hold a match, in index order. It relies on the deployment but not
-// on the model's rules, since a query must also find the traffic that a stale model does not explain.
+// Hosts returns the hosts whose taps can hold a match, in index order. Only the host filter narrows them, since a query
+// must also find a component that has moved, or that has a peer which the model lacks.
 func (f *Filter) Hosts() []deployment.HostIndex {
 	if f.host != deployment.UnknownHost {
 		return []deployment.HostIndex{f.host}
 	}
-	isAdjacent := func(other deployment.ComponentIndex) bool {
-		return other == f.component || f.site.HasPeer(other, f.component) || f.site.HasPeer(f.component, other)
-	}
 	var hosts []deployment.HostIndex
 	for host := range deployment.HostIndex(len(f.site.Hosts)) {
-		if f.site.Hosts[host].IsCaptured() &&
-			(f.component == deployment.UnknownComponent || slices.ContainsFunc(f.site.ListHostComponents(host), isAdjacent)) {
+		if f.site.Hosts[host].IsCaptured() {
 			hosts = append(hosts, host)
 		}
 	}
 	return hosts
+}
+
+// widenComponent returns message with the filter's component in place of an unknown sender or receiver that it can be.
+// Only the trace decides whether it is.
+func (f *Filter) widenComponent(host deployment.HostIndex, message *wire.Message) *wire.Message {
+	if f.component == deployment.UnknownComponent || message.From == f.component || message.To == f.component {
+		return message
+	}
+	local, remote := message.To, message.From
+	if message.Outbound {
+		local, remote = remote, local
+	}
+	if local == deployment.UnknownComponent && f.site.MayRunOn(f.component, host) ||
+		remote == deployment.UnknownComponent && f.site.MayRunOn(f.component, message.Peer) {
+		widened := *message
+		widened.From = f.component
+		return &widened
+	}
+	return message
 }

@@ -59,7 +59,7 @@ func TestFilterHosts(t *testing.T) {
 		expected []deployment.HostIndex
 	}{
 		{trace.Query{Type: "Move"}, []deployment.HostIndex{0, 1, 2}},
-		{trace.Query{Component: "point"}, []deployment.HostIndex{0, 1}},
+		{trace.Query{Component: "point"}, []deployment.HostIndex{0, 1, 2}},
 		{trace.Query{Component: "console"}, []deployment.HostIndex{0, 1, 2}},
 		{trace.Query{Component: "point", Host: "b"}, []deployment.HostIndex{1}},
 	} {

@@ -2,34 +2,31 @@ package query
 
 import (
 	"context"
-	"slices"
-	"sync"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/observe"
-	"kilntrace/internal/engine/runcache"
-	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
-// hostReader serves the derived tiles of one host to one computation, and records the absent coverage on
-// which that depends. It implements infer.Observations and infer.Solutions.
+// hostReader serves the derived tiles of one host to one task, and records the absent coverage on which the task's
+// current computation depends. It implements infer.Observations and infer.Solutions.
 type hostReader struct {
-	store
-	host deployment.HostIndex
-	// missing makes an answer partial. optionalMissing only limits the validity of a cached result.
+	tileLoader
+	host         deployment.HostIndex
+	observations map[timeline.Tile]*wire.Observation
+	solutions    map[timeline.Tile]*solvedTile
+	replyFinder  *observe.ReplyFinder
+	holeCount    int // of the session, when the reader was created
+	dependencies
+}
+
+type dependencies struct {
+	// missing makes an answer partial. optionalMissing is uncaptured time that a search has merely reached.
 	missing, optionalMissing []timeline.Missing
 	openCalls                []openCall
 	incomplete               []incompleteTile // the solutions that requireSolutions has yet to classify
-	replyFinder              *observe.ReplyFinder
-	solutions                map[timeline.Tile]*solvedTile // those already loaded; nil keeps none
-}
-
-// clearDependencies starts another computation.
-func (r *hostReader) clearDependencies() {
-	r.missing, r.optionalMissing, r.openCalls, r.incomplete = nil, nil, nil, nil
 }
 
 // openCall is a call for which FindReply found no reply. If missing is empty, there provably is none.
@@ -44,12 +41,23 @@ type incompleteTile struct {
 	missing []timeline.Missing
 }
 
-func (r *hostReader) addMissing(missing []timeline.Missing, optional bool) {
+func (s *Session) newReader(ctx context.Context, host deployment.HostIndex) *hostReader {
+	return s.newLoader(ctx).newHostReader(host)
+}
+
+func (l tileLoader) newHostReader(host deployment.HostIndex) *hostReader {
+	return &hostReader{
+		tileLoader: l, host: host, holeCount: l.CountHoles(),
+		observations: map[timeline.Tile]*wire.Observation{}, solutions: map[timeline.Tile]*solvedTile{},
+	}
+}
+
+func (d *dependencies) addMissing(missing []timeline.Missing, optional bool) {
 	for _, absent := range missing {
-		if optional && !isTransient(absent) {
-			r.optionalMissing = append(r.optionalMissing, absent)
+		if optional && absent.Reason == timeline.NotCaptured {
+			d.optionalMissing = append(d.optionalMissing, absent)
 		} else {
-			r.missing = append(r.missing, absent)
+			d.missing = append(d.missing, absent)
 		}
 	}
 }
@@ -60,21 +68,39 @@ func (r *hostReader) ReadObservation(tile timeline.Tile, optional bool) (*wire.O
 		return nil, err
 	}
 	r.addMissing(observation.Missing, optional)
-	r.addMissing(observation.OptionalMissing, true)
+	r.optionalMissing = append(r.optionalMissing, observation.OptionalMissing...)
 	return observation, nil
 }
 
-func (r *hostReader) readEvents(tile timeline.Tile, span timeline.Range, _ runcache.Condition, optional bool) ([]wire.Event, error) {
-	observation, err := r.ReadObservation(tile, optional)
+// LoadEvents returns the events of tile, and records no dependency.
+func (r *hostReader) LoadEvents(tile timeline.Tile) ([]wire.Event, error) {
+	observation, err := r.loadObservation(tile)
 	if err != nil {
 		return nil, err
 	}
-	return sliceEvents(observation.Events, span), nil
+	return observation.Events, nil
+}
+
+func (r *hostReader) loadObservation(tile timeline.Tile) (observation *wire.Observation, err error) {
+	if observation = r.observations[tile]; observation != nil {
+		return observation, nil
+	}
+	// The copy that a cached solution holds outlives the stages of its tile. A computation does not take it, since it
+	// would inherit the solution's inputs.
+	if r.recorder == nil {
+		if solved, found := r.findResult(r.getSolutionKey(tile)); found {
+			r.observations[tile] = solved.(*solvedTile).observation
+			return r.observations[tile], nil
+		}
+	}
+	observation, err = r.engine.observer.ReadObservation(r.tileLoader, r.host, tile)
+	r.observations[tile] = observation
+	return observation, err
 }
 
 func (r *hostReader) getReplyFinder() *observe.ReplyFinder {
 	if r.replyFinder == nil {
-		r.replyFinder = r.engine.observer.NewReplyFinder(r.store, r.host)
+		r.replyFinder = r.engine.observer.NewReplyFinder(r.tileLoader, r.host)
 	}
 	return r.replyFinder
 }
@@ -88,17 +114,6 @@ func (r *hostReader) FindReply(call *wire.Event) (*wire.Event, error) {
 	return reply, err
 }
 
-// solvedTile is a solution with the absent coverage on which it depends, as in hostReader.
-type solvedTile struct {
-	*infer.Solution
-	observation              *wire.Observation
-	missing, optionalMissing []timeline.Missing
-}
-
-func (t *solvedTile) ListMissing() []timeline.Missing {
-	return slices.Concat(t.missing, t.optionalMissing)
-}
-
 func (r *hostReader) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
 	solved, err := r.loadSolution(tile)
 	if err != nil {
@@ -108,73 +123,6 @@ func (r *hostReader) ReadSolution(tile timeline.Tile) (*infer.Solution, error) {
 	if len(solved.missing) > 0 {
 		r.incomplete = append(r.incomplete, incompleteTile{tile, solved.missing})
 	}
-	r.addMissing(solved.optionalMissing, true)
+	r.optionalMissing = append(r.optionalMissing, solved.optionalMissing...)
 	return solved.Solution, nil
-}
-
-func (r *hostReader) getSolutionKey(tile timeline.Tile) resultKey {
-	return resultKey{r.engine, observe.Key{Host: r.host, Tile: tile}, true}
-}
-
-func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
-	if solved := r.solutions[tile]; solved != nil {
-		return solved, nil
-	}
-	result, err := r.loadResult(r.getSolutionKey(tile), func(inner observe.Store) (observe.Result, error) {
-		return inner.(store).solveTile(r.host, tile)
-	})
-	if err != nil {
-		return nil, err
-	}
-	solved := result.value.(*solvedTile)
-	if r.solutions != nil {
-		r.solutions[tile] = solved
-	}
-	return solved, nil
-}
-
-func (r *hostReader) needsSolution(probe stitch.Probe) bool {
-	return probe.Outbound || !r.engine.solver.StartsLeafRun(r.host, probe.To, probe.Type)
-}
-
-// prepareProbe loads, in one of the query's slots, the solution or the observation that probe probably
-// needs. Later calls for it wait for the first. A caller that does need it meets any error again.
-func (r *hostReader) prepareProbe(probe stitch.Probe) error {
-	key := r.getSolutionKey(timeline.TileAt(probe.Time))
-	if _, found := r.findResult(key); found {
-		return nil
-	}
-	key.solved = r.needsSolution(probe)
-	load, _ := r.Snapshot.prepared.LoadOrStore(key, sync.OnceFunc(func() {
-		release, err := acquireToken(r.ctx, r.Snapshot.slots)
-		if err != nil {
-			return
-		}
-		defer release()
-		if key.solved {
-			_, _ = r.loadSolution(key.Tile)
-		} else {
-			_ = r.prefetchObservations(key.Tile, key.Tile)
-		}
-	}))
-	load.(func())()
-	return context.Cause(r.ctx)
-}
-
-// prefetchObservations loads the tiles first to last, and speculatively some earlier ones.
-func (r *hostReader) prefetchObservations(first, last timeline.Tile) error {
-	if r.engine.reproducibleReads {
-		return nil
-	}
-	return r.engine.observer.PrefetchObservations(r.store, r.host, first, last)
-}
-
-// loadObservation prefers the copy that a cached solution holds, which outlives the stages of its tile.
-func (r *hostReader) loadObservation(tile timeline.Tile) (*wire.Observation, error) {
-	if r.inputs == nil {
-		if solved, found := r.findResult(r.getSolutionKey(tile)); found {
-			return solved.value.(*solvedTile).observation, nil
-		}
-	}
-	return r.engine.observer.ReadObservation(r.store, r.host, tile)
 }

@@ -15,9 +15,6 @@ func (r *Refusal) Error() string { return r.Reason }
 // Refusef formats a Refusal.
 func Refusef(format string, args ...any) error { return &Refusal{fmt.Sprintf(format, args...)} }
 
-// ErrCoverageChanged says that the hosts of a partial answer were read at different times, and disagree.
-var ErrCoverageChanged = Refusef("coverage changed during the query; repeat it")
-
 // ConvertRefusal returns a refused answer if err is a Refusal, and otherwise err.
 func ConvertRefusal(modelVersion string, err error) (*trace.Answer, error) {
 	refusal, found := errors.AsType[*Refusal](err)

@@ -3,12 +3,9 @@ package query
 import (
 	"runtime"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"kilntrace/internal/base/cache"
-	"kilntrace/internal/engine/runcache"
+	"kilntrace/internal/base/schedule"
 )
 
 // Defaults for an Engine over capture files.
@@ -25,35 +22,24 @@ func ChooseCacheSize(hostCount int) int64 {
 
 // Resources is the memory and processor budget of a process. Engines of several models may share one.
 type Resources struct {
-	// Runs holds presolved tiles, or is nil. It must be set before the first query.
-	Runs *runcache.Cache
-	// CachedRunCount counts the lookups of a run that Runs has answered, and ComputedRunCount the others.
-	CachedRunCount, ComputedRunCount atomic.Uint64
+	// Scheduler runs all computations. It may be replaced before the first query.
+	Scheduler *schedule.Scheduler
 
 	// The stages of package observe have their own cache, since one solution reads ten times its size of them.
-	stages, solutions *cache.Cache[resultKey, cachedResult]
-	// solveSlots bounds the tiles being solved, each of which holds a large workspace.
-	solveSlots    *semaphore.Weighted
-	lastSolveTime atomic.Pointer[time.Time] // at which a query last began to solve a tile
-	maxSteps      int64
-	stepCount     atomic.Int64
+	stages, solutions *cache.Cache[resultKey, *result]
+	maxSteps          int64
+	stepCount         atomic.Int64
 }
 
 // NewResources returns Resources with a cache of cacheSize bytes, under which the queries in progress
 // hold at most maxSteps steps together.
 func NewResources(cacheSize, maxSteps int64) *Resources {
 	return &Resources{
-		stages:     cache.New[resultKey, cachedResult](cacheSize / 2),
-		solutions:  cache.New[resultKey, cachedResult](cacheSize / 2),
-		solveSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
-		maxSteps:   maxSteps,
+		Scheduler: schedule.New(runtime.GOMAXPROCS(0)),
+		stages:    cache.New[resultKey, *result](cacheSize / 2),
+		solutions: cache.New[resultKey, *result](cacheSize / 2),
+		maxSteps:  maxSteps,
 	}
-}
-
-// HasSolvedWithin reports whether a query has begun to solve a tile in the last duration.
-func (r *Resources) HasSolvedWithin(duration time.Duration) bool {
-	last := r.lastSolveTime.Load()
-	return last != nil && time.Since(*last) < duration
 }
 
 // CacheStatistics describes the cache of derived tiles.
@@ -62,8 +48,8 @@ func (r *Resources) CacheStatistics() cache.Statistics {
 	return cache.Statistics{Size: a.Size + b.Size, HitCount: a.HitCount + b.HitCount, MissCount: a.MissCount + b.MissCount}
 }
 
-func (r *Resources) selectCache(key resultKey) *cache.Cache[resultKey, cachedResult] {
-	if key.solved {
+func (r *Resources) selectCache(key resultKey) *cache.Cache[resultKey, *result] {
+	if key.kind == solutionResult {
 		return r.solutions
 	}
 	return r.stages
@@ -88,7 +74,7 @@ func (r *reservation) addSteps(count int) error {
 	return r.refusal
 }
 
-// smallQuerySteps is the size up to which a query is never refused because of other queries' steps.
+// smallQuerySteps is the size up to which a query keeps its priority, and is never refused because of other queries' steps.
 const smallQuerySteps = 5000
 
 func (r *reservation) release() {

@@ -5,63 +5,79 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 // lossRadius is the distance from an event within which possible loss is reported with its run.
 const lossRadius = int64(10 * time.Millisecond)
 
-// FindRun implements Executor.
-func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (_ stitch.Match, err error) {
-	defer panics.Recover(&err)
-	reader := &hostReader{store: s.bindContext(ctx), host: probe.Host}
-	if match, found := reader.lookUpRun(probe); found {
-		s.engine.resources.CachedRunCount.Add(1)
-		return match, nil
+// FindRun implements stitch.Source.
+func (s *Session) FindRun(ctx context.Context, probe stitch.Probe) (match stitch.Match, err error) {
+	err = s.RunLookups(ctx, probe.Host, func(source stitch.Source) (err error) {
+		match, err = source.FindRun(ctx, probe)
+		return err
+	})
+	return match, err
+}
+
+// RunLookups implements stitch.Executor. It calls work, in one task, with a source for the probes of host.
+func (s *Session) RunLookups(ctx context.Context, host deployment.HostIndex, work func(stitch.Source) error) error {
+	return s.runTask(ctx, func(ctx context.Context) error { return work(s.newReader(ctx, host)) })
+}
+
+// RunAll implements stitch.Executor.
+func (s *Session) RunAll(ctx context.Context, count int, work func(index int)) error {
+	return s.runTasks(ctx, count, s.engine.Scheduler().CoreCount(), func(_ context.Context, index int) error {
+		work(index)
+		return nil
+	})
+}
+
+// FindRun implements stitch.Source, in the context of the r.
+func (r *hostReader) FindRun(_ context.Context, probe stitch.Probe) (stitch.Match, error) {
+	for {
+		match, err := r.matchProbe(probe)
+		if r.CountHoles() == r.holeCount {
+			return match, err
+		}
+		// The tiles that the reader holds may have been derived from a range that the session now lacks.
+		*r = *r.newHostReader(r.host)
 	}
-	s.engine.resources.ComputedRunCount.Add(1)
-	if err := reader.prepareProbe(probe); err != nil {
-		return stitch.Match{}, err
-	}
-	event, err := findEvent(reader, probe, false)
+}
+
+func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
+	r.dependencies = dependencies{}
+	event, err := r.findEvent(probe, false)
 	if err != nil {
 		return stitch.Match{}, err
 	}
 	var match stitch.Match
 	if event == nil {
-		match, err = reader.explainAbsence(probe)
+		match, err = r.explainAbsence(probe)
 	} else {
 		// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage
 		// that can still bring a nearer event.
-		reader.missing = slices.DeleteFunc(reader.missing, func(absent timeline.Missing) bool { return !isTransient(absent) || probe.AcceptsOnly(event) })
-		reader.optionalMissing = nil
-		match, err = reader.matchEvent(event)
+		r.missing = slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool { return !absent.IsTransient() || probe.AcceptsOnly(event) })
+		r.optionalMissing = nil
+		match, err = r.matchEvent(event)
 	}
-	match.Missing = timeline.NormalizeMissing(reader.missing)
+	match.Missing = timeline.NormalizeMissing(r.missing)
 	return match, err
 }
 
 // explainAbsence returns the match of a probe that found no event. If the host's clock is too far from that of
 // the message's other host, the absence proves nothing, and the probe's tile counts as missing.
 func (r *hostReader) explainAbsence(probe stitch.Probe) (stitch.Match, error) {
-	site, peerEndpoint := r.engine.model.Deployment, probe.ID.Flow.Source
-	if probe.Outbound {
-		peerEndpoint = probe.ID.Flow.Destination
-	}
-	isUncovered := slices.ContainsFunc(r.missing, func(absent timeline.Missing) bool {
-		return absent.Host == site.Hosts[r.host].Name && absent.Contains(probe.Time)
-	})
-	if peer, found := site.FindHostByAddress(peerEndpoint.Addr()); found && site.Hosts[peer].IsCaptured() && !isUncovered {
-		exceeds, missing, err := r.engine.observer.ExceedsMaxSkew(exchangeSharingStore{r.store}, r.host, peer, probe.Time)
+	name := r.engine.hostNames[r.host]
+	isUncovered := slices.ContainsFunc(r.missing, func(absent timeline.Missing) bool { return absent.Host == name && absent.Contains(probe.Time) })
+	if !isUncovered {
+		missing, err := r.engine.observer.ExplainAbsence(exchangeCachingStore{r.tileLoader}, r.host, probe.ID.Flow, probe.Outbound, probe.Time)
 		if err != nil {
 			return stitch.Match{}, err
-		}
-		if exceeds {
-			missing = append(missing, timeline.Missing{Host: site.Hosts[r.host].Name, Range: timeline.TileAt(probe.Time).Range(), Reason: timeline.ClockSkew})
 		}
 		r.addMissing(missing, false)
 	}
@@ -128,7 +144,7 @@ func (r *hostReader) requireStart(run *infer.Run) {
 		return
 	}
 	for _, absent := range r.optionalMissing {
-		if absent.Host == r.engine.model.Deployment.Hosts[r.host].Name && absent.Start < run.Steps[0].Event.Time {
+		if absent.Host == r.engine.hostNames[r.host] && absent.Start < run.Steps[0].Event.Time {
 			r.missing = append(r.missing, absent)
 		}
 	}

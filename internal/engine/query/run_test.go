@@ -3,29 +3,39 @@ package query_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/stitch"
-	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-// listProbes returns a probe for each message that the tap of host captured in span.
-func listProbes(t *testing.T, engine *query.Engine, host deployment.HostIndex, span timeline.Range) []stitch.Probe {
-	plan, err := engine.CompileQuery(trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End)})
-	if err != nil {
-		t.Fatal(err)
+// getSpan returns a range that holds the whole capture of a workload of the default duration.
+func getSpan(t testing.TB, w *workloadtest.Workload) timeline.Range {
+	start := int64(w.ReadQueries(t, workload.WindowQueriesFile)[0].Start)
+	start -= start % int64(time.Minute)
+	return timeline.Range{Start: start, End: start + int64(6*time.Second)}
+}
+
+// listProbes returns a probe for each message that the tap of host captured in the tiles of span.
+func listProbes(t *testing.T, session *query.Session, host deployment.HostIndex, span timeline.Range) (probes []stitch.Probe) {
+	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
+		observation, err := session.ReadObservation(t.Context(), host, tile)
+		testutil.NoError(t, err)
+		for index := range observation.Events {
+			if event := &observation.Events[index]; event.Origin == wire.Captured {
+				probes = append(probes, stitch.NewProbe(host, event))
+			}
+		}
 	}
-	selection, err := engine.NewSession(query.SessionOptions{}).SelectMessages(t.Context(), query.SelectRequest{Plan: plan, Host: host, Range: span})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return selection.Probes
+	return probes
 }
 
 // A query reaches a run through whichever of its events it meets first, so the choice must not show.
@@ -36,7 +46,7 @@ func TestEveryEventOfRunReportsSameMissingCoverage(t *testing.T) {
 	for _, name := range w.Captures.Hosts() {
 		host, _ := w.Model.Deployment.FindHost(name)
 		missingByRun := map[wire.Ref][]timeline.Missing{}
-		for _, probe := range listProbes(t, engine, host, getSpan(t, w)) {
+		for _, probe := range listProbes(t, session, host, getSpan(t, w)) {
 			match, err := session.FindRun(t.Context(), probe)
 			if err != nil {
 				t.Fatal(err)

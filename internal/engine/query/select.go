@@ -2,131 +2,104 @@ package query
 
 import (
 	"context"
-	"slices"
+	"sync/atomic"
 
-	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/stitch"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
-// SelectRequest asks for the messages that match Plan and that the tap of Host captured in Range.
-type SelectRequest struct {
-	Plan  *Plan
-	Host  deployment.HostIndex
-	Range timeline.Range // within one placement slot
+// selection is selected messages, and the absent coverage that can hide others.
+type selection struct {
+	probes  []stitch.Probe
+	missing []timeline.Missing
 }
 
-// Selection is the result of a SelectRequest.
-type Selection struct {
-	Probes  []stitch.Probe
-	Missing []timeline.Missing
-}
-
-// SelectMessages implements Executor.
-func (s *Session) SelectMessages(ctx context.Context, request SelectRequest) (_ Selection, err error) {
-	defer panics.Recover(&err)
-	reader := &hostReader{store: s.bindContext(ctx), host: request.Host}
-	var probes []stitch.Probe
-	for tile := timeline.TileAt(request.Range.Start); tile.Range().Start < request.Range.End; tile++ {
-		selected, err := reader.selectInTile(request, tile)
-		if err != nil {
-			return Selection{}, err
+// selectMessages returns a Refusal as soon as more than maxCount messages are selected.
+func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList, maxCount int) (selection, error) {
+	parts := make([]selection, len(list.scans))
+	var selectedCount atomic.Int64
+	err := s.runTasks(ctx, len(list.scans), maxConcurrentScans, func(ctx context.Context, index int) error {
+		next := list.scans[index]
+		reader := s.newReader(ctx, next.host)
+		for tile := timeline.TileAt(next.span.Start); tile.Range().Start < next.span.End; tile++ {
+			probes, err := reader.selectInTile(plan, tile)
+			if err != nil {
+				return err
+			}
+			if selectedCount.Add(int64(len(probes))) > int64(maxCount) {
+				return Refusef("the query selects more than %d messages; narrow the window or add a filter", maxCount)
+			}
+			parts[index].probes = append(parts[index].probes, probes...)
 		}
-		probes = append(probes, selected...)
-	}
-	return Selection{probes, timeline.NormalizeMissing(reader.missing)}, nil
-}
-
-func (r *hostReader) selectInTile(request SelectRequest, tile timeline.Tile) (probes []stitch.Probe, err error) {
-	if probes, found := r.lookUpSelection(request, tile); found {
-		return probes, nil
-	}
-	release, err := acquireToken(r.ctx, r.Snapshot.slots)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	if possible, err := r.screenTile(request, tile); err != nil || !possible {
-		return nil, err
-	}
-	if _, isSolved := r.findResult(r.getSolutionKey(tile)); !isSolved {
-		if err := r.prefetchObservations(tile, tile); err != nil {
-			return nil, err
-		}
-	}
-	if probes, err = selectEvents(r, request, tile); err != nil {
-		return nil, err
-	}
-	// The inputs of the solution are cached now. A longer window may yet be refused for its size.
-	if window := request.Plan.window; slices.ContainsFunc(probes, r.needsSolution) && window.End-window.Start <= timeline.TileLength {
-		_, err = r.loadSolution(tile)
-	}
-	return probes, err
-}
-
-// screenTile reports whether tile can hold a selected message, by the host's own tap. Most hosts hold none,
-// and their observations, which read the taps of all their peers, are then never computed.
-func (r *hostReader) screenTile(request SelectRequest, tile timeline.Tile) (possible bool, err error) {
-	filter := request.Plan.filter
-	if filter.acceptsAll() {
-		return true, nil
-	}
-	span := request.Range.Intersect(tile.Range())
-	possible, missing, err := r.engine.observer.ScreenTap(r.store, r.host, span, func(event *wire.Event) observe.Relevance {
-		switch {
-		case !filter.canMatchContent(&event.Message):
-		case event.Failure || !filter.failures:
-			return observe.Relevant
-		case event.Kind == wire.KindCall:
-			return observe.RelevantIfUnanswered
-		}
-		return observe.Irrelevant
+		parts[index].missing = timeline.NormalizeMissing(reader.missing)
+		return nil
 	})
-	r.addMissing(missing, false)
-	return possible, err
+	whole := selection{missing: list.skipped}
+	if err != nil {
+		return whole, err
+	}
+	for _, part := range parts {
+		whole.probes = append(whole.probes, part.probes...)
+		whole.missing = append(whole.missing, part.missing...)
+	}
+	return whole, nil
 }
 
-func selectEvents(reader eventReader, request SelectRequest, tile timeline.Tile) (probes []stitch.Probe, err error) {
-	events, err := reader.readEvents(tile, request.Range, request.Plan.filter.getCondition(), false)
+func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stitch.Probe, err error) {
+	observation, err := r.loadObservation(tile)
 	if err != nil {
 		return nil, err
 	}
+	events := sliceEvents(observation.Events, plan.window)
 	for index := range events {
-		if selected, err := isSelected(reader, request, &events[index]); err != nil {
+		if isSelected, err := r.isSelected(plan, &events[index]); err != nil {
 			return nil, err
-		} else if selected {
-			probes = append(probes, stitch.NewProbe(request.Host, &events[index]))
+		} else if isSelected {
+			probes = append(probes, stitch.NewProbe(r.host, &events[index]))
 		}
+	}
+	r.addTapMissing(observation.TapMissing, plan.window)
+	if plan.locator != nil && len(probes) == 0 { // only a peer's tap may hold the message
+		r.addMissing(observation.Missing, false)
 	}
 	return probes, nil
 }
 
-func isSelected(reader eventReader, request SelectRequest, event *wire.Event) (bool, error) {
-	plan, filter := request.Plan, request.Plan.filter
+func (r *hostReader) addTapMissing(missing []timeline.Missing, window timeline.Range) {
+	for _, absent := range missing {
+		if absent.Overlaps(window) {
+			absent.Range = absent.Intersect(window)
+			r.missing = append(r.missing, absent)
+		}
+	}
+}
+
+func (r *hostReader) isSelected(plan *Plan, event *wire.Event) (bool, error) {
+	if plan.locator != nil {
+		return event.Origin != wire.Lost && stitch.NewLocator(r.host, &event.Message) == *plan.locator, nil
+	}
+	filter := plan.filter
+	message := filter.widenComponent(r.host, &event.Message)
 	switch {
-	case plan.locator != nil:
-		return event.Origin != wire.Lost && stitch.NewLocator(request.Host, &event.Message) == *plan.locator, nil
-	case event.Origin != wire.Captured || !filter.canMatchContent(&event.Message):
+	case event.Origin != wire.Captured || !filter.canMatchContent(message):
 		return false, nil
 	case filter.failures && !event.Failure:
-		if event.Kind != wire.KindCall || !filter.MatchContent(&event.Message, nil) {
+		if event.Kind != wire.KindCall || !filter.MatchContent(message, nil) {
 			return false, nil
 		}
-		return reader.isUnanswered(event)
-	case filter.MatchContent(&event.Message, nil):
+		return r.isUnanswered(event)
+	case filter.MatchContent(message, nil):
 		return true, nil
 	case event.Call == nil:
 		return false, nil
 	}
-	call, err := findEvent(reader, stitch.Probe{ID: event.Call.ID, Time: event.Call.Time, Outbound: !event.Outbound}, true)
-	return call != nil && filter.MatchContent(&event.Message, &call.Message), err
+	call, err := r.findEvent(stitch.Probe{ID: event.Call.ID, Time: event.Call.Time, Outbound: !event.Outbound}, true)
+	return call != nil && filter.MatchContent(message, &call.Message), err
 }
 
-// isUnanswered implements eventReader. If the search for the reply ends at a range that was never captured,
-// there is no proof, and none can follow.
+// isUnanswered reports whether the captures prove that call has no reply. If the search for the reply ends at a range
+// that was never captured, there is no proof, and none can follow.
 func (r *hostReader) isUnanswered(call *wire.Event) (bool, error) {
 	reply, missing, err := r.getReplyFinder().FindReply(call)
 	r.addMissing(missing, true)

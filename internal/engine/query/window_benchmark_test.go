@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/check"
 	"kilntrace/internal/engine/query"
-	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/render"
 	"kilntrace/internal/sim/scenario"
@@ -23,50 +21,13 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-// memoizedExecutor computes each selection and each match once.
-type memoizedExecutor struct {
-	query.Executor
-	selections memo[query.SelectRequest, query.Selection]
-	matches    memo[stitch.Probe, stitch.Match]
-}
-
-func (e *memoizedExecutor) SelectMessages(ctx context.Context, request query.SelectRequest) (query.Selection, error) {
-	return e.selections.loadOrCompute(request, func() (query.Selection, error) { return e.Executor.SelectMessages(ctx, request) })
-}
-
-func (e *memoizedExecutor) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
-	return e.matches.loadOrCompute(probe, func() (stitch.Match, error) { return e.Executor.FindRun(ctx, probe) })
-}
-
-type memo[Key comparable, Value any] struct{ values sync.Map }
-
-func (m *memo[Key, Value]) loadOrCompute(key Key, compute func() (Value, error)) (Value, error) {
-	if value, found := m.values.Load(key); found {
-		return value.(Value), nil
-	}
-	value, err := compute()
-	if err == nil {
-		m.values.Store(key, value)
-	}
-	return value, err
-}
-
-// BenchmarkWindowAnswer times what follows the lookups of one window query. execute includes check, and
+// BenchmarkWindowAnswer times one window query whose tiles are cached. execute includes check, and
 // transfer includes encode.
 func BenchmarkWindowAnswer(b *testing.B) {
 	w := workloadtest.OpenOrSimulate(b, *workloadDirectory, scenario.Options{HostCount: 60, Seed: 1})
 	engine := w.NewEngine(b, w.Captures, query.Options{})
-	plan, err := engine.PlanQuery(w.ReadQueries(b, workload.WindowQueriesFile)[0], query.DefaultMaxScannedTiles)
-	if err != nil {
-		b.Fatal(err)
-	}
-	executor := &memoizedExecutor{Executor: engine.NewSession(query.SessionOptions{})}
-	var answer *trace.Answer
-	for range 10 { // which end of a message is looked up depends on timing
-		if answer, err = engine.ExecutePlan(b.Context(), plan, executor); err != nil {
-			b.Fatal(err)
-		}
-	}
+	request := w.ReadQueries(b, workload.WindowQueriesFile)[0]
+	answer := workloadtest.Explain(b, engine, request)
 	handler := api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) { return answer, nil })
 	var encoding atomic.Value // a client on loopback requests no compression itself
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -91,14 +52,14 @@ func BenchmarkWindowAnswer(b *testing.B) {
 			b.ReportMetric(float64(readProcessorTime(b)-start)/1e6/float64(b.N), "cpu-ms/op")
 		})
 	}
-	runStage("execute", func() error { _, err := engine.ExecutePlan(b.Context(), plan, executor); return err })
+	runStage("execute", func() error { _, err := engine.Explain(b.Context(), request); return err })
 	runStage("check", func() error { return check.NewChecker(w.Model.Deployment).CheckAnswer(answer) })
 	runStage("encode", func() error { return answer.WriteJSON(io.Discard) })
 	for _, name := range []string{"identity", "zstd"} {
 		encoding.Store(name)
-		runStage("transfer-"+name, func() error { _, _, err := client.ExplainJSON(b.Context(), plan.Query, ""); return err })
+		runStage("transfer-"+name, func() error { _, _, err := client.ExplainJSON(b.Context(), request, ""); return err })
 	}
-	runStage("transfer-and-decode", func() error { _, err := client.Explain(b.Context(), plan.Query, ""); return err })
+	runStage("transfer-and-decode", func() error { _, err := client.Explain(b.Context(), request, ""); return err })
 	runStage("render", func() error { return render.WriteAnswer(io.Discard, answer, render.Options{}) })
 }
 

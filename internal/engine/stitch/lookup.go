@@ -1,16 +1,16 @@
 package stitch
 
 import (
+	"context"
 	"time"
 
-	"kilntrace/internal/base/panics"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 const (
-	// MaxSkew bounds the difference between the raw times of one message at its two taps: a clock
-	// difference of 2 s, and the transit.
-	MaxSkew = int64(2*time.Second + 100*time.Millisecond)
+	// MaxSkew bounds the difference between the raw times of one message at its two taps.
+	MaxSkew = wire.MaxCopyDistance
 	// lostSkew is that bound for a lost message, beyond the uncertainty of its time.
 	lostSkew = int64(100 * time.Millisecond)
 	// Two ends need only one lookup if no wire.ID repeats within twice their distance, since the reverse lookup
@@ -20,37 +20,43 @@ const (
 	uniqueDatagramSkew = int64(20 * time.Millisecond)
 )
 
-// startLookup finds the opposite end of origin in the background. origin is nil for a selected message.
-func (s *Stitcher) startLookup(probe Probe, origin *end) {
-	s.lookups.Go(func() error { return s.runLookups(probe, origin) })
+// runBatch runs lookups of host in one task, and queues those that follow from them.
+func (s *Stitcher) runBatch(ctx context.Context, host deployment.HostIndex, batch []lookup) error {
+	return s.executor.RunLookups(ctx, host, func(source Source) error {
+		var unresolved []*end
+		for _, next := range batch {
+			if s.isResolved(next.origin) {
+				continue
+			}
+			match, err := source.FindRun(ctx, next.probe)
+			if err != nil {
+				return err
+			}
+			var found *end
+			if match.Run != nil && match.Run.Steps[match.Step].Event != nil {
+				found = &newVertex(host, match, s.site).ends[match.Step]
+			}
+			if unresolved, err = s.recordMatch(unresolved, &match, found, next.origin); err != nil {
+				return err
+			}
+		}
+		following := make([]lookup, len(unresolved))
+		for index, origin := range unresolved {
+			following[index] = lookup{origin.newOppositeProbe(), origin}
+		}
+		s.lookups.addLookups(following)
+		return nil
+	})
 }
 
-// runLookups looks up probe. Of the lookups that follow from it, it runs one itself, since its stack has grown
-// to the size that they need, and starts the others.
-func (s *Stitcher) runLookups(probe Probe, origin *end) (err error) {
-	defer panics.Recover(&err)
-	buffer := make([]*end, 0, 16)
-	for {
-		if err := s.ctx.Err(); err != nil {
-			return err
-		}
-		match, err := s.source.FindRun(s.ctx, probe)
-		if err != nil {
-			return err
-		}
-		var found *end
-		if match.Run != nil && match.Run.Steps[match.Step].Event != nil {
-			found = &newVertex(probe.Host, match, s.site).ends[match.Step]
-		}
-		unresolved, err := s.recordMatch(buffer, &match, found, origin)
-		if err != nil || len(unresolved) == 0 {
-			return err
-		}
-		for _, next := range unresolved[1:] {
-			s.startLookup(next.newOppositeProbe(), next)
-		}
-		probe, origin = unresolved[0].newOppositeProbe(), unresolved[0]
+// isResolved reports whether the lookup of the opposite end has joined origin while its own was queued.
+func (s *Stitcher) isResolved(origin *end) bool {
+	if origin == nil || s.LooksUpEveryEnd {
+		return false
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return origin.choice != nil && !origin.counterpart.needsLookup()
 }
 
 // recordMatch adds a match to the graph, and appends the ends that now need a lookup to unresolved. found is the

@@ -25,14 +25,11 @@ type Probe struct {
 	Radius   int64 // the greatest distance from Time
 	Outbound bool
 	Lost     bool
-	// Type and To predict the work that the probe needs. They do not affect its result.
-	Type wire.TypeIndex
-	To   deployment.ComponentIndex
 }
 
 // NewProbe returns the probe that finds exactly event, of host.
 func NewProbe(host deployment.HostIndex, event *wire.Event) Probe {
-	return Probe{Host: host, ID: event.ID, Time: event.Time, Outbound: event.Outbound, Lost: event.Origin == wire.Lost, Type: event.Type, To: event.To}
+	return Probe{Host: host, ID: event.ID, Time: event.Time, Outbound: event.Outbound, Lost: event.Origin == wire.Lost}
 }
 
 // Accepts reports whether event has the probe's ID and flags.
@@ -53,7 +50,29 @@ type Match struct {
 	Missing      []timeline.Missing // the absent coverage on which the result depends
 }
 
-// Source finds runs. It is called concurrently, once for each probe, and may batch the calls.
+// Source finds runs. It is called concurrently.
 type Source interface {
 	FindRun(ctx context.Context, probe Probe) (Match, error)
+}
+
+// Executor is a Source that schedules the work of a Stitcher.
+type Executor interface {
+	// RunLookups calls work with a Source for a batch of nearby probes of host, which work does not share.
+	RunLookups(ctx context.Context, host deployment.HostIndex, work func(Source) error) error
+	// RunAll calls work with each index below count, in any order and concurrently.
+	RunAll(ctx context.Context, count int, work func(index int)) error
+}
+
+// directExecutor is the Executor of a plain Source.
+type directExecutor struct{ Source }
+
+func (e directExecutor) RunLookups(_ context.Context, _ deployment.HostIndex, work func(Source) error) error {
+	return work(e.Source)
+}
+
+func (directExecutor) RunAll(_ context.Context, count int, work func(index int)) error {
+	for index := range count {
+		work(index)
+	}
+	return nil
 }

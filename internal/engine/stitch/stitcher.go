@@ -2,15 +2,12 @@ package stitch
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
 )
 
 // Stitcher collects the traces of one query.
@@ -18,12 +15,16 @@ type Stitcher struct {
 	// LooksUpEveryEnd keeps the lookups that an earlier match has made unnecessary, so that the set of lookups
 	// does not depend on their order. It must be set before the first call of Select.
 	LooksUpEveryEnd bool
+	// Component, unless it is deployment.UnknownComponent, discards the selected messages that their traces attribute to
+	// other components. It must be set before Finish.
+	Component deployment.ComponentIndex
 
 	ctx          context.Context
 	site         *Site
 	source       Source
+	executor     Executor
 	reserveSteps func(count int) error
-	lookups      *errgroup.Group
+	lookups      *lookupQueue
 
 	mutex         sync.Mutex // guards the fields below, and the choice of every end
 	vertices      []*vertex
@@ -33,52 +34,85 @@ type Stitcher struct {
 	lacksCoverage bool // some lookup did
 }
 
-// New returns a Stitcher. It calls reserveSteps with the size of each run that it keeps; an error from
-// that function ends the query.
+// New returns a Stitcher. source may be an Executor. The Stitcher calls reserveSteps with the size of each run that it
+// keeps; an error from that function ends the query. The caller must call Finish.
 func New(ctx context.Context, site *Site, source Source, reserveSteps func(count int) error) *Stitcher {
-	s := &Stitcher{site: site, source: source, reserveSteps: reserveSteps, versions: map[runKey]*vertex{}}
-	s.lookups, s.ctx = errgroup.WithContext(ctx)
+	executor, isExecutor := source.(Executor)
+	if !isExecutor {
+		executor = directExecutor{source}
+	}
+	s := &Stitcher{Component: deployment.UnknownComponent, ctx: ctx, site: site, source: source, executor: executor, reserveSteps: reserveSteps, versions: map[runKey]*vertex{}}
+	s.lookups = newLookupQueue(ctx, s.runBatch)
 	return s
 }
 
-// Select starts to collect the trace of the message that probe finds. It is safe for concurrent use.
-func (s *Stitcher) Select(probe Probe) { s.startLookup(probe, nil) }
+// Select starts to collect the traces of the messages that probes find. It is safe for concurrent use.
+func (s *Stitcher) Select(probes ...Probe) {
+	selected := make([]lookup, len(probes))
+	for index, probe := range probes {
+		selected[index].probe = probe
+	}
+	s.lookups.addLookups(selected)
+}
 
 // Finish waits for every lookup. It returns the traces in the order of their roots' raw times, and the
 // absent coverage on which they depend. Every call of Select must have returned.
 func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
-	if err := s.lookups.Wait(); err != nil {
+	if err := s.lookups.waitUntilEmpty(); err != nil {
 		return nil, nil, err
 	}
 	s.reconcileVersions()
-	if err := runInParallel(len(s.vertices), func(index int) { s.vertices[index].assignParent() }); err != nil {
+	if err := s.runInChunks(len(s.vertices), 4096, func(index int) { s.vertices[index].assignParent() }); err != nil {
 		return nil, nil, err
 	}
 	roots := s.listRoots()
 	traces, missing := make([]trace.Trace, len(roots)), make([][]timeline.Missing, len(roots))
-	if err := runInParallel(len(roots), func(index int) { traces[index], missing[index] = buildTrace(s.site, roots[index]) }); err != nil {
+	if err := s.runInChunks(len(roots), 8, func(index int) { traces[index], missing[index] = buildTrace(s.site, roots[index]) }); err != nil {
 		return nil, nil, err
+	}
+	if s.Component != deployment.UnknownComponent {
+		s.discardOtherComponents(roots, traces)
 	}
 	traces = slices.DeleteFunc(traces, func(built trace.Trace) bool { return built.ID == "" })
 	return traces, timeline.NormalizeMissing(slices.Concat(append(missing, s.missing)...)), nil
 }
 
-// runInParallel calls process with each index below count. It returns a panic as an error.
-func runInParallel(count int, process func(index int)) error {
-	const chunksPerWorker = 8 // evens out the sizes of traces
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	chunkLength := count/(chunksPerWorker*runtime.GOMAXPROCS(0)) + 1
-	for start := 0; start < count; start += chunkLength {
-		workers.Go(func() (err error) {
-			defer panics.Recover(&err)
-			for index := start; index < min(start+chunkLength, count); index++ {
-				process(index)
-			}
-			return nil
-		})
+// runInChunks calls process with each index below count, in tasks of chunkLength calls.
+func (s *Stitcher) runInChunks(count, chunkLength int, process func(index int)) error {
+	return s.executor.RunAll(s.ctx, (count+chunkLength-1)/chunkLength, func(chunk int) {
+		for index := chunk * chunkLength; index < min((chunk+1)*chunkLength, count); index++ {
+			process(index)
+		}
+	})
+}
+
+// discardOtherComponents removes the selected messages that do not involve s.Component, and empties the traces that
+// have no other. traces is parallel to roots.
+func (s *Stitcher) discardOtherComponents(roots []*vertex, traces []trace.Trace) {
+	s.selected = slices.DeleteFunc(s.selected, func(selected *end) bool {
+		if selected.Event.From == s.Component || selected.Event.To == s.Component {
+			return false
+		}
+		built := getSendingEnd(selected).node
+		return built == nil || built.from.component != s.Component && built.to.component != s.Component
+	})
+	isSelected := map[*vertex]bool{}
+	for _, selected := range s.selected {
+		isSelected[getSendingEnd(selected).vertex.root] = true
 	}
-	return workers.Wait()
+	for index, root := range roots {
+		if !isSelected[root] {
+			traces[index] = trace.Trace{}
+		}
+	}
+}
+
+// getSendingEnd returns the end of the message of selected whose run decides its trace.
+func getSendingEnd(selected *end) *end {
+	if sender := selected.findOpposite(); sender != nil && selected.isInbound() {
+		return sender
+	}
+	return selected
 }
 
 func (s *Stitcher) listRoots() []*vertex {
@@ -88,10 +122,7 @@ func (s *Stitcher) listRoots() []*vertex {
 	var roots []*vertex
 	listed := map[*vertex]bool{}
 	for _, selected := range s.selected {
-		if sender := selected.findOpposite(); sender != nil && selected.isInbound() {
-			selected = sender
-		}
-		if root := selected.vertex.root; !listed[root] {
+		if root := getSendingEnd(selected).vertex.root; !listed[root] {
 			roots, listed[root] = append(roots, root), true
 		}
 	}

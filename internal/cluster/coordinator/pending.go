@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
+)
+
+const (
+	// maxSilence is how long after its last upload an agent counts as running.
+	maxSilence = 2 * time.Second
+	// watermarkTimeout bounds the wait for the other collectors' watermarks.
+	watermarkTimeout = time.Second
+)
+
+// The details of a range that is not flushed.
+const (
+	lateAgentDetail   = "the agent is uploading and has not delivered it yet; repeat the query later"
+	silentAgentDetail = "the agent has stopped uploading; it delivers what it has spooled once it runs and reaches a collector"
+)
+
+// listPending returns the result of Node.ListPending. If too many collectors are silent for that, it returns none, and
+// each read finds its gaps itself.
+func (c *Coordinator) listPending(ctx context.Context, maxAge time.Duration) []api.PendingRange {
+	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
+	defer cancel()
+	pending, _ := c.node.ListPending(ctx, maxAge)
+	return pending
+}
+
+// awaitLimits says which pending time is worth waiting for. With the zero value none is.
+type awaitLimits struct {
+	// timeout is how long the wait may take. A running agent's watermark advances by as much.
+	timeout time.Duration
+	// horizon is the time from which nothing is awaited. Without it, the search for the reply to an unanswered call
+	// would follow the agent's uploads until the timeout.
+	horizon int64
+}
+
+// convertPending returns the ranges of pending that belong to hosts of the engine's model.
+func convertPending(engine *query.Engine, pending []api.PendingRange, limits awaitLimits) []query.PendingRange {
+	converted := make([]query.PendingRange, 0, len(pending))
+	for _, next := range pending {
+		host, found := engine.Model().Deployment.FindHost(next.Host)
+		if !found {
+			continue
+		}
+		current := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.Silence > maxSilence}
+		if !current.IsSilent && limits.timeout > 0 {
+			current.AwaitEnd = min(limits.horizon, next.Start+int64(limits.timeout))
+		}
+		converted = append(converted, current)
+	}
+	return converted
+}
+
+// isAwaited reports whether a computation that ended with needed would end with it again under pending.
+func isAwaited(pending []query.PendingRange, needed *query.PendingError) bool {
+	return slices.ContainsFunc(pending, func(next query.PendingRange) bool {
+		return next.Host == needed.Host && next.Contains(needed.End-1) && needed.End <= next.AwaitEnd
+	})
+}
+
+// describeAgents states in each range of missing that is not flushed whether its agent is late or silent.
+func describeAgents(missing []trace.Missing, pending []api.PendingRange) {
+	if len(missing) == 0 || len(pending) == 0 {
+		return
+	}
+	isRunning := map[string]bool{}
+	for _, next := range pending {
+		isRunning[next.Host] = isRunning[next.Host] || next.Silence <= maxSilence
+	}
+	for index := range missing {
+		switch absent := &missing[index]; {
+		case absent.Reason != string(timeline.NotFlushed):
+		case isRunning[absent.Host]:
+			absent.Detail = lateAgentDetail
+		default:
+			absent.Detail = silentAgentDetail
+		}
+	}
+}

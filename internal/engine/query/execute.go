@@ -1,0 +1,120 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/engine/trace"
+)
+
+// MaxSelected limits the messages that one query selects, counted once for each tap.
+const MaxSelected = 200_000
+
+// The greatest Cost of a small query. A query of one instant scans one or two tiles of every host.
+const (
+	smallTileCount     = 4096
+	smallSelectedCount = 100
+)
+
+// typicalMessageInterval is the time between two messages at one tap, in a site at full load.
+const typicalMessageInterval = int64(400 * time.Microsecond)
+
+// Cost is the size of a query, as far as it is known.
+type Cost struct {
+	TileCount     int64 // that the selection scans
+	SelectedCount int   // before the selection, an estimate
+}
+
+// IsSmall reports whether a query of cost c usually takes milliseconds.
+func (c Cost) IsSmall() bool {
+	return c.TileCount <= smallTileCount && c.SelectedCount <= smallSelectedCount
+}
+
+// Limits bounds one query.
+type Limits struct {
+	MaxTileCount     int64
+	MaxSelectedCount int
+	// Admit, if set, is called before the selection and again before the traces are followed. It may wait, and its error
+	// ends the query.
+	Admit func(ctx context.Context, cost Cost) error
+}
+
+// ExecutePlan returns the complete or partial answer of plan, which has passed the checker. A query beyond a limit ends
+// with a *Refusal, and one that awaits data with a *PendingError. Any other error that is not an input.Error or one of
+// the source is a defect.
+func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*trace.Answer, error) {
+	scans, err := s.listScans(ctx, plan, limits.MaxTileCount)
+	if err != nil {
+		return nil, err
+	}
+	cost := Cost{TileCount: scans.tileCount}
+	if plan.locator == nil && plan.filter.acceptsAll() {
+		cost.SelectedCount = int(scans.length / typicalMessageInterval)
+	}
+	if err := s.admitCost(ctx, limits, cost); err != nil {
+		return nil, err
+	}
+	selected, err := s.selectMessages(ctx, plan, scans, limits.MaxSelectedCount)
+	if err != nil {
+		return nil, err
+	}
+	if plan.locator != nil && len(selected.probes)+len(selected.missing) == 0 {
+		return nil, input.Errorf("trace id %q matches no message of host %s at %s; it belongs to other captures or to another deployment",
+			plan.Query.Trace, s.engine.hostNames[plan.locator.Host], trace.Time(plan.locator.Time))
+	}
+	cost.SelectedCount = len(selected.probes)
+	if err := s.admitCost(ctx, limits, cost); err != nil {
+		return nil, err
+	}
+	return s.buildAnswer(ctx, plan, selected)
+}
+
+func (s *Session) admitCost(ctx context.Context, limits Limits, cost Cost) error {
+	if !cost.IsSmall() {
+		s.SetPriority(schedule.LargeQuery)
+	}
+	if limits.Admit == nil {
+		return nil
+	}
+	return limits.Admit(ctx, cost)
+}
+
+// buildAnswer follows the selected messages to their traces.
+func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selection) (*trace.Answer, error) {
+	steps := reservation{resources: s.engine.resources}
+	defer steps.release()
+	stitcher := stitch.New(ctx, s.engine.site, s, func(count int) error {
+		if steps.stepCount > smallQuerySteps {
+			s.SetPriority(schedule.LargeQuery)
+		}
+		return steps.addSteps(count)
+	})
+	stitcher.LooksUpEveryEnd = s.engine.reproducibleReads
+	stitcher.Component = plan.filter.component
+	stitcher.Select(selected.probes...)
+	traces, missing, err := stitcher.Finish()
+	if err != nil {
+		return nil, err
+	}
+	linkMissing, err := stitcher.ResolveLinks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	missing = timeline.NormalizeMissing(slices.Concat(selected.missing, missing, linkMissing))
+	answer := &trace.Answer{
+		ModelVersion: s.engine.version, Status: trace.Complete, Missing: trace.ConvertMissing(missing),
+		Selected: stitcher.ListSelectedFailures(traces), Traces: traces,
+	}
+	if len(missing) > 0 {
+		answer.Status = trace.Partial
+	}
+	if err := s.runTask(ctx, func(context.Context) error { return s.engine.checker.CheckAnswer(answer) }); err != nil {
+		return nil, err
+	}
+	return answer, nil
+}

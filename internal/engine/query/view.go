@@ -1,0 +1,259 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/packets/capture"
+)
+
+// maxUploadReordering is how far below a watermark a concurrent upload of the same agent is awaited.
+const maxUploadReordering = int64(2 * time.Second)
+
+// PendingRange is time that an agent has yet to deliver. It starts at the agent's watermark.
+type PendingRange struct {
+	Host deployment.HostIndex
+	timeline.Range
+	// AwaitEnd is the end of the part that is worth waiting for. A read of a tile that ends in it fails with a
+	// *PendingError, and a read of a later one yields timeline.NotFlushed.
+	AwaitEnd int64
+	// IsSilent says that the agent has stopped uploading.
+	IsSilent bool
+}
+
+// PendingError ends a computation that should start again once the watermark of Host has reached End.
+type PendingError struct {
+	Host deployment.HostIndex
+	End  int64
+}
+
+func (e *PendingError) Error() string {
+	return fmt.Sprintf("the capture of host %d has not arrived up to %d", e.Host, e.End)
+}
+
+// gap is a range that lacks coverage for a transient reason.
+type gap struct {
+	host deployment.HostIndex
+	timeline.Range
+	reason timeline.Reason
+}
+
+type hostTile struct {
+	host deployment.HostIndex
+	tile timeline.Tile
+}
+
+// view shows one query fixed coverage, although data arrives while it runs. The pending ranges are absent from the
+// start. Any other transient gap, such as a range that no reachable collector holds, stays absent once it is read.
+// It is safe for concurrent use.
+type view struct {
+	site    *deployment.Deployment
+	source  capture.Source
+	pending [][]PendingRange // by host; nil if there are none
+
+	holeCount atomic.Int64 // the length of windows
+	mutex     sync.RWMutex
+	holes     map[deployment.HostIndex][]gap // the gaps that reads have found outside pending
+	windows   map[hostTile]capture.Window    // of the tiles with a hole
+}
+
+func newView(site *deployment.Deployment, source capture.Source, pending []PendingRange) *view {
+	v := &view{site: site, source: source, holes: map[deployment.HostIndex][]gap{}, windows: map[hostTile]capture.Window{}}
+	if len(pending) > 0 {
+		v.pending = make([][]PendingRange, len(site.Hosts))
+	}
+	for index, next := range pending {
+		if v.pending[next.Host] == nil {
+			v.pending[next.Host] = pending[index : index+1 : index+1]
+		} else {
+			v.pending[next.Host] = append(v.pending[next.Host], next)
+		}
+	}
+	return v
+}
+
+func (v *view) listPending(host deployment.HostIndex) []PendingRange {
+	if v.pending == nil {
+		return nil
+	}
+	return v.pending[host]
+}
+
+func (v *view) overlapsPending(host deployment.HostIndex, span timeline.Range) bool {
+	return slices.ContainsFunc(v.listPending(host), func(pending PendingRange) bool { return pending.Overlaps(span) })
+}
+
+// checkArrival returns a *PendingError if the first pending tile of span is worth waiting for.
+func (v *view) checkArrival(host deployment.HostIndex, span timeline.Range) error {
+	for _, pending := range v.listPending(host) {
+		part := pending.Intersect(span)
+		if end := min(part.End, timeline.TileAt(part.Start).Range().End); !part.IsEmpty() && end <= pending.AwaitEnd {
+			return &PendingError{host, end}
+		}
+	}
+	return nil
+}
+
+// isInFlight reports whether absent lies so near below an awaited watermark that its upload has merely been overtaken.
+func (v *view) isInFlight(host deployment.HostIndex, absent timeline.Missing) bool {
+	return absent.Reason == timeline.NotFlushed && slices.ContainsFunc(v.listPending(host), func(pending PendingRange) bool {
+		return pending.AwaitEnd > pending.Start && absent.End <= pending.Start && absent.End > pending.Start-maxUploadReordering
+	})
+}
+
+// readWindow returns what the tap of host captured in tile.
+func (v *view) readWindow(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (capture.Window, error) {
+	if err := v.checkArrival(host, tile.Range()); err != nil {
+		return capture.Window{}, err
+	}
+	key := hostTile{host, tile}
+	if window, found := v.findWindow(key); found {
+		return window, nil
+	}
+	name, span := v.site.Hosts[host].Name, tile.Range()
+	var masked []timeline.Missing
+	for _, pending := range v.listPending(host) {
+		// A range that ends within the tile is followed by another agent's data, and is left to the source.
+		if pending.Overlaps(span) && pending.End >= span.End {
+			masked = append(masked, timeline.Missing{Host: name, Range: pending.Intersect(span), Reason: timeline.NotFlushed})
+			span.End = max(span.Start, pending.Start)
+		}
+	}
+	if span.IsEmpty() {
+		return capture.Window{Missing: timeline.NormalizeMissing(masked)}, nil
+	}
+	window, err := v.source.ReadWindow(ctx, name, span)
+	if err != nil {
+		return capture.Window{}, err
+	}
+	found := window.Missing
+	if slices.ContainsFunc(found, func(absent timeline.Missing) bool { return v.isInFlight(host, absent) }) {
+		return capture.Window{}, &PendingError{host, span.End}
+	}
+	if len(masked) > 0 {
+		window.Missing = timeline.NormalizeMissing(slices.Concat(found, masked))
+	}
+	if timeline.HasTransient(found) {
+		return v.recordHoles(key, window, found), nil
+	}
+	return window, nil
+}
+
+func (v *view) findWindow(key hostTile) (window capture.Window, found bool) {
+	if v.holeCount.Load() == 0 {
+		return window, false
+	}
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	window, found = v.windows[key]
+	return window, found
+}
+
+// recordHoles keeps window, whose source lacked missing. It returns the window of a concurrent read, if that was first.
+func (v *view) recordHoles(key hostTile, window capture.Window, missing []timeline.Missing) capture.Window {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if earlier, found := v.windows[key]; found {
+		return earlier
+	}
+	v.windows[key] = window
+	for _, absent := range missing {
+		if absent.IsTransient() {
+			v.holes[key.host] = append(v.holes[key.host], gap{key.host, absent.Range, absent.Reason})
+		}
+	}
+	v.holes[key.host] = mergeGaps(v.holes[key.host])
+	v.holeCount.Add(1)
+	return window
+}
+
+func (v *view) hasClosedHole(ctx context.Context) bool {
+	v.mutex.RLock()
+	var first []gap
+	for _, holes := range v.holes {
+		first = append(first, holes[0])
+	}
+	v.mutex.RUnlock()
+	return slices.ContainsFunc(first, func(hole gap) bool {
+		window, err := v.source.ReadWindow(ctx, v.site.Hosts[hole.host].Name, timeline.Range{Start: hole.Start, End: hole.Start + 1})
+		return err == nil && !timeline.HasTransient(window.Missing)
+	})
+}
+
+// listGaps returns the gaps in spans of which v knows, in the form of mergeGaps.
+func (v *view) listGaps(spans []tileSpan) (gaps []gap) {
+	addGap := func(known gap, span tileSpan) {
+		if known.Range = known.Intersect(span.getRange()); !known.IsEmpty() {
+			gaps = append(gaps, known)
+		}
+	}
+	for _, span := range spans {
+		for _, pending := range v.listPending(span.host) {
+			addGap(gap{span.host, pending.Range, timeline.NotFlushed}, span)
+		}
+	}
+	if v.holeCount.Load() > 0 {
+		v.mutex.RLock()
+		defer v.mutex.RUnlock()
+		for _, span := range spans {
+			for _, hole := range v.holes[span.host] {
+				addGap(hole, span)
+			}
+		}
+	}
+	return mergeGaps(gaps)
+}
+
+// hasGaps reports whether exactly gaps are absent from spans, and none of them is worth waiting for. It reads the
+// gaps of which v does not know yet.
+func (v *view) hasGaps(ctx context.Context, spans []tileSpan, gaps []gap) bool {
+	for _, expected := range gaps {
+		if v.checkArrival(expected.host, expected.Range) != nil {
+			return false
+		}
+	}
+	if slices.Equal(v.listGaps(spans), gaps) {
+		return true
+	}
+	for _, expected := range gaps {
+		for tile := timeline.TileAt(expected.Start); tile.Range().Start < expected.End; tile++ {
+			if window, err := v.readWindow(ctx, expected.host, tile); err != nil || !timeline.HasTransient(window.Missing) {
+				return false
+			}
+		}
+	}
+	return slices.Equal(v.listGaps(spans), gaps)
+}
+
+// isSilent reports whether absent lies in the pending range of an agent that has stopped.
+func (v *view) isSilent(absent gap) bool {
+	return slices.ContainsFunc(v.listPending(absent.host), func(pending PendingRange) bool {
+		return pending.IsSilent && pending.Intersect(absent.Range) == absent.Range
+	})
+}
+
+// mergeGaps sorts gaps by host and time, and joins those that touch and have one reason. It reuses their memory.
+func mergeGaps(gaps []gap) []gap {
+	if len(gaps) < 2 {
+		return gaps
+	}
+	slices.SortFunc(gaps, func(a, b gap) int {
+		return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.Start, b.Start), cmp.Compare(a.reason, b.reason))
+	})
+	merged := gaps[:1]
+	for _, next := range gaps[1:] {
+		if last := &merged[len(merged)-1]; last.host == next.host && last.reason == next.reason && next.Start <= last.End {
+			last.End = max(last.End, next.End)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
