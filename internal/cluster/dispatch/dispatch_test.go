@@ -23,7 +23,7 @@ func newTestRouter(t testing.TB, handlers ...http.Handler) (router *Router, owne
 		owners = append(owners, rpctest.StartPeer(t, handler))
 	}
 	dispatcher := NewDispatcher(testCluster{rpctest.NewEndpoint(t, nil)}, rpctest.ServiceName)
-	dispatcher.policy = dispatcher.cluster.Endpoint().NewHedgePolicy(time.Hour) // only a failure moves a task
+	dispatcher.policy = time.Second // only a failure moves a task
 	return dispatcher.NewRouter(t.Context(), func() []byte { return []byte("header") }), owners
 }
 
@@ -69,7 +69,7 @@ func TestFailover(t *testing.T) {
 
 func TestSlowTaskIsLeftToTheCaller(t *testing.T) {
 	router, owners := newTestRouter(t, newOwner(t, "first", func(ctx context.Context) error { <-ctx.Done(); return nil }))
-	router.policy = router.cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
+	router.policy = minHedgeDelay
 	expectResult(t, router, owners, "")
 }
 
