@@ -1,13 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/frontend/render/statustext"
 )
 
@@ -19,8 +24,10 @@ func newHoldCommand() *cobra.Command {
 	var hold api.Hold
 	var margin time.Duration
 	command := &cobra.Command{
-		Use:     "hold --server ADDRESS --start TIME --end TIME",
-		Short:   "Keep a time range past retention, and print the hold's id",
+		Use:   "hold --server ADDRESS --start TIME --end TIME",
+		Short: "Keep a time range past retention, and print the hold's id",
+		Long: `Keep a time range past retention, and print the hold's id. If the cluster lacks packets of the range, the hold is
+still created, the missing ranges are listed, and the exit status is 3.`,
 		Example: `  kilntrace hold --server 127.0.0.1:7400 --around 03:12 --note "refused route 12"`,
 		Args:    cobra.NoArgs,
 	}
@@ -34,10 +41,14 @@ func newHoldCommand() *cobra.Command {
 			return err
 		}
 		hold.Start, hold.End = time.Unix(0, span.Start).Add(-margin.Abs()), time.Unix(0, span.End).Add(margin.Abs())
-		if hold, err = client.AddHold(command.Context(), hold); err == nil {
-			_, err = fmt.Fprintln(command.OutOrStdout(), hold.ID)
+		created, err := client.AddHold(command.Context(), hold)
+		if err != nil {
+			return err
 		}
-		return err
+		if _, err := fmt.Fprintln(command.OutOrStdout(), created.ID); err != nil {
+			return err
+		}
+		return reportHoldGaps(command.ErrOrStderr(), created.Missing, span)
 	})
 
 	list := &cobra.Command{Use: "list --server ADDRESS", Short: "List the holds", Args: cobra.NoArgs}
@@ -46,4 +57,19 @@ func newHoldCommand() *cobra.Command {
 	setClientAction(release, func(client *api.Client, args []string) error { return client.ReleaseHold(release.Context(), args[0]) })
 	command.AddCommand(list, release)
 	return command
+}
+
+// reportHoldGaps lists the parts of missing that lie in window, and returns cli.ExitPartial if there are any.
+func reportHoldGaps(output io.Writer, missing []trace.Missing, window timeline.Range) error {
+	var gaps []trace.Missing
+	for _, absent := range missing {
+		absent.Start, absent.End = max(absent.Start, trace.Time(window.Start)), min(absent.End, trace.Time(window.End))
+		if absent.Start < absent.End {
+			gaps = append(gaps, absent)
+		}
+	}
+	if len(gaps) == 0 {
+		return nil
+	}
+	return cmp.Or[error](statustext.WriteHoldGaps(output, gaps), cli.ExitPartial)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,13 +20,12 @@ func newModelPublishCommand() *cobra.Command {
 		Short: "Store a model in the cluster and print its version",
 		Args:  cobra.ExactArgs(1),
 	}
-	command.Flags().StringVar(&fromText, "from", "", "use the model only for queries that start at or after `TIME` (default: for all)")
-	setClientAction(command, func(client *api.Client, args []string) (err error) {
-		var from time.Time
-		if fromText != "" {
-			if from, err = (timespec.Parser{Location: time.Local, Reference: time.Now()}).ParseTime(fromText); err != nil {
-				return input.Errorf("--from: %w", err)
-			}
+	command.Flags().StringVar(&fromText, "from", "",
+		"use the model for queries that start at or after `TIME`, or for 'all' (default: now; for the first model, all)")
+	setClientAction(command, func(client *api.Client, args []string) error {
+		from, err := parseModelStart(fromText)
+		if err != nil {
+			return err
 		}
 		loaded, err := model.Load(args[0])
 		if err != nil {
@@ -36,10 +36,30 @@ func newModelPublishCommand() *cobra.Command {
 			return err
 		}
 		info, err := client.PublishModel(command.Context(), data, from)
-		if err == nil {
-			_, err = fmt.Fprintln(command.OutOrStdout(), info.Version)
+		if err != nil {
+			return err
 		}
+		if fromText == "" && !info.From.IsZero() {
+			command.PrintErrf("the model applies from %s; earlier time keeps its model, unless you repeat this with --from all\n",
+				info.From.Format(time.RFC3339))
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), info.Version)
 		return err
 	})
 	return command
+}
+
+// parseModelStart converts the value of --from for api.Client.PublishModel.
+func parseModelStart(text string) (time.Time, error) {
+	switch strings.ToLower(text) {
+	case "":
+		return time.Time{}, nil
+	case "all":
+		return api.AllTime, nil
+	}
+	from, err := timespec.Parser{Location: time.Local, Reference: time.Now()}.ParseTime(text)
+	if err != nil {
+		return from, input.Errorf("--from: %w", err)
+	}
+	return from, nil
 }

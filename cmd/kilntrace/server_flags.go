@@ -2,6 +2,8 @@ package main
 
 import (
 	"os"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +19,7 @@ type serverFlags struct {
 }
 
 func (f *serverFlags) registerFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.address, "server", "", "`ADDRESS` (HOST:PORT) of any collector")
+	command.Flags().StringVar(&f.address, "server", "", "`ADDRESS` (HOST:PORT) of any collector; with a comma-separated list, the next is used when one fails")
 	addCredentialsFlag(command, &f.credentialsPath)
 }
 
@@ -29,7 +31,8 @@ func (f *serverFlags) newClient() (*api.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return api.NewClient(f.address, identity)
+	addresses := strings.FieldsFunc(f.address, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+	return api.NewFailoverClient(addresses, identity)
 }
 
 func addCredentialsFlag(command *cobra.Command, path *string) {

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
+	"kilntrace/internal/engine/trace"
 )
 
 // The routes that read and change the catalog.
@@ -31,7 +33,11 @@ type ModelInfo struct {
 	Size        int       `json:"size"`
 }
 
-// PublishModel stores a model file in the catalog, applying from the given time.
+// AllTime is the from of a model that replaces the earlier ones for all data.
+var AllTime = time.Unix(0, 0).UTC()
+
+// PublishModel stores a model file in the catalog, applying from the given time. With a zero from, the first model
+// applies to all time, and a later one from now.
 func (c *Client) PublishModel(ctx context.Context, data []byte, from time.Time) (info ModelInfo, err error) {
 	parameters := url.Values{}
 	setTime(parameters, "from", from)
@@ -62,8 +68,24 @@ type Hold struct {
 	Note  string    `json:"note,omitempty"`
 }
 
+// Range returns the held interval.
+func (h Hold) Range() timeline.Range {
+	return timeline.Range{Start: h.Start.UnixNano(), End: h.End.UnixNano()}
+}
+
+// IncludesHost reports whether the hold applies to host.
+func (h Hold) IncludesHost(host string) bool {
+	return len(h.Hosts) == 0 || slices.Contains(h.Hosts, host)
+}
+
+// CreatedHold is a new hold, and the time in it of which the cluster has no packets to keep.
+type CreatedHold struct {
+	Hold
+	Missing []trace.Missing `json:"missing"`
+}
+
 // AddHold creates a hold and returns it with its ID.
-func (c *Client) AddHold(ctx context.Context, hold Hold) (created Hold, err error) {
+func (c *Client) AddHold(ctx context.Context, hold Hold) (created CreatedHold, err error) {
 	err = c.CallJSON(ctx, http.MethodPost, HoldsPath, hold, &created)
 	return created, err
 }

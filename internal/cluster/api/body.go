@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,28 @@ type HandlerFunc func(w http.ResponseWriter, r *http.Request) error
 func (f HandlerFunc) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := f(w, r); err != nil {
 		WriteError(w, err)
+	}
+}
+
+// NewJSONHandler returns a handler that decodes a request of at most maxSize bytes, and responds with the result of handle.
+func NewJSONHandler[Request, Response any](maxSize int64, handle func(context.Context, Request) (Response, error)) HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var request Request
+		if err := ReadJSON(w, r, maxSize, &request); err != nil {
+			return err
+		}
+		return NewResultHandler(func(r *http.Request) (Response, error) { return handle(r.Context(), request) })(w, r)
+	}
+}
+
+// NewResultHandler returns a handler that responds with the result of handle as JSON.
+func NewResultHandler[Response any](handle func(*http.Request) (Response, error)) HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		response, err := handle(r)
+		if err == nil {
+			WriteJSON(w, response)
+		}
+		return err
 	}
 }
 

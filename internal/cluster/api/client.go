@@ -27,12 +27,22 @@ type Member = placement.Member
 // request, so that a new identity at an old address is never mistaken for its predecessor.
 const NodeHeader = "Kilntrace-Node"
 
+const (
+	// ProtocolVersion numbers the protocol between collectors, and the commands of their catalog.
+	ProtocolVersion = 2
+	// ProtocolHeader holds the ProtocolVersion of a request's sender. Version 1 does not send it.
+	ProtocolHeader = "Kilntrace-Protocol"
+)
+
+var protocolHeaderValue = []string{strconv.Itoa(ProtocolVersion)}
+
 // MaxResponseSize is the size limit of a response body that Call reads, in bytes.
 const MaxResponseSize = 1 << 30
 
-// Client sends requests to one collector. It is safe for concurrent use.
+// Client sends requests to one collector, or to any of a list. It is safe for concurrent use.
 type Client struct {
-	address string
+	address string        // the first of the list
+	servers *failoverList // nil with one address
 	nodeID  string
 	scheme  string
 	http    *http.Client
@@ -126,6 +136,7 @@ func (c *Client) NewRequest(ctx context.Context, method, path string, body []byt
 	if c.nodeID != "" {
 		request.Header.Set(NodeHeader, c.nodeID)
 	}
+	request.Header[ProtocolHeader] = protocolHeaderValue
 	// Every route is idempotent. This lets net/http resend after a pooled connection was closed.
 	request.Header["Idempotency-Key"] = nil
 	return request, nil
@@ -133,6 +144,10 @@ func (c *Client) NewRequest(ctx context.Context, method, path string, body []byt
 
 // Do sends request. A status of 300 or more is an Error; otherwise the caller closes the body.
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
+	return sendWithFailover(c, request, (*Client).sendOnce)
+}
+
+func (c *Client) sendOnce(request *http.Request) (*http.Response, error) {
 	if isQueryPath(request.URL.Path) {
 		return c.sendQuery(request)
 	}
@@ -166,11 +181,11 @@ func (c *Client) Call(ctx context.Context, method, path string, body []byte) ([]
 	if err != nil {
 		return nil, err
 	}
-	return c.fetchBody(request)
+	return sendWithFailover(c, request, (*Client).fetchBody)
 }
 
 func (c *Client) fetchBody(request *http.Request) ([]byte, error) {
-	response, err := c.Do(request)
+	response, err := c.sendOnce(request)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 
@@ -73,6 +74,9 @@ func readError(response *http.Response) error {
 func classifyTransportError(address string, err error) error {
 	if _, found := errors.AsType[*tls.CertificateVerificationError](err); found {
 		return input.Errorf("collector %s does not match --credentials: %w", address, err)
+	}
+	if alert, found := errors.AsType[*net.OpError](err); found && alert.Op == "remote error" && strings.Contains(alert.Error(), "certificate") {
+		return input.Errorf("collector %s rejects --credentials: %w", address, err)
 	}
 	if errors.Is(err, http.ErrSchemeMismatch) {
 		return input.Errorf("collector %s runs without TLS, but --credentials was given", address)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -67,20 +68,39 @@ func (c *Client) ExplainJSON(ctx context.Context, query trace.Query, modelVersio
 	if !credentials.IsLoopback(c.address) { // loopback is faster than compression
 		request.Header.Set("Accept-Encoding", zstdEncoding)
 	}
-	response, err := c.Do(request)
+	answer, err := sendWithFailover(c, request, func(server *Client, request *http.Request) (encodedAnswer, error) {
+		answer, err := server.fetchAnswer(request)
+		if err == nil && answer.status == trace.Refused && c.servers != nil && server.CheckReady(ctx) != nil {
+			return answer, errNotReady
+		}
+		return answer, err
+	})
+	if errors.Is(err, errNotReady) {
+		err = nil // no collector gave more than this refusal
+	}
+	return answer.body, answer.status, err
+}
+
+type encodedAnswer struct {
+	body   []byte
+	status trace.Status
+}
+
+func (c *Client) fetchAnswer(request *http.Request) (encodedAnswer, error) {
+	response, err := c.sendOnce(request)
 	if err != nil {
-		return nil, "", err
+		return encodedAnswer{}, err
 	}
 	defer response.Body.Close()
 	status := trace.Status(response.Header.Get(StatusHeader))
 	if status == "" {
-		return nil, "", fmt.Errorf("server %s is not a collector: its response lacks the header %s", c.address, StatusHeader)
+		return encodedAnswer{}, fmt.Errorf("server %s is not a collector: its response lacks the header %s", c.address, StatusHeader)
 	}
 	body, err := readAnswerBody(response)
 	if err != nil {
-		return nil, "", fmt.Errorf("collector %s: read answer: %w", c.address, err)
+		return encodedAnswer{}, fmt.Errorf("collector %s: read answer: %w", c.address, err)
 	}
-	return body, status, nil
+	return encodedAnswer{body, status}, nil
 }
 
 // Explain returns the answer to query. It is an ExplainFunc.

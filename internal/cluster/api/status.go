@@ -34,12 +34,13 @@ type CollectorState string
 
 // The collector states.
 const (
-	CollectorReady    CollectorState = "ready"
-	CollectorNotReady CollectorState = "not_ready" // its catalog is not known to be current
-	CollectorSlow     CollectorState = "slow"      // writes are diverted to other collectors
-	CollectorFull     CollectorState = "disk_full"
-	CollectorDraining CollectorState = "draining"
-	CollectorDown     CollectorState = "down"
+	CollectorReady        CollectorState = "ready"
+	CollectorNotReady     CollectorState = "not_ready"     // its catalog is not known to be current
+	CollectorCatalogError CollectorState = "catalog_error" // it cannot write its catalog; see CollectorStatus.CatalogError
+	CollectorSlow         CollectorState = "slow"          // writes are diverted to other collectors
+	CollectorFull         CollectorState = "disk_full"
+	CollectorDraining     CollectorState = "draining"
+	CollectorDown         CollectorState = "down"
 )
 
 // CollectorStatus is the state of one collector. Its counts are zero if it is down.
@@ -53,6 +54,7 @@ type CollectorStatus struct {
 	FreeBytes      int64          `json:"free_bytes"`
 	RepairBacklog  int            `json:"repair_backlog"`  // partitions whose copies are unchecked or too few
 	CorruptRecords int64          `json:"corrupt_records"` // found since the process started
+	CatalogError   string         `json:"catalog_error,omitempty"`
 }
 
 // AgentState summarizes the uploads of a host.

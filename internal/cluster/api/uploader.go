@@ -53,19 +53,16 @@ type Uploader struct {
 
 // NewUploader returns an Uploader that learns the roster from the collectors at addresses.
 func NewUploader(addresses []string, identity *credentials.Identity) (*Uploader, error) {
-	if len(addresses) == 0 {
-		return nil, input.Errorf("no collector address was given")
+	seeds, err := parseMembers(addresses, identity)
+	if err != nil {
+		return nil, err
 	}
-	uploader := &Uploader{suspectUntil: map[string]time.Time{}}
-	for _, address := range addresses {
-		client, err := NewClient(address, identity)
-		if err != nil {
-			return nil, err
-		}
-		uploader.client, uploader.seeds = client, append(uploader.seeds, Member{Address: client.address})
+	client, err := NewClient(seeds[0].Address, identity)
+	if err != nil {
+		return nil, err
 	}
-	uploader.client.http.Transport.(*http.Transport).DialContext = nodeDialer.DialContext
-	return uploader, nil
+	client.http.Transport.(*http.Transport).DialContext = nodeDialer.DialContext
+	return &Uploader{client: client, seeds: seeds, suspectUntil: map[string]time.Time{}}, nil
 }
 
 // Close closes idle connections.
@@ -225,19 +222,34 @@ func (u *Uploader) recordResponse(ctx context.Context, failed []Member, rosterVe
 }
 
 func (u *Uploader) refreshRoster(ctx context.Context) error {
+	roster, err := askAnyCollector(ctx, u, (*Client).GetRoster)
+	if err != nil {
+		return fmt.Errorf("get roster: %w", err)
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.roster = roster
+	return nil
+}
+
+// DescribeHost returns what the model that applies at the given time says about host.
+func (u *Uploader) DescribeHost(ctx context.Context, host string, at int64) (HostDescription, error) {
+	return askAnyCollector(ctx, u, func(client *Client, ctx context.Context) (HostDescription, error) {
+		return client.DescribeHost(ctx, host, at)
+	})
+}
+
+// askAnyCollector returns the first result of ask from a collector that u knows.
+func askAnyCollector[Result any](ctx context.Context, u *Uploader, ask func(*Client, context.Context) (Result, error)) (none Result, failure error) {
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
-	var failure error
-	for result := range hedge.Run(ctx, u.rankTargets("", 0), 1, minHedgeDelay/2, func(target Member) (Roster, error) {
-		return u.client.ForMember(target).GetRoster(ctx)
+	for result := range hedge.Run(ctx, u.rankTargets("", 0), 1, minHedgeDelay/2, func(target Member) (Result, error) {
+		return ask(u.client.ForMember(target), ctx)
 	}) {
 		if result.Err == nil {
-			u.mutex.Lock()
-			u.roster = result.Value
-			u.mutex.Unlock()
-			return nil
+			return result.Value, nil
 		}
 		failure = selectError(failure, result.Err)
 	}
-	return fmt.Errorf("get roster: %w", selectError(failure, ctx.Err()))
+	return none, selectError(failure, ctx.Err())
 }

@@ -143,6 +143,11 @@ func ParseRange(parameters url.Values) (timeline.Range, error) {
 	return MakeRange(start, end)
 }
 
+// MeasureRange returns the length of span, saturating instead of overflowing.
+func MeasureRange(span timeline.Range) time.Duration {
+	return time.Unix(0, span.End).Sub(time.Unix(0, span.Start))
+}
+
 // MakeRange converts [start, end), which must be non-empty and representable in Unix nanoseconds.
 func MakeRange(start, end time.Time) (timeline.Range, error) {
 	if start.Before(time.Unix(0, math.MinInt64)) || end.After(time.Unix(0, math.MaxInt64)) || !start.Before(end) {

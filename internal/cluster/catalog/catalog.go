@@ -3,10 +3,11 @@
 //
 // Every collector holds a replica, and the leader keeps up to five of them as voters. Beyond Raft,
 // the package allows for a voter that restarts with an old disk (guard.go), and lets any replica
-// show that it is current without asking a leader (currency.go).
+// show that it is current without asking a leader (read_index.go).
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -66,9 +67,10 @@ type Catalog struct {
 	lifetime    context.Context // ends when Run stops
 	endLifetime context.CancelFunc
 
-	raft   atomic.Pointer[raft.Raft] // nil until the vote guard has a floor
-	floor  atomic.Pointer[voteFloor]
-	joined atomic.Bool
+	raft    atomic.Pointer[raft.Raft] // nil until the vote guard has a floor
+	floor   atomic.Pointer[voteFloor]
+	joined  atomic.Bool
+	isStale atomic.Bool // the last periodic Sync failed
 }
 
 // Open loads the replica in config.Directory. A directory without one gets a new identity.
@@ -92,9 +94,13 @@ func Open(config Config) (*Catalog, error) {
 	case config.Bootstrap || config.Recover:
 		err = c.becomeOnlyVoter()
 	}
-	if err != nil {
+	if err := cmp.Or(err, log.getFailure()); err != nil {
 		log.file.Close()
 		return nil, err
+	}
+	if log.erasedSize > 0 {
+		config.Logger.Warn("erased an incomplete or corrupt end of the catalog log; the other collectors will restore it",
+			"file", logName, "offset", log.size, "bytes", log.erasedSize)
 	}
 	c.machine = newStateMachine(log)
 	c.transport = &transport{catalog: c, requests: make(chan raft.RPC)}
@@ -112,7 +118,7 @@ func (c *Catalog) Handler() http.Handler {
 	mux.Handle("POST "+votePath, serveRPC[raft.RequestVoteRequest](c.transport))
 	mux.Handle("POST "+preVotePath, serveRPC[raft.RequestPreVoteRequest](c.transport))
 	mux.Handle("POST "+proposePath, api.HandlerFunc(c.serveProposal))
-	mux.HandleFunc("GET "+probePath, c.serveProbe)
+	mux.Handle("GET "+probePath, api.HandlerFunc(c.serveProbe))
 	return mux
 }
 
@@ -125,6 +131,10 @@ func (c *Catalog) Run(ctx context.Context) error {
 		for wait.SleepUntilTick(ctx, idleInterval) {
 			c.reconcileServers(ctx)
 		}
+		return nil
+	})
+	group.Go(func() error {
+		c.monitorDisk(ctx)
 		return nil
 	})
 	group.Go(func() error { return c.runRaft(ctx) })
@@ -183,8 +193,6 @@ func (c *Catalog) GetState() *State {
 // PersistState returns nil once a restart from this disk begins with the local state or a later one.
 func (c *Catalog) PersistState() error {
 	err := c.log.markCommitted(c.GetState().Index)
-	c.log.mutex.Lock()
-	defer c.log.mutex.Unlock()
 	return errors.Join(err, c.log.syncFile())
 }
 

@@ -62,7 +62,7 @@ func (c *Catalog) describeLog() probeResult {
 	}
 }
 
-func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) {
+func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) error {
 	result := c.describeLog()
 	if r.URL.Query().Has("confirm") && result.Floor != nil {
 		ctx, cancel := context.WithTimeout(r.Context(), probeTimeout/4)
@@ -71,12 +71,16 @@ func (c *Catalog) serveProbe(w http.ResponseWriter, r *http.Request) {
 			result.Confirmed = &voteFloor{term, c.log.getPosition(state.Index)}
 		}
 	}
+	if err := c.checkDurable(); err != nil {
+		return err
+	}
 	api.WriteJSON(w, result)
+	return nil
 }
 
-func (c *Catalog) probe(ctx context.Context, member api.Member, query string) (result probeResult, err error) {
+func (c *Catalog) probeReplica(ctx context.Context, member api.Member, query string) (result probeResult, err error) {
 	if member.ID == c.self.ID {
-		return c.describeLog(), nil
+		return c.describeLog(), c.checkDurable()
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -132,7 +136,7 @@ func (c *Catalog) adoptFloor(floor *voteFloor) error {
 func (c *Catalog) findFloor(ctx context.Context, knownVoters []api.Member) (*voteFloor, []api.Member, error) {
 	own, contacts := c.describeLog(), c.listContacts(knownVoters...)
 	results := map[string]probeResult{}
-	for response := range hedge.RunAll(ctx, contacts, func(contact api.Member) (probeResult, error) { return c.probe(ctx, contact, "?confirm") }) {
+	for response := range hedge.RunAll(ctx, contacts, func(contact api.Member) (probeResult, error) { return c.probeReplica(ctx, contact, "?confirm") }) {
 		result, address := response.Value, response.Target.Address
 		if response.Err != nil {
 			continue

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -40,22 +41,29 @@ type logRecord struct {
 // logStore is Raft's log and stable store: the library's in-memory store, with a checksummed file
 // of its changes. Reading stops at the first invalid record. That turns a corrupt disk into an old
 // disk, which a starting voter has to allow for anyway.
+//
+// After a failed fsync the kernel may have dropped the dirty pages, so a later fsync of that file proves nothing. The
+// store then keeps changes in memory only, and getFailure is not nil until rewriteFile has written them to a new file.
+// Raft is not told, since it panics on such errors; instead the catalog sends and confirms nothing meanwhile.
 type logStore struct {
 	*raft.InmemStore
-	nodeID    string
-	directory fileutil.Directory
+	nodeID     string
+	directory  fileutil.FileSystem
+	erasedSize int // of the data after the last valid record, at the start
 
 	snapshotMutex sync.RWMutex // held exclusively while a snapshot replaces entries
 	snapshot      atomic.Pointer[snapshot]
 
-	mutex           sync.Mutex
-	file            *os.File
-	size            int64 // of the valid records
-	allocated       int64
-	isRenamePending bool
-	compactedSize   int64                // the size at the last compaction
-	stableRecords   map[string]logRecord // the latest by key
-	committed       uint64               // an index that is known to be committed
+	failure    atomic.Pointer[error] // why the file may lack a change that is in memory
+	writeError atomic.Pointer[error] // why the last append of entries was refused
+
+	mutex         sync.Mutex
+	file          fileutil.File
+	size          int64 // of the valid records
+	allocated     int64
+	compactedSize int64                // the size at the last compaction
+	stableRecords map[string]logRecord // the latest by key
+	committed     uint64               // an index that is known to be committed
 }
 
 func openLogStore(directory string) (*logStore, error) {
@@ -68,6 +76,7 @@ func openLogStore(directory string) (*logStore, error) {
 	if err == nil {
 		s.allocated = int64(len(data))
 		err = s.replayRecords(data)
+		s.erasedSize = len(bytes.TrimRight(data[s.size:], "\x00"))
 	}
 	if err == nil { // erase what follows the valid records, so that it cannot reappear after new ones
 		_, err = file.WriteAt(make([]byte, s.allocated-s.size), s.size)
@@ -129,7 +138,8 @@ func encodeRecords(records ...logRecord) (data []byte, err error) {
 	return data, nil
 }
 
-// writeRecord appends record and applies it. Only a commit mark skips the fsync.
+// writeRecord appends record and applies it. It returns an error only for entries and commit marks that it has not
+// written, which Raft and markCommitted repeat. Any other error becomes the store's failure.
 func (s *logStore) writeRecord(record logRecord) error {
 	data, err := encodeRecords(record)
 	if err != nil {
@@ -137,21 +147,60 @@ func (s *logStore) writeRecord(record logRecord) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	end := s.size + int64(len(data))
+	if s.getFailure() != nil {
+		return s.applyRecord(record)
+	}
+	isCommitMark := record.Committed != 0
+	err = s.appendData(data)
+	switch {
+	case err != nil && isCommitMark:
+		return err
+	case err != nil && record.Entries != nil:
+		s.writeError.Store(&err)
+		return err
+	case err == nil && !isCommitMark:
+		s.writeError.Store(nil)
+		err = s.file.Sync()
+	}
+	s.recordFailure(err)
+	return s.applyRecord(record)
+}
+
+// appendData writes data after the valid records. The caller holds s.mutex.
+func (s *logStore) appendData(data []byte) error {
 	if _, err := s.file.WriteAt(data, s.size); err != nil {
 		return err
 	}
-	if s.allocated-end < logPreallocation/2 {
-		length, _ := s.file.WriteAt(make([]byte, logPreallocation), end) // on a full disk, use what remains
-		s.allocated = end + int64(length)
+	s.size += int64(len(data))
+	if s.allocated-s.size < logPreallocation/2 {
+		length, _ := s.file.WriteAt(make([]byte, logPreallocation), s.size) // on a full disk, use what remains
+		s.allocated = s.size + int64(length)
 	}
-	if record.Committed == 0 {
-		if err := s.syncFile(); err != nil {
-			return err
-		}
+	return nil
+}
+
+func (s *logStore) recordFailure(err error) {
+	if err != nil {
+		s.failure.Store(new(fmt.Errorf("%s is not durable: %w", logName, err)))
 	}
-	s.size = end
-	return s.applyRecord(record)
+}
+
+// getFailure returns nil if every change in memory, commit marks aside, is durable.
+func (s *logStore) getFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// syncFile makes the commit marks durable.
+func (s *logStore) syncFile() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.getFailure() == nil {
+		s.recordFailure(s.file.Sync())
+	}
+	return s.getFailure()
 }
 
 // beginCompaction reports whether the file has doubled since it last did so, or since rewriteFile.
@@ -180,33 +229,28 @@ func (s *logStore) rewriteFile() error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(string(s.directory), logName)
-	file, err := os.OpenFile(path+".tmp", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	const temporaryName = logName + fileutil.TemporarySuffix
+	file, err := s.directory.Create(temporaryName)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(append(data, make([]byte, logPreallocation)...))
+	_, err = file.WriteAt(append(data, make([]byte, logPreallocation)...), 0)
 	if err = errors.Join(err, file.Sync()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = s.directory.Rename(temporaryName, logName)
 	}
 	if err != nil {
-		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+		return errors.Join(err, file.Close(), s.directory.Remove(temporaryName))
 	}
 	s.file.Close()
-	s.file, s.size, s.compactedSize, s.allocated = file, int64(len(data)), int64(len(data)), int64(len(data))+logPreallocation
-	s.isRenamePending = true
-	return s.syncFile()
-}
-
-// syncFile makes the file and its name durable. The caller holds s.mutex.
-func (s *logStore) syncFile() error {
-	if s.isRenamePending {
-		if err := s.directory.SyncDirectory(); err != nil {
-			return err
-		}
-		s.isRenamePending = false
+	s.file = file
+	s.size = int64(len(data))
+	s.compactedSize, s.allocated = s.size, s.size+logPreallocation
+	if err := s.directory.SyncDirectory(); err != nil {
+		s.recordFailure(err)
+		return err
 	}
-	return s.file.Sync()
+	s.failure.Store(nil)
+	return nil
 }
 
 // markCommitted records that index is committed. After a restart without a majority, the replica

@@ -28,6 +28,9 @@ var ErrRetired = errors.New("this collector was decommissioned")
 // HasJoined reports whether this collector has been a member with its final voting role since it started.
 func (c *Catalog) HasJoined() bool { return c.joined.Load() }
 
+// IsCurrent reports whether the replica has joined, and a majority of voters confirmed it at the last periodic check.
+func (c *Catalog) IsCurrent() bool { return c.joined.Load() && !c.isStale.Load() }
+
 // maintainMembership keeps this collector in the roster, with its current address and zone.
 func (c *Catalog) maintainMembership(ctx context.Context) error {
 	warnAt := time.Now().Add(3 * time.Second)
@@ -38,6 +41,7 @@ func (c *Catalog) maintainMembership(ctx context.Context) error {
 			syncCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 			state, err = c.Sync(syncCtx)
 			cancel()
+			c.isStale.Store(err != nil)
 		}
 		if err == nil && slices.Contains(state.Roster.Members, c.self) {
 			if c.joined.Load() || c.hasFinalRole(state) {
@@ -102,7 +106,7 @@ func (c *Catalog) reconcileServers(ctx context.Context) {
 	for c.IsLeader() && c.GetState().Index == c.log.getLastPosition().Index {
 		change, found := planChange(c.GetState(), c.listServers(), c.config.GetDowntime, func(member api.Member) bool {
 			index := c.GetState().Index
-			result, err := c.probe(ctx, member, "")
+			result, err := c.probeReplica(ctx, member, "")
 			return err == nil && result.Floor != nil && result.Position.Index >= index
 		})
 		if !found {

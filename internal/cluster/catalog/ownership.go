@@ -22,6 +22,10 @@ type Host struct {
 	// Repeated is the owned time that the host's clock passed again after a backward step. The cluster
 	// lacks the packets of the second pass.
 	Repeated []timeline.Range
+	// Expired is the owned time whose retention has ended. Readers ignore its segments, and only then may a
+	// collector delete them.
+	Expired  []timeline.Range `json:",omitempty"`
+	Renewals []Renewal        `json:",omitempty"` // at most one for each epoch
 }
 
 // Span is a range and its owner.
@@ -43,6 +47,7 @@ type Claim struct {
 	Epoch      api.Epoch        `json:"epoch"`
 	Version    uint64           `json:"version"`
 	Watermarks map[uint64]int64 `json:"watermarks,omitempty"` // by epoch
+	Renewal    *Renewal         `json:"renewal,omitempty"`    // of the claimant
 }
 
 // ClipSpans returns the parts of the spans that lie in r.
@@ -63,6 +68,7 @@ type Ownership struct {
 	Owned     bool // by the epoch
 	Unowned   bool
 	Contested bool // owned by another epoch, and not settled
+	Expired   bool
 }
 
 // GetOwnership returns the ownership of r for the given epoch.
@@ -75,6 +81,7 @@ func (h Host) GetOwnership(epoch uint64, r timeline.Range) (ownership Ownership)
 		position = span.End
 	}
 	ownership.Unowned = ownership.Unowned || position < r.End
+	ownership.Expired = len(clipRanges(h.Expired, r)) > 0
 	return ownership
 }
 
@@ -83,9 +90,14 @@ func (h Host) ListContested(epoch api.Epoch) []Span {
 	return slices.DeleteFunc(h.ClipSpans(epoch.Range()), func(span Span) bool { return span.Epoch == epoch.ID || span.Settled })
 }
 
+// removeSpans returns the spans without the time in r.
+func (h Host) removeSpans(r timeline.Range) []Span {
+	return append(h.ClipSpans(timeline.Range{End: r.Start}), h.ClipSpans(timeline.Range{Start: r.End, End: api.OpenEnd})...)
+}
+
 func (h Host) applyClaim(claim Claim) []Span {
 	claimed, claimant := claim.Epoch.Range(), claim.Epoch.ID
-	spans := append(h.ClipSpans(timeline.Range{End: claimed.Start}), h.ClipSpans(timeline.Range{Start: claimed.End, End: api.OpenEnd})...)
+	spans := h.removeSpans(claimed)
 	position := claimed.Start
 	for _, span := range h.ClipSpans(claimed) {
 		if !span.Settled && span.Epoch != claimant {

@@ -30,7 +30,7 @@ func TestClaimsNeverChangeTheOwnerOfStoredData(t *testing.T) {
 		for range 20 {
 			start := random.Int64N(instantCount)
 			epoch := api.Epoch{Host: "host", ID: 1 + random.Uint64N(6), Start: start, End: start + 1 + random.Int64N(instantCount-start)}
-			claim := Claim{epoch, state.Hosts["host"].Version, maps.Clone(watermarks)}
+			claim := Claim{Epoch: epoch, Version: state.Hosts["host"].Version, Watermarks: maps.Clone(watermarks)}
 			state = state.applyCommand(state.Index+1, Command{Claim: &claim})
 			host := state.Hosts["host"]
 			if ownership := host.GetOwnership(epoch.ID, epoch.Range()); ownership.Unowned || ownership.Contested {

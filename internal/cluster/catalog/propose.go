@@ -60,7 +60,7 @@ func (c *Catalog) submitCommand(ctx context.Context, command Command, mayForward
 		if err := waitForFuture(ctx, future); err != nil {
 			return 0, err
 		}
-		return future.Index(), nil
+		return future.Index(), c.checkDurable() // the only voter commits alone
 	}
 	address, id := node.LeaderWithID()
 	if id == "" || !mayForward {

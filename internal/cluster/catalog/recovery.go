@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/hashicorp/raft"
 
@@ -15,19 +16,24 @@ const recoveryTermStep = 1000
 
 // becomeOnlyVoter commits a configuration of this collector alone. Raft must not be running.
 func (c *Catalog) becomeOnlyVoter() error {
-	join, err := json.Marshal(Command{ClusterID: generateID(), Join: &c.self})
-	if err != nil {
-		return err
-	}
+	term, lastIndex := c.log.getTerm()+recoveryTermStep, c.log.getLastPosition().Index
 	configuration := raft.Configuration{Servers: []raft.Server{{ID: raft.ServerID(c.self.ID), Address: raft.ServerAddress(c.self.Address)}}}
-	term, index := c.log.getTerm()+recoveryTermStep, c.log.getLastPosition().Index
-	if err := errors.Join(c.log.SetUint64(currentTermKey, term), c.log.StoreLogs([]*raft.Log{
-		{Index: index + 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration)},
-		{Index: index + 2, Term: term, Type: raft.LogCommand, Data: join},
-	})); err != nil {
+	entries := []*raft.Log{{Index: lastIndex + 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration)}}
+	commands := []Command{{ClusterID: generateID(), Join: &c.self}}
+	if lastIndex == 0 { // a new cluster has no member of an earlier release
+		commands = slices.Insert(commands, 0, Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion}})
+	}
+	for _, command := range commands {
+		data, err := json.Marshal(command)
+		if err != nil {
+			return err
+		}
+		entries = append(entries, &raft.Log{Index: lastIndex + 1 + uint64(len(entries)), Term: term, Type: raft.LogCommand, Data: data})
+	}
+	if err := errors.Join(c.log.SetUint64(currentTermKey, term), c.log.StoreLogs(entries)); err != nil {
 		return err
 	}
-	return c.log.writeRecord(logRecord{Committed: index + 2})
+	return c.log.writeRecord(logRecord{Committed: lastIndex + uint64(len(entries))})
 }
 
 // isOnlyPeerReplaced reports whether this is a cluster of two whose other collector has returned
@@ -39,7 +45,7 @@ func (c *Catalog) isOnlyPeerReplaced(ctx context.Context) bool {
 		c.GetState().IsDraining(c.self.ID) || c.config.GetDowntime(others[0].ID) == 0 {
 		return false
 	}
-	result, err := c.probe(ctx, api.Member{Address: others[0].Address}, "")
+	result, err := c.probeReplica(ctx, api.Member{Address: others[0].Address}, "")
 	return err == nil && result.NodeID != others[0].ID && result.Position.Index == 0
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/placement"
 )
 
 // State is the catalog after a prefix of the log. It is immutable.
@@ -17,16 +18,25 @@ type State struct {
 	Draining  []string // ids of the members that are being decommissioned
 	Retired   []string // ids that were decommissioned and may not join again
 	Hosts     map[string]Host
-	// ClaimIndex is the index of the last claim. Only a claim gives an owner to an unowned range.
-	ClaimIndex uint64
-	Models     []Model // in order of publication
-	Holds      []api.Hold
+	// Protocol is a version of the peer protocol that every member has, or 0 before the first Upgrade.
+	Protocol int `json:",omitempty"`
+	// CoverageIndex is the index of the last command that may have changed a result of GetCoverageVersion.
+	CoverageIndex uint64                          `json:"ClaimIndex"`
+	Owners        map[string]placement.Assignment `json:",omitempty"` // by host
+	Models        []Model                         // in order of publication
+	Holds         []api.Hold
 }
 
 // Model is a published model.
 type Model struct {
 	api.ModelInfo
 	Compressed []byte `json:"compressed"` // the model file, compressed with zstd
+}
+
+// Upgrade records the protocol version of the members, if the roster's version is still RosterVersion.
+type Upgrade struct {
+	Protocol      int    `json:"protocol"`
+	RosterVersion uint64 `json:"roster_version"`
 }
 
 // Command is one change of the catalog. Exactly one field besides ClusterID and Repeated is set.
@@ -44,7 +54,16 @@ type Command struct {
 	Publish     *Model         `json:"publish,omitempty"`
 	AddHold     *api.Hold      `json:"add_hold,omitempty"`
 	ReleaseHold string         `json:"release_hold,omitempty"`
+
+	// A replica of protocol 1 would skip the commands below, and Claim.Renewal. They require State.IsUpgraded.
+	Upgrade     *Upgrade                        `json:"upgrade,omitempty"`
+	Expire      *Expiry                         `json:"expire,omitempty"`
+	RemoveEpoch *Removal                        `json:"remove_epoch,omitempty"`
+	Assign      map[string]placement.Assignment `json:"assign,omitempty"` // by host; the other hosts keep their owners
 }
+
+// IsUpgraded reports whether every member has the peer protocol of this release.
+func (s *State) IsUpgraded() bool { return s.Protocol >= api.ProtocolVersion }
 
 // FindMember returns the member with the given id.
 func (s *State) FindMember(id string) (api.Member, bool) {
@@ -54,6 +73,9 @@ func (s *State) FindMember(id string) (api.Member, bool) {
 	}
 	return s.Roster.Members[index], true
 }
+
+// ListHostNames returns the keys of Hosts in ascending order.
+func (s *State) ListHostNames() []string { return slices.Sorted(maps.Keys(s.Hosts)) }
 
 // IsDraining reports whether the member with the given id is being decommissioned.
 func (s *State) IsDraining(id string) bool { return slices.Contains(s.Draining, id) }
@@ -77,21 +99,22 @@ func (s State) applyCommand(index uint64, command Command) *State {
 	case command.Remove != "":
 		s.removeMembers(hasID(command.Remove))
 	case command.Fence != nil:
-		if host := s.Hosts[command.Fence.Host]; host.Version == command.Fence.Version {
-			host.Fenced = true
-			s.setHost(command.Fence.Host, host)
-		}
+		s.applyFence(*command.Fence)
 	case command.Claim != nil:
-		if host := s.Hosts[command.Claim.Epoch.Host]; host.Version == command.Claim.Version {
-			host.Fenced, host.Spans = false, host.applyClaim(*command.Claim)
-			s.setHost(command.Claim.Epoch.Host, host)
-			s.ClaimIndex = index
-		}
+		s.applyClaim(*command.Claim)
 	case command.EndEpoch != nil:
-		host := s.Hosts[command.EndEpoch.Host]
-		host.Fenced, host.Spans = false, host.applyEnd(*command.EndEpoch)
-		host.Repeated = host.addRepeated(command.Repeated)
-		s.setHost(command.EndEpoch.Host, host)
+		s.applyEnd(*command.EndEpoch, command.Repeated)
+	case command.Expire != nil:
+		s.applyExpiry(*command.Expire)
+	case command.RemoveEpoch != nil:
+		s.applyRemoval(*command.RemoveEpoch)
+	case command.Upgrade != nil && command.Upgrade.RosterVersion == s.Roster.Version:
+		s.Protocol = max(s.Protocol, command.Upgrade.Protocol)
+	case command.Assign != nil:
+		owners := make(map[string]placement.Assignment, len(s.Owners))
+		maps.Copy(owners, s.Owners)
+		maps.Copy(owners, command.Assign)
+		s.Owners = owners
 	case command.Publish != nil:
 		s.Models = append(removeMatches(s.Models, func(model Model) bool {
 			return model.Version == command.Publish.Version && model.From.Equal(command.Publish.From)
@@ -102,6 +125,36 @@ func (s State) applyCommand(index uint64, command Command) *State {
 		s.Holds = removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.ReleaseHold })
 	}
 	return &s
+}
+
+func (s *State) applyFence(fence Fence) {
+	if host := s.Hosts[fence.Host]; host.Version == fence.Version {
+		host.Fenced = true
+		s.setHost(fence.Host, host)
+	}
+}
+
+func (s *State) applyClaim(claim Claim) {
+	host := s.Hosts[claim.Epoch.Host]
+	if host.Version != claim.Version {
+		return
+	}
+	if claim.Renewal != nil {
+		host = host.applyRenewal(*claim.Renewal)
+	}
+	host.Fenced = false
+	host.Spans = host.applyClaim(claim)
+	s.setHost(claim.Epoch.Host, host)
+	s.CoverageIndex = s.Index
+}
+
+func (s *State) applyEnd(epoch api.Epoch, repeated timeline.Range) {
+	host := s.Hosts[epoch.Host]
+	host.Fenced = false
+	host.Spans = host.applyEnd(epoch)
+	host.Repeated = host.addRepeated(repeated)
+	s.setHost(epoch.Host, host)
+	s.CoverageIndex = s.Index
 }
 
 func (s *State) addMember(joining api.Member) {

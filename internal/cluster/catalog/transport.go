@@ -101,6 +101,9 @@ func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress,
 }
 
 func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path string, timeout time.Duration, request, response any) error {
+	if err := t.catalog.checkDurable(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(t.catalog.lifetime, timeout)
 	defer cancel()
 	target := api.Member{ID: string(id), Address: string(address)}
@@ -114,7 +117,10 @@ func serveRPC[Request any](t *transport) api.HandlerFunc {
 		if err := api.ReadJSON(w, r, maxAppendEntries*2*MaxCommandSize, request); err != nil {
 			return err
 		}
-		response, err := t.deliver(r.Context(), request)
+		response, err := t.deliverRPC(r.Context(), request)
+		if err == nil {
+			err = t.catalog.checkDurable()
+		}
 		if err == nil {
 			api.WriteJSON(w, response)
 		}
@@ -122,8 +128,8 @@ func serveRPC[Request any](t *transport) api.HandlerFunc {
 	}
 }
 
-// deliver passes a request to Raft, unless the vote guard refuses it, and returns the response.
-func (t *transport) deliver(ctx context.Context, request any) (any, error) {
+// deliverRPC passes a request to Raft, unless the vote guard refuses it, and returns the response.
+func (t *transport) deliverRPC(ctx context.Context, request any) (any, error) {
 	if t.catalog.raft.Load() == nil || !t.catalog.floor.Load().permitsVote(request) {
 		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s is withholding its vote", t.catalog.self.Address)
 	}

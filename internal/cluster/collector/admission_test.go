@@ -3,26 +3,26 @@ package collector_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 )
 
 func TestSlowCollectorRanksLastForWrites(t *testing.T) {
 	f := startFixture(t, 4, collectortest.Options{})
-	f.Nodes[3].SimulateSlowDisk()
+	f.Nodes[3].GetReplica().ShedWrites(time.Hour)
 	for slot := range timeline.Slot(20) {
 		collectortest.WaitUntil(t, "the slow collector ranks last", func() bool {
-			return collector.RankWriteTargets(f.Nodes[0], "host", slot)[3] == f.Nodes[3].Self()
+			return f.Nodes[0].GetCluster().RankWriteTargets("host", slot.Range().Start)[3] == f.Nodes[3].Self()
 		})
 	}
 }
 
 func TestOverloadRefusesBacklogBeforeLiveData(t *testing.T) {
 	f, epoch := startFixture(t, 2, collectortest.Options{}), makeLiveEpoch(1, 0)
-	f.Nodes[0].OccupyBacklogBudget()
+	requireSuccess(t, f.Nodes[0].OccupyBacklogBudget())
 	body := api.EncodeFrames(makeSegments(t, epoch, 0, 1))
 	_, err := f.Client(0).PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: epoch, Report: api.AgentReport{Backlog: true}}, body)
 	if api.GetStatusCode(err) != http.StatusServiceUnavailable {

@@ -1,34 +1,30 @@
 package collector
 
-import "time"
+import (
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/collector/replica"
+)
 
-// SimulateSlowDisk makes n report a slow disk for the rest of a test.
-func (n *Node) SimulateSlowDisk() {
-	n.ingest.mutex.Lock()
-	defer n.ingest.mutex.Unlock()
-	n.ingest.slowUntil = time.Now().Add(time.Hour)
-}
+// GetCluster returns the membership of n.
+func (n *Node) GetCluster() *membership.Cluster { return n.cluster }
 
-// RankWriteTargets is rankWriteTargets.
-var RankWriteTargets = (*Node).rankWriteTargets
+// GetReplica returns the segments of n.
+func (n *Node) GetReplica() *replica.Replica { return n.replica }
 
 // OccupyBacklogBudget charges as many bytes to the uploads in progress as backlog may use.
-func (n *Node) OccupyBacklogBudget() { n.ingest.uploads.used.Add(maxUploadBytes / 2) }
+func (n *Node) OccupyBacklogBudget() error {
+	_, err := n.ingest.Budget.Reserve(replica.MaxBudgetBytes/2, replica.MaxBudgetBytes)
+	return err
+}
 
 // StoreOnlyCopy stores a segment on n alone, like an upload whose other writes failed.
 func (n *Node) StoreOnlyCopy(data []byte) error {
-	parsed, err := parseSegment(data, n.getReceiptTime())
+	parsed, err := replica.ParseSegment(data, n.cluster.GetReceiptTime())
 	if err == nil {
-		_, err = n.storeSegments([]parsedSegment{parsed}, true)
+		_, err = n.replica.StoreSegments([]replica.Segment{parsed}, true)
 	}
 	return err
 }
 
-// RequireFreeBytes makes n report a full disk unless it has byteCount free bytes.
-func (n *Node) RequireFreeBytes(byteCount int64) { n.ingest.freeBytesAtRefusal.Store(byteCount) }
-
 // CountUnderReplicated returns the number of partitions whose missing copies no collector could take.
-func (n *Node) CountUnderReplicated() int { return n.repair.countUnderReplicated() }
-
-// ProposeCommand is propose.
-var ProposeCommand = (*Node).proposeCommand
+func (n *Node) CountUnderReplicated() int { return n.repair.CountUnderReplicated() }

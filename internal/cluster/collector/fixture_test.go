@@ -164,7 +164,7 @@ func (f *fixture) addHold(index, startTile, endTile int) api.Hold {
 	f.t.Helper()
 	hold, err := f.Client(index).AddHold(f.t.Context(), api.Hold{Start: time.Unix(0, getTileStart(startTile)), End: time.Unix(0, getTileStart(endTile))})
 	requireSuccess(f.t, err)
-	return hold
+	return hold.Hold
 }
 
 // TestMain raises the default of -parallel, since the tests mostly wait for timers.

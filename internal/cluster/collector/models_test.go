@@ -9,7 +9,6 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
-	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
 	"kilntrace/internal/model"
 )
@@ -54,7 +53,7 @@ func TestModelOfAnEarlierSolverRevisionIsFoundByBothVersions(t *testing.T) {
 	data, err := loaded.Marshal()
 	requireSuccess(t, err)
 	published := &catalog.Model{ModelInfo: api.ModelInfo{Version: loaded.ComputeVersion(1)}, Compressed: zstd.EncodeTo(nil, data)}
-	_, err = collector.ProposeCommand(f.Nodes[0], t.Context(), catalog.Command{Publish: published})
+	_, err = f.Nodes[0].GetCluster().ProposeCommand(t.Context(), catalog.Command{Publish: published})
 	requireSuccess(t, err)
 	for _, version := range []string{loaded.Version(), published.Version} {
 		if _, err := f.Client(1).FetchModel(t.Context(), version); err != nil {

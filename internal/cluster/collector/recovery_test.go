@@ -195,7 +195,7 @@ func TestRetentionDeletesAllButHeldSegments(t *testing.T) {
 	}
 	f.uploadTiles(epoch, 0, 40)
 	waitForSegmentCount(2)
-	f.checkWindow(makeRange(0, 40), makePackets(epoch, 10, 12), makeMissing(0, 10, timeline.Unavailable), makeMissing(12, 40, timeline.Unavailable))
+	f.checkWindow(makeRange(0, 40), makePackets(epoch, 10, 12), makeMissing(0, 10, timeline.Expired), makeMissing(12, 40, timeline.Expired))
 	requireSuccess(t, f.Client(1).ReleaseHold(t.Context(), hold.ID))
 	waitForSegmentCount(0)
 }
@@ -229,7 +229,7 @@ func TestClusterOfTwoSurvivesTheLossOfEitherDisk(t *testing.T) {
 
 func TestRepairResumesWhenACollectorAcceptsWritesAgain(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
-	f.Nodes[2].RequireFreeBytes(1 << 60)
+	f.Nodes[2].GetReplica().RequireFreeBytes(1 << 60)
 	collectortest.WaitUntil(t, "the others see the full disk", func() bool {
 		isFull := func(status api.CollectorStatus) bool { return status.State == api.CollectorFull }
 		return slices.ContainsFunc(f.getStatus(0).Collectors, isFull) && slices.ContainsFunc(f.getStatus(1).Collectors, isFull)
@@ -238,6 +238,6 @@ func TestRepairResumesWhenACollectorAcceptsWritesAgain(t *testing.T) {
 	collectortest.WaitUntil(t, "both holders lack a third collector", func() bool {
 		return f.Nodes[0].CountUnderReplicated() > 0 && f.Nodes[1].CountUnderReplicated() > 0
 	})
-	f.Nodes[2].RequireFreeBytes(0)
+	f.Nodes[2].GetReplica().RequireFreeBytes(0)
 	f.waitForCopies(0, 1, 3)
 }

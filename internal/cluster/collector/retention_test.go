@@ -19,7 +19,7 @@ func TestOneWrongClockDeletesNothing(t *testing.T) {
 	go func() { stopped <- n.Run(ctx) }()
 	defer func() { cancel(); <-stopped }()
 	record := store.Record{Descriptor: store.Descriptor{Key: store.Key{Range: timeline.Range{Start: 1, End: 2}}}}
-	if err := n.appendRecords([]store.Record{record}); err != nil || n.store.Seal() != nil {
+	if _, err := n.replica.Append([]store.Record{record}); err != nil || n.replica.Seal() != nil {
 		t.Fatal(err)
 	}
 	now := time.Now()
@@ -36,8 +36,8 @@ func TestOneWrongClockDeletesNothing(t *testing.T) {
 		{[]time.Time{future, now, now}, 1},
 		{[]time.Time{future, future, now}, 0},
 	} {
-		if err := n.deleteExpired(ctx, step.clocks); err != nil || n.store.GetUsage().SegmentCount != step.expectedCount {
-			t.Fatalf("step %d: %d segments remain (%v), expected %d", i, n.store.GetUsage().SegmentCount, err, step.expectedCount)
+		if err := n.retention.DeleteExpired(ctx, step.clocks); err != nil || n.replica.GetUsage().SegmentCount != step.expectedCount {
+			t.Fatalf("step %d: %d segments remain (%v), expected %d", i, n.replica.GetUsage().SegmentCount, err, step.expectedCount)
 		}
 	}
 }

@@ -7,10 +7,13 @@ package credentials
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
 	"strings"
+	"time"
 
 	"kilntrace/internal/base/input"
 )
@@ -52,6 +55,14 @@ func GetHolder(certificate *x509.Certificate) Holder {
 	return Holder{Role(strings.Join(subject.OrganizationalUnit, ",")), subject.CommonName}
 }
 
+// GetClient returns the authenticated client of a connection. There is none on a loopback listener, where state is nil.
+func GetClient(state *tls.ConnectionState) (holder Holder, found bool) {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return holder, false
+	}
+	return GetHolder(state.PeerCertificates[0]), true
+}
+
 // serverName is in every collector certificate. Kilntrace's clients verify it instead of the
 // address, so that collectors can be added or moved without new certificates.
 const serverName = "collector.kilntrace.invalid"
@@ -79,6 +90,12 @@ func Load(path string) (*Identity, error) {
 	root, err := x509.ParseCertificate(certificate.Certificate[1])
 	if err != nil {
 		return nil, input.Errorf("%s: %w", path, err)
+	}
+	if expiry := certificate.Leaf.NotAfter; time.Now().After(expiry) {
+		return nil, input.Errorf("%s: the certificate expired at %s; delete the file and run `kilntrace init` again", path, expiry.UTC().Format(time.RFC3339))
+	}
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o006 != 0 {
+		slog.Warn("every user of this machine can access the private key; run chmod 600", "file", path, "mode", fmt.Sprintf("%04o", info.Mode().Perm()))
 	}
 	identity := &Identity{GetHolder(certificate.Leaf), certificate, x509.NewCertPool()}
 	identity.authority.AddCert(root)

@@ -5,6 +5,13 @@ import (
 	"time"
 )
 
+// fixedDelay is the policy of Run.
+type fixedDelay[Target any] time.Duration
+
+func (d fixedDelay[Target]) getCheckDelay(time.Duration) time.Duration { return time.Duration(d) }
+func (fixedDelay[Target]) shouldHedge(Target, time.Duration) bool      { return true }
+func (fixedDelay[Target]) recordLatency(Target, time.Duration)         {}
+
 // Latency is a moving average of how long successful calls take. Its zero value is ready for
 // concurrent use; a concurrent update may be lost.
 type Latency struct{ average atomic.Int64 }

@@ -66,6 +66,9 @@ func RankByHash(members []Member, hostHash uint64, slot timeline.Slot) []Member 
 	return ranked
 }
 
+// ListHolders returns the members of a ranking that take the copies.
+func ListHolders(ranked []Member) []Member { return ranked[:min(len(ranked), CopyCount)] }
+
 // Defer moves the members that satisfy isDeferred to the end of ranked, keeping both orders.
 func Defer(ranked []Member, isDeferred func(Member) bool) []Member {
 	preferred, deferred := make([]Member, 0, len(ranked)), []Member(nil)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -22,11 +21,6 @@ type call struct {
 	index               int
 	responses           chan<- Response
 	isBatched, isResent bool
-}
-
-func (c call) runFallback(target api.Member) {
-	data, err := c.session.Fallback(target, c.request)
-	c.responses <- Response{c.index, data, err}
 }
 
 // openSession is the state of a Session on one connection.
@@ -75,15 +69,11 @@ func (c *clientConnection) runConnection(ctx context.Context) {
 		c.peer.markSuspect()
 	}
 	c.close(err)
-	lacksEndpoint := api.GetStatusCode(err) == http.StatusNotFound || api.GetStatusCode(err) == http.StatusMethodNotAllowed
 	for _, pending := range c.detachCalls() {
-		switch {
-		case wasOpen && !pending.isResent: // the peer may have restarted since the connection's last use
+		if wasOpen && !pending.isResent { // the peer may have restarted since the connection's last use
 			pending.isResent = true
 			c.peer.sendCall(pending)
-		case lacksEndpoint && pending.session.Fallback != nil:
-			go pending.runFallback(c.peer.member)
-		default:
+		} else {
 			c.failCall(pending, context.Cause(ctx))
 		}
 	}

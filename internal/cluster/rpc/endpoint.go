@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/hedge"
 )
 
 // suspectDuration is how long a peer stays suspect after the last sign of a failure, unless it responds.
@@ -23,6 +24,8 @@ type Endpoint struct {
 	// CallCount counts the calls sent, WriteCount the writes of calls and of responses, HedgeCount the
 	// calls that were duplicated for a slow peer, and SuspicionCount the times that a peer became suspect.
 	CallCount, WriteCount, HedgeCount, SuspicionCount atomic.Uint64
+	// SelfID is the id of this collector. Set it before the first call.
+	SelfID string
 
 	client      *api.Client
 	path        string
@@ -48,6 +51,11 @@ func (e *Endpoint) Close() { e.endLifetime() }
 
 // IsSuspect reports whether member is silent, or has just refused a connection. Calls to it are still sent.
 func (e *Endpoint) IsSuspect(member api.Member) bool { return e.findPeer(member).isSuspect() }
+
+// NewHedgePolicy returns a policy for calls to peers that are not worth duplicating before minDelay.
+func (e *Endpoint) NewHedgePolicy(minDelay time.Duration) *hedge.Policy[api.Member] {
+	return hedge.NewPolicy(minDelay, e.IsSuspect, &e.HedgeCount)
+}
 
 func (e *Endpoint) findPeer(member api.Member) *peer {
 	e.mutex.RLock()

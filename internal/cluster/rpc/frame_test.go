@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"sync/atomic"
 	"testing"
 )
 
@@ -16,7 +17,7 @@ func FuzzServerConnection(f *testing.F) {
 	f.Add(seed)
 	services := map[string]Service{"echo": NewService(func(_ context.Context, request []byte) ([]byte, error) { return request, nil })}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		connection := &serverConnection{services: services, writer: newFrameWriter(t.Context()), sessions: map[uint32]*serverSession{}}
+		connection := &serverConnection{services: services, writer: newFrameWriter(t.Context()), sessions: map[uint32]*serverSession{}, callCounts: map[string]*atomic.Int32{}}
 		var encoded []byte
 		for reader := bufio.NewReader(bytes.NewReader(data)); ; {
 			next, err := readFrame(reader, 1<<10)

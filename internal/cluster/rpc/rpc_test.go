@@ -30,7 +30,7 @@ func expectEcho(t *testing.T, session *rpc.Session, target api.Member, request [
 }
 
 func TestCallsShareWritesAndGetTheirOwnResults(t *testing.T) {
-	const callCount = 5000
+	const callCount = rpc.MaxCallsInProgress
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with idle processors, the number of writes depends on timing
 	for _, ctx := range []context.Context{t.Context(), rpc.WithBatching(t.Context())} {
 		endpoint, session := newSession(ctx, t)
@@ -121,16 +121,6 @@ func TestCallIsResentAfterItsConnectionBreaks(t *testing.T) {
 	expectEcho(t, session, target, []byte("echo"))
 }
 
-func TestPeerWithoutAnEndpointIsCalledThroughTheFallback(t *testing.T) {
-	_, session := newSession(t.Context(), t)
-	session.Fallback = func(_ api.Member, request []byte) ([]byte, error) { return request, nil }
-	withPages := http.NewServeMux()
-	withPages.Handle("GET /", http.NotFoundHandler())
-	for _, handler := range []http.Handler{http.NotFoundHandler(), withPages} {
-		expectEcho(t, session, rpctest.StartPeer(t, handler), []byte("echo"))
-	}
-}
-
 func TestSilentPeerIsSuspectButABusyOneIsNot(t *testing.T) {
 	silent := rpctest.StartPeer(t, rpctest.SilentHandler)
 	busy := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) {
@@ -138,13 +128,35 @@ func TestSilentPeerIsSuspectButABusyOneIsNot(t *testing.T) {
 		return nil, nil
 	})))
 	endpoint, session := newSession(t.Context(), t)
-	targets := []api.Member{silent, busy}
-	for response := range session.CallAll(t.Context(), targets, nil, func(target api.Member, _ time.Duration) bool { return endpoint.IsSuspect(target) }) {
-		if (response.Err == nil) != (targets[response.Index] == busy) {
-			t.Errorf("target %d has error %v", response.Index, response.Err)
+	session.StartCall(t.Context(), silent, nil, 0, make(chan rpc.Response, 1))
+	if _, err := session.Call(t.Context(), busy, nil); err != nil || endpoint.IsSuspect(busy) || !endpoint.IsSuspect(silent) {
+		t.Errorf("error %v; the busy peer is suspect: %t; the silent one: %t", err, endpoint.IsSuspect(busy), endpoint.IsSuspect(silent))
+	}
+}
+
+func TestExcessCallsAreRefusedAndOtherServicesContinue(t *testing.T) {
+	const callCount, excessCount = rpc.MaxCallsInProgress + 100, 100
+	release := make(chan struct{})
+	server := rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) {
+		<-release
+		return nil, nil
+	}))
+	server.RegisterService("echo", echoService)
+	target, responses := rpctest.StartPeer(t, server), make(chan rpc.Response, callCount)
+	endpoint, session := newSession(t.Context(), t)
+	for index := range callCount {
+		session.StartCall(t.Context(), target, nil, index, responses)
+	}
+	for range excessCount {
+		if response := <-responses; api.GetStatusCode(response.Err) != http.StatusServiceUnavailable {
+			t.Fatalf("error %v, expected status 503", response.Err)
 		}
 	}
-	if !endpoint.IsSuspect(silent) {
-		t.Error("the silent peer did not stay suspect")
+	expectEcho(t, endpoint.NewSession(t.Context(), "echo", nil), target, []byte("echo"))
+	close(release)
+	for range callCount - excessCount {
+		if response := <-responses; response.Err != nil {
+			t.Fatal(response.Err)
+		}
 	}
 }

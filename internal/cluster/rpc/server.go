@@ -13,9 +13,11 @@ import (
 	"kilntrace/internal/cluster/api"
 )
 
-// maxCallsInProgress limits the calls of one connection. Further ones fail rather than wait, since the
-// calls in progress may depend on them.
-const maxCallsInProgress = 1 << 17
+// MaxCallsInProgress limits the calls of one service on one connection, so that a flood of one kind leaves the other
+// services available. Further calls fail rather than wait, since the calls in progress may depend on them.
+const MaxCallsInProgress = 4096
+
+var errOverloaded = api.Errorf(http.StatusServiceUnavailable, "overloaded: more than %d calls are in progress", MaxCallsInProgress)
 
 // ServeHTTP takes over the connection of a request for the Endpoint's path, and serves its calls until it closes.
 func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -27,7 +29,9 @@ func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(e.lifetime)
 	defer cancel()
 	context.AfterFunc(ctx, func() { stream.Close() })
-	connection := &serverConnection{services: e.services, writer: newFrameWriter(ctx), sessions: map[uint32]*serverSession{}}
+	connection := &serverConnection{
+		services: e.services, writer: newFrameWriter(ctx), sessions: map[uint32]*serverSession{}, callCounts: map[string]*atomic.Int32{},
+	}
 	go func() {
 		defer cancel()
 		_ = connection.writer.writeFrames(ctx, stream, &e.WriteCount) // the client reports a broken connection
@@ -41,19 +45,21 @@ func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // serverConnection is the receiving end of a peer's calls.
 type serverConnection struct {
-	services  map[string]Service
-	writer    *frameWriter
-	sessions  map[uint32]*serverSession // used only by the goroutine that reads frames
-	callCount atomic.Int64              // in progress
+	services map[string]Service
+	writer   *frameWriter
+	// Only the goroutine that reads frames uses these maps.
+	sessions   map[uint32]*serverSession
+	callCounts map[string]*atomic.Int32 // in progress, by service
 }
 
 type serverSession struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
+	callCount  *atomic.Int32 // of its service
 	getHandler func() (Handler, error)
 }
 
-// handleFrame never blocks. It returns an error if next violates the protocol.
+// handleFrame blocks only to refuse a call while the peer reads no responses. It returns an error if next violates the protocol.
 func (c *serverConnection) handleFrame(ctx context.Context, next frame) error {
 	switch session := c.sessions[next.argument]; {
 	case next.kind == pingFrame:
@@ -66,7 +72,7 @@ func (c *serverConnection) handleFrame(ctx context.Context, next frame) error {
 		session.cancel()
 		delete(c.sessions, next.argument)
 	case (next.kind == callFrame || next.kind == batchedCallFrame) && session != nil:
-		go c.serveCall(session, next)
+		c.startCall(session, next)
 	default:
 		return fmt.Errorf("unexpected frame of kind %d for session %d", next.kind, next.argument)
 	}
@@ -74,30 +80,40 @@ func (c *serverConnection) handleFrame(ctx context.Context, next frame) error {
 }
 
 func (c *serverConnection) openSession(ctx context.Context, data []byte) *serverSession {
-	name, header, _ := bytes.Cut(data, []byte{0})
+	encodedName, header, _ := bytes.Cut(data, []byte{0})
+	name := string(encodedName)
+	if c.callCounts[name] == nil {
+		c.callCounts[name] = new(atomic.Int32)
+	}
 	ctx, cancel := context.WithCancel(ctx)
-	return &serverSession{ctx, cancel, sync.OnceValues(func() (Handler, error) {
-		if service := c.services[string(name)]; service != nil {
+	return &serverSession{ctx, cancel, c.callCounts[name], sync.OnceValues(func() (Handler, error) {
+		if service := c.services[name]; service != nil {
 			return service(ctx, header)
 		}
-		return nil, api.Errorf(http.StatusNotFound, "unknown service %q", name)
+		return nil, api.Errorf(http.StatusNotFound, "unknown service %q; the collectors may run different releases", name)
 	})}
 }
 
-func (c *serverConnection) serveCall(session *serverSession, call frame) {
-	defer c.callCount.Add(-1)
-	var result []byte
-	var err error
-	if c.callCount.Add(1) > maxCallsInProgress {
-		err = api.Errorf(http.StatusServiceUnavailable, "overloaded: more than %d calls are in progress", maxCallsInProgress)
-	} else {
-		result, err = session.runCall(call.data)
+func (c *serverConnection) startCall(session *serverSession, call frame) {
+	if session.callCount.Load() >= MaxCallsInProgress {
+		c.sendResponse(session, call, nil, errOverloaded)
+		return
 	}
+	session.callCount.Add(1)
+	go func() {
+		defer session.callCount.Add(-1)
+		result, err := session.runCall(call.data)
+		c.sendResponse(session, call, result, err)
+	}()
+}
+
+func (c *serverConnection) sendResponse(session *serverSession, call frame, result []byte, err error) {
 	response := frame{resultFrame, call.callID, 0, result}
 	if err != nil {
 		response = frame{errorFrame, call.callID, uint32(api.ChooseStatusCode(err)), []byte(err.Error())}
 	}
-	if c.writer.waitUntilNotFull(); session.ctx.Err() == nil {
+	c.writer.waitUntilNotFull()
+	if session.ctx.Err() == nil {
 		c.writer.enqueueFrame(response, call.kind == batchedCallFrame)
 	}
 }

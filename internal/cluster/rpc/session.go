@@ -2,9 +2,6 @@ package rpc
 
 import (
 	"context"
-	"errors"
-	"iter"
-	"time"
 
 	"kilntrace/internal/cluster/api"
 )
@@ -12,17 +9,11 @@ import (
 // Session is a group of calls to one service that share a header and are cancelled together. The header
 // travels with the first call to each peer, and again after a pause. A Session is safe for concurrent use.
 type Session struct {
-	// Fallback may be set before the first call.
-	Fallback Fallback
-
 	endpoint     *Endpoint
 	ctx          context.Context
 	service      string
 	encodeHeader func() []byte
 }
-
-// Fallback runs a call in another way, for a peer whose release has no Endpoint.
-type Fallback func(target api.Member, request []byte) ([]byte, error)
 
 // NewSession returns a Session whose calls are cancelled on the peers when ctx ends. encodeHeader may be nil,
 // and must not block.
@@ -61,42 +52,5 @@ func (s *Session) Call(ctx context.Context, target api.Member, request []byte) (
 		return response.Data, response.Err
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
-	}
-}
-
-var errAbandoned = errors.New("the collector did not respond in time")
-
-// CallAll sends request to every target, and yields one Response for each unless ctx ends. It asks
-// shouldAbandon periodically about each target that has not responded, and yields an error for it on true.
-func (s *Session) CallAll(ctx context.Context, targets []api.Member, request []byte,
-	shouldAbandon func(target api.Member, elapsed time.Duration) bool) iter.Seq[Response] {
-	return func(yield func(Response) bool) {
-		responses, pending := make(chan Response, len(targets)), map[int]bool{}
-		for index, target := range targets {
-			pending[index] = true
-			s.StartCall(ctx, target, request, index, responses)
-		}
-		finishCall := func(response Response) bool {
-			delete(pending, response.Index)
-			return yield(response)
-		}
-		ticker := time.NewTicker(monitorInterval)
-		defer ticker.Stop()
-		for start := time.Now(); len(pending) > 0; {
-			select {
-			case response := <-responses:
-				if pending[response.Index] && !finishCall(response) {
-					return
-				}
-			case <-ticker.C:
-				for index := range pending {
-					if len(responses) == 0 && shouldAbandon(targets[index], time.Since(start)) && !finishCall(Response{Index: index, Err: errAbandoned}) {
-						return
-					}
-				}
-			case <-ctx.Done():
-				return
-			}
-		}
 	}
 }

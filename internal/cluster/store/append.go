@@ -20,9 +20,13 @@ var ErrFull = errors.New("disk is full")
 // errRotate means that the writer takes no more records.
 var errRotate = errors.New("partition needs rotation")
 
-// writer appends to the data file of the active partition.
+// errUnlinked means that another program has deleted the writer's file.
+var errUnlinked = errors.New("data file was deleted")
+
+// writer appends to the data file of a partition.
 type writer struct {
 	partition *partition
+	files     fileutil.FileSystem
 	file      fileutil.File
 
 	mutex       sync.Mutex // guards the fields below and orders writes
@@ -43,14 +47,9 @@ var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 func (s *Store) Append(records []Record) (PartitionID, error) {
 	buffer := bufferPool.Get().(*[]byte)
 	defer bufferPool.Put(buffer)
-	*buffer = (*buffer)[:0]
-	entries := make([]Entry, len(records))
-	for i, record := range records {
-		if record.Start < 0 || record.IsEmpty() || len(record.Data) > MaxRecordSize {
-			return 0, fmt.Errorf("invalid record: range [%d, %d), %d bytes", record.Start, record.End, len(record.Data))
-		}
-		entries[i] = Entry{Descriptor: record.Descriptor, Size: uint32(len(record.Data)), offset: uint32(len(*buffer))}
-		*buffer = appendRecord(*buffer, record)
+	entries, err := encodeRecords(buffer, records)
+	if err != nil {
+		return 0, err
 	}
 	if s.GetUsage().FreeBytes < int64(len(*buffer)) {
 		return 0, ErrFull
@@ -62,6 +61,8 @@ func (s *Store) Append(records []Record) (PartitionID, error) {
 		}
 		if errors.Is(err, errRotate) {
 			err = s.rotate(current)
+		} else if errors.Is(err, errUnlinked) {
+			err = s.removeLostPartition(current.partition.ID)
 		}
 		if errors.Is(err, syscall.ENOSPC) {
 			return 0, ErrFull
@@ -69,6 +70,20 @@ func (s *Store) Append(records []Record) (PartitionID, error) {
 			return 0, fmt.Errorf("append segments: %w", err)
 		}
 	}
+}
+
+// encodeRecords replaces the content of buffer by records, and returns their entries with offsets into it.
+func encodeRecords(buffer *[]byte, records []Record) ([]Entry, error) {
+	*buffer = (*buffer)[:0]
+	entries := make([]Entry, len(records))
+	for i, record := range records {
+		if record.Start < 0 || record.IsEmpty() || len(record.Data) > MaxRecordSize {
+			return nil, fmt.Errorf("invalid record: range [%d, %d), %d bytes", record.Start, record.End, len(record.Data))
+		}
+		entries[i] = Entry{Descriptor: record.Descriptor, Size: uint32(len(record.Data)), offset: uint32(len(*buffer))}
+		*buffer = appendRecord(*buffer, record)
+	}
+	return entries, nil
 }
 
 // commit writes, syncs and publishes a batch, and returns the writer that it tried.
@@ -98,6 +113,12 @@ func (w *writer) write(data []byte, entries []Entry, maxSize int64) (int64, erro
 	if w.failed || w.size >= maxSize || w.recordCount >= maxPartitionEntries {
 		return 0, errRotate
 	}
+	err := w.writeAtEnd(data, entries)
+	return w.size, err
+}
+
+// writeAtEnd is write without a size limit. The caller has exclusive use of w.
+func (w *writer) writeAtEnd(data []byte, entries []Entry) error {
 	for i := range entries {
 		record := data[entries[i].offset:]
 		entries[i].offset += uint32(w.size)
@@ -105,11 +126,11 @@ func (w *writer) write(data []byte, entries []Entry, maxSize int64) (int64, erro
 	}
 	if _, err := w.file.WriteAt(data, w.size); err != nil {
 		w.failed = true
-		return 0, err
+		return err
 	}
 	w.size += int64(len(data))
 	w.recordCount += len(entries)
-	return w.size, nil
+	return nil
 }
 
 // syncUntil makes the first end bytes durable. One fsync serves every caller that was waiting.
@@ -127,7 +148,8 @@ func (w *writer) syncUntil(end int64, interval time.Duration) error {
 	w.mutex.Lock()
 	size := w.size
 	w.mutex.Unlock()
-	if w.syncErr = w.file.Sync(); w.syncErr != nil {
+	w.syncErr = w.syncFile()
+	if w.syncErr != nil {
 		w.mutex.Lock()
 		w.failed = true
 		w.mutex.Unlock()
@@ -136,6 +158,20 @@ func (w *writer) syncUntil(end int64, interval time.Duration) error {
 	}
 	w.syncedSize = size
 	return nil
+}
+
+// syncFile makes the file durable, and checks that it still has its name.
+func (w *writer) syncFile() error {
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	named, err := w.files.Open(w.partition.ID.dataName())
+	if errors.Is(err, fs.ErrNotExist) {
+		return errUnlinked
+	} else if err != nil {
+		return err
+	}
+	return named.Close()
 }
 
 // rotate replaces the writer old, which may be nil, unless another call has done so.
@@ -172,7 +208,7 @@ func (s *Store) createWriter() (*writer, error) {
 	s.mutex.Lock()
 	s.partitions[p.ID] = p
 	s.mutex.Unlock()
-	return &writer{partition: p, file: file}, nil
+	return &writer{partition: p, files: s.files, file: file}, nil
 }
 
 // Seal ends the active partition, if there is one, so that it can expire.

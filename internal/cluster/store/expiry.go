@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -29,6 +30,68 @@ func (s *Store) ListExpired(now, cutoff time.Time) []PartitionID {
 	}
 	slices.Sort(expired)
 	return expired
+}
+
+// Compact replaces a sealed partition by one of the same age that holds only the given entries of it. It may use the
+// reserved space, which holds a whole partition, so that a full store can always shrink.
+func (s *Store) Compact(id PartitionID, kept []Entry) error {
+	old := s.getPartition(id)
+	if old == nil || len(kept) == 0 {
+		return s.Delete(id)
+	}
+	s.writerMutex.Lock()
+	w, err := s.createWriter()
+	s.writerMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	entries, err := s.copyRecords(w, kept)
+	if err != nil {
+		return errors.Join(fmt.Errorf("compact %s: %w", id.dataName(), err), w.file.Close(), s.Delete(w.partition.ID))
+	}
+	s.mutex.Lock()
+	w.partition.SealedAt = old.SealedAt
+	s.addEntries(w.partition, entries)
+	s.mutex.Unlock()
+	return errors.Join(s.Delete(id), s.sealWriter(w))
+}
+
+// copyRecords makes the intact records of sources durable in w, and returns their new entries.
+func (s *Store) copyRecords(w *writer, sources []Entry) (copies []Entry, err error) {
+	var buffer []byte
+	err = s.ReadBatches(sources, func(records []Record) error {
+		entries, err := encodeRecords(&buffer, records)
+		if err == nil {
+			err = w.writeAtEnd(buffer, entries)
+		}
+		copies = append(copies, entries...)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return copies, w.syncUntil(w.size, 0)
+}
+
+// removeLostPartition forgets a partition whose data file another program has deleted. Its records count as corrupt,
+// so that repair replaces them.
+func (s *Store) removeLostPartition(id PartitionID) error {
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	p := s.getPartition(id)
+	if p == nil {
+		return nil
+	}
+	if s.writer != nil && s.writer.partition == p {
+		s.writer.file.Close() // its content is already lost
+		s.writer = nil
+	}
+	s.mutex.RLock()
+	lostCount := p.EntryCount - len(p.CorruptOffsets)
+	s.mutex.RUnlock()
+	s.options.Logger.Error("data file was deleted; its records are lost on this collector", "file", id.dataName(), "records", lostCount)
+	defer s.corruptCount.Add(int64(lostCount))
+	return s.Delete(id)
 }
 
 // Delete removes a sealed partition and its files.

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"math/bits"
 	"slices"
 
-	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/timeline"
 )
 
@@ -105,6 +103,30 @@ func (s *Store) ListEntries(id PartitionID) ([]Entry, error) {
 	return entries, err
 }
 
+// ListLatestEntries is ListEntries without the records that a later one with the same key has superseded.
+func (s *Store) ListLatestEntries(id PartitionID) ([]Entry, error) {
+	entries, err := s.ListEntries(id)
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]Key, len(entries))
+	for i, entry := range entries {
+		keys[i] = entry.Key
+	}
+	latest, err := s.Find(keys)
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return latest[entry.Key] != entry }), err
+}
+
+// CountEntries returns the number of records in a partition, corrupt and superseded ones included.
+func (s *Store) CountEntries(id PartitionID) int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if p := s.partitions[id]; p != nil {
+		return p.EntryCount
+	}
+	return 0
+}
+
 func (s *Store) getPartition(id PartitionID) *partition {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -119,9 +141,9 @@ func removeDuplicates(entries []Entry) []Entry {
 	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.Key == b.Key })
 }
 
-// compareCopies orders the entries of one segment by preference.
+// compareCopies orders the entries of one segment by preference: the latest first.
 func compareCopies(a, b Entry) int {
-	return cmp.Or(cmp.Compare(b.ReceivedAt, a.ReceivedAt), cmp.Compare(b.Partition, a.Partition), cmp.Compare(a.offset, b.offset))
+	return cmp.Or(cmp.Compare(b.ReceivedAt, a.ReceivedAt), cmp.Compare(b.Partition, a.Partition), cmp.Compare(b.offset, a.offset))
 }
 
 type partitionMatch struct {
@@ -191,49 +213,4 @@ func (s *Store) searchIndexOf(p *partition, keys keyRange) ([]Entry, error) {
 	}
 	s.mutex.RUnlock()
 	return searchIndex(s.files, p.ID.indexName(), entryCount, keys)
-}
-
-// Read returns the verified records of entries. It omits those that have been deleted or are
-// corrupt; later lookups omit the corrupt ones too, so that repair replaces them.
-func (s *Store) Read(entries []Entry) ([]Record, error) {
-	records := make([]Record, 0, len(entries))
-	files := map[PartitionID]fileutil.File{}
-	for _, entry := range entries {
-		var record Record
-		var err error
-		file := files[entry.Partition]
-		if file == nil {
-			if file, err = s.files.Open(entry.Partition.dataName()); err == nil {
-				files[entry.Partition] = file
-				defer file.Close()
-			}
-		}
-		if err == nil {
-			record, err = readRecord(file, entry.offset, entry.Size)
-		}
-		switch {
-		case err == nil && record.Descriptor == entry.Descriptor:
-			records = append(records, record)
-		case err == nil, errors.Is(err, ErrCorrupt), errors.Is(err, fs.ErrNotExist):
-			s.markCorrupt(entry)
-		default:
-			return nil, fmt.Errorf("read %s: %w", entry.Partition.dataName(), err)
-		}
-	}
-	return records, nil
-}
-
-func (s *Store) markCorrupt(entry Entry) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	p := s.partitions[entry.Partition]
-	if p == nil || p.CorruptOffsets[entry.offset] {
-		return
-	}
-	if p.CorruptOffsets == nil {
-		p.CorruptOffsets = map[uint32]bool{}
-		s.options.Logger.Warn("partition has corrupt records", "file", p.ID.dataName(), "first_offset", entry.offset)
-	}
-	p.CorruptOffsets[entry.offset], s.manifestStale = true, true
-	s.corruptCount.Add(1)
 }

@@ -31,6 +31,9 @@ type manifest struct {
 // Open opens the store in files. It seals the partitions that a crash left without an index.
 func Open(files fileutil.FileSystem, options Options) (*Store, error) {
 	options.PartitionSize = min(cmp.Or(options.PartitionSize, 256<<20), 1<<30)
+	if _, total, err := files.GetCapacity(); err == nil { // Compact copies up to one partition into the reserved space
+		options.PartitionSize = min(options.PartitionSize, max(getReservedBytes(total), minPartitionSize))
+	}
 	options.MaxBytes = cmp.Or(options.MaxBytes, math.MaxInt64)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{

@@ -26,7 +26,7 @@ import (
 
 // Options configures a Store. The zero value of a field selects its default.
 type Options struct {
-	PartitionSize int64 // a partition is sealed at this size; default 256 MiB, at most 1 GiB
+	PartitionSize int64 // a partition is sealed at this size; default 256 MiB, at most 1 GiB and the reserved space
 	MaxBytes      int64 // appends are refused above this total size; default unlimited
 	// SyncInterval is the least time between the starts of two fsyncs; default none.
 	SyncInterval time.Duration
@@ -148,8 +148,13 @@ type Usage struct {
 	CorruptCount int64 // records found corrupt since Open
 }
 
-// maxReservedBytes of the device, or a twentieth if that is less, stay free for indexes and the catalog.
-const maxReservedBytes = 256 << 20
+const (
+	maxReservedBytes = 256 << 20
+	minPartitionSize = 64 << 10
+)
+
+// getReservedBytes returns how much of a device stays free for compaction, indexes and the catalog.
+func getReservedBytes(deviceSize int64) int64 { return min(maxReservedBytes, deviceSize/20) }
 
 // GetUsage returns the current usage. If the device cannot be queried, no byte is free.
 func (s *Store) GetUsage() Usage {
@@ -157,7 +162,7 @@ func (s *Store) GetUsage() Usage {
 	usage := Usage{SegmentCount: s.segmentCount, StoredBytes: s.storedBytes, CorruptCount: s.corruptCount.Load()}
 	s.mutex.RUnlock()
 	if free, total, err := s.files.GetCapacity(); err == nil {
-		usage.FreeBytes = max(0, min(free-min(maxReservedBytes, total/20), s.options.MaxBytes-usage.StoredBytes))
+		usage.FreeBytes = max(0, min(free-getReservedBytes(total), s.options.MaxBytes-usage.StoredBytes))
 	}
 	return usage
 }

@@ -27,7 +27,7 @@ var mutations = map[string]mutation{
 	"one-copy":   {"kilntrace/internal/cluster/placement", `AcknowledgeCount\s*= 2`, `AcknowledgeCount = 1`},
 	"skip-fsync": {"kilntrace/internal/cluster/store", `\bw\.file\.Sync\(\)`, `error(nil)`},
 	"drop-missing": {
-		"kilntrace/internal/cluster/collector", `window\.Missing = b\.listMissing\(\)`,
+		"kilntrace/internal/cluster/collector/read", `window\.Missing = addRepeated\(.*\)`,
 		`$0; window.Missing = window.Missing[:max(0, len(window.Missing)-1)]`,
 	},
 	"map-order": {

@@ -209,9 +209,9 @@ func WaitUntil(ctx context.Context, checkCondition func(context.Context) error) 
 	}
 }
 
-// PublishModel publishes the model file at path.
+// PublishModel publishes the model file at path, for all time.
 func (c *Cluster) PublishModel(ctx context.Context, path string) error {
-	_, err := c.Kilntrace.Run(ctx, "model", "publish", path, "--server", c.Collectors[0].Address)
+	_, err := c.Kilntrace.Run(ctx, "model", "publish", path, "--from", api.AllTime.Format(time.RFC3339), "--server", c.Collectors[0].Address)
 	return err
 }
 

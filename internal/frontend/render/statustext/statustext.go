@@ -1,4 +1,4 @@
-// Package statustext prints a cluster's status, models and holds as tables.
+// Package statustext prints a cluster's status, models, holds and epochs as tables.
 package statustext
 
 import (
@@ -15,6 +15,7 @@ import (
 
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/placement"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/render"
 )
 
@@ -38,6 +39,11 @@ func WriteStatus(output io.Writer, status api.Status) error {
 		table.addRow(formatCollector(collector)...)
 	}
 	table.addRow()
+	for _, collector := range status.Collectors {
+		if collector.CatalogError != "" {
+			table.addRow(fmt.Sprintf("collector %s cannot write its catalog: %s", collector.Address, collector.CatalogError))
+		}
+	}
 	if len(status.Hosts) == 0 {
 		table.addRow("no agent has registered")
 		return table.Flush()
@@ -111,6 +117,33 @@ func WriteHolds(output io.Writer, holds []api.Hold) error {
 	table.addRow("ID", "START", "END", "HOSTS", "NOTE")
 	for _, hold := range holds {
 		table.addRow(hold.ID, formatTime(hold.Start), formatTime(hold.End), cmp.Or(strings.Join(hold.Hosts, ","), "all"), hold.Note)
+	}
+	return table.Flush()
+}
+
+// maxGapRows is the number of missing ranges that WriteHoldGaps lists.
+const maxGapRows = 20
+
+// WriteHoldGaps prints the ranges of a new hold of which the cluster has no packets.
+func WriteHoldGaps(output io.Writer, gaps []trace.Missing) error {
+	table := newTable(output)
+	table.addRow("the hold was created, but the cluster has no packets to keep in " + render.FormatCount(len(gaps), "range") + ":")
+	table.addRow("HOST", "START", "END", "REASON")
+	for _, gap := range gaps[:min(len(gaps), maxGapRows)] {
+		table.addRow(cmp.Or(gap.Host, "all"), formatTime(time.Unix(0, int64(gap.Start))), formatTime(time.Unix(0, int64(gap.End))), gap.Reason)
+	}
+	if len(gaps) > maxGapRows {
+		table.addRow(fmt.Sprintf("and %d more; see `kilntrace status` with the same time flags", len(gaps)-maxGapRows))
+	}
+	return table.Flush()
+}
+
+// WriteEpochs prints one line per range of an epoch.
+func WriteEpochs(output io.Writer, epochs []api.EpochInfo) error {
+	table := newTable(output)
+	table.addRow("HOST", "EPOCH", "START", "END")
+	for _, epoch := range epochs {
+		table.addRow(epoch.Host, epoch.Epoch, formatTime(epoch.Start), cmp.Or(formatTime(epoch.End), "live"))
 	}
 	return table.Flush()
 }

@@ -77,7 +77,7 @@ func (u *User) PublishModel(ctx context.Context, entry string, collectors []stri
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		attemptCount++
-		info, err := u.GetClient(collectors[attemptCount%len(collectors)]).PublishModel(ctx, data, time.Time{})
+		info, err := u.GetClient(collectors[attemptCount%len(collectors)]).PublishModel(ctx, data, api.AllTime)
 		if err == nil {
 			u.config.Recorder.Record(history.History{Publications: []history.Publication{{Interval: history.Since(start), Version: info.Version}}})
 		}

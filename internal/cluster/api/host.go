@@ -1,0 +1,63 @@
+package api
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+)
+
+// The routes that describe a host and its epochs.
+const (
+	HostPath   = "/api/v1/host"
+	EpochsPath = "/api/v1/epochs"
+)
+
+// HostDescription is what a published model says about a host.
+type HostDescription struct {
+	ModelVersion string       `json:"model_version"` // empty if no model applies
+	IsKnown      bool         `json:"known"`         // the model lists the host
+	Addresses    []netip.Addr `json:"addresses"`
+}
+
+// DescribeHost returns what the model that applies at the given time says about host.
+func (c *Client) DescribeHost(ctx context.Context, host string, at int64) (description HostDescription, err error) {
+	parameters := url.Values{"host": {host}}
+	setTime(parameters, "at", time.Unix(0, at))
+	err = c.CallJSON(ctx, http.MethodGet, HostPath+"?"+parameters.Encode(), nil, &description)
+	return description, err
+}
+
+// EpochInfo is one uninterrupted range that an epoch owns.
+type EpochInfo struct {
+	Host  string    `json:"host"`
+	Epoch string    `json:"epoch"` // 16 hexadecimal digits
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end,omitzero"` // zero for a live capture
+}
+
+// ListEpochs returns the unexpired ranges of host in time order, or of every host if host is empty.
+func (c *Client) ListEpochs(ctx context.Context, host string) (epochs []EpochInfo, err error) {
+	err = c.CallJSON(ctx, http.MethodGet, EpochsPath+"?"+url.Values{"host": {host}}.Encode(), nil, &epochs)
+	return epochs, err
+}
+
+// RemoveEpoch releases the time of an epoch for another capture, and returns the ranges that were readable.
+func (c *Client) RemoveEpoch(ctx context.Context, host, epoch string) (removed []EpochInfo, err error) {
+	err = c.CallJSON(ctx, http.MethodDelete, EpochsPath+"?"+url.Values{"host": {host}, "epoch": {epoch}}.Encode(), nil, &removed)
+	return removed, err
+}
+
+// PendingRange is the time that an epoch owns above its watermark. Its reason is timeline.NotFlushed.
+type PendingRange struct {
+	timeline.Missing
+	// Silence is the time since the epoch's last upload, or UnknownSilence.
+	Silence time.Duration
+}
+
+// UnknownSilence is the Silence of an epoch of which no running collector has received an upload.
+const UnknownSilence = time.Duration(math.MaxInt64)

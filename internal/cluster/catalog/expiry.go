@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+)
+
+// Retention is decided in the catalog, so that every collector and every cache stops serving a range at the same log
+// index, and so that a hold and an expiry of the same range are ordered. Deleting the segments follows.
+
+// Expiry ends the retention of the segments that the cluster received before Cutoff.
+type Expiry struct {
+	Cutoff int64         `json:"cutoff"` // in Unix seconds
+	Ranges []EpochRanges `json:"ranges"`
+}
+
+// EpochRanges is the time that some segments of one epoch cover.
+type EpochRanges struct {
+	Host   string           `json:"host"`
+	Epoch  uint64           `json:"epoch"`
+	Ranges []timeline.Range `json:"ranges"`
+}
+
+// Renewal says that an epoch is uploading a range, possibly not for the first time. The epoch takes the expired time
+// in the range, and older copies of its segments no longer make that range expire.
+type Renewal struct {
+	timeline.Range
+	Epoch      uint64 `json:"epoch"`
+	ReceivedAt int64  `json:"received_at"` // in Unix seconds
+}
+
+// Removal releases all the time of an epoch, so that another capture can take it.
+type Removal struct {
+	Host  string `json:"host"`
+	Epoch uint64 `json:"epoch"`
+}
+
+// clipRanges returns the parts of the sorted, disjoint ranges that lie in r.
+func clipRanges(ranges []timeline.Range, r timeline.Range) (clipped []timeline.Range) {
+	first := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > r.Start })
+	for _, next := range ranges[first:] {
+		if !next.Overlaps(r) {
+			break
+		}
+		clipped = append(clipped, next.Intersect(r))
+	}
+	return clipped
+}
+
+// FindRenewal returns the renewal of epoch, which is the zero value if there is none.
+func (h Host) FindRenewal(epoch uint64) Renewal {
+	if index := slices.IndexFunc(h.Renewals, func(renewal Renewal) bool { return renewal.Epoch == epoch }); index >= 0 {
+		return h.Renewals[index]
+	}
+	return Renewal{}
+}
+
+// applyRenewal releases the expired time in the renewal's range for the claim that follows.
+func (h Host) applyRenewal(renewal Renewal) Host {
+	for _, expired := range clipRanges(h.Expired, renewal.Range) {
+		h = h.releaseRange(expired)
+	}
+	renewal.Range = renewal.Hull(h.FindRenewal(renewal.Epoch).Range)
+	h.Renewals = append(removeMatches(h.Renewals, func(other Renewal) bool { return other.Epoch == renewal.Epoch }), renewal)
+	return h
+}
+
+// releaseRange makes r unowned.
+func (h Host) releaseRange(r timeline.Range) Host {
+	released := []timeline.Range{r}
+	h.Spans = h.removeSpans(r)
+	h.Expired = timeline.SubtractRanges(h.Expired, released)
+	h.Repeated = timeline.SubtractRanges(h.Repeated, released)
+	return h
+}
+
+// ListExpiring returns the time that an Expiry with cutoff would newly expire in candidate: what its epoch owns, and
+// is neither expired, held nor renewed since cutoff.
+func (s *State) ListExpiring(candidate EpochRanges, cutoff int64) []timeline.Range {
+	host := s.Hosts[candidate.Host]
+	var owned []timeline.Range
+	for _, r := range candidate.Ranges {
+		for _, span := range host.ClipSpans(r) {
+			if span.Epoch == candidate.Epoch {
+				owned = append(owned, span.Range)
+			}
+		}
+	}
+	exempt := slices.Clone(host.Expired)
+	if renewal := host.FindRenewal(candidate.Epoch); renewal.ReceivedAt >= cutoff {
+		exempt = append(exempt, renewal.Range)
+	}
+	for _, hold := range s.Holds {
+		if hold.IncludesHost(candidate.Host) {
+			exempt = append(exempt, hold.Range())
+		}
+	}
+	return timeline.SubtractRanges(owned, exempt)
+}
+
+// applyExpiry leaves Host.Version unchanged, since it changes no owner and must not invalidate a takeover.
+func (s *State) applyExpiry(expiry Expiry) {
+	s.Hosts = maps.Clone(s.Hosts)
+	for _, candidate := range expiry.Ranges {
+		expiring := s.ListExpiring(candidate, expiry.Cutoff)
+		if len(expiring) == 0 {
+			continue
+		}
+		host := s.Hosts[candidate.Host]
+		host.Expired = timeline.MergeRanges(append(expiring, host.Expired...))
+		host.Renewals = removeMatches(host.Renewals, func(renewal Renewal) bool { return renewal.ReceivedAt < expiry.Cutoff })
+		s.Hosts[candidate.Host] = host
+		s.CoverageIndex = s.Index
+	}
+}
+
+// CheckRemoval returns an input.Error that says why removal would change nothing, or nil.
+func (s *State) CheckRemoval(removal Removal) error {
+	spans := s.Hosts[removal.Host].listSpansOf(removal.Epoch)
+	if len(spans) == 0 {
+		return input.Errorf("host %q has no epoch %016x; see `kilntrace epoch list`", removal.Host, removal.Epoch)
+	}
+	if spans[len(spans)-1].End == api.OpenEnd {
+		return input.Errorf("epoch %016x is the live capture of host %q; it can be removed once another agent has taken over", removal.Epoch, removal.Host)
+	}
+	for _, hold := range s.Holds {
+		if hold.IncludesHost(removal.Host) && slices.ContainsFunc(spans, func(span Span) bool { return span.Overlaps(hold.Range()) }) {
+			return input.Errorf("hold %s keeps part of epoch %016x of host %q; release it first", hold.ID, removal.Epoch, removal.Host)
+		}
+	}
+	return nil
+}
+
+func (h Host) listSpansOf(epoch uint64) []Span {
+	return removeMatches(h.Spans, func(span Span) bool { return span.Epoch != epoch })
+}
+
+func (s *State) applyRemoval(removal Removal) {
+	if s.CheckRemoval(removal) != nil {
+		return
+	}
+	host := s.Hosts[removal.Host]
+	for _, span := range host.listSpansOf(removal.Epoch) {
+		host = host.releaseRange(span.Range)
+	}
+	host.Fenced = false // the new version invalidates the takeover in progress
+	host.Renewals = removeMatches(host.Renewals, func(renewal Renewal) bool { return renewal.Epoch == removal.Epoch })
+	s.setHost(removal.Host, host)
+	s.CoverageIndex = s.Index
+}

@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"time"
+
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+)
+
+const (
+	// majorityTimeout is how long Sync continues while no majority of voters responds.
+	majorityTimeout = 2 * time.Second
+	// syncTimeout is its limit otherwise. It outlasts two rounds of an election.
+	syncTimeout = 6 * time.Second
+)
+
+// Sync returns a state that includes every change committed before the call.
+//
+// A committed entry is in the logs of a majority of voters. If no log of some majority extends past
+// the local state, that state is therefore current. This takes one round trip and no leader, so
+// queries continue during an election. Only if the leader was lost during a change do they wait for the next one.
+func (c *Catalog) Sync(ctx context.Context) (*State, error) {
+	state, _, err := c.confirmState(ctx)
+	return state, err
+}
+
+// confirmState implements Sync, and also returns the highest term of the voters that responded.
+func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	results := make(chan probeResult)
+	round := confirmationRound{startedAt: time.Now(), voters: map[string]*voterProgress{}}
+	ticker := time.NewTicker(retryInterval)
+	defer ticker.Stop()
+	for {
+		state, voters := c.GetState(), c.listVoters()
+		for _, voter := range voters {
+			if round.voters[voter.ID] == nil {
+				round.voters[voter.ID] = &voterProgress{lastIndex: math.MaxUint64, respondedAt: round.startedAt}
+				go c.pollVoter(ctx, voter, results)
+			}
+		}
+		confirmedCount, respondingCount := round.countVoters(voters, state.Index)
+		if confirmedCount >= countMajority(voters) {
+			return state, round.term, nil
+		}
+		if ctx.Err() != nil || respondingCount < countMajority(voters) && time.Since(round.startedAt) >= majorityTimeout {
+			return nil, 0, api.Errorf(http.StatusServiceUnavailable,
+				"the catalog is not known to be current: %d of %d voters confirmed it, and a majority is required", confirmedCount, len(voters))
+		}
+		select {
+		case result := <-results:
+			c.learnCommit(result.Committed)
+			round.addResult(result)
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// confirmationRound is what the voters have reported since the start of one confirmState.
+type confirmationRound struct {
+	startedAt time.Time
+	voters    map[string]*voterProgress // by id
+	term      uint64                    // the highest
+}
+
+type voterProgress struct {
+	lastIndex   uint64 // the lowest end of its log
+	respondedAt time.Time
+}
+
+func (r *confirmationRound) addResult(result probeResult) {
+	if result.Position.isBefore(result.Floor.Position) {
+		result.Position = result.Floor.Position
+	}
+	if voter := r.voters[result.NodeID]; voter != nil {
+		voter.lastIndex = min(voter.lastIndex, result.Position.Index)
+		voter.respondedAt = time.Now()
+	}
+	r.term = max(r.term, result.Term)
+}
+
+// countVoters returns how many of voters have no entry after index, and how many responded within majorityTimeout.
+func (r *confirmationRound) countVoters(voters []api.Member, index uint64) (confirmedCount, respondingCount int) {
+	for _, voter := range voters {
+		progress := r.voters[voter.ID]
+		if progress.lastIndex <= index {
+			confirmedCount++
+		}
+		if time.Since(progress.respondedAt) < majorityTimeout {
+			respondingCount++
+		}
+	}
+	return confirmedCount, respondingCount
+}
+
+// pollVoter sends the results of a voter whose guard has a floor, until ctx ends.
+func (c *Catalog) pollVoter(ctx context.Context, voter api.Member, results chan<- probeResult) {
+	for delay := pollInterval; ; delay = min(2*delay, retryInterval) {
+		// Cancelling the requests to the slower voters would close their connections on every call.
+		if result, err := c.probeReplica(c.lifetime, voter, ""); err == nil && result.Floor != nil {
+			select {
+			case results <- result:
+			case <-ctx.Done():
+			}
+		}
+		if !wait.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+// learnCommit applies the local log up to a position that another replica knows to be committed,
+// without waiting for Raft's next message. Logs that share a position are equal up to it.
+func (c *Catalog) learnCommit(committed logPosition) {
+	if committed.Index <= c.log.getLastPosition().Index && c.log.getPosition(committed.Index) == committed {
+		c.machine.advance(committed.Index)
+	}
+}
+
+// WaitForIndex returns the local state once it has reached index, which must be committed.
+func (c *Catalog) WaitForIndex(ctx context.Context, index uint64) (state *State, err error) {
+	if state = c.GetState(); state.Index < index {
+		state, err = c.Sync(ctx)
+	}
+	if err == nil && state.Index < index {
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog ends at index %d, before the required %d", state.Index, index)
+	}
+	return state, err
+}

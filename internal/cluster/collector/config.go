@@ -1,0 +1,50 @@
+package collector
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/credentials"
+)
+
+// DefaultRetention is how long a segment is kept after its receipt, unless Config says otherwise.
+const DefaultRetention = 72 * time.Hour
+
+// Config configures a Node.
+type Config struct {
+	Listen         string
+	Advertise      string // default: the listener's address
+	DataDirectory  string
+	Zone           string
+	Bootstrap      bool
+	RecoverCatalog bool
+	Join           []string
+	Identity       *credentials.Identity // nil: cleartext, on loopback only
+	Retention      time.Duration         // default DefaultRetention
+	MaxStoredBytes int64                 // default: the size of the disk
+	Logger         *slog.Logger          // default: discard
+}
+
+func normalizeConfig(config Config) (_ Config, err error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.Retention = cmp.Or(config.Retention, DefaultRetention); config.Retention < time.Second {
+		return config, input.Errorf("--retention %s is below the minimum of 1s", config.Retention)
+	}
+	if config.Identity != nil && config.Identity.Role != credentials.Collector {
+		return config, input.Errorf("--credentials has the role %q, but a collector needs %q", config.Identity.Role, credentials.Collector)
+	}
+	addresses := append([]string{config.Listen, config.Advertise}, config.Join...)
+	for i, address := range addresses {
+		if i == 1 && address == "" {
+			continue
+		}
+		if addresses[i], err = api.CheckAddress(address, config.Identity); err != nil {
+			return config, err
+		}
+	}
+	config.Listen, config.Advertise, config.Join = addresses[0], addresses[1], addresses[2:]
+	return config, nil
+}

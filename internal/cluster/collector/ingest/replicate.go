@@ -1,0 +1,162 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/cluster/placement"
+	"kilntrace/internal/cluster/rpc"
+)
+
+const (
+	// A write also goes to a spare collector after minHedgeDelay, plus hedgeDelayPerByte for each byte
+	// of the uploads in progress.
+	minHedgeDelay     = 250 * time.Millisecond
+	hedgeDelayPerByte = 10 * time.Nanosecond
+	// spareCount bounds the extra copies, and so the extra load when every collector is slow.
+	spareCount       = 2
+	replicateTimeout = 10 * time.Second
+	// maxTargetBytes bounds the outstanding writes to one collector. Beyond it they go to the next in rank.
+	maxTargetBytes = 64 << 20
+)
+
+var errSkipped = errors.New("collector is down")
+
+// copySet is the writes of one upload.
+type copySet struct {
+	*Service
+	upload       replica.Upload
+	targets      []api.Member
+	initialCount int // of the targets that are written to without a delay
+	startedAt    time.Time
+	copyCount    atomic.Int32
+	outcomes     []api.Outcome
+	failures     []string
+}
+
+type acknowledgement struct {
+	outcomes []api.Outcome
+	err      error
+}
+
+// replicateUpload writes the segments to three collectors and returns once two have synced them.
+// The third write continues in the background.
+func (s *Service) replicateUpload(ctx context.Context, upload replica.Upload) ([]api.Outcome, error) {
+	if len(upload.Segments) == 0 {
+		return nil, nil
+	}
+	acknowledged := make(chan acknowledgement, 1)
+	go s.newCopySet(upload).writeCopies(context.WithoutCancel(ctx), acknowledged)
+	select {
+	case result := <-acknowledged:
+		return result.outcomes, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Service) newCopySet(upload replica.Upload) *copySet {
+	targets := s.cluster.RankWriteTargets(upload.Segments[0].Header.Host, upload.Segments[0].Start)
+	c := &copySet{
+		Service: s, upload: upload, targets: targets[:min(len(targets), placement.CopyCount+spareCount)], initialCount: placement.CopyCount,
+		startedAt: time.Now(), outcomes: slices.Repeat([]api.Outcome{api.Stored}, len(upload.Segments)),
+	}
+	if len(targets) >= placement.CopyCount && s.cluster.IsDown(targets[placement.CopyCount-1]) {
+		c.initialCount = placement.AcknowledgeCount
+	}
+	return c
+}
+
+// writeCopies sends one acknowledgement: the outcomes after the second copy, or an error.
+func (c *copySet) writeCopies(ctx context.Context, acknowledged chan<- acknowledgement) {
+	ctx, cancel := context.WithTimeout(ctx, replicateTimeout)
+	defer cancel()
+	if !c.upload.Report.Backlog { // live segments are small, and those of many agents arrive together
+		ctx = rpc.WithBatching(ctx)
+	}
+	delay := c.latency.GetDelay(minHedgeDelay) + time.Duration(c.Budget.GetUsedBytes())*hedgeDelayPerByte
+	for result := range hedge.Run(ctx, c.targets, c.initialCount, delay, func(target api.Member) ([]api.Outcome, error) {
+		return c.writeCopy(ctx, target)
+	}) {
+		if result.Err != nil {
+			c.failures = append(c.failures, fmt.Sprintf("; %s: %v", result.Target.Address, result.Err))
+			continue
+		}
+		switch c.addCopy(result.Target, result.Value) {
+		case placement.AcknowledgeCount:
+			acknowledged <- acknowledgement{outcomes: slices.Clone(c.outcomes)}
+		case placement.CopyCount:
+			return
+		}
+	}
+	if copyCount := c.copyCount.Load(); copyCount < placement.AcknowledgeCount {
+		acknowledged <- acknowledgement{err: api.Errorf(http.StatusServiceUnavailable, "an acknowledgement requires %d collectors, but %d of %d stored the segments%s",
+			placement.AcknowledgeCount, copyCount, len(c.targets), strings.Join(c.failures, ""))}
+	}
+}
+
+// addCopy records a successful write, and returns the number of copies.
+func (c *copySet) addCopy(target api.Member, outcomes []api.Outcome) int32 {
+	for i, outcome := range outcomes {
+		if outcome != api.Stored {
+			c.outcomes[i] = outcome
+		}
+	}
+	copyCount := c.copyCount.Add(1)
+	if copyCount <= placement.AcknowledgeCount && !c.cluster.IsSelf(target) && slices.Index(c.targets, target) < c.initialCount {
+		c.latency.Observe(time.Since(c.startedAt))
+	}
+	return copyCount
+}
+
+func (c *copySet) writeCopy(ctx context.Context, target api.Member) ([]api.Outcome, error) {
+	if c.copyCount.Load() >= placement.AcknowledgeCount && c.cluster.IsDown(target) {
+		return nil, errSkipped
+	}
+	release, err := c.getTargetBudget(target).Reserve(measureUpload(c.upload), maxTargetBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	outcomes, err := c.replication.Call(ctx, target, c.upload)
+	if err == nil && len(outcomes) != len(c.upload.Segments) {
+		err = fmt.Errorf("%d outcomes for %d segments", len(outcomes), len(c.upload.Segments))
+	}
+	return outcomes, err
+}
+
+func (s *Service) getTargetBudget(target api.Member) *replica.Budget {
+	budget, found := s.targetBudgets.Load(target.ID)
+	if !found {
+		budget, _ = s.targetBudgets.LoadOrStore(target.ID, new(replica.Budget))
+	}
+	return budget.(*replica.Budget)
+}
+
+func measureUpload(upload replica.Upload) (size int64) {
+	for i := range upload.Segments {
+		size += int64(len(upload.Segments[i].Data))
+	}
+	return size
+}
+
+// storeCopy stores this collector's copy of an upload.
+func (s *Service) storeCopy(_ context.Context, upload replica.Upload) ([]api.Outcome, error) {
+	if !upload.IsFirst { // otherwise Service.Budget has admitted it
+		release, err := s.replica.Budget.AdmitRequest(measureUpload(upload), upload.Report.Backlog)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	return s.replica.StoreUpload(upload)
+}

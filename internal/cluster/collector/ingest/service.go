@@ -1,0 +1,68 @@
+// Package ingest is the write path. It takes batches of segments from agents, registers their epochs in the catalog, and
+// acknowledges them once two collectors have synced them. It also assigns hosts to owners by their measured traffic.
+package ingest
+
+import (
+	"context"
+	"runtime"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/cluster/rpc"
+)
+
+// ReplicationPath is the route of Service.Endpoint.
+const ReplicationPath = "/peer/v1/replicate"
+
+// Service is safe for concurrent use.
+type Service struct {
+	// Endpoint has connections of its own, so that queries never delay a copy.
+	Endpoint *rpc.Endpoint
+	// Budget bounds the uploads in progress.
+	Budget replica.Budget
+
+	cluster       *membership.Cluster
+	replica       *replica.Replica
+	replication   *rpc.Method[replica.Upload, []api.Outcome]
+	targetBudgets sync.Map      // from member id to *replica.Budget
+	latency       hedge.Latency // of the remote writes that acknowledgements waited for
+	decodeSlots   *semaphore.Weighted
+	claims        singleflight.Group
+	traffic       trafficCounter
+	trafficMethod *rpc.Method[struct{}, trafficReport]
+
+	uploadedSegments, uploadErrors *prometheus.CounterVec
+	uploadedPackets                prometheus.Counter
+	uploadDuration                 prometheus.Histogram
+}
+
+// New returns a Service that stores this collector's copies in local.
+func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.Factory) *Service {
+	s := &Service{
+		Endpoint: cluster.NewEndpoint(ReplicationPath), cluster: cluster, replica: local,
+		decodeSlots:      semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		uploadedSegments: metrics.NewCounterVec(prometheus.CounterOpts{Name: "uploaded_segments_total", Help: "Segments taken from agents."}, []string{"outcome"}),
+		uploadErrors:     metrics.NewCounterVec(prometheus.CounterOpts{Name: "upload_errors_total", Help: "Refused uploads, by HTTP status."}, []string{"status"}),
+		uploadedPackets:  metrics.NewCounter(prometheus.CounterOpts{Name: "uploaded_packets_total", Help: "Packets in the segments acknowledged to agents."}),
+		uploadDuration: metrics.NewHistogram(prometheus.HistogramOpts{
+			Name: "upload_duration_seconds", Help: "Time from the start of an upload to its acknowledgement.", Buckets: replica.DurationBuckets,
+		}),
+	}
+	s.replication = rpc.NewMethod(s.Endpoint, "replicate", uploadCodec, outcomeCodec, s.storeCopy)
+	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)
+	return s
+}
+
+// Run balances the owners until ctx ends, and then closes the replication connections.
+func (s *Service) Run(ctx context.Context) {
+	defer s.Endpoint.Close()
+	s.balanceOwners(ctx)
+}

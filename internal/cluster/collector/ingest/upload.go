@@ -1,0 +1,159 @@
+package ingest
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/packets/segment"
+)
+
+func parseUploadHeader(text string) (upload api.Upload, err error) {
+	if err := json.Unmarshal([]byte(text), &upload); err != nil {
+		return upload, input.Errorf("header %s: %w", api.UploadHeader, err)
+	}
+	if epoch := upload.Epoch; epoch.Host == "" || epoch.Start < 0 || epoch.Range().IsEmpty() {
+		return upload, input.Errorf("header %s: invalid epoch of host %q with range [%d, %d)", api.UploadHeader, epoch.Host, epoch.Start, epoch.End)
+	}
+	return upload, nil
+}
+
+// parseSegments verifies that each frame is a segment of the upload's epoch.
+func parseSegments(upload api.Upload, frames [][]byte, receivedAt int64) ([]replica.Segment, error) {
+	segments := make([]replica.Segment, len(frames))
+	for i, frame := range frames {
+		parsed, err := replica.ParseSegment(frame, receivedAt)
+		switch header, epoch := parsed.Header, upload.Epoch; {
+		case err != nil:
+			return nil, input.Errorf("segment %d of the upload: %w", i, err)
+		case header.Host != epoch.Host || header.Epoch != epoch.ID:
+			return nil, input.Errorf("segment %d is of host %q and epoch %x, but the upload is of host %q and epoch %x", i, header.Host, header.Epoch, epoch.Host, epoch.ID)
+		case header.Range.IsEmpty() || header.Range.Intersect(epoch.Range()) != header.Range:
+			return nil, input.Errorf("segment %d has the range %v, which is empty or outside its epoch's %v", i, header.Range, epoch.Range())
+		}
+		segments[i] = parsed
+	}
+	return segments, nil
+}
+
+// ServeUpload takes a batch from an agent, and responds once two collectors have synced it.
+func (s *Service) ServeUpload(w http.ResponseWriter, r *http.Request) error {
+	start := time.Now()
+	err := s.takeUpload(w, r)
+	if err == nil {
+		s.uploadDuration.Observe(time.Since(start).Seconds())
+	} else if r.Context().Err() == nil { // an agent cancels the slower of two hedged uploads
+		s.uploadErrors.WithLabelValues(strconv.Itoa(api.ChooseStatusCode(err))).Inc()
+	}
+	return err
+}
+
+func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
+	upload, err := parseUploadHeader(r.Header.Get(api.UploadHeader))
+	if err != nil {
+		return err
+	}
+	if holder, found := credentials.GetClient(r.TLS); found && holder.Name != upload.Epoch.Host {
+		return api.Errorf(http.StatusForbidden, "the credentials of agent %q may not upload as host %q", holder.Name, upload.Epoch.Host)
+	}
+	return s.Budget.AdmitFrames(w, r, upload.Report.Backlog, func(frames [][]byte) error {
+		segments, err := parseSegments(upload, frames, s.cluster.GetReceiptTime())
+		if err != nil {
+			return err
+		}
+		if err := s.checkContent(r.Context(), segments); err != nil {
+			return err
+		}
+		outcomes, err := s.ingestSegments(r.Context(), upload, segments)
+		if err == nil {
+			api.WriteJSON(w, api.UploadResult{Outcomes: outcomes, RosterVersion: s.cluster.GetState().Roster.Version, ClusterTime: s.cluster.GetTime().UnixNano()})
+		}
+		return err
+	})
+}
+
+// checkContent decodes each segment, so that nothing is acknowledged that a query could not read.
+func (s *Service) checkContent(ctx context.Context, segments []replica.Segment) error {
+	for i := range segments {
+		if err := s.decodeSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		err := segment.Verify(segments[i].Data)
+		s.decodeSlots.Release(1)
+		if err != nil {
+			return input.Errorf("segment %d of the upload: %w", i, err)
+		}
+	}
+	return nil
+}
+
+// ingestSegments registers the epoch if necessary and replicates the segments that it owns.
+func (s *Service) ingestSegments(ctx context.Context, upload api.Upload, segments []replica.Segment) ([]api.Outcome, error) {
+	if len(segments) == 0 {
+		return nil, nil
+	}
+	host, err := s.ensureClaim(ctx, upload.Epoch, segments)
+	if err != nil {
+		return nil, err
+	}
+	// A conflicting segment is not forwarded: it could reach a collector that lacks the original.
+	outcomes, _, err := s.replica.CompareWithStored(segments)
+	if err != nil {
+		return nil, err
+	}
+	var accepted []replica.Segment
+	var acceptedIndexes []int
+	for i, next := range segments {
+		if !host.GetOwnership(upload.Epoch.ID, next.Range).Owned {
+			outcomes[i] = api.NotOwned
+		} else if outcomes[i] != api.Conflict {
+			accepted, acceptedIndexes = append(accepted, next), append(acceptedIndexes, i)
+		}
+	}
+	replicated, err := s.replicateUpload(ctx, replica.Upload{Report: upload.Report, HostVersion: host.Version, Segments: accepted, IsFirst: true})
+	if err != nil {
+		return nil, err
+	}
+	for i, outcome := range replicated {
+		outcomes[acceptedIndexes[i]] = outcome
+		s.replica.Confirmations.RaiseConfirmedEnd(accepted[i].GetEpochKey(), accepted[i].End)
+	}
+	s.countOutcomes(upload, segments, outcomes)
+	return outcomes, s.endEpoch(ctx, upload.Epoch, host, segments)
+}
+
+func (s *Service) countOutcomes(upload api.Upload, segments []replica.Segment, outcomes []api.Outcome) {
+	for i, outcome := range outcomes {
+		s.uploadedSegments.WithLabelValues(string(outcome)).Inc()
+		if outcome != api.Stored {
+			continue
+		}
+		s.uploadedPackets.Add(float64(segments[i].Header.PacketCount))
+		if !upload.Report.Backlog {
+			s.traffic.addSegment(&segments[i].Header)
+		}
+	}
+}
+
+// endEpoch releases the time after a Final segment, which readers then report as not captured.
+func (s *Service) endEpoch(ctx context.Context, epoch api.Epoch, host catalog.Host, segments []replica.Segment) error {
+	index := slices.IndexFunc(segments, func(parsed replica.Segment) bool { return parsed.Header.Final })
+	if index < 0 {
+		return nil
+	}
+	remainder := epoch.Range()
+	remainder.Start, epoch.End = segments[index].End, segments[index].End
+	if !host.GetOwnership(epoch.ID, remainder).Owned {
+		return nil
+	}
+	_, err := s.cluster.ProposeCommand(ctx, catalog.Command{EndEpoch: &epoch, Repeated: segments[index].Header.GetRepeatedRange()})
+	return err
+}

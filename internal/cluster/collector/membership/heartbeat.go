@@ -1,0 +1,157 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+)
+
+// HeartbeatPath is the route of ServeHeartbeat. Heartbeats carry the protocol version, so their format never changes.
+const HeartbeatPath = "/peer/v1/heartbeat"
+
+const (
+	heartbeatInterval = 200 * time.Millisecond
+	// maxSilentTickCount is the number of heartbeat intervals without a heartbeat that a collector may take.
+	// Counting intervals instead of time keeps a collector that was itself paused from marking its peers down.
+	maxSilentTickCount = 4
+	heartbeatTimeout   = maxSilentTickCount * heartbeatInterval
+)
+
+// Heartbeat is a collector's report on itself.
+type Heartbeat struct {
+	Status      api.CollectorStatus `json:"status"`
+	Joined      bool                `json:"joined"`
+	Incarnation string              `json:"incarnation"`
+	Time        time.Time           `json:"time"`
+	Protocol    int                 `json:"protocol"` // api.ProtocolVersion; version 1 sends none
+}
+
+// monitorPeers runs monitorPeer for each member of the roster.
+func (c *Cluster) monitorPeers(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	for running := true; running; running = wait.SleepUntilTick(ctx, heartbeatInterval) {
+		for _, member := range c.GetState().Roster.Members {
+			if _, exists := c.peers.byID.LoadOrStore(member.ID, Peer{}); !exists {
+				loops.Go(func() { c.monitorPeer(ctx, member.ID) })
+			}
+		}
+	}
+}
+
+func (c *Cluster) monitorPeer(ctx context.Context, id string) {
+	defer c.peers.byID.Delete(id)
+	for running := true; running; running = wait.SleepUntilTick(ctx, heartbeatInterval) {
+		member, found := c.GetState().FindMember(id)
+		if !found {
+			return
+		} else if id == c.Self().ID {
+			c.recordHeartbeat(member, c.DescribeSelf())
+		} else if err := c.receiveHeartbeats(ctx, member); err != nil && ctx.Err() == nil {
+			c.recordFailure(member, err)
+		}
+	}
+}
+
+// receiveHeartbeats records the heartbeats of one response, until it ends or member changes in the roster.
+func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var silentTickCount atomic.Int32
+	if c.IsDown(member) { // a collector that is only slow must not stay down until its copies are replaced
+		silentTickCount.Store(-maxSilentTickCount)
+	}
+	go func() {
+		for wait.SleepUntilTick(ctx, heartbeatInterval) && silentTickCount.Add(1) <= maxSilentTickCount {
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	response, err := c.heartbeatClient.ForMember(member).Send(ctx, http.MethodGet, HeartbeatPath+"?follow", nil)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer response.Body.Close()
+	for decoder, current := json.NewDecoder(response.Body), member; current == member; current, _ = c.GetState().FindMember(member.ID) {
+		var report Heartbeat
+		if err := decoder.Decode(&report); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		silentTickCount.Store(0)
+		c.recordHeartbeat(member, report)
+	}
+	return nil
+}
+
+func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
+	previous, state := c.GetPeer(member.ID), Peer{Heartbeat: report, receivedAt: time.Now()}
+	if previous.IsDown() {
+		c.Logger.Info("collector is up", "id", member.ID, "address", member.Address)
+	}
+	c.peers.byID.Store(member.ID, state)
+	if previous.RefusesWrites() && !state.RefusesWrites() {
+		c.peers.recoveryCount.Add(1)
+	}
+}
+
+func (c *Cluster) recordFailure(member api.Member, err error) {
+	state := c.GetPeer(member.ID)
+	if !state.IsDown() {
+		c.Logger.Warn("collector is down", "id", member.ID, "address", member.Address, "error", err)
+		state.downSince = time.Now()
+	}
+	state.HasTimedOut = errors.Is(err, context.DeadlineExceeded)
+	c.peers.byID.Store(member.ID, state)
+}
+
+// FetchHeartbeat asks member for its current heartbeat.
+func (c *Cluster) FetchHeartbeat(ctx context.Context, member api.Member) (report Heartbeat, err error) {
+	if c.IsSelf(member) {
+		return c.DescribeSelf(), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	err = c.controlClient.ForMember(member).CallJSON(ctx, http.MethodGet, HeartbeatPath, nil, &report)
+	return report, err
+}
+
+// ServeHeartbeat responds with a heartbeat, and with the parameter follow, with another in each interval.
+func (c *Cluster) ServeHeartbeat(w http.ResponseWriter, r *http.Request) error {
+	api.WriteJSON(w, c.DescribeSelf())
+	controller, encoder := http.NewResponseController(w), json.NewEncoder(w)
+	if !r.URL.Query().Has("follow") || errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})) != nil {
+		return nil
+	}
+	for controller.Flush() == nil && wait.SleepUntilTick(r.Context(), heartbeatInterval) && encoder.Encode(c.DescribeSelf()) == nil {
+	}
+	return nil
+}
+
+// DescribeSelf returns this collector's current heartbeat.
+func (c *Cluster) DescribeSelf() Heartbeat {
+	status := c.DescribeStorage()
+	status.Member, status.Leader = c.Self(), c.IsLeader()
+	if err := c.GetDiskError(); err != nil {
+		status.CatalogError = err.Error()
+	}
+	switch {
+	case c.GetState().IsDraining(status.ID):
+		status.State = api.CollectorDraining
+	case status.State != api.CollectorReady:
+	case status.CatalogError != "":
+		status.State = api.CollectorCatalogError
+	case !c.IsCurrent():
+		status.State = api.CollectorNotReady
+	}
+	return Heartbeat{status, c.HasJoined(), c.incarnation, time.Now().Round(0), api.ProtocolVersion}
+}

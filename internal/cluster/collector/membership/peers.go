@@ -1,0 +1,127 @@
+package membership
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/cluster/rpc"
+)
+
+// Peer is what this collector knows about a member, itself included. The zero value is a member
+// that has not been probed yet, and counts as up.
+type Peer struct {
+	Heartbeat
+	// HasTimedOut says that the last probe got no response, as opposed to a refusal.
+	HasTimedOut bool
+
+	receivedAt time.Time
+	downSince  time.Time // zero while the member responds
+}
+
+// IsDown reports whether the member's heartbeats have stopped.
+func (p Peer) IsDown() bool { return !p.downSince.IsZero() }
+
+// GetDowntime returns for how long the member has been down, or 0.
+func (p Peer) GetDowntime() time.Duration {
+	if !p.IsDown() {
+		return 0
+	}
+	return max(1, time.Since(p.downSince))
+}
+
+// isShedding reports whether new segments should go to other collectors first.
+func (p Peer) isShedding() bool {
+	return p.Status.State == api.CollectorSlow || p.Status.State == api.CollectorFull
+}
+
+// RefusesWrites reports whether the member is down or full.
+func (p Peer) RefusesWrites() bool { return p.IsDown() || p.Status.State == api.CollectorFull }
+
+type peerTable struct {
+	byID          sync.Map // of Peer; each key has one writer
+	recoveryCount atomic.Uint64
+}
+
+// GetPeer returns the state of the member with the given id.
+func (c *Cluster) GetPeer(id string) Peer {
+	value, _ := c.peers.byID.Load(id)
+	state, _ := value.(Peer)
+	return state
+}
+
+// IsDown is Peer.IsDown.
+func (c *Cluster) IsDown(member api.Member) bool { return c.GetPeer(member.ID).IsDown() }
+
+// IsSuspect reports whether member is down, or so late that other collectors should be asked first.
+func (c *Cluster) IsSuspect(member api.Member) bool {
+	return c.IsDown(member) || c.Endpoint.IsSuspect(member)
+}
+
+// CountRecoveries returns how often a member has accepted writes again, however short its outage.
+func (c *Cluster) CountRecoveries() uint64 { return c.peers.recoveryCount.Load() }
+
+// LiveMembers returns this collector and the others that are up and may answer queries.
+func (c *Cluster) LiveMembers() []api.Member {
+	roster := c.GetState().Roster.Members
+	members := append(make([]api.Member, 0, len(roster)), c.Self())
+	for _, member := range roster {
+		if !c.IsSelf(member) && c.isLive(member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+func (c *Cluster) isLive(member api.Member) bool {
+	peer := c.GetPeer(member.ID)
+	return c.IsSelf(member) || peer.Joined && !peer.IsDown()
+}
+
+// BindToPeer returns a context for a request to member. It ends after timeout, or earlier if member
+// is found to be down, so that a paused collector delays a caller only until it is detected.
+func (c *Cluster) BindToPeer(parent context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return bindToCondition(parent, timeout, heartbeatTimeout/2, func() bool { return c.IsDown(member) })
+}
+
+// BindToPromptPeer is BindToPeer for a request that can be repeated later. It ends as soon as member is suspect.
+func (c *Cluster) BindToPromptPeer(parent context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return bindToCondition(parent, timeout, conditionInterval, func() bool { return c.IsSuspect(member) })
+}
+
+const conditionInterval = heartbeatInterval / 8
+
+// bindToCondition returns a context that ends after timeout, or once hasFailed is true after minDuration.
+func bindToCondition(parent context.Context, timeout, minDuration time.Duration, hasFailed func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(parent, timeout)
+	timer := time.AfterFunc(minDuration, func() {
+		for !hasFailed() && wait.Sleep(ctx, conditionInterval) {
+		}
+		cancel()
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+const gatherTimeout = 5 * time.Second
+
+// GatherResponses calls method on every member of the roster, and returns the successful responses.
+func GatherResponses[Request, Response any](ctx context.Context, c *Cluster, state *catalog.State, method *rpc.Method[Request, Response], request Request) (responses []Response) {
+	for result := range hedge.RunAll(ctx, state.Roster.Members, func(member api.Member) (Response, error) {
+		ctx, cancel := c.BindToPeer(ctx, member, gatherTimeout)
+		defer cancel()
+		return method.Call(ctx, member, request)
+	}) {
+		if result.Err == nil {
+			responses = append(responses, result.Value)
+		}
+	}
+	return responses
+}

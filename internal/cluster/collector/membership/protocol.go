@@ -1,0 +1,43 @@
+package membership
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+)
+
+// upgradeInterval is the time between checks for the end of a rolling upgrade.
+const upgradeInterval = time.Second
+
+// upgradeCatalog waits until every member runs this protocol version, and then enables its catalog commands.
+func (c *Cluster) upgradeCatalog(ctx context.Context) {
+	isOutdated := func(member api.Member) bool { return c.GetPeer(member.ID).Protocol < api.ProtocolVersion }
+	for !c.GetState().IsUpgraded() && wait.SleepUntilTick(ctx, upgradeInterval) {
+		roster := c.GetState().Roster
+		if !c.IsLeader() || slices.ContainsFunc(roster.Members, isOutdated) {
+			continue
+		}
+		upgrade := catalog.Upgrade{Protocol: api.ProtocolVersion, RosterVersion: roster.Version}
+		if _, err := c.ProposeCommand(ctx, catalog.Command{Upgrade: &upgrade}); err == nil {
+			c.Logger.Info("every collector is upgraded", "protocol", api.ProtocolVersion)
+		}
+	}
+}
+
+// CheckProtocol refuses the request of a collector that is too old for the commands in the catalog.
+func (c *Cluster) CheckProtocol(r *http.Request) error {
+	version, err := strconv.Atoi(r.Header.Get(api.ProtocolHeader))
+	if err != nil {
+		version = 1
+	}
+	if required := c.GetState().Protocol; version < required {
+		return api.Errorf(http.StatusForbidden, "the sender has peer protocol %d, but this cluster requires %d; upgrade that collector", version, required)
+	}
+	return nil
+}

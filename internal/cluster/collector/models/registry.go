@@ -1,0 +1,135 @@
+// Package models publishes models through the catalog, and keeps the parsed ones that queries use.
+package models
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/model"
+)
+
+const maxCachedModels = 4
+
+// Registry is a collector's only cache of models. It is safe for concurrent use.
+type Registry struct {
+	cluster *membership.Cluster
+	// loaders holds, by published version, a function that parses the model once. No lock is held meanwhile.
+	loaders *lru.Cache[string, func() (*Loaded, error)]
+	// currentVersions maps the published version of each model that was ever loaded to its model.Model.Version.
+	// They differ if a release with another solver revision published it.
+	currentVersions sync.Map
+	publishMutex    sync.Mutex // bounds the memory of concurrent publications
+}
+
+// Loaded is a parsed model with the values that were built from it. They leave the cache together.
+type Loaded struct {
+	*model.Model
+	attachments sync.Map // from key to the result of sync.OnceValues
+}
+
+// Attach returns the result of build for loaded, which it calls once for each key. Each key has one type of Value.
+func Attach[Value any](loaded *Loaded, key any, build func(*model.Model) (Value, error)) (Value, error) {
+	getValue, found := loaded.attachments.Load(key)
+	if !found {
+		getValue, _ = loaded.attachments.LoadOrStore(key, sync.OnceValues(func() (Value, error) { return build(loaded.Model) }))
+	}
+	return getValue.(func() (Value, error))()
+}
+
+// NewRegistry returns the Registry of the models in the catalog of cluster.
+func NewRegistry(cluster *membership.Cluster) *Registry {
+	loaders, _ := lru.New[string, func() (*Loaded, error)](maxCachedModels) // fails only for a count below 1
+	return &Registry{cluster: cluster, loaders: loaders}
+}
+
+// LoadModel returns the published model of the given version, by the local catalog. With an empty
+// version it returns the most recently published model that applies at the given time. A model that
+// another solver revision published is found both by its version then and by its version now.
+func (r *Registry) LoadModel(version string, at int64) (*Loaded, error) {
+	published, err := r.findPublished(r.cluster.GetState(), version, at)
+	if err != nil {
+		return nil, err
+	}
+	return r.loadPublished(published)
+}
+
+func (r *Registry) findPublished(state *catalog.State, version string, at int64) (catalog.Model, error) {
+	for _, published := range slices.Backward(state.Models) {
+		if published.Version == version || version == "" && !published.From.After(time.Unix(0, at)) {
+			return published, nil
+		}
+	}
+	if version == "" {
+		return catalog.Model{}, input.Errorf("no published model applies at %s; run `kilntrace model publish`", time.Unix(0, at).UTC().Format(time.RFC3339))
+	}
+	for _, published := range slices.Backward(state.Models) {
+		if r.hasCurrentVersion(published, version) {
+			return published, nil
+		}
+	}
+	return catalog.Model{}, input.Errorf("model version %q is not published; see `kilntrace model list`", version)
+}
+
+// hasCurrentVersion reports whether answers under a published model state version.
+func (r *Registry) hasCurrentVersion(published catalog.Model, version string) bool {
+	if current, found := r.currentVersions.Load(published.Version); found {
+		return current == version
+	}
+	loaded, err := r.loadPublished(published)
+	return err == nil && loaded.Version() == version
+}
+
+func (r *Registry) loadPublished(published catalog.Model) (*Loaded, error) {
+	for {
+		if load, found := r.loaders.Get(published.Version); found {
+			return load()
+		}
+		r.loaders.ContainsOrAdd(published.Version, sync.OnceValues(func() (*Loaded, error) { return r.parseModel(published) }))
+	}
+}
+
+func (r *Registry) parseModel(published catalog.Model) (*Loaded, error) {
+	data, err := zstd.DecodeTo(nil, published.Compressed)
+	if err != nil {
+		return nil, fmt.Errorf("model %s: %w", published.Version, err)
+	}
+	parsed, err := model.Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("model %s: %w", published.Version, err)
+	}
+	r.currentVersions.Store(published.Version, parsed.Version())
+	return &Loaded{Model: parsed}, nil
+}
+
+// ListHosts returns the sorted names of the hosts that have an epoch or are captured in the latest model.
+func (r *Registry) ListHosts(state *catalog.State) []string {
+	names := state.ListHostNames()
+	if latest, err := r.LoadModel("", math.MaxInt64); err == nil {
+		for _, host := range latest.Deployment.Hosts {
+			if host.IsCaptured() {
+				names = append(names, host.Name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// ListPublished returns the models of state, oldest first. It is never nil.
+func ListPublished(state *catalog.State) []api.ModelInfo {
+	models := []api.ModelInfo{}
+	for _, published := range state.Models {
+		models = append(models, published.ModelInfo)
+	}
+	return models
+}

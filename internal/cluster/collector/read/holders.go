@@ -1,0 +1,87 @@
+package read
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/cluster/placement"
+)
+
+const (
+	// hedgeDelay is the least time that a read waits for one holder before it also asks the next.
+	hedgeDelay  = 30 * time.Millisecond
+	readTimeout = 4 * time.Second
+	// unresponsiveDelay is the downtime after which reads no longer try a collector that times out.
+	unresponsiveDelay = 3 * time.Second
+)
+
+// collectSegments reads from this collector and a likely holder, then from all that are prompt. It waits for
+// suspects only before it would report a range as unavailable.
+func (r *Reader) collectSegments(ctx context.Context, state *catalog.State, builder *windowBuilder) error {
+	if builder.isComplete() {
+		return nil
+	}
+	response, err := r.readLocalSegments(ctx, builder.getRequest())
+	if err := builder.addResponse(r.cluster.Self(), response, err); err != nil || builder.isComplete() {
+		return err
+	}
+	ranked := r.cluster.RankHolders(state, builder.host, builder.getRequest().Span.Start)
+	peers := slices.DeleteFunc(slices.Clone(ranked), r.cluster.IsSelf)
+	up := slices.DeleteFunc(slices.Clone(peers), r.cluster.IsDown)
+	finishConfirmation := r.prefetchConfirmation(ctx, state, builder, ranked)
+	defer finishConfirmation()
+	if err := r.readFromHolder(ctx, placement.ListHolders(up), builder); err != nil || builder.isComplete() {
+		return err
+	}
+	if r.concludeNotFlushed(ctx, builder) {
+		return nil
+	}
+	if err := r.readFromAll(ctx, up, builder, r.cluster.BindToPromptPeer); err != nil || !builder.hasUnavailableRange() {
+		return err
+	}
+	return r.readFromAll(ctx, slices.DeleteFunc(peers, func(member api.Member) bool {
+		peer := r.cluster.GetPeer(member.ID)
+		return builder.hasResponded(member) || peer.HasTimedOut && peer.GetDowntime() >= unresponsiveDelay
+	}), builder, r.cluster.BindToPeer)
+}
+
+// readFromHolder takes the first successful response of holders, which it asks one after another.
+func (r *Reader) readFromHolder(ctx context.Context, holders []api.Member, builder *windowBuilder) error {
+	request := builder.getRequest()
+	limited, cancel := context.WithTimeout(ctx, readTimeout/4)
+	defer cancel()
+	// A holder reads a range at least 100 times faster than it was captured.
+	readyAt := time.Now().Add(api.MeasureRange(request.Span) / 100)
+	for result := range hedge.RunAdaptive(limited, r.hedgePolicy, holders, readyAt, func(member api.Member) (segmentResponse, error) {
+		r.peerReads.Inc()
+		return r.segments.Call(limited, member, request)
+	}) {
+		if err := builder.addResponse(result.Target, result.Value, result.Err); err != nil || result.Err == nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// bindFunc limits the context of a call to a member, like membership.Cluster.BindToPeer.
+type bindFunc func(context.Context, api.Member, time.Duration) (context.Context, context.CancelFunc)
+
+// readFromAll asks members at once for what builder lacks.
+func (r *Reader) readFromAll(ctx context.Context, members []api.Member, builder *windowBuilder, bind bindFunc) error {
+	r.peerReads.Add(float64(len(members)))
+	request := builder.getRequest()
+	for result := range hedge.RunAll(ctx, members, func(member api.Member) (segmentResponse, error) {
+		ctx, cancel := bind(ctx, member, readTimeout)
+		defer cancel()
+		return r.segments.Call(ctx, member, request)
+	}) {
+		if err := builder.addResponse(result.Target, result.Value, result.Err); err != nil || builder.isComplete() {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,199 @@
+package read
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/cluster/placement"
+	"kilntrace/internal/cluster/store"
+)
+
+const (
+	// minPollInterval is the least time between the starts of two rounds, which lets callers share them under load.
+	minPollInterval = 10 * time.Millisecond
+	// stragglerTimeout is how long a round waits for the last collector, which it does not need.
+	stragglerTimeout = 25 * time.Millisecond
+	// liveEdgeLength is the age up to which a range is probably not flushed yet. It selects between
+	// two ways to the same result, so a wrong clock costs only time.
+	liveEdgeLength = 3 * time.Second
+)
+
+// watermarkPoller lets all callers share one request to each collector for the watermarks of all unfinished epochs. Its
+// zero value is ready for use.
+type watermarkPoller struct {
+	mutex        sync.Mutex
+	latest, next *pollRound // next has not started
+
+	runMutex sync.Mutex // held by the round in progress
+	// finishedEnds holds the watermarks of the epochs that have reached their end, and so need no more polling.
+	finishedEnds map[store.EpochKey]int64
+}
+
+// pollRound is one poll. Its other fields may be read once done is closed.
+type pollRound struct {
+	startedAt   time.Time
+	done        chan struct{}
+	watermarks  map[store.EpochKey]epochWatermark // merged
+	silentCount int
+	pending     []api.PendingRange
+}
+
+// ListPending returns, sorted by host and time, what each epoch owns above its watermark, by a poll that started at most
+// maxAge ago. The list is empty if two collectors did not respond, since those could hold an acknowledged segment. Callers
+// must not modify it.
+func (r *Reader) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
+	round, err := r.waitForRound(ctx, maxAge)
+	if err != nil {
+		return nil, err
+	}
+	return round.pending, nil
+}
+
+func (r *Reader) waitForRound(ctx context.Context, maxAge time.Duration) (*pollRound, error) {
+	round := r.joinRound(maxAge)
+	select {
+	case <-round.done:
+		return round, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (r *Reader) joinRound(maxAge time.Duration) *pollRound {
+	p := &r.poller
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.latest != nil && time.Since(p.latest.startedAt) < maxAge {
+		return p.latest
+	}
+	if p.next == nil {
+		p.next = &pollRound{done: make(chan struct{})}
+		go r.runNextRound()
+	}
+	return p.next
+}
+
+func (r *Reader) runNextRound() {
+	p := &r.poller
+	p.runMutex.Lock()
+	defer p.runMutex.Unlock()
+	p.mutex.Lock()
+	round := p.next
+	round.startedAt = time.Now()
+	p.latest, p.next = round, nil
+	p.mutex.Unlock()
+	r.pollWatermarks(round)
+	close(round.done)
+	time.Sleep(minPollInterval - time.Since(round.startedAt))
+}
+
+// openSpan is a span whose epoch may not have reached its end.
+type openSpan struct {
+	timeline.Range
+	host string
+}
+
+// pollWatermarks fills in round. The caller holds poller.runMutex.
+func (r *Reader) pollWatermarks(round *pollRound) {
+	state := r.cluster.GetState()
+	spans, epochs := r.listOpenSpans(state)
+	responses := r.fetchWatermarks(state, epochs)
+	round.silentCount = len(state.Roster.Members) - len(responses)
+	round.watermarks = make(map[store.EpochKey]epochWatermark, len(epochs))
+	current := r.cluster.GetState()
+	for i, span := range spans {
+		merged, confirmedEnd := mergeWatermarks(responses, i, current.Index)
+		round.watermarks[epochs[i]] = merged
+		if !current.Hosts[span.host].Fenced {
+			r.replica.Confirmations.RaiseConfirmedEnd(epochs[i], confirmedEnd)
+		}
+		if confirmedEnd >= span.End {
+			r.poller.finishedEnds[epochs[i]] = confirmedEnd
+		}
+		span.Start = max(span.Start, merged.End)
+		if !span.IsEmpty() && round.silentCount < placement.AcknowledgeCount {
+			missing := timeline.Missing{Host: span.host, Range: span.Range, Reason: timeline.NotFlushed}
+			round.pending = append(round.pending, api.PendingRange{Missing: missing, Silence: merged.Silence})
+		}
+	}
+}
+
+// listOpenSpans returns the spans to poll, sorted by host and time, and the epoch of each.
+func (r *Reader) listOpenSpans(state *catalog.State) (spans []openSpan, epochs []store.EpochKey) {
+	if r.poller.finishedEnds == nil {
+		r.poller.finishedEnds = map[store.EpochKey]int64{}
+	}
+	for _, host := range state.ListHostNames() {
+		hostKey := store.HashHost(host)
+		for _, span := range state.Hosts[host].ListReadable(timeline.Range{End: api.OpenEnd}) {
+			key := store.EpochKey{Host: hostKey, Epoch: span.Epoch}
+			if !span.Settled && r.poller.finishedEnds[key] < span.End {
+				spans, epochs = append(spans, openSpan{span.Range, host}), append(epochs, key)
+			}
+		}
+	}
+	return spans, epochs
+}
+
+// fetchWatermarks returns the valid responses of the roster. It does not wait long for the last collector, since the others
+// suffice to show that a range has not been acknowledged.
+func (r *Reader) fetchWatermarks(state *catalog.State, epochs []store.EpochKey) (responses []watermarkResponse) {
+	if len(epochs) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	members := slices.DeleteFunc(slices.Clone(state.Roster.Members), r.cluster.IsDown)
+	for result := range hedge.RunAll(ctx, members, func(member api.Member) (watermarkResponse, error) {
+		ctx, cancel := r.cluster.BindToPeer(ctx, member, readTimeout)
+		defer cancel()
+		return r.watermarks.Call(ctx, member, epochs)
+	}) {
+		if result.Err != nil || len(result.Value.watermarks) != len(epochs) {
+			continue
+		}
+		responses = append(responses, result.Value)
+		if len(state.Roster.Members)-len(responses) == placement.AcknowledgeCount-1 {
+			defer time.AfterFunc(stragglerTimeout, cancel).Stop()
+		}
+	}
+	return responses
+}
+
+// mergeWatermarks returns the latest of the watermarks at index, and the end that two collectors confirm. A collector
+// whose catalog is ahead of catalogIndex confirms nothing, since it may know of a takeover.
+func mergeWatermarks(responses []watermarkResponse, index int, catalogIndex uint64) (merged epochWatermark, confirmedEnd int64) {
+	merged.Silence = api.UnknownSilence
+	var highestEnd int64
+	for _, response := range responses {
+		watermark := response.watermarks[index]
+		merged = epochWatermark{max(merged.End, watermark.End), min(merged.Silence, watermark.Silence)}
+		if response.catalogIndex <= catalogIndex {
+			confirmedEnd = max(confirmedEnd, min(highestEnd, watermark.End))
+			highestEnd = max(highestEnd, watermark.End)
+		}
+	}
+	return merged, confirmedEnd
+}
+
+// concludeNotFlushed reports whether the watermarks show that no collector that is up holds any of what builder lacks. It then
+// gives builder that result in place of responses. Otherwise every read at the live edge would ask every collector.
+func (r *Reader) concludeNotFlushed(ctx context.Context, builder *windowBuilder) bool {
+	request := builder.getRequest()
+	if len(request.Epochs) != 1 || time.Since(time.Unix(0, request.Span.Start)) > liveEdgeLength ||
+		r.replica.Confirmations.GetConfirmedEnd(request.Epochs[0]) > request.Span.Start {
+		return false
+	}
+	round, err := r.waitForRound(ctx, 0)
+	if err != nil {
+		return false
+	}
+	watermark, found := round.watermarks[request.Epochs[0]]
+	return found && builder.acceptWatermark(watermark.End, round.silentCount)
+}

@@ -1,0 +1,102 @@
+// Package read is the read path. It assembles any host's packets from the local disk and the other collectors, and gives
+// the reason for each range that it lacks.
+package read
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/cluster/store"
+	"kilntrace/internal/packets/capture"
+)
+
+// Reader is safe for concurrent use.
+type Reader struct {
+	cluster *membership.Cluster
+	replica *replica.Replica
+
+	segments      *rpc.Method[segmentRequest, segmentResponse]
+	confirmations *rpc.Method[confirmRequest, replica.Confirmation]
+	watermarks    *rpc.Method[[]store.EpochKey, watermarkResponse]
+	hedgePolicy   *hedge.Policy[api.Member]
+	limiter       limiter // of the reads for other collectors
+	arrivals      arrivalSignals
+	poller        watermarkPoller
+	peerReads     prometheus.Counter
+}
+
+// New returns a Reader whose own segments are in local.
+func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.Factory) *Reader {
+	r := &Reader{
+		cluster: cluster, replica: local, hedgePolicy: cluster.Endpoint.NewHedgePolicy(hedgeDelay), limiter: newLimiter(),
+		peerReads: metrics.NewCounter(prometheus.CounterOpts{Name: "peer_reads_total", Help: "Segment reads sent to other collectors."}),
+	}
+	r.segments = rpc.NewMethod(cluster.Endpoint, "read", rpc.NewJSONCodec[segmentRequest](), segmentCodec, r.readForPeer)
+	r.confirmations = rpc.NewJSONMethod(cluster.Endpoint, "confirm", r.confirmLocally)
+	r.watermarks = rpc.NewMethod(cluster.Endpoint, "watermarks", epochCodec, watermarkCodec, r.getLocalWatermarks)
+	local.OnStored(r.arrivals.signalArrival)
+	return r
+}
+
+// ReadWindow implements capture.Source for the whole cluster, by the local catalog.
+func (r *Reader) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	window, err := r.readEncodedWindow(ctx, host, span)
+	if err != nil {
+		return capture.Window{}, err
+	}
+	return window.Decode()
+}
+
+// readEncodedWindow returns only confirmed ranges, whose content no takeover can change.
+func (r *Reader) readEncodedWindow(ctx context.Context, host string, span timeline.Range) (api.EncodedWindow, error) {
+	if !r.cluster.HasJoined() {
+		return api.EncodedWindow{}, membership.ErrNotJoined
+	}
+	if err := checkLength(span); err != nil {
+		return api.EncodedWindow{}, err
+	}
+	for {
+		state := r.cluster.GetState()
+		builder := newWindowBuilder(state, host, span)
+		if err := r.collectSegments(ctx, state, builder); err != nil {
+			return api.EncodedWindow{}, err
+		}
+		if laterVersion := r.confirmWindow(ctx, state, builder); laterVersion != 0 {
+			_ = r.cluster.WaitForCatalog(ctx, laterVersion) // after an error, the unconfirmed ranges stay missing
+		}
+		// Otherwise the confirmations may be of a later owner, or retention may have deleted segments meanwhile.
+		if latest := r.cluster.GetState(); latest == state || isCoverageEqual(state, latest, host, span) || ctx.Err() != nil {
+			return builder.buildWindow(), ctx.Err()
+		}
+	}
+}
+
+func isCoverageEqual(a, b *catalog.State, host string, span timeline.Range) bool {
+	return a.Hosts[host].Version == b.Hosts[host].Version && a.GetCoverageVersion(span, host) == b.GetCoverageVersion(span, host)
+}
+
+// ServeWindow serves api.WindowPath.
+func (r *Reader) ServeWindow(w http.ResponseWriter, request *http.Request) error {
+	span, err := api.ParseRange(request.URL.Query())
+	if err == nil {
+		err = r.cluster.SyncShared(request.Context())
+	}
+	if err != nil {
+		return err
+	}
+	window, err := r.readEncodedWindow(request.Context(), request.URL.Query().Get("host"), span)
+	if err != nil {
+		return err
+	}
+	return api.WriteSegments(w, window, window.Segments)
+}

@@ -1,0 +1,195 @@
+package read
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/placement"
+	"kilntrace/internal/cluster/store"
+	"kilntrace/internal/packets/segment"
+)
+
+// windowBuilder assembles a window from the responses of collectors. Each instant is taken from
+// one segment of the epoch that owns it, so copies and resent segments never duplicate a packet.
+//
+// An uncovered segment does not end the search: an agent that restarts from an old spool records
+// as downtime what its epoch has already stored.
+type windowBuilder struct {
+	host         string
+	owners       []catalog.Span
+	remaining    [][]timeline.Range // by owner: what no response has covered yet
+	progress     []replica.Progress // by owner
+	lastPieces   []api.Piece        // by owner: the piece that ends last, if any
+	uncovered    []timeline.Range
+	responderIDs []string
+	silentCount  int // collectors that have not responded
+	size         int
+	repeated     []timeline.Missing
+	window       api.EncodedWindow
+}
+
+func newWindowBuilder(state *catalog.State, host string, span timeline.Range) *windowBuilder {
+	owners := state.Hosts[host].ListReadable(span)
+	b := &windowBuilder{
+		host: host, owners: owners, progress: make([]replica.Progress, len(owners)), lastPieces: make([]api.Piece, len(owners)),
+		silentCount: len(state.Roster.Members), repeated: state.ListRepeated(host, span),
+		window: api.EncodedWindow{Missing: state.ListUnreadable(host, span)},
+	}
+	for _, owner := range owners {
+		b.remaining = append(b.remaining, []timeline.Range{owner.Range})
+	}
+	return b
+}
+
+func (b *windowBuilder) isComplete() bool {
+	return !slices.ContainsFunc(b.remaining, func(ranges []timeline.Range) bool { return len(ranges) > 0 })
+}
+
+// getRequest returns a request for what remains. The builder must not be complete.
+func (b *windowBuilder) getRequest() segmentRequest {
+	ranges := slices.Concat(b.remaining...)
+	return segmentRequest{b.host, timeline.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}, replica.ListEpochKeys(b.host, b.owners)}
+}
+
+// addResponse takes a response of member. It returns only the errors that no other collector can remedy.
+func (b *windowBuilder) addResponse(member api.Member, response segmentResponse, readErr error) error {
+	if api.GetStatusCode(readErr) == http.StatusRequestEntityTooLarge {
+		return readErr
+	} else if readErr != nil {
+		return nil
+	}
+	if !b.hasResponded(member) {
+		b.responderIDs = append(b.responderIDs, member.ID)
+		b.silentCount--
+	}
+	replica.MergeProgress(b.progress, response.progress)
+	for _, data := range response.segments {
+		if header, err := segment.ParseHeader(data); err == nil && header.Host == b.host {
+			b.addSegment(header, data)
+		}
+	}
+	return checkSize(b.size)
+}
+
+func (b *windowBuilder) hasResponded(member api.Member) bool {
+	return slices.Contains(b.responderIDs, member.ID)
+}
+
+// acceptWatermark takes the only owner's watermark on all but silentCount collectors, if it shows that nothing which
+// remains has been acknowledged.
+func (b *windowBuilder) acceptWatermark(end int64, silentCount int) bool {
+	if end > b.getRequest().Span.Start || silentCount >= placement.AcknowledgeCount {
+		return false
+	}
+	b.progress[0] = replica.Progress{Watermark: store.Watermark{End: end}}
+	b.silentCount = silentCount
+	return true
+}
+
+func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
+	pieceCount := len(b.window.Pieces)
+	for i, owner := range b.owners {
+		if owner.Epoch != header.Epoch {
+			continue
+		}
+		for _, needed := range b.remaining[i] {
+			switch part := needed.Intersect(header.Range); {
+			case part.IsEmpty():
+			case header.Uncovered:
+				b.uncovered = timeline.MergeRanges(append(b.uncovered, part))
+			default:
+				b.addPiece(i, api.Piece{Range: part, Segment: len(b.window.Segments)})
+			}
+		}
+		if !header.Uncovered {
+			b.remaining[i] = timeline.SubtractRanges(b.remaining[i], []timeline.Range{header.Range})
+		}
+	}
+	if len(b.window.Pieces) > pieceCount {
+		b.window.Segments, b.size = append(b.window.Segments, data), b.size+len(data)
+	}
+}
+
+func (b *windowBuilder) addPiece(ownerIndex int, piece api.Piece) {
+	b.window.Pieces = append(b.window.Pieces, piece)
+	if piece.End > b.lastPieces[ownerIndex].End {
+		b.lastPieces[ownerIndex] = piece
+	}
+}
+
+// withholdPieces reports an owner's pieces that end after confirmedEnd as unavailable.
+func (b *windowBuilder) withholdPieces(ownerIndex int, confirmedEnd int64) {
+	b.window.Pieces = slices.DeleteFunc(b.window.Pieces, func(piece api.Piece) bool {
+		isWithheld := piece.End > confirmedEnd && piece.Overlaps(b.owners[ownerIndex].Range)
+		if isWithheld {
+			b.window.Missing = append(b.window.Missing, timeline.Missing{Host: b.host, Range: piece.Range, Reason: timeline.Unavailable})
+		}
+		return isWithheld
+	})
+}
+
+func (b *windowBuilder) listMissing() []timeline.Missing {
+	missing := slices.Clone(b.window.Missing)
+	for i, ranges := range b.remaining {
+		unexplained := ranges
+		if b.silentCount < placement.AcknowledgeCount {
+			unexplained = timeline.SubtractRanges(ranges, b.uncovered)
+		}
+		for _, absent := range unexplained {
+			missing = append(missing, ExplainAbsence(b.host, absent, b.progress[i], b.silentCount)...)
+		}
+		for _, downtime := range timeline.SubtractRanges(ranges, unexplained) {
+			missing = append(missing, timeline.Missing{Host: b.host, Range: downtime, Reason: timeline.NotCaptured})
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return timeline.NormalizeMissing(missing)
+}
+
+func (b *windowBuilder) hasUnavailableRange() bool {
+	return slices.ContainsFunc(b.listMissing(), func(missing timeline.Missing) bool { return missing.Reason == timeline.Unavailable })
+}
+
+func (b *windowBuilder) buildWindow() api.EncodedWindow {
+	window := b.window
+	window.Missing = addRepeated(b.listMissing(), b.repeated)
+	slices.SortFunc(window.Pieces, func(a, b api.Piece) int { return cmp.Compare(a.Start, b.Start) })
+	return window
+}
+
+// addRepeated returns missing with those parts of repeated that it does not cover.
+func addRepeated(missing, repeated []timeline.Missing) []timeline.Missing {
+	if len(repeated) == 0 {
+		return missing
+	}
+	var covered []timeline.Range
+	for _, absent := range missing {
+		covered = append(covered, absent.Range)
+	}
+	for _, next := range repeated {
+		for _, next.Range = range timeline.SubtractRanges([]timeline.Range{next.Range}, covered) {
+			missing = append(missing, next)
+		}
+	}
+	return timeline.NormalizeMissing(missing)
+}
+
+// ExplainAbsence splits an owned range that no responding collector holds by reason. An acknowledged
+// segment is on two collectors, so with at most one silent, a range above the watermark was not flushed.
+func ExplainAbsence(host string, absent timeline.Range, progress replica.Progress, silentCount int) []timeline.Missing {
+	boundary := min(max(progress.GetPendingStart(), absent.Start), absent.End)
+	if silentCount >= placement.AcknowledgeCount {
+		boundary = absent.End
+	}
+	return slices.DeleteFunc([]timeline.Missing{
+		{Host: host, Range: timeline.Range{Start: absent.Start, End: boundary}, Reason: timeline.Unavailable},
+		{Host: host, Range: timeline.Range{Start: boundary, End: absent.End}, Reason: timeline.NotFlushed},
+	}, timeline.Missing.IsEmpty)
+}

@@ -1,0 +1,172 @@
+// Package repair keeps three intact copies of each segment that this collector holds.
+package repair
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/derived"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/store"
+)
+
+const (
+	repairInterval = 200 * time.Millisecond
+	// repairGracePeriod is how long a collector may be down before its copies are replaced.
+	repairGracePeriod = 3 * time.Second
+	// maxCheckedKeys is the number of segments whose copies are counted at a time.
+	maxCheckedKeys = 8192
+	// maxCheckRate is the number of old segments checked per second, which leaves the processor to queries.
+	maxCheckRate = 100_000
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	cluster       *membership.Cluster
+	replica       *replica.Replica
+	derived       *derived.Store
+	retention     time.Duration
+	queue         queue
+	scrubbedBytes prometheus.Counter
+}
+
+// New returns the Service of the segments in local, which are kept for retention. It copies their derived records with them.
+func New(cluster *membership.Cluster, local *replica.Replica, records *derived.Store, retention time.Duration, metrics promauto.Factory) *Service {
+	s := &Service{
+		cluster: cluster, replica: local, derived: records, retention: retention,
+		queue:         queue{pending: map[store.PartitionID]bool{}, underReplicated: map[store.PartitionID]bool{}},
+		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber."}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "repair_backlog_partitions", Help: "Partitions whose copies are unchecked or too few."},
+		func() float64 { return float64(s.CountBacklog()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "under_replicated_partitions", Help: "Partitions with a missing copy that no collector can take."},
+		func() float64 { return float64(s.CountUnderReplicated()) })
+	local.OnStored(s.queue.addRecent)
+	return s
+}
+
+// Run checks every new segment once, and every partition whenever a collector may have lost data, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var lastLosses string
+	var lastRecoveryCount uint64
+	for isBusy := false; isBusy && ctx.Err() == nil || wait.SleepUntilTick(ctx, repairInterval); {
+		state := s.cluster.GetState()
+		isBusy = false
+		if slices.ContainsFunc(state.Roster.Members, s.isInGracePeriod) {
+			continue // its copies cannot be counted, and are probably intact
+		}
+		if losses := s.describeLosses(state); losses != lastLosses {
+			lastLosses = losses
+			s.queue.addPending(s.replica.ListPartitions()...)
+		}
+		if recoveryCount := s.cluster.CountRecoveries(); recoveryCount != lastRecoveryCount {
+			lastRecoveryCount = recoveryCount
+			s.queue.retryUnderReplicated()
+		}
+		isBusy = s.repairNext(ctx, state)
+		if !isBusy && state.IsDraining(s.cluster.Self().ID) {
+			s.retireIfDrained(ctx)
+		}
+	}
+}
+
+// CheckPartitions schedules a count of the copies of the given partitions. A deleted one then leaves the backlog.
+func (s *Service) CheckPartitions(ids ...store.PartitionID) { s.queue.addPending(ids...) }
+
+// CountBacklog returns an estimate, which is 0 only if exact, of the partitions that are unchecked or under-replicated.
+func (s *Service) CountBacklog() int { return s.queue.countBacklog() }
+
+// CountUnderReplicated returns the number of partitions whose missing copies no collector could take.
+func (s *Service) CountUnderReplicated() int { return s.queue.countUnderReplicated() }
+
+// describeLosses returns a text that changes whenever some collector may have lost segments.
+func (s *Service) describeLosses(state *catalog.State) string {
+	var text strings.Builder
+	for _, member := range state.ListStorageMembers() {
+		if peer := s.cluster.GetPeer(member.ID); peer.GetDowntime() < repairGracePeriod {
+			fmt.Fprintln(&text, member.ID, peer.Incarnation, peer.Status.CorruptRecords)
+		}
+	}
+	return text.String()
+}
+
+func (s *Service) isInGracePeriod(member api.Member) bool {
+	peer := s.cluster.GetPeer(member.ID)
+	return peer.IsDown() && peer.GetDowntime() < repairGracePeriod
+}
+
+// repairNext checks the new segments that are due and one pending partition. It reports whether it
+// checked a partition without an error.
+func (s *Service) repairNext(ctx context.Context, state *catalog.State) bool {
+	for id, descriptors := range s.queue.takeRecent() {
+		s.requeueOnError(ctx, id, s.repairSegments(ctx, state, id, descriptors))
+	}
+	id, found := s.queue.peekPending()
+	if !found {
+		return false
+	}
+	defer s.queue.popPending()
+	start := time.Now()
+	entries, err := s.replica.ListEntries(id)
+	if err == nil {
+		descriptors := make([]store.Descriptor, len(entries))
+		for i, entry := range entries {
+			descriptors[i] = entry.Descriptor
+		}
+		err = s.repairSegments(ctx, state, id, descriptors)
+	}
+	s.requeueOnError(ctx, id, err)
+	wait.Sleep(ctx, time.Duration(len(entries))*time.Second/maxCheckRate-time.Since(start))
+	return err == nil
+}
+
+func (s *Service) requeueOnError(ctx context.Context, id store.PartitionID, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.cluster.Logger.Warn("repair failed and will be retried", "partition", id, "error", err)
+		s.queue.addPending(id)
+	}
+}
+
+// repairSegments restores the copies of segments in the partition id. It skips those past their
+// retention, which would otherwise be copied back to each collector that deletes them.
+func (s *Service) repairSegments(ctx context.Context, state *catalog.State, id store.PartitionID, descriptors []store.Descriptor) error {
+	now, _ := membership.FindMedians(s.cluster.ListClocks())
+	cutoff, holds := now.Add(-s.retention).Unix(), replica.CompileHolds(state.Holds)
+	var keys []store.Key
+	for _, descriptor := range descriptors {
+		if int64(descriptor.ReceivedAt) > cutoff+1 || holds.CoversKey(descriptor.Key) {
+			keys = append(keys, descriptor.Key)
+		}
+	}
+	for batch := range slices.Chunk(keys, maxCheckedKeys) {
+		isComplete, err := s.restoreCopies(ctx, state, batch)
+		if err != nil {
+			return err
+		}
+		if !isComplete {
+			s.queue.markUnderReplicated(id)
+		}
+	}
+	return nil
+}
+
+// retireIfDrained leaves the cluster once other collectors hold every local segment and the vote.
+func (s *Service) retireIfDrained(ctx context.Context) {
+	id := s.cluster.Self().ID
+	if _, isMember := s.cluster.GetState().FindMember(id); !isMember || s.queue.countBacklog() > 0 || s.queue.hasRecent() || s.cluster.IsVoter(id) {
+		return
+	}
+	if _, err := s.cluster.ProposeCommand(ctx, catalog.Command{Retire: id}); err != nil && ctx.Err() == nil {
+		s.cluster.Logger.Warn("cannot leave the cluster yet", "error", err)
+	}
+}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"net/http"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/store"
+)
+
+// CopiesPath is the route of ServeCopies.
+const CopiesPath = "/peer/v1/repair"
+
+const (
+	// TransferTimeout limits a request of repair.
+	TransferTimeout = 30 * time.Second
+	// receiptSize is the size of the time of receipt that precedes the segment in each frame of a request.
+	receiptSize = 4
+)
+
+// SendCopies stores the Data of records on member, with their times of receipt.
+func (r *Replica) SendCopies(ctx context.Context, member api.Member, records []store.Record) error {
+	frames := make([][]byte, len(records))
+	for i, record := range records {
+		frames[i] = append(binary.LittleEndian.AppendUint32(nil, record.ReceivedAt), record.Data...)
+	}
+	ctx, cancel := r.cluster.BindToPeer(ctx, member, TransferTimeout)
+	defer cancel()
+	_, err := r.cluster.GetBulkClient(member).Call(ctx, http.MethodPost, CopiesPath, api.EncodeFrames(frames))
+	if err == nil {
+		r.copiesSent.Add(float64(len(records)))
+	}
+	return err
+}
+
+// ServeCopies stores the segments of another collector's SendCopies.
+func (r *Replica) ServeCopies(w http.ResponseWriter, request *http.Request) error {
+	return r.Budget.AdmitFrames(w, request, true, func(frames [][]byte) error {
+		segments, err := parseCopies(frames)
+		if err == nil {
+			_, err = r.StoreSegments(segments, false)
+		}
+		return err
+	})
+}
+
+func parseCopies(frames [][]byte) (segments []Segment, err error) {
+	segments = make([]Segment, len(frames))
+	for i, frame := range frames {
+		if len(frame) < receiptSize {
+			return nil, input.Errorf("repair frame %d has %d bytes, expected at least %d", i, len(frame), receiptSize)
+		}
+		if segments[i], err = ParseSegment(frame[receiptSize:], int64(binary.LittleEndian.Uint32(frame))); err != nil {
+			return nil, input.Errorf("repair frame %d: %w", i, err)
+		}
+	}
+	return segments, nil
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/store"
+)
+
+const (
+	// activityTimeout is how long after its last upload an agent counts as running.
+	activityTimeout = 2 * time.Second
+	// reorderingLength is how far below the watermark of a running agent segments may still be in flight.
+	reorderingLength = int64(5 * time.Second)
+)
+
+// Progress is what one or several collectors know about the uploads of an epoch.
+type Progress struct {
+	store.Watermark
+	Report    *api.AgentReport `json:",omitempty"` // of the latest upload; nil if none came since the collector started
+	ReportAge time.Duration    `json:",omitempty"`
+}
+
+// IsActive reports whether the epoch's agent is running.
+func (p Progress) IsActive() bool { return p.Report != nil && p.ReportAge < activityTimeout }
+
+// GetPendingStart returns the time from which the agent may still deliver segments.
+func (p Progress) GetPendingStart() int64 {
+	start := p.End
+	switch {
+	case p.IsActive() && p.Report.Backlog:
+		return 0
+	case p.IsActive():
+		start -= reorderingLength
+	}
+	if p.Report != nil && p.Report.PendingSegments > 0 {
+		start = min(start, p.Report.PendingStart)
+	}
+	return start
+}
+
+// MergeProgress merges others into merged, element by element.
+func MergeProgress(merged, others []Progress) {
+	for i, other := range others[:min(len(others), len(merged))] {
+		merged[i].Watermark = merged[i].Merge(other.Watermark)
+		if other.Report != nil && (merged[i].Report == nil || other.ReportAge < merged[i].ReportAge) {
+			merged[i].Report, merged[i].ReportAge = other.Report, other.ReportAge
+		}
+	}
+}
+
+// ProgressRequest asks for the Progress of each epoch.
+type ProgressRequest struct {
+	Epochs []store.EpochKey
+	// FenceIndex, if not 0, is the catalog index of a fence. The watermarks are then final while it lasts.
+	FenceIndex uint64
+}
+
+// ListEpochKeys returns the epoch of each span of host.
+func ListEpochKeys(host string, spans []catalog.Span) []store.EpochKey {
+	keys := make([]store.EpochKey, len(spans))
+	for i, span := range spans {
+		keys[i] = store.EpochKey{Host: store.HashHost(host), Epoch: span.Epoch}
+	}
+	return keys
+}
+
+// GetProgress answers request for this collector.
+func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]Progress, error) {
+	if request.FenceIndex != 0 {
+		if err := r.cluster.WaitForCatalog(ctx, request.FenceIndex); err != nil {
+			return nil, err
+		}
+		// A restart must not lift the fence, or the previous epoch could be acknowledged above its watermark.
+		if err := r.cluster.PersistState(); err != nil {
+			return nil, err
+		}
+	}
+	progress := make([]Progress, len(request.Epochs))
+	for i, key := range request.Epochs {
+		progress[i].Watermark = r.readWatermark(key, request.FenceIndex)
+		if report, found := r.reports.getReport(key); found {
+			progress[i].Report, progress[i].ReportAge = &report.AgentReport, time.Since(report.receivedAt)
+		}
+	}
+	return progress, nil
+}
+
+func (r *Replica) readWatermark(key store.EpochKey, fenceIndex uint64) store.Watermark {
+	if fenceIndex != 0 {
+		lock := r.getHostLock(key.Host)
+		lock.Lock() // waits for the writes in progress
+		defer lock.Unlock()
+		r.Confirmations.recordFencedEnd(key, fenceIndex, r.GetWatermark(key).End)
+	}
+	return r.GetWatermark(key)
+}
+
+// GatherProgress returns the merged progress of request.Epochs on the roster of state, and how many collectors responded.
+func (r *Replica) GatherProgress(ctx context.Context, state *catalog.State, request ProgressRequest) ([]Progress, int) {
+	merged := make([]Progress, len(request.Epochs))
+	responses := membership.GatherResponses(ctx, r.cluster, state, r.Progress, request)
+	for _, response := range responses {
+		MergeProgress(merged, response)
+	}
+	return merged, len(responses)
+}
+
+// GetSilence returns the time since this collector stored an upload of the epoch, or api.UnknownSilence.
+func (r *Replica) GetSilence(key store.EpochKey) time.Duration {
+	if report, found := r.reports.getReport(key); found {
+		return time.Since(report.receivedAt)
+	}
+	return api.UnknownSilence
+}
+
+// reportTable holds the latest report of each epoch. Its zero value is empty.
+type reportTable struct {
+	mutex   sync.Mutex
+	byEpoch map[store.EpochKey]receivedReport
+}
+
+type receivedReport struct {
+	api.AgentReport
+	receivedAt time.Time
+}
+
+func (t *reportTable) setReport(key store.EpochKey, report api.AgentReport) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byEpoch == nil {
+		t.byEpoch = map[store.EpochKey]receivedReport{}
+	}
+	t.byEpoch[key] = receivedReport{report, time.Now()}
+}
+
+func (t *reportTable) getReport(key store.EpochKey) (report receivedReport, found bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	report, found = t.byEpoch[key]
+	return report, found
+}

@@ -1,0 +1,187 @@
+// Package retention expires segments and derived records.
+//
+// When a partition has outlived the retention period, its collector first proposes the expiry of the ranges in it, so that
+// no collector or cache serves them any more. It then deletes the records that the catalog no longer needs. Any others, such
+// as held ones, move to a smaller partition of the same age.
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/membership"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/store"
+)
+
+const (
+	// stepsPerMargin is the number of expiry checks between two seals of the active partition.
+	stepsPerMargin = 10
+	// maxPartitionsPerExpiry bounds the size of a catalog command.
+	maxPartitionsPerExpiry = 16
+)
+
+// GetMargin returns the longest life of an active partition. It is also the time that partitions are kept beyond the
+// retention period, which covers resends that were not written again.
+func GetMargin(period time.Duration) time.Duration { return min(period/4, 10*time.Minute) }
+
+// Config configures a Service.
+type Config struct {
+	Period            time.Duration
+	Segments, Derived *store.Store
+	// OnDeleted is told of each partition of Segments that was deleted or replaced.
+	OnDeleted func(...store.PartitionID)
+}
+
+// Service is used by one goroutine.
+type Service struct {
+	Config
+	cluster *membership.Cluster
+	// heldPartitions have only held records under heldUnder, so they need no check until the holds change.
+	heldPartitions    map[partitionKey]bool
+	heldUnder         []api.Hold
+	expiredPartitions prometheus.Counter
+}
+
+type partitionKey struct {
+	records *store.Store
+	id      store.PartitionID
+}
+
+// New returns a Service.
+func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *Service {
+	return &Service{
+		Config: config, cluster: cluster, heldPartitions: map[partitionKey]bool{},
+		expiredPartitions: metrics.NewCounter(prometheus.CounterOpts{Name: "expired_partitions_total", Help: "Partitions of segments deleted by retention."}),
+	}
+}
+
+// Run seals, expires and checkpoints both stores until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	for step := 1; wait.Sleep(ctx, GetMargin(s.Period)/stepsPerMargin); step++ {
+		var err error
+		if step%stepsPerMargin == 0 {
+			err = errors.Join(s.Segments.Seal(), s.Derived.Seal())
+		}
+		err = errors.Join(err, s.DeleteExpired(ctx, s.cluster.ListClocks()), s.Segments.Checkpoint(), s.Derived.Checkpoint())
+		if err != nil && ctx.Err() == nil {
+			s.cluster.Logger.Warn("retention failed and will be retried", "error", err)
+		}
+	}
+}
+
+// DeleteExpired expires the partitions that are too old by the median of clocks. It deletes
+// nothing by one clock alone, or without a current catalog.
+func (s *Service) DeleteExpired(ctx context.Context, clocks []time.Time) (failure error) {
+	if len(clocks) < 2 {
+		return nil
+	}
+	if holds := s.cluster.GetState().Holds; !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID }) {
+		s.heldUnder = holds
+		clear(s.heldPartitions)
+	}
+	lower, upper := membership.FindMedians(clocks)
+	cutoff := lower.Add(-s.Period - GetMargin(s.Period))
+	for _, records := range []*store.Store{s.Segments, s.Derived} {
+		ids := slices.DeleteFunc(records.ListExpired(upper, cutoff), func(id store.PartitionID) bool { return s.heldPartitions[partitionKey{records, id}] })
+		for batch := range slices.Chunk(ids, maxPartitionsPerExpiry) {
+			state, err := s.cluster.SyncState(ctx)
+			if err != nil {
+				return err
+			}
+			// After an error, a later partition may free the space that this one needs.
+			failure = cmp.Or(s.expirePartitions(ctx, state, records, batch, cutoff.Unix()), failure)
+		}
+	}
+	return failure
+}
+
+func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, records *store.Store, ids []store.PartitionID, cutoff int64) (failure error) {
+	entries := make([][]store.Entry, len(ids))
+	for i, id := range ids {
+		var err error
+		if entries[i], err = records.ListLatestEntries(id); err != nil {
+			return err
+		}
+	}
+	if records == s.Segments {
+		var err error
+		if state, err = s.proposeExpiry(ctx, state, slices.Concat(entries...), cutoff); err != nil {
+			return err
+		}
+	}
+	for i, id := range ids {
+		failure = cmp.Or(s.shrinkPartition(state, partitionKey{records, id}, entries[i]), failure)
+	}
+	return failure
+}
+
+// proposeExpiry returns a state in which the ranges of the segments of entries have expired, unless they are held or renewed.
+func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entries []store.Entry, cutoff int64) (*catalog.State, error) {
+	holds, rangesByEpoch := replica.CompileHolds(state.Holds), map[store.EpochKey][]timeline.Range{}
+	for _, entry := range entries {
+		if key := (store.EpochKey{Host: entry.Host, Epoch: entry.Epoch}); !holds.CoversKey(entry.Key) {
+			rangesByEpoch[key] = append(rangesByEpoch[key], entry.Range)
+		}
+	}
+	expiry, names := catalog.Expiry{Cutoff: cutoff}, replica.IndexHostNames(state)
+	for key, ranges := range rangesByEpoch {
+		candidate := catalog.EpochRanges{Host: names[key.Host], Epoch: key.Epoch, Ranges: timeline.MergeRanges(ranges)}
+		candidate.Ranges = state.ListExpiring(candidate, cutoff)
+		if len(candidate.Ranges) > 0 {
+			expiry.Ranges = append(expiry.Ranges, candidate)
+		}
+	}
+	if len(expiry.Ranges) == 0 || !state.IsUpgraded() {
+		return state, nil
+	}
+	return s.cluster.ProposeCommand(ctx, catalog.Command{Expire: &expiry})
+}
+
+// shrinkPartition deletes the records of a partition, except those of entries that are held or still readable. During a rolling
+// upgrade the catalog records no expiry, so that only held ones stay.
+func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, entries []store.Entry) error {
+	holds, names := replica.CompileHolds(state.Holds), replica.IndexHostNames(state)
+	var kept []store.Entry
+	heldCount := 0
+	for _, entry := range entries {
+		if holds.CoversKey(entry.Key) {
+			heldCount++
+		} else if !state.IsUpgraded() || !s.isReadable(state.Hosts[names[entry.Host]], partition, entry) {
+			continue
+		}
+		kept = append(kept, entry)
+	}
+	if entryCount := partition.records.CountEntries(partition.id); len(kept) > 0 && len(kept) == entryCount {
+		s.heldPartitions[partition] = heldCount == entryCount
+		return nil
+	}
+	s.cluster.Logger.Debug("deleting expired partition", "partition", partition.id, "kept_records", len(kept))
+	delete(s.heldPartitions, partition)
+	if err := partition.records.Compact(partition.id, kept); err != nil || partition.records != s.Segments {
+		return err
+	}
+	s.expiredPartitions.Inc()
+	s.OnDeleted(partition.id)
+	return nil
+}
+
+// isReadable reports whether a reader can still use entry. A derived record is younger than its segments, so it outlasts its
+// partition only if their import was repeated.
+func (s *Service) isReadable(host catalog.Host, partition partitionKey, entry store.Entry) bool {
+	if partition.records == s.Derived {
+		isRenewed := slices.ContainsFunc(host.Renewals, func(renewal catalog.Renewal) bool { return renewal.Overlaps(entry.Range) })
+		return isRenewed && !host.GetOwnership(0, entry.Range).Expired
+	}
+	return slices.ContainsFunc(host.ListReadable(entry.Range), func(span catalog.Span) bool { return span.Epoch == entry.Epoch })
+}

@@ -1,0 +1,147 @@
+package collector
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/derived"
+	"kilntrace/internal/cluster/collector/models"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/model"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/segment"
+)
+
+// This file is what a Node offers to the services that attach to it.
+
+// Lifetime returns a context that ends when the collector begins to shut down.
+func (n *Node) Lifetime() context.Context { return n.lifetime }
+
+// Logger returns the node's logger.
+func (n *Node) Logger() *slog.Logger { return n.config.Logger }
+
+// Metrics returns the registry that /metrics serves.
+func (n *Node) Metrics() prometheus.Registerer { return n.registry }
+
+// Scheduler returns the scheduler that orders the computation of all services. Uploads and heartbeats do not wait for it.
+func (n *Node) Scheduler() *schedule.Scheduler { return n.scheduler }
+
+// Self returns this collector.
+func (n *Node) Self() api.Member { return n.cluster.Self() }
+
+// LiveMembers returns this collector and the others that are up and may answer queries.
+func (n *Node) LiveMembers() []api.Member { return n.cluster.LiveMembers() }
+
+// GetOwner returns the live collector that processes the segments of host as they arrive. Owners have a similar load.
+func (n *Node) GetOwner(host string) api.Member { return n.cluster.GetOwner(host) }
+
+// RankOwners returns LiveMembers, those most likely to hold the data of host at the given time first.
+func (n *Node) RankOwners(host string, at int64) []api.Member { return n.cluster.RankOwners(host, at) }
+
+// PeerClient returns a client of member with this collector's credentials.
+func (n *Node) PeerClient(member api.Member) *api.Client { return n.cluster.GetBulkClient(member) }
+
+// Endpoint returns the transport of the calls that services make between collectors.
+func (n *Node) Endpoint() *rpc.Endpoint { return n.cluster.Endpoint }
+
+// SyncCatalog returns nil once the local catalog includes every change committed before the call.
+// A query calls it first, and is refused if it fails.
+func (n *Node) SyncCatalog(ctx context.Context) error { return n.cluster.SyncShared(ctx) }
+
+// CatalogIndex returns the log index of the local catalog.
+func (n *Node) CatalogIndex() uint64 { return n.cluster.GetState().Index }
+
+// WaitForCatalog returns nil once the local catalog has reached another collector's CatalogIndex.
+func (n *Node) WaitForCatalog(ctx context.Context, index uint64) error {
+	return n.cluster.WaitForCatalog(ctx, index)
+}
+
+// LoadModel is models.Registry.LoadModel.
+func (n *Node) LoadModel(version string, at int64) (*models.Loaded, error) {
+	return n.models.LoadModel(version, at)
+}
+
+// FindModel is LoadModel for a caller that attaches nothing to the model.
+func (n *Node) FindModel(version string, at int64) (*model.Model, error) {
+	loaded, err := n.LoadModel(version, at)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.Model, nil
+}
+
+// ReadWindow implements capture.Source for the whole cluster, by the local catalog (see SyncCatalog). For time that the host's
+// clock passed twice it returns the frames of the first pass, and also lists the range as missing.
+func (n *Node) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	return n.reader.ReadWindow(ctx, host, span)
+}
+
+// ListUncovered returns the time in span that no epoch of host owns or that has expired. It reads only the local catalog.
+func (n *Node) ListUncovered(_ context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	return timeline.NormalizeMissing(n.cluster.GetState().ListUnreadable(host, span)), nil
+}
+
+// ListPending is read.Reader.ListPending.
+func (n *Node) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
+	return n.reader.ListPending(ctx, maxAge)
+}
+
+// WaitForFlush is read.Reader.WaitForFlush.
+func (n *Node) WaitForFlush(ctx context.Context, host string, span timeline.Range, timeout time.Duration) {
+	n.reader.WaitForFlush(ctx, host, span, timeout)
+}
+
+// GetExtents is status.Reporter.GetExtents.
+func (n *Node) GetExtents(ctx context.Context) map[string]timeline.Range {
+	return n.status.GetExtents(ctx)
+}
+
+// GetCoverageVersion is catalog.State.GetCoverageVersion of the local catalog. A result that was computed from the given hosts
+// in span is valid while the version equals the one that was read before their packets.
+func (n *Node) GetCoverageVersion(span timeline.Range, hosts ...string) uint64 {
+	return n.cluster.GetState().GetCoverageVersion(span, hosts...)
+}
+
+// CoverageGeneration returns a number that changes whenever a result of GetCoverageVersion may.
+func (n *Node) CoverageGeneration() uint64 { return n.cluster.GetState().CoverageIndex }
+
+// CoverageVersion returns a number that changes whenever a range of host changes owner.
+func (n *Node) CoverageVersion(host string) uint64 { return n.cluster.GetState().Hosts[host].Version }
+
+// ListRepeatedRanges returns the time in span that the clock of a selected host passed twice.
+func (n *Node) ListRepeatedRanges(span timeline.Range, isSelected func(host string) bool) (missing []timeline.Missing) {
+	state := n.cluster.GetState()
+	for name := range state.Hosts {
+		if repeated := state.ListRepeated(name, span); len(repeated) > 0 && isSelected(name) {
+			missing = append(missing, repeated...)
+		}
+	}
+	return missing
+}
+
+// OnStored registers a function that is called, and must not block, whenever a new segment is
+// durable on this collector. isFirst says that this collector took it from the agent. Call it before Run.
+func (n *Node) OnStored(observe func(header segment.Header, isFirst bool)) {
+	n.replica.OnStored(func(stored replica.Stored) {
+		for i := range stored.Segments {
+			observe(stored.Segments[i].Header, stored.IsFirst)
+		}
+	})
+}
+
+// Derived returns the replicated store of small records that are computed from segments.
+func (n *Node) Derived() *derived.Store { return n.derived }
+
+// DerivedDirectory returns a directory for local files that can be recomputed.
+func (n *Node) DerivedDirectory() string { return filepath.Join(n.config.DataDirectory, "derived") }
+
+// Retention returns how long a segment is kept after its receipt.
+func (n *Node) Retention() time.Duration { return n.config.Retention }

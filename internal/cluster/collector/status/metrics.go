@@ -1,0 +1,87 @@
+package status
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
+	"kilntrace/internal/cluster/collector/replica"
+)
+
+// Describe implements prometheus.Collector for the series that are read at each scrape. It leaves them unchecked.
+func (*Reporter) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (r *Reporter) Collect(output chan<- prometheus.Metric) {
+	series := seriesWriter{output: output}
+	state, status := r.cluster.GetState(), r.replica.DescribeStorage()
+	series.addGauge("stored_segments", "Segments on this collector's disk.", float64(status.SegmentCount))
+	series.addGauge("stored_bytes", "Size of this collector's data files.", float64(status.StoredBytes))
+	series.addGauge("free_bytes", "Bytes that this collector may still store.", float64(status.FreeBytes))
+	series.addGauge("corrupt_records", "Records found corrupt or deleted since the process started.", float64(status.CorruptRecords))
+	series.addGauge("collectors", "Members of the roster.", float64(len(state.Roster.Members)))
+	series.addGauge("live_collectors", "Members that this collector reaches, itself included.", float64(len(r.cluster.LiveMembers())))
+	series.addGauge("catalog_index", "Index of the last applied catalog entry.", float64(state.Index))
+	series.addFlag("catalog_current", "1 if a majority of voters confirmed this collector's catalog at the last check.", r.cluster.IsCurrent())
+	series.addFlag("catalog_disk_error", "1 while this collector cannot write its catalog.", r.cluster.GetDiskError() != nil)
+	ownedCount := 0
+	for _, name := range r.models.ListHosts(state) {
+		r.collectHost(seriesWriter{output, prometheus.Labels{"host": escapeLabel(name)}}, name, state.Hosts[name].Spans)
+		if len(state.Hosts[name].Spans) > 0 && r.cluster.IsSelf(r.cluster.GetOwner(name)) {
+			ownedCount++
+		}
+	}
+	series.addGauge("owned_hosts", "Hosts whose segments this collector processes as they arrive.", float64(ownedCount))
+}
+
+func (r *Reporter) collectHost(series seriesWriter, name string, spans []catalog.Span) {
+	series.addFlag("agent_registered", "1 if the host has an epoch; 0 if only the latest model lists it.", len(spans) > 0)
+	series.addFlag("agent_expected", "1 if the host's last epoch is a live capture.", len(spans) > 0 && spans[len(spans)-1].End == api.OpenEnd)
+	progress, _ := r.replica.GetProgress(context.Background(), replica.ProgressRequest{Epochs: replica.ListEpochKeys(name, spans)}) // cannot fail without a fence
+	status := hostProgress{name, spans, progress}.summarize(time.Now())
+	if status.LastUpload.IsZero() {
+		return
+	}
+	lastPacket := status.LastPacket
+	if lastPacket.IsZero() {
+		lastPacket = time.Unix(0, spans[len(spans)-1].Start)
+	}
+	series.addGauge("agent_last_upload_timestamp_seconds", "When this collector last received a segment of the host.", float64(status.LastUpload.UnixMilli())/1000)
+	series.addGauge("agent_idle_seconds", "Time without a packet before the end of the host's latest segment here.", max(0, status.CoveredUntil.Sub(lastPacket).Seconds()))
+	series.addGauge("agent_pending_bytes", "Unacknowledged bytes in the agent's spool, as of the last upload.", float64(status.PendingBytes))
+	const dropHelp = "Packets that the kernel or a full spool dropped since the agent started, as of the last upload."
+	series.addGauge("agent_dropped_packets", dropHelp, float64(status.DropCount))
+	series.addSample("agent_dropped_packets_total", dropHelp, prometheus.CounterValue, float64(status.DropCount))
+}
+
+// escapeLabel replaces the characters that a terminal could interpret by Go escapes. Distinct names stay distinct.
+func escapeLabel(name string) string {
+	quoted := strconv.QuoteToGraphic(name)
+	return quoted[1 : len(quoted)-1]
+}
+
+// seriesWriter emits samples that share their labels.
+type seriesWriter struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (w seriesWriter) addSample(name, help string, kind prometheus.ValueType, value float64) {
+	w.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, w.labels), kind, value)
+}
+
+func (w seriesWriter) addGauge(name, help string, value float64) {
+	w.addSample(name, help, prometheus.GaugeValue, value)
+}
+
+func (w seriesWriter) addFlag(name, help string, isSet bool) {
+	if isSet {
+		w.addGauge(name, help, 1)
+	} else {
+		w.addGauge(name, help, 0)
+	}
+}

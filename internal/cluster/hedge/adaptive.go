@@ -1,0 +1,78 @@
+package hedge
+
+import (
+	"context"
+	"iter"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The token bucket of a Policy gains one token for every callsPerHedge calls, and holds at most maxHedgeTokens.
+	callsPerHedge  = 10
+	maxHedgeTokens = 256
+	// maxCheckDelay bounds the time until a call to a suspect target is duplicated.
+	maxCheckDelay = 100 * time.Millisecond
+)
+
+// Policy duplicates the calls of one kind only for a target that is suspect, or much slower than the others. It suits
+// calls whose duplicates are expensive. It is safe for concurrent use.
+type Policy[Target comparable] struct {
+	minDelay   time.Duration
+	isSuspect  func(Target) bool
+	hedgeCount *atomic.Uint64
+	latencies  peakLatencies[Target]
+	debt       atomic.Int64 // the calls that it takes to refill the token bucket
+}
+
+// NewPolicy returns a Policy for calls that are not worth duplicating before minDelay. It adds each call that it
+// duplicates for a slow target to hedgeCount.
+func NewPolicy[Target comparable](minDelay time.Duration, isSuspect func(Target) bool, hedgeCount *atomic.Uint64) *Policy[Target] {
+	return &Policy[Target]{minDelay: minDelay, isSuspect: isSuspect, hedgeCount: hedgeCount}
+}
+
+// RunAdaptive is Run with one initial call, and with policy in place of a delay. The time before readyAt, in which a
+// call may be waiting for its input, does not count as latency.
+func RunAdaptive[Target comparable, Value any](ctx context.Context, policy *Policy[Target], targets []Target, readyAt time.Time,
+	call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
+	if policy.debt.Load() > 0 {
+		policy.debt.Add(-1)
+	}
+	return runWithPolicy(ctx, targets, 1, adaptiveRun[Target]{policy, readyAt}, call)
+}
+
+// adaptiveRun is the policy of one RunAdaptive.
+type adaptiveRun[Target comparable] struct {
+	*Policy[Target]
+	readyAt time.Time
+}
+
+func (r adaptiveRun[Target]) excludeWait(elapsed time.Duration) time.Duration {
+	return min(elapsed, time.Since(r.readyAt))
+}
+
+// getCheckDelay makes pending calls report their latency twice before minDelay, so that in a burst of expensive calls
+// the first is not taken for an outlier.
+func (r adaptiveRun[Target]) getCheckDelay(elapsed time.Duration) time.Duration {
+	return min(max(r.minDelay/3, r.excludeWait(elapsed)/4), maxCheckDelay)
+}
+
+func (r adaptiveRun[Target]) recordLatency(latest Target, elapsed time.Duration) {
+	r.latencies.recordLatency(latest, r.excludeWait(elapsed))
+}
+
+func (r adaptiveRun[Target]) shouldHedge(latest Target, elapsed time.Duration) bool {
+	if r.isSuspect(latest) {
+		return true
+	}
+	latency := r.excludeWait(elapsed)
+	if latency < r.minDelay || latency < r.latencies.getOutlierLimit(latest) {
+		return false
+	}
+	if r.debt.Add(callsPerHedge) > maxHedgeTokens*callsPerHedge {
+		r.debt.Add(-callsPerHedge)
+		return false
+	}
+	r.hedgeCount.Add(1)
+	return true
+}

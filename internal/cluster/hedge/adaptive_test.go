@@ -1,0 +1,49 @@
+package hedge
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// TestPolicyDuplicatesOnlyOutliers runs on the virtual clock of package synctest.
+func TestPolicyDuplicatesOnlyOutliers(t *testing.T) {
+	const peerCount, minDelay, fast, slow = 4, 150 * time.Millisecond, 5 * time.Millisecond, 3 * time.Second
+	for name, test := range map[string]struct {
+		latencies          [peerCount]time.Duration
+		callsPerPeer       int
+		readyAfter         time.Duration
+		expectedHedgeCount uint64
+		maxWait            time.Duration
+	}{
+		"healthy":           {[...]time.Duration{fast, fast, fast, fast}, 10, 0, 0, fast},
+		"one slow peer":     {[...]time.Duration{slow, fast, fast, fast}, 10, 0, 10, minDelay + fast},
+		"slow cluster":      {[...]time.Duration{slow, slow, slow, slow}, 10, 0, 0, slow},
+		"exhausted budget":  {[...]time.Duration{slow, fast, fast, fast}, 2 * maxHedgeTokens, 0, maxHedgeTokens, slow},
+		"waiting for input": {[...]time.Duration{slow, fast, fast, fast}, 10, slow, 0, slow},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var hedgeCount atomic.Uint64
+			policy, start := NewPolicy(minDelay, func(int) bool { return false }, &hedgeCount), time.Now()
+			var calls sync.WaitGroup
+			for callIndex := range peerCount * test.callsPerPeer {
+				targets := []int{callIndex % peerCount, (callIndex + 1) % peerCount}
+				calls.Go(func() {
+					for range RunAdaptive(t.Context(), policy, targets, start.Add(test.readyAfter), func(target int) (any, error) {
+						time.Sleep(test.latencies[target])
+						return nil, nil
+					}) {
+						break
+					}
+				})
+			}
+			calls.Wait()
+			if hedgeCount.Load() != test.expectedHedgeCount || time.Since(start) > test.maxWait {
+				t.Errorf("%s: %d hedges in %s, expected %d in at most %s", name, hedgeCount.Load(), time.Since(start), test.expectedHedgeCount, test.maxWait)
+			}
+			time.Sleep(slow) // lets the abandoned calls end
+		})
+	}
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/timeline"
+)
+
+// The limits of a batch of ReadBatches. It ends with the record that reaches one.
+const (
+	maxBatchRecordCount = 1024
+	maxBatchSize        = 2 << 20
+)
+
+// Read returns the verified records of entries. It omits those that have been deleted or are
+// corrupt; later lookups omit the corrupt ones too, so that repair replaces them.
+func (s *Store) Read(entries []Entry) ([]Record, error) {
+	records := make([]Record, 0, len(entries))
+	files := map[PartitionID]fileutil.File{}
+	for _, entry := range entries {
+		var record Record
+		var err error
+		file := files[entry.Partition]
+		if file == nil {
+			if file, err = s.files.Open(entry.Partition.dataName()); err == nil {
+				files[entry.Partition] = file
+				defer file.Close()
+			}
+		}
+		if err == nil {
+			record, err = readRecord(file, entry.offset, entry.Size)
+		}
+		switch {
+		case err == nil && record.Descriptor == entry.Descriptor:
+			records = append(records, record)
+			continue
+		case err == nil, errors.Is(err, ErrCorrupt):
+			s.markCorrupt(entry)
+			continue
+		case errors.Is(err, fs.ErrNotExist):
+			err = s.removeLostPartition(entry.Partition)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read %s at offset %d: %w", entry.Partition.dataName(), entry.offset, err)
+		}
+	}
+	return records, nil
+}
+
+// ReadSelected returns the records of the entries that selectEntries picks from the result of Lookup. It looks again
+// if one has become unreadable, since compaction may have moved it or a duplicate may exist.
+func (s *Store) ReadSelected(host HostKey, span timeline.Range, selectEntries func([]Entry) ([]Entry, error)) ([]Record, error) {
+	for isRetry := false; ; isRetry = true {
+		entries, err := s.Lookup(host, span)
+		if err == nil {
+			entries, err = selectEntries(entries)
+		}
+		if err != nil {
+			return nil, err
+		}
+		records, err := s.Read(entries)
+		if err != nil || len(records) == len(entries) || isRetry {
+			return records, err
+		}
+	}
+}
+
+// ReadBatches calls visit with the intact records of entries, in batches that fit in one request to a peer.
+func (s *Store) ReadBatches(entries []Entry, visit func([]Record) error) error {
+	for len(entries) > 0 {
+		count := 0
+		for size := 0; count < min(len(entries), maxBatchRecordCount) && size < maxBatchSize; count++ {
+			size += int(entries[count].Size)
+		}
+		records, err := s.Read(entries[:count])
+		if err == nil && len(records) > 0 {
+			err = visit(records)
+		}
+		if err != nil {
+			return err
+		}
+		entries = entries[count:]
+	}
+	return nil
+}
+
+func (s *Store) markCorrupt(entry Entry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := s.partitions[entry.Partition]
+	if p == nil || p.CorruptOffsets[entry.offset] {
+		return
+	}
+	if p.CorruptOffsets == nil {
+		p.CorruptOffsets = map[uint32]bool{}
+		s.options.Logger.Warn("partition has corrupt records", "file", p.ID.dataName(), "first_offset", entry.offset)
+	}
+	p.CorruptOffsets[entry.offset] = true
+	s.manifestStale = true
+	s.corruptCount.Add(1)
+}
