@@ -12,7 +12,7 @@ import (
 
 // countRule fills the counts and histograms of a rule whose control flow is final.
 func (b *builder) countRule(rule *model.Rule) []align.Path {
-	triggers := b.activations[handler{rule.Class, rule.Trigger}]
+	triggers := b.activations[getHandler(rule)]
 	paths := b.environment.Align(rule, triggers).Paths
 	rule.Count = len(paths)
 	branches := indexBranches(rule.Steps)

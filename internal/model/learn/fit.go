@@ -58,8 +58,8 @@ func (b *builder) collectActivations() {
 	}
 }
 
-// fitRules gives each static or profiled handler control flow that covers its activations.
-func (b *builder) fitRules() {
+// listRules adds a rule for each static or profiled handler.
+func (b *builder) listRules() {
 	for _, rule := range b.Structure.Rules {
 		rule.Steps = model.CloneSteps(rule.Steps)
 		b.addRule(rule)
@@ -67,6 +67,10 @@ func (b *builder) fitRules() {
 	for key := range b.activations {
 		b.addRule(model.Rule{Class: key.class, Trigger: key.trigger, Mined: true})
 	}
+}
+
+// fitRules gives each rule control flow that covers its activations.
+func (b *builder) fitRules() {
 	warnings := make([][]string, len(b.model.Rules))
 	forEachRule(b.model.Rules, func(index int, rule *model.Rule) { warnings[index] = b.fitRule(rule) })
 	b.warnings = append(b.warnings, slices.Concat(warnings...)...)
@@ -75,7 +79,7 @@ func (b *builder) fitRules() {
 // fitRule tries three remedies in turn for activations that do not parse: single edits, mining anew if
 // a static handler misses most activations, and an alternative branch mined from the rest.
 func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
-	triggers := b.activations[handler{rule.Class, rule.Trigger}]
+	triggers := b.activations[getHandler(rule)]
 	timeouts := mine.InferTimeouts(triggers, rule.Steps)
 	if rule.Mined {
 		rule.Steps = mine.DiscoverSteps(b.environment, triggers, timeouts)

@@ -17,6 +17,7 @@ import (
 	"kilntrace/internal/model/learn/align"
 	"kilntrace/internal/model/learn/dataflow"
 	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/learn/resource"
 	"kilntrace/internal/model/learn/structure"
 	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
@@ -47,13 +48,22 @@ func LoadInputs(files Files) (inputs Inputs, err error) {
 	if inputs.Deployment, err = deployment.Load(files.Deployment); err != nil {
 		return inputs, err
 	}
+	if err := checkComponentIDs(inputs.Protocol, inputs.Deployment); err != nil {
+		return inputs, fmt.Errorf("%s: %w", files.Deployment, err)
+	}
 	if inputs.Profile, err = profile.Load(files.Profiles, inputs.Protocol, inputs.Deployment); err != nil {
 		return inputs, err
 	}
-	if inputs.Structure = new(structure.Structure); files.Structure != "" {
-		inputs.Structure, err = structure.Load(files.Structure, listNames(inputs))
+	inputs.Structure = new(structure.Structure)
+	if files.Structure != "" {
+		if inputs.Structure, err = structure.Load(files.Structure, listNames(inputs)); err != nil {
+			return inputs, err
+		}
 	}
-	return inputs, err
+	if err := checkClassNames(inputs); err != nil {
+		return inputs, fmt.Errorf("%s: %w", files.Deployment, err)
+	}
+	return inputs, nil
 }
 
 func listNames(inputs Inputs) structure.Names {
@@ -87,6 +97,8 @@ func BuildFromFiles(files Files, parameters model.Parameters) (result *model.Mod
 // handler identifies a rule.
 type handler struct{ class, trigger string }
 
+func getHandler(rule *model.Rule) handler { return handler{rule.Class, rule.Trigger} }
+
 type builder struct {
 	Inputs
 	model       *model.Model
@@ -112,19 +124,26 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 		b.types[result.Types[index].Name] = &result.Types[index]
 	}
 	b.collectActivations()
+	b.warnAboutCallGraph()
+	b.listRules()
+	keyFields := b.addSharedCalls()
 	b.fitRules()
 	b.addUnprofiledPaths()
 	paths := make([][]align.Path, len(result.Rules))
 	forEachRule(result.Rules, func(index int, rule *model.Rule) { paths[index] = b.countRule(rule) })
 	dataflow.Learn(result.Rules, paths, b.types, inputs.Profile.Messages)
 	b.countTransit()
+	result.Resources = resource.Learn(inputs.Structure.Resources, paths)
 	if b.removeUndeployedRules(); len(result.Rules) == 0 {
 		return nil, nil, input.Errorf("no class of the deployment receives a profiled message: %s", strings.Join(b.warnings, "; "))
 	}
 	for index := range result.Rules {
+		setKeyFields(&result.Rules[index], keyFields[getHandler(&result.Rules[index])])
 		b.widenUndecidedFanouts(&result.Rules[index])
 		nameSteps(&result.Rules[index])
 	}
+	b.warnAboutDeployment()
+	b.warnAboutResources()
 	if err := result.Validate(); err != nil {
 		return nil, nil, input.Errorf("invalid model: %w", err)
 	}
@@ -144,6 +163,7 @@ func (b *builder) removeUndeployedRules() {
 		}
 		return !deployed[rule.Class]
 	})
+	b.model.Resources = slices.DeleteFunc(b.model.Resources, func(r model.Resource) bool { return !deployed[r.Class] })
 	if len(removed) > 0 {
 		b.addWarning("the deployment lacks these profiled classes, so they get no rules: %s", strings.Join(slices.Compact(removed), ", "))
 	}

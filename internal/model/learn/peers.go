@@ -80,13 +80,13 @@ func (b *builder) widenUndecidedFanouts(rule *model.Rule) {
 		return
 	}
 	peerCounts := b.countProductionPeers(rule.Class)
-	for _, trigger := range b.activations[handler{rule.Class, rule.Trigger}] {
+	for _, trigger := range b.activations[getHandler(rule)] {
 		maps.DeleteFunc(peerCounts, func(class string, count int) bool {
 			return count < 2 || b.environment.CountPeers(trigger.To, class) > 1
 		})
 	}
 	for _, step := range slices.Backward(slices.Collect(model.WalkSteps(rule.Steps))) {
-		if peerCounts[step.To] > 1 && !step.FanoutAll {
+		if peerCounts[step.To] > 1 && !step.FanoutAll && step.Sharing == nil {
 			all := model.CloneSteps([]model.Step{*step})
 			all[0].FanoutAll, all[0].Destination = true, nil
 			*step = model.Step{Operation: model.Choice, Count: step.Count, Branches: [][]model.Step{{*step}, all}}

@@ -13,13 +13,17 @@ const maxGuessedReplies = 4
 
 // replyIndex holds the reply types that the profile, the handlers and the callers' cases show.
 type replyIndex struct {
-	types     []wire.Type
-	byHandler map[handler][]string
-	triggers  map[string]map[string]bool // the calls that each reply type answers
+	types       []wire.Type
+	isDescribed map[string]bool // the types of the protocol
+	byHandler   map[handler][]string
+	triggers    map[string]map[string]bool // the calls that each reply type answers
 }
 
 func (b *builder) collectReplies() *replyIndex {
-	index := &replyIndex{b.model.Types, map[handler][]string{}, map[string]map[string]bool{}}
+	index := &replyIndex{b.model.Types, map[string]bool{}, map[handler][]string{}, map[string]map[string]bool{}}
+	for _, described := range b.Protocol.Types() {
+		index.isDescribed[described.Name] = true
+	}
 	for _, message := range b.Profile.Messages {
 		if message.Reply != nil {
 			index.addReply(handler{message.To.Class, message.Type}, message.Reply.Type)
@@ -68,12 +72,14 @@ func (r *replyIndex) listPlausible(key handler, failure bool) []string {
 		func(reply string) bool { return len(r.triggers[reply]) == 0 && !r.isGroupedByCall(key, listed) },
 	} {
 		var replies []string
+		isGuess := rank > 1
 		for _, candidate := range r.types {
-			if candidate.Kind == wire.KindReply && candidate.Failure == failure && isPlausible(candidate.Name) {
+			isCompatible := !isGuess || r.isDescribed[candidate.Name] == r.isDescribed[key.trigger]
+			if candidate.Kind == wire.KindReply && candidate.Failure == failure && isCompatible && isPlausible(candidate.Name) {
 				replies = append(replies, candidate.Name)
 			}
 		}
-		if isGuess := rank > 1; len(replies) > 0 && (!isGuess || len(replies) <= maxGuessedReplies) {
+		if len(replies) > 0 && (!isGuess || len(replies) <= maxGuessedReplies) {
 			return replies
 		}
 	}

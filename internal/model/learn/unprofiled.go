@@ -129,7 +129,7 @@ func (b *builder) addFailureExits(rule *model.Rule, failures []string) {
 // listFailedCalls returns the handlers whose failure reply some activation of rule received.
 func (b *builder) listFailedCalls(rule *model.Rule) map[handler]bool {
 	failed := map[handler]bool{}
-	for _, trigger := range b.activations[handler{rule.Class, rule.Trigger}] {
+	for _, trigger := range b.activations[getHandler(rule)] {
 		for _, call := range trigger.Children {
 			if call.Reply != nil && call.Reply.Failure {
 				failed[handler{call.To.Class, call.Type}] = true

@@ -73,15 +73,19 @@ func (p *printer) formatDestination(step *model.Step) string {
 	return " to " + step.To
 }
 
+func (p *printer) getField(typeName, fieldName string) wire.Field {
+	typeIndex, _ := p.model.FindType(typeName)
+	messageType := &p.model.Types[typeIndex]
+	return messageType.Fields[messageType.FindField(fieldName)]
+}
+
 func (p *printer) formatFields(typeName string, bindings []model.Binding) string {
 	if len(bindings) == 0 {
 		return ""
 	}
-	typeIndex, _ := p.model.FindType(typeName)
-	fields, texts := p.model.Types[typeIndex].Fields, make([]string, len(bindings))
+	texts := make([]string, len(bindings))
 	for index, binding := range bindings {
-		field := fields[p.model.Types[typeIndex].FindField(binding.Field)]
-		texts[index] = binding.Field + "=" + p.formatBinding(binding, field)
+		texts[index] = binding.Field + "=" + p.formatBinding(binding, p.getField(typeName, binding.Field))
 	}
 	return "(" + strings.Join(texts, ", ") + ")"
 }

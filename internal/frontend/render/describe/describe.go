@@ -43,7 +43,9 @@ func WriteModel(output io.Writer, m *model.Model, options Options) error {
 	for _, rule := range rules {
 		p.printRule(rule)
 	}
-	if p.printLine(0, ""); options.UnexercisedOnly {
+	p.printResources(rules)
+	p.printLine(0, "")
+	if options.UnexercisedOnly {
 		p.text.Reset()
 	}
 	p.printLine(0, "%s never exercised by the profile", render.FormatCount(len(p.unexercised), "path"))

@@ -19,7 +19,8 @@ const (
 
 func (p *parser) canMatch(step *model.Step, index int) bool {
 	message := p.trigger.Children[index]
-	return !p.used[index] && message.Type == step.Message && (step.Operation == model.Reply || message.To.Class == step.To)
+	return !p.used[index] && message.Type == step.Message && (message.Shared == nil || !step.FanoutAll) &&
+		(step.Operation == model.Reply || message.To.Class == step.To)
 }
 
 // parseMessage matches a step with the earliest unused message of its type. In a parallel step that one

@@ -64,6 +64,7 @@ func EstimateAbortTime(call *profile.Message) int64 {
 	if call.AbandonTime != 0 {
 		return call.AbandonTime
 	}
+	call = call.GetSentCall()
 	if !call.Received {
 		return call.SendTime
 	}

@@ -146,7 +146,7 @@ func (r *repairer) generalizeStep(step model.Step) (variants []model.Step) {
 		}
 	case model.Call, model.Send:
 		corrected := step
-		if corrected.FanoutAll = step.FanoutAll || r.fanouts[key]; r.timeouts[key] > 0 {
+		if corrected.FanoutAll = step.FanoutAll || r.fanouts[key] && step.Sharing == nil; r.timeouts[key] > 0 {
 			corrected.Timeout = r.timeouts[key]
 		}
 		variants = append(variants, corrected, MakeOptional(step))

@@ -29,7 +29,7 @@ func computeLatestReaction(timeout int64) int64 { return timeout + timeout/10 + 
 func isLikelyAborted(trigger, call *profile.Message, timeout int64) bool {
 	isContinued := false
 	for _, message := range trigger.Children {
-		offset := message.SendTime - call.SendTime
+		offset := message.SendTime - call.GetSentCall().SendTime
 		if timeout > 0 && offset >= timeout-timerLead && offset <= computeLatestReaction(timeout) {
 			return false
 		}

@@ -2,6 +2,7 @@ package structure
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -14,9 +15,10 @@ import (
 
 // CallGraph says which classes can send to which. It constrains mining.
 type CallGraph struct {
-	Edges   []Edge // sorted
-	classes map[string]bool
-	allowed map[Edge]bool
+	Edges    []Edge // sorted
+	classes  map[string]bool
+	allowed  map[Edge]bool
+	triggers map[string][]string // of each class's handlers; only "" for a class without any
 }
 
 // Node is a handler, or all handlers of Class if Trigger is empty.
@@ -73,7 +75,7 @@ func (r nodeResolver) resolveNode(name string) (node Node) {
 // contractGraph keeps the functions that name a class, and joins them across all others. A function of
 // the sender's own class that is not a handler is a helper, and is crossed too.
 func contractGraph(nodes map[string]Node, successors map[string][]string) *CallGraph {
-	g := &CallGraph{classes: map[string]bool{}, allowed: map[Edge]bool{}}
+	g := &CallGraph{classes: map[string]bool{}, allowed: map[Edge]bool{}, triggers: map[string][]string{}}
 	hasHandlers := map[string]bool{}
 	for _, node := range nodes {
 		g.classes[node.Class], hasHandlers[node.Class] = true, hasHandlers[node.Class] || node.Trigger != ""
@@ -81,6 +83,9 @@ func contractGraph(nodes map[string]Node, successors map[string][]string) *CallG
 	for id, from := range nodes {
 		if from.Trigger == "" && hasHandlers[from.Class] {
 			continue
+		}
+		if !slices.Contains(g.triggers[from.Class], from.Trigger) {
+			g.triggers[from.Class] = append(g.triggers[from.Class], from.Trigger)
 		}
 		visited := map[string]bool{}
 		for queue := slices.Clone(successors[id]); len(queue) > 0; queue = queue[1:] {
@@ -96,4 +101,32 @@ func contractGraph(nodes map[string]Node, successors map[string][]string) *CallG
 		return slices.Compare([]string{a.From.Class, a.From.Trigger, a.To.Class, a.To.Trigger}, []string{b.From.Class, b.From.Trigger, b.To.Class, b.To.Trigger})
 	})
 	return g
+}
+
+// ExplainVacuity returns why the graph forbids no message between two of classes, or "" if it forbids one.
+func (g *CallGraph) ExplainVacuity(classes []string) string {
+	named := slices.DeleteFunc(slices.Clone(classes), func(class string) bool { return !g.classes[class] })
+	if len(named) < 2 {
+		return fmt.Sprintf("its nodes name %d of the %d profiled classes; a node's id or label must contain a class name", len(named), len(classes))
+	}
+	for _, from := range named {
+		for _, to := range named {
+			if from != to && !g.allowsAllHandlers(from, to) {
+				return ""
+			}
+		}
+	}
+	return fmt.Sprintf("each of its %d classes reaches every other, as when all calls pass through one dispatch function", len(named))
+}
+
+// allowsAllHandlers reports whether each node of the class from has an edge to each node of the class to.
+func (g *CallGraph) allowsAllHandlers(from, to string) bool {
+	for _, trigger := range g.triggers[from] {
+		for _, message := range g.triggers[to] {
+			if !g.Allows(from, trigger, to, message) {
+				return false
+			}
+		}
+	}
+	return true
 }

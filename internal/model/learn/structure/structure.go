@@ -15,9 +15,10 @@ import (
 
 // Structure is the content of a structure file.
 type Structure struct {
-	Rules []model.Rule // control flow only
-	Types []wire.Type  // the types that only this file names
-	Graph *CallGraph   // of a DOT file, which has neither rules nor types
+	Rules     []model.Rule     // control flow only
+	Types     []wire.Type      // the types that only this file names
+	Resources []model.Resource // without statistics
+	Graph     *CallGraph       // of a DOT file, which has neither rules nor types
 }
 
 // Names holds the classes and types that the other inputs define.
@@ -33,6 +34,7 @@ type document struct {
 		Trigger string `json:"trigger"`
 		Steps   []step `json:"steps"`
 	} `json:"handlers"`
+	Resources []resource `json:"resources"`
 }
 
 type step struct {
@@ -77,7 +79,7 @@ func Load(path string, names Names) (*Structure, error) {
 		return nil, err
 	}
 	c := converter{names: names}
-	c.Require(source.Handlers != nil, "$", "the key handlers is absent")
+	c.Require(source.Handlers != nil || source.Resources != nil, "$", "the key handlers is absent")
 	result, defined := &Structure{}, map[string]bool{}
 	for index, handler := range source.Handlers {
 		node := fmt.Sprintf("$.handlers[%d]", index)
@@ -90,6 +92,7 @@ func Load(path string, names Names) (*Structure, error) {
 		rule.Steps = c.convertSteps(node+".steps", handler.Steps, 0)
 		result.Rules = append(result.Rules, rule)
 	}
+	result.Resources = c.convertResources(source.Resources)
 	result.Types = c.resolveTypes()
 	if err := c.LocateErr(path, text); err != nil {
 		return nil, err

@@ -1,0 +1,154 @@
+package learn
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/protocol"
+)
+
+// maxListedExamples limits the examples in one warning.
+const maxListedExamples = 5
+
+// checkComponentIDs returns an error if the id of a component does not fit in the binary protocols' headers.
+func checkComponentIDs(description *protocol.Description, site *deployment.Deployment) error {
+	size, hasHTTP := 0, false
+	for _, described := range description.Protocols {
+		switch described.Codec {
+		case protocol.RaSTA:
+			return nil
+		case protocol.HTTP1:
+			hasHTTP = true
+		case protocol.Binary:
+			size = max(size, described.Header.Source.Size, described.Header.Destination.Size)
+		}
+	}
+	if size == 0 {
+		return nil
+	}
+	return site.CheckIDSize(size, hasHTTP)
+}
+
+// checkClassNames returns an error for a deployed class that no other input knows, and that is nearly the
+// name of one that they know. Such a component would get no rules, and its callers would be blamed for it.
+func checkClassNames(inputs Inputs) error {
+	known := map[string]bool{}
+	for _, message := range inputs.Profile.Messages {
+		known[message.From.Class], known[message.To.Class] = true, true
+	}
+	for _, rule := range inputs.Structure.Rules {
+		known[rule.Class] = true
+		for step := range model.WalkSteps(rule.Steps) {
+			known[step.To] = true
+		}
+	}
+	deployed := listDeployedClasses(inputs.Deployment)
+	for _, component := range inputs.Deployment.Components {
+		if known[component.Class] {
+			continue
+		}
+		for _, class := range slices.Sorted(maps.Keys(known)) {
+			name, other := profile.NormalizeName(component.Class), profile.NormalizeName(class)
+			if name == other || !deployed[class] && differByOneEdit(name, other) {
+				return input.Errorf("component %q of the deployment has class %q, which is in neither the profile nor the structure; they have %q",
+					component.Name, component.Class, class)
+			}
+		}
+	}
+	return nil
+}
+
+// minComparedLength is the length from which one edit between two names suggests a misspelling.
+const minComparedLength = 5
+
+// differByOneEdit reports whether one inserted, deleted, replaced or transposed byte turns a into b. Names
+// that differ in their last byte are a series, such as PlcA and PlcB.
+func differByOneEdit(a, b string) bool {
+	if min(len(a), len(b)) < minComparedLength || len(a) == len(b) && a[:len(a)-1] == b[:len(b)-1] {
+		return false
+	}
+	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	return max(len(a), len(b)) == 1 || len(a) == 2 && len(b) == 2 && a[0] == b[1] && a[1] == b[0]
+}
+
+func (b *builder) addListWarning(description string, examples []string) {
+	if len(examples) > 0 {
+		b.addWarning("%s (%d): %s", description, len(examples), strings.Join(examples[:min(len(examples), maxListedExamples)], "; "))
+	}
+}
+
+// warnAboutDeployment reports what FindDeploymentFaults finds.
+func (b *builder) warnAboutDeployment() {
+	b.addListWarning("the deployment disagrees with the rules", FindDeploymentFaults(b.model))
+}
+
+// FindDeploymentFaults describes each component that lacks a peer for a call that its rules make, and each
+// that is a peer of others but has no rule.
+func FindDeploymentFaults(m *model.Model) (faults []string) {
+	hasRules, calls := map[string]bool{}, map[string][]*model.Step{} // by class
+	for _, rule := range m.Rules {
+		hasRules[rule.Class] = true
+		for step := range model.WalkSteps(rule.Steps) {
+			isListed := slices.ContainsFunc(calls[rule.Class], func(other *model.Step) bool { return other.To == step.To })
+			if step.Operation == model.Call && !step.FanoutAll && (step.Count > 0 || !rule.Mined) && !isListed {
+				calls[rule.Class] = append(calls[rule.Class], step)
+			}
+		}
+	}
+	isPeer := map[string]bool{}
+	for _, component := range m.Deployment.Components {
+		peerClasses := map[string]bool{}
+		for _, name := range component.Peers {
+			peer, _ := m.Deployment.FindComponent(name)
+			isPeer[name], peerClasses[m.Deployment.Components[peer].Class] = true, true
+		}
+		for _, call := range calls[component.Class] {
+			if component.Peers != nil && !peerClasses[call.To] {
+				faults = append(faults, fmt.Sprintf("%q has no peer of class %q, which %q calls", component.Name, call.To, call.Name))
+			}
+		}
+	}
+	for _, component := range m.Deployment.Components {
+		if isPeer[component.Name] && !hasRules[component.Class] {
+			hasRules[component.Class] = true
+			faults = append(faults, fmt.Sprintf("%q is a peer, but its class %q has no rule", component.Name, component.Class))
+		}
+	}
+	return faults
+}
+
+// warnAboutCallGraph reports a call graph that forbids no message between the profiled classes.
+func (b *builder) warnAboutCallGraph() {
+	graph := b.Structure.Graph
+	if graph == nil {
+		return
+	}
+	classes := map[string]bool{}
+	for key := range b.activations {
+		classes[key.class] = true
+	}
+	if reason := graph.ExplainVacuity(slices.Sorted(maps.Keys(classes))); reason != "" {
+		b.addWarning("the call graph constrains nothing: %s", reason)
+	}
+}
+
+// warnAboutResources reports the declared resources that explain less than half of their profiled conflicts.
+func (b *builder) warnAboutResources() {
+	for _, resource := range b.model.Resources {
+		if 2*resource.ExplainedCount < resource.ConflictCount {
+			b.addWarning("resource %q explains only %d of its %d profiled conflicts; check its key and its messages",
+				resource.Name, resource.ExplainedCount, resource.ConflictCount)
+		}
+	}
+}
