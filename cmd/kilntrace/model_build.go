@@ -44,8 +44,6 @@ func newModelBuildCommand() *cobra.Command {
 	flags.StringArrayVar(&options.files.Profiles, "profile", nil, "profile `FILE` or directory: JSON lines, or OTLP, Jaeger, Tempo or Zipkin spans; also .gz or .zst; repeatable")
 	flags.StringVar(&options.outputPath, "output", "", "`MODEL` file to write")
 	flags.DurationVar(&options.maxActivation, "max-activation", learn.DefaultMaxActivation, "longest time from a call to its reply")
-	flags.StringVar(&options.parameters.Solver, "solver", "", "for benchmarks: \""+infer.GreedySolver+"\" selects the baseline solver")
-	flags.StringSliceVar(&options.parameters.DisabledEvidence, "disable-evidence", nil, "for benchmarks: `KINDS` of evidence that the solver ignores")
 	for _, name := range []string{"protocol", "deployment", "profile", "output"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

@@ -28,7 +28,6 @@ func TestModelCommandsOnTheSampleWorkload(t *testing.T) {
 		expectedText   string
 	}{
 		{build, nil, 0, "11 rules (1 mined)"},
-		{build, []string{"--solver", "other"}, 2, `unknown solver "other"`},
 		{build, []string{"--max-activation", "2h"}, 2, "--max-activation 2h"},
 		{build, []string{"absent.jsonl"}, 2, "absent.jsonl"},
 		{build, []string{"--profile", modelPath}, 2, "would replace the input"},

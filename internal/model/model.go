@@ -34,8 +34,8 @@ const SolverRevision = 3
 type Parameters struct {
 	// MaxActivation is the longest time from a call to its reply, in nanoseconds.
 	MaxActivation int64 `json:"max_activation"`
-	// Solver selects the algorithm; empty is the joint solver.
-	Solver string `json:"solver,omitempty"`
-	// DisabledEvidence names kinds of evidence that the solver ignores, for ablation benchmarks.
+	// Solver and DisabledEvidence have no effect. Model files of solver revision 2 can hold them, and their
+	// versions depend on them.
+	Solver           string   `json:"solver,omitempty"`
 	DisabledEvidence []string `json:"disabled_evidence,omitempty"`
 }

@@ -8,32 +8,11 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/learn/profile"
-	"kilntrace/internal/model/protocol"
 )
 
 // maxListedExamples limits the examples in one warning.
 const maxListedExamples = 5
-
-// checkComponentIDs returns an error if the id of a component does not fit in the binary protocols' headers.
-func checkComponentIDs(description *protocol.Description, site *deployment.Deployment) error {
-	size, hasHTTP := 0, false
-	for _, described := range description.Protocols {
-		switch described.Codec {
-		case protocol.RaSTA:
-			return nil
-		case protocol.HTTP1:
-			hasHTTP = true
-		case protocol.Binary:
-			size = max(size, described.Header.Source.Size, described.Header.Destination.Size)
-		}
-	}
-	if size == 0 {
-		return nil
-	}
-	return site.CheckIDSize(size, hasHTTP)
-}
 
 // checkClassNames returns an error for a deployed class that no other input knows, and that is nearly the
 // name of one that they know. Such a component would get no rules, and its callers would be blamed for it.

@@ -48,7 +48,7 @@ func LoadInputs(files Files) (inputs Inputs, err error) {
 	if inputs.Deployment, err = deployment.Load(files.Deployment); err != nil {
 		return inputs, err
 	}
-	if err := checkComponentIDs(inputs.Protocol, inputs.Deployment); err != nil {
+	if err := inputs.Protocol.CheckComponentIDs(inputs.Deployment); err != nil {
 		return inputs, fmt.Errorf("%s: %w", files.Deployment, err)
 	}
 	if inputs.Profile, err = profile.Load(files.Profiles, inputs.Protocol, inputs.Deployment); err != nil {
@@ -111,7 +111,6 @@ type builder struct {
 // Build returns a validated model, and warnings about inputs that disagree. It does not modify inputs.
 func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, warnings []string, err error) {
 	parameters.MaxActivation = cmp.Or(parameters.MaxActivation, int64(DefaultMaxActivation))
-	parameters.DisabledEvidence = slices.Compact(slices.Sorted(slices.Values(parameters.DisabledEvidence)))
 	result = &model.Model{
 		Protocol: inputs.Protocol, Deployment: inputs.Deployment, Parameters: parameters,
 		Types: slices.Concat(inputs.Profile.Types, inputs.Structure.Types),
