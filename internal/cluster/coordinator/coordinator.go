@@ -8,7 +8,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,7 +17,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/models"
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/cluster/dispatch"
 	"kilntrace/internal/engine/query"
@@ -42,8 +41,8 @@ type Node interface {
 	query.History
 	dispatch.Cluster
 	SyncCatalog(ctx context.Context) error
-	ListPending(ctx context.Context, maxAge time.Duration) ([]pendingRange, error)
-	FindModel(version string, at int64) (*model.Model, error)
+	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
+	LoadModel(version string, at int64) (*models.Loaded, error)
 	RankOwners(host string, at int64) []api.Member
 	GetExtents(ctx context.Context) map[string]timeline.Range
 	Scheduler() *schedule.Scheduler
@@ -71,8 +70,7 @@ type Coordinator struct {
 }
 
 // Attach registers the routes of a new Coordinator on node.
-func Attach(base *collector.Node, options Options) (*Coordinator, error) {
-	var node Node = &nodeAdapter{base, schedule.NewForServer(runtime.GOMAXPROCS(0))}
+func Attach(node Node, options Options) (*Coordinator, error) {
 	c := &Coordinator{
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
 		exchanges: dispatch.NewDispatcher(node, exchangeService), admission: newAdmission(),
@@ -142,7 +140,7 @@ func runUntilDone(ctx context.Context, run func() (*trace.Answer, error)) (*trac
 
 // prepareQuery returns the engine of the model that answers request, by a catalog that is provably current, and the
 // ranges that no agent had delivered when it was called.
-func (c *Coordinator) prepareQuery(ctx context.Context, request trace.Query, modelVersion string) (*query.Engine, []pendingRange, error) {
+func (c *Coordinator) prepareQuery(ctx context.Context, request trace.Query, modelVersion string) (*query.Engine, []api.PendingRange, error) {
 	if err := request.Validate(); err != nil {
 		return nil, nil, err
 	}
@@ -154,7 +152,7 @@ func (c *Coordinator) prepareQuery(ctx context.Context, request trace.Query, mod
 		}
 		start = locator.Time
 	}
-	generation, listed := c.node.CoverageGeneration(), make(chan []pendingRange, 1)
+	generation, listed := c.node.CoverageGeneration(), make(chan []api.PendingRange, 1)
 	go func() { listed <- c.listPending(ctx, 0) }()
 	if err := c.node.SyncCatalog(ctx); err != nil {
 		if _, isRefusal := errors.AsType[*query.Refusal](err); isRefusal {
@@ -172,11 +170,11 @@ func (c *Coordinator) prepareQuery(ctx context.Context, request trace.Query, mod
 
 // FindEngine returns the engine of a model version, or if that is empty, of the model that applies at a time.
 func (c *Coordinator) FindEngine(modelVersion string, at int64) (*query.Engine, error) {
-	loaded, err := c.node.FindModel(modelVersion, at)
+	loaded, err := c.node.LoadModel(modelVersion, at)
 	if err != nil {
 		return nil, err
 	}
-	return attachEngine(loaded, c, func(found *model.Model) (*query.Engine, error) {
+	return models.Attach(loaded, c, func(found *model.Model) (*query.Engine, error) {
 		return query.NewEngine(found, blockingSource{c.node}, query.Options{Resources: c.resources, History: c.node})
 	})
 }

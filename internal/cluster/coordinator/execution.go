@@ -38,11 +38,11 @@ type execution struct {
 	*Coordinator
 	engine       *query.Engine
 	plan         *query.Plan
-	pending      []pendingRange
+	pending      []api.PendingRange
 	flushTimeout time.Time
 }
 
-func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, request trace.Query, pending []pendingRange) (*trace.Answer, error) {
+func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, request trace.Query, pending []api.PendingRange) (*trace.Answer, error) {
 	plan, err := engine.PlanQuery(request)
 	if err != nil {
 		return nil, err

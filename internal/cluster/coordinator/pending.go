@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 )
@@ -25,7 +26,7 @@ const (
 
 // listPending returns the result of Node.ListPending. If too many collectors are silent for that, it returns none, and
 // each read finds its gaps itself.
-func (c *Coordinator) listPending(ctx context.Context, maxAge time.Duration) []pendingRange {
+func (c *Coordinator) listPending(ctx context.Context, maxAge time.Duration) []api.PendingRange {
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
 	defer cancel()
 	pending, _ := c.node.ListPending(ctx, maxAge)
@@ -42,7 +43,7 @@ type awaitLimits struct {
 }
 
 // convertPending returns the ranges of pending that belong to hosts of the engine's model.
-func convertPending(engine *query.Engine, pending []pendingRange, limits awaitLimits) []query.PendingRange {
+func convertPending(engine *query.Engine, pending []api.PendingRange, limits awaitLimits) []query.PendingRange {
 	converted := make([]query.PendingRange, 0, len(pending))
 	for _, next := range pending {
 		host, found := engine.Model().Deployment.FindHost(next.Host)
@@ -66,7 +67,7 @@ func isAwaited(pending []query.PendingRange, needed *query.PendingError) bool {
 }
 
 // describeAgents states in each range of missing that is not flushed whether its agent is late or silent.
-func describeAgents(missing []trace.Missing, pending []pendingRange) {
+func describeAgents(missing []trace.Missing, pending []api.PendingRange) {
 	if len(missing) == 0 || len(pending) == 0 {
 		return
 	}

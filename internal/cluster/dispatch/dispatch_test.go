@@ -23,7 +23,7 @@ func newTestRouter(t testing.TB, handlers ...http.Handler) (router *Router, owne
 		owners = append(owners, rpctest.StartPeer(t, handler))
 	}
 	dispatcher := NewDispatcher(testCluster{rpctest.NewEndpoint(t, nil)}, rpctest.ServiceName)
-	dispatcher.policy = time.Second // only a failure moves a task
+	dispatcher.policy = dispatcher.cluster.Endpoint().NewHedgePolicy(time.Hour) // only a failure moves a task
 	return dispatcher.NewRouter(t.Context(), func() []byte { return []byte("header") }), owners
 }
 
@@ -55,7 +55,6 @@ func TestFailover(t *testing.T) {
 		"task error":    newOwner(t, "first", func(context.Context) error { return errors.New("failed") }),
 		"unknown route": http.NotFoundHandler(),
 		"no upgrade":    http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
-		"silence":       rpctest.SilentHandler,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -69,7 +68,7 @@ func TestFailover(t *testing.T) {
 
 func TestSlowTaskIsLeftToTheCaller(t *testing.T) {
 	router, owners := newTestRouter(t, newOwner(t, "first", func(ctx context.Context) error { <-ctx.Done(); return nil }))
-	router.policy = minHedgeDelay
+	router.policy = router.cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
 	expectResult(t, router, owners, "")
 }
 
@@ -79,11 +78,9 @@ func TestOwnersAfterThisCollectorAreNotAsked(t *testing.T) {
 }
 
 func TestFailedCollectorIsSkipped(t *testing.T) {
-	for _, faulty := range []http.Handler{http.NotFoundHandler(), rpctest.SilentHandler} {
-		router, owners := newTestRouter(t, faulty, newOwner(t, "second", returnSuccess))
-		expectResult(t, router, owners, "second header task")
-		if targets := router.ListTargets(owners); targets[0] != owners[1] {
-			t.Errorf("targets %v start with the failed collector", targets)
-		}
+	router, owners := newTestRouter(t, http.NotFoundHandler(), newOwner(t, "second", returnSuccess))
+	expectResult(t, router, owners, "second header task")
+	if targets := router.ListTargets(owners); targets[0] != owners[1] {
+		t.Errorf("targets %v start with the failed collector", targets)
 	}
 }

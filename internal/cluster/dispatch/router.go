@@ -28,12 +28,12 @@ type Cluster interface {
 type Dispatcher struct {
 	cluster Cluster
 	service string
-	policy  time.Duration
+	policy  *hedge.Policy[api.Member]
 }
 
 // NewDispatcher returns a Dispatcher for the service with the given name.
 func NewDispatcher(cluster Cluster, service string) *Dispatcher {
-	return &Dispatcher{cluster, service, 2 * minHedgeDelay}
+	return &Dispatcher{cluster, service, cluster.Endpoint().NewHedgePolicy(minHedgeDelay)}
 }
 
 // ListTargets returns the first owners that are not suspect, up to this collector. It is empty if this collector
@@ -68,7 +68,7 @@ func (r *Router) RunTask(ctx context.Context, targets []api.Member, request []by
 	}
 	defer schedule.Block(ctx)()
 	self := r.cluster.Self()
-	for result := range hedge.Run(ctx, append(targets[:len(targets):len(targets)], self), 1, r.policy, func(target api.Member) ([]byte, error) {
+	for result := range hedge.RunAdaptive(ctx, r.policy, append(targets[:len(targets):len(targets)], self), time.Time{}, func(target api.Member) ([]byte, error) {
 		if target.ID == self.ID {
 			return nil, nil
 		}
