@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -42,9 +41,6 @@ func runFieldCommand(t *testing.T, arguments []string, statuses ...int) (output,
 	return stdout.String(), stderr.String()
 }
 
-// pendingFieldInputs matches the inputs that do not give their expected result yet.
-var pendingFieldInputs = regexp.MustCompile(`^(address-translation|rasta-one-channel)`)
-
 func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(capturetest.FindShared(t, "cases/field"), "*", "expected.json"))
 	testutil.NoError(t, err)
@@ -53,9 +49,6 @@ func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 	}
 	for _, path := range paths {
 		directory := filepath.Dir(path)
-		if pendingFieldInputs.MatchString(filepath.Base(directory)) {
-			continue
-		}
 		t.Run(filepath.Base(directory), func(t *testing.T) {
 			text, err := os.ReadFile(path)
 			testutil.NoError(t, err)

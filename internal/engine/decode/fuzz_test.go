@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // fuzzConnection sends two byte strings in opposite directions. Each three bytes of schedule give one
@@ -69,6 +71,37 @@ func FuzzUnmarshalPackets(f *testing.F) {
 		err := second.UnmarshalBinary(encoded)
 		if again, _ := second.MarshalBinary(); err != nil || !bytes.Equal(again, encoded) {
 			t.Errorf("round trip changed %x to %x; error: %v", encoded, again, err)
+		}
+	})
+}
+
+// FuzzTCPFlags sends arbitrary flags and numbers. Each four bytes of schedule give one segment: its direction,
+// VLAN and delay, its flags, a jump of its sequence number, and its payload.
+func FuzzTCPFlags(f *testing.F) {
+	templates := [2]*serverTap{newServerTap(f, httpPort), newServerTap(f, streamPort)}
+	f.Add(uint8(0), []byte{0, 2, 0, 0, 1, 18, 0, 0, 0, 16, 0, 1, 101, 17, 0, 0})
+	f.Add(uint8(1), []byte{0, 2, 0, 0, 201, 20, 0, 0, 2, 2, 9, 0, 3, 16, 0, 3, 0, 0, 0, 5})
+	payloads := []string{"", string(encodeRequest(1)), string(encodeResponse(1)), "KM\x00\x0a\x14\x02\x01\x00\x02\x00", "K"}
+	f.Fuzz(func(t *testing.T, protocolIndex uint8, schedule []byte) {
+		template := templates[protocolIndex%2]
+		tap := &serverTap{TB: t, decoder: template.decoder, port: template.port}
+		s := tap.newSession(0, 1000, 2000)
+		for step := range slices.Chunk(schedule[:min(len(schedule), 120)&^3], 4) {
+			direction := Direction(step[0] & 1)
+			s.vlans[0] = uint16(step[0] & 2)
+			s.wait(time.Duration(step[0]>>2) * 10 * millisecond)
+			s.next[direction] += uint32(int8(step[2])) << (step[3] / 16 * 2)
+			if index := int(step[3] % 16); index < len(payloads) {
+				s.sendSegment(direction, packet.Flags(step[1]), payloads[index])
+			} else {
+				s.sendUnreachable()
+			}
+		}
+		tap.host = deployment.HostIndex(protocolIndex / 2 % 2)
+		for _, event := range tap.decodeAll().Events {
+			if event.EffectiveTime < event.Time || event.Kind == wire.UnknownKind {
+				t.Errorf("invalid event %+v", event)
+			}
 		}
 	})
 }
