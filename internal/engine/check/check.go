@@ -59,7 +59,7 @@ func newViolation(kind Kind, format string, args ...any) *Violation {
 
 // Checker checks the answers of one deployment. It is safe for concurrent use.
 type Checker struct {
-	componentHosts map[string]string
+	componentHosts map[string][]string // the primary host, then the standby hosts
 	capturedHosts  map[string]bool
 	hashSeed       maphash.Seed
 }
@@ -67,12 +67,12 @@ type Checker struct {
 // NewChecker returns a Checker for site.
 func NewChecker(site *deployment.Deployment) *Checker {
 	checker := &Checker{
-		componentHosts: make(map[string]string, len(site.Components)),
+		componentHosts: make(map[string][]string, len(site.Components)),
 		capturedHosts:  make(map[string]bool, len(site.Hosts)),
 		hashSeed:       maphash.MakeSeed(),
 	}
 	for _, component := range site.Components {
-		checker.componentHosts[component.Name] = component.Host
+		checker.componentHosts[component.Name] = append([]string{component.Host}, component.StandbyHosts...)
 	}
 	for _, host := range site.Hosts {
 		checker.capturedHosts[host.Name] = host.IsCaptured()

@@ -4,13 +4,10 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/wire"
 )
-
-// maxSkew is the greatest distance between the capture times of one message at its two taps.
-const maxSkew = trace.Time(2100 * time.Millisecond)
 
 // sighting is one tap's record of one message. Sequence numbers wrap, so Wire alone is not unique.
 type sighting struct {
@@ -74,7 +71,7 @@ func (c *Checker) checkJoinedEnds(traces []trace.Trace) *Violation {
 			lone := unpairedSighting{step.Evidence[0], slices.ContainsFunc(current.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID })}
 			for _, other := range seen[*step.Wire] {
 				distance := max(lone.CaptureTime-other.CaptureTime, other.CaptureTime-lone.CaptureTime)
-				if other.Direction != lone.Direction && distance <= maxSkew && (!lone.hasGap || !other.hasGap) {
+				if other.Direction != lone.Direction && distance <= trace.Time(wire.MaxCopyDistance) && (!lone.hasGap || !other.hasGap) {
 					return &Violation{DuplicateMessage, current.ID, step.ID,
 						fmt.Sprintf("message %+v occurs twice: once as %s captured it, and once as %s did", *step.Wire, lone.Host, other.Host)}
 				}

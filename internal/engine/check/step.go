@@ -57,16 +57,17 @@ func (c *traceChecker) checkLabel(step *trace.Step) *Violation {
 }
 
 func (c *traceChecker) checkInferred(step *trace.Step) *Violation {
-	fromHost, toHost := c.componentHosts[step.From], c.componentHosts[step.To]
+	fromHosts, toHosts := c.componentHosts[step.From], c.componentHosts[step.To]
 	switch {
 	case step.Rule == unmodeledRule:
 		return newViolation(MissingRule, "an inferred step has rule %q", step.Rule)
 	case step.Wire != nil || len(step.Evidence) > 0:
 		return newViolation(Malformed, "an inferred step has wire or evidence")
-	case fromHost == "" || toHost == "":
+	case fromHosts == nil || toHosts == nil:
 		return newViolation(Malformed, "component %q or %q is not in the deployment", step.From, step.To)
-	case fromHost != toHost:
-		return newViolation(CrossHostInferred, "%s is on %s and %s is on %s", step.From, fromHost, step.To, toHost)
+	case step.FromHost != step.ToHost || !slices.Contains(fromHosts, step.FromHost) || !slices.Contains(toHosts, step.ToHost):
+		return newViolation(CrossHostInferred, "%s on %s can run on %v, and %s on %s can run on %v",
+			step.From, step.FromHost, fromHosts, step.To, step.ToHost, toHosts)
 	case step.Kind == kindTimer && (step.From != step.To || step.Parent != nil):
 		return newViolation(Malformed, "a timer must be a root with from = to")
 	}

@@ -12,9 +12,7 @@ import (
 func (s *Stitcher) ListSelectedFailures(traces []trace.Trace) []trace.Selection {
 	selected := map[string][]*node{}
 	for _, current := range s.selected {
-		if sender := current.findOpposite(); sender != nil && current.isInbound() {
-			current = sender
-		}
+		current = getSendingEnd(current)
 		if owner, n := current.vertex.root.tree, current.node.findSelectedFailure(); owner != nil && n != nil {
 			selected[owner.id] = append(selected[owner.id], n)
 		}

@@ -70,7 +70,7 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	slices.SortStableFunc(t.nodes, func(a, b *node) int { return cmp.Compare(a.times.Send, b.times.Send) })
 	t.assignIDs()
 	result.Steps, result.Gaps, result.PossibleLoss = t.formatSteps(), t.formatGaps(), t.formatPossibleLoss()
-	result.Cause = t.assignCauses()
+	result.Cause, result.Placements = t.assignCauses(), t.formatPlacements()
 	return result, t.missing
 }
 

@@ -85,6 +85,7 @@ type Trace struct {
 	Steps        []Step         `json:"steps"`
 	Gaps         []Gap          `json:"gaps"`
 	PossibleLoss []PossibleLoss `json:"possible_loss,omitempty"`
+	Placements   []Placement    `json:"placements,omitempty"`
 	Clocks       []Clock        `json:"clocks"`
 }
 
@@ -174,6 +175,23 @@ type PossibleLoss struct {
 	Host  string `json:"host"`
 	Start Time   `json:"start"`
 	End   Time   `json:"end"`
+}
+
+// Placement says that a component ran on another host than its primary one, or that it changed its host.
+type Placement struct {
+	Component   string  `json:"component"`
+	Host        string  `json:"host"`
+	PrimaryHost string  `json:"primary_host"`
+	Declared    bool    `json:"declared"` // the deployment lets the component run on Host
+	Switch      *Switch `json:"switch,omitempty"`
+}
+
+// Switch is a change of host within a trace. It lies between the component's last step on FromHost and its first
+// step on the new host.
+type Switch struct {
+	FromHost string `json:"from_host"`
+	Start    Time   `json:"start"`
+	End      Time   `json:"end"`
 }
 
 // Clock is the correction added to one host's raw times.

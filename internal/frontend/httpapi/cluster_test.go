@@ -52,23 +52,29 @@ func checkAlertMetrics(t *testing.T, cluster *collectortest.Cluster) {
 	}
 }
 
+func attachRoutes(ctx context.Context, node *collector.Node) error {
+	queries, err := coordinator.Attach(node, coordinator.Options{CacheSize: 64 << 20})
+	if err != nil {
+		return err
+	}
+	Attach(ctx, node, queries.Explain)
+	return nil
+}
+
+func publishModel(t *testing.T, cluster *collectortest.Cluster, w *workloadtest.Workload) {
+	modelData, err := w.Model.Marshal()
+	testutil.NoError(t, err)
+	_, err = cluster.Client(0).PublishModel(t.Context(), modelData, time.Time{})
+	testutil.NoError(t, err)
+}
+
 // TestClusterMatchesFiles searches a cluster before and after a late import, and after the loss of the
 // collector that held the block.
 func TestClusterMatchesFiles(t *testing.T) {
 	const searchURL = api.SearchPath + "?start=2027-01-08T00:00:01.5Z&end=2027-01-08T00:00:04.5Z"
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "controller-death", HostCount: 8, HostRate: 500, Seed: 5, QueryCount: 1, ProfileMessages: 10_000})
-	cluster := collectortest.Start(t, 3, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
-		queries, err := coordinator.Attach(node, coordinator.Options{CacheSize: 64 << 20})
-		if err != nil {
-			return err
-		}
-		Attach(ctx, node, queries.Explain)
-		return nil
-	}})
-	modelData, err := w.Model.Marshal()
-	testutil.NoError(t, err)
-	_, err = cluster.Client(0).PublishModel(t.Context(), modelData, time.Time{})
-	testutil.NoError(t, err)
+	cluster := collectortest.Start(t, 3, collectortest.Options{Attach: attachRoutes})
+	publishModel(t, cluster, w)
 	filesURL, hosts := serveFiles(t, w), w.Captures.Hosts()
 	expectFileBytes := func(baseURL, path string) []byte {
 		t.Helper()
@@ -112,7 +118,7 @@ func TestClusterMatchesFiles(t *testing.T) {
 		expectFileBytes(proxyURL, tracePath+"?format="+format)
 	}
 	_, bundle := fetchURL(t, proxyURL+tracePath+"?format=bundle")
-	_, err = export.Verify(t.Context(), bundle, "")
+	_, err := export.Verify(t.Context(), bundle, "")
 	testutil.NoError(t, err)
 
 	checkAlertMetrics(t, cluster)

@@ -26,7 +26,7 @@ func RegisterProxyRoutes(handle func(pattern string, handler http.Handler), clie
 		}
 		return nil
 	})
-	for _, path := range []string{SitePath, api.SearchPath, api.TimelinePath, TracePath} {
+	for _, path := range []string{SitePath, RulesPath, api.SearchPath, api.TimelinePath, TracePath} {
 		handle("GET "+path, forwardRequest)
 	}
 }

@@ -8,13 +8,16 @@ import (
 	"math"
 	"mime"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/export"
+	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/frontend/web"
 	"kilntrace/internal/model"
 	"kilntrace/internal/search"
@@ -23,6 +26,7 @@ import (
 // The routes. Each accepts only GET.
 const (
 	SitePath  = "/api/v1/site"
+	RulesPath = "/api/v1/rules"
 	TracePath = "/api/v1/traces/{id}"
 )
 
@@ -40,17 +44,20 @@ func RegisterRoutes(handle func(pattern string, handler http.Handler), node sear
 	s := &server{node, service, explain, semaphore.NewWeighted(1)}
 	web.RegisterRoutes(handle)
 	handle("GET "+SitePath, api.HandlerFunc(s.serveSite))
+	handle("GET "+RulesPath, api.HandlerFunc(s.serveRules))
 	handle("GET "+api.SearchPath, api.HandlerFunc(s.serveSearch))
 	handle("GET "+api.TimelinePath, api.HandlerFunc(s.serveTimeline))
 	handle("GET "+TracePath, api.HandlerFunc(s.serveTrace))
 }
 
-// Site lists the names that filters accept.
+// Site lists the names that filters accept, and the time that the captures span.
 type Site struct {
-	ModelVersion  string   `json:"model_version"`
-	CapturedHosts []string `json:"captured_hosts"`
-	Components    []string `json:"components"`
-	Types         []string `json:"types"`
+	ModelVersion  string     `json:"model_version"`
+	Start         trace.Time `json:"start,omitzero"` // the median over the hosts, like End
+	End           trace.Time `json:"end,omitzero"`
+	CapturedHosts []string   `json:"captured_hosts"`
+	Components    []string   `json:"components"`
+	Types         []string   `json:"types"`
 }
 
 // DescribeSite returns the names of m.
@@ -72,8 +79,32 @@ func DescribeSite(m *model.Model) *Site {
 
 func (s *server) serveSite(w http.ResponseWriter, r *http.Request) error {
 	m, err := s.node.FindModel(r.URL.Query().Get("model_version"), math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	site := DescribeSite(m)
+	site.Start, site.End = findMedianExtent(s.node.GetExtents(r.Context()))
+	api.WriteJSON(w, site)
+	return nil
+}
+
+func findMedianExtent(extents map[string]timeline.Range) (start, end trace.Time) {
+	if len(extents) == 0 {
+		return 0, 0
+	}
+	var starts, ends []int64
+	for _, extent := range extents {
+		starts, ends = append(starts, extent.Start), append(ends, extent.End)
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	return trace.Time(starts[(len(starts)-1)/2]), trace.Time(ends[len(ends)/2])
+}
+
+func (s *server) serveRules(w http.ResponseWriter, r *http.Request) error {
+	m, err := s.node.FindModel(r.URL.Query().Get("model_version"), math.MaxInt64)
 	if err == nil {
-		api.WriteJSON(w, DescribeSite(m))
+		api.WriteJSON(w, describe.FormatRules(m))
 	}
 	return err
 }
@@ -133,7 +164,8 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace
 	}
 	var file bytes.Buffer // an error must not end as a truncated download
 	err = format.Write(r.Context(), &file, &export.Subject{Model: m, Source: s.node, Queries: []trace.Query{query}, Answers: []*trace.Answer{answer}})
-	if s.exports.Release(1); err != nil {
+	s.exports.Release(1)
+	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", format.ContentType)

@@ -27,6 +27,7 @@ var reasonDescriptions = map[timeline.Reason]string{
 	timeline.NotCaptured: "no capture exists",
 	timeline.NotFlushed:  "the agent has not delivered it",
 	timeline.Unavailable: "no reachable collector served it",
+	timeline.Expired:     "deleted after the retention period",
 	timeline.ClockSkew:   "its clock and a peer's differ by more than 2 s",
 }
 

@@ -13,7 +13,7 @@ const causeIndent = "       "
 
 var outcomeDescriptions = map[string]string{
 	trace.Timeout:           "timed out",
-	trace.Unanswered:        "was never answered",
+	trace.Unanswered:        "was not answered within the model's maximum activation time",
 	trace.Aborted:           "was ended without a reply",
 	trace.ConnectionRefused: "was not sent: the connection was refused",
 	trace.ConnectionTimeout: "was not sent: the connection attempt was never answered",

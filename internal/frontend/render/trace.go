@@ -45,6 +45,7 @@ func (t *tracePrinter) printTrace() {
 		t.printCause(failure)
 	}
 	t.printHeading()
+	t.printPlacements()
 	for _, root := range t.tree.Roots {
 		t.printSubtree(root, "", "", 0)
 	}
@@ -94,6 +95,21 @@ func (t *tracePrinter) printHeading() {
 	t.printLine("  starts %s, lasts %s; %d observed, %d inferred, %s, %s",
 		FormatTime(t.start, t.Location), formatMilliseconds(t.end-t.start), observedCount,
 		len(t.trace.Steps)-observedCount, FormatCount(gapCount, "gap"), FormatCount(len(hosts), "host"))
+}
+
+func (t *tracePrinter) printPlacements() {
+	for _, placement := range t.trace.Placements {
+		component, host := Escape(placement.Component), Escape(placement.Host)
+		title, text := "Failover:", fmt.Sprintf("%s ran on %s; its primary host is %s", component, host, Escape(placement.PrimaryHost))
+		if change := placement.Switch; change != nil {
+			text = fmt.Sprintf("%s moved from %s to %s between +%s and +%s",
+				component, Escape(change.FromHost), host, formatMilliseconds(change.Start-t.start), formatMilliseconds(change.End-t.start))
+		}
+		if !placement.Declared {
+			title, text = "Moved:", text+"; the deployment does not list "+host+" for it"
+		}
+		t.printLine("  %s %s", t.applyStyle(styleWarning, title), text)
+	}
 }
 
 // printSubtree prints node after connector, and its descendants after indent.

@@ -30,8 +30,20 @@ var (
 	importPattern  = regexp.MustCompile(`from "\./([\w.-]+)";`)
 )
 
-// WriteReport writes answer as one HTML document that loads nothing from outside itself.
+// Report is an answer with what is needed to read it.
+type Report struct {
+	Answer *trace.Answer
+	Rules  map[string]string // the text of the model's rules, by "Class/Trigger"
+}
+
+// WriteReport writes the Report of answer without rules.
 func WriteReport(output io.Writer, answer *trace.Answer) error {
+	return Report{Answer: answer}.Write(output)
+}
+
+// Write writes r as one HTML document that loads nothing from outside itself.
+func (r Report) Write(output io.Writer) error {
+	answer := r.Answer
 	imports := map[string]string{}
 	if err := inlineModule(entryModule, imports); err != nil {
 		return err
@@ -60,7 +72,23 @@ func WriteReport(output io.Writer, answer *trace.Answer) error {
 		"Entry":     template.JS(entryScript),
 		"Text":      text.String(),
 		"Answer":    answer,
+		"Rules":     r.Rules,
+		"Title":     formatTitle(answer),
 	})
+}
+
+// formatTitle names the request of the first trace, and its time.
+func formatTitle(answer *trace.Answer) string {
+	if len(answer.Traces) == 0 {
+		return "No trace"
+	}
+	first := &answer.Traces[0].Steps[0]
+	title := strings.TrimSpace(render.Escape(first.Type) + " " + render.FormatFields(first.Fields, first.ValueNames))
+	title += " at " + render.FormatTime(first.SendTime, nil)
+	if otherCount := len(answer.Traces) - 1; otherCount > 0 {
+		title += " and " + render.FormatCount(otherCount, "other trace")
+	}
+	return title
 }
 
 // inlineModule adds the data URLs of the module name and of its dependencies to imports.

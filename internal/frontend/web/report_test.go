@@ -16,7 +16,8 @@ import (
 
 func openReport(t *testing.T, answer *trace.Answer) *browsertest.Browser {
 	var report bytes.Buffer
-	if err := WriteReport(&report, answer); err != nil {
+	rules := map[string]string{"Lock/Check": "Lock/Check\n  1. call ReadPoint to Point\n  2. reply RouteBlocked"}
+	if err := (Report{Answer: answer, Rules: rules}).Write(&report); err != nil {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "report.html")
@@ -32,16 +33,21 @@ func TestReportOpensOnTheCauseAndShowsDetails(t *testing.T) {
 	const markup = `</script></pre><img src=x><!--`
 	answer, _ := tracetest.NewRefusal()
 	answer.Traces[0].Steps[0].Fields["note"] = markup
+	answer.Traces[0].Steps[5].Rule = "Lock/Check/2"
 	browser := openReport(t, answer)
-	browser.WaitForText("h1", "RouteBlocked reason=PointLocked(3)")
+	browser.WaitForText("title", "SetRoute note=")
+	browser.WaitForText("h1", "RouteBlocked reason=PointLocked(3)lock-01 → route-01 on ctl-001")
 	browser.WaitForText(".row-count", "4 of 8 shown")
-	browser.WaitForText(".details", "Rule/RouteBlocked")
+	browser.WaitForText(".details mark", "2. reply RouteBlocked")
+	browser.WaitForText(".details", "000500000 estimated")
 
 	browser.Click("#node-s2 .expand")
 	browser.Click("#node-s3 .summary")
-	for _, expected := range []string{"80%", "triggered by CancelRoute", "tcp.seq_raw == 2", "00:00:00.000240000"} {
+	for _, expected := range []string{"80%", "another request: CancelRoute from desk-a", "tcp.seq_raw == 2", "00:00:00.000240000"} {
 		browser.WaitForText(".details", expected)
 	}
+	browser.Click("label:has([name=scope])")
+	browser.WaitForText(".row-count", "4 of 8 shown")
 	browser.Click("label:has([value=all])")
 	browser.WaitForText(".row-count", "8 of 8 shown")
 	browser.WaitUntil(`new Set(["s1", "s2", "g1"].map((id) =>
@@ -55,6 +61,7 @@ func TestReportOpensOnTheCauseAndShowsDetails(t *testing.T) {
 
 	browser.Click("[name=observed]")
 	browser.WaitForText(".row-count", "6 of 8 shown")
+	browser.WaitUntil(`!document.querySelector(".expand")`)
 }
 
 func TestReportHandlesTwoThousandStepsOnFortyHosts(t *testing.T) {
@@ -70,7 +77,39 @@ func TestReportHandlesTwoThousandStepsOnFortyHosts(t *testing.T) {
 	browser.WaitForText(".row[aria-selected=true]", "point-30 → motor-30")
 	browser.SaveScreenshot("large")
 
-	browser.Click(".row[aria-selected=true] .summary")
+	browser.WaitUntil(`document.querySelector(".diagram").scrollWidth <= document.querySelector(".diagram").clientWidth`)
+	browser.WaitUntil(`(dispatchEvent(new Event("beforeprint")), document.querySelectorAll(".row").length === 2002)`)
+	browser.Evaluate(`dispatchEvent(new Event("afterprint"))`)
+
+	browser.Click("h1")
 	browser.Do(chromedp.KeyEvent(kb.Home + kb.ArrowLeft))
 	browser.WaitForText(".row-count", "1 of 2,002 shown")
+}
+
+func TestReportExplainsTheSelectedStep(t *testing.T) {
+	answer, _ := tracetest.NewRefusal()
+	current := &answer.Traces[0]
+	independent, unanswered := &current.Steps[4], &current.Steps[2]
+	independent.Failure, independent.Cause, independent.CauseConfidence = true, independent.ID, 0.6
+	independent.CauseCandidates = []trace.Candidate{
+		{Reference: trace.NewReference(independent), Probability: 0.6},
+		{Reference: trace.Reference{Label: trace.Inferred, Type: "Jam", From: "motor", To: "point-17", FromHost: "h", ToHost: "h"}, Probability: 0.4},
+	}
+	independent.Delivery, independent.ReceiveTime = trace.NotDelivered, 0
+	current.Gaps = append(current.Gaps, trace.Gap{ID: "g3", Step: &independent.ID, Reason: trace.NetworkLoss, Host: "ctl-003", Start: tracetest.Start})
+	current.Placements = []trace.Placement{{Component: "point-17", Host: "ctl-002", PrimaryHost: "ctl-009", Declared: true}}
+	answer.Selected = []trace.Selection{{Trace: current.ID, Steps: []string{independent.ID, unanswered.ID}}}
+	answer.Status = trace.Partial
+	answer.Missing = []trace.Missing{{Host: "ctl-002", Start: tracetest.Start, End: tracetest.Start + 1, Reason: "not_understood", Detail: "snaplen 68"}}
+	browser := openReport(t, answer)
+	for selector, expected := range map[string]string{
+		"h1": "CauseAudit", "h1 .badge.warning": "60%", ".details": "Confidence60%", ".trace-summary .candidate": "40%Jam",
+		".reason": "point-17 ran on ctl-002", ".notice summary": "not understood: snaplen 68", "#node-s5": "not delivered",
+	} {
+		browser.WaitForText(selector, expected)
+	}
+	browser.WaitUntil(`!/tap gap|Missed by/.test(document.querySelector("#node-s5").textContent + document.querySelector(".details").textContent)`)
+	browser.SaveScreenshot("candidates")
+	browser.Do(chromedp.Focus("header select"), chromedp.KeyEvent(kb.ArrowDown))
+	browser.WaitForText("h1", "No reply in the dataReadPoint")
 }

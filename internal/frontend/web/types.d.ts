@@ -8,6 +8,7 @@ export interface Missing {
   start: string;
   end: string;
   reason: string;
+  detail?: string;
 }
 
 export interface Answer {
@@ -15,26 +16,78 @@ export interface Answer {
   status: string;
   reason?: string;
   missing: Missing[];
+  selected?: { trace: string; steps: string[] }[];
   traces: Trace[];
 }
 
 export interface Trace {
   id: string;
   confidence: number;
-  cause?: { step: string; path: string[]; confidence: number };
+  cause?: { step: string; path: string[]; confidence: number; effect: string };
   steps: Step[];
   gaps: Gap[];
   possible_loss?: { host: string; start: string; end: string }[];
+  placements?: Placement[];
   clocks: { host: string; offset_ns: number; uncertainty_ns: number }[];
 }
 
-export interface Message {
+export interface Placement {
+  component: string;
+  host: string;
+  primary_host: string;
+  declared: boolean;
+  switch?: { from_host: string; start: string; end: string };
+}
+
+export interface FieldHolder {
+  fields?: Fields;
+  value_names?: Record<string, string>;
+}
+
+export interface Message extends FieldHolder {
   kind: string;
   type: string;
   from: string;
   to: string;
-  fields?: Fields;
-  value_names?: Record<string, string>;
+}
+
+export interface Reference extends Omit<Message, "kind"> {
+  step?: string;
+  trace?: string;
+  label: string;
+  from_host: string;
+  to_host: string;
+  send_time?: string;
+  outcome?: string;
+}
+
+export interface Candidate extends Reference {
+  probability: number;
+}
+
+export interface Link {
+  relation: string;
+  rule: string;
+  confidence: number;
+  target: Reference;
+  request?: Reference;
+  host?: string;
+  duration_ns?: number;
+}
+
+export interface Evidence {
+  host: string;
+  direction: string;
+  capture_time: string;
+  filter?: string;
+}
+
+export interface Alternative extends FieldHolder {
+  rule: string;
+  type?: string;
+  from?: string;
+  trace?: string;
+  confidence: number;
 }
 
 export interface Step extends Message {
@@ -47,14 +100,20 @@ export interface Step extends Message {
   to_host: string;
   send_time: string;
   receive_time?: string;
+  estimated_time?: string;
   confidence: number;
   failure?: boolean;
   outcome?: string;
+  recovered?: boolean;
   cause?: string;
+  cause_confidence?: number;
+  cause_candidates?: Candidate[];
+  links?: Link[];
+  abort?: { time: string; evidence: Evidence[] };
   delivery?: string;
   wire?: Wire;
-  evidence?: { host: string; direction: string; capture_time: string; filter?: string }[];
-  alternatives?: { rule: string; type?: string; from?: string; wire?: Wire; confidence: number }[];
+  evidence?: Evidence[];
+  alternatives?: Alternative[];
 }
 
 export interface Wire {
@@ -78,6 +137,8 @@ export interface Gap {
 
 export interface Site {
   model_version: string;
+  start?: string;
+  end?: string;
   captured_hosts: string[];
   components: string[];
   types: string[];
@@ -139,10 +200,10 @@ export interface TraceNode {
   to: Lane;
   /** Corrected send time, in nanoseconds from the start of the trace. */
   time: number;
+  receiveTime: number;
   parent?: TraceNode;
   children: TraceNode[];
   depth: number;
-  descendantCount: number;
 }
 
 /** A component's column of the sequence diagram. */
@@ -156,15 +217,30 @@ export interface TraceTree {
   /** In depth-first order. */
   nodes: TraceNode[];
   nodesByID: Map<string, TraceNode>;
+  /** The step that was asked about, and its origin unless its outcome is unknown. */
+  failure?: TraceNode;
   cause?: TraceNode;
   duration: number;
 }
 
+/** The shareable state of a trace view. The names and values are those of the link's parameters. */
+export type ViewState = Record<
+  "step" | "scope" | "layout" | "order" | "zoom" | "observed" | "details" | "rows" | "top",
+  string
+>;
+
 export interface TraceViewOptions {
   timeZone: string;
-  /** Initial state: step, scope, order and observed; or at, a capture time whose step to select. */
+  /** The initial ViewState. */
   parameters: URLSearchParams;
-  onStateChange?: (state: Record<string, string>) => void;
+  /** The step that was asked about. */
+  failureID?: string;
+  /** The text of each rule, by "Class/Trigger". */
+  rules?: Record<string, string>;
+  /** Shown beside the headline. */
+  actions?: HTMLElement;
+  onStateChange?: (state: ViewState) => void;
+  buildTraceLink?: (id: string) => string;
   /** Returns the link to the timeline around a step, optionally for one of its fields. */
   buildTimelineLink?: (step: Step, field?: string) => string;
 }

@@ -45,7 +45,7 @@ func Start(t *testing.T) *Browser {
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
 	browser := &Browser{t, ctx}
-	browser.Do(chromedp.EmulateViewport(1600, 900))
+	browser.Do(chromedp.EmulateViewport(1280, 720))
 	browser.watchConsole()
 	return browser
 }
@@ -59,7 +59,7 @@ func findChromium() string {
 	return ""
 }
 
-// watchConsole reports exceptions and policy violations. An HTTP error status is the page's to display.
+// watchConsole reports exceptions and policy violations. A failed request is the page's to display.
 func (b *Browser) watchConsole() {
 	ctx, cancel := context.WithCancel(b.ctx)
 	messages, done := chromedp.Console(ctx), make(chan struct{})
@@ -69,7 +69,7 @@ func (b *Browser) watchConsole() {
 			if err != nil {
 				return
 			}
-			if message.Type != chromedp.ConsoleLog && !strings.Contains(message.Text, "status of 400") {
+			if message.Type != chromedp.ConsoleLog && !strings.Contains(message.Text, "Failed to load resource") {
 				b.t.Errorf("browser console: %s: %s", message.Type, message.Text)
 			}
 		}

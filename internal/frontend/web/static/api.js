@@ -11,17 +11,38 @@ export function buildAPILink(path, parameters) {
 }
 
 /**
- * Returns the decoded response, or throws an Error that holds the server's message.
+ * Returns the whole response, or throws an Error that holds the server's message.
+ * @param {string} link
+ * @param {AbortSignal} [signal]
+ */
+async function fetchWhole(link, signal) {
+  let response, content;
+  try {
+    response = await fetch(link, { signal });
+    content = await response.blob();
+  } catch (cause) {
+    throw new Error("The server did not answer, or the connection broke before the answer was complete.", { cause });
+  }
+  if (response.ok) return { headers: response.headers, content };
+  const text = await content.text();
+  throw new Error((content.type.includes("json") ? parseJSON(text).error : text) || `HTTP status ${response.status}`);
+}
+
+/**
+ * Returns the decoded response. A refused answer is an error.
  * @param {string} path
  * @param {URLSearchParams} parameters
  * @param {AbortSignal} signal
  */
 export async function fetchJSON(path, parameters, signal) {
-  const response = await fetch(buildAPILink(path, parameters), { signal });
-  const text = await response.text();
-  const body = response.headers.get("Content-Type")?.includes("json") ? parseJSON(text) : { error: text };
-  if (!response.ok || body.status === "refused") {
-    throw new Error(body.error || body.reason || `HTTP status ${response.status}`);
-  }
+  const { content } = await fetchWhole(buildAPILink(path, parameters), signal);
+  const body = parseJSON(await content.text());
+  if (body.status === "refused") throw new Error(body.reason);
   return body;
+}
+
+/** @param {string} link */
+export async function fetchFile(link) {
+  const { headers, content } = await fetchWhole(link);
+  return { name: /filename="?([^";]+)/.exec(headers.get("Content-Disposition") ?? "")?.[1] ?? "trace.json", content };
 }

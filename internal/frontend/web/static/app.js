@@ -2,12 +2,11 @@
 
 /** @import { Page } from "../types.js" */
 import { loadCoveragePage } from "./coverage-page.js";
-import { createBlock, createCopyButton, createElement, createSelect, setChildren } from "./dom.js";
+import { createBlock, createCopyButton, createElement, createErrorNotice, createSelect, setChildren } from "./dom.js";
 import { buildLink, getRoute, getTimeZone, windowParameters } from "./route.js";
 import { loadSearchPage } from "./search-page.js";
 import { loadTimelinePage } from "./timeline-page.js";
 import { loadTracePage } from "./trace-page.js";
-import { createErrorNotice } from "./window-form.js";
 
 /** @type {Map<string, (signal: AbortSignal) => Promise<Page>>} */
 const pageLoaders = new Map([
@@ -18,6 +17,7 @@ const pageLoaders = new Map([
 ]);
 const header = /** @type {HTMLElement} */ (document.querySelector("header"));
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
+const progress = createBlock("progress notice");
 let pendingLoad = new AbortController();
 
 /** @param {Page} page */
@@ -31,11 +31,15 @@ function renderHeader(page) {
   );
   const zones = [getTimeZone(), "UTC", ...Intl.supportedValuesOf("timeZone")];
   const zone = createSelect(
-    { "aria-label": "Time zone" },
+    { name: "timezone", "aria-label": "Time zone" },
     Object.fromEntries(zones.map((name) => [name, name])),
     getTimeZone(),
   );
-  zone.addEventListener("change", () => location.assign(buildLink(current, { timezone: zone.value })));
+  zone.addEventListener("change", () => {
+    // A typed time would mean another instant in the new zone.
+    const hasTypedTime = ["start", "around"].some((name) => getRoute().parameters.has(name));
+    location.assign(buildLink(current, { ...(hasTypedTime && page.pinnedParameters), timezone: zone.value }));
+  });
   const buildSharedLink = () =>
     new URL(buildLink(current, { ...page.pinnedParameters, timezone: getTimeZone() }), location.href).href;
   setChildren(header, [
@@ -46,19 +50,59 @@ function renderHeader(page) {
   ]);
 }
 
+/**
+ * Shows the elapsed time and a button that cancels the load, until the returned function is called.
+ * @param {AbortController} load
+ */
+function showProgress(load) {
+  const startTime = Date.now();
+  const elapsed = createElement("span");
+  const cancelLoad = () => {
+    load.abort();
+    main.ariaBusy = "false";
+    if (!main.querySelector("div")) setChildren(main, [createErrorNotice("The request was canceled.")]);
+  };
+  setChildren(progress, [elapsed, createElement("button", { click: cancelLoad }, "Cancel")]);
+  const timer = setInterval(() => {
+    elapsed.textContent = `Waiting for ${Math.round((Date.now() - startTime) / 1000)} s`;
+    if (!progress.isConnected) document.body.append(progress);
+  }, 1000);
+  const hideProgress = () => {
+    clearInterval(timer);
+    progress.remove();
+  };
+  load.signal.addEventListener("abort", hideProgress);
+  return hideProgress;
+}
+
+/** Returns a function that focuses the successor of the form control that has the focus now. */
+function saveFocus() {
+  const control = document.activeElement?.closest("form, header") && document.activeElement;
+  const name = control?.getAttribute("name");
+  const selector = name ? `[name="${CSS.escape(name)}"]` : control?.matches(".primary") ? ".primary" : ".diagram";
+  return () => /** @type {HTMLElement | null} */ (document.querySelector(selector))?.focus({ preventScroll: true });
+}
+
 async function showPage() {
   pendingLoad.abort();
   const { signal } = (pendingLoad = new AbortController());
+  const hideProgress = showProgress(pendingLoad);
   main.ariaBusy = "true";
   const loadPage = pageLoaders.get(getRoute().page) ?? loadSearchPage;
   const page = await loadPage(signal).catch((error) => ({ title: "Error", content: [createErrorNotice(error)] }));
   if (signal.aborted) return;
+  hideProgress();
+  const restoreFocus = saveFocus();
   document.title = `${page.title} · Kilntrace`;
   renderHeader(page);
   setChildren(main, page.content);
-  main.scrollTop = 0;
+  main.scrollTop = history.state?.scrollTop ?? 0;
   main.ariaBusy = "false";
+  restoreFocus();
 }
 
+main.addEventListener("scrollend", () => {
+  if (main.ariaBusy !== "true") history.replaceState({ scrollTop: main.scrollTop }, "");
+});
 addEventListener("hashchange", showPage);
 await showPage();

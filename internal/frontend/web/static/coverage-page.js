@@ -3,7 +3,7 @@
 /** @import { Missing, SearchResult, Site } from "../types.js" */
 import { createBlock, createElement, createShape, createSpan, createTable } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatTime, measureDuration } from "./format.js";
-import { allHosts, searchReasonLabels } from "./missing.js";
+import { allHosts, describeReason, isBeyondCaptures, searchReasonLabels } from "./missing.js";
 import { buildLink, getTimeZone } from "./route.js";
 import { createTimeAxis, locateRange } from "./time-axis.js";
 import { createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
@@ -29,11 +29,8 @@ function createCoverageMap(site, result) {
   const hosts = site.captured_hosts
     .map((name) => {
       const missing = [name, allHosts].flatMap((host) => missingByHost.get(host) ?? []);
-      return {
-        name,
-        missing,
-        missingDuration: missing.reduce((sum, range) => sum + measureDuration(range.start, range.end), 0),
-      };
+      const missingDuration = missing.reduce((sum, range) => sum + measureDuration(range.start, range.end), 0);
+      return { name, missing, missingDuration, isCovered: missing.every((range) => isBeyondCaptures(range, site)) };
     })
     .sort((a, b) => b.missingDuration - a.missingDuration);
   const rows = hosts.map(({ name, missing, missingDuration }) => {
@@ -52,11 +49,12 @@ function createCoverageMap(site, result) {
   const legend = Object.entries({ covered: "captured", ...searchReasonLabels }).map(([reason, label]) =>
     createSpan("", createSpan(`marker reason-${reason}`), label),
   );
-  const coveredCount = hosts.filter((host) => host.missingDuration === 0).length;
+  const coveredCount = hosts.filter((host) => host.isCovered).length;
+  const scope = result.missing.some((range) => isBeyondCaptures(range, site)) ? " while the captures ran" : "";
   const heading = createElement(
     "h1",
     {},
-    `${formatNumber(coveredCount)} of ${formatCount(hosts.length, "captured host")} fully covered`,
+    `${formatNumber(coveredCount)} of ${formatCount(hosts.length, "captured host")} fully covered${scope}`,
   );
   return createBlock("card coverage", heading, createBlock("legend", ...legend), table);
 }
@@ -68,7 +66,7 @@ function createCoverageMap(site, result) {
 function createStrip(result, missing) {
   const timeZone = getTimeZone();
   const rectangles = missing.map((range) => {
-    const title = `${searchReasonLabels[range.reason]}: ${formatTime(range.start, timeZone)} to ${formatTime(range.end, timeZone)}`;
+    const title = `${describeReason(range)}, ${formatTime(range.start, timeZone)} to ${formatTime(range.end, timeZone)}`;
     return createShape(
       "rect",
       { class: `reason-${range.reason}`, ...locateRange(result, range), height: stripHeight },

@@ -1,11 +1,13 @@
 // The panel that describes the selected step or gap.
 
-/** @import { Gap, Step, TraceNode, TraceTree, TraceViewOptions } from "../types.js" */
+/** @import { Evidence, Gap, Step, TraceNode, TraceTree, TraceViewOptions } from "../types.js" */
 /** @import { Child } from "./dom.js" */
+/** @import { References } from "./trace-summary.js" */
 import { createBadges } from "./diagram-row.js";
 import { createBlock, createCopyButton, createElement, createSpan } from "./dom.js";
-import { formatConfidence, formatDuration, formatTime, formatValue, measureDuration } from "./format.js";
-import { formatType, labelSymbols } from "./trace-tree.js";
+import { formatConfidence, formatDuration, formatFields, formatTime, formatValue, measureDuration } from "./format.js";
+import { createRuleText, describeRuleStep } from "./rules.js";
+import { formatType, hasCaptureGap, isEstimated, isUncertain, labelSymbols, listPath } from "./trace-tree.js";
 
 /** @type {Record<string, string>} */
 const labelDescriptions = {
@@ -18,19 +20,18 @@ const labelDescriptions = {
  * @param {TraceTree} tree
  * @param {TraceNode} node
  * @param {TraceViewOptions} options
- * @param {(node: TraceNode) => void} onSelect
+ * @param {References} references
  * @returns {Child[]}
  */
-export function createDetails(tree, node, options, onSelect) {
+export function createDetails(tree, node, options, references) {
   const { step, label, from, to } = node;
   const createNodeLink = (/** @type {string | undefined} */ id) => {
     const target = tree.nodesByID.get(id ?? "");
-    return (
-      target &&
-      createElement("button", { class: "link", click: () => onSelect(target) }, `${formatType(target)} (${id})`)
-    );
+    return target && references.createLink({ step: id }, `${formatType(target)} (${id})`);
   };
   const after = step?.after.filter((id) => id !== step.parent) ?? [];
+  const parentConfidence = step && createSpan("muted", ` ${formatConfidence(step.confidence)} likely`);
+  const timelineLink = step && options.buildTimelineLink?.(step);
   return [
     createElement("h2", {}, formatType(node), createSpan("muted", ` ${step?.kind ?? ""} ${node.id}`)),
     createBlock(
@@ -42,22 +43,76 @@ export function createDetails(tree, node, options, onSelect) {
     createList({
       From: createSpan("", from.component, from.host && createSpan("muted", ` on ${from.host}`)),
       To: createSpan("", to.component, to.host && createSpan("muted", ` on ${to.host}`)),
-      Rule: step && createElement("code", {}, step.rule),
-      Confidence: step && formatConfidence(step.confidence),
-      Parent: createNodeLink(node.parent?.id),
-      After: after.length > 0 && createBlock("scroll", ...after.map(createNodeLink)),
+      Parent: node.parent && createSpan("", createNodeLink(node.parent.id), isUncertain(node) && parentConfidence),
+      After: after.length > 0 && createBlock("scroll after", ...after.map(createNodeLink)),
       Timeline:
-        step &&
-        options.buildTimelineLink &&
-        createElement("a", { href: options.buildTimelineLink(step), class: "related" }, "other requests at this time"),
-      "Caused by": step?.cause !== node.id && createNodeLink(step?.cause),
+        timelineLink && createElement("a", { href: timelineLink, class: "related" }, "other requests at this time"),
     }),
+    createSection("Cause", createCause(node === tree.cause ? tree.failure?.step : step, createNodeLink, references)),
+    createSection("What else may have happened", createAlternatives(node, options, references)),
     ...(step ? createStepSections(tree, step, options) : []),
     createSection(
       "Capture gap",
-      node.gaps.map((gap) => createGapList(gap, options.timeZone)),
+      hasCaptureGap(node) ? node.gaps.map((gap) => createGapList(gap, options.timeZone)) : [],
     ),
   ];
+}
+
+/**
+ * @param {Step | undefined} failure
+ * @param {(id: string) => Child} createNodeLink
+ * @param {References} references
+ */
+function createCause(failure, createNodeLink, references) {
+  if (!failure?.cause) return [];
+  const candidates = failure.cause_candidates ?? [];
+  return [
+    createList({
+      Failure: failure.cause !== failure.id && createNodeLink(failure.id),
+      Origin: createNodeLink(failure.cause),
+      Confidence: formatConfidence(failure.cause_confidence ?? 0),
+    }),
+    candidates.length > 0 && createElement("p", { class: "muted" }, "Possible origins, by any path:"),
+    ...candidates.map((candidate) => references.createCandidate(candidate)),
+    ...(failure.links ?? []).map((link) => references.createReason(link)),
+  ];
+}
+
+/**
+ * Returns the alternatives of node. If it is uncertain without any, it says why.
+ * @param {TraceNode} node
+ * @param {TraceViewOptions} options
+ * @param {References} references
+ * @returns {Child[]}
+ */
+function createAlternatives(node, { rules }, references) {
+  const { step } = node;
+  const alternatives = (step?.alternatives ?? []).map((other) => {
+    /** @type {Child[]} */
+    let description = ["This run took another path: ", describeRuleStep(rules, other.rule) ?? "without this step"];
+    if (other.type) {
+      const request = `${other.type} ${formatFields(other)}`.trim();
+      description = ["It belongs to another request: ", references.createLink(other, `${request} from ${other.from}`)];
+    } else if (other.rule === "unmodeled") {
+      description = ["No rule explains it"];
+    } else if (other.rule.includes("/timer:") && !step?.rule.startsWith(other.rule.replace(/\/\d+$/, ""))) {
+      description = ["It belongs to a timer"];
+    }
+    const rule = other.rule !== "unmodeled" && createSpan("muted", ` (${other.rule})`);
+    return createList({ [formatConfidence(other.confidence)]: createSpan("", ...description, rule) });
+  });
+  if (alternatives.length > 0 || !isUncertain(node)) return alternatives;
+  /** @type {Child[]} */
+  let reason = ["No single alternative is likely. The search was limited, or a capture range nearby is missing."];
+  const related = [...listPath(node.parent).reverse(), ...(node.parent?.children ?? [])];
+  const source = related.find((other) => other.step?.alternatives && other.from.host === node.from.host);
+  if (step?.rule === "unmodeled") {
+    reason = ["No rule explains this message, so it may belong to another request of its sender."];
+  } else if (source) {
+    const link = references.createLink({ step: source.id }, `${formatType(source)} (${source.id})`);
+    reason = ["It shares the uncertainty of ", link, ", which lists the alternatives."];
+  }
+  return [createElement("p", {}, ...reason)];
 }
 
 /**
@@ -65,41 +120,45 @@ export function createDetails(tree, node, options, onSelect) {
  * @param {Step} step
  * @param {TraceViewOptions} options
  */
-function createStepSections(tree, step, { timeZone, buildTimelineLink }) {
+function createStepSections(tree, step, { timeZone, rules, buildTimelineLink }) {
   const fields = Object.keys(step.fields ?? {}).map((field) => {
     const link =
       buildTimelineLink && createElement("a", { href: buildTimelineLink(step, field), class: "related" }, "related");
     return createList({ [field]: createSpan("", createElement("code", {}, formatValue(step, field)), " ", link) });
   });
-  const alternatives = (step.alternatives ?? []).map((other) => {
-    const trigger =
-      other.type &&
-      `triggered by ${other.type} from ${other.from ?? "?"}${other.wire ? `, sequence ${other.wire.sequence}` : ""}`;
-    return createList({
-      [formatConfidence(other.confidence)]: createSpan("", createElement("code", {}, other.rule), " ", trigger),
-    });
-  });
+  const transit = step.receive_time && formatDuration(measureDuration(step.send_time, step.receive_time));
+  const markEstimate = (/** @type {Child} */ value, /** @type {boolean} */ isEstimate) =>
+    value && createSpan("", value, isEstimate && createSpan("muted", " estimated"));
   const times = createList({
-    Sent: createTime(step.send_time, timeZone),
-    Received: step.receive_time && createTime(step.receive_time, timeZone),
-    Transit: step.receive_time && formatDuration(measureDuration(step.send_time, step.receive_time)),
+    Sent: markEstimate(createTime(step.send_time, timeZone), isEstimated(step, "send")),
+    Received: markEstimate(step.receive_time && createTime(step.receive_time, timeZone), isEstimated(step, "receive")),
+    Transit: markEstimate(transit, step.estimated_time !== undefined),
+    Aborted: step.abort && createTime(step.abort.time, timeZone),
   });
+  const { wire, evidence = [], abort } = step;
+  const identity =
+    wire &&
+    createList({
+      Source: `${wire.source} (${wire.transport})`,
+      Destination: wire.destination,
+      Sequence: String(wire.sequence),
+    });
   return [
     createSection("Fields", fields),
-    createSection("Alternatives", alternatives),
+    createSection("Rule", [createElement("code", {}, step.rule), createRuleText(rules, step.rule)]),
     createSection("Corrected times", [times]),
-    createSection("Evidence", createEvidence(tree, step, timeZone)),
+    createSection("Evidence", identity ? [identity, ...createTaps(tree, evidence, timeZone)] : []),
+    createSection("Packet that ended the call", createTaps(tree, abort?.evidence ?? [], timeZone)),
   ];
 }
 
 /**
  * @param {TraceTree} tree
- * @param {Step} step
+ * @param {Evidence[]} evidence
  * @param {string} timeZone
  */
-function createEvidence(tree, { wire, evidence = [] }, timeZone) {
-  if (!wire) return [];
-  const taps = evidence.map(({ host, direction, capture_time, filter }) => {
+function createTaps(tree, evidence, timeZone) {
+  return evidence.map(({ host, direction, capture_time, filter }) => {
     const clock = tree.trace.clocks.find((entry) => entry.host === host);
     const list = createList({
       Tap: `${host} (${direction})`,
@@ -109,14 +168,6 @@ function createEvidence(tree, { wire, evidence = [] }, timeZone) {
     });
     return createBlock("tap", list, filter && createElement("code", { class: "filter" }, filter));
   });
-  return [
-    createList({
-      Source: `${wire.source} (${wire.transport})`,
-      Destination: wire.destination,
-      Sequence: String(wire.sequence),
-    }),
-    ...taps,
-  ];
 }
 
 /**

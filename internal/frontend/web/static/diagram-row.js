@@ -1,14 +1,22 @@
-// One row of the sequence diagram: a text summary that stays in view, and an arrow between two lanes.
+// One row of the diagram: a text summary, and an arrow between two lanes or a bar on the time axis.
 
 /** @import { TraceNode } from "../types.js" */
 /** @import { LaneLayout } from "./diagram-lanes.js" */
 import { createBlock, createElement, createShape, createSpan, setPixels } from "./dom.js";
-import { formatConfidence, formatCount, formatFields } from "./format.js";
-import { formatEndpoints, formatType, isFailure, isUncertain, labelSymbols } from "./trace-tree.js";
+import { formatConfidence, formatCount, formatDuration, formatFields } from "./format.js";
+import {
+  formatEndpoints,
+  formatType,
+  hasCaptureGap,
+  isEstimated,
+  isFailure,
+  isUncertain,
+  labelSymbols,
+} from "./trace-tree.js";
 
-export const rowHeight = 36;
-const arrowY = 24;
-const characterWidth = 6.4;
+/** @type {Record<string, number>} in pixels, by zoom */
+export const rowHeights = { small: 14, "": 20, large: 30 };
+const characterWidth = 6;
 const maxTextLength = 72;
 const indentWidth = 7;
 const maxIndentDepth = 9;
@@ -17,17 +25,24 @@ const maxIndentDepth = 9;
  * @typedef {object} Row
  * @property {TraceNode} node
  * @property {number} depth indentation level
- * @property {number} hiddenCount descendants under the children that are not shown
+ * @property {number} collapsedCount descendants that are not shown
  * @property {boolean} isCause
  * @property {boolean} isCausal on the path to the cause, or to a failure that it caused
  */
 
 /**
+ * @typedef {object} Geometry
+ * @property {number} rowHeight
+ * @property {number} waterfallDuration the nanoseconds that the time axis spans, or 0 for a sequence diagram
+ */
+
+/**
  * @param {Row} row
  * @param {LaneLayout} layout
+ * @param {Geometry} geometry
  * @param {() => void} onExpand
  */
-export function createRow(row, layout, onExpand) {
+export function createRow(row, layout, geometry, onExpand) {
   const { node } = row;
   const classes = [
     "row",
@@ -36,11 +51,15 @@ export function createRow(row, layout, onExpand) {
     isUncertain(node) && "uncertain",
     row.isCausal && "causal",
   ];
+  const { availableWidth } = layout;
+  const shapes = geometry.waterfallDuration
+    ? createBar(node, availableWidth, geometry)
+    : createArrow(node, layout, geometry.rowHeight);
   return createElement(
     "div",
     { class: classes.filter(Boolean).join(" "), role: "option", id: `node-${node.id}` },
     createSummary(row, onExpand),
-    createArrow(node, layout),
+    createShape("svg", { width: availableWidth, height: geometry.rowHeight, "aria-hidden": true }, ...shapes),
   );
 }
 
@@ -48,24 +67,23 @@ export function createRow(row, layout, onExpand) {
  * @param {Row} row
  * @param {() => void} onExpand
  */
-function createSummary({ node, depth, hiddenCount, isCause }, onExpand) {
-  const symbol = createElement(
-    "span",
-    { class: "symbol", role: "img", "aria-label": node.label },
-    labelSymbols[node.label],
-  );
-  const title = `Expand: ${formatCount(hiddenCount, "more step")} under this one`;
+function createSummary({ node, depth, collapsedCount, isCause }, onExpand) {
+  const symbolAttributes = { class: "symbol", role: "img", "aria-label": node.label };
+  const symbol = createElement("span", symbolAttributes, labelSymbols[node.label]);
+  const title = `Expand: ${formatCount(collapsedCount, "more step")} under this one`;
   return createBlock(
     "summary",
-    createSpan("offset", (node.time / 1e6).toFixed(3)),
+    createSpan("offset", `${isEstimated(node.step, "send") ? "~" : ""}${(node.time / 1e6).toFixed(3)}`),
     setPixels(symbol, { "margin-left": Math.min(depth, maxIndentDepth) * indentWidth }),
-    createBlock(
-      "names",
-      createBlock("type", formatType(node), ...createBadges(node, isCause)),
-      createBlock("endpoints", formatEndpoints(node)),
+    createElement(
+      "div",
+      { class: "names", title: `${formatType(node)} ${formatEndpoints(node)}` },
+      createSpan("type", formatType(node)),
+      ...createBadges(node, isCause),
+      createSpan("endpoints", formatEndpoints(node)),
     ),
-    hiddenCount > 0 &&
-      createElement("button", { class: "expand", tabindex: -1, title, click: onExpand }, `+${hiddenCount}`),
+    collapsedCount > 0 &&
+      createElement("button", { class: "expand", tabindex: -1, title, click: onExpand }, `+${collapsedCount}`),
   );
 }
 
@@ -82,13 +100,29 @@ export function createBadges(node, isCause) {
     causeBadge,
     step.failure &&
       (!isCause || step.outcome !== undefined) &&
-      createSpan("badge failure", `✕ ${step.outcome ?? "failure"}`),
+      createSpan("badge failure", `✕ ${step.outcome?.replaceAll("_", " ") ?? "failure"}`),
+    step.recovered && createSpan("badge", "recovered"),
     step.delivery &&
       createSpan("badge warning", step.delivery === "not_delivered" ? "not delivered" : "delivery unknown"),
     isUncertain(node) &&
       createSpan("badge warning", step.rule === "unmodeled" ? step.rule : `▲ ${formatConfidence(step.confidence)}`),
-    node.gaps.length > 0 && createSpan("badge gap", "tap gap"),
+    hasCaptureGap(node) && createSpan("badge gap", "tap gap"),
   ];
+}
+
+/**
+ * Returns text that starts at x, or else ends at endX, or else at the right edge.
+ * @param {string} fullText
+ * @param {{ x: number, endX: number, y: number, width: number }} position
+ */
+function createLabel(fullText, { x, endX, y, width }) {
+  const text = fullText.length > maxTextLength ? `${fullText.slice(0, maxTextLength)}…` : fullText;
+  const textWidth = text.length * characterWidth;
+  return createShape(
+    "text",
+    { x: x + textWidth <= width ? x : endX > textWidth ? endX - textWidth : Math.max(2, width - textWidth), y },
+    text,
+  );
 }
 
 /**
@@ -96,41 +130,58 @@ export function createBadges(node, isCause) {
  * half for an event, and a cross short of the receiver for a message that was not delivered.
  * @param {TraceNode} node
  * @param {LaneLayout} layout
+ * @param {number} rowHeight
  */
-function createArrow(node, { centers, laneWidth, width }) {
+function createArrow(node, { centers, laneWidth, availableWidth }, rowHeight) {
   const startX = centers.get(node.from) ?? 0;
   const receiverX = centers.get(node.to) ?? 0;
   const direction = receiverX > startX ? 1 : -1;
   const head = node.step?.delivery === "not_delivered" ? "cross" : (node.step?.kind ?? "reply");
   const endX = head === "cross" ? receiverX - (direction * laneWidth) / 3 : receiverX;
-  const line =
-    node.from === node.to ? `M${startX},${arrowY - 12}h10a6,6 0 0 1 0,12h-10` : `M${startX},${arrowY}H${endX}`;
-  const fullText = node.step ? `${node.step.type} ${formatFields(node.step)}` : "? missed by every tap";
-  const text = fullText.length > maxTextLength ? `${fullText.slice(0, maxTextLength)}…` : fullText;
-  const textWidth = text.length * characterWidth;
-  const textX = node.from === node.to ? startX + 22 : direction > 0 ? startX + 7 : startX - 7;
-  const endAnchored = direction < 0 && node.from !== node.to;
-  const clampedX = endAnchored ? Math.max(textX, textWidth) : Math.max(2, Math.min(textX, width - textWidth));
-  return createShape(
-    "svg",
-    { width, height: rowHeight, "aria-hidden": true },
+  const isLoop = node.from === node.to;
+  const [left, right] = [Math.min(startX, endX), isLoop ? startX + 14 : Math.max(startX, endX)];
+  const text = node.step ? formatFields(node.step) : "missed by every tap";
+  const isAbove = text !== "" && rowHeight >= rowHeights[""] && right - left > text.length * characterWidth + 20;
+  const y = isAbove || isLoop ? rowHeight / 2 + 5 : rowHeight / 2;
+  const line = isLoop ? `M${startX},${y - 10}h8a5,5 0 0 1 0,10h-8` : `M${startX},${y}H${endX}`;
+  const position = isAbove ? { x: left + 12, y: y - 4 } : { x: right + 8, y: rowHeight / 2 + 4 };
+  return [
     isUncertain(node) && createShape("path", { class: "halo", d: line }),
     createShape("path", { class: "line", d: line }),
-    createShape("circle", { class: "origin", cx: startX, cy: node.from === node.to ? arrowY - 12 : arrowY, r: 3 }),
+    createShape("circle", { class: "origin", cx: startX, cy: isLoop ? y - 10 : y, r: 2.5 }),
     createShape("path", {
       class: `head ${head}`,
       d: headPaths[head],
-      transform: `translate(${endX},${arrowY}) scale(${direction},1)`,
+      transform: `translate(${endX},${y}) scale(${direction},1)`,
     }),
-    createShape("text", { x: clampedX, y: arrowY - 8, "text-anchor": endAnchored ? "end" : "start" }, text),
-  );
+    createLabel(text, { ...position, endX: left - 8, width: availableWidth }),
+  ];
+}
+
+/**
+ * A bar runs from the send of a call to the receipt of its reply, and for any other message to its own receipt.
+ * @param {TraceNode} node
+ * @param {number} width
+ * @param {Geometry} geometry
+ */
+function createBar(node, width, { rowHeight, waterfallDuration }) {
+  const reply = node.children.find((child) => child.step?.kind === "reply");
+  const end = (reply ?? node).receiveTime;
+  const [left, right] = [node.time, end].map((time) => 4 + (time / waterfallDuration) * (width - 10));
+  const estimate = isEstimated(node.step, "send") || isEstimated((reply ?? node).step, "receive") ? "~" : "";
+  const text = [reply && estimate + formatDuration(end - node.time), node.step && formatFields(node.step)];
+  const size = { width: Math.max(2, right - left), height: rowHeight / 2 };
+  return [
+    createShape("rect", { class: "line span", x: left, y: rowHeight / 4, ...size }),
+    createLabel(text.filter(Boolean).join("  "), { x: right + 8, endX: left - 6, y: rowHeight / 2 + 4, width }),
+  ];
 }
 
 /** @type {Record<string, string>} */
 const headPaths = {
-  call: "M-1,0l-8,-4v8z",
+  call: "M-1,0l-7,-3.5v7z",
   timer: "M-1,0l-6,-3v6z",
-  reply: "M-8,-4.5L-1,0l-7,4.5",
-  event: "M-9,5L-1,0",
+  reply: "M-7,-4L-1,0l-6,4",
+  event: "M-8,4.5L-1,0",
   cross: "M-4,-4l8,8m0,-8l-8,8",
 };

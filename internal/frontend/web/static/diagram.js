@@ -1,19 +1,23 @@
-// The scrolling sequence diagram. Only the rows in view exist in the document.
+// The scrolling diagram. Only the rows in view exist in the document, except while it is printed.
 
 /** @import { TraceNode } from "../types.js" */
-/** @import { Row } from "./diagram-row.js" */
+/** @import { Geometry, Row } from "./diagram-row.js" */
 import { computeLayout, createHostBands, createLaneHeadings } from "./diagram-lanes.js";
-import { createRow, rowHeight } from "./diagram-row.js";
+import { createRow, rowHeights } from "./diagram-row.js";
 import { createBlock, createElement, createSpan, setChildren, setPixels } from "./dom.js";
+import { formatDuration } from "./format.js";
 
-const summaryWidth = 380;
+const maxSummaryWidth = 480;
 const overscanRows = 12;
+/** The width of a printed page in portrait orientation, in pixels. */
+const printWidth = 700;
 
 /**
  * @typedef {object} DiagramHandlers
  * @property {(node: TraceNode) => void} onSelect
  * @property {(node: TraceNode) => void} onExpand
  * @property {(node: TraceNode) => void} onCollapse
+ * @property {(rowIndex: number) => void} onScroll
  */
 
 export class Diagram {
@@ -21,7 +25,12 @@ export class Diagram {
   #rows = [];
   /** @type {TraceNode | undefined} */
   #selected;
+  /** @type {Geometry} */
+  #geometry = { rowHeight: rowHeights[""], waterfallDuration: 0 };
   #layout = computeLayout([], 0);
+  #isPrinting = false;
+  /** @type {number | undefined} the first row in view, until the diagram has a size */
+  #initialRowIndex;
   #handlers;
   #heading = createBlock("diagram-heading");
   #bands = createBlock("host-bands");
@@ -30,57 +39,79 @@ export class Diagram {
   /** @param {DiagramHandlers} handlers */
   constructor(handlers) {
     this.#handlers = handlers;
-    const attributes = { class: "diagram", tabindex: 0, role: "listbox", "aria-label": "Sequence diagram" };
-    this.element = createElement(
-      "div",
-      attributes,
-      this.#heading,
-      createBlock("diagram-body", this.#bands, this.#rowContainer),
-    );
-    setPixels(this.element, { "--summary-width": summaryWidth, "--row-height": rowHeight });
+    const attributes = { class: "diagram", tabindex: 0, role: "listbox", "aria-label": "Steps" };
+    const body = createBlock("diagram-body", this.#bands, this.#rowContainer);
+    this.element = createElement("div", attributes, this.#heading, body);
     this.element.addEventListener("scroll", () => this.#renderRows());
-    this.element.addEventListener("keydown", (event) => this.#handleKey(event));
-    new ResizeObserver(() => {
-      this.showRows(this.#rows, this.#selected);
-      this.scrollToSelection();
-    }).observe(this.element, { box: "border-box" });
+    this.element.addEventListener("scrollend", () =>
+      handlers.onScroll(Math.round(this.element.scrollTop / this.#geometry.rowHeight)),
+    );
+    const attachment = new AbortController();
+    const { signal } = attachment;
+    addEventListener("keydown", (event) => this.#handleKey(event), { signal });
+    addEventListener("beforeprint", () => this.#setPrinting(true), { signal });
+    addEventListener("afterprint", () => this.#setPrinting(false), { signal });
+    new ResizeObserver(() => (this.element.isConnected ? this.#renderAll() : attachment.abort())).observe(
+      this.element,
+      { box: "border-box" },
+    );
+  }
+
+  /** @param {string | null} rowIndex of the first row in view */
+  restoreScroll(rowIndex) {
+    this.#initialRowIndex = rowIndex ? Number(rowIndex) : undefined;
   }
 
   /**
    * @param {Row[]} rows
    * @param {TraceNode | undefined} selected
+   * @param {Geometry} geometry
    */
-  showRows(rows, selected) {
+  showRows(rows, selected, geometry) {
     this.#rows = rows;
     this.#selected = selected;
-    this.#layout = computeLayout(
-      rows.map((row) => row.node),
-      this.element.clientWidth - summaryWidth,
-    );
+    this.#geometry = geometry;
+    this.#renderAll();
+  }
+
+  /** @param {boolean} isPrinting */
+  #setPrinting(isPrinting) {
+    this.#isPrinting = isPrinting;
+    this.#renderAll();
+  }
+
+  #renderAll() {
+    const { rowHeight, waterfallDuration } = this.#geometry;
+    const width = this.#isPrinting ? printWidth : this.element.clientWidth;
+    const summaryWidth = Math.min(maxSummaryWidth, Math.floor(0.55 * width));
+    const nodes = this.#rows.map((row) => row.node);
+    this.#layout = computeLayout(nodes, width - summaryWidth);
     const corner = createBlock("summary", createSpan("offset", "ms"), createSpan("muted", "Step"));
-    setChildren(this.#heading, [corner, createLaneHeadings(this.#layout, selected)]);
-    setChildren(this.#bands, createHostBands(this.#layout));
-    setPixels(this.#rowContainer, { width: summaryWidth + this.#layout.width, height: rows.length * rowHeight });
-    this.element.setAttribute("aria-activedescendant", selected ? `node-${selected.id}` : "");
+    const columns = waterfallDuration
+      ? createBlock("waterfall-heading muted", createSpan("", "0"), createSpan("", formatDuration(waterfallDuration)))
+      : createLaneHeadings(this.#layout, this.#selected);
+    setChildren(this.#heading, [corner, columns]);
+    setChildren(this.#bands, waterfallDuration ? [] : createHostBands(this.#layout));
+    setPixels(this.element, { "--summary-width": summaryWidth, "--row-height": rowHeight });
+    setPixels(this.#rowContainer, { height: this.#rows.length * rowHeight });
+    this.element.setAttribute("aria-activedescendant", this.#selected ? `node-${this.#selected.id}` : "");
+    this.#scrollToSelection();
     this.#renderRows();
   }
 
-  /** Scrolls the least distance that shows the selected row, and its receiver if both ends do not fit. */
-  scrollToSelection() {
-    const index = this.#findSelectedIndex();
-    if (index < 0) return;
+  /** Scrolls to the restored position, or else the least distance that shows the selected row. */
+  #scrollToSelection() {
     const { element } = this;
-    const { node } = this.#rows[index];
-    const visibleHeight = element.clientHeight - this.#heading.offsetHeight;
-    const top = Math.max(element.scrollTop, (index + 3) * rowHeight - visibleHeight);
-    element.scrollTop = Math.min(top, (index - 2) * rowHeight);
-    for (const lane of [node.from, node.to]) {
-      const center = this.#layout.centers.get(lane) ?? 0;
-      const margin = Math.max(this.#layout.laneWidth, 60);
-      const left = Math.max(element.scrollLeft, center + margin + summaryWidth - element.clientWidth);
-      element.scrollLeft = Math.min(left, center - margin);
+    const { rowHeight } = this.#geometry;
+    const index = this.#findSelectedIndex();
+    if (element.clientHeight > 0 && this.#initialRowIndex !== undefined) {
+      element.scrollTop = this.#initialRowIndex * rowHeight;
+      this.#initialRowIndex = undefined;
+    } else if (index >= 0) {
+      const visibleHeight = element.clientHeight - this.#heading.offsetHeight;
+      const top = Math.max(element.scrollTop, (index + 3) * rowHeight - visibleHeight);
+      element.scrollTop = Math.min(top, (index - 2) * rowHeight);
     }
-    this.#renderRows();
   }
 
   #findSelectedIndex() {
@@ -89,10 +120,11 @@ export class Diagram {
 
   #renderRows() {
     const { scrollTop, clientHeight } = this.element;
-    const first = Math.max(0, Math.floor(scrollTop / rowHeight) - overscanRows);
-    const last = Math.ceil((scrollTop + clientHeight) / rowHeight) + overscanRows;
+    const { rowHeight } = this.#geometry;
+    const first = this.#isPrinting ? 0 : Math.max(0, Math.floor(scrollTop / rowHeight) - overscanRows);
+    const last = this.#isPrinting ? Infinity : Math.ceil((scrollTop + clientHeight) / rowHeight) + overscanRows;
     const elements = this.#rows.slice(first, last).map((row, index) => {
-      const element = createRow(row, this.#layout, () => this.#handlers.onExpand(row.node));
+      const element = createRow(row, this.#layout, this.#geometry, () => this.#handlers.onExpand(row.node));
       element.ariaSelected = String(row.node === this.#selected);
       element.addEventListener("click", () => this.#handlers.onSelect(row.node));
       return setPixels(element, { top: (first + index) * rowHeight });
@@ -100,9 +132,13 @@ export class Diagram {
     setChildren(this.#rowContainer, elements);
   }
 
-  /** @param {KeyboardEvent} event */
+  /**
+   * The keys work wherever the focus is, except in a control that uses them itself.
+   * @param {KeyboardEvent} event
+   */
   #handleKey(event) {
-    if (event.altKey || event.ctrlKey || event.metaKey) return;
+    const isEditing = event.target instanceof Element && event.target.matches("select, [type=search]");
+    if (event.altKey || event.ctrlKey || event.metaKey || isEditing || !this.element.isConnected) return;
     const index = this.#findSelectedIndex();
     const { onSelect, onExpand, onCollapse } = this.#handlers;
     /** @type {Record<string, [(node: TraceNode) => void, number] | undefined>} */

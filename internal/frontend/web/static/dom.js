@@ -119,3 +119,13 @@ export function createCopyButton(label, getText) {
   });
   return button;
 }
+
+/**
+ * @param {unknown} error
+ * @param {() => void} [onRetry] by default, the page is loaded again
+ */
+export function createErrorNotice(error, onRetry = () => dispatchEvent(new HashChangeEvent("hashchange"))) {
+  const message = error instanceof Error ? error.message : String(error);
+  const retry = createElement("button", { type: "button", class: "retry", click: onRetry }, "Retry");
+  return createElement("div", { class: "notice failure", role: "alert" }, message, retry);
+}

@@ -1,6 +1,6 @@
 // Parsing and formatting of times, numbers and fields.
 
-/** @import { Message } from "../types.js" */
+/** @import { FieldHolder } from "../types.js" */
 
 /**
  * Parses JSON, and keeps each integer above 2^53 as its decimal text.
@@ -104,7 +104,7 @@ export function formatCount(count, noun) {
 
 /**
  * Makes control characters and bidirectional overrides visible.
- * @param {Message} message
+ * @param {FieldHolder} message
  * @param {string} field
  */
 export function formatValue(message, field) {
@@ -116,7 +116,7 @@ export function formatValue(message, field) {
   return Object.hasOwn(names, field) ? `${names[field]}(${value})` : value;
 }
 
-/** @param {Message} message */
+/** @param {FieldHolder} message */
 export function formatFields(message) {
   return Object.keys(message.fields ?? {})
     .map((field) => `${field}=${formatValue(message, field)}`)

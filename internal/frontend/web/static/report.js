@@ -1,6 +1,6 @@
 // Entry point of the self-contained HTML report. The answer is embedded in the document.
 
-/** @import { Answer } from "../types.js" */
+/** @import { Answer, Trace } from "../types.js" */
 import { createBlock, createSelect, setChildren } from "./dom.js";
 import { formatTime, parseJSON } from "./format.js";
 import { createMissingNotice } from "./missing.js";
@@ -10,25 +10,41 @@ const timeZone = "UTC";
 
 /** @type {Answer} */
 const answer = parseJSON(document.getElementById("answer")?.textContent ?? "");
+/** @type {Record<string, string>} */
+const rules = parseJSON(document.getElementById("rules")?.textContent ?? "");
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 
+/**
+ * One view for each origin among the selected failures of each trace.
+ * @type {{ trace: Trace, failureID?: string, label: string }[]}
+ */
+const views = answer.traces.flatMap((trace, index) => {
+  const selectedIDs = answer.selected?.find((selection) => selection.trace === trace.id)?.steps ?? [];
+  const failures = selectedIDs.flatMap((id) => trace.steps.find((step) => step.id === id) ?? []);
+  const [root] = trace.steps;
+  const label = `Trace ${index + 1} of ${answer.traces.length}: ${root.type} at ${formatTime(root.send_time, timeZone)}`;
+  const explained = [...Map.groupBy(failures, (step) => step.cause ?? step.id).values()].map(([failure]) => ({
+    trace,
+    failureID: failure.id,
+    label: `${label}, ${failure.type} (${failure.id})`,
+  }));
+  return explained.length > 0 ? explained : [{ trace, label }];
+});
+
 /** @param {number} index */
-function showTrace(index) {
-  const trace = answer.traces[index];
-  const view = trace && new TraceView(trace, { timeZone, parameters: new URLSearchParams() }).element;
+function showView(index) {
+  const { trace, failureID } = views[index] ?? {};
+  const view = trace && new TraceView(trace, { timeZone, failureID, rules, parameters: new URLSearchParams() });
   setChildren(main, [
     createMissingNotice(answer.missing, timeZone),
-    view ?? createBlock("empty", "The answer holds no trace."),
+    view?.element ?? createBlock("empty", "The answer holds no trace."),
   ]);
 }
 
-if (answer.traces.length > 1) {
-  const labels = answer.traces.map(({ steps: [root] }, index) => [
-    index,
-    `Trace ${index + 1} of ${answer.traces.length}: ${root.type} at ${formatTime(root.send_time, timeZone)}`,
-  ]);
-  const select = createSelect({ "aria-label": "Trace" }, Object.fromEntries(labels), "0");
-  select.addEventListener("change", () => showTrace(select.selectedIndex));
+if (views.length > 1) {
+  const labels = Object.fromEntries(views.map(({ label }, index) => [index, label]));
+  const select = createSelect({ "aria-label": "Trace" }, labels, "0");
+  select.addEventListener("change", () => showView(select.selectedIndex));
   document.querySelector("header")?.append(select);
 }
-showTrace(0);
+showView(0);

@@ -8,6 +8,8 @@ import { buildLink, getRoute, getTimeZone, replaceWindow } from "./route.js";
 import { createInput, createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
 
 const maxFacetEntries = 12;
+/** The default limit of a search. */
+const pageLength = 50;
 
 const kindLabels = {
   "": "All kinds",
@@ -41,7 +43,7 @@ export async function loadSearchPage(signal) {
 
 /** @param {Record<string, string>} changes */
 function buildRefinedLink(changes) {
-  return buildLink("search", { cursor: "", ...changes });
+  return buildLink("search", { cursor: "", earlier_cursors: "", ...changes });
 }
 
 /** @param {SearchResult} result */
@@ -70,6 +72,13 @@ function createResults(result) {
   const facets = Object.entries({ "By type": types, "By component": components }).flatMap(([title, entries]) => [
     createElement("h3", {}, title),
     ...entries.slice(0, maxFacetEntries),
+    entries.length > maxFacetEntries &&
+      createElement(
+        "details",
+        {},
+        createElement("summary", { class: "muted" }, `${entries.length - maxFacetEntries} more`),
+        ...entries.slice(maxFacetEntries),
+      ),
   ]);
   const rows = result.findings.map((finding) => createFindingCells(finding, result.model_version));
   const table = createTable(["Captured", "Kind", "Message", "From → to", "Details", "Tap"], rows);
@@ -108,7 +117,7 @@ function createFacetEntry(filter, count, ...label) {
  */
 function createFindingCells(finding, modelVersion) {
   const { trace, time, kind, type, duration_ns } = finding;
-  const href = trace && buildLink("trace", { id: trace, at: time, model_version: modelVersion }, []);
+  const href = trace && buildLink("trace", { id: trace, model_version: modelVersion }, []);
   const duration = duration_ns ? `${durationLabels[kind]} ${formatDuration(duration_ns)} ` : "";
   return [
     createElement("code", {}, formatTime(time, getTimeZone())),
@@ -120,15 +129,26 @@ function createFindingCells(finding, modelVersion) {
   ];
 }
 
-/** @param {SearchResult} result */
+/**
+ * A cursor leads only forward, so the link keeps those of the earlier pages.
+ * @param {SearchResult} result
+ */
 function createPager({ start, end, findings, total, next_cursor }) {
-  /** @type {(label: string, cursor: string) => HTMLElement} */
-  const createPageLink = (label, cursor) =>
-    createElement("a", { class: "button", href: buildRefinedLink({ ...replaceWindow(start, end), cursor }) }, label);
+  const { parameters } = getRoute();
+  const cursors = [...(parameters.get("earlier_cursors")?.split(".") ?? []), ...parameters.getAll("cursor")];
+  /** @type {(label: string, pageCursors: string[]) => HTMLElement} */
+  const createPageLink = (label, pageCursors) => {
+    const position = { cursor: pageCursors.at(-1) ?? "", earlier_cursors: pageCursors.slice(0, -1).join(".") };
+    const href = buildRefinedLink({ ...replaceWindow(start, end), ...position });
+    return createElement("a", { class: "button", href }, label);
+  };
+  const offset = cursors.length * Number(parameters.get("limit") ?? pageLength);
+  const range = `${formatNumber(offset + 1)} to ${formatNumber(offset + findings.length)}`;
   return createBlock(
     "pager",
-    createSpan("muted", `${formatNumber(findings.length)} of ${formatNumber(total)}`),
-    getRoute().parameters.has("cursor") && createPageLink("First page", ""),
-    next_cursor && createPageLink("Next page", next_cursor),
+    createSpan("muted", `${range} of ${formatNumber(total)}`),
+    cursors.length > 1 && createPageLink("First", []),
+    cursors.length > 0 && createPageLink("Previous", cursors.slice(0, -1)),
+    next_cursor && createPageLink("Next", [...cursors, next_cursor]),
   );
 }

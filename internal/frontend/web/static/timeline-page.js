@@ -4,7 +4,7 @@
 import { createBlock, createElement, createSpan, createTable } from "./dom.js";
 import { formatConfidence, formatCount, formatFields, formatTime } from "./format.js";
 import { buildLink, getRoute, getTimeZone } from "./route.js";
-import { labelSymbols } from "./trace-tree.js";
+import { isEstimated, labelSymbols } from "./trace-tree.js";
 import { createInput, createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
 
 /** @param {AbortSignal} signal */
@@ -31,12 +31,17 @@ function createTimeline({ requests, model_version }) {
     const summary = createElement(
       "summary",
       {},
-      createElement("code", {}, formatTime(steps[0].send_time, getTimeZone(), 6)),
+      createSendTime(steps[0]),
+      createLabelBadge(steps[0]),
       createElement("a", { href, title: "Explain" }, steps[0].type),
       createSpan("", `${steps[0].from} → ${steps[0].to}`),
       createElement("code", {}, formatFields(steps[0])),
       createSpan("muted", formatCount(steps.length, "step")),
-      failure && createSpan("badge failure", `✕ ${failure.type} ${failure.outcome ?? formatFields(failure)}`),
+      failure &&
+        createSpan(
+          "badge failure",
+          `✕ ${labelSymbols[failure.label]} ${failure.type} ${failure.outcome ?? formatFields(failure)}`,
+        ),
     );
     const details = createElement("details", { class: "request" }, summary);
     const appendSteps = () =>
@@ -53,11 +58,26 @@ function createTimeline({ requests, model_version }) {
 }
 
 /** @param {Step} step */
-function createStepCells(step) {
+function createLabelBadge(step) {
   const confidence = step.label === "inferred" ? ` ${formatConfidence(step.confidence)}` : "";
+  return createSpan(`badge ${step.label}`, `${labelSymbols[step.label]} ${step.label}${confidence}`);
+}
+
+/**
+ * An estimate has only milliseconds.
+ * @param {Step} step
+ */
+function createSendTime(step) {
+  const isEstimate = isEstimated(step, "send");
+  const text = `${isEstimate ? "~" : " "}${formatTime(step.send_time, getTimeZone(), isEstimate ? 3 : 6)}`;
+  return createElement("code", { class: "time", title: isEstimate && "Estimated" }, text.padEnd(27));
+}
+
+/** @param {Step} step */
+function createStepCells(step) {
   return [
-    createElement("code", {}, formatTime(step.send_time, getTimeZone(), 6)),
-    createSpan(`badge ${step.label}`, `${labelSymbols[step.label]} ${step.label}${confidence}`),
+    createSendTime(step),
+    createLabelBadge(step),
     createSpan("", step.type, " ", step.failure && createSpan("badge failure", `✕ ${step.outcome ?? "failure"}`)),
     `${step.from} → ${step.to}`,
     createElement("code", { class: "wrap" }, formatFields(step)),

@@ -1,8 +1,8 @@
 // The page of one trace, with its downloads.
 
 /** @import { Answer, Page, Step } from "../types.js" */
-import { buildAPILink, fetchJSON } from "./api.js";
-import { createBlock, createElement, createSpan } from "./dom.js";
+import { buildAPILink, fetchFile, fetchJSON } from "./api.js";
+import { createBlock, createElement, createErrorNotice, createSpan, setChildren } from "./dom.js";
 import { createMissingNotice } from "./missing.js";
 import { buildLink, getRoute, getTimeZone, mergeParameters } from "./route.js";
 import { TraceView } from "./trace-view.js";
@@ -25,29 +25,62 @@ export async function loadTracePage(signal) {
   } = answer;
   const timeZone = getTimeZone();
   const notice = createMissingNotice(answer.missing, timeZone);
-  if (!trace) return { title: "Trace", content: [notice, createBlock("empty", "No captured message has this id.")] };
+  if (!trace) {
+    const reason = notice
+      ? "The captures of this trace are missing or have expired."
+      : "No captured message has this id.";
+    return { title: "Trace", content: [notice, createBlock("empty", reason)] };
+  }
+  const modelParameters = new URLSearchParams({ model_version });
+  const failureNotice = createBlock("download-failure");
   const downloads = Object.entries(downloadLabels).map(([format, label]) =>
-    createElement(
-      "a",
-      { class: "button", download: "", href: buildAPILink(path, new URLSearchParams({ format, model_version })) },
-      label,
-    ),
+    createDownloadLink(label, buildAPILink(path, new URLSearchParams({ format, model_version })), failureNotice),
   );
-  const identity = createSpan(
-    "muted identity",
-    "Trace ",
-    createElement("code", {}, trace.id),
-    " · model ",
-    createElement("code", {}, model_version),
+  const menu = createBlock(
+    "card menu",
+    ...downloads,
+    createSpan("muted", "Trace ", createElement("code", {}, trace.id)),
+    createSpan("muted", "Model ", createElement("code", {}, model_version)),
   );
   const view = new TraceView(trace, {
     timeZone,
     parameters,
+    failureID: answer.selected?.[0].steps[0],
+    rules: await fetchJSON("rules", modelParameters, signal),
+    actions: createElement("details", { class: "downloads" }, createElement("summary", {}, "Download"), menu),
     buildTimelineLink,
-    onStateChange: (state) => history.replaceState(null, "", buildLink("trace", state)),
+    buildTraceLink: (id) => buildLink("trace", { id, model_version }, []),
+    onStateChange: (state) => {
+      if (!signal.aborted) history.replaceState(history.state, "", buildLink("trace", state));
+    },
   });
-  const actions = createBlock("trace-actions", identity, createSpan("muted", "Download"), ...downloads);
-  return { title: trace.steps[0].type, content: [notice, view.element, actions], pinnedParameters: { model_version } };
+  const content = [notice, failureNotice, view.element];
+  return { title: trace.steps[0].type, content, pinnedParameters: { model_version } };
+}
+
+/**
+ * Returns a link that saves a file only once all of it has arrived, and otherwise shows the error in failureNotice.
+ * @param {string} label
+ * @param {string} href
+ * @param {HTMLElement} failureNotice
+ */
+function createDownloadLink(label, href, failureNotice) {
+  const link = createElement("a", { class: "button", download: "", href }, label);
+  link.addEventListener("click", async (event) => {
+    event.preventDefault();
+    setChildren(failureNotice, []);
+    link.ariaBusy = "true";
+    try {
+      const { name, content } = await fetchFile(href);
+      const url = URL.createObjectURL(content);
+      createElement("a", { href: url, download: name }).click();
+      URL.revokeObjectURL(url);
+    } catch (error) {
+      setChildren(failureNotice, [createErrorNotice(error, () => link.click())]);
+    }
+    link.ariaBusy = "false";
+  });
+  return link;
 }
 
 /**

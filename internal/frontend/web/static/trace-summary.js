@@ -1,77 +1,199 @@
-// The heading and the legend of a trace.
+// The heading of a trace: the cause of the failure that was asked about, and what else it may be.
 
-/** @import { TraceNode, TraceTree } from "../types.js" */
-import { createBlock, createElement, createShape, createSpan } from "./dom.js";
+/** @import { Candidate, Link, Placement, Reference, TraceNode, TraceTree, TraceViewOptions } from "../types.js" */
+/** @import { Child } from "./dom.js" */
+import { createBlock, createElement, createSpan } from "./dom.js";
 import { formatConfidence, formatCount, formatDuration, formatFields, formatNumber, formatTime } from "./format.js";
-import { formatEndpoints, formatType, labelSymbols, uncertainBelow } from "./trace-tree.js";
+import { formatType, labelSymbols, uncertainBelow } from "./trace-tree.js";
 
 /** @type {Record<string, string>} */
-const outcomeDescriptions = { timeout: "timed out", unanswered: "was never answered" };
+const outcomeDescriptions = {
+  timeout: "timed out",
+  unanswered: "was not answered within the model's maximum activation time",
+  aborted: "was ended without a reply",
+  connection_refused: "was not sent: the connection was refused",
+  connection_timeout: "was not sent: the connection attempt was never answered",
+  host_unreachable: "was not sent: the host was unreachable",
+};
 
-/** @param {TraceNode} node */
-function describeNode(node) {
-  const { step } = node;
-  const words = [formatType(node), step && formatFields(step), step?.outcome && outcomeDescriptions[step.outcome]];
-  return words.filter(Boolean).join(" ");
+/** @param {Omit<Reference, "label">} message */
+function describeMessage(message) {
+  const outcome = message.outcome && (outcomeDescriptions[message.outcome] ?? message.outcome);
+  return [message.type, formatFields(message), outcome].filter(Boolean).join(" ");
+}
+
+/** @param {Omit<Reference, "label">} message */
+function describeEndpoints({ from, from_host, to, to_host }) {
+  return from_host === to_host ? `${from} → ${to} on ${to_host}` : `${from} on ${from_host} → ${to} on ${to_host}`;
+}
+
+/**
+ * @param {TraceNode} node
+ * @returns {Reference}
+ */
+function getReference({ id, step, label, from, to }) {
+  const hosts = { from_host: from.host || "?", to_host: to.host || "?" };
+  return { type: "lost message", from: from.component, to: to.component, ...hosts, ...step, step: id, label };
+}
+
+/** @param {string} label */
+function createLabelBadge(label) {
+  return createSpan(`badge ${label}`, `${labelSymbols[label] ?? "?"} ${label}`);
+}
+
+/** @param {number} confidence */
+function createConfidenceBadge(confidence) {
+  const className = confidence < uncertainBelow ? "badge warning" : "badge";
+  return createSpan(className, `confidence ${formatConfidence(confidence)}`);
+}
+
+/** Builds the parts of a summary that lead to a step or to another trace. */
+export class References {
+  #options;
+  #onSelect;
+
+  /**
+   * @param {TraceViewOptions} options
+   * @param {(id: string) => void} onSelect
+   */
+  constructor(options, onSelect) {
+    this.#options = options;
+    this.#onSelect = onSelect;
+  }
+
+  /**
+   * @param {{ step?: string, trace?: string }} target
+   * @param {string} text
+   */
+  createLink({ step, trace }, text) {
+    if (step) return createElement("button", { class: "link", click: () => this.#onSelect(step) }, text);
+    if (!trace) return text;
+    const href = this.#options.buildTraceLink?.(trace);
+    return href ? createElement("a", { href }, text) : createSpan("", text, " ", createElement("code", {}, trace));
+  }
+
+  /** @param {Candidate} candidate */
+  createCandidate(candidate) {
+    const location = candidate.step ? "" : candidate.trace ? ", in another trace" : ", not in the diagram";
+    return createBlock(
+      "candidate",
+      createElement("b", {}, formatConfidence(candidate.probability)),
+      this.createLink(candidate, describeMessage(candidate)),
+      createSpan("muted", `${describeEndpoints(candidate)} (${candidate.label}${location})`),
+    );
+  }
+
+  /** @param {Link} link */
+  createReason(link) {
+    return createBlock(
+      "reason",
+      createSpan("", ...this.#describeLink(link)),
+      createElement("span", { class: "badge inferred", title: link.rule }, `${labelSymbols.inferred} inferred`),
+      createConfidenceBadge(link.confidence),
+    );
+  }
+
+  /**
+   * @param {Link} link
+   * @returns {Child[]}
+   */
+  #describeLink({ relation, target, request, host, duration_ns }) {
+    const message = this.createLink(target, `${target.type} ${formatFields(target)}`.trim());
+    const duration = duration_ns ? ` for ${formatDuration(duration_ns)}` : "";
+    const other = request && this.createLink(request, `${describeMessage(request)} from ${request.from}`);
+    switch (relation) {
+      case "shared_call":
+        return ["This request waited for a call of ", other];
+      case "waiting_for":
+        return [`${target.from} on ${host} waited${duration} for the reply to `, message, ` from ${target.to}`];
+      case "stall": {
+        const subject =
+          target.to_host === host ? `${target.to} on ${host} received ` : `${target.from} on ${host} sent `;
+        return [subject, message, `, and then sent nothing for this request${duration}`];
+      }
+      default:
+        return [`${relation} `, message];
+    }
+  }
+}
+
+/**
+ * Returns the prefix, the subject and the confidence of the headline.
+ * @param {TraceTree} tree
+ * @returns {[string, Reference, number | undefined]}
+ */
+function getHeadline({ trace, nodes, failure, cause }) {
+  if (!failure?.step) return ["No failure", getReference(nodes[0]), trace.confidence];
+  if (!cause) return ["No reply in the data", getReference(failure), undefined];
+  const prefix = failure.step.recovered ? "Recovered by a retry" : "Cause";
+  const [first] = failure.step.cause_candidates ?? [];
+  const isShared = cause.step?.links?.some(
+    (link) => link.relation === "shared_call" && link.target.trace === first?.trace,
+  );
+  return isShared ? [prefix, first, first.probability] : [prefix, getReference(cause), failure.step.cause_confidence];
 }
 
 /**
  * @param {TraceTree} tree
  * @param {string} timeZone
  */
-export function createTraceSummary({ trace, nodes, cause, duration }, timeZone) {
-  const subject = cause ?? nodes[0];
-  const confidence = trace.cause?.confidence ?? trace.confidence;
+function createFacts({ trace, nodes, failure, cause, duration }, timeZone) {
   const observedCount = trace.steps.filter((step) => step.label === "observed").length;
   const hosts = new Set(trace.steps.flatMap((step) => [step.from_host, step.to_host]));
   const lossHosts = [...new Set(trace.possible_loss?.map((loss) => loss.host))];
   const facts = [
+    failure && cause && failure !== cause && `Explains ${formatType(failure)} from ${failure.from.component}`,
     `${formatType(nodes[0])} at ${formatTime(trace.steps[0].send_time, timeZone)} ${timeZone}`,
     formatDuration(duration),
     formatCount(hosts.size, "host"),
     `${formatNumber(observedCount)} observed and ${formatCount(trace.steps.length - observedCount, "inferred step")}`,
     `whole trace ${formatConfidence(trace.confidence)}`,
   ];
+  const lossText = ` · possible tap loss on ${formatCount(lossHosts.length, "host")}`;
   return createBlock(
-    cause ? "trace-summary has-cause" : "trace-summary",
-    createElement(
-      "h1",
-      {},
-      createSpan("prefix", cause ? "Cause" : "No failure"),
-      describeNode(subject),
-      createSpan("endpoints", formatEndpoints(subject)),
-      createSpan(`badge ${subject.label}`, `${labelSymbols[subject.label]} ${subject.label}`),
-      createSpan(confidence < uncertainBelow ? "badge warning" : "badge", `confidence ${formatConfidence(confidence)}`),
-    ),
-    createBlock(
-      "muted",
-      facts.join(" · "),
-      lossHosts.length > 0 &&
-        createElement(
-          "span",
-          { title: lossHosts.join(", ") },
-          ` · possible tap loss on ${formatCount(lossHosts.length, "host")}`,
-        ),
-    ),
+    "muted",
+    facts.filter(Boolean).join(" · "),
+    lossHosts.length > 0 && createElement("span", { title: lossHosts.join(", ") }, lossText),
   );
 }
 
-export function createLegend() {
-  const entries = Object.entries({
-    observed: "● observed by a tap",
-    inferred: "○ inferred from the model",
-    gap: "? missed by every tap",
-    "observed uncertain": `▲ confidence below ${formatConfidence(uncertainBelow)}`,
-    "observed failure": "✕ failure",
-  }).map(([className, text]) => {
-    const halo = className.includes("uncertain") && createShape("path", { class: "halo", d: "M4,6h28" });
-    const sample = createShape(
-      "svg",
-      { width: 36, height: 12 },
-      halo,
-      createShape("path", { class: "line", d: "M4,6h28" }),
-    );
-    return createSpan(className, sample, text);
-  });
-  return createBlock("legend", ...entries, createSpan("keys", "↑ ↓ select · → expand · ← collapse"));
+/**
+ * @param {Placement} placement
+ * @param {string} timeZone
+ */
+function createPlacement({ component, host, primary_host, declared, switch: change }, timeZone) {
+  const [start, end] = change ? [change.start, change.end].map((time) => formatTime(time, timeZone).slice(11)) : [];
+  const text = change
+    ? `${component} moved from ${change.from_host} to ${host} between ${start} and ${end}`
+    : `${component} ran on ${host}; its primary host is ${primary_host}`;
+  const badge = createSpan("badge warning", declared ? "failover" : "moved");
+  return createBlock("reason", badge, text, !declared && `; the deployment does not list ${host} for it`);
+}
+
+/**
+ * @param {TraceTree} tree
+ * @param {References} references
+ * @param {TraceViewOptions} options
+ */
+export function createTraceSummary(tree, references, { timeZone, actions }) {
+  const [prefix, subject, confidence] = getHeadline(tree);
+  const candidates = tree.failure?.step?.cause_candidates ?? [];
+  const headline = createElement(
+    "h1",
+    {},
+    createSpan("prefix", prefix),
+    describeMessage(subject),
+    createSpan("endpoints", describeEndpoints(subject)),
+    createLabelBadge(subject.label),
+    confidence === undefined ? createSpan("badge warning", "outcome unknown") : createConfidenceBadge(confidence),
+  );
+  const text = createBlock(
+    "summary-text",
+    headline,
+    ...(tree.cause?.step?.links ?? []).map((link) => references.createReason(link)),
+    ...(candidates.length > 1 ? candidates.map((candidate) => references.createCandidate(candidate)) : []),
+    ...(tree.trace.placements ?? []).map((placement) => createPlacement(placement, timeZone)),
+    createFacts(tree, timeZone),
+  );
+  return createBlock(tree.failure ? "trace-summary has-cause" : "trace-summary", text, actions);
 }

@@ -1,6 +1,6 @@
 // The tree of one trace, and the predicates that the views share.
 
-/** @import { Lane, Trace, TraceNode, TraceTree } from "../types.js" */
+/** @import { Lane, Step, Trace, TraceNode, TraceTree } from "../types.js" */
 import { measureDuration } from "./format.js";
 
 /** The confidence under which a step, a cause or a trace is marked as uncertain. */
@@ -11,9 +11,10 @@ export const labelSymbols = { observed: "●", inferred: "○", gap: "?" };
 
 /**
  * @param {Trace} trace
+ * @param {string} [failureID] the step that was asked about; by default, the failure nearest to the root
  * @returns {TraceTree}
  */
-export function buildTree(trace) {
+export function buildTree(trace, failureID = trace.cause?.effect) {
   const nodesByID = createNodes(trace);
   /** @type {TraceNode[]} */
   const stack = [];
@@ -29,18 +30,14 @@ export function buildTree(trace) {
       stack.push(child);
     }
     // A lost message has only a range. Keep it between its parent and its children.
-    if (!node.step)
+    if (!node.step) {
       node.time = Math.max(node.parent?.time ?? 0, Math.min(node.time, node.children[0]?.time ?? Infinity));
+      node.receiveTime = node.time;
+    }
   }
-  for (const node of nodes.toReversed()) {
-    if (node.parent) node.parent.descendantCount += node.descendantCount + 1;
-  }
-  const start = trace.steps[0].send_time;
-  const duration = trace.steps.reduce(
-    (end, step) => Math.max(end, measureDuration(start, step.receive_time ?? step.send_time)),
-    0,
-  );
-  return { trace, nodes, nodesByID, cause: nodesByID.get(trace.cause?.step ?? ""), duration };
+  const duration = nodes.reduce((end, node) => Math.max(end, node.receiveTime), 0);
+  const failure = nodesByID.get(failureID ?? "");
+  return { trace, nodes, nodesByID, failure, cause: nodesByID.get(failure?.step?.cause ?? ""), duration };
 }
 
 /**
@@ -62,18 +59,29 @@ function createNodes(trace) {
   };
   /** @type {Map<string, TraceNode>} */
   const nodes = new Map();
-  const addNode = (/** @type {Omit<TraceNode, "children" | "depth" | "descendantCount">} */ node) =>
-    nodes.set(node.id, { ...node, children: [], depth: 0, descendantCount: 0 });
+  const addNode = (/** @type {Omit<TraceNode, "children" | "depth">} */ node) =>
+    nodes.set(node.id, { ...node, children: [], depth: 0 });
   const start = trace.steps[0].send_time;
   for (const step of trace.steps) {
     const [from, to] = [findLane(step.from, step.from_host), findLane(step.to, step.to_host)];
-    addNode({ id: step.id, label: step.label, step, gaps: [], from, to, time: measureDuration(start, step.send_time) });
+    const time = measureDuration(start, step.send_time);
+    const receiveTime = measureDuration(start, step.receive_time ?? step.send_time);
+    addNode({ id: step.id, label: step.label, step, gaps: [], from, to, time, receiveTime });
   }
   const offsets = new Map(trace.clocks.map((clock) => [clock.host, clock.offset_ns]));
   for (const gap of trace.gaps) {
     const time = measureDuration(start, gap.start) + (offsets.get(gap.host) ?? 0);
     if (gap.step !== null) nodes.get(gap.step)?.gaps.push(gap);
-    else addNode({ id: gap.id, label: "gap", gaps: [gap], from: findLane(gap.from), to: findLane(gap.to), time });
+    else
+      addNode({
+        id: gap.id,
+        label: "gap",
+        gaps: [gap],
+        from: findLane(gap.from),
+        to: findLane(gap.to),
+        time,
+        receiveTime: time,
+      });
   }
   return nodes;
 }
@@ -89,14 +97,30 @@ export function listPath(node) {
 }
 
 /**
- * Returns searchedNode, its cause, the trace's cause, the failures that they caused, and the paths to all these.
+ * Returns the failure that was asked about, its cause, the cause's other effects and link targets, and their paths.
  * @param {TraceTree} tree
- * @param {TraceNode | undefined} searchedNode
  */
-export function findCausalNodes({ cause, nodes, nodesByID }, searchedNode) {
-  const causes = [cause, nodesByID.get(searchedNode?.step?.cause ?? "")].filter((node) => node !== undefined);
-  const effects = nodes.filter((node) => causes.some(({ id }) => id === node.step?.cause));
-  return new Set([searchedNode, ...causes, ...effects].flatMap(listPath));
+export function findCausalNodes({ failure, cause, nodes, nodesByID }) {
+  const effects = nodes.filter((node) => cause && node.step?.cause === cause.id);
+  const targets = cause?.step?.links?.map((link) => nodesByID.get(link.target.step ?? "")) ?? [];
+  return new Set([failure, cause, ...effects, ...targets].flatMap(listPath));
+}
+
+/**
+ * Reports whether no tap measured a time of step. Both times of a lost message are estimates.
+ * @param {Step | undefined} step
+ * @param {"send" | "receive"} time
+ */
+export function isEstimated(step, time) {
+  return !step || step.estimated_time === time || step.estimated_time === "both";
+}
+
+/**
+ * A message that the network lost is a finding about the application, and no gap in the captures.
+ * @param {TraceNode} node
+ */
+export function hasCaptureGap({ gaps }) {
+  return gaps.some((gap) => gap.reason !== "network_loss");
 }
 
 /** @param {TraceNode} node */

@@ -1,28 +1,35 @@
 // The interactive view of one trace, shared by the web interface and the HTML report.
 
-/** @import { Trace, TraceNode, TraceViewOptions } from "../types.js" */
+/** @import { Trace, TraceNode, TraceViewOptions, ViewState } from "../types.js" */
 import { createDetails } from "./details.js";
+import { rowHeights } from "./diagram-row.js";
 import { Diagram } from "./diagram.js";
-import { createBlock, createElement, createSelect, createSpan, setChildren } from "./dom.js";
-import { formatCount, formatFields, formatNumber } from "./format.js";
-import { createLegend, createTraceSummary } from "./trace-summary.js";
-import { buildTree, findCausalNodes, formatType, isFailure, isUncertain, listPath } from "./trace-tree.js";
+import { createBlock, createElement, setChildren } from "./dom.js";
+import { createLegend } from "./legend.js";
+import { Toolbar } from "./toolbar.js";
+import { createTraceSummary, References } from "./trace-summary.js";
+import { buildTree, findCausalNodes, listPath } from "./trace-tree.js";
 
 export class TraceView {
   #tree;
   #options;
   #causalNodes;
-  /** The shareable state: the names and values are those of the link's parameters. */
+  /** @type {ViewState} */
   #state;
   /** @type {Set<TraceNode>} closed under taking parents */
   #visibleNodes = new Set();
-  #rowCount = createSpan("muted row-count");
+  #references;
+  #toolbar;
   #details = createElement("aside", { class: "details", "aria-label": "Step details" });
   #diagram = new Diagram({
     onSelect: (node) => this.#selectNode(node),
-    onExpand: (node) => this.#showNodes([...this.#visibleNodes, ...node.children]),
+    onExpand: (node) => this.#showNodes([...this.#visibleNodes, ...this.#listChildren(node).flatMap(listPath)]),
     onCollapse: (node) =>
       this.#showNodes([...this.#visibleNodes].filter((other) => !listPath(other.parent).includes(node))),
+    onScroll: (rowIndex) => {
+      this.#state.top = String(rowIndex);
+      this.#options.onStateChange?.(this.#state);
+    },
   });
 
   /**
@@ -31,104 +38,51 @@ export class TraceView {
    */
   constructor(trace, options) {
     const { parameters } = options;
-    const tree = buildTree(trace);
-    const searchedNode = tree.nodes.find((node) =>
-      node.step?.evidence?.some((tap) => tap.capture_time === parameters.get("at")),
-    );
+    const tree = buildTree(trace, options.failureID);
+    const getChoice = (/** @type {string} */ name, /** @type {string[]} */ values) =>
+      values.find((value) => value === parameters.get(name)) ?? "";
     this.#tree = tree;
     this.#options = options;
-    this.#causalNodes = findCausalNodes(tree, searchedNode);
+    this.#causalNodes = findCausalNodes(tree);
     this.#state = {
-      step: (
-        tree.nodesByID.get(parameters.get("step") ?? searchedNode?.step?.cause ?? "") ??
-        searchedNode ??
-        tree.cause ??
-        tree.nodes[0]
-      ).id,
-      scope: tree.cause && parameters.get("scope") !== "all" ? "" : "all",
-      order: parameters.get("order") === "time" ? "time" : "",
+      step: (tree.nodesByID.get(parameters.get("step") ?? "") ?? tree.cause ?? tree.failure ?? tree.nodes[0]).id,
+      scope: tree.failure ? getChoice("scope", ["all"]) : "all",
+      layout: getChoice("layout", ["waterfall"]),
+      order: getChoice("order", ["time"]),
+      zoom: getChoice("zoom", Object.keys(rowHeights)),
       observed: parameters.has("observed") ? "only" : "",
+      details: getChoice("details", ["hidden"]),
+      rows: "",
+      top: "",
     };
+    this.#references = new References(options, (id) => {
+      this.#selectNode(tree.nodesByID.get(id) ?? tree.nodes[0]);
+      this.#diagram.element.focus();
+    });
+    this.#toolbar = new Toolbar(tree, this.#state, {
+      onChange: (changes) => this.#applyChanges(changes),
+      onJump: (predicate) => this.#selectNext(predicate),
+    });
     const panes = createBlock(
       "panes",
-      createBlock("diagram-pane", this.#createToolbar(), this.#diagram.element, createLegend()),
+      createBlock("diagram-pane", this.#diagram.element, createLegend()),
       this.#details,
     );
-    this.element = createBlock("trace-view", createTraceSummary(tree, options.timeZone), panes);
-    this.#applyScope();
+    const summary = createTraceSummary(tree, this.#references, options);
+    this.element = createBlock("trace-view", summary, this.#toolbar.element, panes);
+    this.#diagram.restoreScroll(parameters.get("top"));
+    this.#showNodes(decodeNodes(tree.nodes, parameters.get("rows")) ?? this.#listScope());
   }
 
-  #createToolbar() {
-    const state = this.#state;
-    /** @type {(scope: string, label: string) => HTMLElement} */
-    const createScopeOption = (scope, label) => {
-      const change = () => {
-        state.scope = scope;
-        this.#applyScope();
-      };
-      return createElement(
-        "label",
-        {},
-        createElement("input", { type: "radio", name: "scope", value: scope, checked: state.scope === scope, change }),
-        label,
-      );
-    };
-    const order = createSelect(
-      { name: "order", "aria-label": "Row order" },
-      { "": "Call order", time: "Time order" },
-      state.order,
-    );
-    const observed = createElement("input", { type: "checkbox", name: "observed", checked: state.observed !== "" });
-    for (const control of [order, observed]) {
-      control.addEventListener("change", () => {
-        Object.assign(state, { order: order.value, observed: observed.checked ? "only" : "" });
-        this.#renderView();
-      });
+  /** @param {Partial<ViewState>} changes */
+  #applyChanges(changes) {
+    const { cause, failure, nodesByID } = this.#tree;
+    Object.assign(this.#state, changes);
+    const selected = nodesByID.get(this.#state.step);
+    if (changes.scope === "" && failure && selected && !this.#causalNodes.has(selected)) {
+      this.#state.step = (cause ?? failure).id;
     }
-    return createBlock(
-      "toolbar",
-      this.#tree.cause &&
-        createBlock("segments", createScopeOption("", "Path to the cause"), createScopeOption("all", "All steps")),
-      order,
-      createElement("label", {}, observed, "Observed only"),
-      this.#createFindInput(),
-      this.#createJumpButton("failure", "failure", isFailure),
-      this.#createJumpButton("warning", "uncertain step", isUncertain),
-      this.#createJumpButton("gap", "gap", (node) => node.gaps.length > 0),
-      this.#rowCount,
-    );
-  }
-
-  #createFindInput() {
-    const input = createElement("input", {
-      type: "search",
-      placeholder: "Find (Enter for next)",
-      "aria-label": "Find a step",
-    });
-    const matchesInput = (/** @type {TraceNode} */ node) => {
-      const { from, to, step } = node;
-      const words = [formatType(node), from.component, from.host, to.component, to.host, step && formatFields(step)];
-      return words.join(" ").toLowerCase().includes(input.value.trim().toLowerCase());
-    };
-    input.addEventListener("keydown", (event) => {
-      input.ariaInvalid = String(event.key === "Enter" && !this.#selectNext(matchesInput));
-    });
-    return input;
-  }
-
-  /**
-   * @param {string} className
-   * @param {string} noun
-   * @param {(node: TraceNode) => boolean} predicate
-   */
-  #createJumpButton(className, noun, predicate) {
-    const count = this.#tree.nodes.filter(predicate).length;
-    const attributes = {
-      class: `badge ${className}`,
-      title: `Select the next ${noun}`,
-      click: () => this.#selectNext(predicate),
-    };
-    return count > 0 && createElement("button", attributes, `${formatCount(count, noun)} ›`);
+    this.#showNodes(changes.scope === undefined ? [...this.#visibleNodes] : this.#listScope());
   }
 
   /**
@@ -146,48 +100,95 @@ export class TraceView {
   /** @param {TraceNode} node */
   #selectNode(node) {
     this.#state.step = node.id;
+    if (!this.#passesFilter(node)) this.#state.observed = "";
     this.#showNodes([...this.#visibleNodes, ...listPath(node)]);
   }
 
-  #applyScope() {
+  #listScope() {
     const selectedPath = listPath(this.#tree.nodesByID.get(this.#state.step));
-    this.#showNodes(this.#state.scope === "all" ? this.#tree.nodes : [...this.#causalNodes, ...selectedPath]);
+    return this.#state.scope === "all" ? this.#tree.nodes : [...this.#causalNodes, ...selectedPath];
   }
 
   /** @param {TraceNode[]} nodes */
   #showNodes(nodes) {
+    const scope = new Set(this.#listScope());
     this.#visibleNodes = new Set(nodes);
+    const isScope = scope.size === this.#visibleNodes.size && nodes.every((node) => scope.has(node));
+    this.#state.rows = isScope ? "" : encodeNodes(this.#tree.nodes, this.#visibleNodes);
     this.#renderView();
+  }
+
+  /** @param {TraceNode} node */
+  #passesFilter(node) {
+    return !this.#state.observed || node.label !== "inferred";
+  }
+
+  /**
+   * Returns the nearest descendants of node that pass the label filter.
+   * @param {TraceNode} node
+   * @returns {TraceNode[]}
+   */
+  #listChildren(node) {
+    return node.children.flatMap((child) => (this.#passesFilter(child) ? [child] : this.#listChildren(child)));
   }
 
   /** Returns the nodes that pass the label filter, in row order. */
   #listNodes() {
-    const nodes = this.#tree.nodes.filter((node) => !this.#state.observed || node.label !== "inferred");
+    const nodes = this.#tree.nodes.filter((node) => this.#passesFilter(node));
     return this.#state.order === "time" ? nodes.sort((a, b) => a.time - b.time) : nodes;
   }
 
+  /** Returns, for each node, the number of rows that are collapsed into it. */
+  #countCollapsed() {
+    /** @type {Map<TraceNode, number>} */
+    const counts = new Map();
+    for (const node of this.#tree.nodes.toReversed()) {
+      const passes = this.#passesFilter(node);
+      if (!node.parent || (passes && this.#visibleNodes.has(node))) continue;
+      counts.set(node.parent, (counts.get(node.parent) ?? 0) + (counts.get(node) ?? 0) + Number(passes));
+    }
+    return counts;
+  }
+
   #renderView() {
-    const tree = this.#tree;
-    const selected = tree.nodesByID.get(this.#state.step) ?? tree.nodes[0];
-    const rows = this.#listNodes()
+    const [tree, state] = [this.#tree, this.#state];
+    const selected = tree.nodesByID.get(state.step) ?? tree.nodes[0];
+    const [nodes, collapsedCounts] = [this.#listNodes(), this.#countCollapsed()];
+    const rows = nodes
       .filter((node) => this.#visibleNodes.has(node))
       .map((node) => ({
         node,
-        depth: this.#state.order || this.#state.observed ? 0 : node.depth,
-        hiddenCount: node.children.reduce(
-          (sum, child) => (this.#visibleNodes.has(child) ? sum : sum + child.descendantCount + 1),
-          0,
-        ),
+        depth: state.order || state.observed ? 0 : node.depth,
+        collapsedCount: collapsedCounts.get(node) ?? 0,
         isCause: node === tree.cause,
         isCausal: this.#causalNodes.has(node),
       }));
-    this.#diagram.showRows(rows, selected);
-    this.#diagram.scrollToSelection();
-    this.#rowCount.textContent = `${formatNumber(rows.length)} of ${formatNumber(tree.nodes.length)} shown`;
-    setChildren(
-      this.#details,
-      createDetails(tree, selected, this.#options, (node) => this.#selectNode(node)),
-    );
-    this.#options.onStateChange?.(this.#state);
+    const waterfallDuration = state.layout === "waterfall" ? Math.max(tree.duration, 1) : 0;
+    this.#details.hidden = state.details !== "";
+    this.#diagram.showRows(rows, selected, { rowHeight: rowHeights[state.zoom], waterfallDuration });
+    this.#toolbar.showCounts(state, nodes, rows.length, tree.nodes.length);
+    setChildren(this.#details, createDetails(tree, selected, this.#options, this.#references));
+    this.#options.onStateChange?.(state);
   }
+}
+
+/**
+ * Returns a subset of nodes as a hexadecimal bit set, for a link.
+ * @param {TraceNode[]} nodes
+ * @param {Set<TraceNode>} subset
+ */
+function encodeNodes(nodes, subset) {
+  return BigInt(`0b${nodes.map((node) => Number(subset.has(node))).join("")}`).toString(16);
+}
+
+/**
+ * Is the inverse of encodeNodes, and returns undefined for any other text.
+ * @param {TraceNode[]} nodes
+ * @param {string | null} text
+ */
+function decodeNodes(nodes, text) {
+  const bits = /^[\da-f]+$/.test(text ?? "") ? BigInt(`0x${text}`).toString(2) : "";
+  return bits.length === nodes.length
+    ? nodes.filter((_node, index) => bits[index] === "1").flatMap(listPath)
+    : undefined;
 }

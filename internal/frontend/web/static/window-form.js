@@ -2,19 +2,16 @@
 
 /** @import { Page, Site } from "../types.js" */
 import { fetchJSON } from "./api.js";
-import { createBlock, createElement, createSelect, setChildren } from "./dom.js";
+import { createBlock, createElement, createErrorNotice, createSelect, setChildren } from "./dom.js";
 import { formatOffset, formatTime } from "./format.js";
 import { createMissingNotice } from "./missing.js";
 import { buildLink, getRoute, getTimeZone, mergeParameters, replaceWindow } from "./route.js";
 
-/** @param {unknown} error */
-export function createErrorNotice(error) {
-  return createElement(
-    "div",
-    { class: "notice failure", role: "alert" },
-    error instanceof Error ? error.message : String(error),
-  );
-}
+/** @type {Record<string, string>} the labels of the form, by the flag that the server's messages name */
+const flagLabels = { start: "From", end: "To", around: "Time", radius: "±", since: "Duration", field: "Fields" };
+
+/** @type {Site} the latest response, which keeps the form usable while the server is down */
+let knownSite = { model_version: "", captured_hosts: [], components: [], types: [] };
 
 /**
  * Returns a labelled input that holds the current value of the parameter name.
@@ -95,11 +92,13 @@ export function createWindowForm(filters, defaultRadius = "5m") {
 }
 
 /**
+ * A failure is left to the request that follows, which shows it under the form.
  * @param {AbortSignal} signal
  * @returns {Promise<Site>}
  */
-export function fetchSite(signal) {
-  return fetchJSON("site", new URLSearchParams(), signal);
+export async function fetchSite(signal) {
+  knownSite = await fetchJSON("site", new URLSearchParams(), signal).catch(() => knownSite);
+  return knownSite;
 }
 
 /**
@@ -109,16 +108,20 @@ export function fetchSite(signal) {
  * @returns {Promise<Page>}
  */
 export async function loadWindowPage({ title, form, path, signal }, createContent) {
-  const parameters = mergeParameters({ timezone: getTimeZone(), field: "" });
+  const parameters = mergeParameters({ timezone: getTimeZone(), field: "", earlier_cursors: "" });
   for (const field of getRoute()
     .parameters.get("field")
     ?.split(/[\s,]+(?=[\w.-]+=)/) ?? [])
     parameters.append("field", field);
   try {
     const result = await fetchJSON(path, parameters, signal);
-    const content = [form, createMissingNotice(result.missing, getTimeZone()), ...createContent(result)];
+    const content = [form, createMissingNotice(result.missing, getTimeZone(), knownSite), ...createContent(result)];
     return { title, content, pinnedParameters: replaceWindow(result.start, result.end) };
   } catch (error) {
-    return { title, content: [form, createErrorNotice(error)] };
+    const message = (error instanceof Error ? error.message : String(error)).replace(
+      /--(start|end|around|radius|since|field)\b/g,
+      (_flag, name) => `“${flagLabels[name]}”`,
+    );
+    return { title, content: [form, createErrorNotice(message)] };
   }
 }
