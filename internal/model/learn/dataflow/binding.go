@@ -15,29 +15,29 @@ const (
 	maxUnprovenTrials = 10
 )
 
-// listOrigins returns the samples of a sent site that are not copies.
-func (s *site) listOrigins() []*sample {
+// listOrigins returns the samples of a sent use that are not copies.
+func (s *fieldUse) listOrigins() []*sample {
 	if !s.copies.holds(copyPercent) {
 		return s.samples
 	}
 	return slices.DeleteFunc(slices.Clone(s.samples), func(current *sample) bool { return current.isCopy })
 }
 
-// needsVariable reports whether a site's cluster predicts any sent value.
+// needsVariable reports whether a use's cluster predicts any sent value.
 func (f *ruleFlow) needsVariable(index int) bool {
-	s := f.sites[index]
+	s := f.uses[index]
 	members := f.listMembers(s.cluster)
 	if s.cluster < 0 || len(members) > 1 {
-		return s.cluster < 0 || slices.ContainsFunc(members, func(member *site) bool { return member.isSent && member.copies.holds(copyPercent) })
+		return s.cluster < 0 || slices.ContainsFunc(members, func(member *fieldUse) bool { return member.isSent && member.copies.holds(copyPercent) })
 	}
 	repeats := f.tallies[indexPair{index, index}]
 	return repeats != nil && repeats.isSignificant() && repeats.holds(copyPercent)
 }
 
 func (f *ruleFlow) writeBindings(pooled fieldEvidence) {
-	bindings, keys := make([]model.Binding, len(f.sites)), map[int]int{}
+	bindings, keys := make([]model.Binding, len(f.uses)), map[int]int{}
 	weights := map[int]int{} // of the clusters that need a variable
-	for index, s := range f.sites {
+	for index, s := range f.uses {
 		origins := s.samples
 		if f.needsVariable(index) {
 			origins = s.listOrigins()
@@ -59,7 +59,7 @@ func (f *ruleFlow) writeBindings(pooled fieldEvidence) {
 		}
 	}
 	variables := allocateLocalVariables(weights)
-	for index, s := range f.sites {
+	for index, s := range f.uses {
 		if key, found := keys[index]; found {
 			bindings[index].Key = variables[key]
 		}
@@ -82,7 +82,7 @@ func allocateLocalVariables(weights map[int]int) map[int]model.Variable {
 }
 
 // describeOrigins fills PerInstance and Values.
-func (f *ruleFlow) describeOrigins(s *site, origins []*sample, pooled fieldEvidence) (binding model.Binding) {
+func (f *ruleFlow) describeOrigins(s *fieldUse, origins []*sample, pooled fieldEvidence) (binding model.Binding) {
 	if s.isDestination() || len(origins) == 0 && (len(s.samples) > 0 || s.cluster < 0) {
 		return binding
 	}
@@ -102,7 +102,7 @@ func (f *ruleFlow) describeOrigins(s *site, origins []*sample, pooled fieldEvide
 	return binding
 }
 
-func (s *site) storeBinding(binding model.Binding, variable model.Variable) {
+func (s *fieldUse) storeBinding(binding model.Binding, variable model.Variable) {
 	binding.Field, binding.Variable = s.field, variable
 	if binding.Key == 0 {
 		binding.Lookup = nil
@@ -128,8 +128,8 @@ func (s *site) storeBinding(binding model.Binding, variable model.Variable) {
 	}
 }
 
-// hasVariedValues reports whether the site had two values at one component.
-func (s *site) hasVariedValues() bool {
+// hasVariedValues reports whether the use had two values at one component.
+func (s *fieldUse) hasVariedValues() bool {
 	for _, values := range s.byInstance {
 		if len(values.counts) > 1 {
 			return true

@@ -12,34 +12,34 @@ const copyPercent = 85
 // aliasSet holds, in both orders, the pairs of field names under which some rule copies one value.
 type aliasSet map[[2]string]bool
 
-func (a aliasSet) areRelated(first, second *site) bool {
-	return !first.isDestination() && (first.field == second.field || a[[2]string{first.field, second.field}])
+func (a aliasSet) areRelated(first, second *fieldUse) bool {
+	return !first.isDestination() && (first.field == second.field || len(a) > 0 && a[[2]string{first.field, second.field}])
 }
 
-// compareSites fills f.tallies. A value that repeats within an activation, as in a fanout, is one trial.
-func (f *ruleFlow) compareSites() {
-	latest := make([]int, len(f.sites)) // 1 + the index of each site's latest sample
+// compareUses fills f.tallies. A value that repeats within an activation, as in a fanout, is one trial.
+func (f *ruleFlow) compareUses() {
+	latest := make([]int, len(f.uses)) // 1 + the index of each use's latest sample
 	for _, current := range f.activations {
 		clear(latest)
 		for index, sent := range current.samples {
-			target, previous := f.sites[sent.site], latest[sent.site]
+			target, previous := f.uses[sent.use], latest[sent.use]
 			isRepeated := previous > 0 && current.samples[previous-1].value == sent.value
-			for first, source := range f.sites {
+			for first, source := range f.uses {
 				if !target.isSent || latest[first] == 0 || isRepeated && latest[first] < previous || source.isDestination() != target.isDestination() {
 					continue
 				}
 				chance := computeChance(sent.value, source.byInstance[current.trigger.To], target.byInstance[current.trigger.To])
-				ensureEntry(f.tallies, indexPair{first, sent.site}).addTrial(current.samples[latest[first]-1].value == sent.value, chance)
+				ensureEntry(f.tallies, indexPair{first, sent.use}).addTrial(current.samples[latest[first]-1].value == sent.value, chance)
 			}
-			latest[sent.site] = index + 1
+			latest[sent.use] = index + 1
 		}
 	}
 }
 
-// mergeProfiledSites gives one variable to the sites whose profiled values are equal.
-func (f *ruleFlow) mergeProfiledSites(aliases aliasSet) {
+// mergeProfiledUses gives one variable to the uses whose profiled values are equal.
+func (f *ruleFlow) mergeProfiledUses(aliases aliasSet) {
 	for _, pair := range sortByEvidence(f.tallies) {
-		source, target, comparison := f.sites[pair.first], f.sites[pair.second], f.tallies[pair]
+		source, target, comparison := f.uses[pair.first], f.uses[pair.second], f.tallies[pair]
 		isPlausible := comparison.isSignificant() || aliasSet(nil).areRelated(source, target) || comparison.holds(100) && f.isRenamedFailureCode(source, target)
 		if comparison.holds(50) && isPlausible && f.mergeClusters(source.cluster, target.cluster) && comparison.isSignificant() {
 			aliases[[2]string{source.field, target.field}], aliases[[2]string{target.field, source.field}] = true, true
@@ -49,22 +49,26 @@ func (f *ruleFlow) mergeProfiledSites(aliases aliasSet) {
 
 // isRenamedFailureCode reports whether two fields of failure messages can only correspond to each other.
 // A failure code often has one profiled value, so statistics cannot show that it is copied.
-func (f *ruleFlow) isRenamedFailureCode(source, target *site) bool {
-	_, sourceHasName := f.indexes[siteName{source.step, slotName{source.messageType, target.field}}]
-	_, targetHasName := f.indexes[siteName{target.step, slotName{target.messageType, source.field}}]
+func (f *ruleFlow) isRenamedFailureCode(source, target *fieldUse) bool {
+	_, sourceHasName := f.indexes[useName{source.step, slotName{source.messageType, target.field}}]
+	_, targetHasName := f.indexes[useName{target.step, slotName{target.messageType, source.field}}]
 	return source.isFailure && target.isFailure && !source.isSent && !sourceHasName && !targetHasName && !source.isTraceWide && !target.isTraceWide
 }
 
-// mergeUnprofiledSites relates, by name, the sites that the profile never has in one activation.
-func (f *ruleFlow) mergeUnprofiledSites(aliases aliasSet) {
+// mergeUnprofiledUses relates, by name, the uses that the profile never has in one activation.
+func (f *ruleFlow) mergeUnprofiledUses(aliases aliasSet) {
 	for _, names := range []aliasSet{nil, aliases} {
-		for second, target := range f.sites {
-			for first, source := range f.sites[:second] {
-				if !target.isSent || f.tallies[indexPair{first, second}] != nil || !names.areRelated(source, target) || !f.canPrecede(source, target) {
+		for second, target := range f.uses {
+			if !target.isSent || target.isDestination() || target.isStatedConstant() {
+				continue
+			}
+			for first, source := range f.uses[:second] {
+				if source.cluster == target.cluster || !names.areRelated(source, target) {
 					continue
 				}
 				isPropagation := source.isFailure && target.isFailure
-				if !source.isSent && (isPropagation || f.isUnknown(source)) || f.isUnknown(target) {
+				isPlausible := !source.isSent && (isPropagation || f.isUnknown(source)) || f.isUnknown(target)
+				if isPlausible && f.tallies[indexPair{first, second}] == nil && f.canPrecede(source, target) {
 					f.mergeClusters(source.cluster, target.cluster)
 				}
 			}
@@ -72,33 +76,38 @@ func (f *ruleFlow) mergeUnprofiledSites(aliases aliasSet) {
 	}
 }
 
-// isUnknown reports whether a site has neither samples nor a related site.
-func (f *ruleFlow) isUnknown(s *site) bool {
+// isUnknown reports whether a use has neither samples nor a related use.
+func (f *ruleFlow) isUnknown(s *fieldUse) bool {
 	return len(s.samples) == 0 && s.cluster >= 0 && len(f.listMembers(s.cluster)) == 1
 }
 
-func (f *ruleFlow) listMembers(cluster int) []*site {
-	return slices.DeleteFunc(slices.Clone(f.sites), func(s *site) bool { return s.cluster != cluster })
-}
+func (f *ruleFlow) listMembers(cluster int) []*fieldUse { return f.clusters[cluster].members }
 
 // mergeClusters joins two clusters if one variable predicts the profile at least as well as two.
 func (f *ruleFlow) mergeClusters(first, second int) bool {
-	kept, removed := min(first, second), max(first, second)
-	if kept == removed || removed < 0 {
-		return kept == removed
+	keptID, removedID := min(first, second), max(first, second)
+	if keptID == removedID || removedID < 0 {
+		return keptID == removedID
 	}
-	separateScore := f.scoreCluster(kept) + f.scoreCluster(removed)
-	moved := f.listMembers(removed)
-	assignCluster(moved, kept)
-	if f.scoreCluster(kept) >= separateScore && (kept >= 0 || !slices.ContainsFunc(moved, func(s *site) bool { return !s.copies.holds(tracePercent) })) {
+	kept, removed := f.clusters[keptID], f.clusters[removedID]
+	original, separateScore := *kept, 0
+	if removed.sampleCount > 0 {
+		separateScore = f.scoreCluster(keptID) + f.scoreCluster(removedID)
+	}
+	*kept = cluster{append(kept.members, removed.members...), kept.sampleCount + removed.sampleCount}
+	assignCluster(removed.members, keptID)
+	isInconstant := func(s *fieldUse) bool { return !s.copies.holds(tracePercent) }
+	if removed.sampleCount == 0 || f.scoreCluster(keptID) >= separateScore && (keptID >= 0 || !slices.ContainsFunc(removed.members, isInconstant)) {
+		delete(f.clusters, removedID)
 		return true
 	}
-	assignCluster(moved, removed)
+	*kept = original
+	assignCluster(removed.members, removedID)
 	return false
 }
 
-func assignCluster(sites []*site, cluster int) {
-	for _, s := range sites {
+func assignCluster(uses []*fieldUse, cluster int) {
+	for _, s := range uses {
 		s.cluster = cluster
 	}
 }
@@ -113,19 +122,22 @@ func (f *ruleFlow) scoreCluster(cluster int) (score int) {
 	return score
 }
 
-// replayCluster runs one variable through all activations, as model.Binding defines. It sets site.copies
-// and sample.isCopy, and returns the cluster's sites.
-func (f *ruleFlow) replayCluster(cluster int) []*site {
+// replayCluster runs one variable through all activations, as model.Binding defines. It sets fieldUse.copies
+// and sample.isCopy, and returns the cluster's uses.
+func (f *ruleFlow) replayCluster(cluster int) []*fieldUse {
 	members := f.listMembers(cluster)
 	for _, member := range members {
 		member.copies = tally{}
+	}
+	if f.clusters[cluster].sampleCount == 0 {
+		return members
 	}
 	variable := model.Variable(min(cluster, 0))
 	for _, current := range f.activations {
 		value, isAssigned := f.traces.values[current.trigger.Trace][variable]
 		for index := range current.samples {
 			next := &current.samples[index]
-			member := f.sites[next.site]
+			member := f.uses[next.use]
 			if member.cluster != cluster {
 				continue
 			}
@@ -142,7 +154,7 @@ func (f *ruleFlow) replayCluster(cluster int) []*site {
 
 func (f *ruleFlow) replayAll() {
 	replayed := map[int]bool{}
-	for _, s := range f.sites {
+	for _, s := range f.uses {
 		if !replayed[s.cluster] {
 			replayed[s.cluster] = true
 			f.replayCluster(s.cluster)

@@ -26,16 +26,16 @@ func Learn(rules []model.Rule, paths [][]align.Path, types map[string]*wire.Type
 	for index := range rules {
 		group.Go(func() {
 			flows[index] = newRuleFlow(&rules[index], paths[index], types, traces)
-			flows[index].compareSites()
+			flows[index].compareUses()
 		})
 	}
 	group.Wait()
 	aliases := aliasSet{}
 	for _, flow := range flows {
-		flow.mergeProfiledSites(aliases)
+		flow.mergeProfiledUses(aliases)
 	}
 	for _, flow := range flows {
-		flow.mergeUnprofiledSites(aliases)
+		flow.mergeUnprofiledUses(aliases)
 		flow.replayAll()
 	}
 	fields := poolFieldEvidence(flows)
@@ -116,7 +116,7 @@ func ensureEntry[K comparable, V any](entries map[K]*V, key K) *V {
 	return entry
 }
 
-// indexPair relates two sites, or two slots.
+// indexPair relates two uses, or two slots.
 type indexPair struct{ first, second int }
 
 // sortByEvidence returns the keys of tallies, strongest first.

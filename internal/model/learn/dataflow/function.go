@@ -12,14 +12,14 @@ const (
 	// functionPercent is the share of repeated arguments for which a function must repeat its value.
 	functionPercent = 98
 	maxLookupSize   = 4096
-	// maxFunctionSamples bounds the work of testing one key of one site.
+	// maxFunctionSamples bounds the work of testing one key of one use.
 	maxFunctionSamples = 20_000
 )
 
 // instancePair is the sender and receiver of a sample. A destination has only a sender.
 type instancePair struct{ sender, receiver *profile.Endpoint }
 
-func (s *site) getInstances(current *sample) instancePair {
+func (s *fieldUse) getInstances(current *sample) instancePair {
 	if s.isDestination() {
 		return instancePair{sender: current.message.From}
 	}
@@ -28,7 +28,7 @@ func (s *site) getInstances(current *sample) instancePair {
 
 // selectIndependent drops the samples that repeat a value between the same instances within a trace,
 // since a copy would pass for a function of everything else in the trace.
-func (s *site) selectIndependent(samples []*sample) (selected []*sample) {
+func (s *fieldUse) selectIndependent(samples []*sample) (selected []*sample) {
 	type repetition struct {
 		instancePair
 		trace int
@@ -45,7 +45,7 @@ func (s *site) selectIndependent(samples []*sample) (selected []*sample) {
 
 // voteOnInstances returns 1 if the samples show that sender and receiver determine the value, -1 if they
 // show the opposite, and 0 if there are too few instances or samples.
-func (s *site) voteOnInstances(samples []*sample) int {
+func (s *fieldUse) voteOnInstances(samples []*sample) int {
 	values := map[instancePair]uint64{}
 	senders, receivers := map[*profile.Endpoint]bool{}, map[*profile.Endpoint]bool{}
 	var overall distribution
@@ -79,7 +79,7 @@ type fieldEvidence struct {
 func poolFieldEvidence(flows []*ruleFlow) fieldEvidence {
 	pooled := fieldEvidence{map[string]int{}, map[string]*distribution{}}
 	for _, flow := range flows {
-		for _, s := range flow.sites {
+		for _, s := range flow.uses {
 			if !s.isSent || s.isDestination() {
 				continue
 			}
@@ -97,7 +97,7 @@ func poolFieldEvidence(flows []*ruleFlow) fieldEvidence {
 
 // isPerInstance decides model.Binding.PerInstance. Where the profile cannot tell, as with one instance per
 // class, a value is assumed to identify an instance unless it is named or looks like a failure code.
-func (f *ruleFlow) isPerInstance(s *site, origins []*sample, pooled fieldEvidence) bool {
+func (f *ruleFlow) isPerInstance(s *fieldUse, origins []*sample, pooled fieldEvidence) bool {
 	if vote := s.voteOnInstances(origins); vote != 0 {
 		return vote > 0
 	}
@@ -113,7 +113,7 @@ func (f *ruleFlow) isPerInstance(s *site, origins []*sample, pooled fieldEvidenc
 // findKeyValue returns the value that a cluster's variable had when a sample was sent.
 func (f *ruleFlow) findKeyValue(current *sample, cluster int) (uint64, bool) {
 	for index := range slices.Backward(current.earlier) {
-		if earlier := &current.earlier[index]; f.sites[earlier.site].cluster == cluster {
+		if earlier := &current.earlier[index]; f.uses[earlier.use].cluster == cluster {
 			return earlier.value, true
 		}
 	}
@@ -121,15 +121,18 @@ func (f *ruleFlow) findKeyValue(current *sample, cluster int) (uint64, bool) {
 	return value, found
 }
 
-// findKey returns the cluster whose variable best determines the samples of a site, given the instances.
-func (f *ruleFlow) findKey(s *site, samples []*sample) (key int, found bool) {
+// findKey returns the cluster whose variable best determines the samples of a use, given the instances.
+func (f *ruleFlow) findKey(s *fieldUse, samples []*sample) (key int, found bool) {
+	if len(samples) < 2 {
+		return 0, false
+	}
 	marginals := map[instancePair]*distribution{}
 	for _, current := range samples {
 		ensureEntry(marginals, s.getInstances(current)).addValue(current.value)
 	}
 	bestEvidence := significantEvidence
-	for cluster := -model.MaxVariables; cluster < len(f.sites); cluster++ {
-		if cluster == s.cluster || cluster >= 0 && (f.sites[cluster].cluster != cluster || f.sites[cluster].isDestination()) {
+	for cluster := -model.MaxVariables; cluster < len(f.uses); cluster++ {
+		if cluster == s.cluster || cluster >= 0 && (f.uses[cluster].cluster != cluster || f.uses[cluster].isDestination() || f.clusters[cluster].sampleCount == 0) {
 			continue
 		}
 		// A function that all instances share repeats its arguments more often, so it needs fewer samples.
@@ -142,7 +145,7 @@ func (f *ruleFlow) findKey(s *site, samples []*sample) (key int, found bool) {
 	return key, found
 }
 
-func (f *ruleFlow) testKey(s *site, samples []*sample, cluster int, marginals map[instancePair]*distribution, isShared bool) (result tally) {
+func (f *ruleFlow) testKey(s *fieldUse, samples []*sample, cluster int, marginals map[instancePair]*distribution, isShared bool) (result tally) {
 	type argument struct {
 		instancePair
 		key uint64

@@ -10,10 +10,10 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// site is one field of a rule's trigger, of a step's message or of a call's outcome, or else the
+// fieldUse is one field of a rule's trigger, of a step's message or of a call's outcome, or else the
 // destination of a step.
-type site struct {
-	siteName
+type fieldUse struct {
+	useName
 	definition wire.Field
 	bindings   *[]model.Binding // where its binding belongs; nil for a destination
 	isSent     bool
@@ -22,24 +22,39 @@ type site struct {
 
 	samples    []*sample
 	byInstance map[*profile.Endpoint]*distribution // by the component that runs the rule
-	// cluster identifies the sites that share a variable: a site index, or a negative trace-wide variable.
+	// cluster identifies the uses that share a variable: a use index, or a negative trace-wide variable.
 	cluster int
 	// isTraceWide: the field has the trace-wide variable in every message of its type.
 	isTraceWide bool
 	copies      tally // how often a sent value equalled its cluster's variable
 }
 
-// siteName has no step for the trigger, and neither type nor field for a destination.
-type siteName struct {
+// cluster holds the uses that share a variable.
+type cluster struct {
+	members     []*fieldUse
+	sampleCount int
+}
+
+// useName has no step for the trigger, and neither type nor field for a destination.
+type useName struct {
 	step *model.Step
 	slotName
 }
 
-func (s *site) isDestination() bool { return s.bindings == nil }
+func (s *fieldUse) isDestination() bool { return s.bindings == nil }
 
-// sample is one profiled value of a site.
+// isStatedConstant reports whether structure.yaml gives the use one value.
+func (s *fieldUse) isStatedConstant() bool {
+	if !s.isSent {
+		return false
+	}
+	binding := s.step.FindBinding(s.field)
+	return binding != nil && len(binding.Stated) == 1
+}
+
+// sample is one profiled value of a use.
 type sample struct {
-	site    int
+	use     int
 	value   uint64
 	time    int64
 	message *profile.Message
@@ -51,12 +66,14 @@ type sample struct {
 type ruleFlow struct {
 	rule        *model.Rule
 	traces      *traceVariables
-	sites       []*site // in pre-order
-	indexes     map[siteName]int
+	uses        []*fieldUse // in pre-order
+	indexes     map[useName]int
 	returns     map[*model.Step]*model.Step  // the return that ends the sequence around a step, if any
+	positions   map[*model.Step]int          // in pre-order
+	clusters    map[int]*cluster             // by fieldUse.cluster
 	instances   map[*profile.Endpoint]uint64 // the values of destinations
 	activations []activation
-	// tallies compares each sent site (second) with the latest earlier value of each site (first).
+	// tallies compares each sent use (second) with the latest earlier value of each use (first).
 	tallies map[indexPair]*tally
 }
 
@@ -66,15 +83,19 @@ type activation struct {
 }
 
 func newRuleFlow(rule *model.Rule, paths []align.Path, types map[string]*wire.Type, traces *traceVariables) *ruleFlow {
-	f := &ruleFlow{rule: rule, traces: traces, indexes: map[siteName]int{}, instances: map[*profile.Endpoint]uint64{}, tallies: map[indexPair]*tally{}}
-	f.listSites(types)
+	f := &ruleFlow{
+		rule: rule, traces: traces, indexes: map[useName]int{}, returns: map[*model.Step]*model.Step{}, positions: map[*model.Step]int{},
+		clusters: map[int]*cluster{}, instances: map[*profile.Endpoint]uint64{}, tallies: map[indexPair]*tally{},
+	}
+	f.listUses(types)
 	for _, path := range paths {
 		samples := f.listSamples(path)
 		for index := range samples {
 			current := &samples[index]
 			current.earlier = samples[:index]
-			owner := f.sites[current.site]
+			owner := f.uses[current.use]
 			owner.samples = append(owner.samples, current)
+			f.clusters[owner.cluster].sampleCount++
 			ensureEntry(owner.byInstance, path.Trigger.To).addValue(current.value)
 		}
 		f.activations = append(f.activations, activation{path.Trigger, samples})
@@ -82,22 +103,23 @@ func newRuleFlow(rule *model.Rule, paths []align.Path, types map[string]*wire.Ty
 	return f
 }
 
-func (f *ruleFlow) listSites(types map[string]*wire.Type) {
-	f.addFieldSites(site{bindings: &f.rule.TriggerFields}, types[f.rule.Trigger])
+func (f *ruleFlow) listUses(types map[string]*wire.Type) {
+	f.addFieldUses(fieldUse{bindings: &f.rule.TriggerFields}, types[f.rule.Trigger])
 	timeoutSteps := map[*model.Step]bool{}
-	f.returns = map[*model.Step]*model.Step{}
 	for step := range model.WalkSteps(f.rule.Steps) {
-		if f.recordReturns(step); !step.IsMessage() {
+		f.positions[step] = len(f.positions)
+		f.recordReturns(step)
+		if !step.IsMessage() {
 			continue
 		}
-		name := siteName{step: step}
-		f.addFieldSites(site{siteName: name, bindings: &step.Fields, isSent: true, onTimeout: timeoutSteps[step]}, types[step.Message])
+		name := useName{step: step}
+		f.addFieldUses(fieldUse{useName: name, bindings: &step.Fields, isSent: true, onTimeout: timeoutSteps[step]}, types[step.Message])
 		if step.Operation != model.Reply && !step.FanoutAll {
-			f.addSite(site{siteName: name, isSent: true})
+			f.addUse(fieldUse{useName: name, isSent: true})
 		}
 		for index := range step.Outcomes {
 			if outcome := &step.Outcomes[index]; model.IsReplyOutcome(outcome.Reply) {
-				f.addFieldSites(site{siteName: name, bindings: &outcome.Fields}, types[outcome.Reply])
+				f.addFieldUses(fieldUse{useName: name, bindings: &outcome.Fields}, types[outcome.Reply])
 			}
 		}
 		if branch := step.FindCase(model.TimeoutOutcome); branch != nil {
@@ -118,31 +140,28 @@ func (f *ruleFlow) recordReturns(step *model.Step) {
 	}
 }
 
-// canPrecede reports whether a site can be followed by one that is later in pre-order.
-func (f *ruleFlow) canPrecede(source, target *site) bool {
+// canPrecede reports whether a use can be followed by one that is later in pre-order.
+func (f *ruleFlow) canPrecede(source, target *fieldUse) bool {
 	end := f.returns[source.step]
-	for step := range model.WalkSteps(f.rule.Steps) {
-		if step == target.step || step == end {
-			return step == target.step
-		}
-	}
-	return false
+	return end == nil || f.positions[target.step] < f.positions[end]
 }
 
-func (f *ruleFlow) addFieldSites(template site, messageType *wire.Type) {
+func (f *ruleFlow) addFieldUses(template fieldUse, messageType *wire.Type) {
 	for _, field := range messageType.Fields {
 		template.slotName, template.definition, template.isFailure = slotName{messageType.Name, field.Name}, field, messageType.Failure
-		f.addSite(template)
+		f.addUse(template)
 	}
 }
 
-func (f *ruleFlow) addSite(s site) {
-	s.cluster, s.byInstance = len(f.sites), map[*profile.Endpoint]*distribution{}
+func (f *ruleFlow) addUse(s fieldUse) {
+	s.cluster, s.byInstance = len(f.uses), map[*profile.Endpoint]*distribution{}
 	if variable := f.traces.findVariable(s.messageType, s.field); variable != 0 {
 		s.cluster, s.isTraceWide = int(variable), true
 	}
-	f.indexes[s.siteName] = len(f.sites)
-	f.sites = append(f.sites, &s)
+	f.indexes[s.useName] = len(f.uses)
+	f.uses = append(f.uses, &s)
+	members := &ensureEntry(f.clusters, s.cluster).members
+	*members = append(*members, &s)
 }
 
 func (f *ruleFlow) listSamples(path align.Path) []sample {
@@ -164,9 +183,9 @@ func (f *ruleFlow) listSamples(path align.Path) []sample {
 			if message.Shared == nil {
 				samples = f.appendFields(samples, execution.Step, message, message.SendTime)
 			}
-			if destination, found := f.indexes[siteName{step: execution.Step}]; found && message.Shared == nil {
+			if destination, found := f.indexes[useName{step: execution.Step}]; found && message.Shared == nil {
 				f.instances[message.To] = cmp.Or(f.instances[message.To], uint64(len(f.instances)+1))
-				samples = append(samples, sample{site: destination, value: f.instances[message.To], time: message.SendTime, message: message})
+				samples = append(samples, sample{use: destination, value: f.instances[message.To], time: message.SendTime, message: message})
 			}
 			if reply := execution.FindReply(message); reply != nil && (!reply.Failure || reply == firstFailure) {
 				samples = f.appendFields(samples, execution.Step, reply, reply.ReceiveTime)
@@ -179,8 +198,8 @@ func (f *ruleFlow) listSamples(path align.Path) []sample {
 
 func (f *ruleFlow) appendFields(samples []sample, step *model.Step, message *profile.Message, time int64) []sample {
 	for _, field := range message.Fields {
-		if index, found := f.indexes[siteName{step, slotName{message.Type, field.Name}}]; found {
-			samples = append(samples, sample{site: index, value: field.Value, time: time, message: message})
+		if index, found := f.indexes[useName{step, slotName{message.Type, field.Name}}]; found {
+			samples = append(samples, sample{use: index, value: field.Value, time: time, message: message})
 		}
 	}
 	return samples
