@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"cmp"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -24,12 +23,12 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	if run, err := whole.findLeafRun(event); run != nil || err != nil {
 		return run, err
 	}
-	request, start, err := findStart(event, solutions)
+	request, source, start, err := findStart(event, solutions)
 	if err != nil {
 		return nil, err
 	}
-	if start.partialRun != nil {
-		run, err := whole.assembleRun(start)
+	if start != nil {
+		run, err := whole.assembleRun(source, start)
 		if err != nil || run.containsEvent(event) {
 			return run, err
 		}
@@ -54,32 +53,43 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	return run, nil
 }
 
-// part is a partial run with its tile.
-type part struct {
-	*partialRun
-	tile timeline.Tile
-}
-
-// findStart returns event, or its call if it is a reply, and the partial run from which its run starts.
-func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, start part, err error) {
+// findStart returns event, or its call if it is a reply, and the partial run from which its run starts with the
+// decisions that hold it. start is nil if no run has the event.
+func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, source *decisions, start *storedRun, err error) {
 	reference := event.Ref()
 	if event.Call != nil {
 		reference = *event.Call
 	}
-	for range maxRunTiles {
-		tile := timeline.TileAt(reference.Time)
-		solution, err := solutions.ReadSolution(tile)
-		if err != nil {
-			return nil, part{}, err
-		}
-		found, owner := solution.findEventAndRun(reference)
-		request = cmp.Or(request, found, event)
-		if owner == nil || owner.link == nil {
-			return request, part{owner, tile}, nil
-		}
-		reference = owner.link.Ref()
+	if source, err = readDecisions(solutions, timeline.TileAt(reference.Time)); err != nil {
+		return nil, nil, nil, err
 	}
-	return request, part{}, nil
+	index := FindEventIndex(source.events, reference)
+	if index < 0 {
+		return event, nil, nil, nil
+	}
+	request = &source.events[index]
+	for range maxRunTiles {
+		if index >= len(source.owners) || source.owners[index] == 0 {
+			break
+		}
+		owner := &source.runs[source.owners[index]-1]
+		if owner.link == noEvent {
+			return request, source, owner, nil
+		}
+		index = int(owner.link.index)
+		if source, err = readDecisions(solutions, source.tile+timeline.Tile(owner.link.offset)); err != nil {
+			return nil, nil, nil, err
+		}
+	}
+	return request, nil, nil, nil
+}
+
+func readDecisions(solutions Solutions, tile timeline.Tile) (*decisions, error) {
+	solution, err := solutions.ReadSolution(tile)
+	if err != nil {
+		return nil, err
+	}
+	return solution.getDecisions()
 }
 
 // assembly collects what each tile says about one run. Its slices are reused for the next one.
@@ -92,35 +102,50 @@ type assembly struct {
 	// members holds the trigger and the outbound calls and events, each from the partial run of its own tile.
 	members  []move
 	moves    []move // of the whole run
+	loaded   []move // storage of the moves of parts
 	replayer replayer
 }
 
-func (a *assembly) assembleRun(start part) (*Run, error) {
-	a.parts, a.tiles, a.members = a.parts[:0], a.tiles[:0], a.members[:0]
-	if err := a.addPart(start); err != nil {
+func (a *assembly) assembleRun(source *decisions, start *storedRun) (*Run, error) {
+	a.parts, a.tiles, a.members, a.loaded = a.parts[:0], a.tiles[:0], a.members[:0], a.loaded[:0]
+	if err := a.addPart(source, start, nil); err != nil {
 		return nil, err
 	}
-	visited := []timeline.Tile{start.tile}
+	visited := []timeline.Tile{source.tile}
 	for len(visited) < maxRunTiles {
 		next := slices.IndexFunc(a.tiles, func(tile timeline.Tile) bool { return !slices.Contains(visited, tile) })
 		if next < 0 {
 			break
 		}
-		tile := a.tiles[next]
-		visited = append(visited, tile)
-		solution, err := a.solutions.ReadSolution(tile)
-		if err != nil {
+		visited = append(visited, a.tiles[next])
+		if err := a.addContinuations(a.tiles[next]); err != nil {
 			return nil, err
-		}
-		for _, index := range solution.continuations {
-			if continuation := &solution.partialRuns[index]; a.findMember(continuation.link) != nil {
-				if err := a.addPart(part{continuation, tile}); err != nil {
-					return nil, err
-				}
-			}
 		}
 	}
 	return a.buildRun()
+}
+
+// addContinuations adds the partial runs of a tile whose link is a member.
+func (a *assembly) addContinuations(tile timeline.Tile) error {
+	source, err := readDecisions(a.solutions, tile)
+	if err != nil {
+		return err
+	}
+	for index := range source.runs {
+		run := &source.runs[index]
+		if run.link == noEvent {
+			continue
+		}
+		link := slices.IndexFunc(a.members, func(member move) bool {
+			return member.index == run.link.index && timeline.TileAt(member.event.Time) == tile+timeline.Tile(run.link.offset)
+		})
+		if link >= 0 {
+			if err := a.addPart(source, run, &a.members[link]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func isRequest(m *move) bool { return m.event != nil && m.event.Kind != wire.KindReply }
@@ -146,14 +171,19 @@ func (a *assembly) addTiles(start, end int64) {
 	}
 }
 
-func (a *assembly) addPart(next part) error {
+// addPart adds a partial run, which is attached to the member link unless that is nil.
+func (a *assembly) addPart(source *decisions, stored *storedRun, link *move) error {
+	next, err := a.loadPart(source, stored)
+	if err != nil {
+		return err
+	}
 	a.parts = append(a.parts, next)
-	for _, span := range next.resumptions {
-		a.addTiles(span.Start, span.End)
+	for _, later := range source.resumptions[stored.resumptions.start:stored.resumptions.end] {
+		a.addTiles((source.tile + timeline.Tile(later.first)).Range().Start, (source.tile + timeline.Tile(later.last)).Range().Start)
 	}
 	// The partial run's confidences assume that the run has its link, and the earlier events that it chose.
 	maxConfidence := float32(1)
-	if link := a.findMember(next.link); link != nil && link.event.Outbound {
+	if link != nil && link.event.Outbound {
 		maxConfidence = link.confidence
 	}
 	for _, member := range next.moves {
@@ -171,14 +201,13 @@ func (a *assembly) addPart(next part) error {
 		// The partial run has weighed what can follow a reply that it knows.
 		isWeighed := member.reply != nil && !member.reply.Failure && next.moves[len(next.moves)-1].action != lattice.Deviate
 		if (member.reply == nil || member.reply.Origin == wire.Lost) && member.event.Kind == wire.KindCall {
-			var err error
 			if member.reply, err = a.solutions.FindReply(member.event); err != nil {
 				return err
 			}
 			a.addTimeoutTiles(&member)
 			isWeighed = false
 		}
-		if member.reply != nil && !isWeighed && a.solver.library.Host(a.host).CanSendNear(member.reply) {
+		if member.reply != nil && !isWeighed && source.host.CanSendNear(member.reply) {
 			a.addTiles(member.reply.Time, member.reply.Time)
 		}
 		a.members = append(a.members, member)

@@ -35,7 +35,7 @@ type sample struct {
 }
 
 func (p *problem) classifyDelay(label *lattice.Label) sample {
-	class := delayClass{slices.Index(p.window.Host.Components, label.Program.Component), label.Timing.Chain()}
+	class := delayClass{label.Program.ComponentPosition, label.Timing.Chain()}
 	return sample{&label.Timing, class, lattice.FindInterval(p.window.Events[label.Event].Time - label.Timing.Delay())}
 }
 

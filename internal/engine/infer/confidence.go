@@ -21,7 +21,7 @@ const (
 	// faultCorrelation is how much likelier than in the profile a hidden fault is in a run that received a failure.
 	faultCorrelation = 10
 	// minAlternativeProbability and maxAlternatives select the alternatives that a step lists.
-	minAlternativeProbability = 0.02
+	minAlternativeProbability = 0.005
 	maxAlternatives           = 3
 )
 
@@ -106,11 +106,11 @@ func isSameStep(a, b *lattice.Label) bool {
 }
 
 // computeStepConfidence returns the probability of the step on an edge of the chosen path, and its alternatives.
-func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
+func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 	labels, chosen := e.labels[e.run], &e.assignment.Lattices[e.run]
 	step := labels[edge]
 	probability := e.marginals[edge]
-	var alternatives []Alternative
+	var alternatives []alternative
 	if probability < 0.9999 {
 		probability = 0
 		for other, label := range labels {
@@ -119,23 +119,23 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, *[]Alternative) {
 			}
 		}
 		if probability < 1-minAlternativeProbability {
-			alternatives = append(alternatives, Alternative{Rule: e.findAlternativeRule(), Probability: 1 - probability})
+			alternatives = append(alternatives, e.describeOtherPath(float32(1-probability)))
 		}
 	}
 	agreeingOdds := float32(1)
-	for _, alternative := range chosen.Alternatives {
-		if slices.ContainsFunc(alternative.Path, func(other int32) bool { return isSameStep(step, labels[other]) }) {
-			agreeingOdds += alternative.Odds
-		} else if share := float64(alternative.Odds / e.totalOdds); share >= minAlternativeProbability {
-			alternatives = addAlternative(alternatives, e.describeAlternative(alternative, share))
+	for _, exchange := range chosen.Alternatives {
+		if slices.ContainsFunc(exchange.Path, func(other int32) bool { return isSameStep(step, labels[other]) }) {
+			agreeingOdds += exchange.Odds
+		} else if share := exchange.Odds / e.totalOdds; share >= minAlternativeProbability {
+			alternatives = addAlternative(alternatives, e.describeExchange(exchange, share))
 		}
 	}
 	confidence := e.maxConfidence * float32(min(e.discountForFaults(probability), 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
 	if len(alternatives) == 0 {
 		return confidence, nil
 	}
-	slices.SortStableFunc(alternatives, func(a, b Alternative) int { return cmp.Compare(b.Probability, a.Probability) })
-	return confidence, new(alternatives[:min(len(alternatives), maxAlternatives)])
+	slices.SortStableFunc(alternatives, func(a, b alternative) int { return cmp.Compare(b.probability, a.probability) })
+	return confidence, alternatives[:min(len(alternatives), maxAlternatives)]
 }
 
 // boundByPrices bounds the probability that competition for events leaves the run the step on an edge, from its
@@ -155,40 +155,41 @@ func (e *estimate) boundByPrices(edge int32, ownProbability float32) float32 {
 	return 1 - float32(deficit*max(deficit, 0)/2)
 }
 
-func addAlternative(alternatives []Alternative, next Alternative) []Alternative {
+func addAlternative(alternatives []alternative, next alternative) []alternative {
 	for index := range alternatives {
-		if alternatives[index].Trigger == next.Trigger && alternatives[index].Rule == next.Rule {
-			alternatives[index].Probability += next.Probability
+		if other := &alternatives[index]; other.trigger == next.trigger && other.program == next.program && other.instruction == next.instruction {
+			other.probability += next.probability
 			return alternatives
 		}
 	}
 	return append(alternatives, next)
 }
 
-func (e *estimate) describeAlternative(other assign.Alternative, probability float64) Alternative {
-	if other.Partner == assign.None {
-		return Alternative{Rule: UnmodeledRule, Probability: probability}
+func (e *estimate) describeExchange(exchange assign.Alternative, probability float32) alternative {
+	result := alternative{index: assign.None, probability: probability}
+	if exchange.Partner == assign.None {
+		return result
 	}
-	root := e.roots[other.Partner]
-	alternative := Alternative{Rule: root.Programs[0].Name, Probability: probability}
+	root := e.roots[exchange.Partner]
+	result.program = root.Programs[0]
 	if trigger := e.window.Events[root.Event].Source; !trigger.Outbound {
-		alternative.Trigger = trigger
+		result.trigger, result.index = trigger, root.Event
 	}
-	return alternative
+	return result
 }
 
-// findAlternativeRule returns the rule of the most probable message that the chosen path lacks, or the run's
-// rule if the likeliest alternative only omits steps.
-func (e *estimate) findAlternativeRule() string {
+// describeOtherPath names the most probable message that the chosen path lacks, or the run's rule if the likeliest
+// other path only omits steps.
+func (e *estimate) describeOtherPath(probability float32) alternative {
 	labels := e.labels[e.run]
-	rule, best := e.roots[e.run].Programs[0].Name, minAlternativeProbability
+	result, best := alternative{program: e.roots[e.run].Programs[0], index: assign.None, probability: probability}, minAlternativeProbability
 	for edge, label := range labels {
 		if label != nil && label.Action == lattice.Transmit && e.marginals[edge] > best &&
 			!slices.ContainsFunc(e.assignment.Lattices[e.run].Path, func(other int32) bool { return isSameStep(label, labels[other]) }) {
-			rule, best = label.Instruction.Name, e.marginals[edge]
+			result.program, result.instruction, best = label.Program, label.Instruction, e.marginals[edge]
 		}
 	}
-	return rule
+	return result
 }
 
 // estimateOmissionProbabilities returns, for the runs of the tile, the probability that they lack an unexplained message.

@@ -94,7 +94,7 @@ type testHost struct {
 	events []wire.Event
 }
 
-func newTestHost(t *testing.T, moveTimeout time.Duration) *testHost {
+func newTestHost(t testing.TB, moveTimeout time.Duration) *testHost {
 	t.Helper()
 	solver, err := NewSolver(newTestModel(moveTimeout))
 	if err != nil {

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxLookahead bounds how far after a tile the solver reads. A complete answer waits for that much coverage.
-	maxLookahead = int64(750 * time.Millisecond)
+	// MaxLookahead bounds how far after a tile the solver reads. A complete answer waits for that much coverage.
+	MaxLookahead = int64(750 * time.Millisecond)
 	// competingCallDistance is the time between two equal calls within which their runs can exchange messages.
 	competingCallDistance = int64(5 * time.Millisecond)
 )
@@ -22,7 +22,7 @@ func (s *scope) readAhead() error {
 	for tile := timeline.TileAt(s.contested.Start); tile.Range().Start < s.visible.End; tile++ {
 		open = s.updateOpenCalls(open, s.tiles[tile].Events)
 	}
-	for s.visible.End < s.core.End+maxLookahead && hasCompetingCalls(open) {
+	for s.visible.End < s.core.End+MaxLookahead && hasCompetingCalls(open) {
 		tile := timeline.TileAt(s.visible.End)
 		observation, err := s.observations.ReadObservation(tile, true)
 		if err != nil || len(observation.Missing) > 0 {
@@ -60,7 +60,7 @@ func (s *scope) updateOpenCalls(open []*wire.Event, events []wire.Event) []*wire
 	return remaining
 }
 
-// hasCompetingCalls reports whether one component received two of calls, which are sorted by time, within rivalDistance.
+// hasCompetingCalls reports whether one component received two of calls, which are sorted by time, within competingCallDistance.
 func hasCompetingCalls(calls []*wire.Event) bool {
 	for index, call := range calls {
 		for _, later := range calls[index+1:] {

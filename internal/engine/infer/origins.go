@@ -200,7 +200,7 @@ func (r *replayer) isGuess(origin int) bool {
 func (r *replayer) describeOrigin(origin int, moves []move) rival {
 	step, source := &r.steps[origin], &moves[r.details[origin].move]
 	description := rival{
-		move:    move{action: source.action, program: source.program, instruction: source.instruction, event: source.event, to: step.To, outcome: program.NoMessage},
+		move:    move{action: source.action, program: source.program, instruction: source.instruction, event: source.event, index: source.index, to: step.To, outcome: program.NoMessage},
 		isReply: origin > 0 && r.details[origin].instruction == nil,
 	}
 	switch {

@@ -1,8 +1,6 @@
 package infer
 
 import (
-	"slices"
-
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
@@ -54,7 +52,7 @@ func (p *problem) countOvertakes() []overlapCounts {
 		if label == nil {
 			continue
 		}
-		component := slices.Index(components, label.Program.Component)
+		component := label.Program.ComponentPosition
 		previous := latest[component]
 		latest[component] = label
 		if previous == nil || !shareQueues(previous.Timing.Chain(), label.Timing.Chain()) {

@@ -41,7 +41,7 @@ type problem struct {
 	widened map[int32]bool
 	// eventRuns holds the run of each event. listSuspects fills it if it is empty.
 	eventRuns []int32
-	// hasUnmodeled: lacksRule holds for an event of the core.
+	// hasUnmodeled: lacksRule holds for an event of the core, or the host differs from the deployment.
 	hasUnmodeled bool
 	// maxConfidences holds the highest confidence that the search for each run justifies.
 	maxConfidences []float32
@@ -49,16 +49,22 @@ type problem struct {
 	budget, wideningWork int
 	moves                []move // scratch
 	replayer             replayer
+	decisions            decisions
+	encoder              columnCoder
+	// tileStarts holds the index in the window of the first event of each tile.
+	tileStarts map[timeline.Tile]int32
 }
 
 // loadScope indexes the events of a scope and lists the runs that can be active in its contested range.
-func (p *problem) loadScope(host deployment.HostIndex, extent *scope) {
+func (p *problem) loadScope(extent *scope) {
 	eventCount := 0
 	for _, observation := range extent.tiles {
 		eventCount += len(observation.Events)
 	}
-	p.window.Reset(p.solver.library, host, extent.core.Start, extent.visible.End, eventCount)
+	p.window.Reset(p.solver.library, extent.host, extent.core.Start, extent.visible.End, eventCount)
+	p.tileStarts = map[timeline.Tile]int32{}
 	for _, tile := range slices.Sorted(maps.Keys(extent.tiles)) {
+		p.tileStarts[tile] = int32(len(p.window.Events))
 		events := extent.tiles[tile].Events
 		for index := range events {
 			p.window.Add(&events[index])
@@ -92,7 +98,7 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 	p.eventRuns = p.eventRuns[:0]
 	p.coreStart, p.coreEnd = p.window.FindRange(core)
 	start, end := p.window.FindRange(contested)
-	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, false
+	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, !p.window.Host.Variant.IsZero()
 	for index := start; index < end; index++ {
 		event, entry := &p.window.Events[index], &p.assignment.Events[index]
 		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && !event.IsFollower {

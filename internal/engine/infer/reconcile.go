@@ -8,16 +8,15 @@ import (
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 // reconcileParts returns a partial run whose wire messages are members. Nearly always one tile has seen exactly these.
 func (a *assembly) reconcileParts() partialRun {
 	if index := slices.IndexFunc(a.parts, a.isComplete); index >= 0 {
-		return *a.parts[index].partialRun
+		return a.parts[index].partialRun
 	}
-	parsed := a.solver.parseAgain(a.host, a.members, a.parts[0].moves[0].program)
+	parsed := a.solver.parseAgain(a.parts[0].host, a.members, a.parts[0].moves[0].program)
 	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
 		return parsed
 	}
@@ -38,7 +37,7 @@ func (a *assembly) countMembers(candidate *partialRun) (count int) {
 func (a *assembly) spliceParts() partialRun {
 	moves := slices.Clone(a.parts[len(a.parts)-1].moves)
 	moves[0] = a.parts[0].moves[0]
-	if moves[0].program != a.parts[len(a.parts)-1].moves[0].program {
+	if !moves[0].program.IsSameAs(a.parts[len(a.parts)-1].moves[0].program) {
 		moves = slices.Clone(a.parts[0].moves)
 	}
 	isForeign := func(m move) bool {
@@ -52,7 +51,7 @@ func (a *assembly) spliceParts() partialRun {
 			continue
 		}
 		isSibling := func(m move) bool {
-			return m.action == lattice.Transmit && m.program == member.program && m.depth == member.depth
+			return m.action == lattice.Transmit && m.program.IsSameAs(member.program) && m.depth == member.depth
 		}
 		if index := slices.IndexFunc(moves, func(m move) bool { return isSibling(m) && m.instruction == member.instruction && isForeign(m) }); index >= 0 {
 			moves[index] = member
@@ -85,7 +84,7 @@ func (a *assembly) isComplete(candidate part) bool {
 
 // parseAgain finds the best path of root through exactly the given messages, for a run that no single
 // tile saw whole or about which tiles disagree.
-func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *program.Program) partialRun {
+func (s *Solver) parseAgain(host *program.Host, members []move, root *program.Program) partialRun {
 	var events []*wire.Event
 	lowestConfidence := float32(1)
 	for _, member := range members {
@@ -114,9 +113,9 @@ func (s *Solver) parseAgain(host deployment.HostIndex, members []move, root *pro
 	p.assignEvents()
 	var best partialRun
 	for run := range p.roots {
-		var next partialRun
-		if p.extractPartialRun(run, &next); len(next.moves) > len(best.moves) {
+		if next := p.extractPartialRun(run); len(next.moves) > len(best.moves) {
 			best = next
+			best.moves = slices.Clone(next.moves)
 		}
 	}
 	for index := range best.moves {

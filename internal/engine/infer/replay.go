@@ -141,8 +141,8 @@ func (r *replayer) replayTransmission(m *move) {
 		step.To, r.details[parent].reply = r.steps[parent].From, len(r.steps)
 	}
 	if m.event == nil || !isReply {
-		if m.alternatives != nil {
-			step.Alternatives = *m.alternatives
+		for _, other := range m.alternatives {
+			step.Alternatives = append(step.Alternatives, Alternative{other.trigger, getRuleName(other.program, other.instruction), float64(other.probability)})
 		}
 		step.Confidence = float64(m.confidence)
 	}
@@ -160,6 +160,17 @@ func (r *replayer) replayTransmission(m *move) {
 		replyIndex := r.addStep(reply, m.outcome, detail{})
 		r.details[index].reply = replyIndex
 	}
+}
+
+// getRuleName returns the name of instruction, or else of handler, or else UnmodeledRule.
+func getRuleName(handler *program.Program, instruction *program.Instruction) string {
+	switch {
+	case instruction != nil:
+		return instruction.Name
+	case handler != nil:
+		return handler.Name
+	}
+	return UnmodeledRule
 }
 
 func (d *detail) isConcurrentWith(other *detail) bool {

@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -50,10 +51,10 @@ func ListVisibleTiles(tile timeline.Tile) []timeline.Tile {
 	return tiles
 }
 
-func readScope(host *program.Host, tile timeline.Tile, observations Observations) (*scope, error) {
+func readScope(library *program.Library, host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
 	core := tile.Range()
 	s := &scope{
-		host: host, observations: observations, core: core,
+		observations: observations, core: core,
 		tiles:        map[timeline.Tile]*wire.Observation{},
 		contested:    timeline.Range{Start: core.Start - contestedMargin, End: core.End + contestedMargin},
 		visible:      timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
@@ -62,15 +63,21 @@ func readScope(host *program.Host, tile timeline.Tile, observations Observations
 		indexedTiles: map[timeline.Tile]bool{},
 		traced:       map[*wire.Event]bool{},
 	}
-	var lateReplies []*wire.Event
+	var visible []*wire.Observation
 	for _, next := range ListVisibleTiles(tile) {
 		observation, err := observations.ReadObservation(next, false)
 		if err != nil {
 			return nil, err
 		}
-		s.tiles[next] = observation
+		s.tiles[next], visible = observation, append(visible, observation)
+	}
+	var variant program.Variant
+	variant.Placement, variant.IsMoved = wire.FindPlacement(library.Model.Deployment, host, visible...)
+	s.host = library.LinkVariant(host, variant)
+	var lateReplies []*wire.Event
+	for _, observation := range visible {
 		for index := range observation.Events {
-			if event := &observation.Events[index]; event.Call != nil && s.isLate(event) && host.CanSendNear(event) {
+			if event := &observation.Events[index]; event.Call != nil && s.isLate(event) && s.host.CanSendNear(event) {
 				lateReplies = append(lateReplies, event)
 			}
 		}

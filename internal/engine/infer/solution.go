@@ -1,209 +1,202 @@
 package infer
 
 import (
-	"slices"
+	"fmt"
+	"sync"
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
-// minResumptionPosterior is the probability from which an event of a later tile makes FindRun consult that tile.
-const minResumptionPosterior = 1e-3
-
 // Solution is the result of solving one tile. It is immutable. It alone decides to which run each event
 // of its tile belongs, so that no event can be in two runs.
+//
+// It holds the encoded decisions and decodes them on first use, so a computed and a stored solution cannot differ.
 type Solution struct {
-	events      []wire.Event
-	owners      []int32 // by event: 1 + the index into partial runs, or 0
-	partialRuns []partialRun
-	// continuations lists the partial runs that have a link.
-	continuations []int32
-	moveCount     int
+	library *program.Library
+	host    deployment.HostIndex
+	tile    timeline.Tile
+	events  []wire.Event
+	data    []byte
+
+	once    sync.Once
+	decoded *decisions
+	err     error
 }
 
-// partialRun is one tile's view of a run. It is authoritative only for the events of that tile.
-type partialRun struct {
-	moves []move
-	// link is an event of the run in another tile, or nil if the run starts in this one.
-	link *wire.Event
+// EncodeSolution returns the stored form of a solution, which the caller must not modify. It is valid for as long
+// as the model and the observations that the solver read stay the same.
+func (s *Solver) EncodeSolution(solution *Solution) []byte { return solution.data }
+
+// DecodeSolution is the inverse of EncodeSolution. events are those of the tile; the result refers to them and to data.
+func (s *Solver) DecodeSolution(host deployment.HostIndex, tile timeline.Tile, events []wire.Event, data []byte) (*Solution, error) {
+	solution := &Solution{library: s.library, host: host, tile: tile, events: events, data: data}
+	if _, err := solution.getDecisions(); err != nil {
+		return nil, err
+	}
+	return solution, nil
+}
+
+// Size returns the approximate memory use in bytes of the decoded solution, without the events.
+func (s *Solution) Size() int {
+	const movesPerEvent = 1
+	return int(unsafe.Sizeof(*s)) + len(s.data) + len(s.events)*(8+movesPerEvent*int(unsafe.Sizeof(storedMove{})))
+}
+
+func (s *Solution) getDecisions() (*decisions, error) {
+	s.once.Do(func() {
+		s.decoded, s.err = decodeDecisions(s)
+		if s.err != nil {
+			s.err = fmt.Errorf("decisions of host %d, tile %d: %w", s.host, s.tile, s.err)
+		}
+	})
+	return s.decoded, s.err
+}
+
+// decisions holds the partial runs of a tile without pointers to other tiles. column.go defines their encoding.
+type decisions struct {
+	host   *program.Host
+	tile   timeline.Tile
+	events []wire.Event
+	// runs is in the order of the first events.
+	runs        []storedRun
+	moves       []storedMove
+	notes       []moveNote
+	resumptions []tileRange
+	// owners holds 1 + the run of each trigger, call and event of the tile, and replies 1 + the reply of each call
+	// if the tile has it. 0 is none.
+	owners, replies []int32
+}
+
+func (d *decisions) reset(host *program.Host, tile timeline.Tile, events []wire.Event) {
+	*d = decisions{host, tile, events, d.runs[:0], d.moves[:0], d.notes[:0], d.resumptions[:0], d.owners[:0], d.replies[:0]}
+}
+
+// span is a range of indexes, from start to before end.
+type span struct{ start, end int32 }
+
+// tileRange holds the offsets of two tiles, and stands for those from first to last.
+type tileRange struct{ first, last int32 }
+
+// maxTileOffset bounds the distance of a tile that decisions refer to.
+const maxTileOffset = 1 << 12
+
+// eventPosition locates an event by the offset of its tile and its index in that tile.
+type eventPosition struct{ offset, index int32 }
+
+var (
+	noEvent = eventPosition{0, -1}
+	// ownReply stands for the reply to the run's trigger.
+	ownReply = eventPosition{0, -2}
+)
+
+// storedRun is the stored form of a partialRun.
+type storedRun struct {
+	moves span
 	// resumptions holds later ranges in which the run may continue.
-	resumptions []timeline.Range
-	// pathConfidence is the probability of the hidden steps given the events; eventConfidence that of the
-	// run's events in this tile.
-	pathConfidence, eventConfidence float32
+	resumptions span
+	// link is an event of the run in an earlier tile, or noEvent if the run starts in this one.
+	link                            eventPosition
+	pathConfidence, eventConfidence confidenceLevel
 }
 
-// move is the durable form of a lattice.Label.
-type move struct {
-	program          *program.Program
-	instruction      *program.Instruction
-	event, reply     *wire.Event
-	shared           *wire.Event // the call that a lattice.Join waits for, unless that is hidden
-	alternatives     *[]Alternative
-	origin           *originEstimate // on a failure or a failed call
-	to               deployment.ComponentIndex
-	outcome          wire.TypeIndex
-	confidence       float32
-	edge             int32 // of the lattice, during extraction
+// storedMove is the stored form of a move. Pairing identifies replies, so they have no position.
+type storedMove struct {
+	shape
+	confidence confidenceLevel
+	event      eventPosition
+	note       int32 // 1 + the index into decisions.notes, or 0
+}
+
+// shape is the part of a move that repeats from run to run.
+type shape struct {
+	rule
+	to, outcome      int32 // may be sameAsEvent
 	action           lattice.Action
 	depth, iteration uint8
+	hasEvent         bool
+	reply            replyState
 }
 
-// Size returns the approximate memory use in bytes, with the events that the solution keeps reachable.
-func (s *Solution) Size() int {
-	return 2*len(s.events)*int(unsafe.Sizeof(wire.Event{})) + len(s.partialRuns)*int(unsafe.Sizeof(partialRun{})) + s.moveCount*int(unsafe.Sizeof(move{}))
+// sameAsEvent is the receiver of the move's event, or the type of its reply.
+const sameAsEvent = -5
+
+// replyState says what the solver saw of the reply to a call.
+type replyState uint8
+
+const (
+	noReply replyState = iota
+	capturedReply
+	lostReply
+)
+
+// rule holds an index into Host.Programs and one into Handler.Messages. -1 is none.
+type rule struct{ program, instruction int32 }
+
+func makeRule(handler *program.Program, instruction *program.Instruction) rule {
+	result := rule{-1, -1}
+	if handler != nil {
+		result.program = int32(handler.Index)
+	}
+	if instruction != nil {
+		result.instruction = int32(instruction.Index)
+	}
+	return result
 }
 
-// findEventAndRun returns the referenced event and the partial run that holds it. Either may be nil.
-func (s *Solution) findEventAndRun(reference wire.Ref) (*wire.Event, *partialRun) {
-	index := FindEventIndex(s.events, reference)
-	switch {
-	case index < 0:
-		return nil, nil
-	case s.owners[index] == 0:
-		return &s.events[index], nil
+func (r rule) resolve(host *program.Host) (handler *program.Program, instruction *program.Instruction) {
+	if r.program >= 0 {
+		handler = host.Programs[r.program]
 	}
-	return &s.events[index], &s.partialRuns[s.owners[index]-1]
+	if r.instruction >= 0 {
+		instruction = handler.Messages[r.instruction]
+	}
+	return handler, instruction
 }
 
-func (p *problem) extractSolution(observation *wire.Observation) *Solution {
-	solution := &Solution{events: observation.Events, owners: make([]int32, len(observation.Events))}
-	var runs []int
-	for run, root := range p.roots {
-		if !p.isLeaf(&p.window.Events[root.Event], root.Programs[0]) && p.overlapsCore(run) {
-			runs = append(runs, run)
-		}
-	}
-	omissionProbabilities := p.estimateOmissionProbabilities(runs)
-	solution.partialRuns = make([]partialRun, len(runs))
-	for index, run := range runs {
-		extracted := &solution.partialRuns[index]
-		p.extractPartialRun(run, extracted)
-		extracted.eventConfidence *= 1 - omissionProbabilities[run]
-		solution.moveCount += len(extracted.moves)
-		if extracted.link = p.findLink(run); extracted.link != nil {
-			solution.continuations = append(solution.continuations, int32(index))
-		}
-		for event := range p.iterateEvents(run) {
-			if p.isInCore(event) {
-				solution.owners[event-p.coreStart] = int32(index + 1)
-			}
-		}
-	}
-	return solution
+// moveNote holds what only uncertain moves and failures have.
+type moveNote struct {
+	alternatives                 [maxAlternatives]storedAlternative
+	rivals                       [maxAlternatives]storedRival
+	alternativeCount, rivalCount int32
+	hasOrigin                    bool
+	originConfidence             confidenceLevel
 }
 
-func (p *problem) isInCore(event int32) bool {
-	return event >= p.coreStart && event < p.coreEnd
+// storedAlternative and storedRival hold the complement of their probability.
+type storedAlternative struct {
+	rule
+	trigger    eventPosition
+	complement confidenceLevel
 }
 
-func (p *problem) overlapsCore(run int) bool {
-	for event := range p.iterateEvents(run) {
-		if p.isInCore(event) {
-			return true
-		}
-	}
-	return false
+type storedRival struct {
+	rule
+	event       eventPosition
+	to, outcome int32
+	isReply     bool
+	complement  confidenceLevel
 }
 
-// findLink returns the event through which the part of a run in this tile is attached to its start. That
-// is the trigger, if the problem had good evidence for it, and otherwise the latest earlier message.
-func (p *problem) findLink(run int) *wire.Event {
-	root := &p.window.Events[p.roots[run].Event]
-	if !root.Source.Outbound {
-		if p.core.Contains(root.Source.Time) {
-			return nil
-		}
-		if root.Partner != assign.None || root.Source.Time >= p.core.Start-contestedMargin {
-			return root.Source
-		}
-	}
-	var link *wire.Event
-	var linkEnd int32
-	for index := range p.iterateEvents(run) {
-		event := &p.window.Events[index]
-		if end := max(index, event.Partner); event.Source.Time < p.core.Start && event.Source.Kind != wire.KindReply && (link == nil || end > linkEnd) {
-			link, linkEnd = event.Source, end
-		}
-	}
-	return link
+// confidenceLevel is an index into confidenceLevels.
+type confidenceLevel uint8
+
+// confidenceLevels lists the confidences that are stored. They are densest around 0.99, from which an answer counts
+// as certain, and include every constant that caps a confidence.
+var confidenceLevels = [...]float32{
+	1, 0.9998, 0.9994, 0.9985, 0.997, 0.995, 0.992, 0.988, 0.98, 0.97, 0.95, 0.93, 0.9, 0.85, 0.8, 0.75, 0.7, 0.65, 0.6, 0.55,
+	0.5, 0.45, 0.4, 0.33, 0.25, 0.18, 0.1, 0.05, 0.02, 0.005,
 }
 
-// appendMoves appends the moves of a path of a run.
-func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
-	for _, edge := range path {
-		label := p.labels[run][edge]
-		if label == nil {
-			continue
-		}
-		next := move{
-			program: label.Program, instruction: label.Instruction, to: label.To, outcome: label.Outcome,
-			edge: edge, action: label.Action, depth: label.Depth, iteration: label.Iteration,
-		}
-		if label.Action == lattice.Join && label.Shared != assign.None {
-			next.shared = p.window.Events[label.Shared].Source
-		}
-		if label.Event == assign.None {
-			moves = append(moves, next)
-		}
-		for index := label.Event; index != assign.None; index = p.window.Events[index].Next {
-			event := &p.window.Events[index]
-			next.event, next.reply = event.Source, nil
-			if event.Partner != assign.None && event.Source.Kind != wire.KindReply {
-				next.reply = p.window.Events[event.Partner].Source
-			}
-			if event.IsFollower || event.Next != assign.None {
-				next.to, next.outcome = event.Source.To, p.findBurstOutcome(run, label, event)
-			}
-			moves = append(moves, next)
-		}
+// roundConfidence returns the nearest level.
+func roundConfidence(confidence float32) confidenceLevel {
+	level := 0
+	for level+1 < len(confidenceLevels) && 2*confidence < confidenceLevels[level]+confidenceLevels[level+1] {
+		level++
 	}
-	return moves
-}
-
-// findBurstOutcome returns how one message of the burst of label ended.
-func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice.Event) wire.TypeIndex {
-	hasReply := event.Partner != assign.None
-	if label.Outcome == program.Timeout && (!hasReply || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
-		return program.Timeout // assumed, since the call outlasts the run's reply
-	}
-	if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil && (hasReply || label.Outcome != wire.UnknownType) {
-		return outcome.Type
-	}
-	return program.NoMessage
-}
-
-// extractPartialRun fills target from the chosen path of a run.
-func (p *problem) extractPartialRun(run int, target *partialRun) {
-	estimate := p.estimateConfidence(run)
-	target.pathConfidence, target.eventConfidence = estimate.path, estimate.computeEventConfidence()
-	moves := p.appendMoves(p.moves[:0], run, p.assignment.Lattices[run].Path)
-	for index := range moves {
-		next := &moves[index]
-		if index > 0 && next.edge == moves[index-1].edge {
-			next.confidence, next.alternatives = moves[index-1].confidence, moves[index-1].alternatives
-			continue
-		}
-		next.confidence, next.alternatives = estimate.computeStepConfidence(next.edge)
-		if label := p.labels[run][next.edge]; label.Latest > p.window.Horizon && label.Instruction.Operation != program.Reply {
-			target.resumptions = append(target.resumptions, timeline.Range{Start: p.window.Origin + label.Earliest.Nanoseconds(), End: p.window.Origin + label.Latest.Nanoseconds()})
-		}
-	}
-	estimate.estimateOrigins(moves)
-	// A later tile may give the run an event that this tile only considered.
-	latest := assign.None
-	for index, edge := range p.assignment.Lattices[run].Edges {
-		if posteriors := p.assignment.Lattices[run].Posterior; posteriors == nil || posteriors[index] >= minResumptionPosterior {
-			latest = max(latest, edge.Event)
-		}
-	}
-	if latest != assign.None && p.window.Events[latest].Source.Time >= p.core.End {
-		target.resumptions = append(target.resumptions, timeline.Range{Start: p.core.End, End: p.window.Events[latest].Source.Time})
-	}
-	target.moves, p.moves = slices.Clone(moves), moves
+	return confidenceLevel(level)
 }

@@ -36,7 +36,7 @@ type Solver struct {
 
 // NewSolver compiles a model.
 func NewSolver(source *model.Model) (*Solver, error) {
-	return NewSolverWithOptions(source, Options{Greedy: source.Parameters.Solver == GreedySolver})
+	return NewSolverWithOptions(source, Options{})
 }
 
 // NewSolverWithOptions is NewSolver for benchmarks.
@@ -62,16 +62,28 @@ func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observ
 	if err != nil {
 		return nil, err
 	}
-	return p.extractSolution(extent.tiles[tile]), nil
+	events := extent.tiles[tile].Events
+	p.extractDecisions(tile, events)
+	data, err := p.encoder.encodeDecisions(s.library, &p.decisions)
+	if err != nil {
+		return nil, err
+	}
+	return &Solution{library: s.library, host: host, tile: tile, events: events, data: data}, nil
 }
 
 // solveTile solves a tile, and adds earlier runs if messages stay unexplained that they may have sent.
 func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
-	extent, err := readScope(p.solver.library.Host(host), tile, observations)
+	extent, err := readScope(p.solver.library, host, tile, observations)
 	if err != nil {
 		return nil, err
 	}
-	p.loadScope(host, extent)
+	p.loadScope(extent)
+	if peers := p.solver.library.ListExtraPeers(extent.host, p.window.Unmatched); len(peers) > 0 {
+		variant := extent.host.Variant
+		variant.ExtraPeers = peers
+		extent.host = p.solver.library.LinkVariant(host, variant)
+		p.loadScope(extent)
+	}
 	p.solveAssignment()
 	unexplained := p.listUnexplained()
 	if len(unexplained) == 0 {
@@ -89,7 +101,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	if len(extent.tiles) == tileCount {
 		p.addRuns(starts)
 	} else if len(starts) > 0 {
-		p.loadScope(host, extent)
+		p.loadScope(extent)
 		p.solveAssignment()
 	}
 	return extent, err

@@ -1,8 +1,8 @@
 package infer
 
 import (
+	"bytes"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -117,7 +117,7 @@ func TestSolutionDoesNotDependOnParallelism(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if !reflect.DeepEqual(solutions[0], solutions[1]) {
+	if !bytes.Equal(solutions[0].data, solutions[1].data) {
 		t.Fatal("the solutions with parallelism 1 and 8 differ")
 	}
 }
@@ -125,12 +125,12 @@ func TestSolutionDoesNotDependOnParallelism(t *testing.T) {
 func TestBuildingLatticesStopsAtItsBudget(t *testing.T) {
 	const budget = 100_000
 	h := newFloodedHost(t, 400)
-	extent, err := readScope(h.solver.library.Host(0), timeline.TileAt(h.events[0].Time), h)
+	extent, err := readScope(h.solver.library, 0, timeline.TileAt(h.events[0].Time), h)
 	if err != nil {
 		t.Fatal(err)
 	}
 	p := h.solver.acquireProblem(1)
-	p.loadScope(0, extent)
+	p.loadScope(extent)
 	for run := range p.roots {
 		p.jobs = append(p.jobs, job{run: run})
 	}

@@ -1,8 +1,6 @@
 package lattice
 
 import (
-	"slices"
-
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/logspace"
@@ -209,7 +207,7 @@ func (b *Builder) GetWork() (work int, isCut, isExhausted bool) {
 }
 
 func (b *Builder) newFrame(handler *program.Program, signature uint32) frame {
-	return frame{program: handler, signature: signature, conditions: &b.Conditions[slices.Index(b.Window.Host.Components, handler.Component)]}
+	return frame{program: handler, signature: signature, conditions: &b.Conditions[handler.ComponentPosition]}
 }
 
 func mixSignature(parent uint32, messageType wire.TypeIndex, to deployment.ComponentIndex) uint32 {

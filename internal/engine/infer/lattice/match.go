@@ -101,7 +101,7 @@ func (b *Builder) matchLost(at *site, s *state, index, lost int32) {
 		score -= logspace.Log(float64(len(at.targets.Remote)))
 	}
 	for _, to := range at.targets.Remote {
-		if b.Window.Library.Model.Deployment.GetComponentHost(to) == event.Source.Peer &&
+		if (to == event.Source.To || b.Window.Library.Model.Deployment.MayRunOn(to, event.Source.Peer)) &&
 			(at.to == deployment.UnknownComponent || at.to == to) &&
 			(event.Source.To == deployment.UnknownComponent || event.Source.To == to) {
 			b.addMatch(at, s, match{index, lost, to, score, timing.Score(at.conditions.At(s.clock[0].anchor))})

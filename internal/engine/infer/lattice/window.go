@@ -67,6 +67,8 @@ type Window struct {
 	// beam is narrower there.
 	FocusStart, FocusEnd delay.Ticks
 	Events               []Event
+	// Unmatched holds the captured calls and events that were sent and belong to no stream.
+	Unmatched []*wire.Event
 
 	streams        []stream
 	failureStreams []int // that hold a failure message
@@ -78,10 +80,11 @@ type Window struct {
 }
 
 // Reset empties w, and prepares it for eventCount events.
-func (w *Window) Reset(library *program.Library, host deployment.HostIndex, origin, horizon int64, eventCount int) {
-	w.Library, w.Host, w.Origin = library, library.Host(host), origin
+func (w *Window) Reset(library *program.Library, host *program.Host, origin, horizon int64, eventCount int) {
+	w.Library, w.Host, w.Origin = library, host, origin
 	w.Horizon = w.ToTicks(horizon)
 	w.Events, w.lost, w.failureStreams = slices.Grow(w.Events[:0], eventCount), w.lost[:0], w.failureStreams[:0]
+	w.Unmatched = w.Unmatched[:0]
 	size := 256
 	for size < 8*eventCount {
 		size *= 2
@@ -117,6 +120,9 @@ func (w *Window) Add(source *wire.Event) {
 		w.lost = append(w.lost, index)
 	case source.Outbound:
 		w.addToStreams(&event, index)
+		if event.Stream < 0 {
+			w.Unmatched = append(w.Unmatched, source)
+		}
 	}
 	if source.Outbound || source.Kind == wire.KindReply {
 		w.countValues(source)
@@ -154,7 +160,7 @@ func (w *Window) findReceiver(receivers []deployment.ComponentIndex, message *wi
 	}
 	if message.To == deployment.UnknownComponent && message.IsConnectionAttempt() {
 		for _, receiver := range receivers {
-			if w.Library.Model.Deployment.GetComponentHost(receiver) == message.Peer {
+			if w.Library.Model.Deployment.MayRunOn(receiver, message.Peer) {
 				return receiver
 			}
 		}

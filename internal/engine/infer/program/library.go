@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -23,6 +25,7 @@ type Library struct {
 	handlers    map[string][]*Handler // by class
 	pooledDelay *delay.Distribution   // for steps that the profile rarely exercised
 	hosts       []func() *Host
+	variants    *lru.Cache[string, *Host]
 }
 
 var operations = map[model.Operation]Operation{
@@ -36,7 +39,12 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 	if err != nil {
 		return nil, err
 	}
+	variants, err := lru.New[string, *Host](maxCachedVariants)
+	if err != nil {
+		return nil, err
+	}
 	library := &Library{
+		variants:           variants,
 		Model:              source,
 		Disabled:           disabled,
 		ValueDistributions: make([]ValueDistribution, 1),
@@ -53,7 +61,7 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 	}
 	library.boundAssumedTimeouts()
 	for index := range source.Deployment.Hosts {
-		library.hosts = append(library.hosts, sync.OnceValue(func() *Host { return library.linkHost(deployment.HostIndex(index)) }))
+		library.hosts = append(library.hosts, sync.OnceValue(func() *Host { return library.linkHost(deployment.HostIndex(index), Variant{}) }))
 	}
 	return library, nil
 }

@@ -38,25 +38,29 @@ func (l *Library) FindSender(host deployment.HostIndex, receiver *Program) deplo
 			}
 		}
 	}
+	candidates := l.Model.Deployment.ListStandbyComponents(host)
 	if !l.Model.Deployment.Hosts[host].IsCaptured() {
-		// The senders of roots have no rules.
-		class := l.Model.Deployment.Components[receiver.Component].Class
-		for _, component := range source.Components {
-			if slices.Contains(l.listPeers(component, class), receiver.Component) {
-				return component
-			}
+		candidates = slices.Concat(source.Components, candidates) // the senders of roots have no rules
+	}
+	class := l.Model.Deployment.Components[receiver.Component].Class
+	for _, component := range candidates {
+		if slices.Contains(l.listPeers(component, class), receiver.Component) {
+			return component
 		}
 	}
 	return deployment.UnknownComponent
 }
 
 // linkHost instantiates the handlers of a host's components and resolves their receivers.
-func (l *Library) linkHost(hostIndex deployment.HostIndex) *Host {
+func (l *Library) linkHost(hostIndex deployment.HostIndex, variant Variant) *Host {
 	site := l.Model.Deployment
-	host := &Host{Components: site.ListHostComponents(hostIndex)}
-	for _, component := range host.Components {
+	host := &Host{Variant: variant, Components: site.ListHostComponents(hostIndex)}
+	if variant.IsMoved {
+		host.Components = variant.Local
+	}
+	for position, component := range host.Components {
 		for _, handler := range l.handlers[site.Components[component].Class] {
-			host.Programs = append(host.Programs, &Program{Handler: handler, Component: component})
+			host.Programs = append(host.Programs, &Program{Handler: handler, Component: component, Index: len(host.Programs), ComponentPosition: position})
 		}
 	}
 	for _, program := range host.Programs {
@@ -78,6 +82,11 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 		return targets
 	}
 	peers := l.listPeers(sender, instruction.Class)
+	for _, extra := range host.Variant.ExtraPeers {
+		if extra.From == sender && l.Model.Deployment.Components[extra.To].Class == instruction.Class {
+			peers = append(peers, extra.To)
+		}
+	}
 	if len(peers) == 0 {
 		for _, local := range host.Components {
 			if local != sender && l.Model.Deployment.Components[local].Class == instruction.Class {
@@ -86,9 +95,12 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 		}
 	}
 	for _, peer := range peers {
-		if l.Model.Deployment.GetComponentHost(peer) != l.Model.Deployment.GetComponentHost(sender) {
+		// A peer that moves within the window is both remote and hidden. A fanout reaches it only once.
+		isRemote := !slices.Contains(host.Components, peer) || slices.Contains(host.Variant.Departed, peer)
+		if isRemote {
 			targets.Remote = append(targets.Remote, peer)
-		} else if receiver := host.FindProgram(peer, instruction.Type); receiver != nil {
+		}
+		if receiver := host.FindProgram(peer, instruction.Type); receiver != nil && !(isRemote && instruction.FanoutAll) {
 			targets.Hidden = append(targets.Hidden, receiver)
 		}
 	}

@@ -139,6 +139,8 @@ type ValueDistribution struct {
 type Program struct {
 	*Handler
 	Component deployment.ComponentIndex
+	// Index is into Host.Programs, and ComponentPosition into Host.Components.
+	Index, ComponentPosition int
 	// Targets holds the possible receivers of each instruction, by Instruction.Index.
 	Targets []Targets
 	// Summary describes a run that starts with this program.
@@ -175,6 +177,7 @@ type Sender struct {
 
 // Host holds the programs of one host.
 type Host struct {
+	Variant    Variant
 	Components []deployment.ComponentIndex
 	Programs   []*Program
 	Streams    []Stream

@@ -1,0 +1,231 @@
+package infer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"kilntrace/internal/engine/infer/entropy"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// The stored form of decisions is one stream of package entropy, with models that start anew in each tile:
+//
+//	event count, variant of the host, then for each run a true bit and the run, then a false bit
+//
+// The functions of the column_*.go files define it for both directions. Each takes the value to encode, which is
+// zero when decoding, and returns or stores the coded value. Everything is predicted from the tile's events and the
+// earlier runs, so that a run that goes as usual takes a bit or two. The encoding is part of model.SolverRevision.
+
+// columnCoder encodes or decodes the decisions of one tile.
+type columnCoder struct {
+	entropy.Coder
+	*decisions
+	library *program.Library
+	models  columnModels
+	// requests holds, by message type, the indexes of the calls and events that the host sent.
+	requests [][]int32
+	// lastTrigger is the index of the latest trigger in this tile.
+	lastTrigger int32
+	cursor      runCursor
+	err         error
+}
+
+// columnModels holds the adaptive models.
+type columnModels struct {
+	hasRun, isSameNote, isOtherAnchor, isLinkTrigger entropy.Bit
+	isIrregular                                      [3]entropy.Bit
+	header, triggerKind, triggerRank                 entropy.Number
+	position                                         [positionUses]struct{ offset, delta, index entropy.Number }
+	resumption                                       [3]entropy.Number
+	runConfidence                                    [2][2]entropy.Number
+	shape                                            [shapeFields]entropy.Number
+	moveConfidence                                   [4]entropy.Number
+	hasNote                                          [4]entropy.Bit
+	note                                             [noteFields]entropy.Number
+	isNew                                            [2][3]entropy.Bit
+	rank                                             [3]entropy.Number
+	contexts                                         [contextCount]shapeContext
+}
+
+var errTruncated = errors.New("data ends inside a run")
+
+var decoders = sync.Pool{New: func() any { return new(columnCoder) }}
+
+// encodeDecisions returns the stored form of source.
+func (c *columnCoder) encodeDecisions(library *program.Library, source *decisions) ([]byte, error) {
+	c.StartEncoding()
+	c.decisions, c.library = source, library
+	c.codeHeader(0)
+	for index := range source.runs {
+		c.CodeBit(&c.models.hasRun, true)
+		c.codeRun(&source.runs[index], int32(index))
+	}
+	c.CodeBit(&c.models.hasRun, false)
+	if c.err != nil {
+		return nil, fmt.Errorf("invalid decisions for tile %d: %w", source.tile, c.err)
+	}
+	return slices.Clone(c.FinishEncoding()), nil
+}
+
+func decodeDecisions(source *Solution) (*decisions, error) {
+	c := decoders.Get().(*columnCoder)
+	defer decoders.Put(c)
+	// The slices grow in the coder's memory, and the result gets copies of the exact size.
+	if c.decisions == nil {
+		c.decisions = new(decisions)
+	}
+	c.reset(source.library.Host(source.host), source.tile, source.events)
+	c.library = source.library
+	c.StartDecoding(source.data)
+	c.codeHeader(source.host)
+	for c.err == nil && c.CodeBit(&c.models.hasRun, false) {
+		c.runs = append(c.runs, storedRun{})
+		c.codeRun(&c.runs[len(c.runs)-1], int32(len(c.runs)-1))
+	}
+	if c.IsExhausted() {
+		c.err = errTruncated
+	}
+	result := &decisions{
+		c.host, c.tile, c.events, slices.Clone(c.runs), slices.Clone(c.moves), slices.Clone(c.notes), slices.Clone(c.resumptions),
+		slices.Clone(c.owners), slices.Clone(c.replies),
+	}
+	c.events = nil
+	c.StartDecoding(nil)
+	return result, c.err
+}
+
+// requireRange returns value if it lies in [low, high). Otherwise it records an error and returns low.
+func (c *columnCoder) requireRange(name string, value, low int32, high int) int32 {
+	if value >= low && int(value) < high {
+		return value
+	}
+	if c.err == nil {
+		c.err = fmt.Errorf("%s %d of run %d is outside [%d, %d)", name, value, len(c.runs), low, high)
+	}
+	return low
+}
+
+// codeFlag codes a Boolean under the model of a number.
+func (c *columnCoder) codeFlag(model *entropy.Number, value bool) bool {
+	number := int32(0)
+	if value {
+		number = 1
+	}
+	return c.CodeNumber(model, number) != 0
+}
+
+// codeHeader resets the models, codes the event count and the variant of host, and indexes the events.
+func (c *columnCoder) codeHeader(host deployment.HostIndex) {
+	c.models, c.cursor = columnModels{}, runCursor{trigger: noEvent}
+	c.lastTrigger, c.err = -1, nil
+	count := int32(len(c.events))
+	c.requireRange("event count", c.CodeNumber(&c.models.header, count), count, len(c.events)+1)
+	variant := c.host.Variant
+	if c.codeFlag(&c.models.header, !variant.IsZero()) {
+		variant.IsMoved = c.codeFlag(&c.models.header, variant.IsMoved)
+		variant.Local, variant.Departed = c.codeComponents(variant.Local), c.codeComponents(variant.Departed)
+		var ends []deployment.ComponentIndex
+		for _, peer := range variant.ExtraPeers {
+			ends = append(ends, peer.From, peer.To)
+		}
+		variant.ExtraPeers = nil
+		for ends = c.codeComponents(ends); len(ends) >= 2; ends = ends[2:] {
+			variant.ExtraPeers = append(variant.ExtraPeers, program.Peer{From: ends[0], To: ends[1]})
+		}
+		if c.IsDecoding() && c.err == nil {
+			c.host = c.library.LinkVariant(host, variant)
+		}
+	}
+	c.indexEvents()
+}
+
+func (c *columnCoder) codeComponents(source []deployment.ComponentIndex) (result []deployment.ComponentIndex) {
+	count := c.CodeNumber(&c.models.header, int32(len(source)))
+	for index := 0; index < int(count) && c.err == nil; index++ {
+		var component int32
+		if !c.IsDecoding() {
+			component = int32(source[index])
+		}
+		component = c.requireRange("component", c.CodeNumber(&c.models.header, component), 0, len(c.library.Model.Deployment.Components))
+		result = append(result, deployment.ComponentIndex(component))
+		if c.IsExhausted() {
+			c.err = errTruncated
+		}
+	}
+	return result
+}
+
+// indexEvents fills c.requests and c.replies, and clears c.owners.
+func (c *columnCoder) indexEvents() {
+	c.owners, c.replies = append(c.owners[:0], make([]int32, len(c.events))...), append(c.replies[:0], make([]int32, len(c.events))...)
+	c.requests = slices.Grow(c.requests[:0], len(c.library.Model.Types))[:len(c.library.Model.Types)]
+	for messageType := range c.requests {
+		c.requests[messageType] = c.requests[messageType][:0]
+	}
+	tileStart := c.tile.Range().Start
+	for index := range c.events {
+		switch event := &c.events[index]; {
+		case event.Call != nil && event.Call.Time >= tileStart:
+			if call := FindEventIndex(c.events, *event.Call); call >= 0 && c.replies[call] == 0 {
+				c.replies[call] = int32(index + 1)
+			}
+		case event.Outbound && event.Kind != wire.KindReply && event.Type >= 0:
+			c.requests[event.Type] = append(c.requests[event.Type], int32(index))
+		}
+	}
+}
+
+// The kinds of trigger.
+const (
+	localTrigger = iota
+	timerTrigger
+	foreignTrigger
+	triggerKinds
+)
+
+func (c *columnCoder) codeRun(run *storedRun, index int32) {
+	trigger := noEvent
+	if !c.IsDecoding() {
+		trigger = c.moves[run.moves.start].event
+	}
+	trigger = c.codeTrigger(trigger)
+	c.cursor = runCursor{run: index, trigger: trigger, lastSent: trigger, lastEnd: trigger}
+	c.codeMoves(run)
+	switch {
+	case !c.cursor.hasEarlierEvent && trigger.offset == 0:
+		run.link = noEvent
+	case c.CodeBit(&c.models.isLinkTrigger, run.link == trigger):
+		run.link = trigger
+	default:
+		run.link = c.codePosition(linkPosition, run.link, trigger)
+		c.requireRange("index of the link", run.link.index, noEvent.index, 1<<30)
+	}
+	isCertain := min(c.cursor.lowestConfidence, 1)
+	run.pathConfidence = c.codeLevel(&c.models.runConfidence[0][isCertain], run.pathConfidence, 0)
+	run.eventConfidence = c.codeLevel(&c.models.runConfidence[1][isCertain], run.eventConfidence, c.cursor.lowestConfidence)
+	c.codeResumptions(run)
+}
+
+func (c *columnCoder) codeLevel(model *entropy.Number, level, predicted confidenceLevel) confidenceLevel {
+	value := int32(predicted) + c.CodeNumber(model, int32(level)-int32(predicted))
+	return confidenceLevel(c.requireRange("confidence level", value, 0, len(confidenceLevels)))
+}
+
+func (c *columnCoder) codeResumptions(run *storedRun) {
+	count := c.CodeNumber(&c.models.resumption[0], run.resumptions.end-run.resumptions.start)
+	count = c.requireRange("resumption count", count, 0, maxTileOffset)
+	if c.IsDecoding() {
+		run.resumptions = span{int32(len(c.resumptions)), int32(len(c.resumptions)) + count}
+		c.resumptions = append(c.resumptions, make([]tileRange, count)...)
+	}
+	for index := run.resumptions.start; index < run.resumptions.end; index++ {
+		later := &c.resumptions[index]
+		first := c.requireRange("tile offset", 1+c.CodeNumber(&c.models.resumption[1], later.first-1), -maxTileOffset, maxTileOffset+1)
+		last := c.requireRange("tile offset", first+c.CodeNumber(&c.models.resumption[2], later.last-first), -maxTileOffset, maxTileOffset+1)
+		*later = tileRange{first, last}
+	}
+}

@@ -1,0 +1,340 @@
+package infer
+
+import (
+	"fmt"
+	"slices"
+
+	"kilntrace/internal/engine/infer/entropy"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+const (
+	// contextCount is the size of the hash table of shapeContext.
+	contextCount = 512
+	shapeFields  = 9
+	noteFields   = 12
+	// maxRunMoves bounds the moves that a decoder accepts for one run.
+	maxRunMoves = 1 << 20
+)
+
+// shapeContext remembers the two latest shapes that followed one shape under one caller. The end of a run is the
+// zero shape.
+type shapeContext struct {
+	key    uint32
+	recent [2]shape
+	count  uint8
+	// history has a bit for each of the last two shapes, which is set if it was not recent[0].
+	history uint8
+	// isConcurrent: the message that followed was nearer to the previous one than to the end of its call.
+	isConcurrent bool
+}
+
+// runCursor is what predicts the next move of a run.
+type runCursor struct {
+	run int32
+	// lastSent is the latest trigger, call or event, and lastEnd its reply if this tile has that.
+	trigger, lastSent, lastEnd eventPosition
+	hasEarlierEvent            bool
+	previous                   storedMove
+	repeatCount                int // of the instruction of previous
+	// stack holds, by depth, the rule of the latest move.
+	stack            [program.MaxDepth + 2]rule
+	lowestConfidence confidenceLevel
+	lastNote         int32 // as storedMove.note
+}
+
+func (c *columnCoder) codeMoves(run *storedRun) {
+	c.cursor.stack[0], c.cursor.previous.rule = rule{-1, -1}, rule{-1, -1}
+	if trigger := c.cursor.trigger; trigger.offset == 0 && trigger.index >= 0 && c.err == nil {
+		c.cursor.stack[0] = makeRule(c.host.FindProgram(c.events[trigger.index].To, c.events[trigger.index].Type), nil)
+	}
+	if c.IsDecoding() {
+		run.moves = span{int32(len(c.moves)), int32(len(c.moves))}
+	}
+	for index := run.moves.start; c.err == nil; index++ {
+		var next storedMove
+		if index < run.moves.end {
+			next = c.moves[index]
+		}
+		context := c.findContext()
+		next.shape = c.codeShape(context, next.shape)
+		c.checkShape(&next.shape)
+		if next.action == 0 || c.err != nil {
+			return
+		}
+		c.codeEvent(context, &next)
+		c.codeConfidence(&next)
+		c.advanceCursor(&next)
+		if c.IsDecoding() {
+			c.moves = append(c.moves, next)
+			run.moves.end = run.moves.start + c.requireRange("move count", index+1-run.moves.start, 0, maxRunMoves)
+		}
+	}
+}
+
+func (c *columnCoder) findContext() *shapeContext {
+	cursor, previous := &c.cursor, &c.cursor.previous
+	key := uint32(cursor.stack[previous.depth].program)<<20 ^ uint32(previous.instruction)<<8 ^ uint32(previous.action)<<4 ^ uint32(previous.depth)
+	if previous.depth > 0 {
+		key += (uint32(cursor.stack[previous.depth-1].program)<<12 ^ uint32(cursor.stack[previous.depth-1].instruction)) * 0x85ebca6b
+	}
+	key += (uint32(previous.outcome)<<16 ^ uint32(previous.to) ^ uint32(previous.iteration)<<24) * 0xc2b2ae35
+	if previous.hasEvent && previous.action == lattice.Transmit && cursor.repeatCount < len(c.host.Programs[previous.program].Targets[previous.instruction].Remote) {
+		key = ^key // a fanout goes on
+	}
+	context := &c.models.contexts[key*0x9e3779b1>>16%contextCount]
+	if context.key != key {
+		*context = shapeContext{key: key}
+	}
+	return context
+}
+
+func (c *columnCoder) codeShape(context *shapeContext, value shape) shape {
+	history := min(context.history&3, 2)
+	context.history <<= 1
+	if context.count > 0 && !c.CodeBit(&c.models.isNew[0][history], value != context.recent[0]) {
+		return context.recent[0]
+	}
+	if context.count > 0 {
+		context.history |= 1
+	}
+	if context.count > 1 && !c.CodeBit(&c.models.isNew[1][history], value != context.recent[1]) {
+		value = context.recent[1]
+	} else {
+		value = c.codeNewShape(value)
+	}
+	context.recent, context.count = [2]shape{value, context.recent[0]}, min(context.count+1, 2)
+	return value
+}
+
+// codeNewShape codes each field as its difference from what the program text suggests.
+func (c *columnCoder) codeNewShape(value shape) (result shape) {
+	models, previous := &c.models.shape, &c.cursor.previous
+	codeField := func(field int, value, predicted int32) int32 {
+		return predicted + c.CodeNumber(&models[field], value-predicted)
+	}
+	action, depth := lattice.Transmit, int32(previous.depth)
+	switch _, instruction := previous.resolve(c.host); {
+	case previous.action == 0:
+		action = lattice.Start
+	case previous.action == lattice.Transmit && instruction.Operation == program.Reply && depth == 0:
+		action = 0
+	case previous.action == lattice.Transmit && instruction.Operation == program.Reply:
+		depth--
+	case previous.action == lattice.Transmit && !previous.hasEvent:
+		depth++
+	}
+	result.action = lattice.Action(c.requireRange("action", codeField(0, int32(value.action), int32(action)), 0, int(lattice.Deviate)+1))
+	if result.action == 0 {
+		return result
+	}
+	result.depth = uint8(c.requireRange("depth", codeField(1, int32(value.depth), depth), 0, program.MaxDepth+1))
+	top := c.cursor.stack[result.depth]
+	result.program = c.requireRange("program", codeField(2, value.program, top.program), -1, len(c.host.Programs))
+	instructionCount := 0
+	if result.program >= 0 {
+		instructionCount = len(c.host.Programs[result.program].Messages)
+	}
+	if result.action != lattice.Start {
+		top.instruction++
+	}
+	result.instruction = c.requireRange("instruction", codeField(3, value.instruction, top.instruction), -1, instructionCount)
+	predicted := c.predictShape(result)
+	result.hasEvent = c.codeFlag(&models[4], value.hasEvent != predicted.hasEvent) != predicted.hasEvent
+	if result.hasEvent {
+		predicted.to = sameAsEvent
+	} else {
+		predicted.reply = noReply
+	}
+	result.reply = replyState(c.requireRange("reply state", codeField(5, int32(value.reply), int32(predicted.reply)), 0, int(lostReply)+1))
+	if result.reply == capturedReply && result.action == lattice.Transmit {
+		predicted.outcome = sameAsEvent
+	}
+	result.to = c.requireRange("receiver", codeField(6, value.to, predicted.to), sameAsEvent, len(c.library.Model.Deployment.Components))
+	result.outcome = c.requireRange("outcome", codeField(7, value.outcome, predicted.outcome), sameAsEvent, len(c.library.Model.Types))
+	result.iteration = uint8(codeField(8, int32(value.iteration), 0))
+	return result
+}
+
+// predictShape completes a shape that has its action and its rule.
+func (c *columnCoder) predictShape(known shape) shape {
+	handler, instruction := known.resolve(c.host)
+	known.to, known.outcome = int32(deployment.UnknownComponent), int32(program.NoMessage)
+	switch {
+	case handler == nil:
+		known.to, known.outcome = 0, 0
+	case instruction == nil:
+		known.hasEvent, known.to, known.outcome = c.cursor.trigger != noEvent, int32(handler.Component), 0
+		if c.library.Model.Types[handler.Trigger].Kind == wire.KindCall {
+			known.reply = capturedReply
+		}
+	case instruction.Operation == program.Reply:
+		known.hasEvent = known.depth == 0 && known.action == lattice.Transmit
+	case known.action != lattice.Suspend:
+		targets := &handler.Targets[instruction.Index]
+		known.hasEvent = len(targets.Remote) > 0 && known.action != lattice.Expire
+		if len(targets.Hidden) > 0 {
+			known.to = int32(targets.Hidden[0].Component)
+		}
+		if instruction.Operation == program.Call && known.action == lattice.Transmit {
+			known.reply = capturedReply
+		}
+	}
+	return known
+}
+
+// checkShape records an error unless a move of the shape can follow the previous one.
+func (c *columnCoder) checkShape(next *shape) {
+	previous := &c.cursor.previous
+	isValid := (next.action == lattice.Start) == (previous.action == 0)
+	switch next.action {
+	case 0, lattice.Deviate:
+		isValid = isValid && !next.hasEvent
+	case lattice.Start:
+		isValid = isValid && next.program >= 0 && next.instruction < 0 && next.depth == 0 && next.hasEvent == (c.cursor.trigger != noEvent)
+	default:
+		isValid = isValid && next.instruction >= 0 && (!next.hasEvent || next.action == lattice.Transmit || next.action == lattice.Join)
+	}
+	if !isValid && c.err == nil {
+		c.err = fmt.Errorf("action %d of run %d cannot follow action %d", next.action, c.cursor.run, previous.action)
+	}
+	if c.IsExhausted() {
+		c.err = errTruncated
+	}
+}
+
+// codeEvent codes the event of a move, and makes the run its owner.
+func (c *columnCoder) codeEvent(context *shapeContext, next *storedMove) {
+	_, instruction := next.resolve(c.host)
+	switch {
+	case !next.hasEvent || instruction != nil && instruction.Operation == program.Reply:
+		next.event = noEvent
+		if next.reply != noReply {
+			c.requireRange("reply state without a call", int32(next.reply), 0, 1)
+		}
+		return
+	case next.action == lattice.Start:
+		next.event = c.cursor.trigger
+	case next.action == lattice.Join:
+		next.event = c.codePosition(notePosition, next.event, c.cursor.lastSent)
+		return
+	default:
+		next.event = c.codeRequest(context, next.event, instruction.Type, next.rule == c.cursor.previous.rule)
+	}
+	c.requireRange("event index", next.event.index, 0, 1<<30)
+	c.cursor.hasEarlierEvent = c.cursor.hasEarlierEvent || next.event.offset < 0
+	isRepeated := next.rule == c.cursor.previous.rule && next.iteration == c.cursor.previous.iteration
+	end := next.event
+	if next.event.offset == 0 && c.err == nil {
+		c.owners[next.event.index] = c.cursor.run + 1
+		if reply := c.replies[next.event.index]; reply != 0 && next.action == lattice.Transmit {
+			end.index = reply - 1
+		}
+	}
+	// A fanout ends with its latest reply.
+	if !isRepeated || end.offset != c.cursor.lastEnd.offset || end.index > c.cursor.lastEnd.index {
+		c.cursor.lastEnd = end
+	}
+	c.cursor.lastSent = next.event
+}
+
+func (c *columnCoder) codeConfidence(next *storedMove) {
+	previous, situation := &c.cursor.previous, 0
+	if next.rule == previous.rule {
+		situation = 3
+	} else if previous.confidence != 0 {
+		situation = 2
+	} else if next.event != noEvent && next.action != lattice.Start {
+		situation = 1
+	}
+	next.confidence = c.codeLevel(&c.models.moveConfidence[situation], next.confidence, previous.confidence)
+	c.cursor.lowestConfidence = max(c.cursor.lowestConfidence, next.confidence)
+	noteSituation := 0
+	if confidenceLevels[next.confidence] < 1-minAlternativeProbability {
+		noteSituation = 1
+	}
+	if previous.note != 0 {
+		noteSituation += 2
+	}
+	if !c.CodeBit(&c.models.hasNote[noteSituation], next.note != 0) {
+		return
+	}
+	var note moveNote
+	if !c.IsDecoding() {
+		note = c.notes[next.note-1]
+	}
+	if c.cursor.lastNote != 0 && c.CodeBit(&c.models.isSameNote, note == c.notes[c.cursor.lastNote-1]) {
+		next.note = c.cursor.lastNote
+		return
+	}
+	c.codeNote(&note, next.confidence)
+	if c.IsDecoding() {
+		c.notes = append(c.notes, note)
+		next.note = int32(len(c.notes))
+	}
+	c.cursor.lastNote = next.note
+}
+
+func (c *columnCoder) codeNote(note *moveNote, confidence confidenceLevel) {
+	models := &c.models.note
+	note.alternativeCount = c.requireRange("alternative count", 1+c.CodeNumber(&models[0], note.alternativeCount-1), 0, maxAlternatives+1)
+	for index := range note.alternativeCount {
+		other := &note.alternatives[index]
+		other.rule = c.codeRule(models[1:3], other.rule)
+		other.trigger = c.codeOptionalPosition(&models[3], other.trigger)
+		other.complement = c.codeLevel(&models[4], other.complement, confidence)
+	}
+	note.hasOrigin = c.codeFlag(&models[5], note.hasOrigin)
+	if !note.hasOrigin {
+		return
+	}
+	note.originConfidence = c.codeLevel(&models[6], note.originConfidence, confidence)
+	note.rivalCount = c.requireRange("rival count", c.CodeNumber(&models[7], note.rivalCount), 0, maxAlternatives+1)
+	for index := range note.rivalCount {
+		other := &note.rivals[index]
+		other.rule = c.codeRule(models[8:10], other.rule)
+		other.event = c.codeOptionalPosition(&models[10], other.event)
+		other.isReply = c.codeFlag(&models[10], other.isReply) && other.event != noEvent
+		other.to = c.requireRange("receiver", c.CodeNumber(&models[11], other.to), -1, len(c.library.Model.Deployment.Components))
+		other.outcome = c.requireRange("outcome", c.CodeNumber(&models[11], other.outcome), sameAsEvent, len(c.library.Model.Types))
+		other.complement = c.codeLevel(&models[4], other.complement, 0)
+		c.requireRange("program", other.program, 0, len(c.host.Programs))
+	}
+}
+
+// codeRule codes a rule relative to the program with which the run starts.
+func (c *columnCoder) codeRule(models []entropy.Number, value rule) rule {
+	root := c.cursor.stack[0].program
+	value.program = c.requireRange("program", root+c.CodeNumber(&models[0], value.program-root), -1, len(c.host.Programs))
+	instructionCount := 0
+	if value.program >= 0 {
+		instructionCount = len(c.host.Programs[value.program].Messages)
+	}
+	value.instruction = c.requireRange("instruction", c.CodeNumber(&models[1], value.instruction+1)-1, -1, instructionCount)
+	return value
+}
+
+func (c *columnCoder) codeOptionalPosition(model *entropy.Number, position eventPosition) eventPosition {
+	if c.codeFlag(model, position == noEvent) {
+		return noEvent
+	}
+	return c.codePosition(notePosition, position, c.cursor.trigger)
+}
+
+func (c *columnCoder) advanceCursor(next *storedMove) {
+	cursor := &c.cursor
+	cursor.repeatCount++
+	if next.rule != cursor.previous.rule || next.iteration != cursor.previous.iteration {
+		cursor.repeatCount = 1
+	}
+	cursor.previous, cursor.stack[next.depth] = *next, next.rule
+	if handler, instruction := next.resolve(c.host); next.action == lattice.Transmit && !next.hasEvent {
+		hidden := handler.Targets[instruction.Index].Hidden
+		if index := slices.IndexFunc(hidden, func(receiver *program.Program) bool { return int32(receiver.Component) == next.to }); index >= 0 {
+			cursor.stack[next.depth+1] = makeRule(hidden[index], nil)
+		}
+	}
+}

@@ -1,0 +1,289 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// minResumptionPosterior is the probability from which an event of a later tile makes FindRun consult that tile.
+const minResumptionPosterior = 1e-3
+
+// partialRun is one tile's view of a run. It is authoritative only for the events of that tile.
+type partialRun struct {
+	moves []move
+	// pathConfidence is the probability of the hidden steps given the events; eventConfidence that of the
+	// run's events in this tile.
+	pathConfidence, eventConfidence float32
+}
+
+// move is an edge of the chosen path of a run, or one message of a burst on it.
+type move struct {
+	program      *program.Program
+	instruction  *program.Instruction
+	event, reply *wire.Event
+	shared       *wire.Event // the call that a lattice.Join waits for, unless that is hidden
+	alternatives []alternative
+	origin       *originEstimate // on a failure or a failed call
+	to           deployment.ComponentIndex
+	outcome      wire.TypeIndex
+	confidence   float32
+	// index is that of event or shared: in the window while a tile is solved, and afterwards in its own tile.
+	index            int32
+	edge             int32 // of the lattice, while a tile is solved
+	action           lattice.Action
+	depth, iteration uint8
+}
+
+// alternative is an Alternative. Its rule is that of instruction, or else of program, or else UnmodeledRule.
+type alternative struct {
+	trigger     *wire.Event
+	program     *program.Program
+	instruction *program.Instruction
+	index       int32 // of trigger, as move.index
+	probability float32
+}
+
+// extractDecisions fills p.decisions from the solved problem.
+func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
+	d := &p.decisions
+	d.reset(p.window.Host, tile, events)
+	var runs []int
+	for run, root := range p.roots {
+		if !p.isLeaf(&p.window.Events[root.Event], root.Programs[0]) && p.overlapsCore(run) {
+			runs = append(runs, run)
+		}
+	}
+	slices.SortStableFunc(runs, func(a, b int) int { return cmp.Compare(p.roots[a].Event, p.roots[b].Event) })
+	omissionProbabilities := p.estimateOmissionProbabilities(runs)
+	for _, run := range runs {
+		if omissionProbabilities[run] == 0 && p.isDecidedEarlier(run) {
+			continue
+		}
+		extracted := p.extractPartialRun(run)
+		if extracted.moves[0].action != lattice.Start {
+			continue // no path through its own events is better than leaving all of them unexplained
+		}
+		extracted.eventConfidence *= 1 - omissionProbabilities[run]
+		p.storeRun(run, &extracted)
+	}
+}
+
+func (p *problem) isInCore(event int32) bool {
+	return event >= p.coreStart && event < p.coreEnd
+}
+
+func (p *problem) overlapsCore(run int) bool {
+	for event := range p.iterateEvents(run) {
+		if p.isInCore(event) {
+			return true
+		}
+	}
+	return false
+}
+
+// isDecidedEarlier reports whether a run has only replies in the core, is certain, and lies within the view of the
+// tile in which it starts. This tile then has nothing to add.
+func (p *problem) isDecidedEarlier(run int) bool {
+	start := p.window.Events[p.roots[run].Event].Source.Time
+	if start < p.core.Start-timeline.TileLength || start >= p.core.Start || len(p.assignment.Lattices[run].Alternatives) > 0 {
+		return false
+	}
+	for index := range p.iterateEvents(run) {
+		if index >= p.coreEnd || index >= p.coreStart && p.window.Events[index].Source.Kind != wire.KindReply {
+			return false
+		}
+	}
+	return true
+}
+
+// findLink returns the event through which the part of a run in this tile is attached to its start. That
+// is the trigger, if the problem had good evidence for it, and otherwise the latest earlier message.
+// It returns assign.None if the run starts in this tile.
+func (p *problem) findLink(run int) int32 {
+	root := &p.window.Events[p.roots[run].Event]
+	if !root.Source.Outbound {
+		if p.core.Contains(root.Source.Time) {
+			return assign.None
+		}
+		if root.Partner != assign.None || root.Source.Time >= p.core.Start-contestedMargin {
+			return p.roots[run].Event
+		}
+	}
+	link, linkEnd := assign.None, assign.None
+	for index := range p.iterateEvents(run) {
+		event := &p.window.Events[index]
+		if end := max(index, event.Partner); event.Source.Time < p.core.Start && event.Source.Kind != wire.KindReply && end > linkEnd {
+			link, linkEnd = index, end
+		}
+	}
+	return link
+}
+
+// appendMoves appends the moves of a path of a run.
+func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
+	for _, edge := range path {
+		label := p.labels[run][edge]
+		if label == nil {
+			continue
+		}
+		next := move{
+			program: label.Program, instruction: label.Instruction, to: label.To, outcome: label.Outcome,
+			edge: edge, action: label.Action, depth: label.Depth, iteration: label.Iteration,
+		}
+		if label.Action == lattice.Join && label.Shared != assign.None {
+			next.shared, next.index = p.window.Events[label.Shared].Source, label.Shared
+		}
+		if label.Event == assign.None {
+			moves = append(moves, next)
+		}
+		for index := label.Event; index != assign.None; index = p.window.Events[index].Next {
+			event := &p.window.Events[index]
+			next.event, next.reply, next.index = event.Source, nil, index
+			if event.Partner != assign.None && event.Source.Kind != wire.KindReply {
+				next.reply = p.window.Events[event.Partner].Source
+			}
+			if event.IsFollower || event.Next != assign.None {
+				next.to, next.outcome = event.Source.To, p.findBurstOutcome(run, label, event)
+			}
+			moves = append(moves, next)
+		}
+	}
+	return moves
+}
+
+// findBurstOutcome returns how one message of the burst of label ended.
+func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice.Event) wire.TypeIndex {
+	hasReply := event.Partner != assign.None
+	if label.Outcome == program.Timeout && (!hasReply || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
+		return program.Timeout // assumed, since the call outlasts the run's reply
+	}
+	if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil && (hasReply || label.Outcome != wire.UnknownType) {
+		return outcome.Type
+	}
+	return program.NoMessage
+}
+
+// extractPartialRun returns the chosen path of a run. Its moves are valid until the next call.
+func (p *problem) extractPartialRun(run int) partialRun {
+	estimate := p.estimateConfidence(run)
+	p.moves = p.appendMoves(p.moves[:0], run, p.assignment.Lattices[run].Path)
+	for index := range p.moves {
+		if next := &p.moves[index]; index > 0 && next.edge == p.moves[index-1].edge {
+			next.confidence, next.alternatives = p.moves[index-1].confidence, p.moves[index-1].alternatives
+		} else {
+			next.confidence, next.alternatives = estimate.computeStepConfidence(next.edge)
+		}
+	}
+	estimate.estimateOrigins(p.moves)
+	return partialRun{p.moves, estimate.path, estimate.computeEventConfidence()}
+}
+
+// appendResumptions appends the later ranges in which a run may continue.
+func (p *problem) appendResumptions(ranges []tileRange, run int) []tileRange {
+	tile, chosen := timeline.TileAt(p.core.Start), &p.assignment.Lattices[run]
+	addRange := func(start, end int64) {
+		next := tileRange{int32(timeline.TileAt(start) - tile), int32(timeline.TileAt(end) - tile)}
+		ranges = append(ranges, tileRange{max(next.first, -maxTileOffset), min(next.last, maxTileOffset)})
+	}
+	for _, edge := range chosen.Path {
+		if label := p.labels[run][edge]; label != nil && label.Action == lattice.Suspend && label.Latest > p.window.Horizon && label.Instruction.Operation != program.Reply {
+			addRange(p.window.Origin+label.Earliest.Nanoseconds(), p.window.Origin+label.Latest.Nanoseconds())
+		}
+	}
+	// A later tile may give the run an event that this tile only considered.
+	latest := assign.None
+	for index, edge := range chosen.Edges {
+		if chosen.Posterior == nil || chosen.Posterior[index] >= minResumptionPosterior {
+			latest = max(latest, edge.Event)
+		}
+	}
+	if latest >= p.coreEnd {
+		addRange(p.core.End, p.window.Events[latest].Source.Time)
+	}
+	return ranges
+}
+
+// locateEvent returns the position of an event of the window, which may be assign.None.
+func (p *problem) locateEvent(index int32) eventPosition {
+	switch {
+	case index == assign.None:
+		return noEvent
+	case p.isInCore(index):
+		return eventPosition{0, index - p.coreStart}
+	}
+	tile := timeline.TileAt(p.window.Events[index].Source.Time)
+	return eventPosition{int32(tile - p.decisions.tile), index - p.tileStarts[tile]}
+}
+
+// storeRun appends a run to p.decisions.
+func (p *problem) storeRun(run int, source *partialRun) {
+	d := &p.decisions
+	stored := storedRun{
+		moves: span{start: int32(len(d.moves))}, resumptions: span{start: int32(len(d.resumptions))}, link: p.locateEvent(p.findLink(run)),
+		pathConfidence: roundConfidence(source.pathConfidence), eventConfidence: roundConfidence(source.eventConfidence),
+	}
+	for index := range source.moves {
+		d.moves = append(d.moves, p.storeMove(&source.moves[index]))
+	}
+	d.resumptions = p.appendResumptions(d.resumptions, run)
+	stored.moves.end, stored.resumptions.end = int32(len(d.moves)), int32(len(d.resumptions))
+	d.runs = append(d.runs, stored)
+}
+
+func (p *problem) storeMove(source *move) storedMove {
+	stored := storedMove{event: noEvent, confidence: roundConfidence(source.confidence), shape: shape{
+		rule: makeRule(source.program, source.instruction), to: int32(source.to), outcome: int32(source.outcome),
+		action: source.action, depth: source.depth, iteration: source.iteration,
+	}}
+	if event := cmp.Or(source.event, source.shared); event != nil {
+		stored.hasEvent = true
+		if event.Kind != wire.KindReply {
+			stored.event = p.locateEvent(source.index)
+		}
+		if source.to == event.To {
+			stored.to = sameAsEvent
+		}
+	}
+	if reply := source.reply; reply != nil {
+		stored.reply = capturedReply
+		if reply.Origin == wire.Lost {
+			stored.reply = lostReply
+		} else if source.outcome == reply.Type {
+			stored.outcome = sameAsEvent
+		}
+	}
+	if len(source.alternatives) > 0 || source.origin != nil {
+		p.decisions.notes = append(p.decisions.notes, p.storeNote(source))
+		stored.note = int32(len(p.decisions.notes))
+	}
+	return stored
+}
+
+func (p *problem) storeNote(source *move) (note moveNote) {
+	for _, other := range source.alternatives {
+		note.alternatives[note.alternativeCount] = storedAlternative{makeRule(other.program, other.instruction), p.locateEvent(other.index), roundConfidence(1 - other.probability)}
+		note.alternativeCount++
+	}
+	if source.origin == nil {
+		return note
+	}
+	note.hasOrigin, note.originConfidence = true, roundConfidence(source.origin.confidence)
+	for _, other := range source.origin.rivals {
+		stored := storedRival{makeRule(other.program, other.instruction), noEvent, int32(other.to), int32(other.outcome), other.isReply, roundConfidence(1 - other.confidence)}
+		if other.event != nil && other.event.Kind == wire.KindReply {
+			stored.event = ownReply
+		} else if other.event != nil {
+			stored.event = p.locateEvent(other.index)
+		}
+		note.rivals[note.rivalCount] = stored
+		note.rivalCount++
+	}
+	return note
+}
