@@ -62,3 +62,16 @@ reproduce a 10 s build, so the cause is unconfirmed, and the live run was not re
 
 Blocks are not replicated: after the loss of a collector its twelfth of the index is rebuilt, newest first, and is `not_indexed`
 until then. There is no column per field, so a field search of all 72 hours takes seconds.
+
+## Entries from observations
+
+The first option above is now the design. Collectors compute every observation at ingest anyway, so the index's own decoding had become
+the duplicate: 841 ns a packet. It was also a second opinion. It knew nothing of translated addresses, unreadable traffic or refused
+connections, and its own pairing called a call unanswered that a query found answered.
+
+An entry now decides each call with the engine's `FindReply`, and the rollup only removes the second tap's copy. That deleted the
+unpaired records, the holes and the four bytes per answered call, whose unaligned search could hide a finding. Entries became small
+enough to keep with their segments, so any collector rebuilds a block without decoding, and a block whose owner cannot write it moves
+to the next collector.
+
+One result changed: a reply that the network lost makes its call `unanswered`, as in `explain`.

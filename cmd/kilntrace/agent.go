@@ -36,6 +36,7 @@ type agentFlags struct {
 	spoolSize, bufferSize, uploadRate string
 	collectors, ports                 []string
 	connectTimeout, flushTimeout      time.Duration
+	skipsHostCheck                    bool
 	tap                               capture.TapOptions
 	log                               logFlags
 }
@@ -56,6 +57,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.spoolDirectory, "spool-dir", "", "`DIR` for unacknowledged segments; unused with --read")
 	flags.StringSliceVar(&options.tap.Interfaces, "interface", nil, "`NAME` of a network interface to capture; repeat it for several")
 	flags.StringVar(&options.readPath, "read", "", "upload this capture `FILE`, or directory of rotated files, and exit")
+	flags.BoolVar(&options.skipsHostCheck, "force", false, "with --read, upload a capture that the published model does not attribute to --host")
 	flags.StringSliceVar(&options.ports, "ports", nil, "capture only these TCP and UDP `PORTS`, such as 7000-7063,7100 (default: all traffic)")
 	flags.BoolVar(&options.tap.Promiscuous, "promiscuous", false, "also capture frames addressed to other hosts, as on a mirror port")
 	flags.StringVar(&options.spoolSize, "spool-size", "1GiB", "`SIZE` limit of the spool; when it is full, new packets are dropped")
@@ -100,7 +102,7 @@ func (f *agentFlags) runAgent(command *cobra.Command) (err error) {
 		defer server.Close()
 	}
 	if f.readPath != "" {
-		return f.importFiles(command, config)
+		return f.importFiles(command, config, uploader)
 	}
 	return f.captureInterface(command.Context(), config)
 }
@@ -128,16 +130,18 @@ func startMetricsServer(address string, registry *prometheus.Registry) (*http.Se
 	return server, nil
 }
 
-func (f *agentFlags) importFiles(command *cobra.Command, config agent.Config) error {
+func (f *agentFlags) importFiles(command *cobra.Command, config agent.Config, uploader *api.Uploader) error {
 	recording, err := capture.OpenRecording(f.readPath)
 	if err != nil {
 		return err
 	}
 	defer recording.Close()
 	progress := cli.NewProgressBar(command.ErrOrStderr(), "uploading packets", int64(recording.PacketCount()))
-	return agent.Import(command.Context(), recording, agent.ImportConfig{
-		Config: config, ConnectTimeout: f.connectTimeout, OnProgress: func(packetCount int) { _ = progress.Add(packetCount) },
-	})
+	importConfig := agent.ImportConfig{Config: config, ConnectTimeout: f.connectTimeout, OnProgress: func(packetCount int) { _ = progress.Add(packetCount) }}
+	if !f.skipsHostCheck {
+		importConfig.DescribeHost = uploader.DescribeHost
+	}
+	return agent.Import(command.Context(), recording, importConfig)
 }
 
 func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) error {

@@ -40,7 +40,7 @@ func attachServices(ctx context.Context, node *collector.Node, options coordinat
 		return err
 	}
 	go queries.Run(ctx)
-	httpapi.Attach(ctx, node, queries.Explain)
+	httpapi.Attach(ctx, node, queries)
 	node.Handle("GET /debug/pprof/", credentials.Admin, http.HandlerFunc(pprof.Index))
 	node.Handle("GET /debug/pprof/profile", credentials.Admin, http.HandlerFunc(pprof.Profile))
 	return nil

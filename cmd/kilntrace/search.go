@@ -42,6 +42,7 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 	flags := command.Flags()
 	flags.StringVar(&options.request.Kinds, "kind", "", "only these `KINDS`, separated by commas: failure, timeout, unanswered, reset, stopped")
 	flags.StringVar(&options.request.Host, "host", "", "only what host `NAME` sent or received")
+	flags.StringVar(&options.request.Responsible, "responsible", "", "only the findings that are counted under component `NAME`")
 	flags.IntVar(&options.request.Limit, "limit", search.DefaultLimit, "`COUNT` of findings on a page")
 	flags.StringVar(&options.request.Cursor, "cursor", "", "continue from the `CURSOR` that the previous page printed")
 	return command

@@ -92,28 +92,3 @@ func printResult[Result any](command *cobra.Command, f *searchFlags, result Resu
 	}
 	return err
 }
-
-// indexedFiles is capture files with a search index in a temporary directory.
-type indexedFiles struct {
-	node   *search.FileNode
-	search *search.Service
-	close  func()
-}
-
-func openIndexedFiles(ctx context.Context, flags *fileFlags) (*indexedFiles, error) {
-	source, err := flags.openSource()
-	if err != nil {
-		return nil, err
-	}
-	node, err := search.NewFileNode(ctx, source.Engine, source.captures)
-	if err != nil {
-		source.captures.Close()
-		return nil, err
-	}
-	service := search.NewService(ctx, node)
-	return &indexedFiles{node, service, func() {
-		service.Close()
-		node.Close()
-		source.captures.Close()
-	}}, nil
-}

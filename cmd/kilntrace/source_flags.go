@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 	"time"
 
@@ -85,14 +86,9 @@ func (s *fileSource) findEnd() (time.Time, error) {
 
 // findExtent returns the range from the start of the earliest capture to the end of the latest.
 func (s *fileSource) findExtent() (extent timeline.Range, err error) {
-	for _, host := range s.captures.Hosts() {
-		recording, err := s.captures.Recording(host)
-		if err != nil {
-			return extent, err
-		}
-		for _, covered := range recording.Coverage() {
-			extent = extent.Hull(covered)
-		}
+	extents, err := s.captures.ReadExtents(context.Background(), s.captures.Hosts())
+	for _, hostExtent := range extents {
+		extent = extent.Hull(hostExtent)
 	}
-	return extent, nil
+	return extent, err
 }

@@ -2,26 +2,44 @@
 groups:
   - name: kilntrace
     rules:
-      # A restarted collector forgets the upload times, hence the range.
+      # The catalog says which agents should run, so the alert outlasts restarts of the collectors.
       - alert: KilntraceAgentStopped
-        expr: time() - max by (host) (max_over_time(kilntrace_agent_last_upload_timestamp_seconds[6h])) > 60
+        expr: >
+          max by (host) (kilntrace_agent_expected) == 1
+          unless on (host) time() - max by (host) (kilntrace_agent_last_upload_timestamp_seconds) < 60
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The agent of {{ $labels.host }} has stopped uploading."
 
+      - alert: KilntraceAgentNeverRegistered
+        expr: max by (host) (kilntrace_agent_registered) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The model lists {{ $labels.host }} as captured, but no agent has registered under that name."
+
+      - alert: KilntraceAgentWithoutPackets
+        expr: min by (host) (kilntrace_agent_idle_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent of {{ $labels.host }} has captured nothing for 10 minutes; check --interface and --ports."
+
+      # Each collector reports the last upload that it received, so only the newest of them counts.
       - alert: KilntraceAgentBacklog
-        expr: min by (host) (kilntrace_agent_pending_bytes) > 256 * 1024 * 1024
+        expr: >
+          max by (host) (kilntrace_agent_pending_bytes
+          and on (host, instance) topk by (host) (1, kilntrace_agent_last_upload_timestamp_seconds)) > 256 * 1024 * 1024
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The spool of {{ $labels.host }} holds more than 256 MiB; a full spool drops packets."
 
-      - alert: KilntraceKernelDrops
-        expr: max by (host) (increase(kilntrace_agent_dropped_packets[10m])) > 100
+      - alert: KilntraceAgentDrops
+        expr: max by (host) (increase(kilntrace_agent_dropped_packets_total[10m])) > 100
         labels: {severity: warning}
         annotations:
-          summary: "The kernel of {{ $labels.host }} drops captured packets; raise --buffer-size."
+          summary: "The agent of {{ $labels.host }} drops packets; its log says whether --buffer-size or --spool-size is too small."
 
       - alert: KilntraceCaptureLoss
         expr: >
@@ -59,3 +77,22 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Collector {{ $labels.instance }} has less than 10% free; a full disk refuses writes."
+
+      - alert: KilntraceCorruptRecords
+        expr: delta(kilntrace_corrupt_records[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Collector {{ $labels.instance }} has found corrupt records; repair replaces them, but check its disk."
+
+      - alert: KilntraceCatalogStale
+        expr: kilntrace_catalog_current == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Collector {{ $labels.instance }} cannot confirm its catalog, and refuses queries."
+
+      - alert: KilntraceCatalogDiskError
+        expr: kilntrace_catalog_disk_error == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Collector {{ $labels.instance }} cannot write its catalog."

@@ -4,9 +4,21 @@ rule_files: [alerts.yaml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'kilntrace_agent_expected{host="a"}', values: 1+0x500}
       - {series: 'kilntrace_agent_last_upload_timestamp_seconds{host="a"}', values: 0+60x20 stale}
-      - {series: 'kilntrace_agent_pending_bytes{host="a"}', values: 0+0x20 1e9+0x20}
-      - {series: 'kilntrace_agent_dropped_packets{host="a"}', values: 500+0x20 500+50x20}
+      - {series: 'kilntrace_agent_registered{host="c"}', values: 1+0x20 0+0x20}
+      - {series: 'kilntrace_agent_idle_seconds{host="a"}', values: 0+0x20 0+60x20}
+      # Collector 2 last heard from b during an earlier backlog, and collector 3 before any.
+      - {series: 'kilntrace_agent_last_upload_timestamp_seconds{host="b",instance="1"}', values: 60+60x41}
+      - {series: 'kilntrace_agent_last_upload_timestamp_seconds{host="b",instance="2"}', values: 1+0x41}
+      - {series: 'kilntrace_agent_last_upload_timestamp_seconds{host="b",instance="3"}', values: 0+0x41}
+      - {series: 'kilntrace_agent_pending_bytes{host="b",instance="1"}', values: 0+0x20 1e9+0x20}
+      - {series: 'kilntrace_agent_pending_bytes{host="b",instance="2"}', values: 1e9+0x41}
+      - {series: 'kilntrace_agent_pending_bytes{host="b",instance="3"}', values: 0+0x41}
+      - {series: 'kilntrace_agent_dropped_packets_total{host="a"}', values: 500+0x20 500+50x20}
+      - {series: kilntrace_corrupt_records, values: 2+0x20 3+0x20}
+      - {series: kilntrace_catalog_current, values: 1+0x20 0+0x20}
+      - {series: kilntrace_catalog_disk_error, values: 0+0x20 1+0x20}
       - {series: 'kilntrace_query_steps_total{kind="observed"}', values: 0+1000x41}
       - {series: 'kilntrace_query_steps_total{kind="gap"}', values: 0+10x20 200+200x20}
       - {series: 'kilntrace_query_steps_total{kind="unmodeled"}', values: 0+1x20 20+100x20}
@@ -16,4 +28,5 @@ tests:
       - {series: kilntrace_stored_bytes, values: 500+0x20 995+0x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 8}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 13}]}
+      - {expr: 'count(ALERTS{alertname="KilntraceAgentStopped"})', eval_time: 8h, exp_samples: [{value: 1}]}

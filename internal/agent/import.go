@@ -28,6 +28,8 @@ type ImportConfig struct {
 	Config
 	// ConnectTimeout, unless 0, is how long to retry while no collector has ever responded.
 	ConnectTimeout time.Duration
+	// DescribeHost is api.Uploader.DescribeHost. Unless it is nil, a capture of another host is refused.
+	DescribeHost func(ctx context.Context, host string, at int64) (api.HostDescription, error)
 	// OnProgress, unless nil, is called concurrently with the packet count of each finished batch.
 	OnProgress func(packetCount int)
 }
@@ -74,12 +76,20 @@ func Import(ctx context.Context, recording *capture.Recording, config ImportConf
 		ImportConfig: config, recording: recording, workers: workers, startTime: time.Now(),
 		epoch: epoch, sender: newSender(config.Config, newMetrics(config.Metrics)),
 	}
-	workers.Go(func() error { return i.readRecording(ctx) })
+	workers.Go(func() error {
+		if i.DescribeHost != nil {
+			if err := i.checkHost(ctx); err != nil {
+				return err
+			}
+		}
+		return i.readRecording(ctx)
+	})
 	if err := workers.Wait(); err != nil {
 		return err
 	}
 	if rejected := timeline.MergeRanges(i.rejected); len(rejected) > 0 {
-		return input.Errorf("%d of %d segments were not stored: the cluster holds another capture of host %q between %s and %s",
+		return input.Errorf("%d of %d segments were not stored: the cluster holds another capture of host %q between %s and %s; "+
+			"if that one is wrong, find it with 'kilntrace epoch list' and remove it with 'kilntrace epoch remove'",
 			len(i.rejected), i.nextSequence, config.Host, formatTime(rejected[0].Start), formatTime(rejected[len(rejected)-1].End))
 	}
 	config.Logger.Info("capture stored", "host", config.Host, "packets", recording.PacketCount(), "segments", i.nextSequence,

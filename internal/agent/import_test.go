@@ -2,7 +2,9 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -70,5 +72,29 @@ func TestImportFailsIfNoCollectorEverResponds(t *testing.T) {
 	err := Import(t.Context(), openRecording(t, 30), ImportConfig{Config: Config{Host: "a", Uploader: uploader}, ConnectTimeout: time.Millisecond})
 	if input.IsError(err) || !errors.Is(err, errUnreachable) {
 		t.Errorf("error is %v, expected the cause and no input error", err)
+	}
+}
+
+func TestImportRefusesTheCaptureOfAnotherHost(t *testing.T) {
+	cluster := collectortest.Start(t, 2, collectortest.Options{})
+	uploader, err := api.NewUploader(cluster.Addresses, nil)
+	requireNoError(t, err)
+	defer uploader.Close()
+	for _, test := range []struct{ address, expected string }{
+		{"", "is not in the published model"},
+		{"203.0.113.1", "no packet has an address"},
+		{"198.51.100.2", "this is a capture of 198.51.100.1"},
+		{"198.51.100.1", ""},
+	} {
+		address, _ := netip.ParseAddr(test.address)
+		config := ImportConfig{Config: Config{Host: "a", Uploader: uploader}}
+		config.DescribeHost = func(context.Context, string, int64) (api.HostDescription, error) {
+			return api.HostDescription{ModelVersion: "1", IsKnown: address.IsValid(), Addresses: []netip.Addr{address}}, nil
+		}
+		if err := Import(t.Context(), openRecording(t, 300), config); test.expected == "" {
+			requireNoError(t, err)
+		} else if !input.IsError(err) || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("address %q: error is %v, expected %q", test.address, err, test.expected)
+		}
 	}
 }

@@ -24,7 +24,8 @@ func describeFinding(m *model.Model, finding *index.Finding) Finding {
 		From: getEndpointName(m.Deployment, finding.From, fromHost), To: getEndpointName(m.Deployment, finding.To, toHost),
 		Fields: step.Fields, ValueNames: step.ValueNames, DurationNS: finding.Duration, position: finding.Position(),
 	}
-	if finding.Type != wire.UnknownType {
+	described.ConnectionError = finding.ConnectionError.String()
+	if finding.Kind != index.Reset {
 		described.Trace = stitch.Locator{Host: finding.Host, Time: finding.Time, Hash: finding.Key}.String()
 	}
 	return described
@@ -39,8 +40,11 @@ func getType(m *model.Model, typeIndex wire.TypeIndex) *wire.Type {
 }
 
 func getEndpointName(site *deployment.Deployment, component deployment.ComponentIndex, host deployment.HostIndex) string {
-	if component == deployment.UnknownComponent {
+	switch {
+	case component != deployment.UnknownComponent:
+		return site.Components[component].Name
+	case host >= 0:
 		return site.Hosts[host].Name
 	}
-	return site.Components[component].Name
+	return ""
 }

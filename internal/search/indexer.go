@@ -3,12 +3,8 @@ package search
 import (
 	"context"
 	"math"
-	"runtime"
-	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
@@ -24,39 +20,10 @@ const (
 	pollInterval  = 400 * time.Millisecond
 	// maxQueuedBlocks bounds the queue. A block that does not fit is built when a search needs it.
 	maxQueuedBlocks = 50_000
-	// backgroundCPUShare is the share of the machine's cores that background decoding may use.
-	backgroundCPUShare = 0.25
 	// maxConcurrentBlocks bounds the builds that one collector awaits. With one, a build that takes as long as its
 	// block would leave no turn for any earlier block.
 	maxConcurrentBlocks = 3
-	// entryRetention is how long entries are kept. They serve only to build a block again, and are much larger than it.
-	entryRetention = 15 * time.Minute
 )
-
-// throttle limits the share of time that one goroutine at a time spends working.
-type throttle struct {
-	dutyCycle float64
-	resumeAt  time.Time
-}
-
-// newBackgroundClass returns a class that keeps decoding within backgroundCPUShare.
-func newBackgroundClass() *workClass {
-	coreCount := backgroundCPUShare * float64(runtime.GOMAXPROCS(0))
-	class := &workClass{decoders: semaphore.NewWeighted(max(1, int64(coreCount))), rollups: semaphore.NewWeighted(1), entriesTimeout: time.Minute}
-	if coreCount < 1 {
-		class.throttle = &throttle{dutyCycle: coreCount}
-	}
-	return class
-}
-
-// beginWork waits until the previous work has been followed by enough idle time.
-func (t *throttle) beginWork(ctx context.Context) (endWork func()) {
-	wait.Sleep(ctx, time.Until(t.resumeAt))
-	start := time.Now()
-	return func() {
-		t.resumeAt = start.Add(time.Duration(float64(time.Since(start)) / t.dutyCycle))
-	}
-}
 
 // blockQueue holds the blocks that await a background build, with the time at which each is due.
 type blockQueue struct {
@@ -128,35 +95,35 @@ func (s *Service) indexBlock(ctx context.Context, block index.Block) {
 	if err != nil {
 		return // no model applies yet; a later sweep or search builds the block
 	}
-	stored, err := task{s, store, true}.requestBlock(ctx, block)
+	stored, err := task{s, store, true}.requestBlock(ctx, blockRequest{block, math.MaxInt64})
 	if err != nil {
 		s.logBuildFailure(ctx, block, err)
 	}
 	// A call that is still open is decided only once the longest activation has passed.
 	remaining := time.Until(time.Unix(0, block.Range().End+store.Model.Parameters.MaxActivation))
-	if remaining > 0 && slices.ContainsFunc(stored.Dependencies, func(dependency index.Dependency) bool { return dependency.Reason == timeline.NotFlushed }) {
+	if remaining > 0 && timeline.HasReason(stored.Missing, timeline.NotFlushed) {
 		s.queue.scheduleBlock(block, remaining+settleDelay)
 	}
 }
 
 func (s *Service) logBuildFailure(ctx context.Context, block index.Block, err error) {
 	if ctx.Err() == nil {
-		s.node.Logger().Warn("cannot build search index block", "start", time.Unix(0, block.Range().Start), "error", err)
+		s.Logger.Warn("cannot build search index block", "start", time.Unix(0, block.Range().Start), "error", err)
 	}
 }
 
 // sweepIndex removes expired files, and schedules the blocks that this collector owns and none holds.
 func (s *Service) sweepIndex(ctx context.Context, retention time.Duration) {
 	now := time.Now()
-	if err := index.RemoveExpired(s.getDirectory(), now.Add(-retention), now.Add(-min(retention, entryRetention))); err != nil {
-		s.node.Logger().Warn("cannot remove expired search index files", "error", err)
+	if err := index.RemoveExpired(s.Directory, now.Add(-retention)); err != nil {
+		s.Logger.Warn("cannot remove expired search index files", "error", err)
 	}
 	span := timeline.Range{Start: now.Add(-retention).UnixNano(), End: now.Add(-time.Minute).UnixNano()}
 	parts, _ := s.splitByModel("", listCapturedBlocks(s.node.GetExtents(ctx), span)) // without a model there is no index
 	for _, part := range parts {
 		stored := part.locateBlocks(ctx, part.blocks)
 		for _, block := range part.blocks {
-			if _, found := stored[block]; !found && s.findBlockOwner(block).ID == s.node.Self().ID {
+			if _, found := stored[block]; !found && s.findBlockOwner(block).ID == s.getSelf().ID {
 				s.queue.scheduleBlock(block, 0)
 			}
 		}

@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -45,7 +46,7 @@ func (s *Service) splitByModel(version string, blocks []index.Block) (parts []mo
 		if store, err = s.findStore(version, block.Range().End-1); err != nil {
 			continue
 		}
-		if len(parts) == 0 || parts[len(parts)-1].store != store {
+		if len(parts) == 0 || parts[len(parts)-1].store.Model.Version() != store.Model.Version() {
 			parts = append(parts, modelPart{task: task{Service: s, store: store}})
 		}
 		parts[len(parts)-1].blocks = append(parts[len(parts)-1].blocks, block)
@@ -53,18 +54,21 @@ func (s *Service) splitByModel(version string, blocks []index.Block) (parts []mo
 	return parts, err
 }
 
-// blockGroup is blocks with equal storedBlock.Dependencies.
+// blockGroup is blocks with equal storedBlock.Missing.
 type blockGroup struct {
-	Blocks       []index.Block
-	Dependencies []index.Dependency
+	Blocks  []index.Block
+	Missing []timeline.Missing
 }
 
-// listBlocks returns those of blocks that this node holds.
+// listBlocks returns those of blocks that this node holds for the present captures.
 func (t task) listBlocks(_ context.Context, blocks []index.Block) ([]blockGroup, error) {
 	var groups []blockGroup
 	for block, dependencies := range t.store.ListBlocks(blocks) {
-		if dependencies = makeRelative(block, dependencies); len(groups) == 0 || !slices.Equal(groups[len(groups)-1].Dependencies, dependencies) {
-			groups = append(groups, blockGroup{Dependencies: dependencies})
+		if dependencies.CoverageVersion != t.getCoverageVersion(block.Range()) {
+			continue
+		}
+		if missing := makeRelative(block, dependencies.Missing); len(groups) == 0 || !slices.Equal(groups[len(groups)-1].Missing, missing) {
+			groups = append(groups, blockGroup{Missing: missing})
 		}
 		groups[len(groups)-1].Blocks = append(groups[len(groups)-1].Blocks, block)
 	}
@@ -76,13 +80,13 @@ func (t task) locateBlocks(ctx context.Context, blocks []index.Block) map[index.
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	located := map[index.Block]storedBlock{}
-	for result := range hedge.RunAll(ctx, t.node.LiveMembers(), func(member api.Member) ([]blockGroup, error) {
-		return callMember(ctx, t, member, listPath, task.listBlocks, blocks)
+	for result := range hedge.RunAll(ctx, t.listMembers(), func(member api.Member) ([]blockGroup, error) {
+		return t.peers.listBlocks.callMember(ctx, t, member, blocks)
 	}) {
 		for _, group := range result.Value { // the blocks of a collector that fails count as absent
 			for _, block := range group.Blocks {
 				if _, found := located[block]; !found || t.findBlockOwner(block).ID == result.Target.ID {
-					located[block] = storedBlock{block, result.Target, group.Dependencies}
+					located[block] = storedBlock{block, result.Target, group.Missing}
 				}
 			}
 		}
@@ -94,17 +98,17 @@ func (t task) locateBlocks(ctx context.Context, blocks []index.Block) map[index.
 // It joins those of neighbouring blocks as it goes, so its memory does not grow with the length of an outage.
 func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.Block) timeline.Range) []timeline.Missing {
 	var merged []timeline.Missing
-	var latest []int // by position in storedBlock.Dependencies: an index into merged
+	var latest []int // by position in storedBlock.Missing: an index into merged
 	for _, block := range slices.Sorted(maps.Keys(located)) {
 		stored, limit := located[block], getLimit(block)
-		for position, dependency := range stored.Dependencies {
-			next := dependency.Missing
+		for position, dependency := range stored.Missing {
+			next := dependency
 			next.Range = stored.getRange(dependency).Intersect(limit)
 			if position == len(latest) {
 				latest = append(latest, 0)
 			} else if last := &merged[latest[position]]; next.IsEmpty() {
 				continue
-			} else if last.Host == next.Host && last.Reason == next.Reason && last.Start <= next.Start && next.Start <= last.End {
+			} else if last.Host == next.Host && last.Reason == next.Reason && last.Detail == next.Detail && last.Start <= next.Start && next.Start <= last.End {
 				last.End = max(last.End, next.End)
 				continue
 			}
@@ -114,39 +118,59 @@ func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.
 	return timeline.NormalizeMissing(merged)
 }
 
-// findStaleBlocks returns the blocks with a dependency that has changed. It checks the union of each
-// host's dependencies, so an agent that has been down for hours costs one check and not one per block.
-func (t task) findStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, extents map[string]timeline.Range) map[index.Block]bool {
+// findStaleBlocks returns the blocks with a missing range in reach that has changed. It checks the union of each
+// host's ranges, so an agent that has been down for hours costs one check and not one per block.
+func (t task) findStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, reach timeline.Range) map[index.Block]bool {
 	type union struct {
 		timeline.Missing
 		hasChanged func() bool
 	}
 	unionsByHost := map[string][]union{}
-	for _, merged := range mergeDependencies(located, func(index.Block) timeline.Range { return timeline.Range{End: api.OpenEnd} }) {
-		if merged.Reason == timeline.Unavailable || merged.Reason == timeline.NotFlushed && merged.Start < extents[merged.Host].End {
-			dependency := index.Dependency{Missing: merged, CoverageVersion: t.node.CoverageVersion(merged.Host)}
-			unionsByHost[merged.Host] = append(unionsByHost[merged.Host], union{merged, sync.OnceValue(func() bool { return t.hasChanged(ctx, dependency) })})
+	for _, merged := range mergeDependencies(located, func(index.Block) timeline.Range { return reach }) {
+		if merged.IsTransient() {
+			unionsByHost[merged.Host] = append(unionsByHost[merged.Host], union{merged, sync.OnceValue(func() bool { return t.hasChanged(ctx, merged) })})
 		}
 	}
 	stale := map[index.Block]bool{}
 	for block, stored := range located {
-		stale[block] = slices.ContainsFunc(stored.Dependencies, func(dependency index.Dependency) bool {
-			return dependency.CoverageVersion != t.node.CoverageVersion(dependency.Host) ||
-				slices.ContainsFunc(unionsByHost[dependency.Host], func(merged union) bool { return merged.Overlaps(stored.getRange(dependency)) && merged.hasChanged() })
+		stale[block] = slices.ContainsFunc(stored.Missing, func(missing timeline.Missing) bool {
+			return slices.ContainsFunc(unionsByHost[missing.Host], func(merged union) bool {
+				return merged.Reason == missing.Reason && merged.Overlaps(stored.getRange(missing)) && merged.hasChanged()
+			})
 		})
 	}
 	return stale
 }
 
-// prepareBlocks locates the blocks of p, and builds absent and stale ones until ctx ends. It leaves the
-// rest to the background. A stale block stays usable, since it names the coverage that it lacks.
-func (p modelPart) prepareBlocks(ctx context.Context, extents map[string]timeline.Range, progress func(done, total int)) (map[index.Block]storedBlock, error) {
+// markOutdated renames the transient ranges of a stale block. Some of them have arrived, so only the index lacks them.
+func markOutdated(stored storedBlock) storedBlock {
+	stored.Missing = slices.Clone(stored.Missing)
+	for position := range stored.Missing {
+		if missing := &stored.Missing[position]; missing.IsTransient() {
+			missing.Reason, missing.Detail = NotIndexed, ""
+		}
+	}
+	return stored
+}
+
+// prepareBlocks locates the blocks of p, and builds absent and stale ones for a search of span until ctx ends. It leaves
+// the rest to the background. A stale block stays usable, since it names the coverage that it lacks.
+func (p modelPart) prepareBlocks(ctx context.Context, span timeline.Range, progress func(done, total int)) (map[index.Block]storedBlock, error) {
 	located := p.locateBlocks(context.WithoutCancel(ctx), p.blocks)
-	stale := p.findStaleBlocks(ctx, located, extents)
-	required := slices.DeleteFunc(slices.Clone(p.blocks), func(block index.Block) bool {
-		isStale, found := stale[block]
-		return found && !isStale
-	})
+	stale := p.findStaleBlocks(ctx, located, timeline.Range{End: span.End + p.store.Model.Parameters.MaxActivation + index.Lookahead})
+	var required []index.Block
+	for _, block := range p.blocks {
+		if stored, found := located[block]; stale[block] {
+			located[block] = markOutdated(stored)
+		} else if found {
+			continue
+		}
+		required = append(required, block)
+	}
+	lastSlot := timeline.Slot(math.MaxInt64)
+	if p.Cluster != nil {
+		lastSlot = timeline.SlotAt(max(span.End+index.Lookahead-1, time.Now().Add(-FlushDelay).UnixNano()))
+	}
 	var mutex sync.Mutex
 	builtCount := 0
 	group, ctx := errgroup.WithContext(ctx)
@@ -157,7 +181,7 @@ func (p modelPart) prepareBlocks(ctx context.Context, extents map[string]timelin
 			continue
 		}
 		group.Go(func() error {
-			stored, err := p.requestBlock(ctx, block)
+			stored, err := p.requestBlock(ctx, blockRequest{block, lastSlot})
 			if input.IsError(err) {
 				return err
 			} else if err != nil {

@@ -20,8 +20,8 @@ func TestMergeDependenciesEqualsTheUnionOfAll(t *testing.T) {
 				Host: []string{"a", "b"}[random.IntN(2)], Reason: []timeline.Reason{timeline.NotCaptured, timeline.NotFlushed}[random.IntN(2)],
 				Range: timeline.Range{Start: start, End: start + (1+random.Int64N(4))*index.BlockLength/2},
 			}
-			stored.Dependencies = append(stored.Dependencies, index.Dependency{Missing: missing})
-			missing.Range = stored.getRange(index.Dependency{Missing: missing}).Intersect(block.Range())
+			stored.Missing = append(stored.Missing, missing)
+			missing.Range = stored.getRange(missing).Intersect(block.Range())
 			all = append(all, missing)
 		}
 		located[block] = stored

@@ -4,23 +4,47 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
-	"net/http"
+	"time"
 
-	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/rpc"
 	"kilntrace/internal/search/index"
 )
 
-// The routes between collectors. Their bodies are gob-encoded, and gob accepts other versions of a
-// type, so a change of meaning needs a new path.
-const (
-	entriesPath = "/peer/v1/search/entries"
-	buildPath   = "/peer/v2/search/build"
-	listPath    = "/peer/v2/search/list"
-	scanPath    = "/peer/v1/search/scan"
-)
+// Cluster is the part of a collector that distributes a search. Package collector documents the methods.
+type Cluster interface {
+	SyncCatalog(ctx context.Context) error
+	CatalogIndex() uint64
+	WaitForCatalog(ctx context.Context, index uint64) error
+	Self() api.Member
+	LiveMembers() []api.Member
+	RankOwners(host string, at int64) []api.Member
+	Endpoint() *rpc.Endpoint
+}
 
-const maxPeerRequestSize = 4 << 20
+// getSelf returns this node. Capture files have one member without an id.
+func (s *Service) getSelf() api.Member {
+	if s.Cluster == nil {
+		return api.Member{}
+	}
+	return s.Cluster.Self()
+}
+
+func (s *Service) listMembers() []api.Member {
+	if s.Cluster == nil {
+		return []api.Member{{}}
+	}
+	return s.Cluster.LiveMembers()
+}
+
+// rankOwners returns the live members in the order of their preference for a host at a time. The host "" stands for blocks.
+func (s *Service) rankOwners(host string, at int64) []api.Member {
+	if s.Cluster == nil {
+		return []api.Member{{}}
+	}
+	return s.Cluster.RankOwners(host, at)
+}
 
 // task is the model and the priority under which some work runs, on whichever collector.
 type task struct {
@@ -36,63 +60,85 @@ func (t task) getClass() *workClass {
 	return t.foreground
 }
 
+func (t task) getPriority() schedule.Priority {
+	if t.isBackground {
+		return schedule.Backlog
+	}
+	return schedule.LargeQuery
+}
+
 // envelope carries a task and its request to another collector.
 type envelope[Request any] struct {
 	CatalogIndex uint64
 	ModelVersion string
 	IsBackground bool
+	Timeout      time.Duration
 	Request      Request
 }
 
-// operation is a method of task that other collectors may call.
-type operation[Request, Response any] func(task, context.Context, Request) (Response, error)
-
-// RegisterPeerRoutes passes each route that only collectors may call to handle.
-func (s *Service) RegisterPeerRoutes(handle func(pattern string, handler http.Handler)) {
-	handle("POST "+entriesPath, serveOperation(s, task.readEntries))
-	handle("POST "+buildPath, serveOperation(s, task.ensureBlock))
-	handle("POST "+listPath, serveOperation(s, task.listBlocks))
-	handle("POST "+scanPath, serveOperation(s, task.scanBlocks))
+// peerMethod is a method of task that other collectors may call.
+type peerMethod[Request, Response any] struct {
+	run    func(task, context.Context, Request) (Response, error)
+	remote *rpc.Method[envelope[Request], Response] // nil for capture files
 }
 
-// callMember runs an operation on member, which may be this node.
-func callMember[Request, Response any](ctx context.Context, t task, member api.Member, path string,
-	run operation[Request, Response], request Request) (response Response, err error) {
-	if member.ID == t.node.Self().ID {
-		return run(t, ctx, request)
-	}
-	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(envelope[Request]{t.node.CatalogIndex(), t.store.Model.Version(), t.isBackground, request}); err != nil {
-		return response, err
-	}
-	data, err := t.node.PeerClient(member).Call(ctx, http.MethodPost, path, body.Bytes())
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(data)).Decode(&response)
-	}
-	return response, err
+type peerMethods struct {
+	readEntries peerMethod[entriesRequest, encodedEntries]
+	ensureBlock peerMethod[blockRequest, storedBlock]
+	listBlocks  peerMethod[[]index.Block, []blockGroup]
+	scanBlocks  peerMethod[scanRequest, *index.Tally]
 }
 
-func serveOperation[Request, Response any](s *Service, run operation[Request, Response]) api.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		body, err := api.ReadBody(w, r, maxPeerRequestSize)
-		if err != nil {
-			return err
-		}
-		var received envelope[Request]
-		if err := gob.NewDecoder(bytes.NewReader(body)).Decode(&received); err != nil {
-			return input.Errorf("request body: %w", err)
-		}
-		if err := s.node.WaitForCatalog(r.Context(), received.CatalogIndex); err != nil {
-			return err
+func (s *Service) registerPeerMethods() {
+	s.peers = peerMethods{
+		readEntries: newPeerMethod(s, "search-entries", task.readEntries),
+		ensureBlock: newPeerMethod(s, "search-build", task.ensureBlock),
+		listBlocks:  newPeerMethod(s, "search-list", task.listBlocks),
+		scanBlocks:  newPeerMethod(s, "search-scan", task.scanBlocks),
+	}
+}
+
+func newPeerMethod[Request, Response any](s *Service, name string, run func(task, context.Context, Request) (Response, error)) peerMethod[Request, Response] {
+	if s.Cluster == nil {
+		return peerMethod[Request, Response]{run: run}
+	}
+	serve := func(ctx context.Context, received envelope[Request]) (response Response, err error) {
+		ctx, cancel := context.WithTimeout(ctx, received.Timeout)
+		defer cancel()
+		if err := s.Cluster.WaitForCatalog(ctx, received.CatalogIndex); err != nil {
+			return response, err
 		}
 		store, err := s.findStore(received.ModelVersion, 0)
 		if err != nil {
-			return err
+			return response, err
 		}
-		response, err := run(task{s, store, received.IsBackground}, r.Context(), received.Request)
-		if err != nil {
-			return err
-		}
-		return gob.NewEncoder(w).Encode(response)
+		return run(task{s, store, received.IsBackground}, ctx, received.Request)
+	}
+	return peerMethod[Request, Response]{run, rpc.NewMethod(s.Cluster.Endpoint(), name, newGobCodec[envelope[Request]](), newGobCodec[Response](), serve)}
+}
+
+// callMember runs the method on member, which may be this node.
+func (m peerMethod[Request, Response]) callMember(ctx context.Context, t task, member api.Member, request Request) (Response, error) {
+	if member.ID == t.getSelf().ID {
+		return m.run(t, ctx, request)
+	}
+	timeout := rollupTimeout
+	if deadline, found := ctx.Deadline(); found {
+		timeout = time.Until(deadline)
+	}
+	return m.remote.Call(ctx, member, envelope[Request]{t.Cluster.CatalogIndex(), t.store.Model.Version(), t.isBackground, timeout, request})
+}
+
+func newGobCodec[Value any]() rpc.Codec[Value] {
+	return rpc.Codec[Value]{
+		Encode: func(value Value) ([]byte, error) {
+			var buffer bytes.Buffer
+			err := gob.NewEncoder(&buffer).Encode(value)
+			return buffer.Bytes(), err
+		},
+		Decode: func(data []byte) (value Value, err error) {
+			err = gob.NewDecoder(bytes.NewReader(data)).Decode(&value)
+			return value, err
+		},
 	}
 }

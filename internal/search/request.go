@@ -3,8 +3,8 @@ package search
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -26,6 +26,11 @@ const (
 	maxBucketCount = 150
 	// edgeTolerance is the difference up to which two captures count as starting, or ending, together.
 	edgeTolerance = int64(time.Second)
+	// Among at least minOutlierSample captures, one is short if it ends both minOutlierOffset and outlierFactor times the
+	// median before the last.
+	minOutlierSample = 3
+	minOutlierOffset = int64(100 * time.Millisecond)
+	outlierFactor    = 5
 )
 
 // Request is a search as the user typed it.
@@ -40,7 +45,7 @@ type Request struct {
 func (r *Request) mapParameters() map[string]*string {
 	return map[string]*string{
 		"start": &r.Start, "end": &r.End, "around": &r.Around, "radius": &r.Radius, "since": &r.Since, "timezone": &r.Timezone,
-		"kind": &r.Kinds, "host": &r.Host, "component": &r.Component, "type": &r.Type,
+		"kind": &r.Kinds, "host": &r.Host, "component": &r.Component, "responsible": &r.Responsible, "type": &r.Type,
 		"model_version": &r.ModelVersion, "cursor": &r.Cursor,
 	}
 }
@@ -109,26 +114,38 @@ func formatCursor(position index.Position) string {
 	return fmt.Sprintf(cursorFormat, position.Time, position.Key, position.Kind)
 }
 
-// chooseDefaultWindow returns the last hour of the captures, without the ragged edges at which only some
-// of them have started or ended.
+// chooseDefaultWindow returns the last hour of the captures. It omits the short times at both ends in which the captures
+// of a common start or stop differ, and not the time that a host with a shorter capture lacks.
 func chooseDefaultWindow(extents map[string]timeline.Range, reference time.Time) timeline.Range {
 	if len(extents) == 0 {
 		return timeline.Range{Start: reference.UnixNano() - defaultWindow, End: reference.UnixNano()}
 	}
-	outer := timeline.Range{Start: math.MaxInt64}
+	var outer timeline.Range
 	for _, extent := range extents {
-		outer = timeline.Range{Start: min(outer.Start, extent.Start), End: max(outer.End, extent.End)}
+		outer = outer.Hull(extent)
 	}
-	inner, tolerance := outer, min(edgeTolerance, (outer.End-outer.Start)/20)
+	var startDelays, endLeads []int64
 	for _, extent := range extents {
-		if extent.Start-outer.Start <= tolerance {
-			inner.Start = max(inner.Start, extent.Start)
-		}
-		if outer.End-extent.End <= tolerance {
-			inner.End = min(inner.End, extent.End)
+		startDelays = append(startDelays, extent.Start-outer.Start)
+		endLeads = append(endLeads, outer.End-extent.End)
+	}
+	limit := min(edgeTolerance, (outer.End-outer.Start)/20)
+	end := outer.End - measureCommonEdge(endLeads, limit)
+	return timeline.Range{Start: max(outer.Start+measureCommonEdge(startDelays, limit), end-defaultWindow), End: end}
+}
+
+// measureCommonEdge returns the greatest of offsets that is at most limit and no outlier. It sorts offsets.
+func measureCommonEdge(offsets []int64, limit int64) (edge int64) {
+	slices.Sort(offsets)
+	if len(offsets) >= minOutlierSample {
+		limit = min(limit, max(minOutlierOffset, outlierFactor*offsets[len(offsets)/2]))
+	}
+	for _, offset := range offsets {
+		if offset <= limit {
+			edge = offset
 		}
 	}
-	return timeline.Range{Start: max(inner.Start, inner.End-defaultWindow), End: inner.End}
+	return edge
 }
 
 // chooseBucketLength returns a round length. From ten seconds up it is a multiple of index.BlockLength.

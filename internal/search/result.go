@@ -11,9 +11,6 @@ import (
 	"kilntrace/internal/search/index"
 )
 
-// maxComponentCounts limits Result.Components.
-const maxComponentCounts = 50
-
 // Result is the outcome of a search. Its counts cover the whole window, and Findings one page of it.
 type Result struct {
 	ModelVersion string           `json:"model_version"` // at the end of the window
@@ -32,16 +29,17 @@ type Result struct {
 
 // Finding is one failure, timeout, unanswered call, reset or stopped periodic message.
 type Finding struct {
-	Trace      string            `json:"trace,omitempty"` // opens the message's trace; a reset has none
-	Time       trace.Time        `json:"time"`            // raw, on the clock of Host
-	Host       string            `json:"host"`            // whose tap saw it
-	Kind       string            `json:"kind"`
-	Type       string            `json:"type"`
-	From       string            `json:"from"` // a host, if the wire names no component
-	To         string            `json:"to"`
-	Fields     map[string]any    `json:"fields,omitempty"` // of a reply, including those of its call
-	ValueNames map[string]string `json:"value_names,omitempty"`
-	DurationNS int64             `json:"duration_ns,omitempty"` // see index.Kind
+	Trace           string            `json:"trace,omitempty"` // opens the message's trace; a reset has none
+	Time            trace.Time        `json:"time"`            // raw, on the clock of Host
+	Host            string            `json:"host"`            // whose tap saw it
+	Kind            string            `json:"kind"`
+	Type            string            `json:"type"`
+	From            string            `json:"from"` // a host, if the wire names no component
+	To              string            `json:"to"`
+	Fields          map[string]any    `json:"fields,omitempty"` // of a reply, including those of its call
+	ValueNames      map[string]string `json:"value_names,omitempty"`
+	ConnectionError string            `json:"connection_error,omitempty"` // why an unanswered call has no reply, if a packet shows it
+	DurationNS      int64             `json:"duration_ns,omitempty"`      // see index.Kind
 
 	position index.Position
 }
@@ -106,9 +104,9 @@ func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[
 	b.missing = append(b.missing, mergeDependencies(scanned, clipBlock)...)
 	b.missing = append(b.missing, tally.Pending...)
 	last, following := scanned[index.BlockAt(b.scan.Span.End-1)], timeline.Range{Start: b.scan.Span.End, End: b.scan.Span.End + index.Lookahead}
-	for _, dependency := range last.Dependencies {
-		if dependency.Range = last.getRange(dependency).Intersect(following); dependency.IsTransient() {
-			b.missing = append(b.missing, dependency.Missing)
+	for _, missing := range last.Missing {
+		if missing.Range = last.getRange(missing).Intersect(following); missing.IsTransient() {
+			b.missing = append(b.missing, missing)
 		}
 	}
 	for group, count := range tally.Groups {
@@ -170,7 +168,6 @@ func (b *resultBuilder) buildResult(uncaptured []timeline.Missing) *Result {
 		result.Components = append(result.Components, ComponentCount{name, b.components[name]})
 	}
 	slices.SortStableFunc(result.Components, func(a, b ComponentCount) int { return cmp.Compare(b.Count, a.Count) })
-	result.Components = result.Components[:min(len(result.Components), maxComponentCounts)]
 	for _, name := range slices.Sorted(maps.Keys(b.traffic)) {
 		if traffic := b.traffic[name]; traffic != (index.Traffic{}) {
 			result.Hosts = append(result.Hosts, HostTraffic{name, traffic.MessageCount, traffic.HoleCount, trace.Time(traffic.LastMessage)})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -27,11 +28,13 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 		return nil, api.Errorf(http.StatusServiceUnavailable, "%d other searches are running: %v", maxConcurrentSearches, err)
 	}
 	defer s.searches.Release(1)
-	if err := s.node.SyncCatalog(ctx); err != nil {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog is not current: %v", err)
+	if s.Cluster != nil {
+		if err := s.Cluster.SyncCatalog(ctx); err != nil {
+			return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog is not current: %v", err)
+		}
 	}
 	extents := s.node.GetExtents(ctx)
-	scan, err := request.buildScan(extents, s.GetReferenceTime())
+	scan, err := request.buildScan(extents, s.GetReferenceTime(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -47,9 +50,8 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	buildCtx, cancel := shortenDeadline(ctx)
 	defer cancel()
 	builder := newResultBuilder(scan, latest.Model.Version())
-	builder.missing = s.node.ListRepeatedRanges(scan.Span, func(string) bool { return true })
 	for _, part := range parts {
-		located, err := part.prepareBlocks(buildCtx, extents, progress)
+		located, err := part.prepareBlocks(buildCtx, scan.Span, progress)
 		if err != nil {
 			return nil, err
 		}
@@ -98,11 +100,11 @@ func (t task) scanBlocks(ctx context.Context, request scanRequest) (*index.Tally
 	if err != nil || len(tally.AbsentBlocks) == 0 {
 		return tally, err
 	}
-	t.node.Logger().Warn("rebuilding unreadable search index blocks", "count", len(tally.AbsentBlocks))
+	t.Logger.Warn("rebuilding unreadable search index blocks", "count", len(tally.AbsentBlocks))
 	buildCtx, cancel := context.WithTimeout(ctx, maxRebuildTime)
 	defer cancel()
 	for _, block := range tally.AbsentBlocks {
-		if _, err := t.ensureBlock(buildCtx, block); err != nil {
+		if _, err := t.ensureBlock(buildCtx, blockRequest{block, math.MaxInt64}); err != nil {
 			t.logBuildFailure(buildCtx, block, err)
 			break
 		}
@@ -118,7 +120,7 @@ func (t task) gatherTally(ctx context.Context, scan *index.Scan, located map[ind
 	}
 	tally, assigned := t.store.NewTally(scan), maps.Clone(unscanned)
 	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(assigned)), func(holder api.Member) (*index.Tally, error) {
-		return callMember(ctx, t, holder, scanPath, task.scanBlocks, scanRequest{scan, assigned[holder]})
+		return t.peers.scanBlocks.callMember(ctx, t, holder, scanRequest{scan, assigned[holder]})
 	}) {
 		if result.Err == nil {
 			tally.Add(result.Value, scan.Limit)

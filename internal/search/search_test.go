@@ -20,8 +20,8 @@ func openScenario(t *testing.T, name string) (*workloadtest.Workload, *FileNode,
 	if err != nil {
 		t.Fatal(err)
 	}
-	service := NewService(t.Context(), node)
-	t.Cleanup(func() { service.Close(); node.Close() })
+	service := NewService(t.Context(), node, Options{Directory: t.TempDir()})
+	t.Cleanup(service.Close)
 	return w, node, service
 }
 
@@ -87,7 +87,7 @@ func TestEachFindingOpensItsTrace(t *testing.T) {
 		}
 		nodes := trace.NewTree(&answer.Traces[0]).Nodes
 		position := slices.IndexFunc(nodes, func(node *trace.Node) bool {
-			return node.Step != nil && node.Step.Type == finding.Type &&
+			return node.Step != nil && (node.Step.Type == finding.Type || finding.Type == "") &&
 				slices.ContainsFunc(node.Step.Evidence, func(tap trace.Evidence) bool { return tap.CaptureTime == finding.Time })
 		})
 		isReply := func(child *trace.Node) bool { return child.Step != nil && child.Step.Kind == "reply" }
@@ -101,7 +101,7 @@ func TestUnbuiltBlockIsMissingRatherThanEmpty(t *testing.T) {
 	_, node, _ := openScenario(t, "full")
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
-	result := searchAllPages(t, NewService(stopped, node), Request{})
+	result := searchAllPages(t, NewService(stopped, node, Options{Directory: t.TempDir()}), Request{})
 	expected := []trace.Missing{{Host: AllHosts, Start: result.Start, End: result.End, Reason: string(NotIndexed)}}
 	if result.Status != trace.Partial || !slices.Equal(result.Missing, expected) {
 		t.Errorf("status is %s with missing %v, expected %v", result.Status, result.Missing, expected)

@@ -1,23 +1,22 @@
 // Package search finds failures over hours of captures, on a cluster or in capture files.
 //
-// It distributes the work of package index: the collector that stores a host's slot computes its entry,
-// the collector ranked first for a block rolls the entries up, and any collector coordinates a search. A
-// block that no collector holds is built on demand, or else named as missing; it never counts as empty.
+// It distributes the work of package index: the owner of a host's slot computes its entry while the observations
+// are in memory, the collector ranked first for a block rolls the entries up, and any collector coordinates a search.
+// A block that no collector holds is built on demand, or else named as missing; it never counts as empty.
 package search
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
-	"path/filepath"
-	"runtime"
-	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/search/index"
@@ -26,78 +25,79 @@ import (
 const (
 	maxCachedStores       = 8
 	maxConcurrentSearches = 4
-	maxConcurrentRollups  = 2
-	slotLockCount         = 64
+	maxConcurrentRollups  = 2 // of each priority
 )
 
-// Node is a collector, or a FileNode. Package collector documents the methods.
+// Node is the captures and the models of a site: a collector, or a FileNode.
 type Node interface {
 	capture.Source
 	FindModel(version string, at int64) (*model.Model, error)
+	// NewSession returns a session under m with the present view of the coverage.
+	NewSession(ctx context.Context, m *model.Model) (*query.Session, error)
+	// GetExtents returns, by host, the range from its first capture to its last.
 	GetExtents(ctx context.Context) map[string]timeline.Range
-	CoverageVersion(host string) uint64
-	ListRepeatedRanges(span timeline.Range, isSelected func(host string) bool) []timeline.Missing
-	SyncCatalog(ctx context.Context) error
-	CatalogIndex() uint64
-	WaitForCatalog(ctx context.Context, index uint64) error
-	Self() api.Member
-	LiveMembers() []api.Member
-	RankOwners(host string, at int64) []api.Member
-	PeerClient(member api.Member) *api.Client
-	DerivedDirectory() string
-	Logger() *slog.Logger
+	// GetCoverageVersion changes whenever captures in span are replaced, imported or expired.
+	GetCoverageVersion(span timeline.Range, hosts ...string) uint64
+}
+
+// Options configures a Service.
+type Options struct {
+	Directory string     // of the blocks
+	Entries   EntryStore // nil: the recent ones stay in memory
+	Cluster   Cluster    // nil for capture files
+	Logger    *slog.Logger
 }
 
 // Service is one node's part of the search. It is safe for concurrent use.
 type Service struct {
+	Options
 	node     Node
+	peers    peerMethods
 	lifetime context.Context
 	stop     context.CancelFunc
 	searches *semaphore.Weighted
-	// A search never waits for background work, so each has its own limits and locks.
+	// A search never waits for background work, so each has its own limit.
 	foreground, background *workClass
 	queue                  blockQueue
-
-	mutex  sync.Mutex
-	stores map[*model.Model]*index.Store
+	stores                 *lru.Cache[string, *index.Store] // by model version
 }
 
-// workClass bounds the indexing of one priority.
+// workClass bounds the building of blocks at one priority.
 type workClass struct {
-	decoders, rollups *semaphore.Weighted
-	throttle          *throttle     // nil: unlimited
-	entriesTimeout    time.Duration // for another collector's entries of one slot
-	blockFlights      singleflight.Group
-	slotLocks         [slotLockCount]sync.Mutex
+	rollups      *semaphore.Weighted
+	blockFlights singleflight.Group
 }
 
 // NewService returns a service that works until ctx ends. It builds blocks only when a search needs them,
 // unless RunIndexer runs.
-func NewService(ctx context.Context, node Node) *Service {
+func NewService(ctx context.Context, node Node, options Options) *Service {
 	ctx, stop := context.WithCancel(ctx)
-	return &Service{
-		node:     node,
-		lifetime: ctx,
-		stop:     stop,
-		queue:    blockQueue{dueTimes: map[index.Block]time.Time{}},
-		searches: semaphore.NewWeighted(maxConcurrentSearches),
-		foreground: &workClass{
-			decoders: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)/2 + 1)), rollups: semaphore.NewWeighted(maxConcurrentRollups),
-			entriesTimeout: 5 * time.Second,
-		},
-		background: newBackgroundClass(),
-		stores:     map[*model.Model]*index.Store{},
+	s := &Service{
+		Options:    options,
+		node:       node,
+		lifetime:   ctx,
+		stop:       stop,
+		queue:      blockQueue{dueTimes: map[index.Block]time.Time{}},
+		searches:   semaphore.NewWeighted(maxConcurrentSearches),
+		foreground: &workClass{rollups: semaphore.NewWeighted(maxConcurrentRollups)},
+		background: &workClass{rollups: semaphore.NewWeighted(maxConcurrentRollups)},
 	}
+	s.Logger = cmp.Or(s.Logger, slog.Default())
+	s.stores, _ = lru.New[string, *index.Store](maxCachedStores) // fails only for a size below 1
+	if s.Entries == nil {
+		s.Entries = newMemoryEntries()
+	}
+	s.registerPeerMethods()
+	return s
 }
 
 // Close stops the service, and waits for the blocks that it is building.
 func (s *Service) Close() {
 	s.stop()
-	_ = s.foreground.rollups.Acquire(context.Background(), maxConcurrentRollups) // fails only if its context ends
-	_ = s.background.rollups.Acquire(context.Background(), 1)
+	for _, class := range []*workClass{s.foreground, s.background} {
+		_ = class.rollups.Acquire(context.Background(), maxConcurrentRollups) // fails only if its context ends
+	}
 }
-
-func (s *Service) getDirectory() string { return filepath.Join(s.node.DerivedDirectory(), "search") }
 
 // findStore returns the store of the model that Node.FindModel returns.
 func (s *Service) findStore(version string, at int64) (*index.Store, error) {
@@ -105,13 +105,14 @@ func (s *Service) findStore(version string, at int64) (*index.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.stores[m] == nil {
-		if len(s.stores) >= maxCachedStores {
-			clear(s.stores)
-		}
-		s.stores[m] = index.NewStore(s.getDirectory(), index.NewRules(m))
+	return s.getStore(m), nil
+}
+
+func (s *Service) getStore(m *model.Model) *index.Store {
+	store, found := s.stores.Get(m.Version())
+	if !found {
+		store = index.NewStore(s.Directory, index.NewRules(m))
+		s.stores.Add(m.Version(), store)
 	}
-	return s.stores[m], nil
+	return store
 }

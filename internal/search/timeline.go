@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
@@ -13,6 +14,11 @@ import (
 
 // DefaultTimelineRadius is the half-width of a timeline given by Around alone.
 const DefaultTimelineRadius = "2s"
+
+const (
+	defaultTimelineLength = "4s"
+	maxUnfilteredTimeline = 10 * time.Minute
+)
 
 // Timeline is the requests that reached one component, optionally with some field values. One may have changed the state
 // that another met, as by taking a lock, but no message proves it: they are related, not causal.
@@ -40,9 +46,15 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 		return nil, input.Errorf("a timeline needs a component")
 	}
 	request.Radius = cmp.Or(request.Radius, DefaultTimelineRadius)
-	span, _, err := request.Resolve(s.GetReferenceTime())
+	if !request.IsSet() {
+		request.Since = defaultTimelineLength
+	}
+	span, _, err := request.Resolve(s.GetReferenceTime(ctx))
 	if err != nil {
 		return nil, err
+	}
+	if length := time.Duration(span.End - span.Start); length > maxUnfilteredTimeline && request.Type == "" && len(request.Fields) == 0 {
+		return nil, input.Errorf("a timeline of %s needs a type or a field value; without one the limit is %s", length, maxUnfilteredTimeline)
 	}
 	m, err := s.node.FindModel(request.ModelVersion, span.Start)
 	if err != nil {

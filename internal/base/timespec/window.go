@@ -14,6 +14,9 @@ import (
 // DefaultRadius is the half-width of a window given by Around alone.
 const DefaultRadius = "5m"
 
+// aroundTolerance is how far after the reference time an Around without a date may lie. A later one is of the previous day.
+const aroundTolerance = time.Minute
+
 // Window is a time range as typed in flags or URL parameters: Start and End, Around and Radius, or Since.
 type Window struct {
 	Start, End     string
@@ -77,6 +80,9 @@ func (w *Window) resolveBounds(parser Parser) (start, end time.Time, err error) 
 }
 
 func (w *Window) resolveAround(parser Parser) (start, end time.Time, err error) {
+	if !isNow(w.Around) {
+		parser.Reference = parser.Reference.Add(aroundTolerance)
+	}
 	center, err := parser.ParseTime(w.Around)
 	if err != nil {
 		return start, end, fmt.Errorf("--around: %w", err)

@@ -1,6 +1,8 @@
 package export
 
 import (
+	"slices"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/protocol"
@@ -14,7 +16,12 @@ func removeUnrelatedFrames(captures snapshot, description *protocol.Description,
 	isEvidence := map[string]bool{}
 	for _, answer := range answers {
 		for _, missing := range answer.Missing {
-			if missing.Reason == string(timeline.NotUnderstood) {
+			captured := captures[missing.Host]
+			if missing.Reason != string(timeline.NotUnderstood) || captured == nil {
+				continue
+			}
+			// The manifest holds what the source itself reported.
+			if !slices.ContainsFunc(captured.Missing, func(reported timeline.Missing) bool { return reported.Detail == missing.Detail }) {
 				isEvidence[missing.Host] = true
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
@@ -44,8 +45,9 @@ type recorder struct {
 	upstream capture.Source
 	budget   sizeBudget
 
-	mutex sync.Mutex
-	tiles map[tileKey]func() (hostCapture, error)
+	mutex     sync.Mutex
+	tiles     map[tileKey]func() (hostCapture, error)
+	uncovered []timeline.Missing // the results of ListUncovered
 }
 
 func newRecorder(ctx context.Context, upstream capture.Source) *recorder {
@@ -62,6 +64,19 @@ func (r *recorder) ReadWindow(_ context.Context, host string, span timeline.Rang
 	}
 	combined.mergeTiles()
 	return combined.clipWindow(host, span), nil
+}
+
+// ListUncovered implements query.CoverageLister, so that a long window does not read every tile without a capture.
+func (r *recorder) ListUncovered(ctx context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	lister, isLister := r.upstream.(query.CoverageLister)
+	if !isLister {
+		return nil, nil
+	}
+	uncovered, err := lister.ListUncovered(ctx, host, span)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.uncovered = append(r.uncovered, uncovered...)
+	return uncovered, err
 }
 
 func (r *recorder) appendTile(target *hostCapture, key tileKey) error {
@@ -94,8 +109,14 @@ func (r *recorder) fetchTile(key tileKey) (hostCapture, error) {
 func (r *recorder) takeSnapshot() (snapshot, error) {
 	r.mutex.Lock()
 	keys := slices.SortedFunc(maps.Keys(r.tiles), func(a, b tileKey) int { return cmp.Compare(a.tile, b.tile) })
-	r.mutex.Unlock()
 	result := snapshot{}
+	for _, missing := range r.uncovered {
+		captured := cmp.Or(result[missing.Host], &hostCapture{})
+		captured.ranges = append(captured.ranges, missing.Range)
+		captured.Missing = append(captured.Missing, missing)
+		result[missing.Host] = captured
+	}
+	r.mutex.Unlock()
 	for _, key := range keys {
 		result[key.host] = cmp.Or(result[key.host], &hostCapture{})
 		if err := r.appendTile(result[key.host], key); err != nil {
@@ -114,6 +135,14 @@ type snapshot map[string]*hostCapture
 // ReadWindow implements capture.Source.
 func (s snapshot) ReadWindow(_ context.Context, host string, span timeline.Range) (capture.Window, error) {
 	return cmp.Or(s[host], &hostCapture{}).clipWindow(host, span), nil
+}
+
+// ListUncovered implements query.CoverageLister.
+func (s snapshot) ListUncovered(_ context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	missing := capture.Window{Missing: cmp.Or(s[host], &hostCapture{}).Missing}.Clip(span).Missing
+	return slices.DeleteFunc(missing, func(absent timeline.Missing) bool {
+		return absent.Reason != timeline.NotCaptured && absent.Reason != timeline.Expired
+	}), nil
 }
 
 // hostCapture is what a source returned for some ranges of one host.

@@ -29,8 +29,8 @@ func startServer(t *testing.T, mux *http.ServeMux) (url string) {
 func serveFiles(t *testing.T, w *workloadtest.Workload) (url string) {
 	node, err := search.NewFileNode(t.Context(), w.NewEngine(t, w.Captures, query.Options{}), w.Captures)
 	testutil.NoError(t, err)
-	service, mux := search.NewService(t.Context(), node), http.NewServeMux()
-	t.Cleanup(func() { service.Close(); node.Close() })
+	service, mux := search.NewService(t.Context(), node, search.Options{Directory: t.TempDir()}), http.NewServeMux()
+	t.Cleanup(service.Close)
 	RegisterRoutes(mux.Handle, node, service, node.Explain)
 	return startServer(t, mux)
 }

@@ -57,7 +57,7 @@ func attachRoutes(ctx context.Context, node *collector.Node) error {
 	if err != nil {
 		return err
 	}
-	Attach(ctx, node, queries.Explain)
+	Attach(ctx, node, queries)
 	return nil
 }
 

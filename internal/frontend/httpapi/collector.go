@@ -3,23 +3,54 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/derived"
+	"kilntrace/internal/cluster/coordinator"
 	"kilntrace/internal/cluster/credentials"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model"
 	"kilntrace/internal/search"
 )
 
 // Attach adds the routes to a collector, and indexes what it stores until ctx ends. Call it before node.Run.
-func Attach(ctx context.Context, node *collector.Node, explain api.ExplainFunc) {
-	service := search.NewService(ctx, node)
-	service.RegisterPeerRoutes(func(pattern string, handler http.Handler) { node.Handle(pattern, credentials.Collector, handler) })
-	RegisterRoutes(func(pattern string, handler http.Handler) { node.Handle(pattern, credentials.Reader, handler) }, node, service, explain)
+func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coordinator) {
+	source := searchNode{node, queries}
+	service := search.NewService(ctx, source, search.Options{
+		Directory: filepath.Join(node.DerivedDirectory(), "search"), Entries: derivedEntries{node.Derived()}, Cluster: node, Logger: node.Logger(),
+	})
+	RegisterRoutes(func(pattern string, handler http.Handler) { node.Handle(pattern, credentials.Reader, handler) }, source, service, queries.Explain)
 	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kilntrace_search_queued_blocks", Help: "Blocks of the search index that await a background build.",
 	}, func() float64 { return float64(service.CountQueuedBlocks()) }))
 	node.OnStored(service.NotifyStored)
 	go service.RunIndexer(node.Retention())
+}
+
+// searchNode is the search.Node of a collector.
+type searchNode struct {
+	*collector.Node
+	queries *coordinator.Coordinator
+}
+
+func (n searchNode) NewSession(ctx context.Context, m *model.Model) (*query.Session, error) {
+	engine, err := n.queries.FindEngine(m.Version(), 0)
+	if err != nil {
+		return nil, err
+	}
+	return n.queries.NewSession(ctx, engine), nil
+}
+
+// derivedEntries is a search.EntryStore whose entries are replicated and expired with their segments.
+type derivedEntries struct{ store *derived.Store }
+
+func (e derivedEntries) Get(key search.EntryKey) ([]byte, bool) {
+	return e.store.Get(key.Host, key.Slot.Range(), key.Variant)
+}
+
+func (e derivedEntries) Put(key search.EntryKey, data []byte) {
+	e.store.Put(key.Host, key.Slot.Range(), key.Variant, data)
 }

@@ -3,10 +3,15 @@ package capture
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"kilntrace/internal/base/timeline"
 )
@@ -15,6 +20,7 @@ import (
 // when they are first needed.
 type Directory struct {
 	recordings map[string]func() (*Recording, error)
+	hostPaths  map[string][]string
 	absent     Recording // of a host without files
 	spill      spillStore
 }
@@ -26,7 +32,7 @@ func OpenDirectory(path string, hostNames ...string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{recordings: map[string]func() (*Recording, error){}, spill: spillStore{memoryLimit: spillMemoryLimit}}
+	d := &Directory{hostPaths: hostPaths, recordings: map[string]func() (*Recording, error){}, spill: spillStore{memoryLimit: spillMemoryLimit}}
 	if len(unusedNames) > 0 {
 		detail := fmt.Sprintf("no capture is named after this host, and these match no host: %s", joinNames(unusedNames))
 		d.absent.details = map[int64]string{0: detail}
@@ -60,6 +66,54 @@ func (d *Directory) ReadWindow(ctx context.Context, host string, span timeline.R
 		return Window{}, err
 	}
 	return recording.ReadWindow(ctx, host, span)
+}
+
+// WriteFingerprint writes the name, inode, size and change times of every file to digest, to identify the captures without
+// reading their packets. It fails for a pipe.
+func (d *Directory) WriteFingerprint(digest io.Writer) error {
+	fmt.Fprintln(digest, d.absent.details)
+	for _, host := range d.Hosts() {
+		paths, err := listAllFiles(d.hostPaths[host])
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			var status unix.Stat_t
+			if err := unix.Stat(path, &status); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			} else if status.Mode&unix.S_IFMT != unix.S_IFREG {
+				return fmt.Errorf("%s is not a regular file", path)
+			}
+			fmt.Fprintln(digest, host, filepath.Base(path), status.Dev, status.Ino, status.Size, status.Mtim, status.Ctim)
+		}
+	}
+	return nil
+}
+
+// ReadExtents indexes the files of hosts in parallel. It returns, for each that has a capture, the range from its
+// first covered instant to its last.
+func (d *Directory) ReadExtents(ctx context.Context, hosts []string) (map[string]timeline.Range, error) {
+	recordings := make([]*Recording, len(hosts))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, host := range hosts {
+		group.Go(func() (err error) {
+			if err = ctx.Err(); err == nil {
+				recordings[index], err = d.Recording(host)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	extents := map[string]timeline.Range{}
+	for index, recording := range recordings {
+		if coverage := recording.Coverage(); len(coverage) > 0 {
+			extents[hosts[index]] = coverage[0].Hull(coverage[len(coverage)-1])
+		}
+	}
+	return extents, nil
 }
 
 // ListUncovered returns the Window.Missing of span, and reads no packet.

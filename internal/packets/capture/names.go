@@ -116,6 +116,17 @@ func ListFiles(path string) ([]string, error) {
 	return paths, err
 }
 
+func listAllFiles(roots []string) (paths []string, err error) {
+	for _, root := range roots {
+		listed, err := ListFiles(root)
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, listed...)
+	}
+	return paths, nil
+}
+
 // appendCaptureFiles appends the captures in directory, and stores the time of each one's first packet in firstTimes.
 func appendCaptureFiles(paths []string, directory string, remainingDepth int, firstTimes map[string]int64) ([]string, error) {
 	if remainingDepth == 0 {

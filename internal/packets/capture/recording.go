@@ -96,13 +96,9 @@ func (r *Recording) addRotation(earlier, later *fileIndex) error {
 
 // indexFiles returns the indexes of the files at or below roots, ordered by their starts.
 func indexFiles(roots []string, spill *spillStore) ([]*fileIndex, error) {
-	var paths []string
-	for _, root := range roots {
-		listed, err := ListFiles(root)
-		if err != nil {
-			return nil, err
-		}
-		paths = append(paths, listed...)
+	paths, err := listAllFiles(roots)
+	if err != nil {
+		return nil, err
 	}
 	files, fileErrors := make([]*fileIndex, len(paths)), make([]error, len(paths))
 	var group errgroup.Group

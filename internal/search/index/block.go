@@ -30,7 +30,8 @@ const (
 	Failure Kind = iota
 	// Timeout is a call whose reply came after the caller's timeout. Duration is its latency.
 	Timeout
-	// Unanswered is a call to which no tap holds a reply. Duration is how long a tap kept capturing.
+	// Unanswered is a call or a connection attempt without a reply. Duration is how long a tap kept capturing,
+	// or the time until the connection failed.
 	Unanswered
 	// Reset is a TCP reset.
 	Reset
@@ -47,6 +48,11 @@ func (k Kind) String() string { return KindNames[k] }
 type Finding struct {
 	Record
 	Kind Kind
+}
+
+// IsConnectionFailure reports whether a packet ended the Unanswered call of f.
+func (f *Finding) IsConnectionFailure() bool {
+	return f.ConnectionError != wire.NoConnectionError && f.ConnectionError != wire.ConnectionTimeout
 }
 
 // Position is the rank of a finding in the order of results.
@@ -85,16 +91,10 @@ func (f *Finding) getGroup() Group {
 	return Group{f.Kind, f.Type, *responsible}
 }
 
-// Dependency is absent coverage on which a block's findings depend. The block is stale once it changes.
-type Dependency struct {
-	timeline.Missing
-	CoverageVersion uint64
-}
-
 // Content is what the index holds about one block.
 type Content struct {
-	Block        Block
-	Dependencies []Dependency
-	Traffic      []Traffic // by host
-	Findings     []Finding
+	Block Block
+	Dependencies
+	Traffic  []Traffic // by host
+	Findings []Finding
 }

@@ -17,14 +17,38 @@ type Filter struct {
 	Kinds     string // names of KindNames, separated by commas
 	Host      string // at either end
 	Component string // the sender or the receiver; for a reset, a component on either host
-	Type      string
-	Fields    []string // NAME=VALUE, as in a query
+	// Responsible is the component by which results are counted; see Group.
+	Responsible string
+	Type        string
+	Fields      []string // NAME=VALUE, as in a query
 }
 
-// Validate returns an input.Error if f has a name or a value that m does not know.
+// Validate returns an input.Error if f has a name or a value that m does not know, or that is never on the wire.
 func (f Filter) Validate(m *model.Model) error {
-	_, err := newMatcher(m, f)
-	return err
+	const advice = "a search sees only the wire; find the failure that it leads to, or use timeline"
+	resolved, err := newMatcher(m, f)
+	switch {
+	case err != nil:
+		return err
+	case int(resolved.typeIndex) >= len(m.Protocol.Types()) && len(m.Protocol.Protocols) > 0:
+		return input.Errorf("messages of type %q stay within a host, and %s", f.Type, advice)
+	case resolved.component >= 0 && isHidden(m, resolved.component):
+		return input.Errorf("the messages of component %q stay within its host, and %s", f.Component, advice)
+	}
+	return nil
+}
+
+// isHidden reports whether the deployment lets component exchange messages only with others on its host.
+func isHidden(m *model.Model, component deployment.ComponentIndex) bool {
+	site := m.Deployment
+	for other := range deployment.ComponentIndex(len(site.Components)) {
+		isPeer := site.HasPeer(component, other) || site.HasPeer(other, component)
+		mayMove := len(site.Components[component].StandbyHosts)+len(site.Components[other].StandbyHosts) > 0
+		if isPeer && (mayMove || site.GetComponentHost(other) != site.GetComponentHost(component)) {
+			return false
+		}
+	}
+	return true
 }
 
 // matcher is a Filter with its names resolved. A negative index matches anything.
@@ -33,6 +57,7 @@ type matcher struct {
 	excludedKinds [len(KindNames)]bool
 	host          deployment.HostIndex
 	component     deployment.ComponentIndex
+	responsible   deployment.ComponentIndex
 	typeIndex     wire.TypeIndex
 	fields        *query.Filter // nil without field filters
 }
@@ -51,6 +76,9 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 	result.component, _ = m.Deployment.FindComponent(filter.Component)
 	result.typeIndex, _ = m.FindType(filter.Type)
 	var found bool
+	if result.responsible, found = m.Deployment.FindComponent(filter.Responsible); !found && filter.Responsible != "" {
+		return nil, input.Errorf("component %q is not in the model's deployment", filter.Responsible)
+	}
 	if result.host, found = m.Deployment.FindHost(filter.Host); !found && filter.Host != "" {
 		return nil, input.Errorf("host %q is not in the model's deployment", filter.Host)
 	}
@@ -68,7 +96,7 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 
 // matchGroup reports whether some findings of group may match, and whether all of them do.
 func (m *matcher) matchGroup(group Group) (matchesSome, matchesAll bool) {
-	matchesSome = !m.excludedKinds[group.Kind] && (m.typeIndex < 0 || m.typeIndex == group.Type)
+	matchesSome = !m.excludedKinds[group.Kind] && (m.typeIndex < 0 || m.typeIndex == group.Type) && (m.responsible < 0 || m.responsible == group.Component)
 	return matchesSome, m.host < 0 && m.component < 0 && m.fields == nil
 }
 

@@ -15,9 +15,9 @@ import (
 // A block file has three sections, so that a reader stops after those that it needs. Integers are signed
 // varints, times count from the start of the block, and a string is its length followed by its bytes.
 //
-//	dependencies: {host, reason, start, end, coverage version}...
+//	dependencies: coverage version, range count, {host, reason, detail, start, end}...
 //	summary:      host count, {message count, hole count, last message}..., {kind, type, component, row count, byte count}...
-//	rows:         {time, other component, host, peer, outbound, key, duration, fields, call type, call fields}..., in the order of the groups
+//	rows:         {time, other component, host, peer, outbound, connection error, key, duration, fields, call type, call fields}..., in the order of the groups
 const (
 	dependencySection = iota
 	summarySection
@@ -72,14 +72,10 @@ func (d *decoder) readString() string { return string(d.ReadBytes(d.readLength()
 // encodeContent returns the sections of a block file. It reorders content.Findings.
 func encodeContent(content *Content) [][]byte {
 	start := content.Block.Range().Start
-	var dependencies, rows []byte
-	for _, dependency := range content.Dependencies {
-		dependencies = appendString(appendString(dependencies, dependency.Host), string(dependency.Reason))
-		dependencies = appendIntegers(dependencies, dependency.Start-start, dependency.End-start, int64(dependency.CoverageVersion))
-	}
+	var rows []byte
 	summary := appendIntegers(nil, int64(len(content.Traffic)))
 	for _, traffic := range content.Traffic {
-		summary = appendIntegers(summary, traffic.MessageCount, traffic.HoleCount, max(-1, traffic.LastMessage-start))
+		summary = appendTraffic(summary, traffic, start)
 	}
 	slices.SortFunc(content.Findings, func(a, b Finding) int {
 		first, second := a.getGroup(), b.getGroup()
@@ -91,21 +87,59 @@ func encodeContent(content *Content) [][]byte {
 		for ; rowCount < len(findings) && findings[rowCount].getGroup() == group; rowCount++ {
 			rows = appendRow(rows, &findings[rowCount], start)
 		}
-		summary = appendIntegers(summary, int64(group.Kind), int64(group.Type), int64(group.Component), int64(rowCount), int64(len(rows)-offset))
+		summary = appendIntegers(appendGroup(summary, group), int64(rowCount), int64(len(rows)-offset))
 		findings = findings[rowCount:]
 	}
-	return [][]byte{dependencySection: dependencies, summarySection: summary, rowSection: rows}
+	return [][]byte{dependencySection: appendDependencies(nil, content.Dependencies, start), summarySection: summary, rowSection: rows}
 }
 
-func decodeDependencies(section []byte, block Block) ([]Dependency, error) {
-	var dependencies []Dependency
-	d, start := decoder{varint.NewReader(section)}, block.Range().Start
-	for d.Len() > 0 {
-		missing := timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString())}
-		missing.Range = timeline.Range{Start: start + d.ReadSigned(), End: start + d.ReadSigned()}
-		dependencies = append(dependencies, Dependency{missing, uint64(d.ReadSigned())})
+func appendDependencies(buffer []byte, dependencies Dependencies, start int64) []byte {
+	buffer = appendIntegers(buffer, int64(dependencies.CoverageVersion), int64(len(dependencies.Missing)))
+	for _, missing := range dependencies.Missing {
+		buffer = appendString(appendString(appendString(buffer, missing.Host), string(missing.Reason)), missing.Detail)
+		buffer = appendIntegers(buffer, missing.Start-start, missing.End-start)
 	}
+	return buffer
+}
+
+func (d *decoder) readDependencies(start int64) Dependencies {
+	dependencies := Dependencies{CoverageVersion: uint64(d.ReadSigned())}
+	for range d.readLength() {
+		missing := timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString()), Detail: d.readString()}
+		missing.Range = timeline.Range{Start: start + d.ReadSigned(), End: start + d.ReadSigned()}
+		dependencies.Missing = append(dependencies.Missing, missing)
+	}
+	return dependencies
+}
+
+func decodeDependencies(section []byte, block Block) (Dependencies, error) {
+	d := decoder{varint.NewReader(section)}
+	dependencies := d.readDependencies(block.Range().Start)
 	return dependencies, d.getError()
+}
+
+func appendTraffic(buffer []byte, traffic Traffic, start int64) []byte {
+	return appendIntegers(buffer, traffic.MessageCount, traffic.HoleCount, max(-1, traffic.LastMessage-start))
+}
+
+func (d *decoder) readTraffic(start int64) Traffic {
+	traffic := Traffic{MessageCount: d.ReadSigned(), HoleCount: d.ReadSigned()}
+	if offset := d.ReadSigned(); offset >= 0 {
+		traffic.LastMessage = start + offset
+	}
+	return traffic
+}
+
+func appendGroup(buffer []byte, group Group) []byte {
+	return appendIntegers(buffer, int64(group.Kind), int64(group.Type), int64(group.Component))
+}
+
+func (d *decoder) readGroup(limits *dimensions) Group {
+	return Group{
+		Kind(max(0, d.readIndex(len(KindNames)))),
+		wire.TypeIndex(d.readIndex(limits.typeCount)),
+		deployment.ComponentIndex(d.readIndex(limits.componentCount)),
+	}
 }
 
 func appendRow(rows []byte, finding *Finding, start int64) []byte {
@@ -114,7 +148,8 @@ func appendRow(rows []byte, finding *Finding, start int64) []byte {
 	if finding.Outbound {
 		outbound = 1
 	}
-	rows = appendIntegers(rows, finding.Time-start, int64(*other), int64(finding.Host), int64(finding.Peer), outbound, int64(finding.Key), finding.Duration)
+	rows = appendIntegers(rows, finding.Time-start, int64(*other), int64(finding.Host), int64(finding.Peer), outbound,
+		int64(finding.ConnectionError), int64(finding.Key), finding.Duration)
 	rows = appendIntegers(appendValues(rows, finding.Fields), int64(finding.CallType))
 	return appendValues(rows, finding.CallFields)
 }
@@ -125,8 +160,11 @@ func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *di
 	responsible, other := finding.getRoles()
 	*responsible, *other = group.Component, deployment.ComponentIndex(d.readIndex(limits.componentCount))
 	finding.Host = deployment.HostIndex(max(0, d.readIndex(limits.hostCount)))
-	finding.Peer = deployment.HostIndex(max(0, d.readIndex(limits.hostCount)))
-	finding.Outbound, finding.Key, finding.Duration = d.ReadSigned() == 1, uint64(d.ReadSigned()), d.ReadSigned()
+	finding.Peer = deployment.HostIndex(d.readIndex(limits.hostCount))
+	finding.Outbound = d.ReadSigned() == 1
+	finding.ConnectionError = wire.ConnectionError(max(0, d.readIndex(int(wire.ConnectionAborted)+1)))
+	finding.Key = uint64(d.ReadSigned())
+	finding.Duration = d.ReadSigned()
 	finding.Fields = d.readValues(finding.Fields[:0])
 	finding.CallType = wire.TypeIndex(d.readIndex(limits.typeCount))
 	finding.CallFields = d.readValues(finding.CallFields[:0])

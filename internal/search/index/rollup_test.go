@@ -1,6 +1,8 @@
 package index
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/netip"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -63,33 +66,44 @@ func newTestModel(t testing.TB, hostCount int) *model.Model {
 	return m
 }
 
-// testTaps holds what the taps of hosts 0 and 1 saw. Times are milliseconds from the start of testBlock,
+// testTaps is the Observer of hosts 0 and 1. Times are milliseconds from the start of testBlock,
 // and the clock of host 1 is ahead by 3 ms plus skew.
 type testTaps struct {
-	records      []Record
+	model        *model.Model
+	events       [2][]wire.Event
 	skew         int64
-	holes        [2][]Hole
 	coverageEnds [2]int64 // 0: unlimited
 }
 
 func convertTime(milliseconds int64) int64 { return testBlock.Range().Start + milliseconds*millisecond }
 
-// send records a message at the given taps. Calls go from host 0 to host 1, and everything else back.
+// send records a message that the given taps captured, and that the other recovered. Without a tap it is lost.
+// Calls go from host 0 to host 1, and everything else back. A reply answers the latest call.
 func (s *testTaps) send(typeIndex wire.TypeIndex, milliseconds int64, taps ...deployment.HostIndex) {
-	record := Record{Key: uint64(len(s.records)+1) * 0x9e3779b97f4a7c15, Type: typeIndex, From: 1, CallType: wire.UnknownType}
+	message := wire.Message{ID: wire.ID{Sequence: uint64(len(s.events[0]))}, Type: typeIndex, Kind: s.model.Types[typeIndex].Kind, From: 1, Failure: typeIndex == jammedType}
 	if typeIndex == moveType {
-		record.From, record.To, record.Fields = 0, 1, []wire.Value{wire.NewNumberValue(12)}
+		message.From, message.To, message.Fields = 0, 1, []wire.Value{wire.NewNumberValue(12)}
 	}
-	for _, tap := range taps {
-		record.Host, record.Peer, record.Outbound, record.Time = tap, 1-tap, int(tap) == int(record.From), convertTime(milliseconds+(3+s.skew)*int64(tap))
-		s.records = append(s.records, record)
+	for tap := range deployment.HostIndex(2) {
+		event := wire.Event{Message: message}
+		event.Peer, event.Outbound, event.Time = 1-tap, int(tap) == int(message.From), convertTime(milliseconds+(3+s.skew)*int64(tap))
+		if len(taps) == 0 {
+			event.Origin = wire.Lost
+		} else if !slices.Contains(taps, tap) {
+			event.Origin = wire.Recovered
+		}
+		if event.Kind == wire.KindReply {
+			event.Call = new(s.events[tap][len(s.events[tap])-1].Ref())
+		}
+		s.events[tap] = append(s.events[tap], event)
 	}
 }
 
-// loseReply records a hole in the direction from host 1 to host 0.
-func (s *testTaps) loseReply(milliseconds int64, taps ...deployment.HostIndex) {
-	for _, tap := range taps {
-		s.holes[tap] = append(s.holes[tap], Hole{timeline.Range{Start: convertTime(milliseconds), End: convertTime(milliseconds + 5)}, 1 - tap, tap == 1})
+// abortCall records that the callee closed the connection of the latest call.
+func (s *testTaps) abortCall(milliseconds int64) {
+	s.send(jammedType, milliseconds, 0, 1)
+	for _, events := range s.events {
+		events[len(events)-1].Type, events[len(events)-1].ConnectionError = wire.UnknownType, wire.ConnectionAborted
 	}
 }
 
@@ -99,18 +113,42 @@ func (s *testTaps) sendHeartbeats(start, end, period int64, taps ...deployment.H
 	}
 }
 
-func (s *testTaps) buildEntry(rules *Rules, host deployment.HostIndex, slot timeline.Slot) *Entry {
-	builder := newEntryBuilder(rules)
-	for _, record := range s.records {
-		if record.Host == host && slot.Range().Contains(record.Time) {
-			builder.addMessage(record, rules.Model.Types[record.Type].Kind, record.Type == jammedType)
+func (s *testTaps) listMissing(host deployment.HostIndex, span timeline.Range) []timeline.Missing {
+	if span.Start = max(span.Start, convertTime(s.coverageEnds[host])); s.coverageEnds[host] == 0 || span.IsEmpty() {
+		return nil
+	}
+	return []timeline.Missing{{Host: s.model.Deployment.Hosts[host].Name, Range: span, Reason: timeline.NotFlushed}}
+}
+
+func (s *testTaps) ReadObservation(_ context.Context, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error) {
+	observation := &wire.Observation{Missing: s.listMissing(host, tile.Range())}
+	for _, event := range s.events[host] {
+		if tile.Range().Contains(event.Time) {
+			observation.Events = append(observation.Events, event)
 		}
 	}
-	builder.entry.Holes = slices.DeleteFunc(slices.Clone(s.holes[host]), func(hole Hole) bool { return !slot.Range().Contains(hole.Start) })
-	if end := convertTime(s.coverageEnds[host]); s.coverageEnds[host] != 0 && end < slot.Range().End {
-		builder.entry.Missing = []timeline.Missing{{Range: timeline.Range{Start: max(end, slot.Range().Start), End: slot.Range().End}, Reason: timeline.NotFlushed}}
+	slices.SortStableFunc(observation.Events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) })
+	return observation, nil
+}
+
+func (s *testTaps) FindReply(_ context.Context, host deployment.HostIndex, call *wire.Event) (*wire.Event, []timeline.Missing, error) {
+	for _, event := range s.events[host] {
+		if event.Call != nil && *event.Call == call.Ref() {
+			return &event, nil, nil
+		}
 	}
-	return builder.finishEntry()
+	return nil, s.listMissing(host, timeline.Range{Start: call.Time, End: call.Time + s.model.Parameters.MaxActivation}), nil
+}
+
+// buildEntry returns the entry as it is after storage.
+func (s *testTaps) buildEntry(t *testing.T, rules *Rules, host deployment.HostIndex, slot timeline.Slot) *Entry {
+	entry, err := BuildEntry(t.Context(), rules, s, host, slot)
+	testutil.NoError(t, err)
+	stored, err := rules.DecodeEntry(EncodeEntry(entry, slot), slot)
+	if err != nil || fmt.Sprint(stored) != fmt.Sprint(entry) {
+		t.Fatalf("stored entry is %v, expected %v: %v", stored, entry, err)
+	}
+	return stored
 }
 
 // describeFindings rolls up testBlock and its two neighbors.
@@ -118,7 +156,7 @@ func (s *testTaps) describeFindings(t *testing.T, rules *Rules) string {
 	var descriptions []string
 	for block := testBlock - 1; block <= testBlock+1; block++ {
 		content, err := Rollup(rules, block, func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
-			return EntrySet{0: s.buildEntry(rules, 0, slot), 1: s.buildEntry(rules, 1, slot)}, nil
+			return EntrySet{0: s.buildEntry(t, rules, 0, slot), 1: s.buildEntry(t, rules, 1, slot)}, nil
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -136,7 +174,7 @@ func (s *testTaps) describeFindings(t *testing.T, rules *Rules) string {
 	return strings.Join(descriptions, ", ")
 }
 
-func TestRollupJoinsBothTaps(t *testing.T) {
+func TestRollupCountsEachFindingOnce(t *testing.T) {
 	var s *testTaps
 	cases := []struct {
 		name, expected string
@@ -159,7 +197,8 @@ func TestRollupJoinsBothTaps(t *testing.T) {
 		}},
 		{"no reply", "unanswered at 100 for 40000", func() { s.send(moveType, 100, 0, 1) }},
 		{"callee's host is down", "unanswered at 100 for 40000", func() { s.send(moveType, 100, 0); s.coverageEnds[1] = 50 }},
-		{"no reply, and a hole at one tap", "unanswered at 100 for 40000", func() { s.send(moveType, 100, 0, 1); s.loseReply(110, 0) }},
+		{"callee closes the connection", "unanswered at 100 for 7", func() { s.send(moveType, 100, 0, 1); s.abortCall(107) }},
+		{"captures end 2 s after the call", "unanswered at 100 for 2000", func() { s.send(moveType, 100, 0, 1); s.coverageEnds = [2]int64{2100, 2100} }},
 		{"no reply before the id is reused", "unanswered at 100 for 40000", func() {
 			s.send(moveType, 100, 0, 1)
 			s.send(moveType, 5990, 0, 1)
@@ -167,7 +206,7 @@ func TestRollupJoinsBothTaps(t *testing.T) {
 		}},
 		{"reply missed by one tap", "", func() { s.send(moveType, 100, 0, 1); s.send(movedType, 110, 1) }},
 		{"each tap missed one message", "", func() { s.send(moveType, 100, 0); s.send(movedType, 110, 1) }},
-		{"reply in a hole at both taps", "", func() { s.send(moveType, 100, 0, 1); s.loseReply(110, 0, 1) }},
+		{"reply in a hole at both taps", "", func() { s.send(moveType, 100, 0, 1); s.send(movedType, 110) }},
 		{"captures end soon after the call", "", func() { s.send(moveType, 100, 0, 1); s.coverageEnds = [2]int64{300, 300} }},
 		{"heartbeats stop", "stopped at 5003", func() { s.sendHeartbeats(0, 5000, 200, 0, 1) }},
 		{"heartbeats pause", "stopped at 1003", func() { s.sendHeartbeats(0, 1000, 200, 0, 1); s.sendHeartbeats(3000, 30000, 200, 0, 1) }},
@@ -177,7 +216,7 @@ func TestRollupJoinsBothTaps(t *testing.T) {
 	}
 	rules := NewRules(newTestModel(t, 2))
 	for _, testCase := range cases {
-		s = &testTaps{}
+		s = &testTaps{model: rules.Model}
 		testCase.record()
 		if actual := s.describeFindings(t, rules); actual != testCase.expected {
 			t.Errorf("%s: found %q, expected %q", testCase.name, actual, testCase.expected)

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -25,13 +24,12 @@ type expectation struct {
 // Rules holds the timeouts and periods of a model. It is immutable.
 type Rules struct {
 	Model        *model.Model
-	decoder      *decode.Decoder
 	expectations [][]expectation // by sending component, then by type
 }
 
 // NewRules derives the rules of m.
 func NewRules(m *model.Model) *Rules {
-	rules := &Rules{Model: m, decoder: decode.NewDecoder(m.Protocol, m.Deployment)}
+	rules := &Rules{Model: m}
 	byClass := map[string][]expectation{}
 	for index := range m.Rules {
 		rule := &m.Rules[index]
@@ -72,7 +70,7 @@ func (r *Rules) getExpectation(sender deployment.ComponentIndex, typeIndex wire.
 }
 
 // exceedsTimeout reports whether the sender of call had stopped waiting after latency.
-func (r *Rules) exceedsTimeout(call *Record, latency int64) bool {
+func (r *Rules) exceedsTimeout(call *wire.Event, latency int64) bool {
 	timeout := r.getExpectation(call.From, call.Type).timeout
 	return timeout > 0 && latency > timeout
 }

@@ -10,8 +10,6 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/varint"
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 )
 
 // Scan describes what to count and list.
@@ -74,7 +72,7 @@ func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Ta
 	if err != nil {
 		return nil, err
 	}
-	limits := dimensions{len(s.Model.Deployment.Hosts), len(s.Model.Deployment.Components), len(s.Model.Types)}
+	limits := s.getDimensions()
 	tallies := make([]*Tally, min(len(blocks), runtime.GOMAXPROCS(0)))
 	var nextIndex atomic.Int64
 	var group sync.WaitGroup
@@ -100,6 +98,10 @@ func (s *Store) ScanBlocks(ctx context.Context, scan *Scan, blocks []Block) (*Ta
 
 // dimensions bounds the indexes in a file.
 type dimensions struct{ hostCount, componentCount, typeCount int }
+
+func (r *Rules) getDimensions() dimensions {
+	return dimensions{len(r.Model.Deployment.Hosts), len(r.Model.Deployment.Components), len(r.Model.Types)}
+}
 
 // groupRows locates the rows of one group in the row section.
 type groupRows struct {
@@ -171,19 +173,11 @@ func (s *scanner) decodeSummary() error {
 	d, span := decoder{varint.NewReader(s.section)}, s.block.Range()
 	s.traffic, s.groups, s.openGroups = s.traffic[:0], s.groups[:0], s.openGroups[:0]
 	for range d.readIndex(s.limits.hostCount + 1) {
-		traffic := Traffic{MessageCount: d.ReadSigned(), HoleCount: d.ReadSigned()}
-		if offset := d.ReadSigned(); offset >= 0 {
-			traffic.LastMessage = span.Start + offset
-		}
-		s.traffic = append(s.traffic, traffic)
+		s.traffic = append(s.traffic, d.readTraffic(span.Start))
 	}
 	inOneBucket := s.Span.Intersect(span) == span && s.BucketAt(span.Start) == s.BucketAt(span.End-1)
 	for offset := int64(0); d.Len() > 0; {
-		group := groupRows{start: offset, Group: Group{
-			Kind(max(0, d.readIndex(len(KindNames)))),
-			wire.TypeIndex(d.readIndex(s.limits.typeCount)),
-			deployment.ComponentIndex(d.readIndex(s.limits.componentCount)),
-		}}
+		group := groupRows{start: offset, Group: d.readGroup(&s.limits)}
 		group.rowCount = d.ReadSigned()
 		offset += d.ReadSigned()
 		if group.end = offset; (group.Kind == Unanswered || group.Kind == Stopped) && s.mayChangeMatch(group.Group) {

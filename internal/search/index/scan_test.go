@@ -59,6 +59,7 @@ func TestScanMatchesLinearSearch(t *testing.T) {
 		{Filter{}, func(Finding) bool { return true }},
 		{Filter{Kinds: "Timeout, reset"}, func(f Finding) bool { return f.Kind == Timeout }},
 		{Filter{Type: "Jammed", Component: "point-2"}, func(f Finding) bool { return f.Type == jammedType && (f.From == 2 || f.To == 2) }},
+		{Filter{Responsible: "point-2"}, func(f Finding) bool { return f.getGroup().Component == 2 }},
 		{Filter{Host: "host-3"}, func(f Finding) bool { return f.Host == 3 || f.Peer == 3 }},
 		{Filter{Fields: []string{"reason=Ice", "route=7"}}, func(f Finding) bool {
 			return f.Kind == Failure && f.Fields[0].Number == 1 && f.CallFields[0].Number == 7
@@ -113,7 +114,7 @@ func TestRemoveExpiredKeepsNewerFiles(t *testing.T) {
 	store := NewStore(root, NewRules(newTestModel(t, 2)))
 	writeBlock(t, store, &Content{Block: testBlock})
 	writeBlock(t, store, &Content{Block: testBlock + 1})
-	if err := errors.Join(os.Chtimes(store.getBlockPath(testBlock), time.Time{}, cutoff.Add(-time.Minute)), RemoveExpired(root, cutoff, time.Now())); err != nil {
+	if err := errors.Join(os.Chtimes(store.getBlockPath(testBlock), time.Time{}, cutoff.Add(-time.Minute)), RemoveExpired(root, cutoff)); err != nil {
 		t.Fatal(err)
 	}
 	if stored := slices.Collect(maps.Keys(maps.Collect(store.ListBlocks([]Block{testBlock, testBlock + 1})))); !slices.Equal(stored, []Block{testBlock + 1}) {
@@ -128,12 +129,13 @@ func FuzzScanSections(f *testing.F) {
 	f.Add(sections[dependencySection], sections[summarySection], sections[rowSection])
 	f.Fuzz(func(t *testing.T, dependencies, summary, rows []byte) {
 		_, _ = decodeDependencies(dependencies, testBlock)
+		_, _ = store.DecodeEntry(slices.Concat(dependencies, []byte{0, 0, 0}, rows), 1)
 		if err := writeSections(store.getBlockPath(testBlock), dependencies, summary, rows); err != nil {
 			t.Fatal(err)
 		}
 		tally, _ := store.ScanBlocks(t.Context(), &Scan{Span: testBlock.Range(), BucketLength: 1e9, Limit: 9}, []Block{testBlock})
 		for _, finding := range tally.Findings {
-			if finding.Type > heartbeatType || max(finding.From, finding.To) > 1 || max(finding.Host, finding.Peer) > 1 || min(finding.Host, finding.Peer) < 0 {
+			if finding.Type > heartbeatType || max(finding.From, finding.To) > 1 || max(finding.Host, finding.Peer) > 1 || finding.Host < 0 {
 				t.Errorf("finding %+v has an index outside the model", finding)
 			}
 		}
@@ -177,7 +179,7 @@ func TestScanNamesTheUnflushedRangeThatMayHoldAReply(t *testing.T) {
 	unrelated := unflushed
 	unrelated.Host = "host-2"
 	writeBlock(t, store, &Content{
-		Block: testBlock, Dependencies: []Dependency{{Missing: unflushed}, {Missing: unrelated}},
+		Block: testBlock, Dependencies: Dependencies{Missing: []timeline.Missing{unflushed, unrelated}},
 		Findings: []Finding{{Record{Time: convertTime(1000), Peer: 1, To: 1, Type: moveType, CallType: wire.UnknownType}, Unanswered}},
 	})
 	for end, expected := range map[int64][]timeline.Missing{500: nil, 2000: {unflushed}} {

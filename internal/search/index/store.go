@@ -1,9 +1,7 @@
 package index
 
 import (
-	"bytes"
 	"encoding/binary"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,23 +14,15 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
-
-	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/model/deployment"
 )
 
 // formatVersion increases when the files or their meaning change. Older files are ignored until they expire.
-const formatVersion = 1
+const formatVersion = 2
 
 // sectionHeaderSize is the size of the length and the CRC-32C, both little-endian, before each section.
 const sectionHeaderSize = 8
-
-// The subdirectories of a Store.
-const (
-	blockCategory = "blocks"
-	entryCategory = "entries"
-)
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -48,13 +38,15 @@ func NewStore(root string, rules *Rules) *Store {
 	return &Store{rules, filepath.Join(root, fmt.Sprintf("%s-%d", rules.Model.Version(), formatVersion))}
 }
 
-// getPath groups files into one directory per hour.
-func (s *Store) getPath(start int64, category string) string {
-	return filepath.Join(s.directory, category, strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
+// GetEntryVariant returns a number that distinguishes the stored entries of this model and format from all others.
+func (s *Store) GetEntryVariant() uint64 {
+	return xxhash.Sum64String("search/" + filepath.Base(s.directory))
 }
 
+// getBlockPath groups files into one directory per hour.
 func (s *Store) getBlockPath(block Block) string {
-	return s.getPath(block.Range().Start, blockCategory)
+	start := block.Range().Start
+	return filepath.Join(s.directory, "blocks", strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
 }
 
 // WriteBlock replaces the stored content of a block.
@@ -63,7 +55,7 @@ func (s *Store) WriteBlock(content *Content) error {
 }
 
 // ReadDependencies returns the dependencies of block, or an error if it is not stored.
-func (s *Store) ReadDependencies(block Block) (dependencies []Dependency, err error) {
+func (s *Store) ReadDependencies(block Block) (dependencies Dependencies, err error) {
 	err = readSections(s.getBlockPath(block), func(file *sectionReader) error {
 		section, err := file.readSection(nil)
 		if err == nil {
@@ -75,8 +67,8 @@ func (s *Store) ReadDependencies(block Block) (dependencies []Dependency, err er
 }
 
 // ListBlocks yields those of blocks that are stored, with their dependencies. It lists each directory once.
-func (s *Store) ListBlocks(blocks []Block) iter.Seq2[Block, []Dependency] {
-	return func(yield func(Block, []Dependency) bool) {
+func (s *Store) ListBlocks(blocks []Block) iter.Seq2[Block, Dependencies] {
+	return func(yield func(Block, Dependencies) bool) {
 		listed := map[string]bool{} // directories and files
 		for _, block := range blocks {
 			path := s.getBlockPath(block)
@@ -95,33 +87,6 @@ func (s *Store) ListBlocks(blocks []Block) iter.Seq2[Block, []Dependency] {
 			}
 		}
 	}
-}
-
-// EntrySet holds entries of one slot.
-type EntrySet map[deployment.HostIndex]*Entry
-
-// WriteEntries replaces the stored entries of slot.
-func (s *Store) WriteEntries(slot timeline.Slot, entries EntrySet) error {
-	var section bytes.Buffer
-	if err := gob.NewEncoder(&section).Encode(entries); err != nil {
-		return err
-	}
-	return writeSections(s.getPath(slot.Range().Start, entryCategory), section.Bytes())
-}
-
-// ReadEntries returns the stored entries of slot. The result is empty if they cannot be read.
-func (s *Store) ReadEntries(slot timeline.Slot) (entries EntrySet) {
-	err := readSections(s.getPath(slot.Range().Start, entryCategory), func(file *sectionReader) error {
-		section, err := file.readSection(nil)
-		if err == nil {
-			err = gob.NewDecoder(bytes.NewReader(section)).Decode(&entries)
-		}
-		return err
-	})
-	if err != nil {
-		return EntrySet{}
-	}
-	return entries
 }
 
 func writeSections(path string, sections ...[]byte) error {
@@ -170,15 +135,11 @@ func (r *sectionReader) readSection(buffer []byte) ([]byte, error) {
 	return section, nil
 }
 
-// RemoveExpired removes the blocks and the entries under root that were written before their cutoff, and the emptied directories.
-func RemoveExpired(root string, blockCutoff, entryCutoff time.Time) error {
+// RemoveExpired removes the files under root that were written before cutoff, and the emptied directories.
+func RemoveExpired(root string, cutoff time.Time) error {
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return nil // a directory that cannot be listed has been removed, or not yet created
-		}
-		cutoff := blockCutoff
-		if filepath.Base(filepath.Dir(filepath.Dir(path))) == entryCategory {
-			cutoff = entryCutoff
 		}
 		if info, err := entry.Info(); err != nil || !info.ModTime().Before(cutoff) {
 			return nil

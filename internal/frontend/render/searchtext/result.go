@@ -47,7 +47,9 @@ func WriteResult(output io.Writer, result *search.Result, options render.Options
 
 func formatFinding(finding search.Finding, location *time.Location) string {
 	details := render.FormatFields(finding.Fields, finding.ValueNames)
-	if finding.DurationNS > 0 {
+	if finding.ConnectionError != "" {
+		details = strings.TrimSpace(fmt.Sprintf("%s (%s)", details, finding.ConnectionError))
+	} else if finding.DurationNS > 0 {
 		details = strings.TrimSpace(fmt.Sprintf("%s (%s %s)", details, durationLabels[finding.Kind], time.Duration(finding.DurationNS).Round(100*time.Microsecond)))
 	}
 	cells := []string{render.FormatTime(finding.Time, location)}

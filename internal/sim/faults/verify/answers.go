@@ -63,7 +63,7 @@ func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) erro
 	for _, entry := range []string{fixture.FirstModelFile, fixture.SecondModelFile} {
 		next, err := newOracle(files.GetPath(entry), source)
 		if err == nil {
-			err = c.checkSearchResults(ctx, next, files.Captures)
+			err = c.checkSearchResults(ctx, next)
 		}
 		if err != nil {
 			return err

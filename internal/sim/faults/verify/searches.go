@@ -7,25 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
-	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/search"
 	"kilntrace/internal/sim/faults/history"
 )
 
-// oracleNode is a search.Node over the source of an oracle.
-type oracleNode struct {
-	*search.FileNode
-	*ledger
-}
-
-// GetExtents implements search.Node.
-func (n oracleNode) GetExtents(context.Context) map[string]timeline.Range {
+// getExtents returns, by host, the range from its first stored segment to its last.
+func (l *ledger) getExtents() map[string]timeline.Range {
 	extents := map[string]timeline.Range{}
-	for host := range n.byHost {
-		if stored := n.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
+	for host := range l.byHost {
+		if stored := l.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
 			extents[host] = timeline.Range{Start: stored[0].Start, End: stored[len(stored)-1].End}
 		}
 	}
@@ -55,14 +49,14 @@ func (c *checker) checkSearchRequest(event history.Search) {
 }
 
 // checkSearchResults compares the complete and the final results that have the model of o with an offline search.
-func (c *checker) checkSearchResults(ctx context.Context, o *oracle, captures *capture.Directory) error {
-	files, err := search.NewFileNode(ctx, o.engine, captures)
+func (c *checker) checkSearchResults(ctx context.Context, o *oracle) error {
+	directory, err := os.MkdirTemp("", "kilntrace-oracle-")
 	if err != nil {
 		return err
 	}
-	defer files.Close()
-	files.Source = o.source
-	service := search.NewService(ctx, oracleNode{files, c.ledger})
+	defer os.RemoveAll(directory)
+	files := &search.FileNode{Source: o.source, Engine: o.engine, Extents: c.ledger.getExtents()}
+	service := search.NewService(ctx, files, search.Options{Directory: directory})
 	defer service.Close()
 	for _, event := range c.Searches {
 		var result searchResult

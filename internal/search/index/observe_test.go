@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
@@ -14,13 +15,14 @@ func BenchmarkIndexing(b *testing.B) {
 	w := workloadtest.Simulate(b, scenario.Options{HostCount: 60, Seed: 1, QueryCount: 1})
 	rules, entries := NewRules(w.Model), map[timeline.Slot]EntrySet{}
 	rollUp := func(b *testing.B) {
+		session := w.NewEngine(b, w.Captures, query.Options{}).NewSession(query.SessionOptions{})
 		content, err := Rollup(rules, testBlock, func(slot timeline.Slot, hosts []deployment.HostIndex) (_ EntrySet, err error) {
 			if entries[slot] == nil {
 				entries[slot] = EntrySet{}
 			}
 			for _, host := range hosts {
 				if entries[slot][host] == nil && err == nil {
-					entries[slot][host], err = BuildEntry(b.Context(), rules, w.Captures, host, slot)
+					entries[slot][host], err = BuildEntry(b.Context(), rules, session, host, slot)
 				}
 			}
 			return entries[slot], err

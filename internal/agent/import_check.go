@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/packets/packet"
+)
+
+const (
+	// maxCheckedPackets bounds the sample from which an import decides whose capture it is.
+	maxCheckedPackets = 200_000
+	forceAdvice       = "--force uploads it nevertheless"
+)
+
+// checkHost returns an input error if the published model shows that the recording is not that of i.Host.
+func (i *importer) checkHost(ctx context.Context) error {
+	description, err := i.fetchDescription(ctx)
+	switch {
+	case err != nil || description.ModelVersion == "":
+		return err
+	case !description.IsKnown:
+		return input.Errorf("host %q is not in the published model %s; %s", i.Host, description.ModelVersion, forceAdvice)
+	}
+	counts, err := countAddresses(ctx, i.recording, i.epoch.Range(), description.Addresses)
+	if err != nil {
+		return err
+	}
+	if counts.total > 0 && counts.own == 0 {
+		return input.Errorf("no packet has an address of host %q, which are %v in the published model; %s", i.Host, description.Addresses, forceAdvice)
+	}
+	// The capture of a peer holds packets of the host too, but only those that the two exchanged.
+	for _, peer := range counts.peers {
+		if count := counts.foreign[peer]; 2*count > counts.total {
+			return input.Errorf("this is a capture of %v: %d of %d packets are between that address and hosts other than %q; %s",
+				peer, count, counts.total, i.Host, forceAdvice)
+		}
+	}
+	return nil
+}
+
+// fetchDescription retries like an upload. A collector that lacks the route gives an empty description.
+func (i *importer) fetchDescription(ctx context.Context) (api.HostDescription, error) {
+	for {
+		description, err := i.DescribeHost(ctx, i.Host, i.epoch.Start)
+		switch status := api.GetStatusCode(err); {
+		case err == nil || status == http.StatusNotFound:
+			return description, nil
+		case api.IsPermanent(err):
+			return description, err
+		case status == 0 && i.ConnectTimeout > 0 && time.Since(i.startTime) > i.ConnectTimeout:
+			return description, fmt.Errorf("no collector responded within %s: %w", i.ConnectTimeout, err)
+		}
+		i.sender.failureWarning.Do(func() { i.Logger.Warn("cannot reach a collector; retrying", "error", err) })
+		if !wait.Sleep(ctx, retryDelay) {
+			return description, ctx.Err()
+		}
+	}
+}
+
+// addressCounts counts unicast TCP and UDP packets.
+type addressCounts struct {
+	total, own int
+	peers      []netip.Addr       // the other addresses of the own packets
+	foreign    map[netip.Addr]int // the other packets, under both of their addresses
+}
+
+func countAddresses(ctx context.Context, recording *capture.Recording, span timeline.Range, ownAddresses []netip.Addr) (addressCounts, error) {
+	counts := addressCounts{foreign: map[netip.Addr]int{}}
+	peers := map[netip.Addr]bool{}
+	var parser packet.Parser
+	var parsed packet.Packet
+	for busy := range recording.SplitBusyRanges(span) {
+		frames, err := capture.ReadFrames(ctx, recording, "", busy)
+		if err != nil {
+			return counts, err
+		}
+		for index := range frames {
+			if !parser.Parse(&frames[index], &parsed) {
+				continue
+			}
+			switch source, destination := parsed.Source.Addr(), parsed.Destination.Addr(); {
+			case slices.Contains(ownAddresses, source):
+				peers[destination] = true
+				counts.own++
+			case slices.Contains(ownAddresses, destination):
+				peers[source] = true
+				counts.own++
+			case destination.IsMulticast():
+				continue
+			default:
+				counts.foreign[source]++
+				counts.foreign[destination]++
+			}
+			counts.total++
+		}
+		if counts.total >= maxCheckedPackets && counts.own > 0 {
+			break
+		}
+	}
+	counts.peers = slices.SortedFunc(maps.Keys(peers), netip.Addr.Compare)
+	return counts, nil
+}

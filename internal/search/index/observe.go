@@ -1,0 +1,199 @@
+package index
+
+import (
+	"context"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// minSilence is how long a tap must have kept capturing before an absent message is a finding.
+const minSilence = int64(time.Second)
+
+// Observer is the part of query.Session that an Entry needs.
+type Observer interface {
+	ReadObservation(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error)
+	FindReply(ctx context.Context, host deployment.HostIndex, call *wire.Event) (*wire.Event, []timeline.Missing, error)
+}
+
+type streamKey struct {
+	sender    deployment.ComponentIndex
+	typeIndex wire.TypeIndex
+}
+
+// tileEvents is the events of one tile, with the reply to each call that has been found so far.
+type tileEvents struct {
+	events  []wire.Event
+	replies []*wire.Event // parallel to events
+}
+
+// entryBuilder accumulates the events of one host and slot, in time order.
+type entryBuilder struct {
+	ctx        context.Context
+	rules      *Rules
+	observer   Observer
+	host       deployment.HostIndex
+	entry      Entry
+	firstTile  timeline.Tile
+	tiles      []tileEvents
+	activities map[streamKey]int // index of the stream's latest element of entry.Activities
+}
+
+// BuildEntry returns the findings that the tap of host captured in slot. The caller sets CoverageVersion.
+func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, slot timeline.Slot) (*Entry, error) {
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, firstTile: timeline.TileAt(slot.Range().Start), activities: map[streamKey]int{}}
+	for tile := b.firstTile; tile.Range().Start < slot.Range().End; tile++ {
+		if err := b.addTile(tile); err != nil {
+			return nil, err
+		}
+	}
+	for _, tile := range b.tiles {
+		for index := range tile.events {
+			if call := &tile.events[index]; call.Kind == wire.KindCall && call.Origin == wire.Captured {
+				if err := b.addCall(call, tile.replies[index]); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	b.entry.Missing = timeline.NormalizeMissing(b.entry.Missing)
+	return new(b.entry), nil
+}
+
+func (b *entryBuilder) addTile(tile timeline.Tile) error {
+	observation, err := b.observer.ReadObservation(b.ctx, b.host, tile)
+	if err != nil {
+		return err
+	}
+	b.entry.Missing = append(b.entry.Missing, observation.Missing...)
+	b.tiles = append(b.tiles, tileEvents{observation.Events, make([]*wire.Event, len(observation.Events))})
+	for index := range observation.Events {
+		if err := b.addEvent(&observation.Events[index]); err != nil {
+			return err
+		}
+	}
+	for index := range observation.Resets {
+		reset := b.newRecord(&observation.Resets[index])
+		reset.Type, reset.From, reset.To = wire.UnknownType, deployment.UnknownComponent, deployment.UnknownComponent
+		b.entry.Sightings = append(b.entry.Sightings, Finding{reset, Reset})
+	}
+	return nil
+}
+
+func (b *entryBuilder) addEvent(event *wire.Event) error {
+	if event.Kind == wire.KindReply && event.Origin != wire.Lost {
+		b.pairReply(event)
+	}
+	if event.Origin != wire.Captured {
+		b.entry.HoleCount++
+		return nil
+	}
+	if event.ConnectionError != wire.NoConnectionError {
+		return nil // addCall reports it
+	}
+	b.entry.MessageCount++
+	if event.Outbound {
+		b.entry.LastMessage = event.Time
+	}
+	if b.rules.getExpectation(event.From, event.Type).period > 0 {
+		b.extendActivity(event)
+	}
+	if event.Failure {
+		return b.addFailure(event)
+	}
+	return nil
+}
+
+// pairReply records reply with its call, if that lies in the slot.
+func (b *entryBuilder) pairReply(reply *wire.Event) {
+	if reply.Call == nil {
+		return
+	}
+	if offset := int(timeline.TileAt(reply.Call.Time) - b.firstTile); offset >= 0 && offset < len(b.tiles) {
+		tile := &b.tiles[offset]
+		if index := infer.FindEventIndex(tile.events, *reply.Call); index >= 0 && tile.replies[index] == nil {
+			tile.replies[index] = reply
+		}
+	}
+}
+
+func (b *entryBuilder) addFailure(event *wire.Event) error {
+	failure := Finding{b.newRecord(&event.Message), Failure}
+	if event.Call != nil {
+		observation, err := b.observer.ReadObservation(b.ctx, b.host, timeline.TileAt(event.Call.Time))
+		if err != nil {
+			return err
+		}
+		if index := infer.FindEventIndex(observation.Events, *event.Call); index >= 0 {
+			failure.CallType, failure.CallFields = observation.Events[index].Type, observation.Events[index].Fields
+		}
+	}
+	b.entry.Sightings = append(b.entry.Sightings, failure)
+	return nil
+}
+
+// addCall adds a call that timed out or was not answered. reply is nil unless the slot holds it.
+func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
+	var missing []timeline.Missing
+	if reply == nil {
+		if reply, missing, err = b.observer.FindReply(b.ctx, b.host, call); err != nil {
+			return err
+		}
+		b.entry.Missing = append(b.entry.Missing, missing...)
+	}
+	kind, duration, connectionError := Unanswered, int64(0), call.ConnectionError
+	switch {
+	case reply == nil:
+		if duration = b.measureSilence(call, missing); duration < min(minSilence, b.rules.Model.Parameters.MaxActivation) {
+			return nil
+		}
+	case reply.IsConnectionFailure():
+		duration, connectionError = reply.Time-call.Time, reply.ConnectionError
+	case reply.Origin != wire.Lost && b.rules.exceedsTimeout(call, reply.Time-call.Time):
+		kind, duration = Timeout, reply.Time-call.Time
+	default:
+		return nil
+	}
+	record := b.newRecord(&call.Message)
+	record.Duration, record.ConnectionError = duration, connectionError
+	b.entry.Sightings = append(b.entry.Sightings, Finding{record, kind})
+	return nil
+}
+
+// measureSilence returns for how long after call the tap would have seen a reply.
+func (b *entryBuilder) measureSilence(call *wire.Event, missing []timeline.Missing) int64 {
+	end := findCoverageEnd(missing, b.rules.Model.Deployment.Hosts[b.host].Name, timeline.Range{Start: call.Time, End: call.Time + b.rules.Model.Parameters.MaxActivation})
+	return end - call.Time
+}
+
+// findCoverageEnd returns the first instant of span that host lacks, or span.End.
+func findCoverageEnd(missing []timeline.Missing, host string, span timeline.Range) int64 {
+	for _, absent := range missing {
+		if absent.Host == host && absent.Overlaps(span) {
+			span.End = max(span.Start, absent.Start)
+		}
+	}
+	return span.End
+}
+
+func (b *entryBuilder) extendActivity(event *wire.Event) {
+	key, record := streamKey{event.From, event.Type}, b.newRecord(&event.Message)
+	if index, found := b.activities[key]; found && record.Time-b.entry.Activities[index].Last.Time <= maxActivityGap {
+		b.entry.Activities[index].Last = record
+		return
+	}
+	b.activities[key] = len(b.entry.Activities)
+	b.entry.Activities = append(b.entry.Activities, Activity{record.Time, record})
+}
+
+func (b *entryBuilder) newRecord(message *wire.Message) Record {
+	return Record{
+		Key: stitch.NewLocator(b.host, message).Hash, Time: message.Time,
+		Host: b.host, Peer: message.Peer, From: message.From, To: message.To, Outbound: message.Outbound,
+		Type: message.Type, Fields: message.Fields, CallType: wire.UnknownType,
+	}
+}

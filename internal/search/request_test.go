@@ -1,0 +1,43 @@
+package search
+
+import (
+	"net/url"
+	"reflect"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+)
+
+func TestDefaultWindowKeepsTheTimeThatOneShortCaptureLacks(t *testing.T) {
+	const millisecond = int64(time.Millisecond)
+	extents := map[string]timeline.Range{
+		"a": {Start: 1 * millisecond, End: 6000 * millisecond}, "b": {Start: 9 * millisecond, End: 5995 * millisecond},
+		"c": {Start: 4 * millisecond, End: 5990 * millisecond}, "cut": {Start: 2 * millisecond, End: 5760 * millisecond},
+	}
+	if actual, expected := chooseDefaultWindow(extents, time.Now()), (timeline.Range{Start: 9 * millisecond, End: 5990 * millisecond}); actual != expected {
+		t.Errorf("window is %v, expected %v", actual, expected)
+	}
+}
+
+func FuzzParseRequest(f *testing.F) {
+	f.Add("since=1h&limit=5&field=route%3D1&kind=failure&cursor=1-2-0")
+	f.Fuzz(func(t *testing.T, text string) {
+		parameters, _ := url.ParseQuery(text)
+		request, err := ParseRequest(parameters)
+		if err == nil {
+			_, err = request.buildScan(nil, time.Unix(1_800_000_000, 0))
+		}
+		if err != nil {
+			if !input.IsError(err) {
+				t.Fatalf("%v is not an input error", err)
+			}
+			return
+		}
+		parameters, _ = url.ParseQuery(request.Encode())
+		if again, err := ParseRequest(parameters); err != nil || !reflect.DeepEqual(again, request) {
+			t.Fatalf("%q reads as %+v, and its encoding as %+v: %v", text, request, again, err)
+		}
+	})
+}
