@@ -88,7 +88,7 @@ func TestHealthyShortConnectionsGiveNoFinding(t *testing.T) {
 
 		node, err := search.NewFileNode(t.Context(), engine, captures)
 		testutil.NoError(t, err)
-			service := search.NewService(t.Context(), node, search.Options{Directory: t.TempDir()})
+		service := search.NewService(t.Context(), node, search.Options{Directory: t.TempDir()})
 		defer service.Close()
 		result, err := service.Search(t.Context(), search.Request{}, nil)
 		testutil.NoError(t, err)

@@ -6,6 +6,8 @@ import (
 	"io"
 	"strings"
 
+	"kilntrace/internal/engine/trace"
+
 	"github.com/spf13/cobra"
 )
 
@@ -41,8 +43,12 @@ func (f *Format) Set(value string) error {
 
 // WriteReport writes report as one line of JSON, or else calls writeText.
 func WriteReport[Report any](output io.Writer, format Format, report Report, writeText func(io.Writer, Report) error) error {
-	if format == JSON {
-		return json.NewEncoder(output).Encode(report)
+	if format != JSON {
+		return writeText(output, report)
 	}
-	return writeText(output, report)
+	encoded, err := json.Marshal(report)
+	if err == nil {
+		_, err = output.Write(append(trace.AppendEscapedJSON(nil, encoded), '\n'))
+	}
+	return err
 }

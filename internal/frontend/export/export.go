@@ -12,6 +12,7 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/frontend/web"
 	"kilntrace/internal/model"
 	"kilntrace/internal/packets/capture"
@@ -37,7 +38,7 @@ type Format struct {
 var Formats = []Format{
 	{"bundle", []string{".zip"}, "application/zip", writeBundle},
 	{"html", []string{".html", ".htm"}, "text/html; charset=utf-8", func(_ context.Context, output io.Writer, subject *Subject) error {
-		return web.WriteReport(output, MergeAnswers(subject.Answers))
+		return web.Report{Answer: MergeAnswers(subject.Answers), Rules: describe.FormatRules(subject.Model)}.Write(output)
 	}},
 	{"pcapng", []string{".pcapng"}, "application/x-pcapng", func(ctx context.Context, output io.Writer, subject *Subject) error {
 		return writePcapng(ctx, output, MergeAnswers(subject.Answers), newRecorder(ctx, subject.Source))
@@ -81,8 +82,16 @@ func newOTLPWriter(marshaler ptrace.Marshaler, terminator string) func(context.C
 func MergeAnswers(answers []*trace.Answer) *trace.Answer {
 	merged := &trace.Answer{Status: trace.Complete, Missing: []trace.Missing{}, Traces: []trace.Trace{}}
 	seenTraces, seenRanges := map[string]bool{}, map[trace.Missing]bool{}
+	selectedSteps := map[string][]string{} // by trace
 	for _, answer := range answers {
 		merged.ModelVersion = answer.ModelVersion
+		for _, selection := range answer.Selected {
+			for _, step := range selection.Steps {
+				if !slices.Contains(selectedSteps[selection.Trace], step) {
+					selectedSteps[selection.Trace] = append(selectedSteps[selection.Trace], step)
+				}
+			}
+		}
 		for _, missing := range answer.Missing {
 			if !seenRanges[missing] {
 				merged.Status, merged.Missing, seenRanges[missing] = trace.Partial, append(merged.Missing, missing), true
@@ -92,6 +101,11 @@ func MergeAnswers(answers []*trace.Answer) *trace.Answer {
 			if !seenTraces[current.ID] {
 				merged.Traces, seenTraces[current.ID] = append(merged.Traces, current), true
 			}
+		}
+	}
+	for _, current := range merged.Traces {
+		if steps := selectedSteps[current.ID]; len(steps) > 0 {
+			merged.Selected = append(merged.Selected, trace.Selection{Trace: current.ID, Steps: steps})
 		}
 	}
 	return merged

@@ -36,11 +36,6 @@ type Report struct {
 	Rules  map[string]string // the text of the model's rules, by "Class/Trigger"
 }
 
-// WriteReport writes the Report of answer without rules.
-func WriteReport(output io.Writer, answer *trace.Answer) error {
-	return Report{Answer: answer}.Write(output)
-}
-
 // Write writes r as one HTML document that loads nothing from outside itself.
 func (r Report) Write(output io.Writer) error {
 	answer := r.Answer
