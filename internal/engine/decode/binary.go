@@ -140,7 +140,8 @@ func (b *binaryCodec) measureDatagram(payload []byte) int {
 
 func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
 	for size := b.readSize(payload); size > 0; size = b.readSize(payload) {
-		if count++; count == 1 {
+		count++
+		if count == 1 {
 			first = uint32(b.sequenceField.readValue(payload))
 		}
 		payload = payload[min(size, len(payload)):]

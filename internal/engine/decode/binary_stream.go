@@ -94,7 +94,8 @@ func (b *binaryCodec) needsLaterTile(c *connectionDecoder, direction Direction, 
 	}
 	needed := s.pieces[final].end + b.HeaderSize
 	for i := len(extents) - 1; i >= 0 && extents[i].end >= s.pieces[final].end; i-- {
-		if needed = s.pieces[final].end; extents[i].start < needed {
+		needed = s.pieces[final].end
+		if extents[i].start < needed {
 			needed = extents[i].end
 		}
 	}
@@ -147,7 +148,8 @@ func (b *binaryCodec) isSynchronized(c *connectionDecoder, direction Direction, 
 		return false
 	}
 	for range chainLength {
-		if data = data[min(b.readSize(data), len(data)):]; len(data) < b.HeaderSize {
+		data = data[min(b.readSize(data), len(data)):]
+		if len(data) < b.HeaderSize {
 			break
 		}
 		if b.readSize(data) == 0 || !b.isPlausible(c, data) {

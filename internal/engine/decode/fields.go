@@ -43,7 +43,8 @@ func newHeaderField(field protocol.HeaderField, isLittleEndian bool) headerField
 
 // readValue returns the value of f in header, or 0 if the protocol lacks the field.
 func (f *headerField) readValue(header []byte) uint64 {
-	if header = header[f.wordOffset:]; len(header) < wordSize {
+	header = header[f.wordOffset:]
+	if len(header) < wordSize {
 		header = append(make([]byte, 0, wordSize), header...)[:wordSize]
 	}
 	word := binary.BigEndian.Uint64(header)

@@ -148,7 +148,8 @@ func (c *httpConnection) needsLaterTile(last int) bool {
 		unframed := s.pieces[0].start
 		if len(messages) > 0 {
 			message := &messages[len(messages)-1]
-			if unframed = message.end; !message.hasEnd && message.end == message.headEnd {
+			unframed = message.end
+			if !message.hasEnd && message.end == message.headEnd {
 				unframed = message.start
 			}
 		}

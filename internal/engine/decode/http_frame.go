@@ -54,7 +54,8 @@ func (m *httpMessage) findHeader(name string) (value []byte, found bool) {
 // findTransferCoding returns the last of the transfer codings, which may be on several lines, or nil.
 func (m *httpMessage) findTransferCoding() (coding []byte) {
 	for value := range m.iterateHeaders("Transfer-Encoding") {
-		if value = bytes.TrimRight(value, ", \t"); len(value) > 0 {
+		value = bytes.TrimRight(value, ", \t")
+		if len(value) > 0 {
 			coding = bytes.TrimSpace(value[bytes.LastIndexByte(value, ',')+1:])
 		}
 	}
@@ -163,7 +164,8 @@ func (m *httpMessage) skipChunks(s *stream) bool {
 			return false
 		}
 		if isTrailer {
-			if m.end += lineSize; len(line) == 0 {
+			m.end += lineSize
+			if len(line) == 0 {
 				return true
 			}
 			continue
@@ -173,7 +175,8 @@ func (m *httpMessage) skipChunks(s *stream) bool {
 		if err != nil {
 			return false
 		}
-		if m.end, isTrailer = m.end+lineSize, size == 0; !isTrailer {
+		m.end, isTrailer = m.end+lineSize, size == 0
+		if !isTrailer {
 			m.end += int(size) + len("\r\n")
 		}
 	}
@@ -215,7 +218,8 @@ func findStatusLine(line []byte) int {
 		if distance < 0 {
 			return -1
 		}
-		if offset += distance; new(httpMessage).parseStatusLine(line[offset:]) {
+		offset += distance
+		if new(httpMessage).parseStatusLine(line[offset:]) {
 			return offset
 		}
 	}

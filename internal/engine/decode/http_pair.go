@@ -86,7 +86,8 @@ func (x *httpExchanges) pairResponses() {
 		}
 		acknowledged := x.responseStream.getAcknowledged(response.start, x.requestStream)
 		limit = min(limit, sort.Search(len(x.slots), func(slot int) bool { return x.slots[slot].start >= acknowledged })-1)
-		if x.slotOfResponse[i] = limit; x.slots[limit].request != nil {
+		x.slotOfResponse[i] = limit
+		if x.slots[limit].request != nil {
 			limit--
 		}
 	}

@@ -2,7 +2,7 @@ package decode
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -82,7 +82,7 @@ func (p *Packets) UnmarshalBinary(data []byte) error {
 	})
 	connections := readList(r, r.readConnection)
 	if !r.IsConsumed() {
-		return errors.New("malformed encoding of packets")
+		return fmt.Errorf("%d bytes are not an encoding of decode.Packets; reading failed at connection %d", len(data), len(connections))
 	}
 	*p = *NewPackets(connections)
 	p.Missing = missing

@@ -89,7 +89,8 @@ func (w *windowParser) routeRows() {
 		if !target.coversFlow {
 			*target = w.findRoute(w.table.Flows[row.Flow], w.table.GetPayload(row))
 		}
-		if w.rowRoutes[i] = *target; target.connection >= 0 {
+		w.rowRoutes[i] = *target
+		if target.connection >= 0 {
 			builder := &w.builders[target.connection]
 			builder.segmentCounts[target.direction]++
 			builder.payloadSize += int(row.PayloadLength)

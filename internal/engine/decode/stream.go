@@ -148,7 +148,8 @@ func (s *stream) hasGapBefore(index int) bool {
 // findCaptured returns the first position from position on that holds a captured byte.
 func (s *stream) findCaptured(position int) (captured int, found bool) {
 	for index := s.findPiece(position); index < len(s.pieces); index++ {
-		if captured = max(position, s.pieces[index].start); captured < s.pieces[index].runEnd {
+		captured = max(position, s.pieces[index].start)
+		if captured < s.pieces[index].runEnd {
 			return captured, true
 		}
 	}

@@ -95,7 +95,8 @@ func (r *resolver) resolveType(message *Message, allText bool, path string) {
 		r.Require(!names[field.Name], fieldPath, "duplicate field %q in message %q", field.Name, message.Name)
 		names[field.Name] = true
 		described := r.describeField(field, allText, fieldPath)
-		if field.Index = messageType.FindField(field.Name); field.Index < 0 {
+		field.Index = messageType.FindField(field.Name)
+		if field.Index < 0 {
 			field.Index = len(messageType.Fields)
 			messageType.Fields = append(messageType.Fields, described)
 		}

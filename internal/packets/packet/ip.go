@@ -34,7 +34,8 @@ const (
 )
 
 func (p *Parser) parseIP(rest layer, result *Packet) SkipReason {
-	if p.ipHeaderCount++; p.ipHeaderCount > maxIPHeaderCount {
+	p.ipHeaderCount++
+	if p.ipHeaderCount > maxIPHeaderCount {
 		return Malformed
 	}
 	if len(rest.data) == 0 {
@@ -151,7 +152,8 @@ func (p *Parser) parseIPv6Fragment(addresses []byte, rest layer, result *Packet)
 	if len(rest.data) < minExtensionHeaderSize {
 		return rest.explainShortHeader(minExtensionHeaderSize)
 	}
-	if p.ipHeaderCount++; p.ipHeaderCount > maxIPHeaderCount {
+	p.ipHeaderCount++
+	if p.ipHeaderCount > maxIPHeaderCount {
 		return Malformed
 	}
 	fragmentField := binary.BigEndian.Uint16(rest.data[2:])

@@ -69,7 +69,8 @@ func (e *encoder) appendColumn(encoded []byte, index int) []byte {
 	column := []byte(e.columns[index])
 	stored := column
 	if index != timeLowColumn && len(column) > minCompressionGain {
-		if e.compressed = e.compressor.EncodeAll(column, e.compressed[:0]); len(e.compressed)+minCompressionGain <= len(column) {
+		e.compressed = e.compressor.EncodeAll(column, e.compressed[:0])
+		if len(e.compressed)+minCompressionGain <= len(column) {
 			stored = e.compressed
 		}
 	}
@@ -83,13 +84,15 @@ func (d *decoder) loadColumns(body *columnReader) (err error) {
 	for index := range d.columns {
 		size := body.readSize()
 		column := body.ReadBytes(body.readSize())
-		if totalSize += size; totalSize > MaxSize {
+		totalSize += size
+		if totalSize > MaxSize {
 			return newMalformedError("columns exceed the limit of %d bytes", MaxSize)
 		}
 		if len(column) != size {
 			const slack = 64 // lets the decompressor copy whole vectors
 			d.buffers[index] = slices.Grow(d.buffers[index][:0], size+slack)
-			if column, err = d.decompressor.DecodeAll(column, d.buffers[index][:0:size+slack]); err != nil || len(column) != size {
+			column, err = d.decompressor.DecodeAll(column, d.buffers[index][:0:size+slack])
+			if err != nil || len(column) != size {
 				return newMalformedError("column %d does not decompress to its declared %d bytes", index, size)
 			}
 		} else if index == shortPayloadColumn { // addPrefix modifies it

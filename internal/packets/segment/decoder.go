@@ -68,7 +68,8 @@ func (part *Part) visitPackets(visit func(*decoder, *storedPacket)) error {
 	}
 	remaining := part.Range
 	for index := range packetCount {
-		if p.time += d.readInterval(); !remaining.Contains(p.time) {
+		p.time += d.readInterval()
+		if !remaining.Contains(p.time) {
 			return newTimeError(index, p.time, remaining)
 		}
 		if !d.readPacket(p) || p.frameSize > d.remainingSize {

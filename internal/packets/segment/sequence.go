@@ -57,7 +57,8 @@ func (parts Parts) ParseInto(table *packet.Table) error {
 func (parts Parts) Clip(span timeline.Range) packet.FrameSequence {
 	var clipped Parts
 	for _, part := range parts {
-		if part.span = part.span.Intersect(span); !part.span.IsEmpty() {
+		part.span = part.span.Intersect(span)
+		if !part.span.IsEmpty() {
 			clipped = append(clipped, part)
 		}
 	}
