@@ -21,6 +21,9 @@ func (t *tree) assignCauses() *trace.Cause {
 		if n.step != nil && n.step.Failure {
 			t.assignCause(n)
 			t.addStallLink(n)
+			if n.origin == n {
+				t.addConflictSearch(n)
+			}
 		}
 	}
 	outermost := t.findOutermostFailure()

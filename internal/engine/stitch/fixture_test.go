@@ -36,9 +36,11 @@ const (
 	timerType
 )
 
+var testFields = []wire.Field{{Name: "key"}, {Name: "owner"}}
+
 var testTypes = []wire.Type{
-	{Name: "Request", Kind: wire.KindCall}, {Name: "Done", Kind: wire.KindReply}, {Name: "Refused", Kind: wire.KindReply, Failure: true},
-	{Name: "Notice", Kind: wire.KindEvent}, {Name: "timer:tick", Kind: wire.KindTimer},
+	{Name: "Request", Kind: wire.KindCall, Fields: testFields}, {Name: "Done", Kind: wire.KindReply}, {Name: "Refused", Kind: wire.KindReply, Failure: true},
+	{Name: "Notice", Kind: wire.KindEvent, Fields: testFields}, {Name: "timer:tick", Kind: wire.KindTimer},
 }
 
 const (
@@ -52,8 +54,9 @@ type fixture struct {
 	model    *model.Model
 	runs     []*testRun
 	missing  map[deployment.HostIndex][]timeline.Missing
-	selected []trace.Selection // by the latest query
-	count    int64             // of messages; each is sent a millisecond after the previous
+	holes    []timeline.Missing // of every tap, for the scans of a host
+	selected []trace.Selection  // by the latest query
+	count    int64              // of messages; each is sent a millisecond after the previous
 }
 
 func newFixture() *fixture {
@@ -226,4 +229,38 @@ func describeNodes(nodes []*trace.Node) string {
 	}
 	slices.Sort(parts)
 	return strings.Join(parts, " ")
+}
+
+// ReadObservation implements infer.Observations.
+func (s hostSource) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observation, error) {
+	observation := &wire.Observation{}
+	for _, run := range s.runs {
+		for _, step := range run.Run.Steps {
+			if run.host == s.host && step.Event != nil && tile.Range().Contains(step.Event.Time) {
+				observation.Events = append(observation.Events, *step.Event)
+			}
+		}
+	}
+	slices.SortFunc(observation.Events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) })
+	for _, hole := range s.holes {
+		if hole.Range = hole.Intersect(tile.Range()); !hole.IsEmpty() {
+			observation.TapMissing = append(observation.TapMissing, hole)
+		}
+	}
+	observation.Missing = observation.TapMissing
+	return observation, nil
+}
+
+// hostSource is the Source that a fixture gives to RunLookups.
+type hostSource struct {
+	*fixture
+	host deployment.HostIndex
+}
+
+func (f *fixture) RunLookups(_ context.Context, host deployment.HostIndex, work func(Source) error) error {
+	return work(hostSource{f, host})
+}
+
+func (f *fixture) RunAll(ctx context.Context, count int, work func(index int)) error {
+	return directExecutor{}.RunAll(ctx, count, work)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/engine/stitch/clock"
+	"kilntrace/internal/engine/stitch/resource"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -26,6 +27,7 @@ type Site struct {
 	deployment *deployment.Deployment
 	types      []wire.Type
 	transit    clock.Transit
+	resources  *resource.Catalog
 	timeouts   map[string]int64 // of calls, by rule
 	// propagators holds, for each failure that a rule sends, whether that rule can take in another failure.
 	propagators map[classMessage]bool
@@ -45,7 +47,7 @@ func NewSite(source *model.Model) *Site {
 		Uncertainty: cmp.Or(source.RemoteTransit.Percentile(99), defaultTransit),
 	}
 	site := &Site{
-		deployment: source.Deployment, types: source.Types, transit: transit,
+		deployment: source.Deployment, types: source.Types, transit: transit, resources: resource.NewCatalog(source),
 		timeouts: map[string]int64{}, propagators: map[classMessage]bool{}, continuations: map[classMessage]bool{},
 	}
 	for index := range source.Rules {

@@ -50,6 +50,9 @@ func (t *tree) addStallLink(failure *node) {
 		link.DurationNS = found.end - found.start
 	}
 	step.Links = append(step.Links, link)
+	if step.Outcome != "" && found.message.receiver != nil && found.message.receiver.vertex.root == t.root {
+		t.addBlockerSearch(failure, found, link.Confidence)
+	}
 }
 
 // findDeadline returns when the sender of call stopped waiting, or noTime if its rule states no timeout.

@@ -97,3 +97,8 @@ func (n *node) getEstimatedTime() string {
 	}
 	return trace.BothEstimated
 }
+
+// findOffset returns what is added to the raw times of host, which has a run in the trace.
+func (t *tree) findOffset(host deployment.HostIndex) int64 {
+	return t.clocks[slices.IndexFunc(t.clocks, func(entry trace.Clock) bool { return entry.Host == t.deployment.Hosts[host].Name })].OffsetNS
+}

@@ -48,6 +48,8 @@ type tree struct {
 	anchor     *node   // the first observed node, whose locator is the id
 	id         string
 	followers  []follower
+	searches   []search
+	clocks     []trace.Clock
 	confidence float64
 	missing    []timeline.Missing
 }
@@ -65,7 +67,8 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	t.id = t.anchor.formatLocator()
 	t.markEffects()
 	t.assignConfidences()
-	result := trace.Trace{ID: t.id, Confidence: roundDown(t.confidence), Clocks: t.alignClocks()}
+	t.clocks = t.alignClocks()
+	result := trace.Trace{ID: t.id, Confidence: roundDown(t.confidence), Clocks: t.clocks}
 	t.removeAborts()
 	slices.SortStableFunc(t.nodes, func(a, b *node) int { return cmp.Compare(a.times.Send, b.times.Send) })
 	t.assignIDs()

@@ -63,18 +63,27 @@ const (
 	Stall Relation = "stall"
 	// WaitingFor: Link.Host waited for the reply to Target during Link.DurationNS, or without end if that is 0.
 	WaitingFor Relation = "waiting_for"
+	// HeldBy: the step is a lock conflict, and Target acquired the lock Link.DurationNS earlier.
+	HeldBy Relation = "held_by"
+	// OpenedBy: an open circuit breaker sent the step, and Target is one of the failed calls that opened it.
+	OpenedBy Relation = "opened_by"
+	// QueuedBehind: the stalled callee was still handling Target, an earlier call with the same fields.
+	QueuedBehind Relation = "queued_behind"
 )
 
 // Link continues the explanation of a failure that originates in its own step.
 type Link struct {
-	Relation   Relation   `json:"relation"`
-	Label      string     `json:"label"` // always Inferred
-	Rule       string     `json:"rule"`
-	Confidence float64    `json:"confidence"`
-	Target     Reference  `json:"target"`
-	Request    *Reference `json:"request,omitempty"` // the first step of Target's trace, if that is another
+	Relation   Relation `json:"relation"`
+	Label      string   `json:"label"` // always Inferred
+	Rule       string   `json:"rule"`
+	Confidence float64  `json:"confidence"`
+	// Target is absent if the search for another request found none within DurationNS.
+	Target     Reference  `json:"target,omitzero"`
+	Request    *Reference `json:"request,omitempty"` // the first observed step of Target's trace, if that is another
 	Host       string     `json:"host,omitempty"`
+	KeyField   string     `json:"key_field,omitempty"` // the field of Target that identifies a lock
 	DurationNS int64      `json:"duration_ns,omitempty"`
+	Missing    []Missing  `json:"missing,omitempty"` // what the tap of Host lacks between the two requests
 }
 
 // Abort is the packet with which a connection ended a call.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"kilntrace/internal/engine/trace"
 )
@@ -136,6 +137,9 @@ func (t *tracePrinter) printCandidates(failure *trace.Step) {
 func (t *tracePrinter) printLink(link trace.Link) {
 	basis := "[" + Escape(link.Label) + ", " + Escape(link.Rule) + ", " + t.formatCertainty(link.Confidence) + "]"
 	t.printLine("%s %s %s", t.applyStyle(styleHeading, "Why:  "), t.describeLink(link), basis)
+	for _, hole := range link.Missing {
+		t.printLine("%s%s %s", causeIndent, t.applyStyle(styleWarning, "The captures of "+Escape(hole.Host)+" lack"), t.formatRange(hole.Start, hole.End))
+	}
 }
 
 func (t *tracePrinter) describeLink(link trace.Link) string {
@@ -145,7 +149,21 @@ func (t *tracePrinter) describeLink(link trace.Link) string {
 	if link.DurationNS == 0 {
 		duration = ""
 	}
+	if target.Type == "" {
+		return fmt.Sprintf("no request that took this lock or opened this breaker is in the captures of %s in the preceding %s", host, time.Duration(link.DurationNS).Round(time.Millisecond))
+	}
+	since := fmt.Sprintf("%s (%s earlier)", FormatTime(target.SendTime, t.Location), time.Duration(link.DurationNS).Round(100*time.Microsecond))
 	switch link.Relation {
+	case trace.HeldBy:
+		lock := "the lock of " + formatName(target.To)
+		if key, found := target.Fields[link.KeyField]; found {
+			lock = FormatFields(map[string]any{link.KeyField: key}, target.ValueNames)
+		}
+		return fmt.Sprintf("%s has been held since %s by %s", lock, since, describeRequest(link.Request))
+	case trace.OpenedBy:
+		return fmt.Sprintf("the breaker opened after %s, sent at %s for %s", describeMessage(target), since, describeRequest(link.Request))
+	case trace.QueuedBehind:
+		return fmt.Sprintf("%s was still handling %s since %s for %s", formatName(target.To), message, since, describeRequest(link.Request))
 	case trace.SharedCall:
 		return "this request waited for a call of " + describeRequest(link.Request)
 	case trace.WaitingFor:

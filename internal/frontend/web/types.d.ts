@@ -69,9 +69,11 @@ export interface Link {
   relation: string;
   rule: string;
   confidence: number;
-  target: Reference;
+  target?: Reference;
   request?: Reference;
   host?: string;
+  key_field?: string;
+  missing?: Missing[];
   duration_ns?: number;
 }
 
@@ -148,6 +150,7 @@ export interface Finding extends Message {
   trace?: string;
   time: string;
   host: string;
+  connection_error?: string;
   duration_ns?: number;
 }
 

@@ -35,6 +35,7 @@ export async function loadSearchPage(signal) {
     ),
     createInput("type", "Message type", { suggestions: site.types }),
     createInput("component", "Component", { suggestions: site.components }),
+    createInput("responsible", "Responsible", { suggestions: site.components }),
     createInput("host", "Host", { suggestions: site.captured_hosts }),
     createInput("field", "Fields", { placeholder: "name=value" }),
   ]);
@@ -68,7 +69,9 @@ function createResults(result) {
       type && kind !== "failure" && createSpan("muted", ` ${kind}`),
     ),
   );
-  const components = result.components.map(({ component, count }) => createFacetEntry({ component }, count, component));
+  const components = result.components.map(({ component, count }) =>
+    createFacetEntry({ responsible: component }, count, component),
+  );
   const facets = Object.entries({ "By type": types, "By component": components }).flatMap(([title, entries]) => [
     createElement("h3", {}, title),
     ...entries.slice(0, maxFacetEntries),
@@ -124,7 +127,7 @@ function createFindingCells(finding, modelVersion) {
     createSpan("", createKindMarker(kind), kind),
     href ? createElement("a", { href, title: "Explain" }, type) : type,
     `${finding.from} → ${finding.to}`,
-    createSpan("wrap", duration, createElement("code", {}, formatFields(finding))),
+    createSpan("wrap", finding.connection_error, duration, createElement("code", {}, formatFields(finding))),
     createSpan("muted", finding.host),
   ];
 }

@@ -3,7 +3,16 @@
 /** @import { Candidate, Link, Placement, Reference, TraceNode, TraceTree, TraceViewOptions } from "../types.js" */
 /** @import { Child } from "./dom.js" */
 import { createBlock, createElement, createSpan } from "./dom.js";
-import { formatConfidence, formatCount, formatDuration, formatFields, formatNumber, formatTime } from "./format.js";
+import {
+  formatConfidence,
+  formatCount,
+  formatDuration,
+  formatFields,
+  formatNumber,
+  formatTime,
+  formatValue,
+  measureDuration,
+} from "./format.js";
 import { formatType, labelSymbols, uncertainBelow } from "./trace-tree.js";
 
 /** @type {Record<string, string>} */
@@ -89,7 +98,13 @@ export class References {
       "reason",
       createSpan("", ...this.#describeLink(link)),
       createElement("span", { class: "badge inferred", title: link.rule }, `${labelSymbols.inferred} inferred`),
-      createConfidenceBadge(link.confidence),
+      link.target && createConfidenceBadge(link.confidence),
+      ...(link.missing ?? []).map((range) =>
+        createSpan(
+          "badge warning",
+          `${range.host} lacks ${formatDuration(measureDuration(range.start, range.end))} in between`,
+        ),
+      ),
     );
   }
 
@@ -97,11 +112,23 @@ export class References {
    * @param {Link} link
    * @returns {Child[]}
    */
-  #describeLink({ relation, target, request, host, duration_ns }) {
+  #describeLink({ relation, target, request, host, key_field, duration_ns }) {
+    const age = formatDuration(duration_ns ?? 0);
+    if (!target) return [`No request that took this lock or opened this breaker is in the preceding ${age} of ${host}`];
+    const since = target.send_time && `${formatTime(target.send_time, this.#options.timeZone)} (${age} earlier)`;
     const message = this.createLink(target, `${target.type} ${formatFields(target)}`.trim());
     const duration = duration_ns ? ` for ${formatDuration(duration_ns)}` : "";
     const other = request && this.createLink(request, `${describeMessage(request)} from ${request.from}`);
     switch (relation) {
+      case "held_by": {
+        const hasKey = key_field && target.fields?.[key_field] !== undefined;
+        const lock = hasKey ? `${key_field}=${formatValue(target, key_field)}` : `The lock of ${target.to}`;
+        return [`${lock} has been held since ${since} by `, other];
+      }
+      case "opened_by":
+        return ["The breaker opened after ", this.createLink(target, describeMessage(target)), `, sent at ${since}`];
+      case "queued_behind":
+        return [`${target.to} was still handling `, message, ` since ${since} for `, other];
       case "shared_call":
         return ["This request waited for a call of ", other];
       case "waiting_for":
@@ -128,7 +155,7 @@ function getHeadline({ trace, nodes, failure, cause }) {
   const prefix = failure.step.recovered ? "Recovered by a retry" : "Cause";
   const [first] = failure.step.cause_candidates ?? [];
   const isShared = cause.step?.links?.some(
-    (link) => link.relation === "shared_call" && link.target.trace === first?.trace,
+    (link) => link.relation === "shared_call" && link.target?.trace === first?.trace,
   );
   return isShared ? [prefix, first, first.probability] : [prefix, getReference(cause), failure.step.cause_confidence];
 }

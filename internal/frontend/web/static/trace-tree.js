@@ -102,7 +102,7 @@ export function listPath(node) {
  */
 export function findCausalNodes({ failure, cause, nodes, nodesByID }) {
   const effects = nodes.filter((node) => cause && node.step?.cause === cause.id);
-  const targets = cause?.step?.links?.map((link) => nodesByID.get(link.target.step ?? "")) ?? [];
+  const targets = cause?.step?.links?.map((link) => nodesByID.get(link.target?.step ?? "")) ?? [];
   return new Set([failure, cause, ...effects, ...targets].flatMap(listPath));
 }
 

@@ -1,0 +1,154 @@
+// Package resource finds the request behind a failure: the holder of a lock, the failed calls that opened a circuit
+// breaker, or the request behind which a call waited. All of these are on the host of the failure, so it searches that
+// host's runs backward in time. Every time is on that host's clock.
+package resource
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Catalog holds the resources of a model. It is immutable.
+type Catalog struct {
+	model *model.Model
+}
+
+// NewCatalog returns the Catalog of source.
+func NewCatalog(source *model.Model) *Catalog { return &Catalog{source} }
+
+// Conflict is a failure reply that a resource explains.
+type Conflict struct {
+	Resource *model.Resource
+
+	catalog   *Catalog
+	component deployment.ComponentIndex
+	key       wire.Value // not Present if the resource has no key
+	use
+}
+
+// use is a call or an event in a run.
+type use struct {
+	run     *infer.Run
+	request int
+	reply   int // infer.NoStep if there is none
+}
+
+func newUse(run *infer.Run, request int) use {
+	reply := slices.IndexFunc(run.Steps, func(step infer.Step) bool { return step.Parent == request && step.Kind == wire.KindReply })
+	return use{run, request, reply}
+}
+
+// FindConflict returns the conflict that the failure at index of run is. It returns nil if that is none, or if the
+// run does not show its key.
+func (c *Catalog) FindConflict(run *infer.Run, index int) *Conflict {
+	reply := &run.Steps[index]
+	if reply.Kind != wire.KindReply || reply.Parent == infer.NoStep || reply.From == deployment.UnknownComponent {
+		return nil
+	}
+	refused := use{run, reply.Parent, index}
+	for position := range c.model.Resources {
+		resource := &c.model.Resources[position]
+		if resource.Class != c.model.Deployment.Components[reply.From].Class || !c.matchesAny(resource.Conflicts, refused) {
+			continue
+		}
+		if key := c.findValue(refused, resource.KeyField); key.Present || resource.KeyField == "" {
+			return &Conflict{resource, c, reply.From, key, refused}
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) getTypeName(step *infer.Step) string {
+	if step.Type < 0 {
+		return ""
+	}
+	return c.model.Types[step.Type].Name
+}
+
+func (c *Catalog) matchesAny(patterns []model.ResourceUse, candidate use) bool {
+	return slices.ContainsFunc(patterns, func(pattern model.ResourceUse) bool {
+		return pattern.Message == c.getTypeName(&candidate.run.Steps[candidate.request]) && c.matchesOutcome(pattern, candidate)
+	})
+}
+
+func (c *Catalog) matchesOutcome(pattern model.ResourceUse, candidate use) bool {
+	request := &candidate.run.Steps[candidate.request]
+	switch {
+	case pattern.Outcome == model.TimeoutOutcome:
+		return request.TimedOut
+	case pattern.Outcome == model.AbortedOutcome:
+		return request.Aborted
+	case candidate.reply == infer.NoStep:
+		return pattern.Outcome == "" && request.Kind == wire.KindEvent
+	}
+	reply := &candidate.run.Steps[candidate.reply]
+	if value := c.getField(reply, pattern.ReplyField); value.Present && value.Number != pattern.ReplyValue {
+		return false
+	}
+	return pattern.Outcome == c.getTypeName(reply) || pattern.Outcome == "" && !reply.Failure
+}
+
+func getValues(step *infer.Step) []wire.Value {
+	if step.Event != nil {
+		return step.Event.Fields
+	}
+	return step.Fields
+}
+
+// getField returns the value of a field of step. It is not Present if the step lacks the field or its value.
+func (c *Catalog) getField(step *infer.Step, name string) wire.Value {
+	if values := getValues(step); len(values) > 0 && name != "" {
+		if index := c.model.Types[step.Type].FindField(name); index >= 0 && index < len(values) {
+			return values[index]
+		}
+	}
+	return wire.Value{}
+}
+
+// findValue returns the value of a field of the request, or else of its reply.
+func (c *Catalog) findValue(candidate use, name string) wire.Value {
+	value := c.getField(&candidate.run.Steps[candidate.request], name)
+	if !value.Present && candidate.reply != infer.NoStep {
+		return c.getField(&candidate.run.Steps[candidate.reply], name)
+	}
+	return value
+}
+
+func (c *Conflict) hasKey(candidate use) bool {
+	value := c.catalog.findValue(candidate, c.Resource.KeyField)
+	return !c.key.Present || value.Present && value.Number == c.key.Number
+}
+
+// getConfidence returns the probability that the request and its reply are as the run shows them.
+func (u use) getConfidence() float64 {
+	return u.run.Steps[max(u.request, u.reply)].Confidence
+}
+
+// estimateReliability returns the probability that the resource explains a conflict at all. A declaration counts as
+// one explained conflict, and a mined resource starts from even odds.
+func (c *Conflict) estimateReliability() float64 {
+	prior := 1.0
+	if c.Resource.Mined {
+		prior = 0.5
+	}
+	return (float64(c.Resource.ExplainedCount) + prior) / float64(c.Resource.ConflictCount+1)
+}
+
+// Reason is a message of another request that explains a failure.
+type Reason struct {
+	Run        *infer.Run
+	Step       int
+	Confidence float64
+}
+
+// Explain returns the holder of the lock, or the failures that opened the breaker.
+func (c *Conflict) Explain(history History) ([]Reason, error) {
+	if c.Resource.Kind == model.Lock {
+		return c.findHolder(history)
+	}
+	return c.findOpeners(history)
+}

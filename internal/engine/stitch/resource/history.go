@@ -1,0 +1,99 @@
+package resource
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model/wire"
+)
+
+// maxRunCount bounds the runs that one search examines.
+const maxRunCount = 20_000
+
+// History is the past of one host.
+type History interface {
+	// ScanBackward yields the accepted events before end, the latest first. It ends before an event that is earlier
+	// than *start, which the caller may raise meanwhile, or where the captures begin. accept is called concurrently.
+	ScanBackward(start *int64, end int64, accept func(*wire.Event) bool) iter.Seq2[*wire.Event, error]
+	// FindRun returns the run of event, or nil if it is not available.
+	FindRun(event *wire.Event) (*infer.Run, error)
+}
+
+// scanRuns calls visit once with the run of each event that History.ScanBackward yields.
+func scanRuns(history History, start *int64, end int64, accept func(*wire.Event) bool, visit func(*infer.Run)) error {
+	visited, runCount := map[wire.Ref]bool{}, 0
+	for event, err := range history.ScanBackward(start, end, accept) {
+		if err != nil || runCount == maxRunCount {
+			return err
+		}
+		if visited[event.Ref()] {
+			continue
+		}
+		run, err := history.FindRun(event)
+		if err != nil {
+			return err
+		}
+		if run == nil {
+			continue
+		}
+		runCount++
+		for index := range run.Steps {
+			if member := run.Steps[index].Event; member != nil {
+				visited[member.Ref()] = true
+			}
+		}
+		visit(run)
+	}
+	return nil
+}
+
+// instant is an estimated time with the bounds that wire messages give it.
+type instant struct{ earliest, estimate, latest int64 }
+
+// unorderedProbability is the probability that two instants whose bounds overlap have their estimated order.
+const unorderedProbability = 0.8
+
+// estimatePrecedence returns the probability that a is before b.
+func (a instant) estimatePrecedence(b instant) float64 {
+	switch {
+	case a.latest <= b.earliest:
+		return 1
+	case a.earliest >= b.latest:
+		return 0
+	case a.estimate <= b.estimate:
+		return unorderedProbability
+	}
+	return 1 - unorderedProbability
+}
+
+// findInstant returns when the receiver handled the request: after the last wire message on which it depends, and
+// before the first one that was sent after its reply.
+func (u use) findInstant() instant {
+	last := max(u.request, u.reply)
+	result := instant{findEarliest(u.run, last), u.run.Steps[last].SendTime, math.MaxInt64}
+	for _, step := range u.run.Steps[last:] {
+		if step.Event != nil && step.Event.Outbound && step.SendTime >= result.estimate {
+			result.latest = min(result.latest, step.SendTime)
+		}
+	}
+	if result.latest == math.MaxInt64 {
+		result.latest = result.estimate + (result.estimate - result.earliest)
+	}
+	return result
+}
+
+// findEarliest returns the time of the last received wire message that precedes the step at index.
+func findEarliest(run *infer.Run, index int) int64 {
+	for {
+		step := &run.Steps[index]
+		if step.Parent == infer.NoStep || step.Event != nil && !step.Event.Outbound {
+			return step.ReceiveTime
+		}
+		index = step.Parent
+		if len(step.After) > 0 {
+			index = slices.Max(step.After)
+		}
+	}
+}
