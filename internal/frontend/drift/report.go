@@ -2,10 +2,8 @@ package drift
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model"
 )
 
@@ -18,9 +16,13 @@ const (
 	// One stall or loss burst leaves many in one or two tiles, whereas a stale model keeps leaving them.
 	minUnexplainedTiles = 3
 	minDelaySamples     = 30
-	// A delay has shifted if one median exceeds the other by shiftPercent. A captured delay includes the
-	// time between the tap and the application, for which it is allowed one median transit time more.
-	shiftPercent = 50
+	// A delay has shifted if its captured and profiled samples barely overlap, and their lower quartiles differ
+	// by shiftFactor. Load alone stretches the upper half, which the solver calibrates. A captured delay includes
+	// the time between the tap and the application, for which it is allowed one median transit time more.
+	shiftFactor = 2
+	// A copied field differs if mismatchPercent of minCopySamples or more messages have another value.
+	minCopySamples  = 30
+	mismatchPercent = 50
 	// minUndecodedBytes, per packet, is more than joining a stream or a hole leaves undecoded.
 	minUndecodedBytes = 4
 )
@@ -31,9 +33,11 @@ type Report struct {
 	CheckedCount        int           `json:"checked"`
 	UnexplainedCount    int           `json:"unexplained"`
 	FindingCount        int           `json:"findings"`
-	Flows               []FlowReport  `json:"flows"`  // with unexplained messages, most first
-	Hosts               []HostReport  `json:"hosts"`  // with undescribed traffic; each is a finding
-	Delays              []DelayReport `json:"delays"` // of the steps with enough samples
+	Flows               []FlowReport  `json:"flows"`            // with unexplained messages, most first
+	Hosts               []HostReport  `json:"hosts"`            // with undescribed traffic; each is a finding
+	Delays              []DelayReport `json:"delays"`           // of the steps with enough samples
+	Faults              []FaultReport `json:"faults"`           // each is a finding
+	Copies              []CopyReport  `json:"field_mismatches"` // each is a finding
 	HostsWithoutPackets []string      `json:"hosts_without_packets"`
 }
 
@@ -47,7 +51,7 @@ type FlowReport struct {
 	Example          string `json:"example"` // an argument for explain --trace
 	IsFinding        bool   `json:"finding"`
 
-	checkedTiles, unexplainedTiles map[timeline.Tile]bool
+	checkedTiles, unexplainedTiles map[hostTile]bool
 }
 
 func (f *FlowReport) isPersistentlyUnexplained() bool {
@@ -63,6 +67,21 @@ type HostReport struct {
 	UnknownPeerCount      int    `json:"unknown_address_packets"`
 	UnknownTypeCount      int    `json:"unknown_type_messages"`
 	UndecodedByteCount    int    `json:"undecoded_bytes"`
+}
+
+// FaultReport describes a mistake in the captures or the deployment, with its remedy.
+type FaultReport struct {
+	Description string   `json:"description"`
+	Hosts       []string `json:"hosts"`
+}
+
+// CopyReport counts the messages of a step whose Field differs from the Source of which the profile shows it to be a copy.
+type CopyReport struct {
+	Rule          string `json:"rule"`
+	Field         string `json:"field"`
+	Source        string `json:"source"`
+	SampleCount   int    `json:"samples"`
+	MismatchCount int    `json:"mismatches"`
 }
 
 // DelayReport compares the median delay of one step, in nanoseconds.
@@ -83,7 +102,10 @@ func (r *Report) countFinding(isFinding bool) bool {
 }
 
 func (a *accumulator) buildReport() *Report {
-	r := &Report{ModelVersion: a.model.Version(), Flows: []FlowReport{}, Hosts: []HostReport{}, Delays: []DelayReport{}, HostsWithoutPackets: []string{}}
+	r := &Report{
+		ModelVersion: a.model.Version(), Flows: []FlowReport{}, Hosts: []HostReport{}, Delays: []DelayReport{},
+		Faults: []FaultReport{}, Copies: []CopyReport{}, HostsWithoutPackets: []string{},
+	}
 	for _, total := range a.flows {
 		r.CheckedCount, r.UnexplainedCount = r.CheckedCount+total.CheckedCount, r.UnexplainedCount+total.UnexplainedCount
 		if total.UnexplainedCount > 0 {
@@ -94,26 +116,32 @@ func (a *accumulator) buildReport() *Report {
 	slices.SortFunc(r.Flows, func(a, b FlowReport) int {
 		return cmp.Or(b.UnexplainedCount-a.UnexplainedCount, cmp.Compare(a.From, b.From), cmp.Compare(a.Type, b.Type), cmp.Compare(a.To, b.To))
 	})
-	for _, index := range slices.Sorted(maps.Keys(a.hosts)) {
-		if host := a.hosts[index]; host.PacketCount == 0 {
-			r.HostsWithoutPackets = append(r.HostsWithoutPackets, host.Host)
-		} else if r.countFinding(host.UnknownComponentCount+host.UnknownPeerCount+host.UnknownTypeCount > 0 || host.UndecodedByteCount >= minUndecodedBytes*host.PacketCount) {
-			r.Hosts = append(r.Hosts, *host)
+	a.reportHosts(r)
+	for _, rule := range a.model.Rules {
+		for step := range model.WalkSteps(rule.Steps) {
+			a.reportDelay(r, step)
+			a.reportCopies(r, step)
 		}
 	}
-	a.compareDelays(r)
 	return r
 }
 
-func (a *accumulator) compareDelays(r *Report) {
-	tolerance := a.model.RemoteTransit.Percentile(50)
-	for _, rule := range a.model.Rules {
-		for step := range model.WalkSteps(rule.Steps) {
-			if samples := a.delays[step.Name]; min(samples.Total(), step.Delay.Total()) >= minDelaySamples {
-				profiled, captured := step.Delay.Percentile(50), samples.Percentile(50)
-				isShifted := captured > profiled+profiled*shiftPercent/100+tolerance || profiled > captured+captured*shiftPercent/100
-				r.Delays = append(r.Delays, DelayReport{step.Name, step.Message, samples.Total(), profiled, captured, r.countFinding(isShifted)})
-			}
+func (a *accumulator) reportDelay(r *Report, step *model.Step) {
+	profiled, captured := step.Delay, a.delays[step.Name]
+	if min(profiled.Total(), captured.Total()) < minDelaySamples {
+		return
+	}
+	isSlower := func(slow, fast model.Histogram, tolerance int64) bool {
+		return slow.Percentile(25) > max(fast.Percentile(90), shiftFactor*fast.Percentile(25))+tolerance
+	}
+	isShifted := isSlower(captured, profiled, a.model.RemoteTransit.Percentile(50)) || isSlower(profiled, captured, 0)
+	r.Delays = append(r.Delays, DelayReport{step.Name, step.Message, captured.Total(), profiled.Percentile(50), captured.Percentile(50), r.countFinding(isShifted)})
+}
+
+func (a *accumulator) reportCopies(r *Report, step *model.Step) {
+	for _, expected := range a.copies[step.Name] {
+		if report := expected.report; r.countFinding(report.SampleCount >= minCopySamples && report.MismatchCount*100 >= report.SampleCount*mismatchPercent) {
+			r.Copies = append(r.Copies, *report)
 		}
 	}
 }

@@ -23,6 +23,10 @@ func WriteReport(output io.Writer, r *Report) error {
 	}
 	fmt.Fprintf(table, "model %s: %s; %d of %s unexplained\n", r.ModelVersion,
 		render.FormatCount(r.FindingCount, "finding"), r.UnexplainedCount, render.FormatCount(r.CheckedCount, "message"))
+	writeHeader(len(r.Faults), "Faults of captures or deployment", "HOSTS\tCAUSE")
+	for _, row := range r.Faults {
+		fmt.Fprintf(table, "!\t%s\t%s\n", render.Escape(formatHosts(row.Hosts)), render.Escape(row.Description))
+	}
 	writeHeader(len(r.Flows), "Unexplained traffic", "FROM\tTYPE\tTO\tUNEXPLAINED\tEXAMPLE (explain --trace)")
 	for _, row := range r.Flows {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d of %d\t%s\n", marks[row.IsFinding],
@@ -33,6 +37,10 @@ func WriteReport(output io.Writer, r *Report) error {
 		fmt.Fprintf(table, "!\t%s\t%d\t%d\t%d\t%d\t%d\n", render.Escape(row.Host),
 			row.PacketCount, row.UnknownComponentCount, row.UnknownPeerCount, row.UnknownTypeCount, row.UndecodedByteCount)
 	}
+	writeHeader(len(r.Copies), "Fields that are no longer copies", "RULE\tFIELD\tCOPY OF\tMISMATCHES")
+	for _, row := range r.Copies {
+		fmt.Fprintf(table, "!\t%s\t%s\t%s\t%d of %d\n", render.Escape(row.Rule), render.Escape(row.Field), render.Escape(row.Source), row.MismatchCount, row.SampleCount)
+	}
 	writeHeader(len(r.Delays), "Measured delays", "RULE\tTYPE\tSAMPLES\tPROFILED MEDIAN\tCAPTURED MEDIAN\tRATIO")
 	for _, row := range r.Delays {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%.2f\n", marks[row.IsFinding], render.Escape(row.Rule), render.Escape(row.Type), row.SampleCount,
@@ -42,4 +50,14 @@ func WriteReport(output io.Writer, r *Report) error {
 		fmt.Fprintf(table, "\nHosts without packets in the sample: %s\n", render.Escape(strings.Join(r.HostsWithoutPackets, ", ")))
 	}
 	return table.Flush()
+}
+
+// maxListedHosts limits the hosts in one row of a table.
+const maxListedHosts = 3
+
+func formatHosts(hosts []string) string {
+	if len(hosts) <= maxListedHosts {
+		return strings.Join(hosts, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(hosts[:maxListedHosts-1], ", "), len(hosts)-maxListedHosts+1)
 }

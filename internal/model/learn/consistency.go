@@ -1,7 +1,6 @@
 package learn
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -67,44 +66,25 @@ func (b *builder) addListWarning(description string, examples []string) {
 	}
 }
 
-// warnAboutDeployment reports what FindDeploymentFaults finds.
+// warnAboutDeployment reports the components that lack a peer for a call of their rules, and the classes of
+// peers that have no rule.
 func (b *builder) warnAboutDeployment() {
-	b.addListWarning("the deployment disagrees with the rules", FindDeploymentFaults(b.model))
-}
-
-// FindDeploymentFaults describes each component that lacks a peer for a call that its rules make, and each
-// that is a peer of others but has no rule.
-func FindDeploymentFaults(m *model.Model) (faults []string) {
-	hasRules, calls := map[string]bool{}, map[string][]*model.Step{} // by class
-	for _, rule := range m.Rules {
-		hasRules[rule.Class] = true
-		for step := range model.WalkSteps(rule.Steps) {
-			isListed := slices.ContainsFunc(calls[rule.Class], func(other *model.Step) bool { return other.To == step.To })
-			if step.Operation == model.Call && !step.FanoutAll && (step.Count > 0 || !rule.Mined) && !isListed {
-				calls[rule.Class] = append(calls[rule.Class], step)
-			}
-		}
+	var absentPeers []string
+	for _, absent := range b.model.ListAbsentPeers() {
+		absentPeers = append(absentPeers, absent.Describe(b.Deployment))
 	}
-	isPeer := map[string]bool{}
-	for _, component := range m.Deployment.Components {
-		peerClasses := map[string]bool{}
+	b.addListWarning("calls without a receiver in the deployment", absentPeers)
+	ruleless := map[string]bool{}
+	for _, component := range b.Deployment.Components {
 		for _, name := range component.Peers {
-			peer, _ := m.Deployment.FindComponent(name)
-			isPeer[name], peerClasses[m.Deployment.Components[peer].Class] = true, true
-		}
-		for _, call := range calls[component.Class] {
-			if component.Peers != nil && !peerClasses[call.To] {
-				faults = append(faults, fmt.Sprintf("%q has no peer of class %q, which %q calls", component.Name, call.To, call.Name))
-			}
+			peer, _ := b.Deployment.FindComponent(name)
+			ruleless[b.Deployment.Components[peer].Class] = true
 		}
 	}
-	for _, component := range m.Deployment.Components {
-		if isPeer[component.Name] && !hasRules[component.Class] {
-			hasRules[component.Class] = true
-			faults = append(faults, fmt.Sprintf("%q is a peer, but its class %q has no rule", component.Name, component.Class))
-		}
+	for _, rule := range b.model.Rules {
+		delete(ruleless, rule.Class)
 	}
-	return faults
+	b.addListWarning("classes of peers that receive nothing in the profile or the structure, and get no rules", slices.Sorted(maps.Keys(ruleless)))
 }
 
 // warnAboutCallGraph reports a call graph that forbids no message between the profiled classes.
