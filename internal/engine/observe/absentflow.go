@@ -52,6 +52,10 @@ func (r *reader) hasTrafficKind(kind trafficKind, tile timeline.Tile) bool {
 	return false
 }
 
+func (r *reader) hasTrafficKindNear(kind trafficKind, tile timeline.Tile) bool {
+	return r.hasTrafficKind(kind, tile) || r.hasTrafficKind(kind, tile-1) || r.hasTrafficKind(kind, tile+1)
+}
+
 // hasPassedHost reports whether a segment of the peer's connection, with direction at the host, certainly passed the
 // host's interface: the peer received it, or it was acknowledged.
 func hasPassedHost(connection *decode.Connection, segment *decode.Segment, direction decode.Direction) bool {
@@ -73,7 +77,7 @@ func (r *repair) diagnoseAbsentTraffic() string {
 		kinds[i] = r.getTrafficKind(segment.peer, segment.source.connection, segment.source.direction)
 		isCaptured, found := isCapturedKind[kinds[i]]
 		if !found {
-			isCaptured = r.hasTrafficKind(kinds[i], r.tile) || r.hasTrafficKind(kinds[i], r.tile-1) || r.hasTrafficKind(kinds[i], r.tile+1)
+			isCaptured = r.hasTrafficKindNear(kinds[i], r.tile)
 			isCapturedKind[kinds[i]] = isCaptured
 		}
 		if isCaptured {
@@ -99,10 +103,27 @@ func (r *repair) diagnoseAbsentTraffic() string {
 	return ""
 }
 
+// diagnoseAbsentFlow returns the cause if the host's tap lacks, around tile, the whole kind of one direction of the
+// connection whose outbound flow is given, or else "". A busy host without a sign of loss has not consulted peer.
+func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, flow wire.Flow, isOutbound bool, tile timeline.Tile) string {
+	connection, direction := decode.Connection{Flow: flow, Protocol: int32(r.model.Protocol.FindProtocol(flow))}, decode.Inbound
+	if isOutbound {
+		direction = decode.Outbound
+	}
+	if connection.Protocol < 0 && flow.Transport != wire.RedundantUDP {
+		return ""
+	}
+	kind, search := r.getTrafficKind(peer, &connection, direction), newRepair(r, tile)
+	if r.hasTrafficKindNear(kind, tile) || !search.isAlwaysAbsent(kind) {
+		return ""
+	}
+	return search.describeAbsentKind(kind)
+}
+
 // isAlwaysAbsent reports whether the host's tap has missed packets of kind in minSeparateLosses bursts since it last
 // captured one.
 func (r *repair) isAlwaysAbsent(kind trafficKind) bool {
-	tap := r.peers[kind.peer]
+	tap := r.getPeerTap(kind.peer)
 	var missedTimes []int64
 	first, end := r.tile-1, r.tile+2
 	for length := 1; first < end; length *= 4 {

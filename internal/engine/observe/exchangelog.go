@@ -24,10 +24,11 @@ type receivedPacket struct {
 
 // exchangeLog is what one tap holds of the payloads between two hosts.
 type exchangeLog struct {
-	sendTimes       map[packetKey][]int64
-	received        []receivedPacket
-	missing         []timeline.Missing
-	hasSentDatagram bool
+	sendTimes map[packetKey][]int64
+	received  []receivedPacket
+	missing   []timeline.Missing
+	// hasDelivery is set if a packet was received, or if a datagram was sent, whose delivery leaves no sign.
+	hasDelivery bool
 }
 
 func (l *exchangeLog) isEmpty() bool { return len(l.sendTimes)+len(l.received) == 0 }
@@ -35,10 +36,10 @@ func (l *exchangeLog) isEmpty() bool { return len(l.sendTimes)+len(l.received) =
 func (l *exchangeLog) addPackets(packets *decode.Packets) {
 	l.missing = append(l.missing, packets.Missing...)
 	for _, connection := range packets.Connections {
+		l.hasDelivery = l.hasDelivery || len(connection.Segments[decode.Inbound]) > 0 || connection.Flow.Transport != wire.TCP
 		for _, segment := range connection.Segments[decode.Outbound] {
 			if key := getPacketKey(connection.Flow, &segment); segment.Length > 0 && len(l.sendTimes[key]) < maxCopyCandidates {
 				l.sendTimes[key] = append(l.sendTimes[key], segment.Time)
-				l.hasSentDatagram = l.hasSentDatagram || connection.Flow.Transport != wire.TCP
 			}
 		}
 		for _, segment := range connection.Segments[decode.Inbound] {

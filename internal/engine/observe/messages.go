@@ -32,13 +32,12 @@ func (m *messages) Size() int {
 
 func (r *reader) readMessages(tile timeline.Tile) *messages {
 	return readStage(r, messageStage, tile, func(r *reader, tile timeline.Tile) *messages {
-		tap := r.DecodeTap(r.host, tile, func(other timeline.Tile) *decode.Packets {
+		tap := r.decodeTile(tile, func(other timeline.Tile) *decode.Packets {
 			if (other < tile-1 || other > tile+1) && !r.decoder.PairsByOrder() {
 				return r.readPackets(other) // searched only for retransmissions, which is not worth a repair
 			}
 			return r.readRepairedPackets(other)
 		})
-		r.missing = append(r.missing, tap.Missing...)
 		result := &messages{Tap: *tap, openCallsByKey: map[callKey][]*wire.Event{}, orphanCounts: map[callKey]int{}}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
 		applyHandovers(result.Events, r.listResolutions(tile))

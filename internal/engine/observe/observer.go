@@ -36,6 +36,7 @@ const (
 	tapStage
 	tapHoleStage
 	neighbourStage
+	skewStage
 	repairStage
 	boundaryStage
 	messageStage
@@ -49,15 +50,13 @@ type Key struct {
 	Tile  timeline.Tile
 	Host  deployment.HostIndex
 	Stage Stage
+	Part  int32 // tells apart the results of a stage that has several for one tile
 }
 
 // Result is the immutable result of a stage.
 type Result interface {
 	// Size returns the approximate memory use in bytes.
 	Size() int
-	// ListMissing returns all absent coverage on which the result depends. The result is valid for as
-	// long as that coverage does not change.
-	ListMissing() []timeline.Missing
 }
 
 // ExchangeRequest selects the packets between Host and Peer that Host's tap captured in Tile.
@@ -122,19 +121,6 @@ func (o *Observer) ReadObservation(store Store, host deployment.HostIndex, tile 
 func (o *Observer) ReadTap(store Store, host deployment.HostIndex, tile timeline.Tile) (*decode.Tap, error) {
 	r := o.newReader(store, host)
 	return checkResult(r, r.readTap(tile))
-}
-
-// ParseWindow groups the packets that host captured in one tile by connection, for DecodeTap.
-func (o *Observer) ParseWindow(host deployment.HostIndex, window capture.Window) (*decode.Packets, error) {
-	return o.decoder.ParseWindow(host, window)
-}
-
-// DecodeTap returns the messages that the tap of host alone captured in tile. Their Missing lists only what is not
-// understood; the caller knows the coverage of the packets.
-func (o *Observer) DecodeTap(host deployment.HostIndex, tile timeline.Tile, read decode.PacketReader) *decode.Tap {
-	tap := o.decoder.DecodeTile(host, tile, read)
-	tap.Missing = o.convertCauses(host, tile, slices.Concat(read(tile).Causes, tap.Causes)...)
-	return tap
 }
 
 // ReadExchange returns the packets that request selects.

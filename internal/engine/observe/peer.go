@@ -176,7 +176,14 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift})
 		}
 	}
-	if len(p.recovered) > earlierCount && p.isSkewed(tile, clock) {
+	if len(p.recovered) == earlierCount {
+		return
+	}
+	if clock != nil && measureDistance(clock.anchors[0].offset, 0) > maxAgreedDistance {
+		// The messages would be on the right clock, but could not be joined to the peer's.
+		p.missing = append(p.missing, timeline.Missing{Host: p.model.Deployment.Hosts[p.host].Name, Range: p.tile.Range(), Reason: timeline.ClockSkew})
+		p.recovered = p.recovered[:earlierCount]
+	} else if p.isSkewed(tile, clock) {
 		p.recovered = p.recovered[:earlierCount]
 	}
 }

@@ -17,13 +17,13 @@ type reader struct {
 	*Observer
 	store   Store
 	host    deployment.HostIndex
-	results map[int64]any // by tile and stage
+	results map[Key]any
 	missing []timeline.Missing
 	err     error
 }
 
 func (o *Observer) newReader(store Store, host deployment.HostIndex) *reader {
-	return &reader{Observer: o, store: store, host: host, results: map[int64]any{}}
+	return &reader{Observer: o, store: store, host: host, results: map[Key]any{}}
 }
 
 // checkResult returns value, unless one of the reads of r failed.
@@ -44,8 +44,7 @@ type stageResult struct {
 // resultOverhead is the approximate size of a cached result that holds nothing, in bytes.
 const resultOverhead = 256
 
-func (s *stageResult) Size() int                       { return s.size }
-func (s *stageResult) ListMissing() []timeline.Missing { return s.missing }
+func (s *stageResult) Size() int { return s.size }
 
 // sizedPointer is a pointer to a T that knows its memory use.
 type sizedPointer[T any] interface {
@@ -55,16 +54,20 @@ type sizedPointer[T any] interface {
 
 // readStage returns the memoized result of compute.
 func readStage[T any, P sizedPointer[T]](r *reader, stage Stage, tile timeline.Tile, compute func(*reader, timeline.Tile) P) P {
-	key := int64(tile)<<8 | int64(stage)
+	return readPart(r, Key{Tile: tile, Host: r.host, Stage: stage}, compute)
+}
+
+// readPart is readStage for any key of the host.
+func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader, timeline.Tile) P) P {
 	if value, found := r.results[key]; found {
 		return value.(P)
 	}
 	if r.err != nil {
 		return new(T)
 	}
-	result, err := r.store.Memoize(Key{tile, r.host, stage}, func(store Store) (Result, error) {
+	result, err := r.store.Memoize(key, func(store Store) (Result, error) {
 		inner := r.newReader(store, r.host)
-		value := compute(inner, tile)
+		value := compute(inner, key.Tile)
 		if inner.err != nil {
 			return nil, inner.err
 		}
@@ -73,9 +76,10 @@ func readStage[T any, P sizedPointer[T]](r *reader, stage Stage, tile timeline.T
 	if r.err = err; err != nil {
 		return new(T)
 	}
-	value := result.(*stageResult).value
-	r.results[key], r.missing = value, append(r.missing, result.ListMissing()...)
-	return value.(P)
+	computed := result.(*stageResult)
+	r.results[key] = computed.value
+	r.missing = append(r.missing, computed.missing...)
+	return computed.value.(P)
 }
 
 // readCapturedPackets returns the packets of the host's own tap.
@@ -108,11 +112,17 @@ func (r *reader) readExchanges(requests []ExchangeRequest) []*decode.Packets {
 // readTap returns the messages of the host's own tap.
 func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
 	return readStage(r, tapStage, tile, func(r *reader, tile timeline.Tile) *decode.Tap {
-		tap := r.DecodeTap(r.host, tile, r.readPackets)
-		r.missing = append(r.missing, tap.Missing...)
+		tap := r.decodeTile(tile, r.readPackets)
 		tap.Missing, _ = splitMissing(r.missing, tile.Range())
 		return tap
 	})
+}
+
+// decodeTile returns the messages of tile, and records what it does not understand of them.
+func (r *reader) decodeTile(tile timeline.Tile, read decode.PacketReader) *decode.Tap {
+	tap := r.decoder.DecodeTile(r.host, tile, read)
+	r.missing = append(r.missing, r.convertCauses(r.host, tile, tap.Causes...)...)
+	return tap
 }
 
 // isUncovered reports whether a search must end at tile: it has no coverage at all, or a read failed.

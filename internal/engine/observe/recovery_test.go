@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
@@ -126,17 +127,25 @@ func TestEveryFailedOrUnflushedReadIsReported(t *testing.T) {
 	}
 }
 
-func TestPrefetchDoesNotChangeObservations(t *testing.T) {
-	w := simulateWorkload(t, "loss")
-	observer, span := observe.NewObserver(w.Model), getCoverage(t, w)
-	serial := observe.NewMemoryStore(t.Context(), observer, w.Captures)
-	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End); tile++ {
-		prefetched := observe.NewMemoryStore(t.Context(), observer, w.Captures)
-		if err := observer.PrefetchObservations(prefetched, 0, tile-1, tile+1); err != nil {
-			t.Fatal(err)
+// TestUncapturedTimeThatIsNotNamedChangesNothing marks the idle time around the captures as covered.
+func TestUncapturedTimeThatIsNotNamedChangesNothing(t *testing.T) {
+	for _, name := range []string{"full", "loss"} {
+		w := workloadtest.Simulate(t, scenario.Options{Scenario: name, HostCount: 8, HostRate: 500, Seed: 3, ProfileMessages: 3000})
+		observer, s := observe.NewObserver(w.Model), newSite(t, w)
+		store, comparedCount := observe.NewMemoryStore(t.Context(), observer, w.Captures), 0
+		for host, covered := range s.observeHosts(s.coverage) {
+			for index, observation := range readObservations(t, observer, store, host, s.coverage) {
+				if len(observation.Missing) > 0 {
+					continue
+				}
+				comparedCount++
+				if !reflect.DeepEqual(observation.Events, covered[index].Events) || !slices.Equal(observation.PossibleLoss, covered[index].PossibleLoss) {
+					t.Errorf("%s: tile %d of host %d depends on uncaptured time that it does not name", name, index, host)
+				}
+			}
 		}
-		if !reflect.DeepEqual(requireValue(observer.ReadObservation(prefetched, 0, tile))(t), requireValue(observer.ReadObservation(serial, 0, tile))(t)) {
-			t.Errorf("tile %d differs between a prefetched and a serial read", tile)
+		if comparedCount == 0 {
+			t.Error("no observation is complete")
 		}
 	}
 }

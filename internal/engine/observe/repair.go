@@ -64,10 +64,21 @@ func (r *reader) readRepairedPackets(tile timeline.Tile) *decode.Packets {
 	return &r.readRepaired(tile).Packets
 }
 
+func newRepair(source *reader, tile timeline.Tile) *repair {
+	return &repair{reader: source, tile: tile, span: tile.Range().Widen(burstRadius), peers: map[deployment.HostIndex]*peerTap{}}
+}
+
+func (r *repair) getPeerTap(peer deployment.HostIndex) *peerTap {
+	if r.peers[peer] == nil {
+		r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*decode.Packets{}, comparisons: map[timeline.Tile]*comparison{}}
+	}
+	return r.peers[peer]
+}
+
 // repairTile first consults the peers whose connections show loss. If the tap did miss packets, the same
 // burst can have taken whole exchanges without a sign, so it then consults the other peers too.
 func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
-	r := &repair{reader: source, tile: tile, span: tile.Range().Widen(burstRadius), peers: map[deployment.HostIndex]*peerTap{}}
+	r := newRepair(source, tile)
 	own := r.readPackets(tile)
 	if r.isUncovered(tile) {
 		return &repairedPackets{Packets: *own}
@@ -123,10 +134,13 @@ func findFirstSegment(connection *decode.Connection) (first *decode.Segment) {
 	return first
 }
 
-func (r *repair) isQuiet() bool {
+// getPacketRate returns the application packets per second of the host's tap in the tile.
+func (r *repair) getPacketRate() int64 {
 	own := r.readPackets(r.tile)
-	return int64(own.PacketCount-own.UnrelatedPacketCount)*int64(time.Second)/timeline.TileLength < quietPacketRate
+	return int64(own.PacketCount-own.UnrelatedPacketCount) * int64(time.Second) / timeline.TileLength
 }
+
+func (r *repair) isQuiet() bool { return r.getPacketRate() < quietPacketRate }
 
 // propagateSuspectedLosses returns the parts of spans that lie in the tile, for every peer that can be concerned.
 func (r *repair) propagateSuspectedLosses(spans []timeline.Range) suspectedLosses {
@@ -170,13 +184,9 @@ func (r *repair) prefetchExchanges(detected suspectedLosses) {
 // listSameTiles returns r.tile of each captured one of the suspected peers, in index order.
 func (r *repair) listSameTiles(suspected suspectedLosses) (tiles []peerTile) {
 	for _, peer := range slices.Sorted(maps.Keys(suspected)) {
-		if !r.isCaptured(peer) {
-			continue
+		if r.isCaptured(peer) {
+			tiles = append(tiles, peerTile{r.getPeerTap(peer), r.tile})
 		}
-		if r.peers[peer] == nil {
-			r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*decode.Packets{}, comparisons: map[timeline.Tile]*comparison{}}
-		}
-		tiles = append(tiles, peerTile{r.peers[peer], r.tile})
 	}
 	return tiles
 }

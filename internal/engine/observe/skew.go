@@ -41,7 +41,7 @@ const (
 )
 
 // ExplainAbsence returns the coverage that keeps the absence of a message of flow from the tap of host, at about
-// instant, from proving loss. outbound is its direction at host. store must not belong to a call of Store.Memoize.
+// instant, from proving loss. outbound is its direction at host.
 func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow wire.Flow, outbound bool, instant int64) (missing []timeline.Missing, err error) {
 	r, tile := o.newReader(store, host), timeline.TileAt(instant)
 	flow = getOutboundFlow(flow, outbound)
@@ -57,16 +57,11 @@ func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow w
 		missing = append(missing, absent...)
 		if verdict == skewBeyondLimit {
 			missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.ClockSkew})
+		} else {
+			missing = append(missing, o.convertCauses(host, tile, r.diagnoseAbsentFlow(peer, flow, outbound, tile))...)
 		}
 	}
 	return append(missing, selectTransient(r.missing)...), r.err
-}
-
-// ExceedsMaxSkew reports whether the clocks of host and peer differ by more than wire.MaxSkew at instant.
-func (o *Observer) ExceedsMaxSkew(store Store, host, peer deployment.HostIndex, instant int64) (bool, []timeline.Missing, error) {
-	r := o.newReader(store, host)
-	verdict, missing := r.testSkew(peer, instant)
-	return verdict == skewBeyondLimit, missing, r.err
 }
 
 const translationCause = "its capture shows a peer's connection with other ports or addresses, so they are translated on the way; capture on the same side of the translation"
@@ -91,6 +86,26 @@ func (r *reader) isTranslated(peer deployment.HostIndex, flow wire.Flow, tile ti
 // bursts. Two hosts with too little traffic for that test are each tested against their other peers. If that does not
 // decide either, the nearest packet that both taps hold does.
 func (r *reader) testSkew(peer deployment.HostIndex, instant int64) (verdict skewVerdict, missing []timeline.Missing) {
+	const partCount = 4 // of a tile; the instants of one part share a result
+	const partLength = timeline.TileLength / partCount
+	tile := timeline.TileAt(instant)
+	part := (instant - tile.Range().Start) / partLength
+	key := Key{Tile: tile, Host: r.host, Stage: skewStage, Part: int32(peer)*partCount + int32(part)}
+	result := readPart(r, key, func(r *reader, tile timeline.Tile) *skewResult {
+		return r.computeSkew(peer, tile.Range().Start+part*partLength+partLength/2)
+	})
+	return result.verdict, result.missing
+}
+
+type skewResult struct {
+	verdict skewVerdict
+	missing []timeline.Missing
+}
+
+func (*skewResult) Size() int { return 0 }
+
+func (r *reader) computeSkew(peer deployment.HostIndex, instant int64) *skewResult {
+	var verdict skewVerdict
 	tile := timeline.TileAt(instant)
 	// The past nearly always clears the two hosts, and reading it waits for no flush.
 	test := &skewTest{Observer: r.Observer, store: r.store, instant: instant, first: tile - maxSkewTiles, last: tile + 1, err: r.err}
@@ -106,8 +121,8 @@ func (r *reader) testSkew(peer deployment.HostIndex, instant int64) (verdict ske
 	if verdict == skewUnproved {
 		required = newRangeAround(instant, 2*wire.MaxSkew)
 	}
-	missing, _ = splitMissing(test.missing, required)
-	return verdict, missing
+	missing, _ := splitMissing(test.missing, required)
+	return &skewResult{verdict, missing}
 }
 
 // skewTest compares taps in the tiles from first to last. After an error, every read returns nothing.
@@ -185,7 +200,7 @@ type skewEvidence struct {
 	// The counts are of bursts, on those sides of the instant on which the taps share no packet. The copies of the
 	// uncovered ones may lie in absent coverage.
 	lossCount, uncoveredCount int
-	// canHaveCopy is set if there is such a packet, or a datagram that may have been received.
+	// canHaveCopy is set if one of the hosts may have received anything from the other.
 	canHaveCopy bool
 }
 
@@ -198,9 +213,7 @@ func (t *skewTest) compareHosts(a, b deployment.HostIndex) skewEvidence {
 		sides = t.compareLogs(taps)
 	}
 	evidence := skewEvidence{hasCopy: sides[0].hasCopy || sides[1].hasCopy}
-	for _, tap := range taps {
-		evidence.canHaveCopy = evidence.canHaveCopy || len(tap.received) > 0 || tap.hasSentDatagram
-	}
+	evidence.canHaveCopy = taps[0].hasDelivery || taps[1].hasDelivery
 	for _, side := range sides {
 		if !side.hasCopy && !taps[0].isEmpty() && !taps[1].isEmpty() {
 			evidence.lossCount += countSeparateLosses(side.missedTimes)

@@ -2,13 +2,16 @@ package observe_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
@@ -59,5 +62,71 @@ func TestPeerSkewDoesNotDuplicateMessages(t *testing.T) {
 				t.Errorf("with a skew of %v on %s, a message of %s occurs %d times", time.Duration(skew), peer.Name, hosts[0].Name, copyCount)
 			}
 		}
+	}
+}
+
+func (s *site) shiftClock(host deployment.HostIndex, skew time.Duration) {
+	s.changeFrames(func(frame *packet.Frame) bool {
+		frame.Time += int64(skew)
+		return true
+	}, host)
+}
+
+// TestLargeSkewRecoversNothing shifts one clock beyond the limit, on a busy host under heavy loss and on a host that
+// exchanges a few packets every 3 s. A message that is recovered across that skew would have a wrong time.
+func TestLargeSkewRecoversNothing(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 150, Duration: 12 * time.Second, Seed: 3, ProfileMessages: 3000})
+	for _, isIdle := range []bool{false, true} {
+		for _, skew := range []time.Duration{2500 * time.Millisecond, -2500 * time.Millisecond, 5 * time.Second} {
+			t.Run(fmt.Sprint("idle ", isIdle, " skew ", skew), func(t *testing.T) {
+				t.Parallel()
+				s := newSite(t, w)
+				s.changeFrames(func(frame *packet.Frame) bool {
+					return !isIdle || frame.Time%int64(3*time.Second) < int64(60*time.Millisecond)
+				}, s.listCapturedHosts()...)
+				s.shiftClock(0, skew)
+				count := 0
+				for host, observations := range s.observeHosts(s.coverage.Widen(int64(skew.Abs()))) {
+					for _, observation := range observations {
+						for _, event := range observation.Events {
+							if event.Origin == wire.Recovered && (host == 0 || event.Peer == 0) {
+								count++
+							}
+						}
+					}
+				}
+				if count > 0 {
+					t.Errorf("%d messages were recovered across the skew, expected none", count)
+				}
+			})
+		}
+	}
+}
+
+// TestAbsentCoverageIsNotTakenForSkew ends the coverage of a peer while a clock is just within the limit.
+func TestAbsentCoverageIsNotTakenForSkew(t *testing.T) {
+	s := newSite(t, simulateWorkload(t, "full"))
+	s.shiftClock(0, -1900*time.Millisecond)
+	absent := timeline.Range{Start: s.coverage.Start + int64(3*time.Second), End: math.MaxInt64}
+	source := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
+		if host != s.getName(0) && absent.Overlaps(span) {
+			return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, nil
+		}
+		return s.ReadWindow(t.Context(), host, span)
+	})
+	observer := observe.NewObserver(s.model)
+	store, explainedCount := observe.NewMemoryStore(t.Context(), observer, source), 0
+	for _, observation := range readObservations(t, observer, store, 0, timeline.Range{Start: s.coverage.Start, End: absent.Start}) {
+		for _, event := range observation.Events {
+			if s.model.Deployment.Hosts[event.Peer].IsCaptured() {
+				explainedCount++
+				if missing := requireValue(observer.ExplainAbsence(store, event.Peer, event.ID.Flow, !event.Outbound, event.Time))(t); timeline.HasReason(missing, timeline.ClockSkew) {
+					t.Fatalf("a skew of 1.9 s is named: %+v", missing)
+				}
+			}
+		}
+	}
+	if explainedCount == 0 {
+		t.Error("host 0 has no message")
 	}
 }

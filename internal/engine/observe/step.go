@@ -11,6 +11,9 @@ import (
 	"kilntrace/internal/packets/packet"
 )
 
+// Below minTrustedPacketRate packets per second, the few segments that a step has shifted may all lie in a burst by chance.
+const minTrustedPacketRate = 400
+
 // discardTimeShifted removes the recovered segments that only seem missed, because a step of one of the two
 // clocks has put the host's copies beyond the compared tiles. The times of the other segments from that peer
 // are then unreliable, so it removes those too. bursts are ranges in which the tap is known to have missed packets.
@@ -49,8 +52,10 @@ func (r *repair) discardTimeShifted(bursts []timeline.Range) {
 // r.tile. Reading later tiles delays the result by wire.MaxSkew, so a segment after which its flow merely does not
 // continue is trusted if it lies in one of bursts, or near a segment that the tap has certainly missed.
 func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Tile) {
-	first, last, bursts = r.tile, r.tile, slices.Clip(bursts)
-	radius := timeline.Tile(timeline.CountTiles(wire.MaxSkew) + 1)
+	first, last = r.tile, r.tile
+	// A long range says little about the time of its loss.
+	bursts = slices.DeleteFunc(slices.Clone(bursts), func(burst timeline.Range) bool { return burst.End-burst.Start > 2*burstRadius })
+	radius := maxSkewTiles + 1
 	if len(r.recovered) > 0 && (r.isOverlaid(r.tile) || r.isOverlaid(r.tile-1)) {
 		first = r.tile - radius
 	}
@@ -77,7 +82,7 @@ func (r *repair) findCopyRange(bursts []timeline.Range) (first, last timeline.Ti
 		}
 	}
 	for _, time := range unfollowedTimes {
-		if !slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(time) }) {
+		if r.getPacketRate() < minTrustedPacketRate || !slices.ContainsFunc(bursts, func(burst timeline.Range) bool { return burst.Contains(time) }) {
 			return r.tile - radius, r.tile + radius
 		}
 	}

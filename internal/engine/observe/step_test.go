@@ -63,7 +63,7 @@ func countFalseRecoveries(t *testing.T, observer *observe.Observer, store observ
 
 func TestClockStepDoesNotDuplicateMessages(t *testing.T) {
 	for hostRate, application := range map[float64]string{100: "random", 400: "signalling", 1500: "random"} {
-		w := workloadtest.Simulate(t, scenario.Options{Application: application, HostCount: 8, HostRate: hostRate, Seed: 104, ProfileMessages: 3000})
+		w := workloadtest.Simulate(t, scenario.Options{Application: application, HostCount: 8, HostRate: hostRate, Seed: 101, ProfileMessages: 3000})
 		observer, coverage := observe.NewObserver(w.Model), getCoverage(t, w)
 		for index, milliseconds := range []int64{150, 400, 1000, 1990, -150, -400, -1000, -1990} {
 			t.Run(fmt.Sprintf("rate %v step %d ms", hostRate, milliseconds), func(t *testing.T) {

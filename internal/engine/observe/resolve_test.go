@@ -1,0 +1,148 @@
+package observe_test
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// requireJoinedEnds fails unless nothing is missing, and nearly every message between two captured hosts is at both
+// with one ID, each naming the other as its peer. The rest are those that the network lost.
+func (s *site) requireJoinedEnds() map[deployment.HostIndex][]*wire.Observation {
+	type end struct {
+		id         wire.ID
+		host, peer deployment.HostIndex
+	}
+	observations, ends := s.observeHosts(s.coverage), map[end]*wire.Event{}
+	for host, tiles := range observations {
+		for _, observation := range tiles {
+			if len(observation.Missing) > 0 {
+				s.Fatalf("an observation lacks %+v", observation.Missing)
+			}
+			for i := range observation.Events {
+				if event := &observation.Events[i]; event.Origin != wire.Lost && s.model.Deployment.Hosts[event.Peer].IsCaptured() {
+					ends[end{event.ID, host, event.Peer}] = event
+				}
+			}
+		}
+	}
+	var unjoinedCount, recoveredCount int
+	for key, event := range ends {
+		if ends[end{key.id, key.peer, key.host}] == nil {
+			unjoinedCount++
+		}
+		if event.Origin == wire.Recovered {
+			recoveredCount++
+		}
+	}
+	if len(ends) < 1000 || unjoinedCount > len(ends)/500 || recoveredCount > len(ends)/50 {
+		s.Errorf("of %d ends, %d have no opposite one and %d are recovered", len(ends), unjoinedCount, recoveredCount)
+	}
+	return observations
+}
+
+// failOver moves the address and the components of host 1 to a new host at instant, and returns that host.
+func (s *site) failOver(instant int64) deployment.HostIndex {
+	s.changeModel(func(m *model.Model) {
+		site := m.Deployment
+		site.Hosts = append(site.Hosts, deployment.Host{Name: "standby", Addresses: []netip.Addr{unlistedAddress, s.getAddress(1)}})
+		for _, component := range site.ListHostComponents(1) {
+			site.Components[component].StandbyHosts = []string{"standby"}
+		}
+	})
+	standby := deployment.HostIndex(len(s.model.Deployment.Hosts) - 1)
+	s.frames["standby"] = s.frames[s.getName(1)]
+	s.changeFrames(func(frame *packet.Frame) bool { return frame.Time < instant }, 1)
+	s.changeFrames(func(frame *packet.Frame) bool { return frame.Time >= instant }, standby)
+	return standby
+}
+
+func TestServiceAddressResolvesToTheHostThatHoldsIt(t *testing.T) {
+	s := newSite(t, simulateWorkload(t, "full"))
+	standby := s.failOver(s.coverage.Start + int64(3100*time.Millisecond))
+	observations := s.requireJoinedEnds()[standby]
+	if _, differs := wire.FindPlacement(s.model.Deployment, standby, observations[4:7]...); differs {
+		t.Error("the placement of the standby differs from the model before the failover")
+	}
+	placement, _ := wire.FindPlacement(s.model.Deployment, standby, observations[16:19]...)
+	if expected := s.model.Deployment.ListHostComponents(1); !slices.Equal(placement.Local, expected) || len(placement.Departed) > 0 {
+		t.Errorf("the placement after the failover is %+v, expected the components %v", placement, expected)
+	}
+}
+
+func TestTranslatedAddressGivesOneIDAtBothTaps(t *testing.T) {
+	for name, index := range map[string]int{"public address first": 0, "public address second": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, simulateWorkload(t, "full"))
+			private := s.getAddress(1)
+			s.changeModel(func(m *model.Model) {
+				m.Deployment.Hosts[1].Addresses = slices.Insert(m.Deployment.Hosts[1].Addresses, index, unlistedAddress)
+			})
+			s.changeFrames(func(frame *packet.Frame) bool {
+				replaceAddress(frame, private, unlistedAddress)
+				return true
+			}, slices.Delete(s.listCapturedHosts(), 1, 2)...)
+			s.requireJoinedEnds()
+		})
+	}
+}
+
+func TestTranslatedPortIsNamed(t *testing.T) {
+	s := newSite(t, simulateWorkload(t, "full"))
+	s.changeFrames(func(frame *packet.Frame) bool {
+		for _, offset := range []int{portsOffset, portsOffset + 2} {
+			if port := binary.BigEndian.Uint16(frame.Data[offset:]); port > 10000 {
+				binary.BigEndian.PutUint16(frame.Data[offset:], port^0x400)
+			}
+		}
+		return true
+	}, 0)
+	observer := observe.NewObserver(s.model)
+	store := observe.NewMemoryStore(t.Context(), observer, s)
+	events := requireValue(observer.ReadObservation(store, 1, timeline.TileAt(s.coverage.Start)+12))(t).Events
+	event := events[slices.IndexFunc(events, func(event wire.Event) bool { return event.Peer == 0 && event.ID.Flow.Transport == wire.TCP })]
+	missing := requireValue(observer.ExplainAbsence(store, 0, event.ID.Flow, !event.Outbound, event.Time))(t)
+	if len(missing) != 1 || !strings.Contains(missing[0].Detail, "translated") {
+		t.Errorf("the absence is explained by %+v, expected translation", missing)
+	}
+}
+
+func TestMulticastMessageBelongsToTheReceiverInItsHeader(t *testing.T) {
+	s := newSite(t, simulateWorkload(t, "full"))
+	original := s.observeHosts(s.coverage)
+	// Each datagram to host 1 goes to a group instead, which host 2 has joined too.
+	var overheard []packet.Frame
+	for _, host := range s.listCapturedHosts() {
+		s.changeFrames(func(frame *packet.Frame) bool {
+			if frame.Data[protocolOffset] == byte(packet.UDP) && readAddress(frame, destinationOffset) == s.getAddress(1) {
+				copy(frame.Data[destinationOffset:], []byte{233, 252, 0, 1})
+				if host == 1 && readAddress(frame, sourceOffset) != s.getAddress(2) {
+					overheard = append(overheard, *frame)
+				}
+			}
+			return true
+		}, host)
+	}
+	s.addFrames(2, overheard...)
+	countCaptured := func(observations []*wire.Observation) (count int) {
+		for _, observation := range observations {
+			count += len(slices.DeleteFunc(slices.Clone(observation.Events), func(event wire.Event) bool { return event.Origin != wire.Captured }))
+		}
+		return count
+	}
+	for host, observations := range s.requireJoinedEnds() {
+		if actual, expected := countCaptured(observations), countCaptured(original[host]); actual != expected || len(overheard) == 0 {
+			t.Errorf("host %d has %d captured messages, expected %d", host, actual, expected)
+		}
+	}
+}
