@@ -16,7 +16,7 @@ const (
 	// One stall or loss burst leaves many in one or two tiles, whereas a stale model keeps leaving them.
 	minUnexplainedTiles = 3
 	minDelaySamples     = 30
-	// A delay has shifted if its captured and profiled samples barely overlap, and their lower quartiles differ
+	// A delay has shifted if its captured and profiled interquartile ranges are disjoint, and their lower quartiles differ
 	// by shiftFactor. Load alone stretches the upper half, which the solver calibrates. A captured delay includes
 	// the time between the tap and the application, for which it is allowed one median transit time more.
 	shiftFactor = 2
@@ -132,7 +132,7 @@ func (a *accumulator) reportDelay(r *Report, step *model.Step) {
 		return
 	}
 	isSlower := func(slow, fast model.Histogram, tolerance int64) bool {
-		return slow.Percentile(25) > max(fast.Percentile(90), shiftFactor*fast.Percentile(25))+tolerance
+		return slow.Percentile(25) > max(fast.Percentile(75), shiftFactor*fast.Percentile(25))+tolerance
 	}
 	isShifted := isSlower(captured, profiled, a.model.RemoteTransit.Percentile(50)) || isSlower(profiled, captured, 0)
 	r.Delays = append(r.Delays, DelayReport{step.Name, step.Message, captured.Total(), profiled.Percentile(50), captured.Percentile(50), r.countFinding(isShifted)})
