@@ -38,6 +38,10 @@ func addCaptureFlags(command *cobra.Command, options *scenario.Options) {
 	flags.IntVar(&options.QueryCount, "queries", scenario.DefaultQueryCount, "largest number of failure queries")
 }
 
+func addFailoverFlag(command *cobra.Command, options *scenario.Options) {
+	command.Flags().DurationVar(&options.Duration, "failover-span", 0, "the failovers of that scenario happen at 40% and 55% of this time from now (default 10s)")
+}
+
 func addWorkspaceFlags(command *cobra.Command, kilntrace *testbed.Program, directory *string) {
 	flags := command.Flags()
 	flags.StringVar((*string)(kilntrace), "kilntrace", "", "`PATH` of kilntrace (default: the one beside kilnsim, or else a fresh build)")

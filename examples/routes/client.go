@@ -42,7 +42,7 @@ func (a *activation) callRemote(c *client, target endpoint, values fields) resul
 	case errors.Is(err, context.DeadlineExceeded):
 		call.TimedOut, reply = true, result{reason: reasonTimeout, messageID: call.ID}
 	default:
-		call.AbortTime, reply = getTime(), result{reason: reasonConnection, messageID: call.ID}
+		call.Aborted, reply = true, result{reason: reasonConnection, messageID: call.ID}
 	}
 	a.log.addRecord(call)
 	return reply

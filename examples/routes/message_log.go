@@ -28,9 +28,9 @@ type record struct {
 	Failure     bool   `json:"failure,omitempty"`
 	Cause       string `json:"cause,omitempty"` // the failure that this one propagates
 	Link        *link  `json:"link,omitempty"`
-	// A call without a reply timed out, or its connection was closed or refused at AbortTime.
-	TimedOut  bool  `json:"timed_out,omitempty"`
-	AbortTime int64 `json:"aborted_ns,omitempty"`
+	// A call without a reply timed out, or its connection was closed or refused.
+	TimedOut bool `json:"timed_out,omitempty"`
+	Aborted  bool `json:"aborted,omitempty"`
 }
 
 // link names the messages of other requests that explain a failure.

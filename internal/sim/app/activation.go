@@ -1,6 +1,6 @@
 package app
 
-import "kilntrace/internal/sim/truth"
+import "slices"
 
 // activation is one run of a handler. Steps run in continuation-passing style: each calls next when it
 // has ended, and Return ends the handler by not calling it.
@@ -11,11 +11,20 @@ type activation struct {
 	trigger    *Message // nil in a client handler
 	values     Values
 	affinity   uint32 // selects the peer of SamePeer steps
-	// failureCount counts the failures received, less those of calls that were retried. firstFailure stays.
-	failureCount         int
-	lastCallFailureCount int // of the Call step that ended last
-	firstFailure         *Message
-	link                 *Link // for the next failure message
+	// failures lists those that the activation took in and no retry recovered, in order.
+	failures       []failure
+	lastCallFailed bool
+	link           *Link // of the lock or breaker that refused
+	pool           *pool // of which it holds a worker
+	startTime      int64 // of holding it
+}
+
+// failure is a failure message or a call without a reply.
+type failure struct {
+	message *Message // nil if it belongs to a call that another activation made
+	link    *Link    // to that call's failure
+	reason  uint64
+	step    *Step // the call step; nil for a trigger
 }
 
 func (n *Node) newActivation(component int, trigger *Message) *activation {
@@ -25,23 +34,42 @@ func (n *Node) newActivation(component int, trigger *Message) *activation {
 	}
 }
 
-// storeFields copies the fields of a received message into the activation's variables.
-func (a *activation) storeFields(message *Message) {
+// isAlive reports whether the node has not crashed since the activation started.
+func (a *activation) isAlive() bool { return a.generation == a.node.generation }
+
+// storeFields copies the fields of a message that step received into the activation's variables.
+func (a *activation) storeFields(message *Message, step *Step) {
 	for i := range message.Type.Fields {
 		if variable := message.Type.Fields[i].Variable; variable != ReasonVariable {
 			a.values[variable] = message.Values[variable]
 		}
 	}
 	if message.Type.Failure {
-		a.recordFailure(message, message.Values[ReasonVariable])
+		a.failures = append(a.failures, failure{message: message, reason: message.Values[ReasonVariable], step: step})
 	}
 }
 
-func (a *activation) recordFailure(message *Message, reason uint64) {
-	a.failureCount++
-	if a.firstFailure == nil {
-		a.firstFailure, a.values[ReasonVariable] = message, reason
+// recoverFailures removes the failures of the earlier attempts of a step that has succeeded.
+func (a *activation) recoverFailures(step *Step) {
+	a.failures = slices.DeleteFunc(a.failures, func(earlier failure) bool {
+		recovered := earlier.step != nil && earlier.step.Retried && earlier.step.Message == step.Message
+		if recovered && earlier.message != nil {
+			earlier.message.Recovered = true
+		}
+		return recovered
+	})
+}
+
+// attributeFailure sets the origin of a failure message that step sends. A step that assigns a reason is an
+// origin, and any other propagates the first failure.
+func (a *activation) attributeFailure(message *Message, step *Step) {
+	assignsReason := slices.ContainsFunc(step.Assign, func(assignment Assignment) bool { return assignment.Variable == ReasonVariable })
+	if assignsReason || len(a.failures) == 0 {
+		message.Link = a.link
+		return
 	}
+	first := a.failures[0]
+	message.Cause, message.Link, a.values[ReasonVariable] = first.message, first.link, first.reason
 }
 
 func (a *activation) runSteps(steps []Step, next func()) {
@@ -62,9 +90,15 @@ func (a *activation) runStep(step *Step, next func()) {
 	case Choice:
 		a.runSteps(step.Branches[a.chooseBranch(step)], next)
 	case Parallel:
-		a.runParallel(step, next)
+		if step.Gap == 0 {
+			a.runParallel(step, next)
+		} else {
+			a.runAfterDelays(step, func() { a.runParallel(step, next) })
+		}
 	case Loop:
 		a.runIteration(step, 1, next)
+	case Abort:
+		a.runAfterDelays(step, func() { a.abortTrigger(step) })
 	case Return:
 	}
 }
@@ -92,11 +126,10 @@ func (a *activation) runIteration(step *Step, iteration int, next func()) {
 }
 
 func (a *activation) decideRepeat(loop *Step) bool {
-	if loop.Condition != OnFailure {
-		return a.evaluateCondition(loop)
+	if loop.Condition == OnFailure {
+		return a.lastCallFailed
 	}
-	a.failureCount -= a.lastCallFailureCount
-	return a.lastCallFailureCount > 0
+	return a.evaluateCondition(loop)
 }
 
 func (a *activation) chooseBranch(step *Step) int {
@@ -120,9 +153,11 @@ func (a *activation) evaluateCondition(step *Step) bool {
 	case OnFault:
 		return a.sampleFault(step.Probability)
 	case OnFailure:
-		return a.failureCount > 0
+		return len(a.failures) > 0
 	case OnConflict:
 		return !a.acquireLock(step.Lock)
+	case OnOpenBreaker:
+		return a.isBreakerOpen(step.Breaker)
 	default:
 		return a.node.random.Float64() < step.Probability
 	}
@@ -133,22 +168,4 @@ func (a *activation) sampleFault(probability float64) bool {
 		probability *= system.FaultFactor
 	}
 	return probability > 0 && a.node.random.Float64() < probability
-}
-
-func (a *activation) acquireLock(lock *Lock) bool {
-	key, now := a.values[KeyVariable], a.node.runtime.Now()
-	number := key/(2*lock.Count)*lock.Count + key%lock.Count
-	holder := a.instance.locks[number]
-	if holder.request != nil && holder.request.Values[KeyVariable] != key && now < holder.lockTime+int64(lock.Hold) {
-		a.link = &Link{truth.LockLink, []*Message{holder.request}}
-		return false
-	}
-	a.instance.locks[number] = lockHolder{a.trigger, now}
-	return true
-}
-
-// lockHolder is the latest request that took a lock.
-type lockHolder struct {
-	request  *Message
-	lockTime int64
 }

@@ -86,11 +86,11 @@ func (t *MessageType) getMinimumSize() int {
 
 // AppendMessage appends the encoding of message to buffer. sequence counts the messages of the directed
 // flow. random supplies the opaque bytes, which sometimes contain the magic.
-func AppendMessage(buffer []byte, message *Message, sequence uint64, random *rand.Rand) []byte {
+func (s *System) AppendMessage(buffer []byte, message *Message, sequence uint64, random *rand.Rand) []byte {
 	protocol := message.Type.Protocol
 	opaqueSize := 4 + random.IntN(maxOpaqueSize-3)
 	buffer = append(buffer, protocol.Magic[:]...)
-	for _, word := range [...]int{message.Type.getMinimumSize() + opaqueSize, message.Type.id, message.From + 1, message.To + 1} {
+	for _, word := range [...]int{message.Type.getMinimumSize() + opaqueSize, message.Type.id, s.GetPrimary(message.From) + 1, s.GetPrimary(message.To) + 1} {
 		buffer = protocol.appendInteger(buffer, uint64(word), wordSize)
 	}
 	buffer = protocol.appendInteger(buffer, message.CallID, protocol.CallIDSize)

@@ -3,7 +3,6 @@ package app
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -18,11 +17,11 @@ func (s *System) FindHandler(class, trigger string) *Handler {
 func (s *System) Compile() error {
 	types := map[string]*MessageType{}
 	for i, messageType := range s.Types {
-		index := slices.IndexFunc(s.Protocols, func(p *Protocol) bool { return p.Transport == messageType.Transport })
-		if index < 0 {
+		protocol := s.FindProtocol(messageType.Transport)
+		if protocol == nil {
 			return fmt.Errorf("message type %s: no protocol has transport %q", messageType.Name, messageType.Transport)
 		}
-		messageType.id, messageType.Protocol = i+1, s.Protocols[index]
+		messageType.id, messageType.Protocol = i+1, protocol
 		types[messageType.Name] = messageType
 	}
 	s.handlers = map[handlerKey]*Handler{}
@@ -32,6 +31,7 @@ func (s *System) Compile() error {
 			handler.timerType = &MessageType{Name: handler.Trigger, Kind: KindTimer}
 		}
 	}
+	s.linkStandbys()
 	errs := []error{s.assignSlots()}
 	s.WalkSteps(func(handler *Handler, step *Step) {
 		if err := s.resolveStep(step, types); err != nil {
@@ -42,6 +42,9 @@ func (s *System) Compile() error {
 }
 
 func (s *System) resolveStep(step *Step, types map[string]*MessageType) error {
+	if step.Operation == Loop && step.Condition == OnFailure {
+		step.Branches[0][0].Retried = true
+	}
 	if step.Message == "" {
 		return nil
 	}

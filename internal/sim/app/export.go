@@ -3,7 +3,9 @@ package app
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -93,8 +95,9 @@ func formatField(field Field, offset int) string {
 // FormatDeployment returns the text of deployment.yaml.
 func (s *System) FormatDeployment() []byte {
 	text := []byte("hosts:\n")
-	for _, host := range s.Hosts {
-		text = fmt.Appendf(text, "  - {name: %s, addresses: [%q]", host.Name, host.Address)
+	for index, host := range s.Hosts {
+		addresses := formatList(s.ListAddresses(index), func(address netip.Addr) string { return strconv.Quote(address.String()) })
+		text = fmt.Appendf(text, "  - {name: %s, addresses: %s", host.Name, addresses)
 		if !host.Captured {
 			text = append(text, ", captured: false"...)
 		}
@@ -102,65 +105,16 @@ func (s *System) FormatDeployment() []byte {
 	}
 	text = append(text, "components:\n"...)
 	for i, component := range s.Components {
-		peers := formatList(component.Peers, func(peer int) string { return s.Components[peer].Name })
-		text = fmt.Appendf(text, "  - {id: %d, name: %s, class: %s, host: %s, peers: %s}\n",
-			i+1, component.Name, component.Class, s.GetComponentHost(i).Name, peers)
-	}
-	return text
-}
-
-// FormatStructure returns the text of structure.yaml: the control flow of handlers, clients excepted.
-func FormatStructure(handlers []*Handler) []byte {
-	text := []byte("handlers:\n")
-	for _, handler := range handlers {
-		if handler.IsClient() {
+		if component.StandbyOf != nil {
 			continue
 		}
-		text = fmt.Appendf(text, "  - class: %s\n    trigger: %q\n    steps:", handler.Class, handler.Trigger)
-		if len(handler.Steps) == 0 {
-			text = append(text, " []"...)
+		peers := formatList(component.Peers, func(peer int) string { return s.Components[peer].Name })
+		text = fmt.Appendf(text, "  - {id: %d, name: %s, class: %s, host: %s, peers: %s",
+			i+1, component.Name, component.Class, s.GetComponentHost(i).Name, peers)
+		if failover := s.GetFailover(i); failover != nil {
+			text = fmt.Appendf(text, ", standby_hosts: [%s]", s.Hosts[failover.StandbyHost].Name)
 		}
-		for _, step := range handler.Steps {
-			text = fmt.Appendf(text, "\n      - %s", formatStep(step))
-		}
-		text = append(text, '\n')
+		text = append(text, "}\n"...)
 	}
 	return text
-}
-
-func formatSteps(steps []Step) string { return formatList(steps, formatStep) }
-
-func formatStep(step Step) string {
-	switch step.Operation {
-	case Call:
-		return "{call: " + formatInteraction(step) + "}"
-	case Send:
-		return "{send: " + formatInteraction(step) + "}"
-	case Reply:
-		return "{reply: " + step.Message + "}"
-	case Choice:
-		return "{choice: " + formatList(step.Branches, formatSteps) + "}"
-	case Parallel:
-		return "{parallel: " + formatList(step.Branches, formatSteps) + "}"
-	case Loop:
-		return fmt.Sprintf("{loop: {max: %d, steps: %s}}", step.MaxIterations, formatSteps(step.Branches[0]))
-	default:
-		return "{return: true}"
-	}
-}
-
-func formatInteraction(step Step) string {
-	text := fmt.Sprintf("{to: %s, message: %s", step.To, step.Message)
-	if step.Routing == AllPeers {
-		text += ", fanout: all"
-	}
-	if step.Timeout > 0 {
-		text += fmt.Sprintf(", timeout_ms: %d", step.Timeout.Milliseconds())
-	}
-	if len(step.Cases) > 0 {
-		text += ", cases: " + formatList(step.Cases, func(c Case) string {
-			return fmt.Sprintf("{when: %s, steps: %s}", c.When, formatSteps(c.Steps))
-		})
-	}
-	return text + "}"
 }

@@ -18,6 +18,9 @@ type Handler struct {
 	Period  time.Duration // of a timer
 	Assign  []Assignment  // evaluated at the start of an activation
 	Steps   []Step
+	// Pooled: each activation of this call handler holds one of Component.PoolSize workers until it replies.
+	// A class has at most one such handler.
+	Pooled bool `json:",omitempty"`
 
 	timerType *MessageType
 }
@@ -37,6 +40,7 @@ const (
 	Choice
 	Parallel
 	Loop
+	Abort // closes the connection of the trigger without a reply, and returns
 )
 
 // Routing selects the receivers of a call or event among the peers of one class.
@@ -64,16 +68,22 @@ const (
 	OnFailure
 	// OnConflict tries to take Step.Lock, and holds if that is refused.
 	OnConflict
+	// OnOpenBreaker holds while the component's circuit breaker Step.Breaker is open.
+	OnOpenBreaker
 )
 
-// TimeoutOutcome is the Case.When of a timeout.
-const TimeoutOutcome = "timeout"
+// The values of Case.When for a call without a reply. Without a case for it, an abort counts as a timeout.
+const (
+	TimeoutOutcome = "timeout"
+	AbortedOutcome = "aborted"
+)
 
 // Step is a node of a handler's control flow.
 type Step struct {
 	Operation Operation
 
-	// Call, Send and Reply. The message leaves after Service, any stall, queueing and Gap.
+	// Call, Send and Reply. The message leaves after Service, any stall, queueing and Gap. Abort
+	// has the same delays, and Parallel may have a Gap that its branches share.
 	Message          string        `json:",omitempty"`
 	Gap              time.Duration `json:",omitempty"` // median processing time; it occupies a worker
 	Service          time.Duration `json:",omitempty"` // median time of a device or disk
@@ -81,6 +91,7 @@ type Step struct {
 	StallProbability float64       `json:",omitempty"`
 	Assign           []Assignment  `json:",omitempty"` // evaluated before the receiver is chosen
 	Unmodeled        bool          `json:",omitempty"` // added after the model's inputs were made
+	Unlock           bool          `json:",omitempty"` // releases the lock of KeyVariable
 
 	// Call and Send.
 	To         string        `json:",omitempty"` // class
@@ -88,6 +99,14 @@ type Step struct {
 	RoutingKey Variable      `json:",omitempty"`
 	Timeout    time.Duration `json:",omitempty"` // whole milliseconds; 0 is none
 	Cases      []Case        `json:",omitempty"`
+	Sharing    Sharing       `json:",omitempty"`
+	// Retried marks each attempt of a call. One that succeeds recovers the earlier ones with its Message.
+	Retried bool `json:",omitempty"`
+	// Breaker names the circuit breaker that counts this call, or that this choice tests.
+	Breaker string `json:",omitempty"`
+
+	// Downtime is the time after an Abort for which the component refuses connections.
+	Downtime time.Duration `json:",omitempty"`
 
 	// Choice, Parallel and Loop. A loop's body is Branches[0].
 	Branches      [][]Step  `json:",omitempty"`
@@ -102,15 +121,18 @@ type Step struct {
 
 // Case holds the steps that run after a call, if it is the first case that matches an outcome.
 type Case struct {
-	When  string // a reply type or TimeoutOutcome
+	When  string // a reply type, TimeoutOutcome or AbortedOutcome
 	Steps []Step
 }
 
-// Lock is a table of time-released locks in one component. Within each block of 2*Count values of
-// KeyVariable, keys k and k+Count conflict. Activations with equal keys share their lock.
-type Lock struct {
-	Count uint64
-	Hold  time.Duration
+// FindCase returns the first case of outcome, or nil.
+func (s *Step) FindCase(outcome string) *Case {
+	for i := range s.Cases {
+		if s.Cases[i].When == outcome {
+			return &s.Cases[i]
+		}
+	}
+	return nil
 }
 
 // Generator is the origin of an assigned value.
@@ -123,6 +145,7 @@ const (
 	Zipf                      // random, below Range, with exponent 1.1
 	Lookup                    // a fixed function of the variable Key, below Range
 	Instance                  // the id of the running component
+	Clock                     // the time in units of Range nanoseconds
 )
 
 // Assignment sets a variable of an activation.

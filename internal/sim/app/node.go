@@ -2,6 +2,7 @@ package app
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 )
 
@@ -15,6 +16,17 @@ type Runtime interface {
 	// Send records message and passes it, or its decoded copy, to Deliver of the receiver's node. It is
 	// also called for hidden messages and timers.
 	Send(message *Message)
+	// CloseConnection closes the TCP connection on which call arrived from another host. The runtime calls
+	// AbortCalls on a node that finds a connection closed or refused.
+	CloseConnection(call *Message)
+	// UpdateListener makes the TCP port of component accept or refuse connections, as IsListening says.
+	UpdateListener(component int)
+	// Pause suspends the process for duration. Its host's network stack continues.
+	Pause(duration time.Duration)
+	// EndProcess resets every connection and closes every port, permanently.
+	EndProcess()
+	// TakeAddress moves a service address to this host.
+	TakeAddress(address netip.Addr)
 }
 
 // timerJitter is the largest deviation of a timer's interval, as a share of its period.
@@ -24,14 +36,17 @@ const timerJitter = 0.01
 type Node struct {
 	// ObserveGap, if not nil, receives the queueing and processing time of each step, in nanoseconds.
 	ObserveGap func(queueing, processing int64)
+	// Origin is the time from which Failover.Delay counts. It must be set before Start.
+	Origin int64
 
-	system    *System
-	host      int
-	runtime   Runtime
-	random    *rand.Rand
-	instances []*instance // by Component.slot
-	zipfs     map[uint64]*rand.Zipf
-	stopped   bool
+	system          *System
+	host            int
+	runtime         Runtime
+	random          *rand.Rand
+	instances       []*instance // by Component.slot
+	zipfs           map[uint64]*rand.Zipf
+	stopped         bool
+	pausesAfterCall bool // a pause waits for the next call with a timeout
 	// generation counts crashes. Activations of an earlier generation do not continue.
 	generation int
 	downUntil  int64
@@ -43,8 +58,21 @@ type instance struct {
 	peers      map[string][]int // by class
 	workers    []int64          // the time at which each worker becomes free
 	lastCallID map[int]uint64   // by callee
-	openCalls  map[callKey]openCall
-	locks      map[uint64]lockHolder
+	listenTime int64            // it refuses connections before this time
+	resources
+}
+
+// resources is the state of a component that a crash discards.
+type resources struct {
+	openCalls   map[callKey]openCall
+	locks       map[uint64]lockHolder
+	breakers    map[string]breaker
+	sharedSteps map[sharingKey]*sharedStep
+	pool        *pool
+}
+
+func newResources() resources {
+	return resources{map[callKey]openCall{}, map[uint64]lockHolder{}, map[string]breaker{}, map[sharingKey]*sharedStep{}, &pool{}}
 }
 
 // NewNode returns the node of system.Hosts[host]. The system must be compiled.
@@ -64,13 +92,13 @@ func NewNode(system *System, host int, runtime Runtime, seed uint64) *Node {
 		}
 		node.instances = append(node.instances, &instance{
 			index: index, peers: peers, workers: make([]int64, component.WorkerCount),
-			lastCallID: map[int]uint64{}, openCalls: map[callKey]openCall{}, locks: map[uint64]lockHolder{},
+			lastCallID: map[int]uint64{}, resources: newResources(),
 		})
 	}
 	return node
 }
 
-// Start starts the timers and sources of the host.
+// Start starts the timers, sources, pauses and failovers of the host.
 func (n *Node) Start() {
 	for _, instance := range n.instances {
 		for _, handler := range n.system.Handlers {
@@ -81,10 +109,33 @@ func (n *Node) Start() {
 	}
 	for _, source := range n.system.Sources {
 		if n.hasComponent(source.Component) && source.Rate > 0 {
-			sampleInterval := func() int64 { return int64(n.random.ExpFloat64() / source.Rate * float64(time.Second)) }
-			n.repeatTask(sampleInterval(), sampleInterval, func() { n.StartRequest(source.Request) })
+			n.startPoissonProcess(source.Rate, func() { n.StartRequest(source.Request) })
 		}
 	}
+	if n.system.PauseRate > 0 && n.system.Hosts[n.host].Captured {
+		n.startPoissonProcess(n.system.PauseRate, n.startPause)
+	}
+	n.scheduleFailovers()
+}
+
+// startPause pauses the process now or, as often, just after a call whose timeout expires in the pause.
+func (n *Node) startPause() {
+	n.pausesAfterCall = n.random.IntN(2) == 0
+	if !n.pausesAfterCall {
+		n.runtime.Pause(n.system.PauseLength)
+	}
+}
+
+func (n *Node) pauseIfPending(timeout time.Duration) {
+	if n.pausesAfterCall && timeout < n.system.PauseLength {
+		n.pausesAfterCall = false
+		n.runtime.Schedule(n.runtime.Now(), func() { n.runtime.Pause(n.system.PauseLength) })
+	}
+}
+
+func (n *Node) startPoissonProcess(rate float64, task func()) {
+	sampleInterval := func() int64 { return int64(n.random.ExpFloat64() / rate * float64(time.Second)) }
+	n.repeatTask(sampleInterval(), sampleInterval, task)
 }
 
 // Stop ends the timers and sources. Open activations continue.
@@ -95,13 +146,17 @@ func (n *Node) Crash(downtime time.Duration) {
 	n.generation++
 	n.downUntil = n.runtime.Now() + int64(downtime)
 	for _, instance := range n.instances {
-		clear(instance.openCalls)
-		clear(instance.locks)
+		instance.resources = newResources()
 	}
 }
 
 // IsDown reports whether the node has crashed and not yet restarted.
 func (n *Node) IsDown() bool { return n.generation > 0 && n.runtime.Now() < n.downUntil }
+
+// IsListening reports whether component, which must be on this host, accepts connections.
+func (n *Node) IsListening(component int) bool {
+	return n.runtime.Now() >= n.findInstance(component).listenTime
+}
 
 // Deliver hands message to its receiver, which must be on this host.
 func (n *Node) Deliver(message *Message) {
@@ -109,12 +164,16 @@ func (n *Node) Deliver(message *Message) {
 		return
 	}
 	if message.Type.Kind == KindReply {
-		n.findInstance(message.To).acceptReply(message)
+		n.acceptReply(message)
 	} else if handler := n.system.FindHandler(n.system.Components[message.To].Class, message.Type.Name); handler != nil {
 		current := n.newActivation(message.To, message)
-		current.storeFields(message)
+		current.storeFields(message, nil)
 		current.assignVariables(handler.Assign)
-		current.runSteps(handler.Steps, func() {})
+		if handler.Pooled {
+			current.acquireWorker(func() { current.runSteps(handler.Steps, func() {}) })
+		} else {
+			current.runSteps(handler.Steps, func() {})
+		}
 	}
 }
 
@@ -151,7 +210,9 @@ func (n *Node) startTimer(component int, handler *Handler) {
 	jitter := int64(float64(period) * timerJitter)
 	sampleInterval := func() int64 { return period - jitter + n.random.Int64N(2*jitter+1) }
 	n.repeatTask(n.random.Int64N(period), sampleInterval, func() {
-		n.runtime.Send(&Message{Type: handler.timerType, From: component, To: component})
+		if n.findActiveInstance(n.system.GetPrimary(component)) == component {
+			n.runtime.Send(&Message{Type: handler.timerType, From: component, To: component})
+		}
 	})
 }
 

@@ -125,7 +125,7 @@ func TestCodecRoundTrip(t *testing.T) {
 		for _, field := range messageType.Fields {
 			sent.Values[field.Variable] = random.Uint64N(1 << (8 * field.Size))
 		}
-		data := app.AppendMessage(nil, sent, 77, random)
+		data := system.AppendMessage(nil, sent, 77, random)
 		received, sequence, size, err := system.DecodeMessage(messageType.Protocol, slices.Concat(data, data))
 		if err != nil || size != len(data) || sequence != messageType.Protocol.WrapSequence(77) || !reflect.DeepEqual(received, sent) {
 			t.Errorf("%s: decoded %+v, sequence %d, size %d, error %v", messageType.Name, received, sequence, size, err)
@@ -138,7 +138,7 @@ func TestCodecRoundTrip(t *testing.T) {
 
 func FuzzDecodeMessage(f *testing.F) {
 	system := deploySignalling(f)
-	f.Add(app.AppendMessage(nil, &app.Message{Type: system.Types[0]}, 0, rand.New(rand.NewPCG(1, 1))))
+	f.Add(system.AppendMessage(nil, &app.Message{Type: system.Types[0]}, 0, rand.New(rand.NewPCG(1, 1))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if message, _, size, _ := system.DecodeMessage(system.Protocols[0], data); size > len(data) || (size > 0) != (message != nil) {
 			t.Errorf("message %v with size %d from %d bytes", message, size, len(data))

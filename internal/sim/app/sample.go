@@ -79,7 +79,9 @@ func (a *activation) generateValue(assignment Assignment) uint64 {
 	case Lookup:
 		return rand.NewPCG(a.values[assignment.Key], assignment.Base).Uint64() % assignment.Range
 	case Instance:
-		return uint64(a.instance.index + 1)
+		return uint64(node.system.GetPrimary(a.instance.index) + 1)
+	case Clock:
+		return uint64(node.runtime.Now()) / assignment.Range
 	default:
 		return 0
 	}

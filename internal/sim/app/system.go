@@ -26,6 +26,10 @@ type System struct {
 	// KeyVariable equals FaultKey.
 	FaultFactor float64
 	FaultKey    uint64
+	// The process of each captured host is paused for PauseLength, PauseRate times a second.
+	PauseRate   float64
+	PauseLength time.Duration
+	Failovers   []Failover
 
 	handlers map[handlerKey]*Handler
 }
@@ -45,8 +49,14 @@ type Component struct {
 	Peers []int // indexes into System.Components
 	// WorkerCount is the number of steps that it processes at once; others queue. 0 is unlimited.
 	WorkerCount int
+	// PoolSize is the number of open activations of its Pooled handler; others queue. 0 is unlimited.
+	PoolSize int `json:",omitempty"`
+	// StandbyOf is set on a standby instance, to the index of its primary.
+	StandbyOf *int `json:",omitempty"`
 
-	slot int // index among the components of its host
+	slot     int // index among the components of its host
+	failover *Failover
+	standby  int // on a primary with a failover: the index of its standby instance
 }
 
 // Request starts a client handler, whose messages are roots.
@@ -113,11 +123,18 @@ const (
 	FirstFreeVariable                 // the first one without a fixed meaning
 )
 
-// TimeoutReason is the value of ReasonVariable after a timeout.
-const TimeoutReason = 99
+// FirstDecoyVariable follows the variables of an application.
+const FirstDecoyVariable Variable = 6
+
+// The values of ReasonVariable that no application assigns.
+const (
+	TimeoutReason     = 99
+	AbortReason       = 100
+	OpenBreakerReason = 101
+)
 
 // Values holds the variables of an activation or a message.
-type Values [6]uint64
+type Values [FirstDecoyVariable + 3]uint64
 
 // Message is one message or timer.
 type Message struct {
@@ -132,14 +149,19 @@ type Message struct {
 	// for a root.
 	Parent *Message
 	// Cause, on a failure message, is the failure message (as delivered) that the activation received
-	// first, or its own call (as sent) that timed out. It is nil if the failure originates here.
+	// first, or its own call (as sent) that got no reply. It is nil if the failure originates here.
 	Cause *Message
-	// Link is set on an originating failure whose reason lies in other requests.
+	// Link is set on an originating failure whose reason lies in other requests, and on a call (as
+	// delivered) that waited for a worker.
 	Link *Link
 	// TimedOut is set on a call, after it was sent, when its timeout expires.
 	TimedOut bool
-	// AbortTime is set on a call when its caller finds the connection closed or refused.
-	AbortTime int64
+	// Aborted is set on a call when its caller finds the connection closed or refused.
+	Aborted bool
+	// Refused is set on a hidden message whose receiver does not listen. It is not delivered.
+	Refused bool
+	// Recovered is set on a failure message (as delivered) or a call, once its retry has succeeded.
+	Recovered bool
 	// Unmodeled repeats Step.Unmodeled.
 	Unmodeled bool
 	// Tag belongs to the Runtime.
@@ -173,7 +195,21 @@ func (s *System) IsLocal(message *Message) bool {
 
 // Endpoint returns the address on which a component listens for protocol.
 func (s *System) Endpoint(component int, protocol *Protocol) netip.AddrPort {
-	return netip.AddrPortFrom(s.GetComponentHost(component).Address, protocol.BasePort+uint16(s.Components[component].slot))
+	address := s.GetComponentHost(component).Address
+	if failover := s.GetFailover(component); failover != nil && failover.ServiceAddress.IsValid() {
+		address, component = failover.ServiceAddress, s.GetPrimary(component)
+	}
+	return netip.AddrPortFrom(address, protocol.BasePort+uint16(s.Components[component].slot))
+}
+
+// FindProtocol returns the protocol on transport, or nil.
+func (s *System) FindProtocol(transport Transport) *Protocol {
+	for _, protocol := range s.Protocols {
+		if protocol.Transport == transport {
+			return protocol
+		}
+	}
+	return nil
 }
 
 // CountCapturedHosts returns the number of hosts with a tap.

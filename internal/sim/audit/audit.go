@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model"
@@ -52,6 +53,9 @@ type Report struct {
 
 // Run simulates plan and audits the runs that start within duration. It describes each wrong run on details.
 func Run(ctx context.Context, plan *scenario.Plan, options infer.Options, duration time.Duration, details io.Writer) (*Report, error) {
+	if len(plan.Production.Failovers) > 0 {
+		return nil, input.Errorf("scenario %s moves components, which an audit of single hosts cannot follow", plan.Scenario)
+	}
 	directory, err := os.MkdirTemp("", "kilnsim-audit-")
 	if err != nil {
 		return nil, err

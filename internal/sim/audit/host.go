@@ -65,7 +65,7 @@ func splitByHost(system *app.System, result *simulate.Result, learned *model.Mod
 			}
 			own[simulate.Receiver].steps = append(own[simulate.Receiver].steps, step)
 			for side, end := range ends {
-				if step.Flow != nil && (side == int(simulate.Sender) || step.ReceiveTime != 0) {
+				if step.Flow != nil && (step.ReceiveTime != 0 || !step.Aborted) && (side == int(simulate.Sender) || step.ReceiveTime != 0) {
 					end.events = append(end.events, makeEvent(step, simulate.Side(side), result, learned))
 				}
 			}

@@ -28,6 +28,7 @@ type Parameters struct {
 	Seed         uint64
 	ServiceScale float64 // multiplies the service times of devices, and the timeouts that cover them
 	EventHeavy   bool    // most traffic consists of events
+	HeldLocks    bool    // a request holds a lock until another releases it
 }
 
 // Blueprint is an application before deployment.

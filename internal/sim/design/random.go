@@ -34,6 +34,9 @@ func NewRandom(parameters Parameters) *Blueprint {
 		if g.addRequests() {
 			g.addTimers()
 			if g.hasEveryConstruct() {
+				if parameters.HeldLocks {
+					g.addHeldLock()
+				}
 				g.assignGaps(g.random)
 				return g.Blueprint
 			}
@@ -147,6 +150,35 @@ func (g *generator) addTimers() {
 		handler.Period = time.Duration(2+g.random.IntN(19)) * 10 * time.Millisecond
 		handler.Assign = []app.Assignment{sampleKey, sampleSubject}
 	}
+}
+
+// lockHoldTime is the median time from the reply to an acquiring request until the releasing one.
+const lockHoldTime = 150 * time.Millisecond
+
+// addHeldLock adds a kind of request that takes a lock in a hidden step, and one that releases it.
+func (g *generator) addHeldLock() {
+	front := g.random.IntN(len(g.classes))
+	frontClass, tableClass := g.classes[front], g.classes[g.newHandlerBuilder(front, 0).sampleClass(true)]
+	g.findLink(front, slices.Index(g.classes, tableClass), 1)
+	fields := []app.Field{g.sampleKeyField(1), g.sampleField(subjectVariable, 1, "subject", "owner")}
+	addCall := func(name string) (call, success string) {
+		request := g.addType(name, app.KindCall, app.TCP, fields...)
+		return name, g.addSuccessType(request, "Done")
+	}
+	acquire, acquired := addCall("Acquire")
+	release, released := addCall("Release")
+	lock, locked := addCall("Lock")
+	unlock, unlocked := addCall("Unlock")
+	refused, held := g.addFailureType("AcquireFailed", app.KindReply, app.TCP), g.addFailureType("LockFailed", app.KindReply, app.TCP)
+	conflict, unlockReply := newExit(app.OnConflict, newReply(held, withOwnUnit, withReason(app.TimeoutReason-1))), newReply(unlocked)
+	conflict.Lock, unlockReply.Unlock = &app.Lock{}, true
+	byKey := withRoutingKey(app.KeyVariable)
+	g.addHandler(tableClass, lock, conflict, newReply(locked))
+	g.addHandler(tableClass, unlock, unlockReply)
+	g.addHandler(frontClass, acquire, newCall(tableClass, lock, byKey, withExit(newReply(refused, withOwnUnit), held)), newReply(acquired))
+	g.addHandler(frontClass, release, newCall(tableClass, unlock, byKey), newReply(released))
+	request := newCall(frontClass, acquire, withCase(acquired, newCall(frontClass, release, withService(lockHoldTime))))
+	g.addClient("LockClient", 0.02, request, sampleKey, sampleSubject)
 }
 
 func (g *generator) hasEveryConstruct() bool {

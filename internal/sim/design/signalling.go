@@ -55,6 +55,9 @@ func NewSignalling(parameters Parameters) *Blueprint {
 	b.addTrainDetection()
 	b.addMovementAuthorities()
 	b.addSupervision()
+	if parameters.HeldLocks {
+		b.holdRoutesUntilReleased()
+	}
 	b.assignGaps(rand.New(rand.NewPCG(0, 0)))
 	return b
 }

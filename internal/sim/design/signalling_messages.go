@@ -20,6 +20,7 @@ const (
 	barrierObstructed
 	filamentBroken
 	trainUnregistered
+	routeHeld
 )
 
 var (
@@ -33,7 +34,7 @@ var (
 		counterDisturbed: "CounterDisturbed", pointObstructed: "PointObstructed",
 		pointUndetected: "PointUndetected", barrierObstructed: "BarrierObstructed",
 		filamentBroken: "FilamentBroken", trainUnregistered: "TrainUnregistered",
-		app.TimeoutReason: "Timeout",
+		routeHeld: "RouteHeld", app.TimeoutReason: "Timeout", app.AbortReason: "ConnectionLost", app.OpenBreakerReason: "BreakerOpen",
 	}}
 )
 

@@ -28,6 +28,7 @@ type joiner struct {
 	entrySteps map[entryID]*simulate.Step
 	wireSteps  map[Key]*simulate.Step
 	sends      []send
+	links      []pendingLink
 }
 
 // send is the sender's knowledge of a step.
@@ -36,8 +37,15 @@ type send struct {
 	parent, cause entryID
 }
 
-// JoinTraces returns the true traces of the messages that queries may select, and of the messages in wires.
-// The id of a trace is its index. The result's flows list only the messages of these traces.
+// pendingLink is the link of step, as host logged it.
+type pendingLink struct {
+	Link
+	step *simulate.Step
+	host int
+}
+
+// JoinTraces returns the true traces of the messages that queries may select, of those that they link
+// to, and of the messages in wires. The id of a trace is its index. The result's flows list only the messages of these traces.
 func (c *Client) JoinTraces(ctx context.Context, queries []*workload.Query, wires []truth.Wire) (*simulate.Result, error) {
 	j := &joiner{
 		Client: c, requests: make([]FragmentRequest, len(c.system.Hosts)),
@@ -52,14 +60,19 @@ func (c *Client) JoinTraces(ctx context.Context, queries []*workload.Query, wire
 		return nil, err
 	}
 	j.requestUnknownWires(wires)
+	for _, link := range j.links {
+		j.requests[link.host].Entries = append(j.requests[link.host].Entries, link.Entries...)
+	}
+	links := j.links // those of the traces that are fetched next lead further, and are left out
 	if err := j.fetchClosure(ctx); err != nil {
 		return nil, err
 	}
+	j.resolveLinks(links)
 	return &simulate.Result{Traces: j.buildTraces(), Flows: j.listFlows()}, nil
 }
 
 func (j *joiner) fetchClosure(ctx context.Context) error {
-	isPending := func(r FragmentRequest) bool { return len(r.Keys)+len(r.AbsoluteKeys)+len(r.Queries) > 0 }
+	isPending := func(r FragmentRequest) bool { return len(r.Entries)+len(r.Keys)+len(r.AbsoluteKeys)+len(r.Queries) > 0 }
 	for slices.ContainsFunc(j.requests, isPending) {
 		responses := make([][]Record, len(j.requests))
 		err := j.VisitHosts(func(host int) error {
@@ -96,27 +109,43 @@ func (j *joiner) addRecord(host int, record *Record) {
 	}
 	j.entrySteps[id] = step
 	record.fillStep(step, j.system, host, j.types[record.Type])
+	if record.Link.Kind != "" {
+		j.links = append(j.links, pendingLink{record.Link, step, host})
+	}
 	if host == sender {
 		j.sends = append(j.sends, send{step, entryID{host, record.Parent}, entryID{host, record.Cause}})
 	}
 }
 
+func (j *joiner) resolveLinks(links []pendingLink) {
+	for _, link := range links {
+		link.step.Link = &app.Link{Kind: link.Kind}
+		for _, index := range link.Entries {
+			link.step.Link.Messages = append(link.step.Link.Messages, j.entrySteps[entryID{link.host, index}].Message)
+		}
+	}
+}
+
 func (j *joiner) requestUnknownWires(wires []truth.Wire) {
-	known, capturedHosts := map[Key]bool{}, map[netip.Addr]int{}
+	known, capturedHosts := map[Key]bool{}, map[netip.Addr][]int{}
 	for key, step := range j.wireSteps {
 		known[Key{key.Flow, step.Sequence}] = true
 	}
 	for index, host := range j.system.Hosts {
-		if host.Captured {
-			capturedHosts[host.Address] = index
+		for _, address := range j.system.ListAddresses(index) {
+			if host.Captured {
+				capturedHosts[address] = append(capturedHosts[address], index)
+			}
 		}
 	}
 	for _, wire := range wires {
 		key := convertWire(wire)
-		for _, endpoint := range []netip.AddrPort{key.Flow.Source, key.Flow.Destination} {
-			if host, found := capturedHosts[endpoint.Addr()]; found && !known[key] {
-				known[key], j.requests[host].AbsoluteKeys = true, append(j.requests[host].AbsoluteKeys, key)
-			}
+		if known[key] {
+			continue
+		}
+		known[key] = true
+		for _, host := range slices.Concat(capturedHosts[key.Flow.Source.Addr()], capturedHosts[key.Flow.Destination.Addr()]) {
+			j.requests[host].AbsoluteKeys = append(j.requests[host].AbsoluteKeys, key)
 		}
 	}
 }
@@ -153,7 +182,9 @@ func (j *joiner) buildTraces() []*simulate.Trace {
 			parent.Answered = parent.Answered || step.Type.Kind == app.KindReply && step.ReceiveTime != 0
 		}
 		if cause := j.entrySteps[sent.cause]; cause != nil {
-			step.Cause, cause.TimedOut = cause.Message, cause.Type.Kind == app.KindCall
+			step.Cause = cause.Message
+			cause.Aborted = cause.Type.Kind == app.KindCall && step.Values[app.ReasonVariable] == app.AbortReason
+			cause.TimedOut = cause.Type.Kind == app.KindCall && !cause.Aborted
 		}
 	}
 	return simulate.BuildTraces(steps)

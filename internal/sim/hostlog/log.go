@@ -52,7 +52,8 @@ type Log struct {
 	flowIndexes   map[packet.Flow]int32
 	failures      []Index
 	failureValues map[Index]app.Values // other messages' values are not kept
-	refusals      []Index              // failure messages to uncaptured hosts, of which a trace has one
+	links         map[Index]Link
+	refusals      []Index // failure messages to uncaptured hosts, of which a trace has one
 	counters      Counters
 }
 
@@ -68,7 +69,7 @@ type Counters struct {
 func NewLog(system *app.System, host int) *Log {
 	return &Log{
 		system: system, host: host, typeIndexes: map[*app.MessageType]uint16{},
-		flowIndexes: map[packet.Flow]int32{}, failureValues: map[Index]app.Values{},
+		flowIndexes: map[packet.Flow]int32{}, failureValues: map[Index]app.Values{}, links: map[Index]Link{},
 	}
 }
 
@@ -111,6 +112,19 @@ func (l *Log) AddEvent(event Event) Index {
 		l.countSend(message, index)
 	}
 	return index
+}
+
+// Link is an app.Link within one log.
+type Link struct {
+	Kind    string
+	Entries []Index
+}
+
+// SetLink sets the link of the entry at index.
+func (l *Log) SetLink(index Index, link Link) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.links[index] = link
 }
 
 func (l *Log) countSend(message *app.Message, index Index) {

@@ -1,6 +1,7 @@
 package hostlog
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -22,10 +23,12 @@ type Record struct {
 	Key                  *Key        // nil within a host
 	Sequence             uint32      // as on the wire; valid on a captured host
 	Sighting             Sighting
+	Link                 Link // its Kind is empty if there is none
 }
 
 // FragmentRequest names messages. The response holds the records of their fragments.
 type FragmentRequest struct {
+	Entries      []Index
 	Keys         []Key
 	AbsoluteKeys []Key // with the sequence number on the wire for Position
 	// Queries either have no filter, or select only failure messages.
@@ -38,7 +41,7 @@ func (l *Log) getRecord(index Index) Record {
 	messageType := l.types[source.messageType]
 	record := Record{
 		Index: index, Parent: source.parent, Cause: source.cause, Time: source.time,
-		Type: messageType.Name, From: int(source.from), To: int(source.to),
+		Type: messageType.Name, From: int(source.from), To: int(source.to), Link: l.links[index],
 	}
 	if messageType.Failure {
 		record.Values = new(l.failureValues[index])
@@ -67,7 +70,7 @@ func (l *Log) ListRefusals(skipCount int, endTime int64) (records []Record) {
 
 // ListFragments returns each record of the requested fragments once.
 func (l *Log) ListFragments(request FragmentRequest) (records []Record) {
-	var members []Index
+	members := slices.Clone(request.Entries)
 	for _, key := range request.Keys {
 		members = append(members, l.findEntry(key, false))
 	}

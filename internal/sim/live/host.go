@@ -40,6 +40,8 @@ type host struct {
 	random *rand.Rand
 
 	connections       map[netip.AddrPort]*connection // outgoing, by destination
+	listeners         map[int]int                    // open sockets, by component
+	sendDelay         time.Duration
 	datagramSockets   map[netip.AddrPort]int
 	datagramSequences map[packet.Flow]uint32
 	buffer            []byte
@@ -48,7 +50,7 @@ type host struct {
 // tag is the app.Message.Tag of every message.
 type tag struct {
 	index      hostlog.Index
-	connection *connection // on which the message arrived
+	connection *connection // on which the message was sent or arrived
 }
 
 func getTag(message *app.Message) tag {
@@ -84,10 +86,15 @@ func runHost(ctx context.Context, group *errgroup.Group, site *Site, index int, 
 	h := &host{
 		eventLoop: loop, system: site.System, index: index, log: hostlog.NewLog(site.System, index),
 		random: site.newRandom(payloadStream, index), connections: map[netip.AddrPort]*connection{},
+		listeners: map[int]int{}, sendDelay: site.Conditions.SendDelay,
 		datagramSockets: map[netip.AddrPort]int{}, datagramSequences: map[packet.Flow]uint32{}, buffer: make([]byte, 1<<16),
 	}
 	h.node = app.NewNode(site.System, index, h, site.Options.Seed)
+	h.node.Origin = site.Origin
 	if err := h.attachNetwork(ctx, group, site, options.Bridge); err != nil {
+		return err
+	}
+	if err := h.addServiceAddresses(options.Bridge); err != nil {
 		return err
 	}
 	if h.openSockets(); h.err != nil {
@@ -144,7 +151,12 @@ func (h *host) scheduleLoad(options Options) {
 
 // Send implements app.Runtime.
 func (h *host) Send(message *app.Message) {
+	if message.Type.Kind == app.KindReply {
+		h.logLink(message.Parent)
+	}
 	switch {
+	case message.Refused:
+		h.logMessage(message, hostlog.Key{}, 0, nil)
 	case h.system.IsLocal(message):
 		h.logMessage(message, hostlog.Key{}, 0, nil)
 		deadline := h.Now()
@@ -163,4 +175,16 @@ func (h *host) logMessage(message *app.Message, key hostlog.Key, size int, sourc
 	message.Tag = tag{connection: source, index: h.log.AddEvent(hostlog.Event{
 		Message: message, Time: h.Now(), Parent: getTag(message.Parent).index, Cause: getTag(message.Cause).index, Key: key, Size: size,
 	})}
+	h.logLink(message)
+}
+
+func (h *host) logLink(message *app.Message) {
+	if message.Link == nil {
+		return
+	}
+	link := hostlog.Link{Kind: message.Link.Kind}
+	for _, linked := range message.Link.Messages {
+		link.Entries = append(link.Entries, getTag(linked).index)
+	}
+	h.log.SetLink(getTag(message).index, link)
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -14,6 +16,9 @@ import (
 
 // bridgePrefixLength is the size of the subnet of the hosts on a bridge.
 const bridgePrefixLength = 16
+
+// hostInterface is the interface of a host in a namespace of its own.
+const hostInterface = "eth0"
 
 // CreateBridge enables loopback, and creates a bridge for the hosts of site, from which their logs can be
 // read. The process must have a network namespace of its own.
@@ -62,7 +67,7 @@ func enterHostNamespace(host app.Host, bridge string) error {
 		return fmt.Errorf("create a network namespace: %w", err)
 	}
 	pair := netlink.NewVeth(netlink.LinkAttrs{Name: "net-" + host.Name, MasterIndex: bridgeLink.Attrs().Index, Flags: net.FlagUp})
-	pair.PeerName, pair.PeerNamespace = "eth0", netlink.NsPid(unix.Gettid())
+	pair.PeerName, pair.PeerNamespace = hostInterface, netlink.NsPid(unix.Gettid())
 	if err := outside.LinkAdd(pair); err != nil {
 		return fmt.Errorf("create interface %s: %w", pair.Name, err)
 	}
@@ -75,10 +80,45 @@ func enableLink(name string, addresses ...netip.Addr) error {
 		return err
 	}
 	for _, address := range addresses {
-		subnet := &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(bridgePrefixLength, address.BitLen())}
-		err = errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: subnet}))
+		err = errors.Join(err, netlink.AddrAdd(link, convertAddress(address)))
 	}
 	return errors.Join(err, netlink.LinkSetUp(link))
+}
+
+func convertAddress(address netip.Addr) *netlink.Addr {
+	return &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(bridgePrefixLength, address.BitLen())}}
+}
+
+func removeServiceAddress(address netip.Addr) error {
+	link, err := netlink.LinkByName(hostInterface)
+	if err != nil {
+		return err
+	}
+	return netlink.AddrDel(link, convertAddress(address))
+}
+
+// announceAddress sends a gratuitous ARP request on the bridge, so that the other hosts update their caches.
+func announceAddress(address netip.Addr) error {
+	link, err := netlink.LinkByName(hostInterface)
+	if err != nil {
+		return err
+	}
+	hardwareAddress, buffer := link.Attrs().HardwareAddr, gopacket.NewSerializeBuffer()
+	err = gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true},
+		&layers.Ethernet{SrcMAC: hardwareAddress, DstMAC: layers.EthernetBroadcast, EthernetType: layers.EthernetTypeARP},
+		&layers.ARP{
+			AddrType: layers.LinkTypeEthernet, Protocol: layers.EthernetTypeIPv4, Operation: layers.ARPRequest,
+			SourceHwAddress: hardwareAddress, SourceProtAddress: address.AsSlice(), DstHwAddress: hardwareAddress, DstProtAddress: address.AsSlice(),
+		})
+	if err != nil {
+		return err
+	}
+	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	return unix.Sendto(socket, buffer.Bytes(), 0, &unix.SockaddrLinklayer{Ifindex: link.Attrs().Index})
 }
 
 // listInterfaces returns the name of the interface of each IPv4 address in the thread's namespace.

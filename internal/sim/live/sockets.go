@@ -8,12 +8,16 @@ import (
 	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/hostlog"
+	"kilntrace/internal/sim/simulate"
 )
 
 const socketFlags = unix.SOCK_NONBLOCK | unix.SOCK_CLOEXEC
 
 // datagramBufferSize is the receive buffer that a UDP socket asks for, in bytes.
 const datagramBufferSize = 4 << 20
+
+// firstStandbySequence keeps the datagrams of a standby instance apart from those of its primary in the logs.
+const firstStandbySequence = 1 << 30
 
 func formatSocketAddress(endpoint netip.AddrPort) unix.Sockaddr {
 	return &unix.SockaddrInet4{Addr: endpoint.Addr().As4(), Port: int(endpoint.Port())}
@@ -32,24 +36,31 @@ func (h *host) openSockets() {
 		if component.Host != h.index {
 			continue
 		}
-		for _, protocol := range h.system.Protocols {
-			endpoint := h.system.Endpoint(index, protocol)
-			socket := h.bindSocket(protocol, endpoint)
-			if protocol.Transport == app.TCP {
-				h.checkError("listen", unix.Listen(socket, unix.SOMAXCONN))
-				h.addSocket(socket, func(uint32) { h.acceptConnection(socket, protocol, endpoint) })
-			} else {
-				h.datagramSockets[endpoint] = socket
-				h.addSocket(socket, func(uint32) { h.readDatagram(socket, protocol, endpoint) })
-			}
-		}
+		h.openListener(index)
+		protocol := h.system.FindProtocol(app.UDP)
+		endpoint := h.system.Endpoint(index, protocol)
+		socket := h.bindSocket(protocol, endpoint)
+		h.datagramSockets[endpoint] = socket
+		h.addSocket(socket, func(uint32) { h.readDatagram(socket, protocol, endpoint) })
 	}
+}
+
+func (h *host) openListener(component int) {
+	protocol := h.system.FindProtocol(app.TCP)
+	endpoint := h.system.Endpoint(component, protocol)
+	socket := h.bindSocket(protocol, endpoint)
+	h.checkError("listen", unix.Listen(socket, unix.SOMAXCONN))
+	h.listeners[component] = socket
+	h.addSocket(socket, func(uint32) { h.acceptConnection(socket, protocol, endpoint) })
 }
 
 func (h *host) bindSocket(protocol *app.Protocol, endpoint netip.AddrPort) int {
 	socketType, options := unix.SOCK_DGRAM, [][3]int{{unix.SOL_SOCKET, unix.SO_RCVBUF, datagramBufferSize}}
 	if protocol.Transport == app.TCP {
 		socketType, options = unix.SOCK_STREAM, [][3]int{{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1}, {unix.IPPROTO_TCP, unix.TCP_NODELAY, 1}}
+	}
+	if endpoint.Addr() != h.system.Hosts[h.index].Address { // a service address, which the host may not have yet
+		options = append(options, [3]int{unix.IPPROTO_IP, unix.IP_FREEBIND, 1})
 	}
 	socket, err := unix.Socket(unix.AF_INET, socketType|socketFlags, 0)
 	h.checkError("open a socket", err)
@@ -64,9 +75,12 @@ func (h *host) writeDatagram(message *app.Message) {
 	protocol := message.Type.Protocol
 	flow := packet.Flow{Source: h.system.Endpoint(message.From, protocol), Destination: h.system.Endpoint(message.To, protocol), Protocol: packet.UDP}
 	sequence := h.datagramSequences[flow] + 1
+	if sequence == 1 && h.system.GetPrimary(message.From) != message.From {
+		sequence = firstStandbySequence
+	}
 	h.datagramSequences[flow] = sequence
 	h.logMessage(message, hostlog.Key{Flow: flow, Position: sequence}, 1, nil)
-	payload := app.AppendMessage(h.buffer[:0], message, uint64(sequence), h.random)
+	payload := h.system.AppendMessage(h.buffer[:0], message, uint64(sequence), h.random)
 	// To the application a failed send is a lost datagram.
 	_ = unix.Sendto(h.datagramSockets[flow.Source], payload, 0, formatSocketAddress(flow.Destination))
 }
@@ -83,6 +97,7 @@ func (h *host) readDatagram(socket int, protocol *app.Protocol, endpoint netip.A
 }
 
 func (h *host) receiveMessage(message *app.Message, key hostlog.Key, size int, source *connection) {
+	h.node.ResolveInstances(message)
 	if h.system.Components[message.To].Host == h.index {
 		h.logMessage(message, key, size, source)
 		h.node.Deliver(message)
@@ -91,13 +106,13 @@ func (h *host) receiveMessage(message *app.Message, key hostlog.Key, size int, s
 
 // connection is one end of a TCP connection.
 type connection struct {
-	host                    *host
-	socket                  int
-	protocol                *app.Protocol
-	outgoing                packet.Flow
-	writeOffset, readOffset uint32
-	unwritten, undecoded    []byte
-	awaitsWritable, closed  bool
+	host                           *host
+	socket                         int
+	protocol                       *app.Protocol
+	outgoing                       packet.Flow
+	writeOffset, readOffset        uint32
+	unwritten, undecoded           []byte
+	awaitsWritable, corked, closed bool
 }
 
 func (h *host) addConnection(socket int, protocol *app.Protocol, local, remote netip.AddrPort) *connection {
@@ -133,17 +148,29 @@ func (h *host) findConnection(message *app.Message) *connection {
 }
 
 func (c *connection) writeMessage(message *app.Message) {
+	if c.closed {
+		return
+	}
 	oldLength := len(c.unwritten)
-	c.unwritten = app.AppendMessage(c.unwritten, message, uint64(c.writeOffset), c.host.random)
+	c.unwritten = c.host.system.AppendMessage(c.unwritten, message, uint64(c.writeOffset), c.host.random)
 	size := len(c.unwritten) - oldLength
-	c.host.logMessage(message, hostlog.Key{Flow: c.outgoing, Position: c.writeOffset}, size, nil)
+	c.host.logMessage(message, hostlog.Key{Flow: c.outgoing, Position: c.writeOffset}, size, c)
 	c.writeOffset += uint32(size)
-	if !c.awaitsWritable && !c.closed {
+	switch h := c.host; {
+	case c.awaitsWritable || c.corked:
+	case h.sendDelay > 0 && h.random.Float64() < simulate.CorkProbability:
+		c.corked = true
+		h.Schedule(h.Now()+h.random.Int64N(int64(h.sendDelay)), c.flushOutput)
+	default:
 		c.flushOutput()
 	}
 }
 
 func (c *connection) flushOutput() {
+	c.corked = false
+	if c.closed || c.host.node.IsDown() {
+		return
+	}
 	size, err := unix.SendmsgN(c.socket, c.unwritten, nil, nil, unix.MSG_NOSIGNAL)
 	if err != nil && err != unix.EAGAIN {
 		c.closeSocket()
@@ -163,7 +190,7 @@ func (c *connection) handleEvents(events uint32) {
 	if events&^unix.EPOLLOUT != 0 {
 		c.readMessages()
 	}
-	if events&unix.EPOLLOUT != 0 && !c.closed {
+	if events&unix.EPOLLOUT != 0 {
 		c.flushOutput()
 	}
 }
@@ -192,6 +219,12 @@ func (c *connection) readMessages() {
 }
 
 func (c *connection) closeSocket() {
+	if c.closed {
+		return
+	}
 	c.closed = true
 	c.host.closeSocket(c.socket)
+	c.host.Schedule(c.host.Now(), func() {
+		c.host.node.AbortCalls(func(call *app.Message) bool { return getTag(call).connection == c })
+	})
 }

@@ -55,7 +55,7 @@ func (c tapClock) convertTime(machineTime int64) int64 {
 // tap copies the application's packets of one host from its interface to a mirror.
 type tap struct {
 	system                  *app.System
-	address                 netip.Addr
+	addresses               []netip.Addr // the host's own is first
 	log                     *hostlog.Log
 	input                   capture.Tap
 	output                  *mirror
@@ -68,7 +68,7 @@ type tap struct {
 func newTap(site *Site, host int, log *hostlog.Log, output *mirror) *tap {
 	random := site.newRandom(lossStream, host)
 	return &tap{
-		system: site.System, address: site.System.Hosts[host].Address, log: log, output: output,
+		system: site.System, addresses: site.System.ListAddresses(host), log: log, output: output,
 		clock: newTapClock(site, host), random: random,
 		ownBursts:    simulate.NewBurstProcess(site.Conditions.TapLoss, site.Origin, random),
 		sharedBursts: simulate.NewBurstProcess(site.Conditions.SharedTapLoss, site.Origin, site.newRandom(sharedLossStream, 0)),
@@ -80,10 +80,11 @@ func (t *tap) openInput() error {
 	if err != nil {
 		return err
 	}
-	if interfaces[t.address] == "" {
-		return fmt.Errorf("no interface has the address %v", t.address)
+	name := interfaces[t.addresses[0]]
+	if name == "" {
+		return fmt.Errorf("no interface has the address %v", t.addresses[0])
 	}
-	options := capture.TapOptions{Interfaces: []string{interfaces[t.address]}, BufferSize: ringSize}
+	options := capture.TapOptions{Interfaces: []string{name}, BufferSize: ringSize}
 	for _, protocol := range t.system.Protocols {
 		options.Filter.Ports = append(options.Filter.Ports, capture.PortRange{First: protocol.BasePort, Last: protocol.BasePort + app.PortCount - 1})
 	}
@@ -99,7 +100,7 @@ func (t *tap) copyPackets(ctx context.Context) error {
 			err = t.copyPacket(&batch.Packets[i])
 		}
 		if err != nil {
-			return fmt.Errorf("tap of %v: %w", t.address, err)
+			return fmt.Errorf("tap of %v: %w", t.addresses[0], err)
 		}
 	}
 	return nil
@@ -107,12 +108,12 @@ func (t *tap) copyPackets(ctx context.Context) error {
 
 func (t *tap) copyPacket(frame *packet.Frame) error {
 	var parsed packet.Packet
-	if !t.parser.Parse(frame, &parsed) || parsed.Unreachable || parsed.Source.Addr() != t.address && parsed.Destination.Addr() != t.address {
+	if !t.parser.Parse(frame, &parsed) || parsed.Unreachable ||
+		!slices.Contains(t.addresses, parsed.Source.Addr()) && !slices.Contains(t.addresses, parsed.Destination.Addr()) {
 		return nil
 	}
 	if parsed.Protocol == packet.UDP {
-		protocols := t.system.Protocols
-		protocol := protocols[slices.IndexFunc(protocols, func(p *app.Protocol) bool { return p.Transport == app.UDP })]
+		protocol := t.system.FindProtocol(app.UDP)
 		_, sequence, _, _ := t.system.DecodeMessage(protocol, parsed.Payload) // no message has the sequence 0 of an error
 		parsed.Sequence = uint32(sequence)
 	}

@@ -193,6 +193,7 @@ func (r *liveRunner) scoreBatch(ctx context.Context, scorer *sampleScorer, sampl
 		return err
 	}
 	r.selectSteps(joined.Traces, queries, samples[0].Kind)
+	joined.Origin = r.site.Origin
 	file := workload.BuildTruth(&scenario.Plan{Options: r.site.Options, Production: r.site.System}, joined, queries, nil)
 	if samples[0].Kind == Failure && samples[0].Index == 0 {
 		if err := workload.WriteQueries(r.Directory, file, queries, nil); err != nil {

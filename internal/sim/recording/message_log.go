@@ -25,7 +25,7 @@ type record struct {
 	SendTime          int64 `json:"send_ns"`
 	ReceiveTime       int64 `json:"receive_ns"`
 	TimedOut          bool  `json:"timed_out"`
-	AbortTime         int64 `json:"aborted_ns"`
+	Aborted           bool
 	Link              *struct {
 		Kind     string
 		Messages []string
@@ -115,7 +115,7 @@ func (r *run) fillStep(logged *record) (err error) {
 	step.From, step.To = findComponent(logged.From), findComponent(logged.To)
 	step.Parent, step.Cause = findMessage(logged.Parent), findMessage(logged.Cause)
 	step.SendTime, step.ReceiveTime = logged.SendTime, logged.ReceiveTime
-	step.TimedOut, step.AbortTime = logged.TimedOut, logged.AbortTime
+	step.TimedOut, step.Aborted = logged.TimedOut, logged.Aborted
 	if logged.Link != nil {
 		step.Link = &app.Link{Kind: logged.Link.Kind}
 		for _, id := range logged.Link.Messages {

@@ -19,33 +19,36 @@ var fullConditions = simulate.Conditions{
 type definition struct {
 	name          string
 	eventHeavy    bool
+	heldLocks     bool
 	separatePeers bool
 	minDuration   time.Duration
-	// changeApplication runs on production and on the test environment, with equal random numbers.
-	changeApplication func(*app.System, *rand.Rand)
+	// ingredients change production and the test environment, with equal random numbers.
+	ingredients []ingredient
 	// raiseLoad and changePlan run once both are calibrated.
 	raiseLoad  func(*builder) error
 	changePlan func(*builder)
+	// isAffected, if not nil, limits failure queries to the traces with such a step.
+	isAffected func(*simulate.Step) bool
 }
 
-var definitions = []*definition{
+var definitions = append([]*definition{
 	{name: "full"},
 	{name: "concurrent", raiseLoad: (*builder).raiseConcurrency},
 	{name: "hot10", raiseLoad: func(b *builder) error { return b.raiseHostRate(10) }},
 	{name: "hot20", raiseLoad: func(b *builder) error { return b.raiseHostRate(20) }},
 	{name: "storm", changePlan: (*builder).addStorm},
-	{name: "few-fields", eventHeavy: true, changeApplication: reduceFields},
+	{name: "few-fields", eventHeavy: true, ingredients: []ingredient{reduceFields}},
 	{name: "missing-handlers", changePlan: (*builder).omitHandlers},
 	{name: "no-structure", changePlan: func(b *builder) { b.Structure = nil }},
 	{name: "unprofiled-failures", changePlan: (*builder).disableLabFaults},
 	{name: "loss", changePlan: (*builder).raiseLoss},
-	{name: "wrap", changeApplication: narrowCounters, changePlan: func(b *builder) { b.Conditions.Wrap = true }},
+	{name: "wrap", ingredients: []ingredient{narrowCounters}, changePlan: func(b *builder) { b.Conditions.Wrap = true }},
 	{name: "clock-steps", changePlan: (*builder).addClockSteps},
 	{name: "long-activations", minDuration: longActivation + 8*time.Second, changePlan: (*builder).addLongActivations},
 	{name: "controller-death", changePlan: (*builder).addCrashes},
 	{name: "stale-model", changePlan: (*builder).outdateModel},
 	{name: "nothing-hidden", separatePeers: true},
-}
+}, realProgramDefinitions...)
 
 // ListNames returns the names of the scenarios.
 func ListNames() []string {

@@ -24,6 +24,8 @@ const (
 	// meanGap and maxUtilization size worker pools, as an operator would.
 	meanGap        = 260 * time.Microsecond
 	maxUtilization = 0.4
+	// A blocking pool has poolHeadroom times the mean open requests, plus one standard deviation.
+	poolHeadroom = 1.3
 )
 
 // pilot predicts a system's load from the traces of a short run. Load is linear in the sources' rates.
@@ -120,17 +122,24 @@ func (p *pilot) findServiceScale() float64 {
 }
 
 func (p *pilot) sizeWorkerPools() {
-	stepRates := make([]float64, len(p.system.Components))
+	components := p.system.Components
+	stepRates, pooledRequests := make([]float64, len(components)), make([]float64, len(components))
 	var previous *simulate.Step
 	p.visitSteps(p.listAllSources(), func(step *simulate.Step, rate float64) {
 		if previous == nil || previous.SendTime != step.SendTime { // a fanout is one step
 			stepRates[step.From] += rate
 		}
 		previous = step
+		if call := step.FindParent(); step.Type.Kind == app.KindReply && p.system.FindHandler(components[step.From].Class, call.Type.Name).Pooled {
+			pooledRequests[step.From] += rate * float64(step.SendTime-call.ReceiveTime) / 1e9
+		}
 	})
-	for index, rate := range stepRates {
-		busyWorkers := rate * meanGap.Seconds() * cmp.Or(p.system.Slowdown, 1)
-		p.system.Components[index].WorkerCount = max(1, int(math.Ceil(busyWorkers/maxUtilization)))
+	slowdown := cmp.Or(p.system.Slowdown, 1)
+	for index := range components {
+		primary := p.system.GetPrimary(index)
+		busyWorkers, requests := stepRates[primary]*meanGap.Seconds()*slowdown, pooledRequests[primary]*slowdown
+		components[index].WorkerCount = max(1, int(math.Ceil(busyWorkers/maxUtilization)))
+		components[index].PoolSize = int(math.Ceil(poolHeadroom*requests + math.Sqrt(requests)))
 	}
 }
 

@@ -67,8 +67,10 @@ type Plan struct {
 	Profiled     *app.System
 	ProfiledRate float64
 	// Structure lists the handlers of structure.yaml. If it is nil there is no such file.
-	Structure  []*app.Handler
-	Conditions simulate.Conditions
+	Structure []*app.Handler
+	// StatesReasons adds the reason field of each originating failure reply to the structure.
+	StatesReasons bool
+	Conditions    simulate.Conditions
 	// IsAffected, if not nil, limits failure queries to the traces that the scenario's condition touches.
 	IsAffected func(*simulate.Result, *simulate.Trace) bool
 }
@@ -86,7 +88,7 @@ func Build(options Options) (*Plan, error) {
 	}
 	b := &builder{
 		Plan:       &Plan{Options: options, Conditions: fullConditions},
-		parameters: design.Parameters{Seed: options.Seed, ServiceScale: 1, EventHeavy: selected.eventHeavy},
+		parameters: design.Parameters{Seed: options.Seed, ServiceScale: 1, EventHeavy: selected.eventHeavy, HeldLocks: selected.heldLocks},
 		definition: selected, random: rand.New(rand.NewPCG(options.Seed, 1)),
 	}
 	if err := b.buildProduction(); err != nil {
@@ -103,6 +105,9 @@ func Build(options Options) (*Plan, error) {
 	if selected.changePlan != nil {
 		selected.changePlan(b)
 	}
+	if selected.isAffected != nil {
+		b.focusQueries(selected.isAffected)
+	}
 	b.pilot.sizeWorkerPools()
 	if options.ProfileProduction {
 		b.Profiled, b.ProfiledRate = b.Production, b.pilot.predictTotalRate()
@@ -110,10 +115,17 @@ func Build(options Options) (*Plan, error) {
 	if options.Provoke && b.Production.Provocation == nil {
 		return nil, input.Errorf("application %s has no refusal to provoke", options.Application)
 	}
-	if conditions := b.Conditions; options.Loop && (conditions.Wrap || conditions.ClockStep != 0 || conditions.CrashCount > 0) {
+	if options.Loop && !b.canLoop() {
 		return nil, input.Errorf("scenario %s cannot be looped", options.Scenario)
 	}
 	return b.Plan, errors.Join(b.Production.Compile(), b.Profiled.Compile())
+}
+
+// canLoop reports whether every connection, clock and counter lasts the whole run.
+func (p *Plan) canLoop() bool {
+	aborts := false
+	p.Production.WalkSteps(func(_ *app.Handler, step *app.Step) { aborts = aborts || step.Operation == app.Abort })
+	return !aborts && len(p.Production.Failovers) == 0 && !p.Conditions.Wrap && p.Conditions.ClockStep == 0 && p.Conditions.CrashCount == 0
 }
 
 // resolveScenario fills in the defaults, checks the limits and returns the scenario.
@@ -158,8 +170,12 @@ type builder struct {
 // deploySystem builds a new copy of the application and calibrates it to hostRate.
 func (b *builder) deploySystem(hostCount int, hostRate float64) (*pilot, error) {
 	system := applications[b.Application](b.parameters).Deploy(hostCount, rand.New(rand.NewPCG(b.Seed, 0)))
-	if b.definition.changeApplication != nil {
-		b.definition.changeApplication(system, rand.New(rand.NewPCG(b.Seed, 2)))
+	if err := system.Compile(); err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(b.Seed, 2))
+	for _, addIngredient := range b.definition.ingredients {
+		addIngredient(system, random)
 	}
 	measured, err := runPilot(system, b.Seed)
 	if err == nil {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"kilntrace/internal/sim/app"
 	"kilntrace/internal/sim/design"
 	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
 )
 
 // outcome is a simulated plan.
@@ -43,9 +45,20 @@ func expectRange[T int | float64 | time.Duration](t testing.TB, name string, val
 	}
 }
 
+func (o outcome) hasStep(matches func(*simulate.Step) bool) bool {
+	return slices.ContainsFunc(o.Traces, func(trace *simulate.Trace) bool { return slices.ContainsFunc(trace.Steps, matches) })
+}
+
+func (o outcome) expectNoStep(name string, matches func(*simulate.Step) bool) {
+	o.Helper()
+	if o.hasStep(matches) {
+		o.Errorf("a step is %s", name)
+	}
+}
+
 func (o outcome) expectStep(name string, matches func(*simulate.Step) bool) {
 	o.Helper()
-	if !slices.ContainsFunc(o.Traces, func(trace *simulate.Trace) bool { return slices.ContainsFunc(trace.Steps, matches) }) {
+	if !o.hasStep(matches) {
 		o.Errorf("no step is %s", name)
 	}
 }
@@ -154,6 +167,92 @@ var scenarioChecks = map[string]func(outcome){
 		expectRange(o, "steps absent from the model", countSteps(o.Production, sendsMessage)-countSteps(o.Profiled, sendsMessage), 2, 10)
 	},
 	"nothing-hidden": func(o outcome) { expectRange(o, "hidden share", o.Properties.HiddenShare, 0, 0) },
+
+	"worker-pools": func(o outcome) {
+		o.expectStep("a call that waited for a worker", func(step *simulate.Step) bool { return step.Link != nil && step.Link.Kind == truth.WaitLink })
+	},
+	"mutexes": func(o outcome) {
+		o.expectStep("a call that timed out behind one stalled holder", func(step *simulate.Step) bool {
+			return step.Type.Kind == app.KindCall && len(step.ListLinkedSteps()) == 1 && step.ListLinkedSteps()[0].TimedOut
+		})
+	},
+	"retries": func(o outcome) {
+		o.expectStep("recovered", isRecovered)
+		o.expectNoStep("caused by a recovered failure", func(step *simulate.Step) bool { return step.Cause != nil && step.Cause.Recovered })
+	},
+	"single-flight": func(o outcome) {
+		o.expectStep("the failure of a follower", func(step *simulate.Step) bool {
+			return hasLink(truth.SharedLink)(step) && step.Cause == nil && step.ListLinkedSteps()[0].Trace != step.Trace
+		})
+	},
+	"batches": func(o outcome) {
+		expectRange(o, "batched steps", countSteps(o.Production, func(step *app.Step) bool { return step.Sharing == app.Batch }), 2, 10)
+	},
+	"parallel-starts": func(o outcome) {
+		expectRange(o, "shared starts", countSteps(o.Production, func(step *app.Step) bool { return step.Operation == app.Parallel && step.Gap > 0 }), 2, 2)
+	},
+	"send-delays": func(o outcome) {
+		o.expectStep("a datagram that took 4 ms", func(step *simulate.Step) bool {
+			return step.Flow != nil && step.Flow.Transport == app.UDP && step.ReceiveTime-step.SendTime > 4e6
+		})
+	},
+	"aborts": func(o outcome) {
+		o.expectStep("an aborted observed call", func(step *simulate.Step) bool { return step.Aborted && step.IsObserved() && !step.Answered })
+		o.expectStep("caused by an aborted hidden call", func(step *simulate.Step) bool {
+			return step.Cause != nil && step.Cause.Aborted && step.FindCause().Flow == nil
+		})
+	},
+	"refusals": func(o outcome) {
+		o.expectStep("refused by another host", func(step *simulate.Step) bool { return step.Aborted && step.Flow != nil && step.Sequence == 0 })
+		o.expectStep("refused within a host", func(step *simulate.Step) bool { return step.Aborted && step.Refused && step.ReceiveTime == 0 })
+	},
+	"breakers": func(o outcome) { o.expectStep("refused by a breaker", hasLink(truth.BreakerLink)) },
+	"pauses": func(o outcome) {
+		o.expectStep("a reply that reached its paused caller's tap in time", func(step *simulate.Step) bool {
+			return step.Type.Kind == app.KindReply && step.Parent.TimedOut && step.SendTime-step.FindParent().SendTime < 5e6
+		})
+	},
+	"healthy-profile":      expectHealthyProfile,
+	"healthy-profile-only": expectHealthyProfile,
+	"locks": func(o outcome) {
+		o.expectStep("refused for a route that another train holds", func(step *simulate.Step) bool {
+			return hasLink(truth.LockLink)(step) && step.Link.Messages[0].DescribeFields()["route"] == step.DescribeFields()["route"]
+		})
+		o.expectStep("a release", func(step *simulate.Step) bool { return step.Type.Name == "RouteReleased" })
+	},
+	"decoys": func(o outcome) {
+		o.expectStep("a carrier of the time", func(step *simulate.Step) bool {
+			return step.Values[app.FirstDecoyVariable] == uint64(step.SendTime/100e6)
+		})
+	},
+	"failover": func(o outcome) {
+		o.expectStep("sent to the service address on its standby host", func(step *simulate.Step) bool {
+			return step.IsObserved() && step.Flow.Destination.Addr() == serviceAddress && step.Flow.Hosts[simulate.Receiver] > 1
+		})
+		o.expectStep("a call that was open at the switch", func(step *simulate.Step) bool { return step.Aborted && step.ReceiveTime != 0 })
+		o.expectNoStep("sent by a dead process", func(step *simulate.Step) bool {
+			failover := o.Production.GetFailover(step.From)
+			return failover != nil && (o.Production.GetPrimary(step.From) == step.From) != (step.SendTime <= o.Origin+int64(failover.Delay))
+		})
+	},
+	"real-program": func(o outcome) {
+		for _, kind := range []string{truth.LockLink, truth.SharedLink} {
+			o.expectStep("linked as "+kind, hasLink(kind))
+		}
+	},
+}
+
+func expectHealthyProfile(o outcome) {
+	profiled, err := simulate.Run(o.Context(), o.Profiled, simulate.Config{Span: timeline.Range{End: 5e9}})
+	if err != nil || profiled.Properties.FailingTraceCount > 0 || o.Properties.FailingTraceCount == 0 {
+		o.Errorf("%d failing traces in the profile and %d in production; error %v", profiled.Properties.FailingTraceCount, o.Properties.FailingTraceCount, err)
+	}
+}
+
+// rareConditionDurations lists the scenarios whose condition needs more than a second to occur.
+var rareConditionDurations = map[string]time.Duration{
+	"mutexes": 3 * time.Second, "aborts": 3 * time.Second, "refusals": 6 * time.Second, "breakers": 6 * time.Second,
+	"pauses": 4 * time.Second, "real-program": 3 * time.Second, "failover": 7 * time.Second,
 }
 
 func TestScenarioConditionsOccur(t *testing.T) {
@@ -165,7 +264,8 @@ func TestScenarioConditionsOccur(t *testing.T) {
 			if strings.HasPrefix(name, "hot") {
 				options.HostRate = 500
 			}
-			scenarioChecks[name](simulatePlan(t, options, simulate.Config{KeepAll: true, CaptureDirectory: t.TempDir()}, time.Second))
+			duration := cmp.Or(rareConditionDurations[name], time.Second)
+			scenarioChecks[name](simulatePlan(t, options, simulate.Config{KeepAll: true, CaptureDirectory: t.TempDir()}, duration))
 		})
 	}
 }

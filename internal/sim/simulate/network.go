@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -12,9 +13,9 @@ const (
 	stackSigma = 0.35
 	wireDelay  = 55 * time.Microsecond
 	wireSigma  = 0.25
-	// With corkProbability a packet waits up to maxCorkDelay more, and collects further messages.
-	corkProbability = 0.02
-	maxCorkDelay    = 500 * time.Microsecond
+	// With CorkProbability a packet waits up to Conditions.SendDelay more, and collects further messages.
+	CorkProbability  = 0.02
+	defaultSendDelay = 500 * time.Microsecond
 	// coalesceLimit is the payload size from which a packet accepts no further message.
 	coalesceLimit = 1300
 	// wrapDistance is the largest number of messages that a flow carries before it wraps, with Wrap.
@@ -84,14 +85,14 @@ func (s *simulator) appendMessage(flow *Flow, step *Step) (current *packet, depa
 		current = &packet{flow: flow, sequence: flow.nextSequence, payload: make([]byte, 0, 64)}
 		flow.openPacket = current
 		s.advanceStage(&flow.lastDeparture, stackDelay, stackSigma)
-		if s.sampleEvent(corkProbability) {
-			flow.lastDeparture = max(flow.lastDeparture, s.now+s.random.Int64N(int64(maxCorkDelay)))
+		if s.sampleEvent(CorkProbability) {
+			flow.lastDeparture = max(flow.lastDeparture, s.now+s.random.Int64N(int64(cmp.Or(s.SendDelay, defaultSendDelay))))
 		}
 		departure = flow.lastDeparture
 	}
 	step.Flow, step.Sequence = flow, flow.nextSequence
 	current.contents = append(current.contents, content{step, allParts, len(current.payload)})
-	current.payload = app.AppendMessage(current.payload, step.Message, uint64(step.Sequence), s.random)
+	current.payload = s.system.AppendMessage(current.payload, step.Message, uint64(step.Sequence), s.random)
 	return current, departure
 }
 
@@ -134,6 +135,10 @@ func (s *simulator) writeDatagram(step *Step) {
 		hosts := [2]int{s.system.Components[step.From].Host, s.system.Components[step.To].Host}
 		flow = s.addFlow(app.UDP, s.system.Endpoint(step.From, protocol), s.system.Endpoint(step.To, protocol), hosts)
 		flow.firstSequence = s.sampleInitialSequence(1)
+		// A sender does not notice that the address of its receiver has moved.
+		if earlier := s.network.datagramFlows[[2]int{step.From, s.system.GetPrimary(step.To)}]; earlier != nil && earlier.Destination == flow.Destination {
+			flow.firstSequence = earlier.nextSequence
+		}
 		flow.nextSequence = flow.firstSequence
 		s.network.datagramFlows[key] = flow
 	}

@@ -85,9 +85,9 @@ func (s *Step) FindCause() *Step {
 	return s
 }
 
-// ListLinkedSteps returns the steps of s.Link.
+// ListLinkedSteps returns the steps of s.Link. That of a call counts only if the call timed out.
 func (s *Step) ListLinkedSteps() (steps []*Step) {
-	if s.Link != nil {
+	if s.Link != nil && (s.Type.Kind != app.KindCall || s.TimedOut) {
 		for _, message := range s.Link.Messages {
 			steps = append(steps, message.Tag.(*Step))
 		}

@@ -18,6 +18,7 @@ type Conditions struct {
 	SharedTapLoss float64       // in bursts that affect all taps at once
 	TCPLoss       float64       // by the network; the sender retransmits
 	UDPLoss       float64       // by the network
+	SendDelay     time.Duration // the longest time for which a packet waits to leave; 0 is 500 µs
 	Skew          time.Duration // the width of the range of clock offsets
 	Drift         float64       // the largest relative rate error of a clock
 	ClockStep     time.Duration // if not 0, a third of the clocks step once by up to this much, either way
@@ -52,6 +53,7 @@ type Result struct {
 	Flows      []*Flow
 	Clocks     []Clock // by host
 	Properties Properties
+	Origin     int64 // the time from which app.Failover.Delay counts
 }
 
 const (
@@ -62,7 +64,7 @@ const (
 	cancellationInterval = int64(50 * time.Millisecond)
 )
 
-// simulator is the app.Runtime of every node.
+// simulator holds the network and all nodes.
 type simulator struct {
 	*eventQueue
 	Config
@@ -70,6 +72,7 @@ type simulator struct {
 	system   *app.System
 	random   *rand.Rand
 	nodes    []*app.Node
+	runtimes []*hostRuntime
 	clocks   []Clock
 	taps     []*tap // by host; nil where there is none
 	network  network
@@ -85,8 +88,9 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 		loop: loopCounters{callCounters: map[[2]int]uint32{}},
 	}
 	for host := range system.Hosts {
-		node := app.NewNode(system, host, s, config.Seed)
-		node.ObserveGap = s.counters.countGap
+		s.runtimes = append(s.runtimes, &hostRuntime{simulator: s, host: host})
+		node := app.NewNode(system, host, s.runtimes[host], config.Seed)
+		node.ObserveGap, node.Origin = s.counters.countGap, config.Span.Start
 		node.Start()
 		s.Schedule(config.Span.End, node.Stop)
 		if config.ProvokeTime != 0 {
@@ -98,7 +102,7 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 		host := s.random.IntN(system.CountCapturedHosts())
 		s.Schedule(s.sampleMiddleTime(), func() {
 			s.nodes[host].Crash(downtime)
-			s.resetConnections(host)
+			s.resetConnections(host, false)
 		})
 	}
 	err := s.openTaps()
@@ -112,7 +116,7 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 		return nil, err
 	}
 	s.keepUnanswered()
-	return &Result{Traces: s.keptTraces, Flows: s.network.flows, Clocks: s.clocks, Properties: s.measureProperties()}, nil
+	return &Result{Traces: s.keptTraces, Flows: s.network.flows, Clocks: s.clocks, Properties: s.measureProperties(), Origin: config.Span.Start}, nil
 }
 
 // sampleMiddleTime returns a time in the middle half of the capture, where queries lie.
@@ -128,8 +132,8 @@ func (s *simulator) Send(message *app.Message) {
 	local := s.system.IsLocal(message)
 	var stream *stream
 	if !local && message.Type.Transport == app.TCP {
-		if stream = s.findStream(message); stream.closed {
-			return // the write of a reply to a reset connection fails
+		if stream = s.findStream(message); stream.closed && message.Type.Kind == app.KindReply {
+			return // the write of a reply to a closed connection fails
 		}
 	}
 	step := s.recordStep(message, s.now, s.KeepAll)
@@ -137,7 +141,11 @@ func (s *simulator) Send(message *app.Message) {
 	if s.Loop && !local && message.Type.Kind == app.KindCall {
 		s.loop.countCall(message)
 	}
+	step.stream = stream
 	switch {
+	case message.Refused:
+	case stream != nil && stream.closed: // refused
+		step.Flow = stream.Flow
 	case message.Type.Kind == app.KindTimer:
 		s.scheduleDelivery(step, s.now)
 	case local:
@@ -155,8 +163,9 @@ func SampleLocalTransit(random *rand.Rand) int64 {
 }
 
 func (s *simulator) scheduleDelivery(step *Step, deadline int64) {
-	s.Schedule(deadline, func() {
-		if node := s.nodes[s.system.Components[step.To].Host]; !node.IsDown() {
+	host := s.system.Components[step.To].Host
+	s.runtimes[host].scheduleReceipt(deadline, func() {
+		if node := s.nodes[host]; !node.IsDown() && (step.stream == nil || !step.stream.receiverClosed) {
 			s.recordDelivery(step, s.now)
 			node.Deliver(step.Message)
 		}

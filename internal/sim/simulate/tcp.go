@@ -27,13 +27,15 @@ const (
 	flagSYN tcpFlags = 1 << iota
 	flagACK
 	flagRST
+	flagFIN
 )
 
 // stream is one direction of a TCP connection.
 type stream struct {
 	*Flow
-	reverse *stream
-	closed  bool
+	reverse        *stream
+	closed         bool // no further message is written
+	receiverClosed bool // no further message is delivered
 	// The sender's state.
 	sentSequence uint32 // follows the last byte that has left
 	// The receiver's state.
@@ -76,6 +78,11 @@ func (s *simulator) openConnection(clientHost int, message *app.Message) *stream
 	if s.Loop {
 		return client // it stays open from one iteration to the next
 	}
+	if !s.nodes[serverHost].IsListening(message.To) {
+		client.closed, server.closed = true, true
+		s.sendControl(client, flagSYN, func() { s.sendControl(server, flagRST|flagACK, func() { s.abortCalls(server) }) })
+		return client
+	}
 	s.sendControl(client, flagSYN, func() {
 		s.sendControl(server, flagSYN|flagACK, func() { s.sendControl(client, flagACK, nil) })
 	})
@@ -100,7 +107,6 @@ func (d *stream) takeAcknowledgment() uint32 {
 }
 
 func (s *simulator) writeStream(direction *stream, step *Step) {
-	step.stream = direction
 	segment, departure := s.appendMessage(direction.Flow, step)
 	direction.nextSequence = segment.sequence + uint32(len(segment.payload))
 	if departure == 0 {
@@ -184,17 +190,53 @@ func (s *simulator) acknowledgeWhenDue(direction *stream) {
 	}
 }
 
-// resetConnections resets every connection of a host whose process died, after the data already written.
-// A supervisor holds its listening sockets, so peers can connect again at once.
-func (s *simulator) resetConnections(host int) {
+// resetConnections resets every connection of a host whose process died. Without abortsCalls, its callers
+// wait for their timeouts.
+func (s *simulator) resetConnections(host int, abortsCalls bool) {
 	for _, client := range s.network.clientStreams {
 		for _, direction := range []*stream{client, client.reverse} {
-			if direction.Hosts[Sender] == host && !direction.closed {
-				direction.closed, direction.reverse.closed = true, true
-				s.Schedule(s.advanceStage(&direction.lastDeparture, stackDelay, stackSigma), func() {
-					s.sendControl(direction, flagRST|flagACK, nil)
-				})
+			if direction.Hosts[Sender] == host {
+				s.closeStream(direction, flagRST, abortsCalls)
 			}
 		}
 	}
+}
+
+// closeStream sends flagFIN or flagRST after the data already written.
+func (s *simulator) closeStream(direction *stream, flag tcpFlags, abortsCalls bool) {
+	if direction.closed {
+		return
+	}
+	direction.closed, direction.reverse.closed, direction.reverse.receiverClosed = true, true, abortsCalls
+	s.Schedule(s.advanceStage(&direction.lastDeparture, stackDelay, stackSigma), func() {
+		s.sendControl(direction, flag|flagACK, func() {
+			if abortsCalls {
+				s.abortCalls(direction)
+			}
+			if flag == flagFIN {
+				s.answerClose(direction)
+			}
+		})
+	})
+}
+
+// answerClose lets the receiver of a FIN close its own direction.
+func (s *simulator) answerClose(direction *stream) {
+	direction.sentSequence++
+	direction.expectedSequence = direction.sentSequence
+	reverse := direction.reverse
+	s.Schedule(s.advanceStage(&reverse.lastDeparture, wireDelay, stackSigma), func() {
+		s.sendControl(reverse, flagFIN|flagACK, func() {
+			reverse.expectedSequence = reverse.sentSequence + 1
+			s.sendControl(direction, flagACK, nil)
+		})
+	})
+}
+
+// abortCalls tells the application at the receiving end of direction that the connection is lost.
+func (s *simulator) abortCalls(direction *stream) {
+	host := direction.Hosts[Receiver]
+	s.runtimes[host].scheduleReceipt(s.advanceStage(&direction.lastDelivery, stackDelay, stackSigma), func() {
+		s.nodes[host].AbortCalls(func(call *app.Message) bool { return call.Tag.(*Step).stream == direction.reverse })
+	})
 }

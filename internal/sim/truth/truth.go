@@ -76,7 +76,8 @@ type Step struct {
 	TimedOut    bool              `json:"timed_out,omitempty"` // on a call
 	Unmodeled   bool              `json:"unmodeled,omitempty"` // sent by a step that structure and profile lack
 	// Aborted marks a call whose connection was closed or refused. A refused call between hosts is Lost.
-	Aborted bool `json:"aborted,omitempty"`
+	Aborted   bool `json:"aborted,omitempty"`
+	Recovered bool `json:"recovered,omitempty"` // on a failure whose retry succeeded
 	// Link is set on an originating failure whose reason lies in other traces.
 	Link *Link `json:"link,omitempty"`
 }

@@ -41,9 +41,12 @@ type profileLine struct {
 func simulateProfile(plan *scenario.Plan) (*simulate.Result, error) {
 	start := captureStart - int64(profileAge)
 	return simulate.Run(context.Background(), plan.Profiled, simulate.Config{
-		Conditions: simulate.Conditions{Skew: plan.Conditions.Skew, Drift: plan.Conditions.Drift, TCPLoss: plan.Conditions.TCPLoss},
-		Span:       timeline.Range{Start: start, End: start + int64(float64(plan.ProfileMessages)/plan.ProfiledRate*1e9)},
-		Seed:       ^plan.Seed, KeepAll: true,
+		Conditions: simulate.Conditions{
+			Skew: plan.Conditions.Skew, Drift: plan.Conditions.Drift, TCPLoss: plan.Conditions.TCPLoss,
+			SendDelay: plan.Conditions.SendDelay,
+		},
+		Span: timeline.Range{Start: start, End: start + int64(float64(plan.ProfileMessages)/plan.ProfiledRate*1e9)},
+		Seed: ^plan.Seed, KeepAll: true,
 	})
 }
 

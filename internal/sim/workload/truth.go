@@ -17,7 +17,13 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 		Workload: plan.Application + "-" + plan.Scenario, Seed: plan.Seed, ComponentHosts: map[string]string{},
 	}}
 	for index, component := range system.Components {
-		file.Header.ComponentHosts[component.Name] = system.GetComponentHost(index).Name
+		host := system.GetComponentHost(index).Name
+		if component.StandbyOf == nil {
+			file.Header.ComponentHosts[component.Name] = host
+		} else {
+			moveTime := result.Origin + int64(system.GetFailover(index).Delay+app.FailoverGap/2)
+			file.Header.Moves = append(file.Header.Moves, truth.Move{Component: component.Name, Host: host, Time: moveTime})
+		}
 	}
 	referenced := map[int]*simulate.Trace{}
 	referenceSteps := func(steps []*simulate.Step) (references []truth.StepRef) {
@@ -63,7 +69,7 @@ func convertStep(system *app.System, step *simulate.Step) truth.Step {
 		Label: truth.Inferred, Kind: string(step.Type.Kind), Type: step.Type.Name,
 		From: system.Components[step.From].Name, To: system.Components[step.To].Name,
 		Fields: step.DescribeFields(), SendTime: step.SendTime, TimedOut: step.TimedOut, Unmodeled: step.Unmodeled,
-		Aborted: step.AbortTime != 0,
+		Aborted: step.Aborted, Recovered: step.Recovered,
 	}
 	if parent := step.FindParent(); parent != nil {
 		converted.Parent = &parent.Index
@@ -74,9 +80,9 @@ func convertStep(system *app.System, step *simulate.Step) truth.Step {
 	if step.Type.Failure {
 		converted.Cause = &step.FindCause().Index
 	}
-	if step.Link != nil {
+	if linkedSteps := step.ListLinkedSteps(); len(linkedSteps) > 0 {
 		converted.Link = &truth.Link{Kind: step.Link.Kind}
-		for _, linked := range step.ListLinkedSteps() {
+		for _, linked := range linkedSteps {
 			converted.Link.Steps = append(converted.Link.Steps, truth.StepRef{Trace: linked.Trace.ID, Step: linked.Index})
 		}
 	}

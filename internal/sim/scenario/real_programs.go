@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kilntrace/internal/sim/app"
+	"kilntrace/internal/sim/design"
+	"kilntrace/internal/sim/simulate"
+	"kilntrace/internal/sim/truth"
+)
+
+// ingredient changes an application.
+type ingredient = func(*app.System, *rand.Rand)
+
+// realProgramDefinitions are the scenarios with the traits of real programs.
+var realProgramDefinitions = []*definition{
+	{name: "worker-pools", ingredients: []ingredient{design.AddWorkerPools}},
+	{name: "mutexes", ingredients: []ingredient{design.AddMutexes}, isAffected: hasLink(truth.WaitLink)},
+	{name: "retries", ingredients: []ingredient{design.AddRetries}, isAffected: isRecovered},
+	{name: "single-flight", ingredients: []ingredient{design.AddSingleFlight}, isAffected: hasLink(truth.SharedLink)},
+	{name: "batches", ingredients: []ingredient{design.AddBatches}},
+	{name: "parallel-starts", ingredients: []ingredient{design.ShareParallelStarts}},
+	{name: "send-delays", changePlan: (*builder).addSendDelays},
+	{name: "aborts", ingredients: []ingredient{design.AddAborts}, isAffected: isAborted},
+	{name: "refusals", ingredients: []ingredient{design.AddOutages}, isAffected: isAborted},
+	{name: "breakers", ingredients: []ingredient{design.AddOutages, design.AddBreakers}, isAffected: hasLink(truth.BreakerLink)},
+	{name: "pauses", changePlan: (*builder).addPauses, isAffected: isTimedOut},
+	{name: "healthy-profile", changePlan: (*builder).disableLabFailures},
+	{name: "healthy-profile-only", changePlan: func(b *builder) { b.disableLabFailures(); b.Structure = nil }},
+	{name: "locks", heldLocks: true, isAffected: hasLink(truth.LockLink)},
+	{name: "decoys", ingredients: []ingredient{design.AddDecoys}},
+	{name: "failover", minDuration: 10 * time.Second, ingredients: []ingredient{design.HandleAborts}, changePlan: (*builder).addFailovers},
+	{
+		name: "real-program", heldLocks: true,
+		ingredients: []ingredient{
+			design.ShareParallelStarts, design.AddMutexes, design.AddWorkerPools, design.AddOutages, design.AddBreakers,
+			design.AddSingleFlight, design.AddBatches, design.AddRetries, design.AddDecoys,
+		},
+		changePlan: func(b *builder) { b.addSendDelays(); b.addPauses() },
+	},
+}
+
+func isRecovered(step *simulate.Step) bool { return step.Recovered }
+func isAborted(step *simulate.Step) bool   { return step.Aborted }
+func isTimedOut(step *simulate.Step) bool  { return step.TimedOut }
+
+func hasLink(kind string) func(*simulate.Step) bool {
+	return func(step *simulate.Step) bool { return len(step.ListLinkedSteps()) > 0 && step.Link.Kind == kind }
+}
+
+func (b *builder) addSendDelays() { b.Conditions.SendDelay = 5 * time.Millisecond }
+
+// addPauses pauses one process of the site about every second, for longer than the timeouts of reads.
+func (b *builder) addPauses() {
+	b.Production.PauseRate, b.Production.PauseLength = 1/float64(min(b.HostCount, DefaultHostCount)), 120*time.Millisecond
+}
+
+// disableLabFailures leaves no fault, stall, timeout or conflict in the test environment. The structure
+// keeps them, with the reason of each originating failure.
+func (b *builder) disableLabFailures() {
+	b.Structure, b.StatesReasons = b.Production.Handlers, true
+	b.Profiled.WalkSteps(func(_ *app.Handler, step *app.Step) {
+		step.StallProbability, step.Timeout = 0, 0
+		if step.Condition == app.OnFault || step.Condition == app.OnConflict {
+			step.Condition, step.Probability = app.OnFault, 0
+		}
+	})
+}
+
+var serviceAddress = netip.MustParseAddr("10.20.254.1")
+
+// addFailovers moves the components of the first host with their address, and later those of the second
+// without one. Each standby host has components of its own, so some peers become local.
+func (b *builder) addFailovers() {
+	production := b.Production
+	standbyHosts := b.random.Perm(b.HostCount - 2)
+	production.AddFailover(app.Failover{Host: 0, StandbyHost: 2 + standbyHosts[0], Delay: b.Duration * 40 / 100, ServiceAddress: serviceAddress})
+	production.AddFailover(app.Failover{Host: 1, StandbyHost: 2 + standbyHosts[1], Delay: b.Duration * 55 / 100})
+	b.IsAffected = func(result *simulate.Result, trace *simulate.Trace) bool {
+		return slices.ContainsFunc(trace.Steps, func(step *simulate.Step) bool {
+			failover := production.GetFailover(step.To)
+			return failover != nil && step.SendTime > result.Origin+int64(failover.Delay-time.Second)
+		})
+	}
+}
