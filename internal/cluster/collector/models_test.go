@@ -17,14 +17,7 @@ func TestModelsApplyFromTheirTimeAfterARestart(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	var versions []string
 	for i, from := range []time.Time{{}, time.Unix(0, baseTime)} {
-		loaded, err := model.Load("../../model/testdata/site.model")
-		requireSuccess(t, err)
-		loaded.Parameters.MaxActivation += int64(i)
-		data, err := loaded.Marshal()
-		requireSuccess(t, err)
-		info, err := f.Client(i).PublishModel(t.Context(), data, from)
-		requireSuccess(t, err)
-		versions = append(versions, info.Version)
+		versions = append(versions, f.publishModel(int64(i), from).Version)
 	}
 	if _, err := f.Client(0).PublishModel(t.Context(), []byte("{}"), time.Time{}); !input.IsError(err) || versions[0] == versions[1] {
 		t.Fatalf("an invalid model returned %v; versions = %v", err, versions)
@@ -65,4 +58,37 @@ func TestModelOfAnEarlierSolverRevisionIsFoundByBothVersions(t *testing.T) {
 			t.Errorf("FindModel(%q): wrong model or error %v", version, err)
 		}
 	}
+}
+
+// publishModel publishes the test model in one of its variants.
+func (f *fixture) publishModel(variant int64, from time.Time) api.ModelInfo {
+	f.t.Helper()
+	loaded, err := model.Load("../../model/testdata/site.model")
+	requireSuccess(f.t, err)
+	loaded.Parameters.MaxActivation += variant
+	data, err := loaded.Marshal()
+	requireSuccess(f.t, err)
+	info, err := f.Client(0).PublishModel(f.t.Context(), data, from)
+	requireSuccess(f.t, err)
+	return info
+}
+
+func TestLaterModelLeavesThePastAloneByDefault(t *testing.T) {
+	f := startFixture(t, 2, collectortest.Options{})
+	checkVersion := func(at int64, expected string) {
+		t.Helper()
+		if description, err := f.uploader.DescribeHost(t.Context(), "h", at); err != nil || description.ModelVersion != expected ||
+			description.IsKnown != (expected != "") || description.IsKnown != (len(description.Addresses) > 0) {
+			t.Errorf("description %+v and error %v, expected the version %q", description, err, expected)
+		}
+	}
+	checkVersion(baseTime, "")
+	first, second := f.publishModel(0, time.Time{}), f.publishModel(1, time.Time{})
+	checkVersion(baseTime, first.Version)
+	checkVersion(time.Now().Add(time.Minute).UnixNano(), second.Version)
+	if repeated := f.publishModel(1, time.Time{}); !repeated.From.Equal(second.From) {
+		t.Errorf("a repeated publication applies from %v, expected %v", repeated.From, second.From)
+	}
+	f.publishModel(1, api.AllTime)
+	checkVersion(baseTime, second.Version)
 }

@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"kilntrace/internal/base/input"
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/collectortest"
@@ -185,21 +183,6 @@ func TestCorruptSegmentsAndCatalogAreReplaced(t *testing.T) {
 	f.checkWindow(makeRange(0, 40), makePackets(epoch, 0, 40))
 }
 
-func TestRetentionDeletesAllButHeldSegments(t *testing.T) {
-	f := startFixture(t, 3, collectortest.Options{Configure: func(_ int, config *collector.Config) { config.Retention = 2 * time.Second }})
-	epoch, hold := makeImportEpoch(1, 0, 40), f.addHold(0, 10, 12)
-	waitForSegmentCount := func(expected int) {
-		for index := range f.Nodes {
-			collectortest.WaitUntil(t, "segments have expired", func() bool { return len(f.readLocalSegments(index, makeRange(0, 40))) <= expected })
-		}
-	}
-	f.uploadTiles(epoch, 0, 40)
-	waitForSegmentCount(2)
-	f.checkWindow(makeRange(0, 40), makePackets(epoch, 10, 12), makeMissing(0, 10, timeline.Expired), makeMissing(12, 40, timeline.Expired))
-	requireSuccess(t, f.Client(1).ReleaseHold(t.Context(), hold.ID))
-	waitForSegmentCount(0)
-}
-
 func TestBadConfigurationsAreRefused(t *testing.T) {
 	f := startFixture(t, 1, collectortest.Options{})
 	checkRefusal := func(config collector.Config, expectedMessage string) {
@@ -240,4 +223,16 @@ func TestRepairResumesWhenACollectorAcceptsWritesAgain(t *testing.T) {
 	})
 	f.Nodes[2].GetReplica().RequireFreeBytes(0)
 	f.waitForCopies(0, 1, 3)
+}
+
+func TestDeletedActiveFileIsReplaced(t *testing.T) {
+	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, 16)
+	f.waitForCopies(0, 16, 3)
+	requireSuccess(t, os.Remove(filepath.Join(f.Directories[1], "segments/0000000000.data")))
+	f.uploadTiles(epoch, 16, 32)
+	f.waitForCopies(0, 32, 3)
+	if lostCount := f.Nodes[1].GetReplica().GetUsage().CorruptCount; lostCount != 16 {
+		t.Errorf("%d records count as lost, expected 16", lostCount)
+	}
 }

@@ -46,9 +46,6 @@ func (n *Node) GetOwner(host string) api.Member { return n.cluster.GetOwner(host
 // RankOwners returns LiveMembers, those most likely to hold the data of host at the given time first.
 func (n *Node) RankOwners(host string, at int64) []api.Member { return n.cluster.RankOwners(host, at) }
 
-// PeerClient returns a client of member with this collector's credentials.
-func (n *Node) PeerClient(member api.Member) *api.Client { return n.cluster.GetBulkClient(member) }
-
 // Endpoint returns the transport of the calls that services make between collectors.
 func (n *Node) Endpoint() *rpc.Endpoint { return n.cluster.Endpoint }
 
@@ -94,11 +91,6 @@ func (n *Node) ListPending(ctx context.Context, maxAge time.Duration) ([]api.Pen
 	return n.reader.ListPending(ctx, maxAge)
 }
 
-// WaitForFlush is read.Reader.WaitForFlush.
-func (n *Node) WaitForFlush(ctx context.Context, host string, span timeline.Range, timeout time.Duration) {
-	n.reader.WaitForFlush(ctx, host, span, timeout)
-}
-
 // GetExtents is status.Reporter.GetExtents.
 func (n *Node) GetExtents(ctx context.Context) map[string]timeline.Range {
 	return n.status.GetExtents(ctx)
@@ -112,9 +104,6 @@ func (n *Node) GetCoverageVersion(span timeline.Range, hosts ...string) uint64 {
 
 // CoverageGeneration returns a number that changes whenever a result of GetCoverageVersion may.
 func (n *Node) CoverageGeneration() uint64 { return n.cluster.GetState().CoverageIndex }
-
-// CoverageVersion returns a number that changes whenever a range of host changes owner.
-func (n *Node) CoverageVersion(host string) uint64 { return n.cluster.GetState().Hosts[host].Version }
 
 // ListRepeatedRanges returns the time in span that the clock of a selected host passed twice.
 func (n *Node) ListRepeatedRanges(span timeline.Range, isSelected func(host string) bool) (missing []timeline.Missing) {

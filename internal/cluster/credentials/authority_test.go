@@ -1,15 +1,19 @@
 package credentials
 
 import (
+	"bytes"
+	"log"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"software.sslmate.com/src/go-pkcs12"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/testutil"
 )
 
 func TestInitializeAddsOnlyWhatIsMissing(t *testing.T) {
@@ -47,5 +51,26 @@ func TestBrowserArchiveHoldsTheReader(t *testing.T) {
 	password, _ := os.ReadFile(filepath.Join(directory, "reader.p12.password"))
 	if _, certificate, err := pkcs12.Decode(archive, strings.TrimSpace(string(password))); err != nil || GetHolder(certificate).Role != Reader {
 		t.Errorf("Decode returned %v, %v", certificate, err)
+	}
+}
+
+func TestLoadRefusesAnExpiredCertificateAndWarnsOfAPublicKeyFile(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) { // its clock starts in 2000
+		_, err := Initialize(directory, Request{})
+		testutil.NoError(t, err)
+		var logged bytes.Buffer
+		defer log.SetOutput(log.Writer())
+		log.SetOutput(&logged)
+		for mode, expected := range map[os.FileMode]bool{0o600: false, 0o440: false, 0o644: true} {
+			logged.Reset()
+			testutil.NoError(t, os.Chmod(filepath.Join(directory, "admin.pem"), mode))
+			if _, err := Load(filepath.Join(directory, "admin.pem")); err != nil || strings.Contains(logged.String(), "chmod 600") != expected {
+				t.Errorf("mode %o: error %v and log %q", mode, err, logged.String())
+			}
+		}
+	})
+	if _, err := Load(filepath.Join(directory, "reader.pem")); !input.IsError(err) || !strings.Contains(err.Error(), "expired at 2009") {
+		t.Errorf("error %v, expected an input error that names the expiry", err)
 	}
 }

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// PeriodLength is the time in nanoseconds for which one collector presolves a host. Each change of
-	// collector decodes a few seconds twice.
-	PeriodLength = 64 * timeline.SlotLength
 	// CopyCount is the number of collectors that store each segment.
 	CopyCount = 3
 	// AcknowledgeCount is the number of durable copies that an acknowledgement requires.

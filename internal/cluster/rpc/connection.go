@@ -4,10 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"sync/atomic"
-	"time"
 
 	"kilntrace/internal/cluster/api"
 )
@@ -16,42 +13,44 @@ var errQueueFull = errors.New("the queue of unsent calls is full")
 
 // call is a request that awaits its response.
 type call struct {
-	session             *Session
-	request             []byte
-	index               int
-	responses           chan<- Response
-	isBatched, isResent bool
+	session   *Session
+	request   []byte
+	isBatched bool
+	response  chan response // receives at most one
+
+	// peer.mutex guards these fields.
+	connection *clientConnection
+	id         uint32
+	isResent   bool
+}
+
+type response struct {
+	data []byte
+	err  error
 }
 
 // openSession is the state of a Session on one connection.
 type openSession struct {
-	id           uint32
-	pendingCount int
-	idleTime     time.Duration
+	id     uint32
+	detach func() bool // stops waiting for the end of the Session
 }
 
 // clientConnection is the sending end of the calls to one peer. It accepts calls while it is still connecting.
 type clientConnection struct {
-	peer          *peer
-	writer        *frameWriter
-	close         context.CancelCauseFunc
-	sessionOpened signal
-	hasReceived   atomic.Bool // since the monitor's last check
+	peer   *peer
+	writer *frameWriter
+	close  context.CancelCauseFunc
 
 	// peer.mutex guards these fields.
-	calls    map[uint32]call
-	sessions map[*Session]*openSession
+	calls    map[uint32]*call
+	sessions map[*Session]openSession
 	// Ids wrap around, long after their previous use has ended.
 	lastCallID, lastSessionID uint32
 }
 
 func startConnection(p *peer) *clientConnection {
 	ctx, cancel := context.WithCancelCause(p.endpoint.lifetime)
-	c := &clientConnection{
-		peer: p, writer: newFrameWriter(ctx), close: cancel, sessionOpened: newSignal(),
-		calls: map[uint32]call{}, sessions: map[*Session]*openSession{},
-	}
-	go c.monitorPeer(ctx)
+	c := &clientConnection{peer: p, writer: newFrameWriter(ctx), close: cancel, calls: map[uint32]*call{}, sessions: map[*Session]openSession{}}
 	go c.runConnection(ctx)
 	return c
 }
@@ -61,91 +60,93 @@ func (c *clientConnection) runConnection(ctx context.Context) {
 	stream, err := endpoint.client.ForMember(c.peer.member).OpenStream(ctx, endpoint.path)
 	wasOpen := err == nil
 	if wasOpen {
-		c.recordReceipt()
 		context.AfterFunc(ctx, func() { stream.Close() })
 		go func() { c.close(c.writer.writeFrames(ctx, stream, &endpoint.WriteCount)) }()
 		err = c.readResponses(stream)
-	} else {
-		c.peer.markSuspect()
 	}
 	c.close(err)
-	for _, pending := range c.detachCalls() {
-		if wasOpen && !pending.isResent { // the peer may have restarted since the connection's last use
+	c.detachCalls(wasOpen, context.Cause(ctx))
+}
+
+// detachCalls makes later calls use a new connection. If this one was open, the peer may have restarted since its last
+// use, so each pending call is sent once more. The others fail with err.
+func (c *clientConnection) detachCalls(wasOpen bool, err error) {
+	c.peer.mutex.Lock()
+	defer c.peer.mutex.Unlock()
+	for _, session := range c.sessions {
+		session.detach()
+	}
+	calls := c.calls
+	c.calls, c.sessions = nil, nil
+	c.peer.connection = nil
+	for _, pending := range calls {
+		if wasOpen && !pending.isResent {
 			pending.isResent = true
-			c.peer.sendCall(pending)
+			c.peer.getConnection().enqueueCall(pending)
 		} else {
-			c.failCall(pending, context.Cause(ctx))
+			pending.response <- response{err: err}
 		}
 	}
 }
 
-// detachCalls makes later calls use a new connection, and returns the pending ones.
-func (c *clientConnection) detachCalls() (calls map[uint32]call) {
-	c.peer.mutex.Lock()
-	defer c.peer.mutex.Unlock()
-	calls, c.calls, c.sessions, c.peer.connection = c.calls, nil, nil, nil
-	return calls
-}
-
-func (c *clientConnection) failCall(failed call, err error) {
-	failed.responses <- Response{Index: failed.index, Err: fmt.Errorf("call %s on %s: %w", failed.session.service, c.peer.member.Address, err)}
-}
-
 // enqueueCall requires peer.mutex.
-func (c *clientConnection) enqueueCall(next call) {
-	if len(next.request) > maxRequestSize {
-		c.failCall(next, fmt.Errorf("request of %d bytes exceeds the limit of %d", len(next.request), maxRequestSize))
-		return
-	} else if c.writer.isFull() {
-		c.failCall(next, errQueueFull)
-		return
-	}
-	session := c.sessions[next.session]
-	if session == nil {
-		c.lastSessionID++
-		session = &openSession{id: c.lastSessionID}
-		c.sessions[next.session] = session
-		c.writer.enqueueFrame(next.session.encodeOpenFrame(session.id), true)
-		c.sessionOpened.notify()
-	}
+func (c *clientConnection) enqueueCall(next *call) {
+	next.connection = c
 	c.lastCallID++
-	c.calls[c.lastCallID] = next
-	session.pendingCount, session.idleTime = session.pendingCount+1, 0
+	next.id = c.lastCallID
+	if c.writer.isFull() {
+		next.response <- response{err: errQueueFull}
+		return
+	}
+	c.calls[next.id] = next
 	kind := callFrame
 	if next.isBatched {
 		kind = batchedCallFrame
 	}
-	c.writer.enqueueFrame(frame{kind, c.lastCallID, session.id, next.request}, next.isBatched)
+	c.writer.enqueueFrame(frame{kind, next.id, c.getSessionID(next.session), next.request}, next.isBatched)
+}
+
+// getSessionID opens session on this connection if necessary. It requires peer.mutex.
+func (c *clientConnection) getSessionID(session *Session) uint32 {
+	if open, found := c.sessions[session]; found {
+		return open.id
+	}
+	c.lastSessionID++
+	c.sessions[session] = openSession{c.lastSessionID, context.AfterFunc(session.ctx, func() { c.closeSession(session) })}
+	c.writer.enqueueFrame(session.encodeOpenFrame(c.lastSessionID), true)
+	return c.lastSessionID
+}
+
+func (c *clientConnection) closeSession(session *Session) {
+	c.peer.mutex.Lock()
+	defer c.peer.mutex.Unlock()
+	if open, found := c.sessions[session]; found {
+		delete(c.sessions, session)
+		c.writer.enqueueFrame(frame{kind: closeFrame, argument: open.id}, true)
+	}
 }
 
 // readResponses delivers responses until the connection fails.
 func (c *clientConnection) readResponses(stream io.Reader) error {
-	for reader := bufio.NewReaderSize(monitoredReader{stream, c}, readBufferSize); ; {
+	for reader := bufio.NewReaderSize(stream, readBufferSize); ; {
 		next, err := readFrame(reader, maxResponseSize)
 		switch {
 		case err != nil:
 			return err
-		case next.kind == pingFrame:
-			continue
-		case next.kind != resultFrame && next.kind != errorFrame:
-			return fmt.Errorf("unexpected frame of kind %d", next.kind)
-		}
-		switch finished, found := c.takeCall(next.callID); {
-		case !found: // its session has ended
+		case next.kind == resultFrame:
+			c.finishCall(next.callID, response{data: next.data})
 		case next.kind == errorFrame:
-			c.failCall(finished, &api.Error{Status: int(next.argument), Message: string(next.data)})
-		default:
-			finished.responses <- Response{Index: finished.index, Data: next.data}
+			c.finishCall(next.callID, response{err: &api.Error{Status: int(next.argument), Message: string(next.data)}})
 		}
 	}
 }
 
-func (c *clientConnection) takeCall(id uint32) (taken call, found bool) {
+func (c *clientConnection) finishCall(id uint32, result response) {
 	c.peer.mutex.Lock()
-	defer c.peer.mutex.Unlock()
-	if taken, found = c.calls[id]; found {
-		delete(c.calls, id)
-		c.sessions[taken.session].pendingCount--
+	finished := c.calls[id]
+	delete(c.calls, id)
+	c.peer.mutex.Unlock()
+	if finished != nil { // otherwise its caller has left
+		finished.response <- result
 	}
-	return taken, found
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A connection carries frames in both directions: kind (1 byte), call id (4), argument (4), data length (4),
-// data. Integers are little-endian.
+// data. Integers are little-endian. A receiver skips a frame of an unknown kind.
 const (
 	frameHeaderSize = 13
 	maxRequestSize  = 16 << 20
@@ -25,7 +25,6 @@ const (
 	batchedCallFrame                  // a callFrame whose response may wait for batchDelay
 	resultFrame                       // data: result
 	errorFrame                        // argument: HTTP status; data: message
-	pingFrame                         // the server returns it
 )
 
 type frame struct {

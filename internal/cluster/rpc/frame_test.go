@@ -11,7 +11,7 @@ import (
 // FuzzServerConnection checks that no sequence of frames makes a server panic.
 func FuzzServerConnection(f *testing.F) {
 	var seed []byte
-	for _, next := range []frame{{openFrame, 0, 1, []byte("echo\x00")}, {callFrame, 3, 1, []byte("data")}, {kind: pingFrame}, {closeFrame, 0, 1, nil}} {
+	for _, next := range []frame{{openFrame, 0, 1, []byte("echo\x00")}, {callFrame, 3, 1, []byte("data")}, {kind: errorFrame + 1}, {closeFrame, 0, 1, nil}} {
 		seed = appendFrame(seed, next)
 	}
 	f.Add(seed)

@@ -15,5 +15,4 @@ func (e *Endpoint) RegisterMetrics(metrics promauto.Factory) {
 	exportCount("peer_calls_total", "Tasks, reads and other calls sent to other collectors for queries.", &e.CallCount)
 	exportCount("peer_writes_total", "Network writes that carried such calls or their responses.", &e.WriteCount)
 	exportCount("peer_hedges_total", "Calls that were duplicated because their collector was slow.", &e.HedgeCount)
-	exportCount("peer_suspicions_total", "Times that another collector went silent or refused a connection.", &e.SuspicionCount)
 }

@@ -3,9 +3,12 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"runtime"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,20 +32,26 @@ func expectEcho(t *testing.T, session *rpc.Session, target api.Member, request [
 	}
 }
 
+// runConcurrently calls run with each index below count, and waits for all.
+func runConcurrently(count int, run func(index int)) {
+	var calls sync.WaitGroup
+	for index := range count {
+		calls.Go(func() { run(index) })
+	}
+	calls.Wait()
+}
+
 func TestCallsShareWritesAndGetTheirOwnResults(t *testing.T) {
 	const callCount = rpc.MaxCallsInProgress
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with idle processors, the number of writes depends on timing
 	for _, ctx := range []context.Context{t.Context(), rpc.WithBatching(t.Context())} {
 		endpoint, session := newSession(ctx, t)
-		target, responses := rpctest.StartPeer(t, rpctest.NewEndpoint(t, echoService)), make(chan rpc.Response, callCount)
-		for index := range callCount {
-			session.StartCall(ctx, target, []byte(strconv.Itoa(index)), index, responses)
-		}
-		for range callCount {
-			if response := <-responses; string(response.Data) != strconv.Itoa(response.Index) {
-				t.Fatalf("call %d has result %q and error %v", response.Index, response.Data, response.Err)
+		target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, echoService))
+		runConcurrently(callCount, func(index int) {
+			if result, err := session.Call(ctx, target, []byte(strconv.Itoa(index))); string(result) != strconv.Itoa(index) {
+				t.Errorf("call %d has result %q and error %v", index, result, err)
 			}
-		}
+		})
 		if writeCount := endpoint.WriteCount.Load(); writeCount > callCount/10 {
 			t.Errorf("%d calls took %d writes", callCount, writeCount)
 		}
@@ -50,19 +59,14 @@ func TestCallsShareWritesAndGetTheirOwnResults(t *testing.T) {
 }
 
 func TestLargeResponsesWaitForQueueCapacity(t *testing.T) {
-	const callCount = 8
-	result := make([]byte, 12<<20)
-	target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) { return result, nil })))
+	expected := make([]byte, 12<<20)
+	target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) { return expected, nil })))
 	_, session := newSession(t.Context(), t)
-	responses := make(chan rpc.Response, callCount)
-	for index := range callCount {
-		session.StartCall(t.Context(), target, nil, index, responses)
-	}
-	for range callCount {
-		if response := <-responses; len(response.Data) != len(result) {
-			t.Errorf("result of %d bytes and error %v", len(response.Data), response.Err)
+	runConcurrently(8, func(int) {
+		if result, err := session.Call(t.Context(), target, nil); len(result) != len(expected) {
+			t.Errorf("result of %d bytes and error %v", len(result), err)
 		}
-	}
+	})
 }
 
 func TestFailedCallKeepsItsStatusAndTheConnection(t *testing.T) {
@@ -121,42 +125,55 @@ func TestCallIsResentAfterItsConnectionBreaks(t *testing.T) {
 	expectEcho(t, session, target, []byte("echo"))
 }
 
-func TestSilentPeerIsSuspectButABusyOneIsNot(t *testing.T) {
-	silent := rpctest.StartPeer(t, rpctest.SilentHandler)
-	busy := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) {
-		time.Sleep(1200 * time.Millisecond)
-		return nil, nil
-	})))
-	endpoint, session := newSession(t.Context(), t)
-	session.StartCall(t.Context(), silent, nil, 0, make(chan rpc.Response, 1))
-	if _, err := session.Call(t.Context(), busy, nil); err != nil || endpoint.IsSuspect(busy) || !endpoint.IsSuspect(silent) {
-		t.Errorf("error %v; the busy peer is suspect: %t; the silent one: %t", err, endpoint.IsSuspect(busy), endpoint.IsSuspect(silent))
+func TestCallToASilentPeerEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, session := newSession(t.Context(), t)
+	if _, err := session.Call(ctx, rpctest.StartPeer(t, rpctest.SilentHandler), nil); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("error %v, expected the deadline", err)
 	}
 }
 
 func TestExcessCallsAreRefusedAndOtherServicesContinue(t *testing.T) {
-	const callCount, excessCount = rpc.MaxCallsInProgress + 100, 100
+	const excessCount = 100
 	release := make(chan struct{})
 	server := rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) {
 		<-release
 		return nil, nil
 	}))
 	server.RegisterService("echo", echoService)
-	target, responses := rpctest.StartPeer(t, server), make(chan rpc.Response, callCount)
+	target := rpctest.StartPeer(t, server)
 	endpoint, session := newSession(t.Context(), t)
-	for index := range callCount {
-		session.StartCall(t.Context(), target, nil, index, responses)
+	var refusedCount atomic.Int32
+	runConcurrently(rpc.MaxCallsInProgress+excessCount, func(int) {
+		_, err := session.Call(t.Context(), target, nil)
+		if api.GetStatusCode(err) == http.StatusServiceUnavailable && refusedCount.Add(1) == excessCount {
+			expectEcho(t, endpoint.NewSession(t.Context(), "echo", nil), target, []byte("echo"))
+			close(release)
+		}
+	})
+	if refusedCount.Load() != excessCount {
+		t.Errorf("%d calls were refused, expected %d", refusedCount.Load(), excessCount)
 	}
-	for range excessCount {
-		if response := <-responses; api.GetStatusCode(response.Err) != http.StatusServiceUnavailable {
-			t.Fatalf("error %v, expected status 503", response.Err)
+}
+
+func TestMethodRunsLocallyOrOnItsPeer(t *testing.T) {
+	newGreeter := func(name string) (*rpc.Endpoint, *rpc.Method[[]string, string]) {
+		endpoint := rpctest.NewEndpoint(t, nil)
+		endpoint.SelfID = name
+		return endpoint, rpc.NewJSONMethod(endpoint, "join", func(_ context.Context, words []string) (string, error) {
+			return strings.Join(append(words, name), " "), nil
+		})
+	}
+	client, method := newGreeter("local")
+	server, _ := newGreeter("remote")
+	remote := rpctest.StartPeer(t, server)
+	for target, expected := range map[api.Member]string{{ID: "local"}: "a b local", remote: "a b remote"} {
+		if actual, err := method.Call(t.Context(), target, []string{"a", "b"}); actual != expected {
+			t.Errorf("response %q and error %v, expected %q", actual, err, expected)
 		}
 	}
-	expectEcho(t, endpoint.NewSession(t.Context(), "echo", nil), target, []byte("echo"))
-	close(release)
-	for range callCount - excessCount {
-		if response := <-responses; response.Err != nil {
-			t.Fatal(response.Err)
-		}
+	if _, err := client.NewSession(t.Context(), "join", nil).Call(t.Context(), remote, []byte("{")); api.GetStatusCode(err) != http.StatusBadRequest {
+		t.Errorf("a malformed request returned %v, expected status 400", err)
 	}
 }

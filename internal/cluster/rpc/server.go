@@ -62,10 +62,7 @@ type serverSession struct {
 // handleFrame blocks only to refuse a call while the peer reads no responses. It returns an error if next violates the protocol.
 func (c *serverConnection) handleFrame(ctx context.Context, next frame) error {
 	switch session := c.sessions[next.argument]; {
-	case next.kind == pingFrame:
-		if !c.writer.isFull() {
-			c.writer.enqueueFrame(frame{kind: pingFrame}, false)
-		}
+	case next.kind > errorFrame:
 	case next.kind == openFrame && session == nil:
 		c.sessions[next.argument] = c.openSession(ctx, next.data)
 	case next.kind == closeFrame && session != nil:

@@ -1,13 +1,15 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"kilntrace/internal/cluster/api"
 )
 
 // Session is a group of calls to one service that share a header and are cancelled together. The header
-// travels with the first call to each peer, and again after a pause. A Session is safe for concurrent use.
+// travels with the first call to each peer. A Session is safe for concurrent use.
 type Session struct {
 	endpoint     *Endpoint
 	ctx          context.Context
@@ -29,28 +31,24 @@ func (s *Session) encodeOpenFrame(sessionID uint32) frame {
 	return frame{kind: openFrame, argument: sessionID, data: data}
 }
 
-// Response is the outcome of one call. The error of a Handler arrives as an api.Error.
-type Response struct {
-	Index int // of the call's target
-	Data  []byte
-	Err   error
-}
-
-// StartCall sends request to target without blocking. Exactly one Response with the given index is sent to
-// responses, which must have buffer space for it.
-func (s *Session) StartCall(ctx context.Context, target api.Member, request []byte, index int, responses chan<- Response) {
-	s.endpoint.CallCount.Add(1)
-	s.endpoint.findPeer(target).sendCall(call{session: s, request: request, index: index, responses: responses, isBatched: hasBatching(ctx)})
-}
-
-// Call returns the result of request on target.
+// Call returns the result of request on target. The error of a Handler arrives as an api.Error. A target that does not
+// respond delays it until ctx or the Session ends.
 func (s *Session) Call(ctx context.Context, target api.Member, request []byte) ([]byte, error) {
-	responses := make(chan Response, 1)
-	s.StartCall(ctx, target, request, 0, responses)
-	select {
-	case response := <-responses:
-		return response.Data, response.Err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	if len(request) > maxRequestSize {
+		return nil, fmt.Errorf("call %s: request of %d bytes exceeds the limit of %d", s.service, len(request), maxRequestSize)
 	}
+	s.endpoint.CallCount.Add(1)
+	peer, next := s.endpoint.findPeer(target), &call{session: s, request: request, isBatched: hasBatching(ctx), response: make(chan response, 1)}
+	peer.sendCall(next)
+	select {
+	case result := <-next.response:
+		if result.err != nil {
+			return nil, fmt.Errorf("call %s on %s: %w", s.service, target.Address, result.err)
+		}
+		return result.data, nil
+	case <-ctx.Done():
+	case <-s.ctx.Done():
+	}
+	peer.forgetCall(next)
+	return nil, cmp.Or(context.Cause(ctx), context.Cause(s.ctx))
 }

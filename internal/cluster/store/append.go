@@ -63,6 +63,7 @@ func (s *Store) Append(records []Record) (PartitionID, error) {
 			err = s.rotate(current)
 		} else if errors.Is(err, errUnlinked) {
 			err = s.removeLostPartition(current.partition.ID)
+			entries, _ = encodeRecords(buffer, records) // the write has bound them to their offsets
 		}
 		if errors.Is(err, syscall.ENOSPC) {
 			return 0, ErrFull

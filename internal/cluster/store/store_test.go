@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/fileutil"
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 )
 
@@ -275,5 +276,48 @@ func TestUnreadableSectorsLoseOnlyTheirRecords(t *testing.T) {
 	s = openStore(t, files, Options{})
 	if isStored(t, s, makeRecord(1, 0)) || !isStored(t, s, makeRecord(1, 20)) {
 		t.Error("expected to lose record 0, in the unreadable sector, and to keep record 20")
+	}
+}
+
+func TestFullStoreShrinksToTheKeptRecords(t *testing.T) {
+	files := newMemoryFileSystem()
+	s, now := openStore(t, files, Options{MaxBytes: 4000}), time.Unix(1000, 0)
+	var records []Record
+	for err := error(nil); !errors.Is(err, ErrFull); {
+		records = append(records, makeRecord(1, len(records)))
+		_, err = s.Append(records[len(records)-1:])
+	}
+	testutil.NoError(t, s.Seal())
+	s.ListExpired(now, now)
+	entries, err := s.ListLatestEntries(0)
+	testutil.NoError(t, errors.Join(err, s.Compact(0, entries[3:5])))
+	appendRecords(t, s, records[len(records)-1])
+	if expired := s.ListExpired(now.Add(time.Hour), now.Add(time.Second)); !slices.Equal(expired, []PartitionID{1}) {
+		t.Errorf("expired partitions %v, expected the compacted one", expired)
+	}
+	reopened := openStore(t, files.simulatePowerLoss(rand.New(rand.NewPCG(1, 1))), Options{})
+	for index, record := range records[:len(records)-1] {
+		if isKept := index == 3 || index == 4; isStored(t, s, record) != isKept || isKept && !isStored(t, reopened, record) {
+			t.Errorf("record %d: expected it to be stored: %t", index, isKept)
+		}
+	}
+}
+
+func TestDeletedActiveFileIsNoticedByAppendsAndReads(t *testing.T) {
+	for _, isReadFirst := range []bool{false, true} {
+		files := newMemoryFileSystem()
+		s := openStore(t, files, Options{})
+		appendRecords(t, s, makeRecord(1, 0), makeRecord(1, 1))
+		testutil.NoError(t, files.Remove(PartitionID(0).dataName()))
+		if isReadFirst && isStored(t, s, makeRecord(1, 0)) {
+			t.Error("a record of the deleted file was read")
+		}
+		appendRecords(t, s, makeRecord(1, 2))
+		if usage := s.GetUsage(); usage.CorruptCount != 2 || usage.SegmentCount != 1 {
+			t.Errorf("usage %+v, expected 2 lost records and 1 stored", usage)
+		}
+		if !isStored(t, openStore(t, files.simulatePowerLoss(rand.New(rand.NewPCG(1, 1))), Options{}), makeRecord(1, 2)) {
+			t.Error("a record was acknowledged in a deleted file")
+		}
 	}
 }

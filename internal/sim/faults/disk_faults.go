@@ -62,6 +62,19 @@ func (i *injection) flipBits() error {
 	return nil
 }
 
+// damageDerivedFiles deletes or corrupts the derived files of every running collector, which impairs none of them. It then
+// restarts them in turn, so that no cache hides the damage.
+func (i *injection) damageDerivedFiles() error {
+	for _, c := range i.listMembers() {
+		if err := c.disk.DamageFiles(i.random, "derived"); err != nil {
+			return err
+		}
+	}
+	i.waitFor(i.duration)
+	i.finishEvent()
+	return i.restartInTurn()
+}
+
 func (i *injection) eraseDisk() error {
 	return i.crashCollectors(func(c *collector) error { return c.disk.Restore(nil) }, i.impairAny())
 }

@@ -61,7 +61,10 @@ var faultKinds = []*faultKind{
 // lateImport uploads the capture of a host that was absent while the collectors presolved the others.
 var lateImport = &faultKind{"late-import", 0, (*injection).importLateHost}
 
-// lateKindNames are the faults that follow presolving: each can make a run cache stale, damaged or unreachable.
+// derivedDamage follows the late fault of some schedules.
+var derivedDamage = &faultKind{"derived-damage", 0, (*injection).damageDerivedFiles}
+
+// lateKindNames are the faults that follow presolving: each can make derived records stale, damaged or unreachable.
 var lateKindNames = []string{"model-publication", "bit-flips", "full-disk", "kill", "power-loss-all", "restart-all", "old-disk", "partition"}
 
 // ListKinds returns the names of the kinds of fault.

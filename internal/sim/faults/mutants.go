@@ -38,9 +38,8 @@ var mutations = map[string]mutation{
 		answer.Traces = answer.Traces[:0:0]
 		for _, t := range byID { answer.Traces = append(answer.Traces, t) }`,
 	},
-	"forget-spool":     {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
-	"other-model-runs": {"kilntrace/internal/engine/query", `runcache\.Key\{ModelVersion: e\.version, `, `runcache.Key{`},
-	"damaged-runs":     {"kilntrace/internal/engine/runcache", `xxhash\.Sum64\(data\) != stored\.checksum`, `false`},
+	"forget-spool":    {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
+	"damaged-records": {"kilntrace/internal/cluster/store", `byteOrder\.Uint32\(data\[4:\]\)\^offset != crc32\.Checksum\(data\[8:\], checksumTable\)`, `false`},
 }
 
 // ListMutants returns the names of the deliberate defects.

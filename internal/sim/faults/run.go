@@ -61,7 +61,7 @@ func (s *Schedule) Run(ctx context.Context, kilntrace, previous testbed.Program,
 }
 
 func (s *site) runPhases(ctx context.Context) error {
-	for _, runPhase := range []func(context.Context) error{s.startCluster, s.startCapture, s.runLoad, s.finishUploads, s.runLateFault, s.finishRun} {
+	for _, runPhase := range []func(context.Context) error{s.startCluster, s.startCapture, s.runLoad, s.finishUploads, s.runLateFaults, s.finishRun} {
 		if err := runPhase(ctx); err != nil {
 			return err
 		}
@@ -91,7 +91,7 @@ func (s *site) runLoad(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	random := newRandom(s.schedule.Seed, agentStream)
 	for _, h := range s.hosts {
-		if s.schedule.lateStep.kind == lateImport && h == s.getLateHost() {
+		if s.schedule.hasLateImport() && h == s.getLateHost() {
 			continue
 		}
 		if s.schedule.Imports {
@@ -153,18 +153,24 @@ func (s *site) finishUploads(ctx context.Context) error {
 	return waitAllReady(ctx, s.listMembers())
 }
 
-// runLateFault injects a fault into collectors with filled run caches, and queries them meanwhile.
-func (s *site) runLateFault(ctx context.Context) error {
-	if s.schedule.lateStep.kind == nil {
-		return nil
+func (s *site) runLateFaults(ctx context.Context) error {
+	for _, next := range s.schedule.lateSteps {
+		if err := s.runLateFault(ctx, next); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// runLateFault injects a fault into collectors that have stored their derived records, and queries them meanwhile.
+func (s *site) runLateFault(ctx context.Context, next step) error {
 	addresses := listAddresses(s.listMembers())
 	s.user.WaitForPresolving(ctx, addresses)
 	var isDone atomic.Bool
 	var group errgroup.Group
 	group.Go(func() error {
 		defer isDone.Store(true)
-		return s.injectFault(ctx, s.schedule.lateStep, newRandom(s.schedule.Seed, lateFaultStream))
+		return s.injectFault(ctx, next, newRandom(s.schedule.Seed, lateFaultStream))
 	})
 	s.user.SendQueriesUntil(ctx, newRandom(s.schedule.Seed, queryStream), addresses, queryInterval, &isDone)
 	return group.Wait()

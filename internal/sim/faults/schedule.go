@@ -22,7 +22,7 @@ type Schedule struct {
 	Skew           time.Duration // delays the replay of one host, whose packets then look as if its clock were ahead
 	AddsHolds      bool          // so many that the catalog is compacted, and a returning collector needs a snapshot
 	steps          []step
-	lateStep       step // starts once the captures are uploaded and presolved; its kind may be nil
+	lateSteps      []step // each starts once the captures are uploaded and presolved
 }
 
 // step is one fault of a schedule.
@@ -79,7 +79,7 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 		}
 	}
 	s.CollectorCount = cmp.Or(options.CollectorCount, s.CollectorCount)
-	err = errors.Join(err, s.addLateStep(options))
+	err = errors.Join(err, s.addLateSteps(options))
 	if random := newRandom(seed, variationStream); len(options.Kinds) == 0 {
 		s.Skew, s.AddsHolds = skews[random.IntN(len(skews))], random.IntN(3) == 0
 	}
@@ -92,24 +92,34 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 // skews is mostly 0. The other values lie on both sides of stitch.MaxSkew.
 var skews = [12]time.Duration{300 * time.Millisecond, 1900 * time.Millisecond, 2500 * time.Millisecond}
 
-func (s *Schedule) addLateStep(options ScheduleOptions) error {
+func (s *Schedule) addLateSteps(options ScheduleOptions) (err error) {
 	random := newRandom(s.Seed, lateScheduleStream)
-	s.lateStep.duration = drawDuration(random, time.Second/10, 2*time.Second)
+	duration := drawDuration(random, time.Second/10, 2*time.Second)
+	var kinds []*faultKind
 	switch {
 	case options.LateKind == lateImport.name:
-		if s.lateStep.kind, s.Imports = lateImport, true; s.hasTrait(needsCapture) {
+		if s.hasTrait(needsCapture) {
 			return input.Errorf("%s needs agents that import files, and one of the faults %v needs a live capture", lateImport.name, options.Kinds)
 		}
+		kinds, s.Imports = append(kinds, lateImport), true
+	case options.LateKind == derivedDamage.name:
+		kinds = append(kinds, derivedDamage)
 	case options.LateKind != "":
-		kinds, err := findKinds([]string{options.LateKind}, lateKindNames)
-		if len(kinds) > 0 {
-			s.lateStep.kind = kinds[0]
-		}
-		return err
+		kinds, err = findKinds([]string{options.LateKind}, lateKindNames)
 	case len(options.Kinds) == 0:
-		s.lateStep.kind = s.drawLateKind(random)
+		kinds = append(kinds, s.drawLateKind(random))
+		if random.IntN(3) == 0 {
+			kinds = append(kinds, derivedDamage)
+		}
 	}
-	return nil
+	for _, kind := range kinds {
+		s.lateSteps = append(s.lateSteps, step{kind: kind, duration: duration})
+	}
+	return err
+}
+
+func (s *Schedule) hasLateImport() bool {
+	return len(s.lateSteps) > 0 && s.lateSteps[0].kind == lateImport
 }
 
 // drawLateKind never returns a second fault that destroys data.
@@ -155,8 +165,8 @@ func (s *Schedule) String() string {
 	for _, next := range s.steps {
 		text += fmt.Sprintf(" %s@%v+%v", next.kind.name, next.start, next.duration)
 	}
-	if s.lateStep.kind != nil {
-		text += fmt.Sprintf(" %s@presolved+%v", s.lateStep.kind.name, s.lateStep.duration)
+	for _, next := range s.lateSteps {
+		text += fmt.Sprintf(" %s@presolved+%v", next.kind.name, next.duration)
 	}
 	return text
 }

@@ -25,7 +25,7 @@ func TestSchedulesAreSeededAndWithinThePromises(t *testing.T) {
 			}
 			traits |= next.kind.traits
 		}
-		if late := schedule.lateStep.kind; late.traits&traits&destroysData != 0 || late == lateImport && !schedule.Imports {
+		if late := schedule.lateSteps[0].kind; late.traits&traits&destroysData != 0 || late == lateImport && !schedule.Imports {
 			t.Errorf("seed %d has an incompatible late fault: %v", seed, schedule)
 		}
 	}

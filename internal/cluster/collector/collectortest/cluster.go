@@ -31,6 +31,7 @@ type Cluster struct {
 	t       testing.TB
 	options Options
 	stops   []func() error
+	clients []*api.Client
 }
 
 // Start starts a cluster of count collectors and waits until all are ready.
@@ -49,6 +50,7 @@ func (c *Cluster) Add() {
 	c.t.Helper()
 	index := len(c.Nodes)
 	c.Nodes, c.stops = append(c.Nodes, nil), append(c.stops, nil)
+	c.clients = append(c.clients, nil)
 	c.Addresses, c.Directories = append(c.Addresses, reserveAddress(c.t)), append(c.Directories, filepath.Join(c.t.TempDir(), "data"))
 	c.t.Cleanup(func() { c.Stop(index) })
 	c.start(index, index == 0)
@@ -73,6 +75,9 @@ func (c *Cluster) start(index int, bootstrap bool) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	node, err := collector.Open(config)
+	if err == nil && c.clients[index] == nil {
+		c.clients[index], err = api.NewClient(config.Listen, config.Identity)
+	}
 	if err == nil && c.options.Attach != nil {
 		err = c.options.Attach(ctx, node)
 	}
@@ -82,7 +87,11 @@ func (c *Cluster) start(index int, bootstrap bool) {
 	}
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx) }()
-	c.Nodes[index], c.stops[index] = node, func() error { cancel(); return <-result }
+	c.Nodes[index], c.stops[index] = node, func() error {
+		c.clients[index].Close()
+		cancel()
+		return <-result
+	}
 }
 
 // Stop stops those of the given collectors that are running.
@@ -99,10 +108,8 @@ func (c *Cluster) Stop(indexes ...int) {
 	}
 }
 
-// Client returns a client of a running collector, with that collector's credentials.
-func (c *Cluster) Client(index int) *api.Client {
-	return c.Nodes[index].PeerClient(api.Member{Address: c.Addresses[index]})
-}
+// Client returns a client of a collector, with that collector's credentials.
+func (c *Cluster) Client(index int) *api.Client { return c.clients[index] }
 
 // WaitUntilReady waits until each running collector is ready and sees exactly the running ones as live.
 func (c *Cluster) WaitUntilReady() {

@@ -80,7 +80,7 @@ func Open(cluster *membership.Cluster, directory string, maxBytes int64, metrics
 		droppedRecords: metrics.NewCounter(prometheus.CounterOpts{Name: "derived_dropped_records_total", Help: "Copies of derived records that were not stored."}),
 		fetchedRecords: metrics.NewCounter(prometheus.CounterOpts{Name: "derived_fetched_records_total", Help: "Derived records read from other collectors."}),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "derived_stored_bytes", Help: "Size of this collector's files of derived records."},
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "derived_bytes", Help: "Size of this collector's files of derived records."},
 		func() float64 { return float64(records.GetUsage().StoredBytes) })
 	s.writes = rpc.NewMethod(cluster.Endpoint, "write-derived", recordCodec, rpc.NewJSONCodec[struct{}](), s.acceptCopies)
 	s.reads = rpc.NewMethod(cluster.Endpoint, "read-derived", recordCodec, recordCodec, s.readForPeer)

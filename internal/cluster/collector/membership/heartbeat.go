@@ -24,6 +24,8 @@ const (
 	// Counting intervals instead of time keeps a collector that was itself paused from marking its peers down.
 	maxSilentTickCount = 4
 	heartbeatTimeout   = maxSilentTickCount * heartbeatInterval
+	// suspectSilence is the time without a heartbeat after which reads and tasks prefer other collectors.
+	suspectSilence = heartbeatInterval * 7 / 4
 )
 
 // Heartbeat is a collector's report on itself.
@@ -35,7 +37,7 @@ type Heartbeat struct {
 	Protocol    int                 `json:"protocol"` // api.ProtocolVersion; version 1 sends none
 }
 
-// monitorPeers runs monitorPeer for each member of the roster.
+// monitorPeers is the collector's only failure detector. It runs monitorPeer for each member of the roster.
 func (c *Cluster) monitorPeers(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
@@ -97,6 +99,8 @@ func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
 	previous, state := c.GetPeer(member.ID), Peer{Heartbeat: report, receivedAt: time.Now()}
 	if previous.IsDown() {
 		c.Logger.Info("collector is up", "id", member.ID, "address", member.Address)
+	} else if previous.isSuspect() && !c.IsSelf(member) {
+		c.peers.suspicionCount.Add(1)
 	}
 	c.peers.byID.Store(member.ID, state)
 	if previous.RefusesWrites() && !state.RefusesWrites() {
@@ -109,6 +113,7 @@ func (c *Cluster) recordFailure(member api.Member, err error) {
 	if !state.IsDown() {
 		c.Logger.Warn("collector is down", "id", member.ID, "address", member.Address, "error", err)
 		state.downSince = time.Now()
+		c.peers.suspicionCount.Add(1)
 	}
 	state.HasTimedOut = errors.Is(err, context.DeadlineExceeded)
 	c.peers.byID.Store(member.ID, state)

@@ -27,6 +27,10 @@ type Peer struct {
 // IsDown reports whether the member's heartbeats have stopped.
 func (p Peer) IsDown() bool { return !p.downSince.IsZero() }
 
+func (p Peer) isSuspect() bool {
+	return p.IsDown() || !p.receivedAt.IsZero() && time.Since(p.receivedAt) > suspectSilence
+}
+
 // GetDowntime returns for how long the member has been down, or 0.
 func (p Peer) GetDowntime() time.Duration {
 	if !p.IsDown() {
@@ -44,8 +48,8 @@ func (p Peer) isShedding() bool {
 func (p Peer) RefusesWrites() bool { return p.IsDown() || p.Status.State == api.CollectorFull }
 
 type peerTable struct {
-	byID          sync.Map // of Peer; each key has one writer
-	recoveryCount atomic.Uint64
+	byID                          sync.Map // of Peer; each key has one writer
+	recoveryCount, suspicionCount atomic.Uint64
 }
 
 // GetPeer returns the state of the member with the given id.
@@ -58,10 +62,13 @@ func (c *Cluster) GetPeer(id string) Peer {
 // IsDown is Peer.IsDown.
 func (c *Cluster) IsDown(member api.Member) bool { return c.GetPeer(member.ID).IsDown() }
 
-// IsSuspect reports whether member is down, or so late that other collectors should be asked first.
+// IsSuspect reports whether member is down, or its heartbeat is so late that other collectors should be asked first.
 func (c *Cluster) IsSuspect(member api.Member) bool {
-	return c.IsDown(member) || c.Endpoint.IsSuspect(member)
+	return !c.IsSelf(member) && c.GetPeer(member.ID).isSuspect()
 }
+
+// CountSuspicions returns how many suspicions of other collectors have ended in a heartbeat or a failure.
+func (c *Cluster) CountSuspicions() uint64 { return c.peers.suspicionCount.Load() }
 
 // CountRecoveries returns how often a member has accepted writes again, however short its outage.
 func (c *Cluster) CountRecoveries() uint64 { return c.peers.recoveryCount.Load() }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"time"
 
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
@@ -17,22 +16,18 @@ import (
 
 // This file confirms the ranges that a read has found; replica.Confirmations says why.
 
-// confirmRequest asks for the watermark of an epoch. The collector waits up to Timeout for it to reach End.
+// confirmRequest asks for the replica.Confirmation of an epoch that the caller needs up to End.
 type confirmRequest struct {
-	Host    string
-	Epoch   uint64
-	End     int64
-	Timeout time.Duration `json:",omitempty"`
+	Host  string
+	Epoch uint64
+	End   int64
 }
 
 func (r confirmRequest) getKey() store.EpochKey {
 	return store.EpochKey{Host: store.HashHost(r.Host), Epoch: r.Epoch}
 }
 
-func (r *Reader) confirmLocally(ctx context.Context, request confirmRequest) (replica.Confirmation, error) {
-	if request.Timeout > 0 {
-		r.waitForWatermark(ctx, request)
-	}
+func (r *Reader) confirmLocally(_ context.Context, request confirmRequest) (replica.Confirmation, error) {
 	return r.replica.ConfirmWatermark(request.Host, request.Epoch), nil
 }
 

@@ -30,7 +30,6 @@ type Reader struct {
 	watermarks    *rpc.Method[[]store.EpochKey, watermarkResponse]
 	hedgePolicy   *hedge.Policy[api.Member]
 	limiter       limiter // of the reads for other collectors
-	arrivals      arrivalSignals
 	poller        watermarkPoller
 	peerReads     prometheus.Counter
 }
@@ -44,7 +43,6 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 	r.segments = rpc.NewMethod(cluster.Endpoint, "read", rpc.NewJSONCodec[segmentRequest](), segmentCodec, r.readForPeer)
 	r.confirmations = rpc.NewJSONMethod(cluster.Endpoint, "confirm", r.confirmLocally)
 	r.watermarks = rpc.NewMethod(cluster.Endpoint, "watermarks", epochCodec, watermarkCodec, r.getLocalWatermarks)
-	local.OnStored(r.arrivals.signalArrival)
 	return r
 }
 

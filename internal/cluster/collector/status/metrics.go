@@ -28,6 +28,7 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 	series.addGauge("catalog_index", "Index of the last applied catalog entry.", float64(state.Index))
 	series.addFlag("catalog_current", "1 if a majority of voters confirmed this collector's catalog at the last check.", r.cluster.IsCurrent())
 	series.addFlag("catalog_disk_error", "1 while this collector cannot write its catalog.", r.cluster.GetDiskError() != nil)
+	series.addSample("peer_suspicions_total", "Times that another collector's heartbeats were late or failed.", prometheus.CounterValue, float64(r.cluster.CountSuspicions()))
 	ownedCount := 0
 	for _, name := range r.models.ListHosts(state) {
 		r.collectHost(seriesWriter{output, prometheus.Labels{"host": escapeLabel(name)}}, name, state.Hosts[name].Spans)

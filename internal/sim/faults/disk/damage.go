@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // Snapshot is the content of a disk, by the path of each file in the backing directory. The zero value
@@ -53,6 +54,31 @@ func (d *Disk) FlipBits(random *rand.Rand, flipCount int) error {
 	for _, path := range slices.Sorted(maps.Keys(snapshot)) {
 		if data := bytes.TrimRight(snapshot[path], "\x00"); len(data) > 0 {
 			err = errors.Join(err, flipFileBits(path, data, random, flipCount))
+		}
+	}
+	return err
+}
+
+// DamageFiles deletes, truncates or corrupts each file below the directory with the given name, at random.
+func (d *Disk) DamageFiles(random *rand.Rand, directory string) error {
+	const bytesPerFlip = 1000
+	snapshot, err := d.TakeSnapshot()
+	for _, path := range slices.Sorted(maps.Keys(snapshot)) {
+		data := snapshot[path]
+		if !strings.HasPrefix(path, filepath.Join(d.BackingDirectory, directory)+"/") || len(data) == 0 {
+			continue
+		}
+		var damageErr error
+		switch random.IntN(5) {
+		case 0:
+			damageErr = os.Remove(path)
+		case 1:
+			damageErr = os.Truncate(path, random.Int64N(int64(len(data))))
+		default:
+			damageErr = flipFileBits(path, data, random, 1+len(data)/bytesPerFlip)
+		}
+		if !errors.Is(damageErr, fs.ErrNotExist) {
+			err = errors.Join(err, damageErr)
 		}
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -87,6 +88,10 @@ func (a *answerChecker) findOracle(version string) *oracle {
 	return nil
 }
 
+// agentStateDetail matches the text that says whether an agent is late or silent. It depends on the time of the query, and
+// the oracle has no agents.
+var agentStateDetail = regexp.MustCompile(`("reason":"not_flushed"),"detail":"[^"]*"`)
+
 // checkDistinctAnswers goes backwards, so that the oracle's caches fill in another order than the cluster's.
 func (a *answerChecker) checkDistinctAnswers(ctx context.Context) error {
 	decompressor, _ := zstd.NewReader(nil) // fails only for invalid options
@@ -101,7 +106,7 @@ func (a *answerChecker) checkDistinctAnswers(ctx context.Context) error {
 		}
 		encoded, err := decompressor.DecodeAll(first.Answer, nil)
 		if err == nil {
-			err = a.checkAnswer(ctx, bytes.TrimSpace(encoded), byHash[first.AnswerHash])
+			err = a.checkAnswer(ctx, agentStateDetail.ReplaceAll(bytes.TrimSpace(encoded), []byte("$1")), byHash[first.AnswerHash])
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeQuery(first), err)

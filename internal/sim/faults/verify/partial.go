@@ -57,21 +57,8 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 		c.compareAnswers(event, encoded, expected)
 		return nil
 	}
-	omitted := findNeeded(expected, subtractByHost(subtractByHost(unsent, named), listAdvancingTails(missing, unsent)))
+	omitted := findNeeded(expected, subtractByHost(unsent, named))
 	return c.checkDependenciesNamed(ctx, o, event, omitted, named, unsent)
-}
-
-// listAdvancingTails returns the time after the last sent segment of each host that has sent, during the
-// query, a range which missing names as not flushed. How far a query reads into that time depends on which
-// flush each of its reads has seen, so no recomputation predicts it.
-func listAdvancingTails(missing []trace.Missing, unsent hostRanges) hostRanges {
-	tails := hostRanges{}
-	for _, named := range missing {
-		if ranges := unsent[named.Host]; named.Reason == string(timeline.NotFlushed) && len(ranges) > 0 && len(subtractFrom(getMissingRange(named), ranges)) > 0 {
-			tails[named.Host] = ranges[len(ranges)-1:]
-		}
-	}
-	return tails
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.

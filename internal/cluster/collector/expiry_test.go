@@ -1,0 +1,119 @@
+package collector_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector"
+	"kilntrace/internal/cluster/collector/collectortest"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/segment"
+)
+
+func configureRetention(_ int, config *collector.Config) { config.Retention = 2 * time.Second }
+
+func (f *fixture) waitForSegmentCount(span timeline.Range, expected int) {
+	f.t.Helper()
+	for index := range f.Nodes {
+		collectortest.WaitUntil(f.t, "segments have expired", func() bool { return len(f.readLocalSegments(index, span)) <= expected })
+	}
+}
+
+func TestRetentionDeletesAllButHeldRecords(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{Configure: configureRetention})
+	epoch, hold, all := makeImportEpoch(1, 0, 40), f.addHold(0, 10, 12), makeRange(0, 40)
+	f.uploadTiles(epoch, 0, 40)
+	f.putRecords(0, 0, 40)
+	heldVersion, allVersion := f.Nodes[0].GetCoverageVersion(makeRange(10, 12)), f.Nodes[0].GetCoverageVersion(all)
+	f.waitForSegmentCount(all, 2)
+	f.waitForRecordCount(0, 40, 2*3)
+	f.checkWindow(all, makePackets(epoch, 10, 12), makeMissing(0, 10, timeline.Expired), makeMissing(12, 40, timeline.Expired))
+	if f.Nodes[0].GetCoverageVersion(makeRange(10, 12)) != heldVersion || f.Nodes[0].GetCoverageVersion(all) == allVersion {
+		t.Error("the coverage version must change exactly where time has expired")
+	}
+	requireSuccess(t, f.Client(1).ReleaseHold(t.Context(), hold.ID))
+	f.waitForSegmentCount(all, 0)
+	f.waitForRecordCount(0, 40, 0)
+	f.wipeDisks(2)
+	f.Restart(2)
+	f.checkWindow(all, nil, makeMissing(0, 40, timeline.Expired))
+	if coverage := f.getStatus(2).Hosts[0].Coverage; len(coverage) != 1 || coverage[0].State != string(timeline.Expired) {
+		t.Errorf("coverage %+v, expected one expired range", coverage)
+	}
+}
+
+func TestHoldInEveryPartitionDoesNotStopIngestOnFullDisks(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{Configure: func(index int, config *collector.Config) {
+		configureRetention(index, config)
+		config.MaxStoredBytes = 8000
+	}})
+	held, other := makeLiveEpoch(1, 0), api.Epoch{Host: "other", ID: 2, Start: getTileStart(0), End: api.OpenEnd}
+	f.uploadTiles(held, 0, 1)
+	_, err := f.Client(0).AddHold(t.Context(), api.Hold{Hosts: []string{"host"}, Start: time.Unix(0, baseTime), End: time.Unix(0, getTileStart(1000))})
+	requireSuccess(t, err)
+	const roundCount, tilesPerRound = 10, 8 // twice the capacity
+	for round := range roundCount {
+		f.uploadTiles(held, round, round+1)
+		f.uploadTiles(other, round*tilesPerRound, (round+1)*tilesPerRound)
+	}
+	f.checkWindow(makeRange(0, roundCount), makePackets(held, 0, roundCount))
+	if metrics := f.readMetrics(0); strings.Contains(metrics, "kilntrace_expired_partitions_total 0") {
+		t.Error("the uploads fitted without any expiry")
+	}
+}
+
+func TestExpiredTimeCanBeImportedAgain(t *testing.T) {
+	f := startFixture(t, 3, collectortest.Options{Configure: configureRetention})
+	first, second := makeImportEpoch(1, 0, 16), makeImportEpoch(2, 8, 24)
+	f.uploadTiles(first, 0, 16)
+	f.waitForSegmentCount(makeRange(0, 24), 0)
+	created, err := f.Client(1).AddHold(t.Context(), api.Hold{Start: time.Unix(0, getTileStart(0)), End: time.Unix(0, getTileStart(24))})
+	expected := trace.ConvertMissing([]timeline.Missing{makeMissing(0, 16, timeline.Expired), makeMissing(16, 24, timeline.NotCaptured)})
+	if err != nil || !slices.Equal(created.Missing, expected) {
+		t.Errorf("the hold lacks %v (%v), expected %v", created.Missing, err, expected)
+	}
+	f.uploadTiles(second, 8, 24)
+	f.checkWindow(makeRange(0, 24), makePackets(second, 8, 24), makeMissing(0, 8, timeline.Expired))
+	f.uploadTiles(first, 0, 16)
+	f.checkWindow(makeRange(0, 24), slices.Concat(makePackets(first, 0, 8), makePackets(second, 8, 24)))
+}
+
+func TestHoldListsDowntimeButNotTheFutureOfALiveAgent(t *testing.T) {
+	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f.uploadTiles(epoch, 0, 4)
+	f.uploadSegments(epoch, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(4, 8), Uncovered: true}, nil))
+	created, err := f.Client(1).AddHold(t.Context(), api.Hold{Start: time.Unix(0, getTileStart(0)), End: time.Unix(0, getTileStart(100))})
+	if expected := trace.ConvertMissing([]timeline.Missing{makeMissing(4, 8, timeline.NotCaptured)}); err != nil || !slices.Equal(created.Missing, expected) {
+		t.Errorf("the hold lacks %v (%v), expected %v", created.Missing, err, expected)
+	}
+}
+
+func TestWrongImportCanBeReplaced(t *testing.T) {
+	f, wrong, right := startFixture(t, 3, collectortest.Options{}), makeImportEpoch(0xa, 0, 16), makeImportEpoch(0xb, 4, 20)
+	f.uploadTiles(wrong, 0, 16)
+	if outcomes := f.uploadTiles(right, 4, 20); outcomes[0] != api.NotOwned {
+		t.Fatalf("outcomes %v, expected a rejection", outcomes)
+	}
+	epochs, err := f.Client(1).ListEpochs(t.Context(), "host")
+	if err != nil || len(epochs) != 2 || epochs[0].End.UnixNano() != wrong.End {
+		t.Fatalf("epochs %v and error %v", epochs, err)
+	}
+	hold, version := f.addHold(0, 1, 2), f.Nodes[2].GetCoverageVersion(makeRange(4, 8), "host")
+	if _, err := f.Client(2).RemoveEpoch(t.Context(), "host", epochs[0].Epoch); !input.IsError(err) || !strings.Contains(err.Error(), hold.ID) {
+		t.Errorf("the removal of a held epoch returned %v", err)
+	}
+	requireSuccess(t, f.Client(0).ReleaseHold(t.Context(), hold.ID))
+	if removed, err := f.Client(2).RemoveEpoch(t.Context(), "host", epochs[0].Epoch); err != nil || !slices.Equal(removed, epochs[:1]) {
+		t.Fatalf("removed %v with error %v, expected %v", removed, err, epochs[:1])
+	}
+	f.uploadTiles(right, 4, 20)
+	f.checkWindow(makeRange(0, 20), makePackets(right, 4, 20), makeMissing(0, 4, timeline.NotCaptured))
+	if f.Nodes[2].GetCoverageVersion(makeRange(4, 8), "host") == version {
+		t.Error("the replacement left the coverage version unchanged")
+	}
+}
