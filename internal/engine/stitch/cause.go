@@ -11,6 +11,8 @@ import (
 
 const (
 	maxCandidates = 3
+	// presumedConfidence is the probability that an undescribed reply causes the failure that follows it.
+	presumedConfidence = 0.8
 	// minProbability is the least that roundDown does not turn into 0.
 	minProbability = 1e-4
 )
@@ -90,6 +92,9 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 	if t.mayHideCause(origin) {
 		confidence *= conflictConfidence
 	}
+	if origin.isPresumedFailure && len(chain) > 1 {
+		confidence *= presumedConfidence
+	}
 	return confidence
 }
 
@@ -101,7 +106,7 @@ func (t *tree) mayHideCause(origin *node) bool {
 	case sender == nil || sender.vertex.root != t.root:
 		return t.canPropagate(origin.from, origin.primary.Type)
 	}
-	return origin.sender.Cause != infer.NoStep // listPropagation did not reach it
+	return origin.sender.findCause() != infer.NoStep // listPropagation did not reach it
 }
 
 // listCandidates returns the most probable origins of chain[0]: the end of chain, and the rivals of each run.
@@ -117,9 +122,12 @@ func (t *tree) listCandidates(chain []*node) []trace.Candidate {
 		}
 		for _, rival := range n.sender.Rivals {
 			reference, probability := t.resolveRival(n.sender, rival, chain[:index+1])
-			candidates = addCandidate(candidates, reference, reachProbability*probability)
+			candidates = addCandidate(candidates, reference, float64(reachProbability*probability))
 		}
 		reachProbability *= n.sender.getCauseConfidence()
+	}
+	if last := len(chain) - 1; chain[last].isPresumedFailure && last > 0 {
+		candidates = addCandidate(candidates, t.newReference(chain[last-1]), float64(reachProbability*(1-presumedConfidence)))
 	}
 	return selectCandidates(candidates)
 }

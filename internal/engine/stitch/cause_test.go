@@ -239,3 +239,15 @@ func TestTimeOfOneTapIsMarkedAsEstimated(t *testing.T) {
 		t.Errorf("estimated times %q, expected %q", actual, expected)
 	}
 }
+
+func TestUndescribedReplyIsThePresumedCause(t *testing.T) {
+	runs := newRefusalRuns()
+	for _, reply := range []*infer.Step{&runs.caller.Run.Steps[replyIndex], &runs.callee.Run.Steps[1]} {
+		reply.Type, reply.Failure, reply.Event.Type = wire.UnknownType, false, wire.UnknownType
+	}
+	runs.caller.Run.Steps[refusalIndex].Cause = infer.NoStep
+	refusal := runs.findRefusal(t)
+	if actual, expected := describeCandidates(refusal), "unknown[s3]beta>alpha 0.8, Refused[s4]alpha>desk 0.2"; refusal.Cause != "s3" || actual != expected {
+		t.Errorf("cause %s with candidates %s, expected s3 with %s", refusal.Cause, actual, expected)
+	}
+}

@@ -85,5 +85,5 @@ func roundDown(probability float64) float64 {
 	if !(probability > 0) {
 		return 0
 	}
-	return math.Floor(min(probability, 1)*1e4) / 1e4
+	return math.Floor(float64(min(probability, 1)*1e4)+1e-9) / 1e4
 }

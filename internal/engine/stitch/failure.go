@@ -51,7 +51,9 @@ func (e *end) isUnanswered() bool {
 	return e != nil && slices.Contains(e.vertex.match.Unanswered, e.index)
 }
 
-func (n *node) isFailure() bool { return n.primary.Failure || n.getOutcome() != "" }
+func (n *node) isFailure() bool {
+	return n.primary.Failure || n.isPresumedFailure || n.getOutcome() != ""
+}
 
 // isRecovered reports whether n lies in or under a failed call whose retry succeeded.
 func (n *node) isRecovered() bool {
@@ -76,11 +78,39 @@ func (t *tree) getStepNode(e *end, index int) *node {
 	return n
 }
 
+// findCause returns the index of the step that e propagates, or infer.NoStep. A failure that its run does not explain
+// is taken to stem from the last reply before it, if the protocol does not describe that reply.
+func (e *end) findCause() int {
+	if !e.Failure || e.Cause != infer.NoStep || e.SharedCause != nil {
+		return e.Cause
+	}
+	for index := e.index - 1; index > 0; index-- {
+		if earlier := &e.vertex.ends[index]; earlier.isInbound() && earlier.Kind == wire.KindReply && earlier.ReceiveTime <= e.SendTime {
+			if earlier.Event.Type != wire.UnknownType || earlier.Failure || earlier.isLost() {
+				break
+			}
+			return index
+		}
+	}
+	return infer.NoStep
+}
+
+// markPresumedFailures marks the undescribed replies in which a failure is taken to originate.
+func (t *tree) markPresumedFailures() {
+	for _, n := range t.nodes {
+		if n.sender != nil && n.sender.Failure && n.sender.Cause == infer.NoStep {
+			if reply := t.getStepNode(n.sender, n.sender.findCause()); reply != nil {
+				reply.isPresumedFailure = true
+			}
+		}
+	}
+}
+
 // listPropagation returns the failures from n, which is one, back to the one in which it originates.
 func (t *tree) listPropagation(n *node) []*node {
 	chain := []*node{n}
 	for n.sender != nil && n.parent != nil && len(chain) < len(t.nodes) {
-		if n = t.getStepNode(n.sender, n.sender.Cause); n == nil {
+		if n = t.getStepNode(n.sender, n.sender.findCause()); n == nil {
 			break
 		}
 		chain = append(chain, n)

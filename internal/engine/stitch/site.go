@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/engine/stitch/clock"
 	"kilntrace/internal/engine/stitch/resource"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -15,12 +16,8 @@ import (
 // defaultTransit is the network delay assumed if the profile has no sample.
 const defaultTransit = int64(100 * time.Microsecond)
 
-const (
-	// unknownType names a message type that the protocol description lacks.
-	unknownType = "unknown"
-	// connectionType names a failed connection for which no rule gives the message that it was to carry.
-	connectionType = "connection"
-)
+// connectionType names a failed connection for which no rule gives the message that it was to carry.
+const connectionType = "connection"
 
 // Site holds what stitching needs from a model. It is immutable.
 type Site struct {
@@ -101,7 +98,7 @@ func (s *Site) hasTap(host deployment.HostIndex) bool {
 
 func (s *Site) getTypeName(index wire.TypeIndex) string {
 	if index == wire.UnknownType {
-		return unknownType
+		return trace.UnknownType
 	}
 	return s.types[index].Name
 }

@@ -17,20 +17,21 @@ type node struct {
 	// nil if that host has no tap or its view lacks the message.
 	sender, receiver *end
 	// primary is the end that describes the message: the better captured one, or else the sender's.
-	primary    *end
-	parent     *node
-	reply      *node       // of a call
-	abort      *node       // of a call: the connection failure that ended it
-	origin     *node       // of a failure step
-	step       *trace.Step // nil for a lost message and an abort
-	position   int         // in tree.nodes
-	after      []*node
-	from, to   participant
-	times      clock.Interval
-	confidence float64
-	id         string
-	depth      int
-	hasEffect  bool // another node follows from its receipt
+	primary           *end
+	parent            *node
+	reply             *node       // of a call
+	abort             *node       // of a call: the connection failure that ended it
+	origin            *node       // of a failure step
+	step              *trace.Step // nil for a lost message and an abort
+	position          int         // in tree.nodes
+	after             []*node
+	from, to          participant
+	times             clock.Interval
+	confidence        float64
+	id                string
+	depth             int
+	isPresumedFailure bool // an undescribed reply that a failure follows
+	hasEffect         bool // another node follows from its receipt
 	// hasObservedEffect: an observed message descends from it, which proves that it was delivered.
 	hasObservedEffect bool
 }
@@ -66,6 +67,7 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	t.anchor, root.tree = t.nodes[first], t
 	t.id = t.anchor.formatLocator()
 	t.markEffects()
+	t.markPresumedFailures()
 	t.assignConfidences()
 	t.clocks = t.alignClocks()
 	result := trace.Trace{ID: t.id, Confidence: roundDown(t.confidence), Clocks: t.clocks}

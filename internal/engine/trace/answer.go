@@ -43,6 +43,9 @@ const (
 	BothEstimated    = "both"
 )
 
+// UnknownType is the type of a message that the protocol description lacks.
+const UnknownType = "unknown"
+
 // UnmodeledRule is the rule of an observed message that the model does not explain.
 const UnmodeledRule = "unmodeled"
 

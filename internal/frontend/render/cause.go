@@ -136,6 +136,9 @@ func (t *tracePrinter) printCandidates(failure *trace.Step) {
 
 func (t *tracePrinter) printLink(link trace.Link) {
 	basis := "[" + Escape(link.Label) + ", " + Escape(link.Rule) + ", " + t.formatCertainty(link.Confidence) + "]"
+	if link.Target.Type == "" {
+		basis = "[" + Escape(link.Rule) + "]"
+	}
 	t.printLine("%s %s %s", t.applyStyle(styleHeading, "Why:  "), t.describeLink(link), basis)
 	for _, hole := range link.Missing {
 		t.printLine("%s%s %s", causeIndent, t.applyStyle(styleWarning, "The captures of "+Escape(hole.Host)+" lack"), t.formatRange(hole.Start, hole.End))

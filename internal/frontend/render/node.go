@@ -36,6 +36,9 @@ func (t *tracePrinter) formatNode(node *trace.Node) string {
 	causeMarker := ""
 	if slices.ContainsFunc(t.explained, func(failure *trace.Step) bool { return failure.Cause == node.ID() && !failure.Recovered }) {
 		causeMarker = t.applyStyle(styleFailure, "◀ CAUSE")
+		if node.Step != nil && findSharedOrigin(node.Step, node) != nil {
+			causeMarker = t.applyStyle(styleFailure, "◀ FROM THE SHARED CALL")
+		}
 	}
 	if gap := node.Gap; gap != nil {
 		return joinWords(formatName(gap.From), "→", formatName(gap.To)+" ",

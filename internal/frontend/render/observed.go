@@ -38,7 +38,7 @@ func removeInference(step trace.Step) trace.Step {
 	return step
 }
 
-// hasInferredOutcome reports whether step is a call whose failure no packet proves.
+// hasInferredOutcome reports whether step is a failure that no packet proves.
 func hasInferredOutcome(step *trace.Step) bool {
-	return step.Outcome == trace.Timeout || step.Outcome == trace.Aborted && step.Abort == nil
+	return step.Outcome == trace.Timeout || step.Outcome == trace.Aborted && step.Abort == nil || step.Type == trace.UnknownType && step.Outcome == ""
 }

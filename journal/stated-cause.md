@@ -1,0 +1,40 @@
+# The stated cause and its confidence
+
+## Problem
+
+The `Cause:` line was that of the trace's outermost failure, whichever failure was asked about. Its confidence was the product of the
+step confidences on the path. An observed reply has confidence 1, so a refusal that hid a deeper cause four times in ten was stated at 1.000.
+Any missing range capped every trace and cause at 0.5.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the asked failure goes | A flag on the step; a different `cause` for each query; a list beside the traces | The list `selected`. The other two change a trace's bytes with the query. |
+| Confidence of a cause | The run's confidence; the least step on the path; the sum over all paths of the run with the same origin | The sum, which the solver computes. The run's confidence charges for unrelated branches, and the least step ignores deeper causes. |
+| Missing ranges | The cap; no discount; a factor for each run on the two paths | The factor. Its values (0.5, 0.9) are assumed, not fitted: they only keep such causes below 0.99. |
+| A refused connection | A gap; an inferred call; an observed step for the SYN | The step. Both taps hold the SYN, so the engineer gets evidence, and a message between hosts is never inferred. |
+| The RST or FIN that ends a call | A reply step; a part of the call | A part of the call, since the application sent no such message. |
+| A follower of a shared call | Copy the leader's steps; point `cause` into the other trace; a candidate and a link | Candidate and link. A message is in one trace only, and `cause` must name a node of its trace. |
+| An undescribed reply before an unexplained failure | Only lower the confidence; name the reply | Name it, at 0.8 (assumed). The first version did neither, and blamed the proxy at 1.000 for a status 418. |
+
+Tuning seeds: 1 and 2 of all 16 scenarios with both applications at 30 hosts, and seed 1 of `examples/routes`. With the first version of
+the solver's sum, 16 of 6,935 causes stated at 0.99 or more were wrong there, all by errors within one run. In `controller-death`, 526 of 741 causes
+were stated at 0.99 or more, and one of them was wrong.
+
+## The request behind a failure
+
+A lock's holder, a breaker's openers and the call ahead in a queue are all on the host of the failure.
+
+| Option | Result |
+|---|---|
+| Replay the lock's state forward from the start of the captures | Not built: its cost follows the retention period, and one wrong hidden step would persist. |
+| An index of acquisitions for each slot | Not built. It would bound the cost of an old lock, at the price of another derived record. |
+| Search backward from the conflict, through the runs of events that carry the key | Chosen. The conflict proves that the lock was held, so the search ends at the first certain acquisition. |
+| Build the holder's whole trace to name its request | Rejected: about 50 tiles, and each absent host among them would make the answer partial. The search follows only the triggers toward the root. |
+
+A breaker's opening is not on the wire. Taking the last failures before the conflict would name calls that were still in flight when it opened. The
+search takes the first failure after the last call that the breaker admitted, which is always among the openers.
+
+On the tuning run of `examples/routes`, with both resources mined from the profile: the right holder for 98.8% of the conflicts (99.8% with the
+model from spans), and the right opener and the right call ahead for all. The links added 0.7 and 1.1 s to 4.4 and 2.4 s of processor time for 1,396 failures (one run each).
