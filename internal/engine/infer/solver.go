@@ -12,9 +12,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// GreedySolver is the model.Parameters.Solver that selects Options.Greedy.
-const GreedySolver = "greedy"
-
 // Options selects variants of the solver for benchmarks. Each only lowers accuracy, so the product uses none.
 type Options struct {
 	// Greedy lets each run take its likeliest free events in time order. journal/solver.md has the figures.

@@ -87,6 +87,12 @@ func (c *Chain) JoinAfter(depth int32, other *Chain) *Chain {
 	return prefix.appendLink(link{left: left, right: right})
 }
 
+// DropPrefix returns the delays of c after the first depth, as a chain of their own.
+func (c *Chain) DropPrefix(depth int32) *Chain {
+	_, suffix := c.split(depth)
+	return suffix
+}
+
 // split returns the first depth delays of c, and the rest as a chain of its own.
 func (c *Chain) split(depth int32) (prefix, suffix *Chain) {
 	if c.depth <= depth {

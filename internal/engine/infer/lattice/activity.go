@@ -25,6 +25,11 @@ type activityKey struct {
 	withStalls bool
 }
 
+type iterationKey struct {
+	activityKey
+	loop *program.Instruction
+}
+
 // progress bounds the time that has passed at some point of a handler.
 type progress struct{ sinceTrigger, sinceReply delay.Ticks }
 
@@ -80,8 +85,8 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 			return progress{never, never}
 		case program.Loop:
 			// Only the last iteration matters.
-			first := w.boundBlock(key, bound, instruction.Branches[0], at).joinBranch(at)
-			at = at.addDelay(delay.Ticks(min(int64(first.sinceTrigger-at.sinceTrigger)*int64(max(instruction.LikelyIterations-1, 0)), int64(delay.MaxTicks))))
+			earlier := int64(w.boundIteration(key, instruction)) * int64(instruction.LikelyIterations-1)
+			at = at.addDelay(delay.Ticks(min(earlier, int64(delay.MaxTicks))))
 		case program.Parallel:
 			if instruction.Replies {
 				at.sinceReply = max(at.sinceReply, 0)
@@ -95,6 +100,17 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 		}
 	}
 	return at
+}
+
+// boundIteration returns the duration of one iteration of a loop. Remembering it keeps the cost of nested loops from
+// doubling with each level.
+func (w *Window) boundIteration(key activityKey, loop *program.Instruction) delay.Ticks {
+	duration, found := w.iterations[iterationKey{key, loop}]
+	if !found {
+		duration = max(w.boundBlock(key, new(activity), loop.Branches[0], progress{0, never}).sinceTrigger, 0)
+		w.iterations[iterationKey{key, loop}] = duration
+	}
+	return duration
 }
 
 func (w *Window) boundMessage(key activityKey, bound *activity, instruction *program.Instruction, at progress) progress {

@@ -38,7 +38,8 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 	call, instruction := &b.Window.Events[label.FindCall()], at.instruction
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
-		if (reply.Time >= expiry-slack || reply.Source != nil && reply.Source.DeliveryUnknown) && expiry-slack < b.Window.Horizon {
+		mayBeLate := reply.Time >= expiry-slack || reply.Source != nil && reply.Source.DeliveryUnknown
+		if (mayBeLate || b.isMissedInPause(at.frame, reply, expiry)) && expiry-slack < b.Window.Horizon {
 			expired := *s
 			expired.expireCall(instruction, timeout)
 			label.Outcome = program.Timeout

@@ -86,6 +86,15 @@ func (c *clock) computeSurvival(condition delay.Condition, time delay.Ticks) flo
 	return survival
 }
 
+// computeSurvivalSince returns the probability that c is more than duration after start, from which it descends.
+// The delays that both share cancel.
+func (c *clock) computeSurvivalSince(start *clock, condition delay.Condition, duration delay.Ticks) float32 {
+	if c[0].anchor != start[0].anchor || c[1].anchor != start[1].anchor || c[0].chain.Depth() < start[0].chain.Depth() {
+		return c.computeSurvival(condition, start.estimateTime()+duration)
+	}
+	return c[0].chain.DropPrefix(start[0].chain.Depth()).Curve(condition).Survival(duration)
+}
+
 // joinBranch makes c the later of c and other, two branches that started at fork.
 func (c *clock) joinBranch(other, fork *clock) {
 	if c[0].chain == nil {

@@ -117,7 +117,7 @@ func (b *Builder) executeReply(f *frame, instruction *program.Instruction, state
 		return states
 	}
 	states, repeated := b.extractStates(states, nil, func(s *state) bool { return s.replied })
-	states = b.beginMessage(instruction, states)
+	states = b.beginMessage(f, instruction, states)
 	if f.call == nil {
 		return b.concatenateStates(repeated, b.replyOnWire(f, instruction, states))
 	}
@@ -146,7 +146,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		b.advanceState(s, assign.None, labelIndex)
 		resumed := b.callers[s.caller]
 		if timeout != nil && f.call.Timeout > 0 && (b.mayFail || s.clock.canReach(resumed.clock.estimateTime()+f.call.Timeout)) {
-			lateProbability := float64(s.clock.computeSurvival(f.conditions.At(s.clock[0].anchor), resumed.clock.estimateTime()+f.call.Timeout))
+			lateProbability := float64(s.clock.computeSurvivalSince(&resumed.clock, f.conditions.At(s.clock[0].anchor), f.call.Timeout))
 			if logspace.Log(lateProbability) > -timeoutMargin {
 				late, expired := *s, resumed
 				expired.expireCall(f.call, timeout)

@@ -15,7 +15,7 @@ func waitAll(states []state, duration *delay.Delay) {
 
 // beginMessage adds the delay before a message. No decision can depend on the previous message any more,
 // so more states can merge.
-func (b *Builder) beginMessage(instruction *program.Instruction, states []state) []state {
+func (b *Builder) beginMessage(f *frame, instruction *program.Instruction, states []state) []state {
 	differ := false
 	for index := range states {
 		differ = differ || states[index].previous != states[0].previous
@@ -26,6 +26,7 @@ func (b *Builder) beginMessage(instruction *program.Instruction, states []state)
 		}
 		states = b.mergeStates(states)
 	}
+	states = b.resumeAfterPause(f, instruction, states)
 	waitAll(states, instruction.Delay)
 	return states
 }
@@ -47,7 +48,7 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	if instruction.Sharing != nil {
 		joined = b.joinCall(f, instruction, states)
 	}
-	states = b.beginMessage(instruction, states)
+	states = b.beginMessage(f, instruction, states)
 	switch {
 	case instruction.FanoutAll && peerCount > 1:
 		states = b.sendToAll(f, instruction, states)

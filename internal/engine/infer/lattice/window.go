@@ -73,6 +73,9 @@ type Window struct {
 	streams        []stream
 	failureStreams []int // that hold a failure message
 	activities     map[activityKey]activity
+	iterations     map[iterationKey]delay.Ticks
+	pauses         []pause
+	lastSends      []int32  // scratch of findPauses
 	times          []int64  // wire.Message.Time of each event
 	early          []int32  // replies whose estimated time precedes that of their call
 	lost           []int32  // outbound lost messages that may be calls or events
@@ -91,7 +94,7 @@ func (w *Window) Reset(library *program.Library, host *program.Host, origin, hor
 	}
 	w.valueCounts = slices.Grow(w.valueCounts[:0], size)[:size]
 	clear(w.valueCounts)
-	w.activities = map[activityKey]activity{}
+	w.activities, w.iterations = map[activityKey]activity{}, map[iterationKey]delay.Ticks{}
 	w.streams = slices.Grow(w.streams[:0], len(w.Host.Streams))[:len(w.Host.Streams)]
 	for index := range w.streams {
 		w.streams[index] = stream{lastFailure: never, candidates: w.streams[index].candidates[:0]}
@@ -197,6 +200,7 @@ func (w *Window) Finish(duration delay.Ticks) {
 		}
 	}
 	w.early = w.early[:0]
+	w.findPauses()
 	for index := range w.streams {
 		target := &w.streams[index]
 		target.sortEvents()

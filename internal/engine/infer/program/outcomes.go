@@ -158,6 +158,6 @@ func (l *Library) estimateDuration(handler *Handler, durations map[*Handler]dela
 		return elapsed
 	}
 	walkBlock(handler.Body, 0)
-	durations[handler] = latestReply
+	durations[handler], handler.duration = latestReply, latestReply
 	return latestReply
 }

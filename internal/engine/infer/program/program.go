@@ -48,6 +48,8 @@ type Handler struct {
 	Messages []*Instruction
 
 	typicalReplyDelay model.Histogram
+	// duration is the typical time to its latest profiled reply.
+	duration delay.Ticks
 }
 
 // Instruction is a compiled model.Step.

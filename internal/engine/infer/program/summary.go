@@ -1,6 +1,10 @@
 package program
 
-import "kilntrace/internal/engine/infer/delay"
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/delay"
+)
 
 // Summary is what static analysis can say about a program and the hidden activations under it.
 // Its slices are indexed by stream.
@@ -14,6 +18,8 @@ type Summary struct {
 	SendsLate   bool
 	streams     StreamSet
 	canBeSilent bool
+	// hasSlowHiddenStep: a step of the run on this host takes slowDelay or more.
+	hasSlowHiddenStep bool
 }
 
 // summarizePrograms computes the summaries of a host's programs, hidden receivers first. A recursive reference
@@ -83,6 +89,7 @@ func (a *analysis) walkBlock(program *Program, summary *Summary, block []Instruc
 func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *Instruction, at position) position {
 	at.typical = min(at.typical+max(instruction.Delay.Median, 1), delay.MaxTicks)
 	after := at
+	summary.hasSlowHiddenStep = summary.hasSlowHiddenStep || instruction.Delay.Median >= slowDelay
 	addSends := func(stream int, count int, startDelay delay.Ticks) {
 		summary.Sends[stream] = min(summary.Sends[stream]+count*at.repeats, maxRepeats)
 		if count > 0 {
@@ -100,10 +107,25 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	}
 	for index, receiver := range targets.Hidden {
 		hidden := a.summarizeProgram(receiver)
+		summary.hasSlowHiddenStep = summary.hasSlowHiddenStep || hidden.hasSlowHiddenStep
 		for stream, count := range hidden.Sends {
 			addSends(stream, count, hidden.StartDelay[stream])
 		}
 		after.silent = index > 0 && after.silent || at.silent && hidden.canBeSilent
 	}
 	return after
+}
+
+// BoundSilence returns the typical time from the trigger to the first wire message of the program's component, or
+// with includeHidden of its host, on the slowest path.
+func (p *Program) BoundSilence(includeHidden bool) delay.Ticks {
+	first := slices.IndexFunc(p.Messages, func(message *Instruction) bool { return message.IsProfiled && message.Operation != Reply })
+	switch {
+	case first < 0:
+	case len(p.Targets[first].Hidden) == 0 && len(p.Targets[first].Remote) > 0:
+		return p.Messages[first].Delay.Median
+	case includeHidden && p.Summary.streams != 0 && !p.Summary.hasSlowHiddenStep:
+		return slices.Max(p.Summary.StartDelay)
+	}
+	return p.duration
 }
