@@ -9,7 +9,7 @@ import (
 
 // A fused multiply-add rounds once instead of twice, so answers would differ between amd64 and arm64.
 func TestReconstructionCompilesWithoutFusedMultiplyAdd(t *testing.T) {
-	command := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", "kilntrace/internal/engine/infer/...")
+	command := exec.CommandContext(t.Context(), "go", "build", "-gcflags=-S", "kilntrace/internal/engine/...")
 	command.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
 	assembly, err := command.CombinedOutput()
 	if err != nil || !regexp.MustCompile(`\tFMULD\t`).Match(assembly) {

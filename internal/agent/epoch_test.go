@@ -84,7 +84,9 @@ func TestClusterAndArchiveHoldEveryPacketAfterFollowedJumps(t *testing.T) {
 	if len(numbers) != tap.limit || archived[0] < 100 || len(archived) > 22 {
 		t.Errorf("kept the packets %v, of which %v in the archive; expected all %d, and only the repeated 5 s there", numbers, archived, tap.limit)
 	}
-	repeated := node.ListRepeatedRanges(timeline.Range{End: api.OpenEnd}, func(string) bool { return true })
+	window, err := node.ReadWindow(t.Context(), "a", timeline.Range{Start: startTime - 60*second, End: startTime + 600*second})
+	requireNoError(t, err)
+	repeated := slices.DeleteFunc(window.Missing, func(missing timeline.Missing) bool { return missing.Reason != timeline.NotUnderstood })
 	if len(repeated) == 0 || repeated[0].End-repeated[0].Start < 5*second {
 		t.Errorf("repeated ranges are %v, expected the first to last 5 s", repeated)
 	}
