@@ -39,8 +39,8 @@ func attachServices(ctx context.Context, node *collector.Node, options coordinat
 	if err != nil {
 		return err
 	}
-	go queries.Run(ctx)
 	httpapi.Attach(ctx, node, queries)
+	go queries.Run(ctx)
 	node.Handle("GET /debug/pprof/", credentials.Admin, http.HandlerFunc(pprof.Index))
 	node.Handle("GET /debug/pprof/profile", credentials.Admin, http.HandlerFunc(pprof.Profile))
 	return nil

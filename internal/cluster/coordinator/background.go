@@ -2,17 +2,55 @@ package coordinator
 
 import (
 	"context"
+	"math"
+	"sync"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/coordinator/presolve"
+	"kilntrace/internal/engine/query"
 )
 
 // modelPollInterval is how soon after its publication a model is compiled.
 const modelPollInterval = 250 * time.Millisecond
 
-// Run compiles the current model before a query needs it, until ctx ends.
+// OnSlot registers a handler for each slot that this collector presolves. Call it before Run.
+func (c *Coordinator) OnSlot(handle presolve.SlotHandler) {
+	c.presolver.Handlers = append(c.presolver.Handlers, handle)
+}
+
+// Run compiles the current model before a query needs it, and presolves tiles, until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
+	var presolving sync.WaitGroup
+	defer presolving.Wait()
+	if c.options.Presolves {
+		presolving.Go(func() { c.presolver.Run(ctx) })
+	}
 	for wait.Sleep(ctx, modelPollInterval) {
 		_, _ = c.FindEngine("", time.Now().UnixNano()) // a query returns the same error
 	}
+}
+
+// presolveCluster implements presolve.Cluster.
+type presolveCluster struct {
+	Node
+	*Coordinator
+}
+
+func (c presolveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration) *query.Session {
+	converted := convertPending(engine, pending, awaitLimits{timeout, math.MaxInt64})
+	return engine.NewSession(query.SessionOptions{Pending: converted, Peers: c.newPeers(engine)})
+}
+
+func (c presolveCluster) OwnsLiveHost(host string) bool { return c.GetOwner(host).ID == c.Self().ID }
+
+func (c presolveCluster) OwnsSlot(host string, slot timeline.Slot) bool {
+	owners := c.RankOwners(host, slot.Range().Start)
+	return len(owners) > 0 && owners[0].ID == c.Self().ID
+}
+
+func (c presolveCluster) ListRecords(host string, span timeline.Range, variant uint64) []timeline.Range {
+	return c.Derived().List(host, span, variant)
 }

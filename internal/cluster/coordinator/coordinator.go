@@ -8,6 +8,8 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,9 +19,12 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/derived"
 	"kilntrace/internal/cluster/collector/models"
+	"kilntrace/internal/cluster/coordinator/presolve"
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/cluster/dispatch"
+	"kilntrace/internal/cluster/rpc"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
@@ -44,7 +49,9 @@ type Node interface {
 	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 	LoadModel(version string, at int64) (*models.Loaded, error)
 	RankOwners(host string, at int64) []api.Member
-	GetExtents(ctx context.Context) map[string]timeline.Range
+	GetOwner(host string) api.Member
+	Derived() *derived.Store
+	DerivedDirectory() string
 	Scheduler() *schedule.Scheduler
 	Lifetime() context.Context
 	LiveMembers() []api.Member
@@ -64,21 +71,31 @@ type Coordinator struct {
 	node      Node
 	options   Options
 	resources *query.Resources
-	exchanges *dispatch.Dispatcher
+	exchanges *dispatch.Router
+	tiles     *dispatch.Dispatcher
+	presolver *presolve.Presolver
 	admission *admission
 	metrics   *metrics
 }
 
 // Attach registers the routes of a new Coordinator on node.
 func Attach(node Node, options Options) (*Coordinator, error) {
+	// Nothing reads the run cache of an earlier release, which can take 32 GiB.
+	if err := os.RemoveAll(filepath.Join(node.DerivedDirectory(), "runs")); err != nil {
+		return nil, err
+	}
 	c := &Coordinator{
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
-		exchanges: dispatch.NewDispatcher(node, exchangeService), admission: newAdmission(),
+		exchanges: dispatch.NewDispatcher(node, exchangeService).NewRouter(node.Lifetime(), nil),
+		tiles:     dispatch.NewDispatcher(node, tileService), admission: newAdmission(),
 	}
 	c.resources.Scheduler = node.Scheduler()
 	c.metrics = newMetrics(node.Metrics(), c.resources)
+	c.presolver = presolve.New(presolveCluster{node, c})
+	c.presolver.RegisterMetrics(node.Metrics())
 	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewExplainHandler(c.Explain))
-	node.Endpoint().RegisterService(exchangeService, c.serveExchanges)
+	node.Endpoint().RegisterService(exchangeService, rpc.NewService(c.serveExchanges))
+	node.Endpoint().RegisterService(tileService, c.serveTiles)
 	return c, nil
 }
 
@@ -175,7 +192,7 @@ func (c *Coordinator) FindEngine(modelVersion string, at int64) (*query.Engine, 
 		return nil, err
 	}
 	return models.Attach(loaded, c, func(found *model.Model) (*query.Engine, error) {
-		return query.NewEngine(found, blockingSource{c.node}, query.Options{Resources: c.resources, History: c.node})
+		return query.NewEngine(found, blockingSource{c.node}, query.Options{Resources: c.resources, History: c.node, Records: c.node.Derived()})
 	})
 }
 
@@ -186,7 +203,8 @@ func (c *Coordinator) NewSession(ctx context.Context, engine *query.Engine) *que
 }
 
 func (c *Coordinator) newSession(ctx context.Context, engine *query.Engine, pending []query.PendingRange) *query.Session {
-	return engine.NewSession(query.SessionOptions{Pending: pending, Peers: c.newPeers(ctx, engine)})
+	exchanges := c.newPeers(engine)
+	return engine.NewSession(query.SessionOptions{Pending: pending, Peers: exchanges, Owners: c.newOwners(ctx, engine, pending, exchanges)})
 }
 
 // blockingSource lends the core of its task while it reads.

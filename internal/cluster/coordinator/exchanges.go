@@ -9,7 +9,6 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/dispatch"
-	"kilntrace/internal/cluster/rpc"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
@@ -17,8 +16,7 @@ import (
 	"kilntrace/internal/model/deployment"
 )
 
-// exchangeService changes with its encoding, so that collectors of two releases never misread each other. The header of
-// a session is a model version.
+// exchangeService changes with its encoding, so that collectors of two releases never misread each other.
 const exchangeService = "exchanges-v3"
 
 // maxExchangeBatch bounds the exchanges of one call.
@@ -27,16 +25,16 @@ const maxExchangeBatch = 64
 // peers implements query.Peers.
 type peers struct {
 	node      Node
-	site      *deployment.Deployment
+	engine    *query.Engine
 	exchanges *dispatch.Router
 }
 
-func (c *Coordinator) newPeers(ctx context.Context, engine *query.Engine) *peers {
-	return &peers{c.node, engine.Model().Deployment, c.exchanges.NewRouter(ctx, func() []byte { return []byte(engine.ModelVersion()) })}
+func (c *Coordinator) newPeers(engine *query.Engine) *peers {
+	return &peers{c.node, engine, c.exchanges}
 }
 
 func (p *peers) rankOwners(host deployment.HostIndex, tile timeline.Tile) []api.Member {
-	return p.node.RankOwners(p.site.Hosts[host].Name, tile.Range().Start)
+	return p.node.RankOwners(p.engine.Model().Deployment.Hosts[host].Name, tile.Range().Start)
 }
 
 // exchangeBatch is the requests that go to one collector, with their indexes among all.
@@ -55,7 +53,7 @@ func (p *peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRe
 	ctx = schedule.Detach(ctx)
 	_ = schedule.RunAll(ctx, len(batches), len(batches), func(ctx context.Context, index int) error { // no call fails
 		batch := batches[index]
-		response := p.exchanges.RunTask(ctx, batch.targets, codec.Encode(&batch.requests, codeExchangeRequests))
+		response := p.exchanges.RunTask(ctx, batch.targets, codec.Encode(&exchangeCall{p.engine.ModelVersion(), batch.requests}, codeExchangeCall))
 		if exchanges, err := codec.Decode(response, codeByteSlices); err == nil && len(exchanges) == len(batch.indexes) {
 			for position, exchange := range exchanges {
 				results[batch.indexes[position]] = exchange
@@ -86,31 +84,34 @@ func (p *peers) groupExchanges(requests []observe.ExchangeRequest) (batches []*e
 	return batches
 }
 
-// serveExchanges is the rpc.Service of exchangeService.
-func (c *Coordinator) serveExchanges(ctx context.Context, modelVersion []byte) (rpc.Handler, error) {
-	engine, err := c.findExactEngine(string(modelVersion))
+// exchangeCall is a request of exchangeService.
+type exchangeCall struct {
+	modelVersion string
+	requests     []observe.ExchangeRequest
+}
+
+func (c *Coordinator) serveExchanges(ctx context.Context, data []byte) ([]byte, error) {
+	call, err := codec.Decode(data, codeExchangeCall)
+	if err != nil {
+		return nil, err
+	} else if len(call.requests) > maxExchangeBatch {
+		return nil, fmt.Errorf("%d exchanges exceed the limit of %d in one call", len(call.requests), maxExchangeBatch)
+	}
+	engine, err := c.findExactEngine(call.modelVersion)
 	if err != nil {
 		return nil, err
 	}
-	return func(data []byte) ([]byte, error) {
-		requests, err := codec.Decode(data, codeExchangeRequests)
-		if err != nil {
-			return nil, err
-		} else if len(requests) > maxExchangeBatch {
-			return nil, fmt.Errorf("%d exchanges exceed the limit of %d in one call", len(requests), maxExchangeBatch)
-		}
-		session, exchanges := engine.NewSession(query.SessionOptions{}), make([][]byte, len(requests))
-		err = c.node.Scheduler().Run(ctx, schedule.PeerRead, func(ctx context.Context) error {
-			for index, request := range requests {
-				if !isValidTile(engine, request.Host, request.Tile) || !isValidTile(engine, request.Peer, request.Tile) {
-					return fmt.Errorf("exchange %+v has a host or a tile out of bounds", request)
-				}
-				exchanges[index], _ = session.EncodeExchange(ctx, request) // the caller computes what is absent
+	session, exchanges := engine.NewSession(query.SessionOptions{}), make([][]byte, len(call.requests))
+	err = c.node.Scheduler().Run(ctx, schedule.PeerRead, func(ctx context.Context) error {
+		for index, request := range call.requests {
+			if !isValidTile(engine, request.Host, request.Tile) || !isValidTile(engine, request.Peer, request.Tile) {
+				return fmt.Errorf("exchange %+v has a host or a tile out of bounds", request)
 			}
-			return nil
-		})
-		return codec.Encode(&exchanges, codeByteSlices), err
-	}, nil
+			exchanges[index], _ = session.EncodeExchange(ctx, request) // the caller computes what is absent
+		}
+		return nil
+	})
+	return codec.Encode(&exchanges, codeByteSlices), err
 }
 
 // findExactEngine returns the engine whose answers state modelVersion.
@@ -127,8 +128,9 @@ func isValidTile(engine *query.Engine, host deployment.HostIndex, tile timeline.
 	return host >= 0 && int(host) < len(engine.Model().Deployment.Hosts) && tile >= -lastTile && tile <= lastTile
 }
 
-func codeExchangeRequests(c *codec.Coder, requests *[]observe.ExchangeRequest) {
-	codec.CodeSlice(c, requests, func(c *codec.Coder, request *observe.ExchangeRequest) {
+func codeExchangeCall(c *codec.Coder, call *exchangeCall) {
+	codec.CodeString(c, &call.modelVersion)
+	codec.CodeSlice(c, &call.requests, func(c *codec.Coder, request *observe.ExchangeRequest) {
 		codec.CodeInteger(c, &request.Host)
 		codec.CodeInteger(c, &request.Peer)
 		codec.CodeInteger(c, &request.Tile)

@@ -67,10 +67,9 @@ func (e *execution) runAttempts(ctx context.Context) (*trace.Answer, error) {
 		_, isViolation := errors.AsType[*check.Violation](err)
 		switch {
 		case isPending:
-			if err := e.waitForArrival(ctx, needed); err != nil {
+			if session, err = e.waitForArrival(ctx, needed); err != nil {
 				return nil, err
 			}
-			session = e.newSession(ctx, e.engine, e.convertPending())
 			continue
 		case err != nil && !isViolation:
 			return nil, err
@@ -121,13 +120,13 @@ func (e *execution) hasClosedHole(ctx context.Context, session *query.Session) b
 	return session.HasClosedHole(ctx)
 }
 
-// waitForArrival updates e.pending until needed has arrived, or is no longer worth waiting for.
-func (e *execution) waitForArrival(ctx context.Context, needed *query.PendingError) error {
+// waitForArrival returns a new session once needed has arrived, or is no longer worth waiting for.
+func (e *execution) waitForArrival(ctx context.Context, needed *query.PendingError) (*query.Session, error) {
 	for wait.Sleep(ctx, pollInterval) {
 		e.pending = e.listPending(ctx, pollInterval/2)
-		if !isAwaited(e.convertPending(), needed) {
-			return nil
+		if session := e.newSession(ctx, e.engine, e.convertPending()); !session.IsAwaited(needed) {
+			return session, nil
 		}
 	}
-	return context.Cause(ctx)
+	return nil, context.Cause(ctx)
 }

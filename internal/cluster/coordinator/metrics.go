@@ -30,6 +30,11 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 	addCounter("cache_misses_total", "Derived tiles computed.", func() uint64 { return resources.CacheStatistics().MissCount })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Size of the cached derived tiles."},
 		func() float64 { return float64(resources.CacheStatistics().Size) })
+	presolved := promauto.With(prometheus.WrapRegistererWithPrefix("kilntrace_presolve_", registerer))
+	presolved.NewCounterFunc(prometheus.CounterOpts{Name: "hits_total", Help: "Solutions that queries have taken from decisions."},
+		func() float64 { return float64(resources.DecodedTileCount.Load()) })
+	presolved.NewCounterFunc(prometheus.CounterOpts{Name: "misses_total", Help: "Tiles that were solved for queries."},
+		func() float64 { return float64(resources.SolvedTileCount.Load()) })
 	registerSchedulerMetrics(registerer, resources.Scheduler)
 	m := &metrics{
 		defects: factory.NewCounterVec(prometheus.CounterOpts{

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -57,13 +56,6 @@ func convertPending(engine *query.Engine, pending []api.PendingRange, limits awa
 		converted = append(converted, current)
 	}
 	return converted
-}
-
-// isAwaited reports whether a computation that ended with needed would end with it again under pending.
-func isAwaited(pending []query.PendingRange, needed *query.PendingError) bool {
-	return slices.ContainsFunc(pending, func(next query.PendingRange) bool {
-		return next.Host == needed.Host && next.Contains(needed.End-1) && needed.End <= next.AwaitEnd
-	})
 }
 
 // describeAgents states in each range of missing that is not flushed whether its agent is late or silent.

@@ -77,10 +77,8 @@ func TestOwnersAfterThisCollectorAreNotAsked(t *testing.T) {
 	expectResult(t, router, append([]api.Member{testCluster{}.Self()}, owners...), "")
 }
 
-func TestFailedCollectorIsSkipped(t *testing.T) {
-	router, owners := newTestRouter(t, http.NotFoundHandler(), newOwner(t, "second", returnSuccess))
+func TestSuspectCollectorIsSkipped(t *testing.T) {
+	router, owners := newTestRouter(t, rpctest.SilentHandler, newOwner(t, "second", returnSuccess))
+	router.cluster.Endpoint().IsSuspect = func(member api.Member) bool { return member == owners[0] }
 	expectResult(t, router, owners, "second header task")
-	if targets := router.ListTargets(owners); targets[0] != owners[1] {
-		t.Errorf("targets %v start with the failed collector", targets)
-	}
 }

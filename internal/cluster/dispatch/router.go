@@ -67,6 +67,8 @@ func (r *Router) RunTask(ctx context.Context, targets []api.Member, request []by
 		return nil
 	}
 	defer schedule.Block(ctx)()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	self := r.cluster.Self()
 	for result := range hedge.RunAdaptive(ctx, r.policy, append(targets[:len(targets):len(targets)], self), time.Time{}, func(target api.Member) ([]byte, error) {
 		if target.ID == self.ID {

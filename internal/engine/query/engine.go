@@ -8,6 +8,7 @@ package query
 
 import (
 	"context"
+	"sync"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/engine/check"
@@ -22,7 +23,8 @@ import (
 // Options configures an Engine. The zero value suits capture files.
 type Options struct {
 	Resources *Resources
-	History   History // nil if the source never changes its past
+	History   History     // nil if the source never changes its past
+	Records   RecordStore // may be nil
 	// ReproducibleReads makes the set of tiles that a query reads independent of timing, as an evidence bundle
 	// needs. It is off otherwise because it repeats lookups; see journal/evidence-and-web.md.
 	ReproducibleReads bool
@@ -35,12 +37,14 @@ type Engine struct {
 	hostNames []string
 	source    capture.Source
 	history   History
+	records   RecordStore
 	resources *Resources
 	observer  *observe.Observer
 	solver    *infer.Solver
 	site      *stitch.Site
 	checker   *check.Checker
 
+	getVariants       func() [ColumnCount]uint64
 	reproducibleReads bool
 }
 
@@ -54,10 +58,12 @@ func NewEngine(interactionModel *model.Model, source capture.Source, options Opt
 		options.Resources = NewResources(DefaultCacheSize, DefaultMaxSteps)
 	}
 	e := &Engine{
-		model: interactionModel, version: interactionModel.Version(), source: source, history: options.History, resources: options.Resources,
+		model: interactionModel, version: interactionModel.Version(), source: source,
+		history: options.History, records: options.Records, resources: options.Resources,
 		observer: observe.NewObserver(interactionModel), solver: solver, reproducibleReads: options.ReproducibleReads,
 		site: stitch.NewSite(interactionModel), checker: check.NewChecker(interactionModel.Deployment),
 	}
+	e.getVariants = sync.OnceValue(e.computeVariants)
 	for _, host := range interactionModel.Deployment.Hosts {
 		e.hostNames = append(e.hostNames, host.Name)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // errHistoryChanged says that a result cannot leave its Session, since no version describes its inputs.
-var errHistoryChanged = errors.New("the catalog changed during the computation")
+var errHistoryChanged = errors.New("the coverage changed during the computation")
 
 // encodedExchange is an exchange on its way to another collector.
 type encodedExchange struct {
@@ -29,12 +29,12 @@ func newExchangeCoder(tile timeline.Tile) func(*codec.Coder, *encodedExchange) {
 
 // EncodeExchange returns the packets that request selects, for Peers.ReadExchanges. It starts no task.
 func (s *Session) EncodeExchange(ctx context.Context, request observe.ExchangeRequest) ([]byte, error) {
-	computed, isVersioned, err := s.newLoader(ctx).computeResult(func(inner tileLoader) (sized, error) {
+	computed, err := s.newLoader(ctx).computeResult(func(inner tileLoader) (sized, error) {
 		return s.engine.observer.ReadExchange(inner, request)
 	})
 	if err != nil {
 		return nil, err
-	} else if !isVersioned {
+	} else if computed.isUnversioned {
 		return nil, errHistoryChanged
 	}
 	packets, err := computed.value.(*decode.Packets).MarshalBinary()
@@ -97,7 +97,7 @@ func (s exchangeCachingStore) ReadExchanges(requests []observe.ExchangeRequest) 
 	exchanges := make([]*decode.Packets, len(requests))
 	return exchanges, schedule.ForEach(s.ctx, len(requests), func(ctx context.Context, index int) error {
 		request := requests[index]
-		key := resultKey{s.engine, observe.Key{Host: request.Host, Tile: request.Tile}, exchangeResult, request.Peer}
+		key := resultKey{engine: s.engine, Key: observe.Key{Host: request.Host, Tile: request.Tile}, kind: exchangeResult, peer: request.Peer}
 		value, err := s.withContext(ctx).loadResult(key, func(inner tileLoader) (sized, error) {
 			loaded, err := inner.ReadExchanges(requests[index : index+1])
 			if err != nil {

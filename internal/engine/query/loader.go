@@ -20,17 +20,20 @@ const resultOverhead = 512
 type resultKind uint8
 
 const (
-	stageResult    resultKind = iota // a stage of package observe
-	solutionResult                   // a *solvedTile
-	exchangeResult                   // a *decode.Packets
+	stageResult      resultKind = iota // a stage of package observe
+	solutionResult                     // a *solvedTile
+	exchangeResult                     // a *decode.Packets
+	tileRecordResult                   // a *record of one tile
+	slotRecordResult                   // a *record of a whole slot
 )
 
 // resultKey identifies a derived result.
 type resultKey struct {
 	engine *Engine
 	observe.Key
-	kind resultKind
-	peer deployment.HostIndex // of an exchangeResult
+	kind   resultKind
+	column Column               // of a record
+	peer   deployment.HostIndex // of an exchangeResult
 }
 
 // sized is a value that knows its approximate memory use in bytes.
@@ -43,6 +46,9 @@ type result struct {
 	inputs
 	// generation is the latest generation of the History in which the version of inputs is known to hold.
 	generation atomic.Uint64
+	// isUnversioned says that the History changed during the computation, so that the version may not be that of the
+	// packets that were read. Such a result is neither cached nor stored.
+	isUnversioned bool
 }
 
 func (r *result) Size() int { return r.size }
@@ -66,9 +72,6 @@ func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (c
 	l.recorder.addSpans(tileSpan{host, tile, tile})
 	return l.view.readWindow(l.ctx, host, tile)
 }
-
-// ReadDelta implements observe.Store.
-func (l tileLoader) ReadDelta(deployment.HostIndex, timeline.Tile) ([]byte, error) { return nil, nil }
 
 func (l tileLoader) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
 	value, err := l.loadResult(resultKey{engine: l.engine, Key: key}, func(inner tileLoader) (sized, error) { return compute(inner) })
@@ -95,17 +98,15 @@ func (l tileLoader) acceptsInputs(decoded *inputs) bool {
 		l.view.hasGaps(l.ctx, decoded.spans, decoded.gaps)
 }
 
-// findResult returns the value of key, if it needs no computation.
-func (l tileLoader) findResult(key resultKey) (sized, bool) {
-	found := l.findPinned(key)
-	if found == nil {
-		cached, isCached := l.engine.resources.selectCache(key).Get(key)
-		if !isCached || !l.isValid(cached) {
-			return nil, false
-		}
-		found = cached
+// findValid returns the cached result of key if the session may use it, and otherwise nil.
+func (l tileLoader) findValid(key resultKey) *result {
+	if pinned := l.findPinned(key); pinned != nil {
+		return pinned
 	}
-	return l.useResult(key, found), true
+	if cached, found := l.engine.resources.selectCache(key).Get(key); found && l.isValid(cached) {
+		return cached
+	}
+	return nil
 }
 
 func (l tileLoader) findPinned(key resultKey) *result {
@@ -117,54 +118,57 @@ func (l tileLoader) findPinned(key resultKey) *result {
 	return nil
 }
 
-// loadResult returns the result of findResult, or else that of compute.
-func (l tileLoader) loadResult(key resultKey, compute func(tileLoader) (sized, error)) (sized, error) {
+// loadValid returns the result of findValid, or else that of compute.
+func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, error)) (*result, error) {
 	if pinned := l.findPinned(key); pinned != nil {
-		return l.useResult(key, pinned), nil
+		return pinned, nil
 	}
-	loaded, err := l.engine.resources.selectCache(key).Load(l.ctx, key, cache.Loader[*result]{
-		IsValid: l.isValid,
-		Compute: func() (*result, bool, error) { return l.computeResult(compute) },
-	})
+	loader := cache.Loader[*result]{IsValid: l.isValid, Compute: func() (*result, bool, error) {
+		computed, err := l.computeResult(compute)
+		return computed, err == nil && !computed.isUnversioned, err
+	}}
+	if l.owners != nil {
+		// The work for another collector must not wait for a computation that may be waiting for that collector.
+		loader.Group = 1
+	}
+	loaded, err := l.engine.resources.selectCache(key).Load(l.ctx, key, loader)
+	if err == nil && !loaded.isUnversioned && slices.ContainsFunc(loaded.gaps, func(absent gap) bool { return !l.view.isSilent(absent) }) {
+		l.pinned.Store(key, loaded)
+		l.hasPinned.Store(true)
+	}
+	return loaded, err
+}
+
+// loadResult returns the value of loadValid, and makes it an input of the computation in progress.
+func (l tileLoader) loadResult(key resultKey, compute func(tileLoader) (sized, error)) (sized, error) {
+	loaded, err := l.loadValid(key, compute)
 	if err != nil {
 		return nil, err
 	}
-	return l.useResult(key, loaded), nil
+	l.recorder.addSpans(loaded.spans...)
+	return loaded.value, nil
 }
 
-// useResult makes used an input of the computation in progress, and returns its value.
-func (l tileLoader) useResult(key resultKey, used *result) sized {
-	if slices.ContainsFunc(used.gaps, func(absent gap) bool { return !l.view.isSilent(absent) }) {
-		l.pinned.Store(key, used)
-		l.hasPinned.Store(true)
-	}
-	l.recorder.addSpans(used.spans...)
-	return used.value
-}
-
-// computeResult returns the value of compute with its inputs. isVersioned is false if the History changed meanwhile,
-// since the version may then not be that of the packets that were read.
-func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (_ *result, isVersioned bool, err error) {
+// computeResult returns the value of compute with its inputs.
+func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (_ *result, err error) {
 	defer panics.Recover(&err)
 	if err := context.Cause(l.ctx); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	generation := l.engine.getGeneration()
 	l.recorder = &inputRecorder{}
 	value, err := compute(l)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	computed := l.newResult(value, l.recorder.spans, generation)
-	return computed, l.engine.getGeneration() == generation, nil
+	spans := l.recorder.spans
+	computed := newResult(value, inputs{spans, l.view.listGaps(spans), l.engine.computeVersion(spans)}, generation)
+	computed.isUnversioned = l.engine.getGeneration() != generation
+	return computed, nil
 }
 
-func (l tileLoader) newResult(value sized, spans []tileSpan, generation uint64) *result {
-	created := &result{
-		value:  value,
-		size:   value.Size() + resultOverhead + cap(spans)*int(unsafe.Sizeof(tileSpan{})),
-		inputs: inputs{spans, l.view.listGaps(spans), l.engine.computeVersion(spans)},
-	}
+func newResult(value sized, from inputs, generation uint64) *result {
+	created := &result{value: value, size: value.Size() + resultOverhead + cap(from.spans)*int(unsafe.Sizeof(tileSpan{})), inputs: from}
 	created.generation.Store(generation)
 	return created
 }

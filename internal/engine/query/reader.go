@@ -72,15 +72,6 @@ func (r *hostReader) ReadObservation(tile timeline.Tile, optional bool) (*wire.O
 	return observation, nil
 }
 
-// LoadEvents returns the events of tile, and records no dependency.
-func (r *hostReader) LoadEvents(tile timeline.Tile) ([]wire.Event, error) {
-	observation, err := r.loadObservation(tile)
-	if err != nil {
-		return nil, err
-	}
-	return observation.Events, nil
-}
-
 func (r *hostReader) loadObservation(tile timeline.Tile) (observation *wire.Observation, err error) {
 	if observation = r.observations[tile]; observation != nil {
 		return observation, nil
@@ -88,8 +79,8 @@ func (r *hostReader) loadObservation(tile timeline.Tile) (observation *wire.Obse
 	// The copy that a cached solution holds outlives the stages of its tile. A computation does not take it, since it
 	// would inherit the solution's inputs.
 	if r.recorder == nil {
-		if solved, found := r.findResult(r.getSolutionKey(tile)); found {
-			r.observations[tile] = solved.(*solvedTile).observation
+		if solved := r.findValid(r.getSolutionKey(tile)); solved != nil {
+			r.observations[tile] = solved.value.(*solvedTile).observation
 			return r.observations[tile], nil
 		}
 	}

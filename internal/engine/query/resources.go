@@ -24,11 +24,14 @@ func ChooseCacheSize(hostCount int) int64 {
 type Resources struct {
 	// Scheduler runs all computations. It may be replaced before the first query.
 	Scheduler *schedule.Scheduler
+	// DecodedTileCount counts the solutions that queries have taken from decisions, and SolvedTileCount the tiles
+	// that were solved for queries.
+	DecodedTileCount, SolvedTileCount atomic.Uint64
 
-	// The stages of package observe have their own cache, since one solution reads ten times its size of them.
-	stages, solutions *cache.Cache[resultKey, *result]
-	maxSteps          int64
-	stepCount         atomic.Int64
+	// Each has its own cache, since a solution reads ten times its size in stages, and a record is far smaller than both.
+	stages, solutions, records *cache.Cache[resultKey, *result]
+	maxSteps                   int64
+	stepCount                  atomic.Int64
 }
 
 // NewResources returns Resources with a cache of cacheSize bytes, under which the queries in progress
@@ -36,21 +39,29 @@ type Resources struct {
 func NewResources(cacheSize, maxSteps int64) *Resources {
 	return &Resources{
 		Scheduler: schedule.New(runtime.GOMAXPROCS(0)),
-		stages:    cache.New[resultKey, *result](cacheSize / 2),
-		solutions: cache.New[resultKey, *result](cacheSize / 2),
+		stages:    cache.New[resultKey, *result](cacheSize * 9 / 16),
+		solutions: cache.New[resultKey, *result](cacheSize * 6 / 16),
+		records:   cache.New[resultKey, *result](cacheSize / 16),
 		maxSteps:  maxSteps,
 	}
 }
 
 // CacheStatistics describes the cache of derived tiles.
-func (r *Resources) CacheStatistics() cache.Statistics {
-	a, b := r.stages.Statistics(), r.solutions.Statistics()
-	return cache.Statistics{Size: a.Size + b.Size, HitCount: a.HitCount + b.HitCount, MissCount: a.MissCount + b.MissCount}
+func (r *Resources) CacheStatistics() (total cache.Statistics) {
+	for _, part := range []cache.Statistics{r.stages.Statistics(), r.solutions.Statistics(), r.records.Statistics()} {
+		total.Size += part.Size
+		total.HitCount += part.HitCount
+		total.MissCount += part.MissCount
+	}
+	return total
 }
 
 func (r *Resources) selectCache(key resultKey) *cache.Cache[resultKey, *result] {
-	if key.kind == solutionResult {
+	switch key.kind {
+	case solutionResult:
 		return r.solutions
+	case tileRecordResult, slotRecordResult:
+		return r.records
 	}
 	return r.stages
 }

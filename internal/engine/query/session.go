@@ -20,11 +20,19 @@ type Peers interface {
 	ReadExchanges(ctx context.Context, requests []observe.ExchangeRequest) [][]byte
 }
 
+// Owners derives tiles on the collectors that hold their inputs. The Session validates each result, as for Peers.
+type Owners interface {
+	// ReadTile returns the result of Session.EncodeTile under the pending ranges and the priority of session, or nil.
+	// Its only error is a *PendingError.
+	ReadTile(ctx context.Context, session *Session, key TileKey) ([]byte, error)
+}
+
 // SessionOptions configures a Session. The zero value suits capture files.
 type SessionOptions struct {
 	// Pending lists the ranges that the Session treats as not flushed, even if they arrive. It is not modified.
 	Pending []PendingRange
-	Peers   Peers // may be nil
+	Peers   Peers  // may be nil
+	Owners  Owners // may be nil
 }
 
 // Session reads derived tiles under one fixed view of the coverage. It is safe for concurrent use. Its exported
@@ -33,6 +41,7 @@ type Session struct {
 	engine   *Engine
 	view     *view
 	peers    Peers
+	owners   Owners
 	priority atomic.Uint32
 
 	// pinned holds the results whose gaps are about to close. A Session with a later view replaces them in the cache.
@@ -42,7 +51,7 @@ type Session struct {
 
 // NewSession returns a Session of e with the priority schedule.SmallQuery.
 func (e *Engine) NewSession(options SessionOptions) *Session {
-	s := &Session{engine: e, view: newView(e.model.Deployment, e.source, options.Pending), peers: options.Peers}
+	s := &Session{engine: e, view: newView(e.model.Deployment, e.source, options.Pending), peers: options.Peers, owners: options.Owners}
 	s.SetPriority(schedule.SmallQuery)
 	return s
 }
@@ -67,6 +76,11 @@ func (s *Session) runTasks(ctx context.Context, count, maxConcurrency int, work 
 	return schedule.RunAll(ctx, count, maxConcurrency, func(ctx context.Context, index int) error {
 		return s.runTask(ctx, func(ctx context.Context) error { return work(ctx, index) })
 	})
+}
+
+// IsAwaited reports whether a computation that ended with needed in another Session would end with it in s too.
+func (s *Session) IsAwaited(needed *PendingError) bool {
+	return s.view.checkArrival(needed.Host, timeline.Range{Start: needed.End - 1, End: needed.End}) != nil
 }
 
 // CountHoles returns the number of tiles in which the session's reads have found a transient gap that is not pending.

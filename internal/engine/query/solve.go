@@ -26,7 +26,11 @@ func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
 		return solved, nil
 	}
 	value, err := r.loadResult(r.getSolutionKey(tile), func(inner tileLoader) (sized, error) {
-		return inner.newHostReader(r.host).solveTile(tile)
+		reader := inner.newHostReader(r.host)
+		if solved, err := reader.decodeSolution(tile); solved != nil || err != nil {
+			return solved, err
+		}
+		return reader.solveTile(tile)
 	})
 	if err != nil {
 		return nil, err
@@ -52,6 +56,9 @@ func (r *hostReader) solveTile(tile timeline.Tile) (*solvedTile, error) {
 	solution, err := r.engine.solver.SolveTile(r.host, tile, r, 1+schedule.CountIdleCores(r.ctx))
 	if err != nil {
 		return nil, err
+	}
+	if priority := r.Priority(); priority == schedule.SmallQuery || priority == schedule.LargeQuery {
+		r.engine.resources.SolvedTileCount.Add(1)
 	}
 	return &solvedTile{solution, r.observations[tile], timeline.NormalizeMissing(r.missing), timeline.NormalizeMissing(r.optionalMissing)}, nil
 }

@@ -26,6 +26,7 @@ func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coor
 	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kilntrace_search_queued_blocks", Help: "Blocks of the search index that await a background build.",
 	}, func() float64 { return float64(service.CountQueuedBlocks()) }))
+	queries.OnSlot(service.IndexSlot)
 	node.OnStored(service.NotifyStored)
 	go service.RunIndexer(node.Retention())
 }

@@ -1,0 +1,118 @@
+package presolve
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+)
+
+const (
+	// blockLength is the time of one host that the backfill derives in order, so that its tiles share their inputs.
+	blockLength = 8 * timeline.SlotLength
+	// blockMargin is how far outside a block its records usually read.
+	blockMargin = int64(4 * time.Second)
+	// maxBlockCount bounds the blocks that are tracked, the newest first. They span 18 days.
+	maxBlockCount = 100_000
+)
+
+// block is the backfill's state of blockLength of all hosts.
+type block struct {
+	span timeline.Range
+	// signature changes with everything on which the block's records depend: its coverage, the watermarks in it and its model.
+	signature uint64
+	isSettled bool // signature was the same at the previous listing
+	// isTrusted says that a record which exists is probably valid, so that it need not be read.
+	isTrusted  bool
+	isDone     bool
+	retryAt    time.Time
+	retryDelay time.Duration
+
+	version, generation uint64 // of the coverage
+}
+
+// blockList holds the blocks with any coverage.
+type blockList struct {
+	cluster Cluster
+	blocks  []*block // the newest first
+	// trustedEnd is the time before which the records that the first listing finds are trusted.
+	trustedEnd int64
+}
+
+// updateBlocks lists the blocks of the hosts of engine again.
+func (l *blockList) updateBlocks(ctx context.Context, engine *query.Engine, pending []api.PendingRange) {
+	previous := make(map[int64]*block, len(l.blocks))
+	for _, known := range l.blocks {
+		previous[known.span.Start] = known
+	}
+	byStart := slices.SortedFunc(slices.Values(pending), func(a, b api.PendingRange) int { return cmp.Compare(a.Start, b.Start) })
+	l.blocks = nil
+	for _, covered := range slices.Backward(l.listCovered(ctx, engine, pending)) {
+		for start := covered.End - blockLength; start >= covered.Start && len(l.blocks) < maxBlockCount; start -= blockLength {
+			current := previous[start]
+			if current == nil {
+				current = &block{span: timeline.Range{Start: start, End: start + blockLength}, isTrusted: start < l.trustedEnd}
+			}
+			l.updateSignature(current, byStart)
+			l.blocks = append(l.blocks, current)
+		}
+	}
+	if len(l.blocks) > 0 {
+		l.trustedEnd = 0
+	}
+}
+
+// listCovered returns the time that some host has delivered, widened to whole blocks.
+func (l *blockList) listCovered(ctx context.Context, engine *query.Engine, pending []api.PendingRange) []timeline.Range {
+	absent := map[string][]timeline.Range{}
+	for _, next := range pending {
+		absent[next.Host] = append(absent[next.Host], next.Range)
+	}
+	var covered []timeline.Range
+	for _, host := range engine.Model().Deployment.Hosts {
+		everything := timeline.Range{End: api.OpenEnd}
+		uncovered, err := l.cluster.ListUncovered(ctx, host.Name, everything)
+		for _, missing := range uncovered {
+			absent[host.Name] = append(absent[host.Name], missing.Range)
+		}
+		for _, span := range timeline.SubtractRanges([]timeline.Range{everything}, absent[host.Name]) {
+			if err == nil && span.End < api.OpenEnd-blockLength { // otherwise the watermark is unknown
+				covered = append(covered, timeline.Range{Start: span.Start / blockLength * blockLength, End: ((span.End-1)/blockLength + 1) * blockLength})
+			}
+		}
+	}
+	return timeline.MergeRanges(covered)
+}
+
+// updateSignature requires pending to be sorted by start.
+func (l *blockList) updateSignature(current *block, pending []api.PendingRange) {
+	reach := current.span.Widen(blockMargin)
+	if generation := l.cluster.CoverageGeneration(); generation != current.generation {
+		current.version, current.generation = l.cluster.GetCoverageVersion(reach), generation
+	}
+	signature := current.version
+	for _, next := range pending {
+		if next.Start >= reach.End {
+			break
+		}
+		if next.End > reach.Start {
+			signature += xxhash.Sum64String(next.Host) * uint64(2*max(next.Start, reach.Start)+1)
+		}
+	}
+	for _, instant := range []int64{current.span.Start, current.span.End - 1} {
+		if engine, err := l.cluster.FindEngine("", instant); err == nil {
+			signature += engine.GetVariant(query.Decisions)
+		}
+	}
+	current.isSettled = signature == current.signature
+	if !current.isSettled {
+		current.isTrusted = current.isTrusted && current.signature == 0
+		current.signature, current.isDone, current.retryAt, current.retryDelay = signature, false, time.Time{}, 0
+	}
+}

@@ -1,0 +1,159 @@
+package presolve
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
+)
+
+const (
+	// The watermarks are polled often while some agent is running, and otherwise rarely.
+	activePollInterval = 60 * time.Millisecond
+	idlePollInterval   = 500 * time.Millisecond
+	// maxPeerLag is how far behind a tile a running agent can be for a pass to wait for it. It exceeds the greatest skew.
+	maxPeerLag = 5 * time.Second
+	// maxPassLag is how far behind its watermark a pass can be before it leaves tiles to the backfill.
+	maxPassLag = int64(15 * time.Second)
+	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
+	maxFailureCount = 3
+	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its calls have their replies then.
+	handlerDelay = 1
+)
+
+// columnSettings holds, by column, the priority of its passes and how far after a tile they usually read.
+var columnSettings = [query.ColumnCount]struct {
+	priority  schedule.Priority
+	lookahead int64
+}{
+	query.Deltas:    {schedule.Delta, observe.Lookahead},
+	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength},
+}
+
+// pass derives one column of a live host in time order. It starts each tile when the watermarks cover what that reads.
+type pass struct {
+	*Presolver
+	passKey
+	tile         timeline.Tile // the next
+	stored       storedSlot    // the latest
+	needed       *query.PendingError
+	failureCount int          // in the slot of tile
+	lag          atomic.Int64 // of tile behind the watermark
+}
+
+type storedSlot struct {
+	engine *query.Engine
+	host   deployment.HostIndex
+	slot   timeline.Slot
+}
+
+type passKey struct {
+	host   string
+	column query.Column
+}
+
+// followLiveHosts polls the watermarks, and keeps the passes of every live host that this collector owns running.
+func (p *Presolver) followLiveHosts(ctx context.Context) {
+	var passes sync.WaitGroup
+	defer passes.Wait()
+	for interval := activePollInterval; wait.Sleep(ctx, interval); {
+		pending, err := p.cluster.ListPending(ctx, activePollInterval/2)
+		if err != nil {
+			continue
+		}
+		current := p.newSnapshot(pending)
+		close(p.latest.Swap(current).replaced)
+		interval = idlePollInterval
+		for host, watermark := range current.watermarks {
+			interval = activePollInterval
+			for column := range query.ColumnCount {
+				if _, isRunning := p.passes.Load(passKey{host, column}); !isRunning {
+					started := &pass{Presolver: p, passKey: passKey{host, column}, tile: getFirstTile(timeline.SlotAt(watermark - int64(maxPeerLag)/2))}
+					p.passes.Store(started.passKey, started)
+					passes.Go(func() { started.run(rpc.WithBatching(ctx)) })
+				}
+			}
+		}
+	}
+}
+
+func getFirstTile(slot timeline.Slot) timeline.Tile { return timeline.TileAt(slot.Range().Start) }
+
+// run returns once the host is no longer live, or belongs to another collector.
+func (p *pass) run(ctx context.Context) {
+	defer p.passes.Delete(p.passKey)
+	for ctx.Err() == nil {
+		current := p.latest.Load()
+		watermark, isLive := current.watermarks[p.host]
+		if !isLive {
+			return
+		}
+		p.lag.Store(watermark - p.tile.Range().Start)
+		if p.lag.Load() > maxPassLag {
+			p.skipTo(timeline.SlotAt(watermark - int64(maxPeerLag)/2))
+		}
+		if watermark < p.tile.Range().End+columnSettings[p.column].lookahead || !p.tryTile(ctx, current) {
+			current.waitUntilReplaced(ctx)
+		}
+	}
+}
+
+func (p *pass) skipTo(slot timeline.Slot) {
+	p.skippedCount.Add(uint64(getFirstTile(slot) - getFirstTile(timeline.SlotAt(p.tile.Range().Start))))
+	p.tile, p.needed, p.failureCount = getFirstTile(slot), nil, 0
+}
+
+// tryTile derives p.tile, and stores its slot if it is the last. It reports whether p.tile has advanced.
+func (p *pass) tryTile(ctx context.Context, current *snapshot) bool {
+	slot := timeline.SlotAt(p.tile.Range().Start)
+	engine, err := p.cluster.FindEngine("", slot.Range().Start)
+	if err != nil {
+		p.tile = getFirstTile(slot + 1)
+		return true
+	}
+	host, isKnown := engine.Model().Deployment.FindHost(p.host)
+	if !isKnown {
+		p.tile = getFirstTile(slot + 1)
+		return true
+	}
+	session := current.getSession(engine, columnSettings[p.column].priority, maxPeerLag)
+	if p.needed != nil && session.IsAwaited(p.needed) {
+		return false
+	}
+	err = p.deriveTile(ctx, current, session, host)
+	p.needed, _ = errors.AsType[*query.PendingError](err)
+	if err == nil {
+		p.tile++
+	} else if p.needed == nil {
+		p.failureCount++
+		if p.reportDefect(p.host, p.tile, err) || p.failureCount == maxFailureCount {
+			p.skipTo(slot + 1)
+		}
+	}
+	return err == nil
+}
+
+func (p *pass) deriveTile(ctx context.Context, current *snapshot, session *query.Session, host deployment.HostIndex) error {
+	if err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: p.tile, Column: p.column}); err != nil {
+		return err
+	}
+	switch slot := timeline.SlotAt(p.tile.Range().Start); {
+	case p.tile+1 == getFirstTile(slot+1):
+		if err := p.storeSlot(ctx, session, host, slot, p.column); err != nil {
+			return err
+		}
+		p.stored, p.failureCount = storedSlot{session.Engine(), host, slot}, 0
+	case p.tile == getFirstTile(slot)+handlerDelay && p.column == query.Deltas && p.stored.slot == slot-1:
+		p.callHandlers(ctx, current.getSession(p.stored.engine, session.Priority(), 0), p.stored.host, p.stored.slot)
+	}
+	return nil
+}

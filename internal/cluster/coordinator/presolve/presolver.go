@@ -1,0 +1,94 @@
+// Package presolve derives and stores the columns of every tile before a query asks for them. One pass per host and
+// column follows each live capture, and a backfill covers the rest of the retention period with spare cores. Queries
+// never depend on either: they compute what is absent. journal/derived-records.md has the measurements.
+package presolve
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kilntrace/internal/base/panics"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
+)
+
+// Cluster is what a Presolver needs from its collector.
+type Cluster interface {
+	query.History
+	query.CoverageLister
+	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
+	FindEngine(modelVersion string, at int64) (*query.Engine, error)
+	// NewPresolveSession returns a Session that waits for the running agents that are at most timeout behind its reads.
+	NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration) *query.Session
+	// OwnsLiveHost reports whether this collector follows the capture of host.
+	OwnsLiveHost(host string) bool
+	// OwnsSlot reports whether this collector backfills a slot of host.
+	OwnsSlot(host string, slot timeline.Slot) bool
+	// ListRecords returns the spans of the records on this collector's disk that overlap span.
+	ListRecords(host string, span timeline.Range, variant uint64) []timeline.Range
+	Logger() *slog.Logger
+}
+
+// SlotHandler is called after the deltas of a slot have been stored, while its observations are still in memory.
+// session waits for no agent, and has the priority of the caller.
+type SlotHandler func(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot)
+
+// Presolver decides which tiles to derive, and when.
+type Presolver struct {
+	// Handlers must not change once Run has been called.
+	Handlers []SlotHandler
+
+	cluster Cluster
+	latest  atomic.Pointer[snapshot]
+
+	storedCounts [query.ColumnCount]atomic.Uint64 // of tiles
+	skippedCount atomic.Uint64                    // of the live tiles that a pass has left to the backfill
+	failureCount atomic.Uint64                    // of the slots that a defect has ended
+	backlogCount atomic.Int64                     // of the blocks that the backfill has yet to visit
+	passes       sync.Map                         // the set of the running *pass
+}
+
+// New returns a Presolver for cluster.
+func New(cluster Cluster) *Presolver {
+	p := &Presolver{cluster: cluster}
+	p.latest.Store(p.newSnapshot(nil))
+	return p
+}
+
+// Run derives tiles until ctx ends.
+func (p *Presolver) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { p.followLiveHosts(ctx) })
+	loops.Go(func() { p.runBackfill(ctx) })
+	loops.Wait()
+}
+
+func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, column query.Column) error {
+	err := session.StoreSlot(ctx, host, slot, column)
+	if err == nil {
+		p.storedCounts[column].Add(uint64(timeline.SlotLength / timeline.TileLength))
+	}
+	return err
+}
+
+func (p *Presolver) callHandlers(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
+	for _, handle := range p.Handlers {
+		handle(ctx, session, host, slot)
+	}
+}
+
+// reportDefect logs and counts err if it is a panic, and reports whether it is.
+func (p *Presolver) reportDefect(host string, tile timeline.Tile, err error) bool {
+	_, isPanic := errors.AsType[*panics.Error](err)
+	if isPanic {
+		p.failureCount.Add(1)
+		p.cluster.Logger().Error("cannot presolve a tile", "host", host, "start", time.Unix(0, tile.Range().Start).UTC(), "error", err)
+	}
+	return isPanic
+}

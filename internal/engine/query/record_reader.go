@@ -1,0 +1,119 @@
+package query
+
+import (
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/codec"
+	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/model/deployment"
+)
+
+// TileKey names one column of one tile.
+type TileKey struct {
+	Host   deployment.HostIndex
+	Tile   timeline.Tile
+	Column Column
+}
+
+// getTileKey returns the key of the record that holds only the tile of key.
+func (e *Engine) getTileKey(key TileKey) resultKey {
+	return resultKey{engine: e, Key: observe.Key{Host: key.Host, Tile: key.Tile}, kind: tileRecordResult, column: key.Column}
+}
+
+// getSlotKey returns the key of the record that holds the whole slot of key.
+func (e *Engine) getSlotKey(key TileKey) resultKey {
+	return resultKey{engine: e, Key: observe.Key{Host: key.Host, Tile: getFirstTile(key.Tile)}, kind: slotRecordResult, column: key.Column}
+}
+
+// ReadDelta implements observe.Store.
+func (l tileLoader) ReadDelta(host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {
+	return l.readEncodedTile(TileKey{host, tile, Deltas})
+}
+
+// readEncodedTile returns the content of key from memory, from the disk or from the host's owner. It returns nil if the
+// caller must compute it.
+func (l tileLoader) readEncodedTile(key TileKey) ([]byte, error) {
+	if l.engine.records == nil {
+		return nil, nil
+	}
+	found := l.findRecord(key)
+	if found == nil && l.owners != nil {
+		data, err := l.owners.ReadTile(l.ctx, l.Session, key)
+		if err != nil {
+			return nil, err
+		}
+		found = l.acceptRecord(key, data)
+	}
+	if found == nil {
+		return nil, nil
+	}
+	l.recorder.addSpans(found.spans...)
+	return found.value.(*record).getTile(key.Tile), nil
+}
+
+// findRecord returns a valid record of this process that holds key, or nil.
+func (l tileLoader) findRecord(key TileKey) *result {
+	if found := l.findValid(l.engine.getTileKey(key)); found != nil {
+		return found
+	}
+	if found := l.findValid(l.engine.getSlotKey(key)); found != nil {
+		return found
+	}
+	return l.readStoredRecord(key)
+}
+
+// readStoredRecord returns the record of the slot of key from the RecordStore, or nil if that has no valid one.
+func (l tileLoader) readStoredRecord(key TileKey) *result {
+	start := getFirstTile(key.Tile).Range().Start
+	span := timeline.Range{Start: start, End: start + timeline.SlotLength}
+	variant := l.engine.GetVariant(key.Column)
+	resume := schedule.Block(l.ctx)
+	data, _ := l.engine.records.Get(l.engine.hostNames[key.Host], span, variant)
+	resume()
+	return l.acceptRecord(key, data)
+}
+
+// acceptRecord caches and returns the record in data, if that is valid and holds key. Otherwise it returns nil.
+func (l tileLoader) acceptRecord(key TileKey, data []byte) *result {
+	if len(data) == 0 {
+		return nil
+	}
+	generation := l.engine.getGeneration()
+	decoded, err := codec.Decode(data, newRecordCoder(key.Tile))
+	if err != nil || !decoded.containsTile(key.Tile) || !l.acceptsInputs(&decoded.inputs) {
+		return nil
+	}
+	cacheKey := l.engine.getTileKey(key)
+	if decoded.first == getFirstTile(key.Tile) && len(decoded.tiles) == int(tilesPerSlot) {
+		cacheKey = l.engine.getSlotKey(key)
+	}
+	accepted := newResult(&decoded.record, decoded.inputs, generation)
+	l.engine.resources.selectCache(cacheKey).Add(cacheKey, accepted)
+	return accepted
+}
+
+// decodeSolution returns the solution of tile from its decisions, or nil if it has none that can be decoded.
+func (r *hostReader) decodeSolution(tile timeline.Tile) (*solvedTile, error) {
+	if r.engine.records == nil {
+		return nil, nil
+	}
+	// The observation comes first, since a hole that its read finds invalidates the decisions.
+	observation, err := r.loadObservation(tile)
+	if err != nil {
+		return nil, err
+	}
+	data, err := r.readEncodedTile(TileKey{r.host, tile, Decisions})
+	if data == nil {
+		return nil, err
+	}
+	decisions, err := codec.Decode(data, newDecisionsCoder(tile))
+	if err != nil {
+		return nil, nil
+	}
+	solution, err := r.engine.solver.DecodeSolution(r.host, tile, observation.Events, decisions.solution)
+	if err != nil {
+		return nil, nil
+	}
+	r.engine.resources.DecodedTileCount.Add(1)
+	return &solvedTile{solution, observation, decisions.missing, decisions.optionalMissing}, nil
+}

@@ -1,0 +1,119 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/codec"
+	"kilntrace/internal/model/deployment"
+)
+
+// The functions of this file require an Engine with a RecordStore.
+
+// errUnavailable says that a record is not stored, since it would replace a better one until a collector returns.
+var errUnavailable = errors.New("no reachable collector serves a range on which the record depends")
+
+// DeriveTile computes key, unless a valid record holds it, and keeps it in memory for StoreSlot.
+func (s *Session) DeriveTile(ctx context.Context, key TileKey) error {
+	return s.runTask(ctx, func(ctx context.Context) error {
+		_, err := s.newLoader(ctx).loadRecord(key)
+		return err
+	})
+}
+
+// EncodeTile returns a record that holds key, for Owners.ReadTile.
+func (s *Session) EncodeTile(ctx context.Context, key TileKey) (data []byte, err error) {
+	err = s.runTask(ctx, func(ctx context.Context) error {
+		loaded, err := s.newLoader(ctx).loadRecord(key)
+		if err == nil && loaded.isUnversioned {
+			return errHistoryChanged
+		} else if err == nil {
+			data = encodeRecord(loaded)
+		}
+		return err
+	})
+	return data, err
+}
+
+// HasSlot reports whether the RecordStore holds a valid record of slot.
+func (s *Session) HasSlot(ctx context.Context, host deployment.HostIndex, slot timeline.Slot, column Column) (found bool, err error) {
+	err = s.runTask(ctx, func(ctx context.Context) error {
+		found = s.newLoader(ctx).readStoredRecord(TileKey{host, timeline.TileAt(slot.Range().Start), column}) != nil
+		return nil
+	})
+	return found, err
+}
+
+// StoreSlot writes one column of slot to the RecordStore. It computes the tiles that DeriveTile has not, or whose inputs
+// have changed since.
+func (s *Session) StoreSlot(ctx context.Context, host deployment.HostIndex, slot timeline.Slot, column Column) error {
+	key := TileKey{host, timeline.TileAt(slot.Range().Start), column}
+	return s.runTask(ctx, func(ctx context.Context) error {
+		whole, err := s.newLoader(ctx).computeSlot(key)
+		switch {
+		case err != nil:
+			return err
+		case whole.isUnversioned:
+			return errHistoryChanged
+		case slices.ContainsFunc(whole.gaps, func(absent gap) bool { return absent.reason == timeline.Unavailable }):
+			return errUnavailable
+		}
+		s.engine.records.Put(s.engine.hostNames[host], slot.Range(), s.engine.GetVariant(column), encodeRecord(whole))
+		return nil
+	})
+}
+
+// computeSlot returns the record of the slot that starts with key.
+func (l tileLoader) computeSlot(key TileKey) (*result, error) {
+	for {
+		holeCount := l.CountHoles()
+		whole, err := l.computeResult(func(inner tileLoader) (sized, error) { return inner.joinTiles(key) })
+		// Otherwise the first tiles may have been derived from a range that the last ones lack.
+		if err != nil || len(whole.gaps) == 0 || l.CountHoles() == holeCount {
+			return whole, err
+		}
+	}
+}
+
+func (l tileLoader) joinTiles(key TileKey) (*record, error) {
+	whole := &record{first: key.Tile}
+	for ; key.Tile < whole.first+tilesPerSlot; key.Tile++ {
+		part, err := l.loadRecord(key)
+		if err != nil {
+			return nil, err
+		}
+		l.recorder.addSpans(part.spans...)
+		whole.tiles = append(whole.tiles, part.value.(*record).getTile(key.Tile))
+	}
+	return whole, nil
+}
+
+// loadRecord returns a valid record that holds key.
+func (l tileLoader) loadRecord(key TileKey) (*result, error) {
+	if found := l.findRecord(key); found != nil {
+		return found, nil
+	}
+	return l.loadValid(l.engine.getTileKey(key), func(inner tileLoader) (sized, error) {
+		encode := inner.encodeDelta
+		if key.Column == Decisions {
+			encode = inner.encodeDecisions
+		}
+		data, err := encode(key.Host, key.Tile)
+		return &record{key.Tile, [][]byte{data}}, err
+	})
+}
+
+func (l tileLoader) encodeDelta(host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {
+	return l.engine.observer.EncodeDelta(l, host, tile)
+}
+
+func (l tileLoader) encodeDecisions(host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {
+	solved, err := l.newHostReader(host).solveTile(tile)
+	if err != nil {
+		return nil, err
+	}
+	decisions := encodedDecisions{solved.missing, solved.optionalMissing, l.engine.solver.EncodeSolution(solved.Solution)}
+	return codec.Encode(&decisions, newDecisionsCoder(tile)), nil
+}
