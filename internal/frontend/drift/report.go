@@ -16,6 +16,8 @@ const (
 	// One stall or loss burst leaves many in one or two tiles, whereas a stale model keeps leaving them.
 	minUnexplainedTiles = 3
 	minDelaySamples     = 30
+	// If a delay is measurable in few executions of its step, those are not typical ones.
+	minMeasuredPercent = 10
 	// A delay has shifted if its captured and profiled interquartile ranges are disjoint, and their lower quartiles differ
 	// by shiftFactor. Load alone stretches the upper half, which the solver calibrates. A captured delay includes
 	// the time between the tap and the application, for which it is allowed one median transit time more.
@@ -128,7 +130,7 @@ func (a *accumulator) buildReport() *Report {
 
 func (a *accumulator) reportDelay(r *Report, step *model.Step) {
 	profiled, captured := step.Delay, a.delays[step.Name]
-	if min(profiled.Total(), captured.Total()) < minDelaySamples {
+	if min(profiled.Total(), captured.Total()) < minDelaySamples || captured.Total()*100 < a.sendCounts[step.Name]*minMeasuredPercent {
 		return
 	}
 	isSlower := func(slow, fast model.Histogram, tolerance int64) bool {

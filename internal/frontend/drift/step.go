@@ -14,6 +14,9 @@ import (
 // unknownName stands for a type or class that the model lacks.
 const unknownName = "(unknown)"
 
+// minConfidence is that from which the position of a step in its run counts as known.
+const minConfidence = 0.8
+
 // flow identifies the messages of one type between two classes.
 type flow struct{ from, messageType, to string }
 
@@ -42,7 +45,8 @@ func (a *accumulator) addStep(host deployment.HostIndex, run *infer.Run, step *i
 		total.Example = max(total.Example, stitch.NewLocator(host, &step.Event.Message).String())
 		return
 	}
-	if delay, isMeasured := measureDelay(run, step); isMeasured {
+	a.sendCounts[step.Rule]++
+	if delay, isMeasured := measureDelay(run, step); isMeasured && step.Confidence >= minConfidence {
 		histogram := a.delays[step.Rule]
 		histogram.Add(delay)
 		a.delays[step.Rule] = histogram

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/learntest"
 )
 
 const askA, askB = "{call: {to: A, message: Ask}}", "{call: {to: B, message: Ask}}"
@@ -117,7 +118,7 @@ func TestControlFlow(t *testing.T) {
 				test.run(f, random)
 			}
 			rule := f.learnRule(t, test.staticSteps)
-			if actual := formatExercised(rule.Steps); actual != test.expected || rule.Count != 200 {
+			if actual := learntest.FormatSteps(rule.Steps); actual != test.expected || rule.Count != 200 {
 				t.Errorf("got %q from %d activations, expected %q from 200", actual, rule.Count, test.expected)
 			}
 		})
@@ -165,7 +166,7 @@ func TestUnprofiledPaths(t *testing.T) {
 	f.addCall("a1", 100, 500, "Ok")
 	f.addReply("Done", 600)
 	result, warnings := buildModel(t, f.writeInputs(t, "["+askA+", {choice: [[], ["+askB+"]]}, {reply: Done}]"))
-	if actual := formatExercised(result.FindRule("B", "Ask").Steps); actual != "choice[][Error return] Ok" || len(warnings) != 1 {
+	if actual := learntest.FormatSteps(result.FindRule("B", "Ask").Steps); actual != "choice[][Error return] Ok" || len(warnings) != 1 {
 		t.Errorf("B/Ask is %q with warnings %q, expected both replies and one warning", actual, warnings)
 	}
 	if findStep(t, result.FindRule("M", "Start"), 1).FindOutcome("Error") == nil {
@@ -175,7 +176,7 @@ func TestUnprofiledPaths(t *testing.T) {
 	files := f.writeInputs(t, "")
 	writeFile(t, files.Deployment, strings.Replace(fixtureDeployment, "class: M,", "class: M, peers: [a1, a2],", 1)+"  - {id: 5, name: a2, class: A, host: h}\n")
 	result, _ = buildModel(t, files)
-	if actual := formatExercised(result.FindRule("M", "Start").Steps); actual != "choice[AskA][AskA*] Done" {
+	if actual := learntest.FormatSteps(result.FindRule("M", "Start").Steps); actual != "choice[AskA][AskA*] Done" {
 		t.Errorf("got %q, expected a choice between one and all production peers", actual)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"kilntrace/internal/frontend/render/describe"
 	"kilntrace/internal/model/learn"
+	"kilntrace/internal/model/learn/learntest"
 )
 
 func listSharedFiles(t *testing.T, workload string) learn.Files {
@@ -30,8 +31,8 @@ func TestMiningRecoversTheSampleHandler(t *testing.T) {
 	files.Structure = ""
 	mined, _ := buildModel(t, files)
 	expected, actual := static.FindRule("Dispatcher", "OpenPlatform"), mined.FindRule("Dispatcher", "OpenPlatform")
-	if formatExercised(actual.Steps) != formatExercised(expected.Steps) {
-		t.Errorf("mined %q, expected %q", formatExercised(actual.Steps), formatExercised(expected.Steps))
+	if learntest.FormatSteps(actual.Steps) != learntest.FormatSteps(expected.Steps) {
+		t.Errorf("mined %q, expected %q", learntest.FormatSteps(actual.Steps), learntest.FormatSteps(expected.Steps))
 	}
 }
 
@@ -45,7 +46,7 @@ func TestJaegerExportGivesTheSameControlFlow(t *testing.T) {
 		t.Fatalf("got %d rules and warnings %q, expected 6 and none", len(fromSpans.Rules), warnings)
 	}
 	for index, rule := range fromSpans.Rules {
-		if actual, expected := formatExercised(rule.Steps), formatExercised(fromLines.Rules[index].Steps); actual != expected || rule.Count != 1000 {
+		if actual, expected := learntest.FormatSteps(rule.Steps), learntest.FormatSteps(fromLines.Rules[index].Steps); actual != expected || rule.Count != 1000 {
 			t.Errorf("%s is %q from %d activations, expected %q from 1000", rule.Name(), actual, rule.Count, expected)
 		}
 	}

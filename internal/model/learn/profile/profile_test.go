@@ -1,7 +1,6 @@
 package profile
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -84,6 +83,14 @@ func TestBadInputNamesItsLocation(t *testing.T) {
 		`holds no messages`:                     "\n",
 		`file0: line 3: invalid character`:      "{\"data\": [\n\n}",
 		`names process "p9"`:                    strings.Replace(readTestFile(t, "jaeger.json"), "p1", "p9", 1),
+		`Zipkin's version 1`:                    `[{"traceId":"1","binaryAnnotations":[]}]`,
+		`invalid Zipkin JSON`:                   `[{"traceId":"1","id":2}]`,
+		`invalid OTLP JSON`:                     `{"batches":[{"scopeSpans":[{"spans":[{"spanId":"1"}]}]}]}`,
+		`search result of Tempo`:                `{"traces":[]}`,
+		`error response of a tracing API`:       `{"data":null,"errors":[{"msg":"trace not found"}]}`,
+		`console exporter`:                      `{"Name":"GET","SpanContext":{}}`,
+		`expected one record a line`:            "[" + callLine + "]",
+		`file0:3: aborted_ns 5 is not`:          editReply(`"fields"`, `"aborted_ns":5,"fields"`),
 		`file0: byte 0: binary data`:            "\x00\x00\x01\x00abc",
 	} {
 		if _, err := loadTexts(t, text); !input.IsError(err) || !strings.Contains(err.Error(), expected) {
@@ -105,19 +112,13 @@ func convertToProtobuf(t testing.TB, otlpJSON string) string {
 }
 
 func TestSpanFormatsGiveTheSameMessages(t *testing.T) {
-	otlp := readTestFile(t, "otlp.json")
-	protobuf := convertToProtobuf(t, otlp)
-	framed := string(binary.BigEndian.AppendUint32(nil, uint32(len(protobuf)))) + protobuf
 	expected := []string{
 		"SetRoute (external)>RouteManager 1000-1000 [{route 12}]",
 		"GetTrain RouteManager>Register 1200-5300 [{train 7}]",
 		"ServerError Register>RouteManager 5500-1600 []",
 		"RouteRefused RouteManager>(external) 2000-2000 []",
 	}
-	for name, texts := range map[string][]string{
-		"Jaeger": {readTestFile(t, "jaeger.json")}, "OTLP JSON": {"\ufeff" + otlp + otlp},
-		"protobuf": {protobuf}, "framed protobuf": {framed + framed}, "overlapping files": {otlp, protobuf},
-	} {
+	for name, texts := range listEncodings(t) {
 		result, err := loadTexts(t, texts...)
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
@@ -143,9 +144,10 @@ func TestUnmatchedSpanNamesAreReported(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	otlp := readTestFile(f, "otlp.json")
-	for _, seed := range []string{callLine + "\n" + replyLine, readTestFile(f, "jaeger.json"), otlp, convertToProtobuf(f, otlp)} {
-		f.Add(seed)
+	f.Add(callLine + "\n" + replyLine)
+	f.Add(zipkinText(1, rootSpan, "2 1 route-manager client GET 100 900 error=EOF"+getTrain, "3 2 trains server GET 200 800"))
+	for _, texts := range listEncodings(f) {
+		f.Add(texts[0])
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		if _, err := loadTexts(t, text); err != nil && !input.IsError(err) {
