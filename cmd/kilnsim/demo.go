@@ -25,7 +25,7 @@ func newDemoCommand() *cobra.Command {
 	}
 	addSizeFlags(command, &config.Options)
 	addFailoverFlag(command, &config.Options)
-	command.Flags().StringVar(&config.Options.Scenario, "scenario", "full", "`NAME` of a scenario that can run live")
+	command.Flags().StringVar(&config.Options.Scenario, "scenario", "locks", "`NAME` of a scenario that can run live")
 	addWorkspaceFlags(command, &config.Kilntrace, &config.Directory)
 	addScheduleFlags(command, &config.Load, load.DefaultSchedule)
 	command.Flags().BoolVar(&config.Simulated, "simulated", false, "feed simulated captures to the cluster, as where user namespaces are unavailable")

@@ -16,7 +16,7 @@ func TestBench(t *testing.T) {
 		`storage +[1-9]\d\.\d bytes/packet`, `failure offline .* answers: true`, `presolve +CPU`, `timely stated cause .*/[1-9]`)
 }
 
-func TestAccuracy(t *testing.T) {
+func TestAccuracyTableAndPlot(t *testing.T) {
 	plotPath := filepath.Join(t.TempDir(), "calibration.svg")
 	output := runKilnsim(t, append([]string{"accuracy", "--scenarios", "full", "--applications", "signalling", "--plot", plotPath}, smallWorkload...)...)
 	requirePatterns(t, output, `\| full, signalling \| [1-9]\d* \| .* 100.00% \| 0 \|`)

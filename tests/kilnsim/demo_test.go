@@ -17,7 +17,8 @@ import (
 
 const (
 	fallbackNotice = "cannot run live"
-	refusalPattern = `observed .*RouteRefused .*route=501`
+	refusalPattern = `observed .*RouteRefused .*route=401`
+	holderPattern  = `Why: +route=401 has been held since .* by SetRoute route=401 train=7\d+`
 )
 
 // checkProcessesEnded returns an error if the command line of a process names directory.
@@ -40,7 +41,7 @@ func checkCleanup(directory string) error {
 }
 
 func TestDemoWithSimulatedCaptures(t *testing.T) {
-	requirePatterns(t, runKilnsim(t, "demo", "--simulated"), fallbackNotice, "Cause: ReservationRefused from lock-table-01", refusalPattern)
+	requirePatterns(t, runKilnsim(t, "demo", "--simulated"), fallbackNotice, `Cause: ReservationRefused .*from lock-table-01`, holderPattern, refusalPattern)
 }
 
 // A wrong sequence number, timestamp or join in the live truth shows as a violation in the second run.
@@ -53,6 +54,12 @@ func TestLiveDemo(t *testing.T) {
 	requirePatterns(t, output, `1 window queries`, `parent-link +[1-9]`, `offered [1-9]\d+ messages/s on 6 hosts`, "violations: 0")
 }
 
+// A wrong instance, address or abort in the live truth shows as a violation or as a failed join.
+func TestLiveFailover(t *testing.T) {
+	output := runKilnsim(t, "demo", "--scenario", "failover", "--failover-span", "30s", "--load", "16s", "--query-rate", "5", "--window-interval", "0")
+	requirePatterns(t, output, `stated-cause-outside-switch +[1-9]`, "violations: 0")
+}
+
 func TestSignalEndsEveryProcessOfTheDemo(t *testing.T) {
 	for signal, checkEnd := range map[syscall.Signal]func(string) error{syscall.SIGINT: checkCleanup, syscall.SIGKILL: checkProcessesEnded} {
 		command, temporaryDirectory := kilnsim.NewCommand("demo"), t.TempDir()
@@ -61,7 +68,7 @@ func TestSignalEndsEveryProcessOfTheDemo(t *testing.T) {
 		if err := errors.Join(err, command.Start()); err != nil {
 			t.Fatal(err)
 		}
-		for lines := bufio.NewScanner(progress); lines.Scan() && !strings.Contains(lines.Text(), "opposing route"); {
+		for lines := bufio.NewScanner(progress); lines.Scan() && !strings.Contains(lines.Text(), "for another"); {
 		}
 		if checkProcessesEnded(temporaryDirectory) == nil {
 			t.Error("the demo has started no process")

@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/sim/hostlog"
 	"kilntrace/internal/sim/live"
 	"kilntrace/internal/sim/load"
+	"kilntrace/internal/sim/simulate"
 	"kilntrace/internal/sim/testbed"
 	"kilntrace/internal/sim/workload"
 )
@@ -34,7 +35,7 @@ func (simulatedFeed) prepareSite(ctx context.Context, d *demonstration) error {
 }
 
 func (simulatedFeed) provokeRefusal(ctx context.Context, d *demonstration) (*workload.Query, error) {
-	fmt.Fprintf(d.Progress, "Uploading the captures of %d hosts, in which two opposing routes are requested...\n", d.plan.HostCount)
+	fmt.Fprintf(d.Progress, "Uploading the captures of %d hosts, in which two trains request one route...\n", d.plan.HostCount)
 	if err := d.cluster.ImportCaptures(ctx, filepath.Join(d.Directory, workload.CaptureDirectory)); err != nil {
 		return nil, err
 	}
@@ -68,7 +69,7 @@ func (f *liveFeed) provokeRefusal(ctx context.Context, d *demonstration) (*workl
 		return nil, err
 	}
 	provocation := f.site.System.Provocation
-	fmt.Fprintf(d.Progress, "Requesting route %d, and then the opposing route %d, among %.0f messages/s...\n",
+	fmt.Fprintf(d.Progress, "Requesting route %d for one train, and then route %d for another, among %.0f messages/s...\n",
 		provocation.First.Key, provocation.Second.Key, d.plan.HostRate*float64(d.plan.HostCount))
 	if err := f.startHosts(ctx, d, logs, false); err != nil {
 		return nil, err
@@ -120,9 +121,14 @@ func (f *liveFeed) startAgents(ctx context.Context, d *demonstration) error {
 // provocation repeats, because a fault may fail its first request and a tap may miss its refusal.
 func (f *liveFeed) findRefusal(ctx context.Context, logs *hostlog.Client) (window *workload.Query, err error) {
 	system, request := f.site.System, f.site.System.Provocation.Second
-	host := system.Components[system.Components[request.Component].Peers[0]].Host
+	entry := system.Components[request.Component].Peers[0]
 	err = testbed.WaitUntil(ctx, func(ctx context.Context) error {
-		refusals, err := logs.ListRefusals(ctx, host, 0)
+		refusals, err := logs.ListRefusals(ctx, system.Components[entry].Host, 0)
+		if failover := system.GetFailover(entry); failover != nil && err == nil {
+			var standbyRefusals []*simulate.Step
+			standbyRefusals, err = logs.ListRefusals(ctx, failover.StandbyHost, 0)
+			refusals = append(refusals, standbyRefusals...)
+		}
 		for _, refusal := range refusals {
 			if refusal.IsObserved() && refusal.DescribeFields()[system.Provocation.KeyField] == request.Key {
 				rawTime := time.Unix(0, refusal.SendTime).Add(live.ClockLead).Round(time.Millisecond).UnixNano()

@@ -53,10 +53,6 @@ func isDevice(handler *app.Handler) bool {
 	return containsStep(handler, func(step *app.Step) bool { return step.Service > 0 })
 }
 
-func findType(system *app.System, name string) *app.MessageType {
-	return system.Types[slices.IndexFunc(system.Types, func(t *app.MessageType) bool { return t.Name == name })]
-}
-
 // interaction is a call or a send outside the clients, with the handler that it starts.
 type interaction struct {
 	*app.Step
@@ -93,7 +89,7 @@ func boostFaults(handlers []*app.Handler) {
 }
 
 func isFailureOutcome(system *app.System, outcome string) bool {
-	return outcome == app.TimeoutOutcome || outcome == app.AbortedOutcome || findType(system, outcome).Failure
+	return outcome == app.TimeoutOutcome || outcome == app.AbortedOutcome || system.FindType(outcome).Failure
 }
 
 // findFailureCase returns the first case of step for a failure, or nil.
@@ -147,7 +143,7 @@ func AddSingleFlight(system *app.System, random *rand.Rand) {
 func AddBatches(system *app.System, random *rand.Rand) {
 	for _, operation := range []app.Operation{app.Call, app.Send} {
 		for _, write := range SampleSubset(listInteractions(system, func(i interaction) bool {
-			return i.Operation == operation && i.Routing != app.AllPeers && i.Sharing == app.Unshared && IsLeaf(i.callee) && !findType(system, i.Message).Failure
+			return i.Operation == operation && i.Routing != app.AllPeers && i.Sharing == app.Unshared && IsLeaf(i.callee) && !system.FindType(i.Message).Failure
 		}), 3, random) {
 			write.Sharing, write.Service = app.Batch, batchTime
 		}
@@ -204,7 +200,7 @@ func HandleAborts(system *app.System, _ *rand.Rand) {
 
 func addAborts(system *app.System, probability float64, downtime time.Duration) {
 	for _, handler := range listCallees(listInteractions(system, func(i interaction) bool {
-		return i.Operation == app.Call && isFallibleLeaf(i.callee) && findType(system, i.Message).Transport == app.TCP
+		return i.Operation == app.Call && isFallibleLeaf(i.callee) && system.FindType(i.Message).Transport == app.TCP
 	})) {
 		abort := app.Step{Operation: app.Abort, Gap: minGap, Downtime: downtime}
 		handler.Steps = slices.Insert(handler.Steps, 0, app.Step{
@@ -228,6 +224,9 @@ func AddBreakers(system *app.System, _ *rand.Rand) {
 			failed := findFailureCase(system, call)
 			if failed == nil || failed.Steps[0].Operation != app.Reply || !isFallibleLeaf(system.FindHandler(call.To, call.Message)) {
 				continue
+			}
+			if slices.ContainsFunc(handler.Steps, func(step app.Step) bool { return step.Breaker == call.Message }) {
+				continue // a later call of this type has the breaker
 			}
 			refusal := failed.Steps[0]
 			refusal.Assign = slices.Clip(refusal.Assign)

@@ -35,6 +35,9 @@ func (p *failurePool) startPolling(ctx context.Context, group *sync.WaitGroup, l
 	for _, source := range system.Sources {
 		for _, peer := range system.Components[source.Component].Peers {
 			hosts[system.Components[peer].Host] = true
+			if failover := system.GetFailover(peer); failover != nil {
+				hosts[failover.StandbyHost] = true
+			}
 		}
 	}
 	for host := range hosts {

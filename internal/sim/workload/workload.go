@@ -93,7 +93,7 @@ func WriteModelInputs(plan *scenario.Plan, directory string) error {
 	}
 	texts := map[string][]byte{ProtocolFile: plan.Production.FormatProtocol(), DeploymentFile: plan.Production.FormatDeployment()}
 	if plan.Structure != nil {
-		texts[StructureFile] = app.FormatStructure(plan.Structure, plan.StatesReasons)
+		texts[StructureFile] = append(app.FormatStructure(plan.Structure, plan.StatesReasons), plan.Production.FormatResources()...)
 	}
 	for name, text := range texts {
 		if err := os.WriteFile(filepath.Join(directory, name), text, 0o644); err != nil {
