@@ -40,9 +40,12 @@ A SYN needs a look-ahead, which follows its retransmissions for at most 4 s: a c
 third SYN has recovered and is no failure. An abort is stated only if the callee's sequence numbers leave no room for a reply
 that the tap missed.
 
-## Left open
+## Retransmissions after an outage
 
-A retransmission more than 1 s after the previous one, with nothing from the receiver between them, looks like a new message
-at the sender's tap. Finding it needs 64 earlier tiles for every flow that was idle for a second, which an ingest pass cannot keep.
+`90afa06` searched 1 s back for the earlier transmission of an acknowledged segment, so an outage of 3 s showed a message
+twice. Nothing in a retransmission marks it, so the search now runs until the flow's previous activity, for at most 16 s.
+We expected this to be too expensive, since an ingest pass keeps only a few tiles. `BenchmarkStages/lookback` counts the packets
+read from older tiles, per packet decoded: 0 before and after at 60 hosts (seed 77), 0 and 0.008 at 120 hosts (seed 77), and 0.02 and
+1.07 at 16 hosts with 100 messages/s each (seed 78), where tiles are small. An outage above 25 s still shows the message twice.
 
 Tuning inputs: the field cases, the capture corpus, and the generated tests (seeds 0 to 59).

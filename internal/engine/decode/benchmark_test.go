@@ -93,6 +93,7 @@ func BenchmarkStages(b *testing.B) {
 	})
 	measureStage("verify-segment", func(s *sampleTile) (int, error) { return 0, segment.Verify(s.stored.Segments[0]) })
 	measureStage("decode", func(s *sampleTile) (int, error) { return decoder.DecodeTile(s.host, s.tile, s.read).Size(), nil })
+	b.Run("lookback", func(b *testing.B) { reportLookback(b, decoder, samples) })
 	measureStage("find-holes", func(s *sampleTile) (int, error) {
 		return (&decode.Tap{Holes: decode.FindHoles(s.tile, s.read)}).Size(), nil
 	})
@@ -109,4 +110,28 @@ func transferExchanges(s *sampleTile) (size int, err error) {
 		}
 	}
 	return size, err
+}
+
+// reportLookback reports how many packets DecodeTile reads from beyond the recent tiles, which a pass in time
+// order must parse again.
+func reportLookback(b *testing.B, decoder *decode.Decoder, samples []sampleTile) {
+	const recentTileCount = 5
+	var packetCount, oldPacketCount, oldTileCount int
+	for b.Loop() {
+		packetCount, oldPacketCount, oldTileCount = 0, 0, 0
+		for _, s := range samples {
+			isRead := map[timeline.Tile]bool{}
+			decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *decode.Packets {
+				if tile < s.tile-recentTileCount && !isRead[tile] {
+					isRead[tile] = true
+					oldPacketCount += s.read(tile).PacketCount
+				}
+				return s.read(tile)
+			})
+			packetCount += s.packets.PacketCount
+			oldTileCount += len(isRead)
+		}
+	}
+	b.ReportMetric(float64(oldPacketCount)/float64(packetCount), "old-packets/packet")
+	b.ReportMetric(float64(oldTileCount)/float64(len(samples)), "old-tiles/tile")
 }

@@ -169,6 +169,7 @@ func TestConnectionsOfOneFlowStaySeparate(t *testing.T) {
 
 func TestStalledSenderRepeatsNoMessage(t *testing.T) {
 	for port, call := range map[uint16]string{httpPort: string(encodeRequest(2)), streamPort: "KM\x00\x0c\x14\x02\x01\x00\x02\x00ab"} {
+		nextCall := strings.NewReplacer("002", "003", "\x00\x02", "\x00\x03").Replace(call)
 		newStall := func(repeated string, intervals ...time.Duration) func(*session) {
 			return newExchange(func(s *session) {
 				s.wait(2 * time.Second)
@@ -185,6 +186,29 @@ func TestStalledSenderRepeatsNoMessage(t *testing.T) {
 		checkConnectionCases(t, port, []connectionCase{
 			{"zero-window probes", "call:reply call:reply", newStall(call[:1], 400, 800, 1600, 3200)},
 			{"retransmissions", "call:reply call:reply", newStall(call, 200, 400, 800, 1600, 3200)},
+			{"outage of 25 s", "call:reply call:reply call:reply", newExchange(func(s *session) {
+				s.wait(20 * time.Second)
+				before := s.next
+				s.sendSegment(toServer, packet.ACK, call)
+				s.sendAgain(toServer, packet.ACK, nextCall)
+				s.next = before
+				for interval := 200 * millisecond; interval < 13*time.Second; interval *= 2 {
+					s.wait(interval)
+					s.sendAgain(toServer, packet.ACK, call)
+				}
+				// With some start times, a tile ends between the two retransmissions.
+				s.wait(100*millisecond - 200*time.Microsecond)
+				s.sendPayload(toServer, call)
+				s.sendPayload(toServer, nextCall)
+				s.sendReply(2)
+				s.sendReply(3)
+			})},
+			{"dead receiver", "call:reply call", newExchange(func(s *session) {
+				for interval := 200 * millisecond; interval < 4*time.Minute; interval *= 2 {
+					s.sendAgain(toServer, packet.ACK, call)
+					s.wait(min(interval, 2*time.Minute))
+				}
+			})},
 			{"window closes within the message", "call:reply call:reply", newExchange(func(s *session) {
 				s.sendPayload(toServer, call[:11])
 				s.wait(3 * time.Second)

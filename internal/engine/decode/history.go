@@ -10,10 +10,13 @@ import (
 )
 
 const (
-	// lookback is how long before a segment its earlier transmission is always found.
-	lookback = int64(time.Second)
-	// maxLookback is that time for a segment that is not acknowledged, and for a series of retransmissions.
+	// maxLookback is how long before an acknowledged segment its earlier transmission is searched. With
+	// exponential backoff from 200 ms, that covers an outage of 25 s.
 	maxLookback = int64(16 * time.Second)
+	// maxBackoff is that time for a segment that is not acknowledged: the largest retransmission timeout of Linux.
+	maxBackoff = int64(125 * time.Second)
+	// contextLookback is how long the search continues among other segments that are not acknowledged.
+	contextLookback = int64(time.Second)
 	// maxAbortDelay is how long before the close of a connection its open calls are searched.
 	maxAbortDelay = int64(5 * time.Second)
 	// retransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.
@@ -186,15 +189,17 @@ func (h *history) isAcknowledged(direction Direction, end uint32) bool {
 // It is at most -1.
 func (h *history) findFirstTransmission(direction Direction, sequence uint32) int {
 	first, earliestCopy, hasContext := -1, 0, false
-	// A sender whose receiver has a closed window or is unreachable repeats bytes at growing intervals.
-	isStalled := h.hasUnsolicitedAcknowledgement(0, direction, sequence)
-	for offset := -1; offset >= -timeline.CountTiles(maxLookback) && (offset == -1 || !h.isOpenedAt(offset+1) && !h.isOpenedAt(0)); offset-- {
+	earliestActivity := 0
+	// In the usual case, the first tile with a segment ends the search.
+	for offset := -1; offset >= -timeline.CountTiles(maxBackoff); offset-- {
 		segments := h.getSegments(offset, direction)
-		isStalled = isStalled || h.hasUnsolicitedAcknowledgement(offset, direction, sequence)
+		if len(segments) > 0 {
+			earliestActivity = offset
+		}
 		switch {
 		case hasBytesFrom(segments, sequence):
-			first, earliestCopy, hasContext = offset, offset, Subtract(segments[0].GetEnd(), sequence) <= 0
-			isStalled = true
+			first, earliestCopy = offset, offset
+			hasContext = Subtract(segments[0].GetEnd(), sequence) <= 0
 		case len(segments) > 0:
 			if !hasContext {
 				first, hasContext = offset, true
@@ -203,19 +208,25 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) in
 				return first
 			}
 		}
-		if earliestCopy-offset >= timeline.CountTiles(lookback) && (hasContext || !isStalled && h.isAcknowledged(direction, sequence+1)) {
+		if h.isOpenedAt(0) || h.isOpenedAt(offset) {
+			break
+		}
+		if earliestCopy-offset < timeline.CountTiles(contextLookback) {
+			continue
+		}
+		isAcknowledged := h.isAcknowledged(direction, sequence+1)
+		isExhausted := isAcknowledged && earliestActivity-offset >= timeline.CountTiles(maxLookback)
+		if isExhausted || hasContext && (earliestCopy < 0 || !isAcknowledged) || h.lacksWholeTile(offset) {
 			break
 		}
 	}
 	return first
 }
 
-// hasUnsolicitedAcknowledgement reports whether the receiver of direction, in the tile at offset, sent an
-// empty segment that acknowledges the bytes before sequence, and no earlier segment of that tile caused it.
-// A window update does that.
-func (h *history) hasUnsolicitedAcknowledgement(offset int, direction Direction, sequence uint32) bool {
-	sent, reverse := h.getSegments(offset, direction), h.getSegments(offset, direction.Reverse())
-	return len(reverse) > 0 && reverse[0].Length == 0 && reverse[0].Acknowledgement == sequence && (len(sent) == 0 || reverse[0].Time < sent[0].Time)
+// lacksWholeTile reports whether the tap was not capturing in the tile at offset.
+func (h *history) lacksWholeTile(offset int) bool {
+	span := h.getSpan(offset)
+	return slices.ContainsFunc(h.read(h.tile+timeline.Tile(offset)).Missing, func(m timeline.Missing) bool { return m.Intersect(span) == span })
 }
 
 // hasBytesFrom reports whether one of segments ends after sequence.
@@ -240,5 +251,8 @@ func (h *history) precedesFirstTransmission(offset int, direction Direction, seq
 		}
 		isAcknowledged = isAcknowledged || reverse[i].Acknowledges(earliest.GetEnd())
 	}
-	return earliest.Time < h.tile.Range().Start-retransmissionBurst && (isAcknowledged || h.isAcknowledged(direction, earliest.GetEnd()))
+	if !isAcknowledged {
+		_, isAcknowledged = h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *Segment) bool { return s.Acknowledges(earliest.GetEnd()) })
+	}
+	return isAcknowledged && earliest.Time < h.tile.Range().Start-retransmissionBurst
 }

@@ -2,7 +2,6 @@ package decode
 
 import (
 	"math"
-	"net/http"
 	"slices"
 	"time"
 	"unicode"
@@ -199,7 +198,7 @@ func (c *httpConnection) addResponses() {
 // mayAnswerLostRequest reports whether the tap may lack the request of response. Otherwise the server has
 // timed out an idle connection, or rejected bytes that are no request.
 func (c *httpConnection) mayAnswerLostRequest(response *httpMessage) bool {
-	if response.status == http.StatusRequestTimeout {
+	if response.status == statusRequestTimeout {
 		return false
 	}
 	if !c.isOpened || len(c.requests) > 0 {

@@ -4,13 +4,20 @@ import (
 	"bytes"
 	"iter"
 	"math"
-	"net/http"
 	"regexp"
 	"strconv"
 )
 
 // MaxHTTPHeadSize is the size limit of an HTTP start line with its header fields, in bytes.
 const MaxHTTPHeadSize = 1 << 16
+
+// The statuses that affect framing and pairing.
+const (
+	statusSwitchingProtocols = 101
+	statusNoContent          = 204
+	statusNotModified        = 304
+	statusRequestTimeout     = 408
+)
 
 // httpMessage is a request or a response in a stream.
 type httpMessage struct {
@@ -28,7 +35,7 @@ type httpMessage struct {
 // isInterim reports whether m is a response that ends no request. Status 101 is the last response of its
 // connection.
 func (m *httpMessage) isInterim() bool {
-	return m.status/100 == 1 && m.status != http.StatusSwitchingProtocols || m.isUnsolicited
+	return m.status/100 == 1 && m.status != statusSwitchingProtocols || m.isUnsolicited
 }
 
 // iterateHeaders yields the values of the header fields with name.
@@ -114,11 +121,11 @@ func parseHTTPHead(s *stream, position int, isRequest bool) (m httpMessage, foun
 // skipBody extends m, whose header is whole, over its body. hasHeadRequest is set if m is a response and the
 // stream of the requests holds a HEAD.
 func (m *httpMessage) skipBody(s *stream, hasHeadRequest bool) {
-	if m.status == http.StatusSwitchingProtocols { // another protocol follows
+	if m.status == statusSwitchingProtocols { // another protocol follows
 		m.end = s.pieces[len(s.pieces)-1].end
 		return
 	}
-	if m.isInterim() || m.status == http.StatusNoContent || m.status == http.StatusNotModified || m.omitsBody(s, hasHeadRequest) {
+	if m.isInterim() || m.status == statusNoContent || m.status == statusNotModified || m.omitsBody(s, hasHeadRequest) {
 		return
 	}
 	if hasHeadRequest && len(s.getBytes(m.end)) == 0 {

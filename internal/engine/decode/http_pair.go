@@ -2,7 +2,6 @@ package decode
 
 import (
 	"math"
-	"net/http"
 	"slices"
 	"sort"
 )
@@ -24,7 +23,7 @@ type httpExchanges struct {
 func newHTTPExchanges(requestStream, responseStream *stream) *httpExchanges {
 	x := &httpExchanges{requestStream: requestStream, responseStream: responseStream}
 	x.requests = frameHTTP(requestStream, true, false)
-	hasHeadRequest := slices.ContainsFunc(x.requests, func(m httpMessage) bool { return string(m.method) == http.MethodHead })
+	hasHeadRequest := slices.ContainsFunc(x.requests, func(m httpMessage) bool { return string(m.method) == "HEAD" })
 	x.responses = frameHTTP(responseStream, false, hasHeadRequest)
 	x.markIdleTimeout()
 	x.listSlots()
@@ -34,7 +33,7 @@ func newHTTPExchanges(requestStream, responseStream *stream) *httpExchanges {
 
 // markIdleTimeout marks a last response with status 408 that acknowledges nothing new.
 func (x *httpExchanges) markIdleTimeout() {
-	if count := len(x.responses); count > 1 && x.responses[count-1].status == http.StatusRequestTimeout {
+	if count := len(x.responses); count > 1 && x.responses[count-1].status == statusRequestTimeout {
 		previous, last := &x.responses[count-2], &x.responses[count-1]
 		acknowledged := x.responseStream.getAcknowledged(previous.start, x.requestStream)
 		last.isUnsolicited = !previous.isInterim() && (len(x.requests) == 0 || x.requests[len(x.requests)-1].start < acknowledged)

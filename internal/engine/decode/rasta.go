@@ -127,12 +127,6 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 	}
 }
 
-// lacksWholeTile reports whether the tap was not capturing in the tile at offset.
-func (h *history) lacksWholeTile(offset int) bool {
-	span := h.getSpan(offset)
-	return slices.ContainsFunc(h.read(h.tile+timeline.Tile(offset)).Missing, func(m timeline.Missing) bool { return m.Intersect(span) == span })
-}
-
 // pairStatuses sets the command of each of messages that lies in span. It reports whether earlier messages
 // cannot change the result.
 func pairStatuses(messages []sciMessage, span timeline.Range, flows *[2]rastaFlow, maxDelay int64) (isDecided bool) {

@@ -1,12 +1,16 @@
 package protocol
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 
 	"kilntrace/internal/base/interval"
 	"kilntrace/internal/model/wire"
+)
+
+const (
+	statusSwitchingProtocols = 101
+	statusOK                 = 200
 )
 
 // parsePathParameter returns the field name of a path segment of the form "{name}" or "{name...}".
@@ -35,7 +39,7 @@ func (r *resolver) resolveHTTPMessage(message *Message, path string) {
 		parameters = r.resolvePath(message, path)
 	} else {
 		var err error
-		message.StatusRanges, err = interval.ParseRanges(message.Status, interval.Range{First: http.StatusSwitchingProtocols, Last: 999})
+		message.StatusRanges, err = interval.ParseRanges(message.Status, interval.Range{First: statusSwitchingProtocols, Last: 999})
 		r.Require(message.Method == "" && message.Path == "", path, "reply %q cannot have method or path", name)
 		r.Require(len(message.Status) > 0, path, "reply %q has no status", name)
 		r.Require(err == nil, path, "status %v", err)

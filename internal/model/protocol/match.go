@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"net/http"
 	"net/url"
 	"strings"
 
@@ -78,8 +77,8 @@ func (p *Protocol) MatchStatus(status uint16) *Message {
 			return &p.Messages[i]
 		}
 	}
-	if status == http.StatusSwitchingProtocols {
-		return p.MatchStatus(http.StatusOK)
+	if status == statusSwitchingProtocols {
+		return p.MatchStatus(statusOK)
 	}
 	return nil
 }
