@@ -192,12 +192,12 @@ func TestStalledSenderRepeatsNoMessage(t *testing.T) {
 				s.sendSegment(toServer, packet.ACK, call)
 				s.sendAgain(toServer, packet.ACK, nextCall)
 				s.next = before
-				for interval := 200 * millisecond; interval < 13*time.Second; interval *= 2 {
+				for interval := 200 * millisecond; interval < 7*time.Second; interval *= 2 {
 					s.wait(interval)
 					s.sendAgain(toServer, packet.ACK, call)
 				}
 				// With some start times, a tile ends between the two retransmissions.
-				s.wait(100*millisecond - 200*time.Microsecond)
+				s.wait(12900*millisecond - 200*time.Microsecond)
 				s.sendPayload(toServer, call)
 				s.sendPayload(toServer, nextCall)
 				s.sendReply(2)
