@@ -32,25 +32,43 @@ func (r *reader) listBursts(span timeline.Range) []timeline.Range {
 // The result is never empty.
 func (r *reader) narrowSpan(span timeline.Range) timeline.Range {
 	span.Start = min(span.Start, span.End-1)
-	bursts := r.listBursts(span)
-	if len(bursts) == 0 {
-		for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
-			bursts = append(bursts, r.readPackets(tile).Drops...)
+	var drops []timeline.Range
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+		drops = append(drops, r.readPackets(tile).Drops...)
+	}
+	return narrowToLosses(span, r.listBursts(span), drops)
+}
+
+// narrowToLosses is narrowSpan for given bursts and drops.
+func narrowToLosses(span timeline.Range, bursts, drops []timeline.Range) timeline.Range {
+	span.Start = min(span.Start, span.End-1)
+	for _, ranges := range [...][]timeline.Range{bursts, drops} {
+		if clipped := clipRanges(ranges, span); len(clipped) > 0 {
+			return clipped[0].Hull(clipped[len(clipped)-1])
 		}
-		bursts = slices.DeleteFunc(timeline.MergeRanges(bursts), func(drop timeline.Range) bool { return !drop.Overlaps(span) })
 	}
-	if len(bursts) == 0 {
-		return span
+	return span
+}
+
+// clipRanges returns the parts of ranges in span, merged.
+func clipRanges(ranges []timeline.Range, span timeline.Range) []timeline.Range {
+	clipped := make([]timeline.Range, len(ranges))
+	for i := range ranges {
+		clipped[i] = ranges[i].Intersect(span)
 	}
-	return span.Intersect(timeline.Range{Start: bursts[0].Start, End: bursts[len(bursts)-1].End})
+	return timeline.MergeRanges(clipped)
 }
 
 // listMaskingBursts returns the bursts in span in which every tap can have missed the call or the reply
 // of event without a hole on its flow.
 func (r *reader) listMaskingBursts(event *wire.Event, span timeline.Range) []timeline.Range {
-	holes := r.listHoles(span)
-	return slices.DeleteFunc(r.listBursts(span), func(burst timeline.Range) bool {
-		isShared := slices.ContainsFunc(holes, func(hole decode.Hole) bool { return r.isCaptured(hole.Peer) && hole.Span.Overlaps(burst) })
+	return r.selectMaskingBursts(event, r.listBursts(span), r.outlineHoles(span))
+}
+
+// selectMaskingBursts is listMaskingBursts for given bursts, whose storage it reuses, and holes.
+func (r *reader) selectMaskingBursts(event *wire.Event, bursts []timeline.Range, holes []outlineHole) []timeline.Range {
+	return slices.DeleteFunc(bursts, func(burst timeline.Range) bool {
+		isShared := slices.ContainsFunc(holes, func(hole outlineHole) bool { return hole.hasCapturedPeer && hole.span.Overlaps(burst) })
 		return !isShared && r.isCaptured(event.Peer) || r.isOppositeFlowActive(event, burst)
 	})
 }

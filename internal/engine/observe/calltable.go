@@ -70,18 +70,13 @@ func (t *callTable) removeCall(key callKey) int32 {
 	return -1
 }
 
-// listCalls returns the calls in the order of events.
-func (t *callTable) listCalls() []*wire.Event {
-	var links []int32
+// listCalls returns the indexes of the calls, sorted.
+func (t *callTable) listCalls() (indexes []int32) {
 	for _, link := range t.heads {
 		for ; link != 0; link = t.next[link-1] {
-			links = append(links, link)
+			indexes = append(indexes, link-1)
 		}
 	}
-	slices.Sort(links)
-	calls := make([]*wire.Event, len(links))
-	for i, link := range links {
-		calls[i] = &t.events[link-1]
-	}
-	return calls
+	slices.Sort(indexes)
+	return indexes
 }

@@ -111,7 +111,7 @@ func (r *reader) diagnoseTimers(tile timeline.Tile, events []wire.Event) string 
 
 func (r *reader) findSilentTimerProtocol(component deployment.ComponentIndex, tile timeline.Tile) *protocol.Protocol {
 	for _, required := range r.getRequirements()[component] {
-		if required.Period > 0 && minActivationCount*required.Period <= timerSilenceTiles*timeline.TileLength {
+		if required.IsFrequent {
 			if silent := r.findSilentProtocol(required.Messages[0].Type, tile-timerSilenceTiles+1, tile); silent != nil {
 				return silent
 			}

@@ -20,6 +20,9 @@ const (
 	unprovedOrdinal = 1 << 29
 )
 
+// isDerived reports whether id is that of a lost message of which no byte was captured.
+func isDerived(id wire.ID) bool { return id.Ordinal&(provedOrdinal|unprovedOrdinal) != 0 }
+
 // newCounterpart returns the lost call of a reply or the lost reply to a call, which lies in span.
 func newCounterpart(proof *wire.Event, span timeline.Range) wire.Event {
 	lost := wire.Event{Message: wire.Message{

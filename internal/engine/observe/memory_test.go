@@ -41,6 +41,9 @@ func (s *MemoryStore) ReadExchanges(requests []ExchangeRequest) ([]*decode.Packe
 	return exchanges, nil
 }
 
+// ReadDelta implements Store.
+func (s *MemoryStore) ReadDelta(deployment.HostIndex, timeline.Tile) ([]byte, error) { return nil, nil }
+
 // Memoize implements Store.
 func (s *MemoryStore) Memoize(key Key, compute func(Store) (Result, error)) (Result, error) {
 	getResult, found := s.results.Load(key)

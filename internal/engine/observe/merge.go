@@ -25,6 +25,7 @@ func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
 		if !found {
 			index, indexByFlow[segment.source.connection.Flow] = len(changed), len(changed)
 			changed = append(changed, copyConnection(own, segment.source.connection, segment.peer))
+			result.changedFlows = append(result.changedFlows, changed[index].Flow)
 			result.size += (len(changed[index].Segments[0]) + len(changed[index].Segments[1])) * int(unsafe.Sizeof(decode.Segment{}))
 		}
 		r.insertSegment(&changed[index], segment)

@@ -38,43 +38,69 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			}
 			return r.readRepairedPackets(other)
 		})
-		result := &messages{Tap: *tap, openCallsByKey: map[callKey][]*wire.Event{}, orphanCounts: map[callKey]int{}}
+		result := &messages{Tap: *tap}
 		result.getCallSeries = sync.OnceValue(func() map[callKey]*callSeries { return groupCalls(result.Events) })
 		applyHandovers(result.Events, r.listResolutions(tile))
-		callIndexes := result.pairEvents()
-		r.missing = append(r.missing, r.convertCauses(r.host, tile, r.diagnoseRequirements(tile, result.Events, callIndexes))...)
+		pairs := pairEvents(result.Events)
+		result.indexUnpaired(pairs)
+		r.missing = append(r.missing, r.convertCauses(r.host, tile, r.diagnoseRequirements(tile, result.Events, pairs.callIndexes))...)
 		return result
 	})
 }
 
-// pairEvents pairs each reply with the latest earlier call that has its key and no reply. callIndexes is
-// parallel to m.Events, and valid for those replies.
-func (m *messages) pairEvents() (callIndexes []int32) {
-	callIndexes = make([]int32, len(m.Events))
-	open := acquireCallTable(m.Events)
+// tilePairs is the result of pairEvents. Its lists hold indexes into the events.
+type tilePairs struct {
+	callIndexes []int32 // parallel to the events, and valid for the paired replies
+	unpaired    []int32 // the other replies
+	openCalls   []int32
+}
+
+// pairEvents pairs each reply with the latest earlier call that has its key and no reply. It leaves out the messages
+// that only a hole shows, so it pairs the events of an observation as it pairs the decoded ones.
+func pairEvents(events []wire.Event) tilePairs {
+	pairs := tilePairs{callIndexes: make([]int32, len(events))}
+	open := acquireCallTable(events)
 	defer open.returnToPool()
-	references := make([]wire.Ref, 0, countReplies(m.Events))
-	for i := range m.Events {
-		switch event := &m.Events[i]; event.Kind {
-		case wire.KindCall:
+	references := make([]wire.Ref, 0, countReplies(events))
+	for i := range events {
+		switch event := &events[i]; {
+		case event.Kind == wire.KindCall && !isDerived(event.ID):
 			open.addCall(i)
-		case wire.KindReply:
-			if callIndex := open.removeCall(getCallKey(event)); callIndex >= 0 {
-				call := &m.Events[callIndex]
-				callIndexes[i] = callIndex
-				references = append(references, call.Ref())
-				event.Call, call.DeliveryUnknown = &references[len(references)-1], false
-			} else {
-				m.orphans, m.orphanIndexes = append(m.orphans, event), append(m.orphanIndexes, int32(i))
-				m.orphanCounts[getCallKey(event)]++
+		case event.Kind == wire.KindReply && isDerived(event.ID):
+			pairs.unpaired = append(pairs.unpaired, int32(i))
+		case event.Kind == wire.KindReply:
+			callIndex := open.removeCall(getCallKey(event))
+			if callIndex < 0 {
+				pairs.unpaired = append(pairs.unpaired, int32(i))
+				continue
 			}
+			call := &events[callIndex]
+			references = append(references, call.Ref())
+			event.Call = &references[len(references)-1]
+			call.DeliveryUnknown, pairs.callIndexes[i] = false, callIndex
 		}
 	}
-	m.openCalls = open.listCalls()
-	for _, call := range m.openCalls {
-		m.openCallsByKey[getCallKey(call)] = append(m.openCallsByKey[getCallKey(call)], call)
+	pairs.openCalls = open.listCalls()
+	return pairs
+}
+
+func (m *messages) indexUnpaired(pairs tilePairs) {
+	m.orphanIndexes = pairs.unpaired
+	m.orphans, m.orphanCounts = make([]*wire.Event, len(pairs.unpaired)), make(map[callKey]int, len(pairs.unpaired))
+	for i, index := range pairs.unpaired {
+		m.orphans[i] = &m.Events[index]
+		m.orphanCounts[getCallKey(m.orphans[i])]++
 	}
-	return callIndexes
+	m.openCalls, m.openCallsByKey = make([]*wire.Event, len(pairs.openCalls)), make(map[callKey][]*wire.Event, len(pairs.openCalls))
+	for i, index := range pairs.openCalls {
+		m.openCalls[i] = &m.Events[index]
+		key := getCallKey(m.openCalls[i])
+		if earlier := m.openCallsByKey[key]; earlier != nil {
+			m.openCallsByKey[key] = append(earlier, m.openCalls[i])
+		} else {
+			m.openCallsByKey[key] = m.openCalls[i : i+1 : i+1]
+		}
+	}
 }
 
 func countReplies(events []wire.Event) (count int) {

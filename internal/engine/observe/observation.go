@@ -19,6 +19,7 @@ const neighbourhood = int64(350 * time.Millisecond)
 type indexedObservation struct {
 	wire.Observation
 	replies replyIndex
+	losses  lossOutline
 }
 
 func (o *indexedObservation) Size() int { return o.Observation.Size() + 4*len(o.replies) }
@@ -32,6 +33,11 @@ func (r *reader) readObservation(tile timeline.Tile) *indexedObservation {
 }
 
 func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
+	if stored := r.readDelta(tile); stored != nil {
+		if observation := r.applyDelta(stored, tile); observation != nil {
+			return observation
+		}
+	}
 	var lost []wire.Event
 	for revealing := tile; revealing <= tile+1; revealing++ {
 		lost = append(lost, r.listLostEvents(revealing, tile.Range())...)
@@ -45,7 +51,8 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		})
 		events = slices.Insert(events, index, event)
 	}
-	observation := &indexedObservation{wire.Observation{Events: events, PossibleLoss: r.listPossibleLoss(tile)}, newReplyIndex(events)}
+	observation := &indexedObservation{wire.Observation{Events: events}, newReplyIndex(events), r.outlineLosses(tile)}
+	observation.PossibleLoss = r.listPossibleLoss(tile)
 	if r.hasRaSTA {
 		cause := r.diagnoseSilence(tile)
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
@@ -60,13 +67,17 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 func listResets(signals []decode.Signal) (resets []wire.Message) {
 	for _, signal := range signals {
 		if signal.Kind == decode.Reset || signal.Kind == decode.Disconnect {
-			resets = append(resets, wire.Message{
-				ID: wire.ID{Flow: signal.Flow}, Time: signal.Time, Peer: signal.Peer, Outbound: signal.Outbound,
-				Type: wire.UnknownType, From: deployment.UnknownComponent, To: deployment.UnknownComponent,
-			})
+			resets = append(resets, newReset(signal))
 		}
 	}
 	return resets
+}
+
+func newReset(signal decode.Signal) wire.Message {
+	return wire.Message{
+		ID: wire.ID{Flow: signal.Flow}, Time: signal.Time, Peer: signal.Peer, Outbound: signal.Outbound,
+		Type: wire.UnknownType, From: deployment.UnknownComponent, To: deployment.UnknownComponent,
+	}
 }
 
 // selectOwnMissing returns the host's own entries of missing, clipped to span.
@@ -166,8 +177,5 @@ func (r *reader) listPossibleLoss(tile timeline.Tile) []timeline.Range {
 	if own.CutPacketCount > 0 {
 		ranges = append(ranges, tile.Range())
 	}
-	for i := range ranges {
-		ranges[i] = ranges[i].Intersect(tile.Range())
-	}
-	return timeline.MergeRanges(ranges)
+	return clipRanges(ranges, tile.Range())
 }

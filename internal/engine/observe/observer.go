@@ -73,6 +73,9 @@ type Store interface {
 	// ReadExchanges returns the result of Observer.ReadExchange for each request. It may compute them in
 	// parallel, and on other nodes.
 	ReadExchanges(requests []ExchangeRequest) ([]*decode.Packets, error)
+	// ReadDelta returns a result of Observer.EncodeDelta that is valid for the present packets, or nil. The caller must
+	// not modify it. The Store must detect damage to it, since a search reads parts of it without the packets.
+	ReadDelta(host deployment.HostIndex, tile timeline.Tile) ([]byte, error)
 	// Memoize returns the result of compute, or that of an earlier call with key. compute calls Memoize
 	// only for earlier stages.
 	Memoize(key Key, compute func(Store) (Result, error)) (Result, error)

@@ -25,8 +25,9 @@ const (
 // repairedPackets holds the packets of the host's tap and those that only a peer's tap captured.
 type repairedPackets struct {
 	decode.Packets
-	lossTimes []int64 // sorted times of the packets in and near the tile that the tap is known to have missed
-	size      int     // of what Packets does not share with the host's own packets
+	lossTimes    []int64     // sorted times of the packets in and near the tile that the tap is known to have missed
+	changedFlows []wire.Flow // the outbound flows of the connections with a recovered packet
+	size         int         // of what Packets does not share with the host's own packets
 }
 
 func (p *repairedPackets) Size() int { return p.size }

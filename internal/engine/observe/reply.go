@@ -28,119 +28,183 @@ func (o *Observer) NewReplyFinder(store Store, host deployment.HostIndex) *Reply
 }
 
 // FindReply returns the reply to a call that the host sent or received, or nil if there is none within the
-// model's MaxActivation, before the callee closed the connection, or before the coverage ends.
+// model's MaxActivation, before the callee closed the connection, or before the coverage ends. It passes over a tile
+// with a stored delta without reading its packets.
 //
-// missing lists the absent coverage on which the result depends. It includes ranges that were never
-// captured only if they ended an unsuccessful search. A Lost reply that lies in a hole far from its call,
+// missing is empty if a tap captured the reply. Otherwise it lists the absent coverage of the two hosts that may hold
+// it, with final ranges only if they ended an unsuccessful search. A Lost reply that lies in a hole far from its call,
 // or on a flow that was idle, is in no Observation.
 func (f *ReplyFinder) FindReply(call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
+	search := replySearch{ReplyFinder: f, call: call}
 	// Nearly every reply was captured in the tile of its call or in the next.
 	first := timeline.TileAt(call.Time)
 	for tile := first; tile <= first+1; tile++ {
-		observation, err := f.readObservation(tile)
-		if err != nil {
-			return nil, nil, err
-		}
-		if len(observation.Missing) > 0 {
-			break
-		}
-		if reply := observation.findReply(call); reply != nil && reply.Origin != wire.Lost {
-			return reply, nil, nil
+		if reply := search.findInTile(tile); search.err != nil || reply != nil && reply.Origin != wire.Lost {
+			return reply, nil, search.err
 		}
 	}
-	return f.observer.newReader(f.store, f.host).findReply(call)
-}
-
-func (f *ReplyFinder) readObservation(tile timeline.Tile) (_ *indexedObservation, err error) {
-	entry := &f.recent[uint64(tile)%uint64(len(f.recent))]
-	if entry.observation == nil || entry.tile != tile {
-		r := f.observer.newReader(f.store, f.host)
-		entry.tile = tile
-		entry.observation, err = checkResult(r, r.readObservation(tile))
-	}
-	return entry.observation, err
-}
-
-// findReply is ReplyFinder.FindReply for the general case.
-func (r *reader) findReply(call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
-	reply, searched := r.searchReply(call)
+	reply, searched := search.searchReply()
 	if reply == nil {
-		reply = r.inferLostReply(call, searched)
+		reply = search.inferLostReply(searched)
 	}
-	if r.err != nil {
-		return nil, nil, r.err
+	if search.err != nil {
+		return nil, nil, search.err
 	}
-	if reply != nil {
+	if reply != nil && reply.Origin != wire.Lost {
+		return reply, nil, nil
+	} else if reply != nil {
 		searched = timeline.Range{}
 	}
-	missing, _ = splitMissing(r.missing, searched)
-	name := r.model.Deployment.Hosts[r.host].Name
-	return reply, slices.DeleteFunc(missing, func(m timeline.Missing) bool {
-		isDistant := m.Reason == timeline.NotUnderstood && m.Start > call.Time+pairingHorizon // a cause that hides replies is persistent
-		return !m.IsTransient() && m.Host != name || isDistant
-	}), nil
+	return reply, search.listMissing(searched), nil
+}
+
+// replySearch is the state of one call of FindReply. After an error, every tile is uncovered.
+type replySearch struct {
+	*ReplyFinder
+	call    *wire.Event
+	stored  map[timeline.Tile]*outline // nil for a tile without a stored delta
+	missing []timeline.Missing
+	err     error
+}
+
+var failedObservation = &indexedObservation{losses: lossOutline{isUncovered: true}}
+
+func (s *replySearch) readObservation(tile timeline.Tile) *indexedObservation {
+	entry := &s.recent[uint64(tile)%uint64(len(s.recent))]
+	if s.err == nil && (entry.observation == nil || entry.tile != tile) {
+		r := s.observer.newReader(s.store, s.host)
+		entry.tile = tile
+		entry.observation, s.err = checkResult(r, r.readObservation(tile))
+	}
+	if s.err != nil {
+		return failedObservation
+	}
+	return entry.observation
+}
+
+// readStoredOutline returns the outline in the stored delta of tile, or nil if there is none or if the observation is at hand.
+func (s *replySearch) readStoredOutline(tile timeline.Tile) *outline {
+	if entry := &s.recent[uint64(tile)%uint64(len(s.recent))]; entry.observation != nil && entry.tile == tile || s.err != nil {
+		return nil
+	}
+	stored, found := s.stored[tile]
+	if !found {
+		r := s.observer.newReader(s.store, s.host)
+		stored = r.readStoredOutline(tile)
+		if s.err = r.err; s.stored == nil {
+			s.stored = map[timeline.Tile]*outline{}
+		}
+		s.stored[tile] = stored
+	}
+	return stored
+}
+
+// findInTile returns the reply in the observation of tile, or nil.
+func (s *replySearch) findInTile(tile timeline.Tile) *wire.Event {
+	if tile != timeline.TileAt(s.call.Time) {
+		if stored := s.readStoredOutline(tile); stored != nil && !slices.ContainsFunc(stored.linkedCalls, func(call linkedCall) bool { return call.time == s.call.Time }) {
+			return nil
+		}
+	}
+	return s.readObservation(tile).findReply(s.call)
+}
+
+// readLosses returns the loss outline of tile, and records the absent coverage on which it depends.
+func (s *replySearch) readLosses(tile timeline.Tile) *lossOutline {
+	if stored := s.readStoredOutline(tile); stored != nil {
+		s.missing = append(append(s.missing, stored.missing...), stored.optionalMissing...)
+		return &stored.lossOutline
+	}
+	observation := s.readObservation(tile)
+	s.missing = append(append(s.missing, observation.Missing...), observation.OptionalMissing...)
+	return &observation.losses
+}
+
+// listMissing returns the absent coverage that may hold the reply. Final ranges count only within searched.
+func (s *replySearch) listMissing(searched timeline.Range) []timeline.Missing {
+	hosts := s.observer.model.Deployment.Hosts
+	missing, _ := splitMissing(s.missing, searched)
+	return slices.DeleteFunc(missing, func(m timeline.Missing) bool {
+		isDistant := m.Reason != timeline.NotCaptured && !m.IsTransient() && m.Start > s.call.Time+pairingHorizon // a cause that hides replies is persistent
+		return isDistant || m.Host != hosts[s.host].Name && (!m.IsTransient() || m.Host != hosts[s.call.Peer].Name)
+	})
 }
 
 // lostReplyLookahead is how long after a Lost reply a captured one is still searched: a call that is merely
 // slow also gets a Lost reply if its flow has a hole.
 const lostReplyLookahead = 3 * pairingHorizon
 
-// searchReply returns the reply to call from the observations, or else the range in which there is none.
-func (r *reader) searchReply(call *wire.Event) (*wire.Event, timeline.Range) {
-	first := timeline.TileAt(call.Time)
-	searched := timeline.Range{Start: call.Time, End: call.Time + r.model.Parameters.MaxActivation}
+// searchReply returns the reply from the observations, or else the range in which there is none.
+func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
+	call, first := s.call, timeline.TileAt(s.call.Time)
+	searched := timeline.Range{Start: call.Time, End: call.Time + s.observer.model.Parameters.MaxActivation}
+	callerFlow, calleeFlow := hashFlow(call.ID.Flow), hashFlow(call.ID.Flow.Reverse())
 	isCallerClosed := false
 	var lost *wire.Event
 	for tile := first; tile <= timeline.TileAt(searched.End-1); tile++ {
-		if reply := r.findReplyInTile(call, tile); reply != nil && reply.Origin != wire.Lost {
+		if reply := s.findInTile(tile); reply != nil && reply.Origin != wire.Lost {
 			return reply, searched
 		} else if reply != nil && lost == nil {
 			lost, searched.End = reply, min(searched.End, reply.Time+lostReplyLookahead)
 		}
 		if tile == first+1 && timeline.TileAt(call.Time-maxClockStep) < first {
-			if reply := r.findReplyInTile(call, first-1); reply != nil {
+			if reply := s.findInTile(first - 1); reply != nil {
 				return reply, searched
 			}
 		}
-		for _, signal := range r.readMessages(tile).Signals {
-			isFromCaller, isFromCallee := signal.Flow == call.ID.Flow, signal.Flow == call.ID.Flow.Reverse()
-			if signal.Time < call.Time-burstRadius || !isFromCaller && !isFromCallee {
+		losses := s.readLosses(tile)
+		for _, signal := range losses.signals {
+			isFromCaller, isFromCallee := signal.flow == callerFlow, signal.flow == calleeFlow
+			if signal.time < call.Time-burstRadius || !isFromCaller && !isFromCallee {
 				continue
 			}
 			// A caller that closes first may expect the reply on another connection.
-			isCallerClosed = isCallerClosed || signal.Kind == decode.Close && isFromCaller && r.findProtocol(call.ID.Flow).Codec != protocol.HTTP1
-			if signal.Kind == decode.Reset || signal.Kind == decode.Disconnect || signal.Kind == decode.Unreachable && isFromCaller ||
-				signal.Kind == decode.Close && isFromCallee && !isCallerClosed {
-				searched.End = min(searched.End, max(signal.Time, call.Time)+maxClockStep)
+			isCallerClosed = isCallerClosed || signal.kind == decode.Close && isFromCaller && s.observer.findProtocol(call.ID.Flow).Codec != protocol.HTTP1
+			if signal.kind == decode.Reset || signal.kind == decode.Disconnect || signal.kind == decode.Unreachable && isFromCaller ||
+				signal.kind == decode.Close && isFromCallee && !isCallerClosed {
+				searched.End = min(searched.End, max(signal.time, call.Time)+maxClockStep)
 			}
 		}
-		if r.isUncovered(tile) {
+		if losses.isUncovered {
 			searched.End = min(searched.End, tile.Range().End)
 		}
 	}
 	return lost, searched
 }
 
-func (r *reader) findReplyInTile(call *wire.Event, tile timeline.Tile) *wire.Event {
-	isNear := tile.Range().Start <= call.Time+pairingHorizon+3*timeline.TileLength // of a hole that claims call
-	if !isNear && r.readMessages(tile).orphanCounts[getCallKey(call)] == 0 {
-		return nil
+// collectLosses returns the holes that overlap span, and the bursts and drops of its tiles.
+func (s *replySearch) collectLosses(span timeline.Range) (all lossOutline) {
+	for tile := timeline.TileAt(span.Start); tile <= timeline.TileAt(span.End-1); tile++ {
+		losses := s.readLosses(tile)
+		for _, hole := range losses.holes {
+			if hole.span.Overlaps(span) {
+				all.holes = append(all.holes, hole)
+			}
+		}
+		all.bursts, all.drops = append(all.bursts, losses.bursts...), append(all.drops, losses.drops...)
 	}
-	return r.readObservation(tile).findReply(call)
+	return all
 }
 
-// inferLostReply returns a lost reply to a call that has none in searched, or nil if no loss can hold it.
-func (r *reader) inferLostReply(call *wire.Event, searched timeline.Range) *wire.Event {
+// inferLostReply returns a lost reply if the call has none in searched, or nil if no loss can hold it.
+func (s *replySearch) inferLostReply(searched timeline.Range) *wire.Event {
+	call := s.call
 	if call.ID.Flow.Transport == wire.TCP { // a datagram, in contrast, may not have arrived
-		for _, hole := range r.listHoles(searched) {
-			if hole.Flow == call.ID.Flow.Reverse() && hole.Span.End-1 > call.Time {
-				return new(newCounterpart(call, r.narrowSpan(hole.Span.Intersect(searched))))
+		losses, calleeFlow := s.collectLosses(searched), hashFlow(call.ID.Flow.Reverse())
+		for _, hole := range losses.holes {
+			if hole.flow == calleeFlow && hole.span.End-1 > call.Time {
+				return new(newCounterpart(call, narrowToLosses(hole.span.Intersect(searched), losses.bursts, losses.drops)))
 			}
 		}
 	}
 	searched.End = min(searched.End, call.Time+pairingHorizon)
-	if bursts := r.listMaskingBursts(call, searched); len(bursts) > 0 {
-		return new(newCounterpart(call, bursts[0]))
+	losses, r := s.collectLosses(searched), s.observer.newReader(s.store, s.host)
+	bursts := r.selectMaskingBursts(call, clipRanges(losses.bursts, searched), losses.holes)
+	if s.err == nil {
+		s.err = r.err
 	}
-	return nil
+	if len(bursts) == 0 {
+		return nil
+	}
+	return new(newCounterpart(call, bursts[0]))
 }

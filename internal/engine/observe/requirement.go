@@ -3,6 +3,7 @@ package observe
 import (
 	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -13,10 +14,10 @@ const maxHiddenDepth = 4
 
 // requirement lists the messages on the wire without which an activation does not succeed.
 type requirement struct {
-	Component deployment.ComponentIndex
-	Trigger   wire.TypeIndex
-	Period    int64 // of a timer, at the 99th percentile; otherwise 0
-	Messages  []requiredMessage
+	Component  deployment.ComponentIndex
+	Trigger    wire.TypeIndex
+	IsFrequent bool // the trigger is a timer that fires minActivationCount times within timerSilenceTiles
+	Messages   []requiredMessage
 }
 
 type requiredMessage struct {
@@ -41,9 +42,11 @@ func findRequirements(m *model.Model) [][]requirement {
 	for i := range m.Rules {
 		rule := &m.Rules[i]
 		trigger, _ := m.FindType(rule.Trigger)
+		period := rule.Period.Percentile(99)
+		isFrequent := period > 0 && minActivationCount*period <= timerSilenceTiles*timeline.TileLength
 		for _, component := range m.Deployment.ListClassComponents(rule.Class) {
 			if messages := finder.listMessages(component, rule, 0); len(messages) > 0 {
-				requirements[component] = append(requirements[component], requirement{component, trigger, rule.Period.Percentile(99), messages})
+				requirements[component] = append(requirements[component], requirement{component, trigger, isFrequent, messages})
 			}
 		}
 	}

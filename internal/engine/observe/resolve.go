@@ -17,9 +17,10 @@ import (
 
 // resolution says what the peers' taps show about a connection of the host's tap.
 type resolution struct {
-	captured wire.Flow // the outbound direction in the host's tap
-	flow     wire.Flow // the same as both hosts name it
-	peer     deployment.HostIndex
+	connection   int       // index into the Connections of the tile
+	flow         wire.Flow // its outbound direction, as both hosts name it
+	isTranslated bool      // the host's tap names it otherwise
+	peer         deployment.HostIndex
 	// If a service address moved within the tile, the messages from handoverTime on belong to nextPeer.
 	nextPeer     deployment.HostIndex
 	handoverTime int64
@@ -53,21 +54,23 @@ func (r *reader) readResolved(tile timeline.Tile) *resolvedPackets {
 	return readStage(r, resolutionStage, tile, func(r *reader, tile timeline.Tile) *resolvedPackets {
 		captured := r.readCapturedPackets(tile)
 		search := &endSearch{reader: r, tile: tile, exchanges: map[ExchangeRequest]*decode.Packets{}}
-		var unresolved []*decode.Connection
+		var unresolved []int
 		var candidates []deployment.HostIndex
 		for i := range captured.Connections {
 			if connection := &captured.Connections[i]; r.needsResolution(connection) {
-				unresolved, candidates = append(unresolved, connection), append(candidates, r.listCandidatePeers(connection.Flow)...)
+				unresolved, candidates = append(unresolved, i), append(candidates, r.listCandidatePeers(connection.Flow)...)
 			}
 		}
 		search.fetchTiles(candidates, 0)
 		var resolutions []resolution
-		for _, connection := range unresolved {
+		for _, index := range unresolved {
+			connection := &captured.Connections[index]
 			resolved := search.resolveConnection(connection)
-			if captured.FindConnection(resolved.flow).Flow == resolved.flow { // flows must stay distinct
+			if hasConnection(captured, resolved.flow) { // flows must stay distinct
 				resolved.flow = connection.Flow
 			}
-			if resolved.flow != connection.Flow || resolved.peer != connection.Peer || resolved.handoverTime != 0 {
+			resolved.connection, resolved.isTranslated = index, resolved.flow != connection.Flow
+			if resolved.isTranslated || resolved.peer != connection.Peer || resolved.handoverTime != 0 {
 				resolutions = append(resolutions, resolved)
 			}
 		}
@@ -89,11 +92,8 @@ func applyResolutions(captured *decode.Packets, resolutions []resolution) *decod
 		return captured
 	}
 	connections := slices.Clone(captured.Connections)
-	for i := range connections {
-		connection := &connections[i]
-		if index := slices.IndexFunc(resolutions, func(resolved resolution) bool { return resolved.captured == connection.Flow }); index >= 0 {
-			connection.Flow, connection.Peer = resolutions[index].flow, resolutions[index].peer
-		}
+	for _, resolved := range resolutions {
+		connections[resolved.connection].Flow, connections[resolved.connection].Peer = resolved.flow, resolved.peer
 	}
 	return copyPackets(captured, connections)
 }
@@ -196,7 +196,7 @@ type otherEnd struct {
 // resolveConnection widens the search until the candidates hold the first and the last segment of connection. Only
 // if they do not can the absent coverage of a candidate change the result.
 func (s *endSearch) resolveConnection(connection *decode.Connection) resolution {
-	resolved := resolution{captured: connection.Flow, flow: connection.Flow, peer: connection.Peer}
+	resolved := resolution{flow: connection.Flow, peer: connection.Peer}
 	candidates, span := s.listCandidatePeers(connection.Flow), measureConnection(connection)
 	var ends []otherEnd
 	var missing []timeline.Missing

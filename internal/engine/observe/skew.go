@@ -84,7 +84,7 @@ func (r *reader) isTranslated(peer deployment.HostIndex, flow wire.Flow, tile ti
 // A packet that one tap received has passed the other tap. The clocks count as too far apart if the other tap has
 // traffic between the two hosts, but lacks every such packet on one side of instant, in at least minSeparateLosses
 // bursts. Two hosts with too little traffic for that test are each tested against their other peers. If that does not
-// decide either, the nearest packet that both taps hold does.
+// decide either, the nearest packet that both taps hold does, or else one that each shares with a neighbour.
 func (r *reader) testSkew(peer deployment.HostIndex, instant int64) (verdict skewVerdict, missing []timeline.Missing) {
 	const partCount = 4 // of a tile; the instants of one part share a result
 	const partLength = timeline.TileLength / partCount
@@ -115,6 +115,9 @@ func (r *reader) computeSkew(peer deployment.HostIndex, instant int64) *skewResu
 	}
 	if verdict == skewUnknown || verdict == skewUnproved {
 		verdict = cmp.Or(test.searchOffset(r.host, peer), verdict)
+	}
+	if verdict == skewUnknown {
+		verdict = max(test.searchReferences(r.host, peer), test.searchReferences(peer, r.host))
 	}
 	r.err = test.err
 	var required timeline.Range
@@ -283,6 +286,20 @@ func (t *skewTest) searchOffset(a, b deployment.HostIndex) skewVerdict {
 			}
 		}
 		if verdict != skewUnknown {
+			return verdict
+		}
+	}
+	return skewUnknown
+}
+
+// searchReferences is searchOffset for host and the first of its neighbours, other than peer, that shares a packet with it.
+func (t *skewTest) searchReferences(host, peer deployment.HostIndex) skewVerdict {
+	neighbours := t.getNeighbours()[host]
+	for _, neighbour := range neighbours[:min(len(neighbours), maxReferenceCount)] {
+		if neighbour == peer {
+			continue
+		}
+		if verdict := t.searchOffset(host, neighbour); verdict != skewUnknown {
 			return verdict
 		}
 	}

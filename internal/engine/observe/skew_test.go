@@ -75,7 +75,7 @@ func (s *site) shiftClock(host deployment.HostIndex, skew time.Duration) {
 // TestLargeSkewRecoversNothing shifts one clock beyond the limit, on a busy host under heavy loss and on a host that
 // exchanges a few packets every 3 s. A message that is recovered across that skew would have a wrong time.
 func TestLargeSkewRecoversNothing(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 150, Duration: 12 * time.Second, Seed: 3, ProfileMessages: 3000})
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 150, Duration: 12 * time.Second, Seed: 6, ProfileMessages: 3000})
 	for _, isIdle := range []bool{false, true} {
 		for _, skew := range []time.Duration{2500 * time.Millisecond, -2500 * time.Millisecond, 5 * time.Second} {
 			t.Run(fmt.Sprint("idle ", isIdle, " skew ", skew), func(t *testing.T) {

@@ -1,0 +1,302 @@
+package observe
+
+import (
+	"encoding/json"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/codec"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// A delta is what an observation has beyond the packets of its own tile. The base is those packets decoded as if
+// no other tile existed. The delta lists the base events to delete, the events to insert, and the calls of the replies
+// that the tile alone does not pair. So it needs no knowledge of any protocol. A checksum of the result rejects a delta
+// that belongs to other packets or to another decoder.
+
+// deltaRevision increases with every change to the encoding of a delta.
+const deltaRevision = 1
+
+// Lookahead is how far past the end of its tile an observation usually reads the packets of the host and its peers.
+const Lookahead = 2 * timeline.TileLength
+
+// delta holds the parts of an encoded delta, each of which is decoded only where it is needed.
+type delta struct {
+	summary  []byte
+	outline  []byte
+	patch    []byte // coded against the packets
+	links    []byte // coded against the packets and the patched events
+	checksum uint32
+}
+
+// patch turns the base events into those of the observation, without their calls.
+type patch struct {
+	deletions    []eventKey  // in the order of the base
+	insertions   []insertion // by index
+	possibleLoss []timeline.Range
+	resets       []wire.Message
+	hasMoves     bool
+}
+
+// eventKey identifies a base event within its tile.
+type eventKey struct {
+	time int64
+	hash uint32
+}
+
+func getEventKey(event *wire.Event) eventKey {
+	return eventKey{event.Time, uint32(hashEvent(event) >> 44)}
+}
+
+type insertion struct {
+	index int // in the observation
+	event wire.Event
+}
+
+// Fingerprint returns a hash of everything besides the packets on which a delta depends. Models that differ only in
+// their probabilities, delays and data flow usually have the same one.
+func (o *Observer) Fingerprint() uint64 {
+	requirements := slices.Concat(o.getRequirements()...)
+	hash := xxhash.New()
+	_ = json.NewEncoder(hash).Encode([]any{ // cannot fail
+		deltaRevision, model.SolverRevision, o.model.Protocol, o.model.Deployment, o.model.Parameters.MaxActivation, o.getNeighbours(), requirements,
+	})
+	return hash.Sum64()
+}
+
+// EncodeDelta returns the delta of the observation of host in tile, for Store.ReadDelta.
+func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {
+	r := o.newReader(store, host)
+	observation, decoded, own := r.readObservation(tile), r.readMessages(tile), r.readPackets(tile)
+	contextFlows := slices.Concat(r.listContextFlows(tile), r.readRepaired(tile).changedFlows)
+	resolutions := r.listResolutions(tile)
+	if r.err != nil {
+		return nil, r.err
+	}
+	changes := patch{possibleLoss: observation.PossibleLoss, resets: observation.Resets, hasMoves: observation.HasMoves}
+	changes.deletions, changes.insertions = r.compareWithBase(observation.Events, tile, contextFlows)
+	summarized := o.summarizeObservation(&observation.Observation, decoded.openCalls)
+	outlined := outline{lossOutline: observation.losses, missing: observation.Missing, optionalMissing: observation.OptionalMissing}
+	unpaired := listUnpairedReplies(observation.Events, decoded.orphans)
+	for _, reply := range unpaired {
+		if reply.Call != nil {
+			isObserved := reply.Origin != wire.Lost && !isDerived(reply.Call.ID)
+			outlined.linkedCalls = append(outlined.linkedCalls, linkedCall{reply.Call.Time, isObserved})
+		}
+	}
+	coder := deltaCoder{Observer: o, start: tile.Range().Start, packets: own}
+	encoded := delta{
+		summary:  codec.Encode(&summarized, coder.codeSummary),
+		outline:  codec.Encode(&outlined, coder.codeOutline),
+		patch:    codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
+		links:    codec.Encode(&linkList{unpaired, outlined.linkedCalls}, coder.codeLinks),
+		checksum: computeChecksum(observation.Events, own.Missing),
+	}
+	return codec.Encode(&encoded, codeDelta), r.err
+}
+
+func (r *reader) listContextFlows(tile timeline.Tile) (flows []wire.Flow) {
+	for _, connection := range r.readPackets(tile).Connections {
+		flows = append(flows, connection.Flow)
+	}
+	return flows
+}
+
+// listUnpairedReplies returns those of the events of an observation that are orphans or derived replies.
+func listUnpairedReplies(events []wire.Event, orphans []*wire.Event) (replies []*wire.Event) {
+	for i := range events {
+		event := &events[i]
+		isOrphan := len(orphans) > 0 && event.Time == orphans[0].Time && event.ID == orphans[0].ID
+		if isOrphan {
+			orphans = orphans[1:]
+		}
+		if isOrphan || event.Kind == wire.KindReply && isDerived(event.ID) {
+			replies = append(replies, event)
+		}
+	}
+	return replies
+}
+
+// isolatedTile stands for every tile but the decoded one. It lacks coverage, which ends each search.
+var isolatedTile = &decode.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: timeline.TileLength}, Reason: timeline.NotCaptured}}}
+
+// decodeBase returns the base events of packets.
+func (r *reader) decodeBase(packets *decode.Packets, tile timeline.Tile, resolutions []resolution) []wire.Event {
+	events := r.decoder.DecodeTile(r.host, tile, func(other timeline.Tile) *decode.Packets {
+		if other == tile {
+			return packets
+		}
+		return isolatedTile
+	}).Events
+	applyHandovers(events, resolutions)
+	return events
+}
+
+// compareWithBase returns the difference between the base and events, an observation of tile. Besides the events that
+// the tap did not capture, only the connections with contextFlows can differ, so only they are decoded again.
+func (r *reader) compareWithBase(events []wire.Event, tile timeline.Tile, contextFlows []wire.Flow) (deletions []eventKey, insertions []insertion) {
+	own := r.readPackets(tile)
+	var selected []decode.Connection
+	var hasPorts [1 << portHashBits]bool
+	for i := range own.Connections {
+		if connection := &own.Connections[i]; slices.Contains(contextFlows, connection.Flow) {
+			selected, hasPorts[hashPorts(connection.Flow)] = append(selected, *connection), true
+		}
+	}
+	compared := decode.NewPackets(selected)
+	var base []wire.Event
+	if len(selected) > 0 {
+		base = r.decodeBase(compared, tile, r.listResolutions(tile))
+	}
+	for i := range events {
+		event := &events[i]
+		if event.Origin == wire.Captured && (!hasPorts[hashPorts(event.ID.Flow)] || !hasConnection(compared, getOutboundFlow(event.ID.Flow, event.Outbound))) {
+			continue
+		}
+		for len(base) > 0 && base[0].Time < event.Time {
+			deletions, base = append(deletions, getEventKey(&base[0])), base[1:]
+		}
+		match := 0
+		for match < len(base) && base[match].Time == event.Time && !isSameEvent(&base[match], event) {
+			match++
+		}
+		if event.Origin != wire.Captured || match == len(base) || base[match].Time != event.Time {
+			insertions = append(insertions, insertion{i, *event})
+			continue
+		}
+		for j := range base[:match] {
+			deletions = append(deletions, getEventKey(&base[j]))
+		}
+		base = base[match+1:]
+	}
+	for i := range base {
+		deletions = append(deletions, getEventKey(&base[i]))
+	}
+	return deletions, insertions
+}
+
+func hasConnection(packets *decode.Packets, flow wire.Flow) bool {
+	return packets.FindConnection(flow).Flow == flow
+}
+
+const portHashBits = 10
+
+// hashPorts is the same for both directions of a connection.
+func hashPorts(flow wire.Flow) int {
+	return hashInteger(uint64(flow.Source.Port())*uint64(flow.Destination.Port()), 1<<portHashBits)
+}
+
+// isSameEvent compares everything but Call.
+func isSameEvent(a, b *wire.Event) bool {
+	return a.ID == b.ID && a.Time == b.Time && a.CallID == b.CallID && a.Type == b.Type && a.From == b.From && a.To == b.To &&
+		a.Peer == b.Peer && a.Size == b.Size && getEventFlags(a) == getEventFlags(b) &&
+		a.EffectiveTime == b.EffectiveTime && a.Uncertainty == b.Uncertainty && a.PeerTime == b.PeerTime && slices.Equal(a.Fields, b.Fields)
+}
+
+// hashEvent leaves out Call, and the addresses, since those of IPv6 differ between processes.
+func hashEvent(event *wire.Event) uint64 {
+	ports := uint64(event.ID.Flow.Source.Port())<<16 | uint64(event.ID.Flow.Destination.Port())
+	hash := mixWords(uint64(event.Time)^ports<<32, event.ID.Sequence^uint64(event.ID.Ordinal)<<32) +
+		mixWords(uint64(event.EffectiveTime+event.Uncertainty)^uint64(event.Size)<<32, event.CallID^uint64(event.Peer)<<48) +
+		mixWords(uint64(event.From)<<32^uint64(uint32(event.To))^uint64(event.PeerTime), uint64(event.Type)<<32^uint64(getEventFlags(event)))
+	for i := range event.Fields {
+		hash = hash*hashMultiplier + event.Fields[i].Number
+	}
+	return hash * hashMultiplier
+}
+
+func mixWords(a, b uint64) uint64 {
+	high, low := bits.Mul64(a^hashMultiplier, b^0xc2b2ae3d27d4eb4f)
+	return high ^ low
+}
+
+// computeChecksum covers the events of an observation, and the coverage of its own tile.
+func computeChecksum(events []wire.Event, ownMissing []timeline.Missing) uint32 {
+	var hash uint64
+	for i := range events {
+		hash = bits.RotateLeft64(hash, 7) + hashEvent(&events[i])
+		if call := events[i].Call; call != nil {
+			hash ^= mixWords(uint64(call.Time), call.ID.Sequence)
+		}
+	}
+	for _, missing := range ownMissing {
+		hash = mixWords(hash^uint64(missing.Start), uint64(missing.End)^xxhash.Sum64String(string(missing.Reason)))
+	}
+	return uint32(hash * hashMultiplier >> 32)
+}
+
+// readDelta returns the stored delta of tile, or nil if there is none that is well-formed.
+func (r *reader) readDelta(tile timeline.Tile) *delta {
+	if r.err != nil {
+		return nil
+	}
+	var data []byte
+	if data, r.err = r.store.ReadDelta(r.host, tile); data == nil || r.err != nil {
+		return nil
+	}
+	decoded, err := codec.Decode(data, codeDelta)
+	if err != nil {
+		return nil
+	}
+	return &decoded
+}
+
+// applyDelta returns the observation of tile from its packets and stored, or nil if they do not belong together.
+func (r *reader) applyDelta(stored *delta, tile timeline.Tile) *indexedObservation {
+	outlined, isValid := decodePart(r.Observer, stored.outline, tile, (*deltaCoder).codeOutline)
+	if !isValid {
+		return nil
+	}
+	// The packets are not memoized, since nothing else reads them.
+	captured := r.parseWindow(tile)
+	coder := deltaCoder{Observer: r.Observer, start: tile.Range().Start, packets: captured, isDecoding: true}
+	changes, err := codec.Decode(stored.patch, coder.codeResolvedPatch)
+	if err != nil || r.err != nil || coder.isInvalid {
+		return nil
+	}
+	events, isValid := changes.applyTo(r.decodeBase(coder.packets, tile, changes.resolutions))
+	if !isValid {
+		return nil
+	}
+	links := linkList{calls: outlined.linkedCalls}
+	for _, index := range pairEvents(events).unpaired {
+		links.replies = append(links.replies, &events[index])
+	}
+	if _, err := codec.Decode(stored.links, func(c *codec.Coder, _ *struct{}) { coder.codeLinks(c, &links) }); err != nil || coder.isInvalid ||
+		computeChecksum(events, captured.Missing) != stored.checksum {
+		return nil
+	}
+	r.missing = slices.Concat(outlined.missing, outlined.optionalMissing)
+	return &indexedObservation{replies: newReplyIndex(events), losses: outlined.lossOutline, Observation: wire.Observation{
+		Events: events, PossibleLoss: changes.possibleLoss, Resets: changes.resets, HasMoves: changes.hasMoves,
+		Missing: outlined.missing, OptionalMissing: outlined.optionalMissing, TapMissing: r.selectOwnMissing(outlined.missing, tile.Range()),
+	}}
+}
+
+// applyTo returns the patched events, which may share the storage of base, and whether p fits base.
+func (p *patch) applyTo(base []wire.Event) (events []wire.Event, isValid bool) {
+	if len(p.deletions)+len(p.insertions) == 0 {
+		return base, true
+	}
+	deletions, insertions := p.deletions, p.insertions
+	events = make([]wire.Event, 0, max(len(base)-len(deletions), 0)+len(insertions))
+	for i := 0; i <= len(base); i++ {
+		for ; len(insertions) > 0 && insertions[0].index == len(events); insertions = insertions[1:] {
+			events = append(events, insertions[0].event)
+		}
+		switch {
+		case i == len(base):
+		case len(deletions) > 0 && deletions[0].time == base[i].Time && deletions[0] == getEventKey(&base[i]):
+			deletions = deletions[1:]
+		default:
+			events = append(events, base[i])
+		}
+	}
+	return events, len(deletions)+len(insertions) == 0
+}

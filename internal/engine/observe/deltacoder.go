@@ -1,0 +1,306 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/codec"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// deltaCoder encodes or decodes the parts of one delta. Times are coded relative to the start of the tile, and flows
+// and sequence numbers relative to its packets.
+type deltaCoder struct {
+	*Observer
+	start      int64
+	packets    *decode.Packets
+	isDecoding bool // encoding must not write to the values, which others may be reading
+	isInvalid  bool // a decoded value is out of range
+}
+
+func codeDelta(c *codec.Coder, value *delta) {
+	codec.CodeBytes(c, &value.summary)
+	codec.CodeBytes(c, &value.outline)
+	codec.CodeBytes(c, &value.patch)
+	codec.CodeBytes(c, &value.links)
+	codec.CodeInteger(c, &value.checksum)
+}
+
+func convertBool(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// codeIndex codes an index below count, or -1.
+func codeIndex[Index ~int32](d *deltaCoder, c *codec.Coder, index *Index, previous Index, count int) {
+	codec.CodeDifference(c, index, previous)
+	d.isInvalid = d.isInvalid || *index < -1 || int(*index) >= count
+}
+
+func codeSortedIndexes[Index ~int32](d *deltaCoder, c *codec.Coder, indexes *[]Index, count int) {
+	var previous Index
+	codec.CodeSlice(c, indexes, func(c *codec.Coder, index *Index) {
+		codeIndex(d, c, index, previous, count)
+		previous = *index
+	})
+}
+
+func (d *deltaCoder) codeRange(c *codec.Coder, span *timeline.Range) {
+	codec.CodeDifference(c, &span.Start, d.start)
+	codec.CodeDifference(c, &span.End, span.Start)
+}
+
+func (d *deltaCoder) codeMissing(c *codec.Coder, missing *timeline.Missing) {
+	codec.CodeString(c, &missing.Host)
+	d.codeRange(c, &missing.Range)
+	codec.CodeString(c, &missing.Reason)
+	codec.CodeString(c, &missing.Detail)
+}
+
+// decodePart decodes a part of the delta of tile that does not refer to its packets.
+func decodePart[Part any](o *Observer, data []byte, tile timeline.Tile, code func(*deltaCoder, *codec.Coder, *Part)) (part Part, isValid bool) {
+	coder := deltaCoder{Observer: o, start: tile.Range().Start, isDecoding: true}
+	part, err := codec.Decode(data, func(c *codec.Coder, value *Part) { code(&coder, c, value) })
+	return part, err == nil && !coder.isInvalid
+}
+
+func (d *deltaCoder) codeSummary(c *codec.Coder, value *summary) {
+	codeSortedIndexes(d, c, &value.types, len(d.model.Types))
+	codeSortedIndexes(d, c, &value.components, len(d.primaryHosts))
+	codec.CodeSlice(c, &value.failures, func(c *codec.Coder, failure *failureSummary) {
+		codec.CodeInteger(c, &failure.part)
+		codec.CodeInteger(c, &failure.messageType)
+		codec.CodeInteger(c, &failure.from)
+		codec.CodeInteger(c, &failure.to)
+	})
+	codec.CodeInteger(c, &value.openCalls.count)
+	codec.CodeInteger(c, &value.openCalls.sum)
+	codec.CodeInteger(c, &value.openCallParts)
+	codec.CodeSlice(c, &value.tapMissing, d.codeMissing)
+}
+
+func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
+	codec.CodeSlice(c, &value.missing, d.codeMissing)
+	codec.CodeSlice(c, &value.optionalMissing, d.codeMissing)
+	c.CodeBool(&value.isUncovered)
+	codec.CodeSlice(c, &value.holes, func(c *codec.Coder, hole *outlineHole) {
+		codec.CodeDifference(c, &hole.flow, 0)
+		d.codeRange(c, &hole.span)
+		c.CodeBool(&hole.hasCapturedPeer)
+	})
+	codec.CodeSlice(c, &value.bursts, d.codeRange)
+	codec.CodeSlice(c, &value.drops, d.codeRange)
+	codec.CodeSlice(c, &value.signals, func(c *codec.Coder, signal *outlineSignal) {
+		codec.CodeDifference(c, &signal.flow, 0)
+		codec.CodeDifference(c, &signal.time, d.start)
+		codec.CodeInteger(c, &signal.kind)
+	})
+	codec.CodeSlice(c, &value.linkedCalls, func(c *codec.Coder, call *linkedCall) {
+		word := (call.time-d.start)<<1 | int64(convertBool(call.isObserved))
+		codec.CodeInteger(c, &word)
+		if d.isDecoding {
+			*call = linkedCall{d.start + word>>1, word&1 != 0}
+		}
+	})
+}
+
+// resolvedPatch is a patch with the resolutions that apply to the packets before they are decoded.
+type resolvedPatch struct {
+	resolutions []resolution
+	patch
+}
+
+// codeResolvedPatch applies decoded resolutions to d.packets. When encoding, those are resolved already.
+func (d *deltaCoder) codeResolvedPatch(c *codec.Coder, value *resolvedPatch) {
+	codec.CodeSlice(c, &value.resolutions, d.codeResolution)
+	if d.isDecoding && !d.isInvalid {
+		d.packets = applyResolutions(d.packets, value.resolutions)
+	}
+	codec.CodeSlice(c, &value.deletions, func(c *codec.Coder, key *eventKey) {
+		codec.CodeDifference(c, &key.time, d.start)
+		codec.CodeInteger(c, &key.hash)
+	})
+	previous := &insertion{event: wire.Event{Message: wire.Message{Time: d.start}}}
+	codec.CodeSlice(c, &value.insertions, func(c *codec.Coder, inserted *insertion) {
+		codec.CodeDifference(c, &inserted.index, previous.index)
+		d.codeEvent(c, &inserted.event, &previous.event)
+		previous = inserted
+	})
+	codec.CodeSlice(c, &value.possibleLoss, d.codeRange)
+	codec.CodeSlice(c, &value.resets, d.codeReset)
+	c.CodeBool(&value.hasMoves)
+}
+
+func (d *deltaCoder) codeResolution(c *codec.Coder, value *resolution) {
+	codec.CodeInteger(c, &value.connection)
+	if d.isInvalid = d.isInvalid || uint(value.connection) >= uint(len(d.packets.Connections)); d.isInvalid {
+		return
+	}
+	c.CodeBool(&value.isTranslated)
+	if value.isTranslated {
+		d.codeFlowLiteral(c, &value.flow)
+	} else if d.isDecoding {
+		value.flow = d.packets.Connections[value.connection].Flow
+	}
+	d.codeHost(c, &value.peer)
+	d.codeHost(c, &value.nextPeer)
+	codec.CodeInteger(c, &value.handoverTime)
+}
+
+func (d *deltaCoder) codeHost(c *codec.Coder, host *deployment.HostIndex) {
+	codec.CodeInteger(c, host)
+	d.isInvalid = d.isInvalid || uint(*host) >= uint(len(d.model.Deployment.Hosts))
+}
+
+func (d *deltaCoder) codeFlowLiteral(c *codec.Coder, flow *wire.Flow) {
+	for _, endpoint := range [...]*wire.Endpoint{&flow.Source, &flow.Destination} {
+		data, _ := endpoint.AppendBinary(nil) // never fails
+		codec.CodeBytes(c, &data)
+		if d.isDecoding && endpoint.UnmarshalBinary(data) != nil {
+			d.isInvalid = true
+		}
+	}
+	codec.CodeInteger(c, &flow.Transport)
+}
+
+// codeFlow codes a flow as the index of its connection, if the tile has that. It returns the connection, or nil.
+func (d *deltaCoder) codeFlow(c *codec.Coder, flow *wire.Flow, isOutbound bool) *decode.Connection {
+	outbound := getOutboundFlow(*flow, isOutbound)
+	index := slices.IndexFunc(d.packets.Connections, func(connection decode.Connection) bool { return connection.Flow == outbound })
+	codec.CodeInteger(c, &index)
+	if uint(index) >= uint(len(d.packets.Connections)) {
+		d.codeFlowLiteral(c, flow)
+		return nil
+	}
+	if d.isDecoding {
+		*flow = getOutboundFlow(d.packets.Connections[index].Flow, isOutbound)
+	}
+	return &d.packets.Connections[index]
+}
+
+// predictSequence returns the first sequence number of one direction of connection, which may be nil.
+func predictSequence(connection *decode.Connection, isOutbound bool) uint64 {
+	if connection == nil || connection.SequenceUnit == 0 {
+		return 0
+	}
+	direction := decode.Direction(convertBool(isOutbound))
+	if segments := connection.Segments[direction]; len(segments) > 0 {
+		return uint64(segments[0].Sequence / connection.SequenceUnit)
+	}
+	if reverse := connection.Segments[direction.Reverse()]; len(reverse) > 0 {
+		return uint64(reverse[0].Acknowledgement)
+	}
+	return 0
+}
+
+// getEventFlags packs the small fields of event.
+func getEventFlags(event *wire.Event) int {
+	return convertBool(event.Outbound) | int(event.Origin)<<1 | int(event.Kind)<<3 | convertBool(event.Failure)<<6 |
+		convertBool(event.DeliveryUnknown)<<7 | int(event.ConnectionError)<<8
+}
+
+func setEventFlags(event *wire.Event, flags int) {
+	event.Outbound, event.Failure, event.DeliveryUnknown = flags&1 != 0, flags>>6&1 != 0, flags>>7&1 != 0
+	event.Origin, event.Kind, event.ConnectionError = wire.Origin(flags>>1&3), wire.Kind(flags>>3&7), wire.ConnectionError(flags>>8)
+}
+
+// codeEvent codes everything but Call.
+func (d *deltaCoder) codeEvent(c *codec.Coder, event, previous *wire.Event) {
+	flags := getEventFlags(event)
+	codec.CodeInteger(c, &flags)
+	if d.isDecoding {
+		setEventFlags(event, flags)
+	}
+	connection := d.codeFlow(c, &event.ID.Flow, event.Outbound)
+	codec.CodeDifference(c, &event.ID.Sequence, predictSequence(connection, event.Outbound))
+	codec.CodeInteger(c, &event.ID.Ordinal)
+	codec.CodeDifference(c, &event.Time, previous.Time)
+	codec.CodeDifference(c, &event.EffectiveTime, event.Time)
+	codec.CodeInteger(c, &event.Uncertainty)
+	if event.Origin != wire.Captured {
+		codec.CodeDifference(c, &event.PeerTime, int64(convertBool(event.Origin == wire.Recovered))*event.Time)
+	}
+	codec.CodeInteger(c, &event.CallID)
+	codeIndex(d, c, &event.Type, 0, len(d.model.Types))
+	codeIndex(d, c, &event.From, 0, len(d.primaryHosts))
+	codeIndex(d, c, &event.To, 0, len(d.primaryHosts))
+	d.codeHost(c, &event.Peer)
+	codec.CodeInteger(c, &event.Size)
+	codec.CodeSlice(c, &event.Fields, d.codeValue)
+}
+
+func (d *deltaCoder) codeValue(c *codec.Coder, value *wire.Value) {
+	const absent, number, text = 0, 1, 2
+	form := convertBool(value.Present) + convertBool(value.Text != "")
+	codec.CodeInteger(c, &form)
+	if d.isDecoding {
+		value.Present = form != absent
+	}
+	if form >= number {
+		codec.CodeInteger(c, &value.Number)
+	}
+	if form == text {
+		codec.CodeString(c, &value.Text)
+	}
+}
+
+func (d *deltaCoder) codeReset(c *codec.Coder, reset *wire.Message) {
+	if d.isDecoding {
+		*reset = newReset(decode.Signal{})
+	}
+	c.CodeBool(&reset.Outbound)
+	d.codeFlow(c, &reset.ID.Flow, reset.Outbound)
+	codec.CodeDifference(c, &reset.Time, d.start)
+	d.codeHost(c, &reset.Peer)
+}
+
+// linkList holds the replies that their tile alone does not pair, and the calls of those that have one.
+type linkList struct {
+	replies []*wire.Event
+	calls   []linkedCall
+}
+
+// The forms of a link.
+const (
+	noCall      = iota
+	reverseCall // on the reverse flow, with ordinal 0
+	otherCall
+	linkFormBits = 2
+)
+
+// codeLinks codes the ID of the call of each reply. The outline has its time.
+func (d *deltaCoder) codeLinks(c *codec.Coder, links *linkList) {
+	calls := links.calls
+	var references []wire.Ref
+	if d.isDecoding {
+		references = make([]wire.Ref, len(calls))
+	}
+	for _, reply := range links.replies {
+		predicted := predictSequence(d.packets.FindConnection(getOutboundFlow(reply.ID.Flow, reply.Outbound)), !reply.Outbound)
+		var word int64
+		if call := reply.Call; call != nil && call.ID.Flow == reply.ID.Flow.Reverse() && call.ID.Ordinal == 0 && call.ID.Sequence>>32 == 0 {
+			word = int64(call.ID.Sequence-predicted)<<linkFormBits | reverseCall
+		} else if call != nil {
+			word = otherCall
+		}
+		codec.CodeInteger(c, &word)
+		form := word & (1<<linkFormBits - 1)
+		if d.isInvalid = d.isInvalid || form != noCall && len(calls) == 0; form == noCall || d.isInvalid {
+			continue
+		}
+		if d.isDecoding {
+			references[0] = wire.Ref{ID: wire.ID{Flow: reply.ID.Flow.Reverse(), Sequence: predicted + uint64(word>>linkFormBits)}, Time: calls[0].time}
+			reply.Call, references = &references[0], references[1:]
+		}
+		if calls = calls[1:]; form == otherCall {
+			id := &reply.Call.ID
+			connection := d.codeFlow(c, &id.Flow, !reply.Outbound)
+			codec.CodeDifference(c, &id.Sequence, predictSequence(connection, !reply.Outbound))
+			codec.CodeInteger(c, &id.Ordinal)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package observe
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/wire"
+)
+
+// outline is the part of a delta that is read without the packets: what the search for a reply needs to pass over a tile.
+type outline struct {
+	lossOutline
+	missing, optionalMissing []timeline.Missing // as in wire.Observation
+	linkedCalls              []linkedCall       // of the replies that the tile alone does not pair
+}
+
+// lossOutline holds what can end the search for a reply in a tile, or explain its failure.
+type lossOutline struct {
+	isUncovered   bool
+	holes         []outlineHole // those that overlap the tile
+	bursts, drops []timeline.Range
+	signals       []outlineSignal // other than heartbeats
+}
+
+type outlineHole struct {
+	flow            flowHash
+	span            timeline.Range
+	hasCapturedPeer bool
+}
+
+type outlineSignal struct {
+	flow flowHash
+	time int64
+	kind decode.SignalKind
+}
+
+type linkedCall struct {
+	time       int64
+	isObserved bool // neither the call nor its reply is lost
+}
+
+// flowHash stands for a flow. It is the same in every process.
+type flowHash uint32
+
+func hashFlow(flow wire.Flow) flowHash {
+	data := make([]byte, 0, 64)
+	data, _ = flow.Source.AppendBinary(data) // never fails
+	data, _ = flow.Destination.AppendBinary(data)
+	return flowHash(xxhash.Sum64(append(data, byte(flow.Transport))) >> 36) // 28 bits take four bytes of a varint
+}
+
+func (r *reader) outlineLosses(tile timeline.Tile) lossOutline {
+	losses := lossOutline{isUncovered: r.isUncovered(tile), bursts: r.listBursts(tile.Range()), drops: r.readPackets(tile).Drops}
+	losses.holes = r.outlineHoles(tile.Range())
+	for _, signal := range r.readMessages(tile).Signals {
+		if signal.Kind != decode.Heartbeat {
+			losses.signals = append(losses.signals, outlineSignal{hashFlow(signal.Flow), signal.Time, signal.Kind})
+		}
+	}
+	return losses
+}
+
+func (r *reader) outlineHoles(span timeline.Range) (holes []outlineHole) {
+	for _, hole := range r.listHoles(span) {
+		holes = append(holes, outlineHole{hashFlow(hole.Flow), hole.Span, r.isCaptured(hole.Peer)})
+	}
+	return holes
+}
+
+// readStoredOutline returns the outline in the stored delta of tile, or nil.
+func (r *reader) readStoredOutline(tile timeline.Tile) *outline {
+	if stored := r.readDelta(tile); stored != nil {
+		if decoded, isValid := decodePart(r.Observer, stored.outline, tile, (*deltaCoder).codeOutline); isValid {
+			return &decoded
+		}
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// summary is the part of a delta that says which messages the host's tap captured in the tile.
+type summary struct {
+	types      []wire.TypeIndex            // sorted
+	components []deployment.ComponentIndex // the senders and receivers, sorted
+	failures   []failureSummary            // in time order
+	// openCalls sums up the calls without a reply in the tile. openCallParts has a bit for each part that holds one.
+	openCalls     callDigest
+	openCallParts uint64
+	tapMissing    []timeline.Missing // as in wire.Observation
+}
+
+// A summary gives times as one of tilePartCount parts of the tile.
+const (
+	tilePartCount  = 64
+	tilePartLength = timeline.TileLength / tilePartCount
+)
+
+func getTilePart(time int64) uint8 {
+	return uint8((time - timeline.TileAt(time).Range().Start) / tilePartLength)
+}
+
+type failureSummary struct {
+	part        uint8
+	messageType wire.TypeIndex
+	from, to    deployment.ComponentIndex
+}
+
+// callDigest identifies a set of calls by their times.
+type callDigest struct{ count, sum uint32 }
+
+func (d *callDigest) addCall(time int64) {
+	d.count++
+	d.sum += uint32(uint64(time) * hashMultiplier >> 40)
+}
+
+func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls []*wire.Event) summary {
+	result := summary{tapMissing: observation.TapMissing}
+	// The sets are offset by one, for the unknown type and component.
+	hasType, hasComponent := make([]bool, len(o.model.Types)+1), make([]bool, len(o.primaryHosts)+1)
+	for i := range observation.Events {
+		if event := &observation.Events[i]; event.Origin == wire.Captured {
+			hasType[event.Type+1], hasComponent[event.From+1], hasComponent[event.To+1] = true, true, true
+			if event.Failure {
+				result.failures = append(result.failures, failureSummary{getTilePart(event.Time), event.Type, event.From, event.To})
+			}
+		}
+	}
+	result.failures = slices.Compact(result.failures)
+	result.types, result.components = listMembers[wire.TypeIndex](hasType), listMembers[deployment.ComponentIndex](hasComponent)
+	for _, call := range openCalls {
+		// An unanswered call of unknown delivery is in no observation.
+		if !call.DeliveryUnknown || slices.ContainsFunc(observation.Events, func(event wire.Event) bool { return event.Ref() == call.Ref() }) {
+			result.openCalls.addCall(call.Time)
+			result.openCallParts |= 1 << getTilePart(call.Time)
+		}
+	}
+	return result
+}
+
+func listMembers[Index ~int32](offsetSet []bool) (members []Index) {
+	for i, isMember := range offsetSet {
+		if isMember {
+			members = append(members, Index(i-1))
+		}
+	}
+	return members
+}
+
+// Screen is the part of a query's filter that a delta can test.
+type Screen struct {
+	Type      wire.TypeIndex            // UnknownType stands for any
+	Component deployment.ComponentIndex // UnknownComponent stands for any
+	Failures  bool                      // only failures and unanswered calls match
+}
+
+func (s Screen) matchesFailure(failure failureSummary) bool {
+	return (s.Type == wire.UnknownType || s.Type == failure.messageType) &&
+		(s.Component == deployment.UnknownComponent || s.Component == failure.from || s.Component == failure.to)
+}
+
+// ScreenTile reports whether host can have captured a message in span, which lies in one tile, that matches screen. It
+// calls only Store.ReadDelta, and returns true for a tile without a delta. After false, tapMissing is that of the
+// observation, and FindReply finds a reply, with nothing missing, to each call in span that matches the rest of screen.
+func (o *Observer) ScreenTile(store Store, host deployment.HostIndex, span timeline.Range, screen Screen) (isPossible bool, tapMissing []timeline.Missing, err error) {
+	r, tile := &reader{Observer: o, store: store, host: host}, timeline.TileAt(span.Start)
+	stored := r.readDelta(tile)
+	if stored == nil {
+		return true, nil, r.err
+	}
+	decoded, isValid := decodePart(o, stored.summary, tile, (*deltaCoder).codeSummary)
+	if !isValid {
+		return true, nil, nil
+	}
+	if screen.Type != wire.UnknownType && !slices.Contains(decoded.types, screen.Type) ||
+		screen.Component != deployment.UnknownComponent && !slices.Contains(decoded.components, screen.Component) || len(decoded.types) == 0 {
+		return false, decoded.tapMissing, nil
+	}
+	first, last := getTilePart(span.Start), getTilePart(min(span.End, tile.Range().End)-1)
+	if !screen.Failures || slices.ContainsFunc(decoded.failures, func(failure failureSummary) bool {
+		return first <= failure.part && failure.part <= last && screen.matchesFailure(failure)
+	}) {
+		return true, nil, nil
+	}
+	matchesCalls := screen.Type == wire.UnknownType || o.model.Types[screen.Type].Kind == wire.KindCall
+	if matchesCalls && decoded.openCallParts>>first<<(tilePartCount-1-last+first) != 0 && !r.areAnswered(decoded.openCalls, tile) {
+		return true, nil, r.err
+	}
+	return false, decoded.tapMissing, nil
+}
+
+// maxPromptReplyTiles is the number of later tiles whose deltas areAnswered reads.
+const maxPromptReplyTiles = 8
+
+// areAnswered reports whether stored deltas show that FindReply finds a captured reply to each open call of tile.
+func (r *reader) areAnswered(open callDigest, tile timeline.Tile) bool {
+	var answered callDigest
+	canEndSearch := false // FindReply always reads the next tile, but may stop after that
+	last := tile + timeline.Tile(max(1, min(maxPromptReplyTiles, r.model.Parameters.MaxActivation/timeline.TileLength-1)))
+	for next := tile; next <= last && (next <= tile+1 || !canEndSearch); next++ {
+		stored := r.readStoredOutline(next)
+		if stored == nil {
+			return false
+		}
+		for _, call := range stored.linkedCalls {
+			if timeline.TileAt(call.time) != tile {
+				continue
+			}
+			if call.isObserved {
+				answered.addCall(call.time)
+			}
+			canEndSearch = canEndSearch || !call.isObserved
+		}
+		if answered == open {
+			return true
+		}
+		canEndSearch = canEndSearch || stored.isUncovered || len(stored.signals) > 0
+	}
+	return false
+}
