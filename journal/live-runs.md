@@ -160,7 +160,7 @@ The short history flatters the last three, since most queries find tiles that an
 
 ## The second large run: solving at ingest
 
-[The benchmarks](../docs/benchmarks.md#600-hosts-on-separate-machines) have the figures, of commit `b50413d`; their replays are of `156002f`.
+`docs/benchmarks.md` of commit `90afa06` has the figures, of commit `b50413d`; their replays are of `156002f`.
 The share right within 1 s rose from 2.9% at 4 queries/s to 97.7% at 20. Of the 275 misses, 248 were wrong or partial, and 27 only late.
 
 | observation | likely cause, not confirmed |

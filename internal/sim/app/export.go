@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"kilntrace/internal/sim/truth"
 )
 
 // The functions of this file print names without quoting; an application's names are identifiers.
@@ -78,6 +80,22 @@ func formatType(messageType *MessageType) string {
 		text += ", fields: [" + strings.Join(fields, ", ") + "]"
 	}
 	return text + "}"
+}
+
+// ListOpaqueFields returns the fields that FormatProtocol omits.
+func (s *System) ListOpaqueFields() (fields []truth.OpaqueField) {
+	for _, messageType := range s.Types {
+		offset := messageType.Protocol.getHeaderSize()
+		for _, field := range messageType.Fields {
+			if field.Name == "" {
+				fields = append(fields, truth.OpaqueField{
+					Type: messageType.Name, Offset: offset, Size: field.Size, Variable: int(field.Variable), Decoy: field.Variable >= FirstDecoyVariable,
+				})
+			}
+			offset += field.Size
+		}
+	}
+	return fields
 }
 
 func formatField(field Field, offset int) string {

@@ -15,6 +15,17 @@ type Header struct {
 	Seed           uint64            `json:"seed"`
 	ComponentHosts map[string]string `json:"component_hosts"`
 	Moves          []Move            `json:"moves,omitempty"` // in order of time
+	OpaqueFields   []OpaqueField     `json:"opaque_fields,omitempty"`
+}
+
+// OpaqueField is a field that protocol.yaml does not describe. Unless they are decoys, the fields of one
+// Variable carry a value that handlers copy between them.
+type OpaqueField struct {
+	Type     string `json:"type"`
+	Offset   int    `json:"offset"`
+	Size     int    `json:"size"`
+	Variable int    `json:"variable"`
+	Decoy    bool   `json:"decoy,omitempty"`
 }
 
 // Move says that Component runs on Host from Time on.

@@ -15,6 +15,7 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 	system := plan.Production
 	file := &truth.File{Header: truth.Header{
 		Workload: plan.Application + "-" + plan.Scenario, Seed: plan.Seed, ComponentHosts: map[string]string{},
+		OpaqueFields: system.ListOpaqueFields(),
 	}}
 	for index, component := range system.Components {
 		host := system.GetComponentHost(index).Name

@@ -1,0 +1,70 @@
+# Making the stand-in as awkward as a real program
+
+## Problem
+
+On a real Go application `90afa06` stated wrong causes at confidence 1.000 for whole classes of failure that the simulator could not
+produce: aborted calls, recovered failures, shared calls, pauses and failovers.
+
+## A real application
+
+`examples/routes` has those traits by using the ordinary libraries (`net/http`, `singleflight`, `gobreaker`, `otelhttp`).
+
+| choice | alternative | reason |
+|---|---|---|
+| Both ends name a request by its connection and its index on it | An id in a header, as the nginx test has | The product proposes fields from undescribed bytes, so a header would show it the truth. |
+| The application only logs; `kilnsim truth` builds the workload | The example imports the truth packages | A `replace` of the main module would break the example at every change of its `go.mod`. |
+| A file client for the OTLP exporter | `otlptracehttp` and a Collector | It would add gRPC to the build, for the same bytes. |
+| Root | A user namespace | tcpdump 4.99 failed there while dropping its privileges, also with `-Z root`. |
+
+The first score was 9% `stated-cause` with 91% of the confident causes wrong. That was a fault of the converter: hidden failure types are
+not in the protocol, and its profile lacked `failure: true`. With it, the product of that moment (`712a4cc`) had 93.3%, and 3.9% of its
+confident causes were wrong. The run also found a wrong answer that no simulation had: `--component` missed an HTTP reply whose caller only
+the model decides.
+
+## Traits in the simulator
+
+Each trait is a function that rewrites any application, so random applications get it too. They are scenarios, and `real-program` has all.
+They are not in `full` and `storm`, which the targets and the earlier figures refer to.
+
+**What changed in `full` and `storm`:** a failure whose retry succeeded is no longer the true cause of a later one, and no longer supplies
+the `reason` on the wire. The old truth shared the product's mistake, and rewarded it. Nothing else changed in behaviour.
+A follower's `stated-cause` now also needs its link to the shared call, but these scenarios have no follower.
+
+Scores when the scenarios were new (`e3eb22a`, 18 hosts, seed 11), as `stated-cause` and wrong causes among the confident ones:
+
+| scenario | signalling | random |
+|---|---|---|
+| `full` | 100%, 0 of 65 | 99%, 0 of 73 |
+| `worker-pools` | 100%, 0 of 63 | 94%, 0 of 71 |
+| `mutexes` | 98%, 0 of 118 | 83%, 2 of 162 |
+| `retries` | 100%, 0 of 38 | 95%, 0 of 108 |
+| `single-flight` | 25%, 3 of 6 | 51%, 8 of 47 |
+| `batches` | 69%, 0 of 44 | 80%, 0 of 81 |
+| `parallel-starts` | 100%, 0 of 71 | 97%, 1 of 79 |
+| `send-delays` | 99%, 0 of 62 | 88%, 4 of 66 |
+| `aborts` | 100%, 0 of 16 | 87%, 3 of 76 |
+| `refusals` | 92%, 1 of 258 | 96%, 3 of 203 |
+| `breakers` | 100%, 0 of 295 | 83%, 3 of 231 |
+| `pauses` | 100%, 0 of 74 | 87%, 1 of 36 |
+| `healthy-profile` | 100%, 0 of 11 | 98%, 0 of 47 |
+| `healthy-profile-only` | 18%, none confident | 52%, none confident |
+| `real-program` | 97%, 4 of 478 | 76%, 7 of 200 |
+
+What did not work at first:
+
+- Pauses at random times almost never caught a call between its send and its reply, which is the hard case. Half of them now follow a send.
+- Outages of 60 ms at 0.03% of the calls produced no refusal between hosts in 6 s of 12 hosts. They are 100 ms at 0.05%.
+
+`controller-death` still lets callers wait for their timeouts after the reset, so that its figures stay comparable. In `failover` they abort.
+
+## Failover
+
+Making the host of a component a function of time would have touched every use of it. A standby is instead a second instance with the same
+name and wire id, and only the choice of a receiver depends on time. The live hosts add and remove the service address, and send a gratuitous
+ARP. A SYN that is sent while nobody has the address is lost, so one shared connection then stalls for TCP's retransmission time: in one run 94
+queried failures were timeouts within 2 s of the switch. The simulation does not have this effect.
+
+The opposing-route lock of `full` expires and has no field that both requests share, so it cannot be declared, and `lock-holder` is 0%
+there. Giving it such a field would have made `full` easier. `locks` has the lock that a request releases.
+
+Seeds used here: 1, 2, 11, 12, and 101 to 103 in the CI gates; recordings 1 and 101.
