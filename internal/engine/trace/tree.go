@@ -34,13 +34,16 @@ type Tree struct {
 
 // NewTree resolves the references of t. A node whose parent is unknown, or would close a cycle, is a root.
 func NewTree(t *Trace) *Tree {
-	tree := &Tree{ByID: make(map[string]*Node, len(t.Steps))}
-	addNode := func(node *Node) {
+	storage := make([]Node, 0, len(t.Steps)+len(t.Gaps))
+	tree := &Tree{Nodes: make([]*Node, 0, cap(storage)), ByID: make(map[string]*Node, cap(storage))}
+	addNode := func(value Node) {
+		storage = append(storage, value)
+		node := &storage[len(storage)-1]
 		tree.Nodes = append(tree.Nodes, node)
 		tree.ByID[node.ID()] = node
 	}
 	for index := range t.Steps {
-		addNode(&Node{Step: &t.Steps[index], Time: t.Steps[index].SendTime})
+		addNode(Node{Step: &t.Steps[index], Time: t.Steps[index].SendTime})
 	}
 	offsets := make(map[string]Time, len(t.Clocks))
 	for _, clock := range t.Clocks {
@@ -48,7 +51,7 @@ func NewTree(t *Trace) *Tree {
 	}
 	for index := range t.Gaps {
 		if gap := &t.Gaps[index]; gap.Step == nil {
-			addNode(&Node{Gap: gap, Time: gap.Start + offsets[gap.Host]})
+			addNode(Node{Gap: gap, Time: gap.Start + offsets[gap.Host]})
 		} else if node := tree.ByID[*gap.Step]; node != nil {
 			node.TapGaps = append(node.TapGaps, gap)
 		}

@@ -2,8 +2,6 @@
 package render
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -31,67 +29,67 @@ var reasonDescriptions = map[timeline.Reason]string{
 	timeline.ClockSkew:   "its clock and a peer's differ by more than 2 s",
 }
 
-// printer buffers output. The buffer keeps the first write error and returns it from Flush.
+// printer appends text to a buffer. The lines of steps, which are nearly all of a large answer, allocate nothing.
 type printer struct {
 	Options
-	output *bufio.Writer
+	buffer []byte
 }
 
 func (p *printer) printLine(format string, args ...any) {
-	fmt.Fprintf(p.output, format, args...)
-	p.output.WriteByte('\n')
+	p.buffer = append(fmt.Appendf(p.buffer, format, args...), '\n')
+}
+
+func (p *printer) printStrings(texts ...string) { p.buffer = appendStrings(p.buffer, texts...) }
+
+// printWord prints a space and word in a style, unless word is empty.
+func (p *printer) printWord(s style, word string) {
+	if word != "" {
+		p.printStrings(" ", p.applyStyle(s, word))
+	}
 }
 
 // WriteAnswer writes each trace of answer as the causes of its selected failures, the paths to them, and the whole tree.
 func WriteAnswer(output io.Writer, answer *trace.Answer, options Options) error {
-	p := &printer{options, bufio.NewWriter(output)}
-	if answer.Status == trace.Refused {
-		p.printLine("%s %s", p.applyStyle(styleFailure, "REFUSED:"), Escape(answer.Reason))
-		return p.output.Flush()
-	}
-	p.printMissing(answer.Missing)
 	selected := make(map[string][]string, len(answer.Selected))
 	for _, selection := range answer.Selected {
 		selected[selection.Trace] = selection.Steps
 	}
-	err := trace.WriteChunks(p.output, answer.Traces, func(buffer []byte, start, end int) []byte {
-		return appendTraces(buffer, answer.Traces[start:end], selected, options)
+	return trace.WriteChunks(output, answer.Traces, func(buffer []byte, start, end int) []byte {
+		p := &printer{options, buffer}
+		if start == 0 {
+			p.printMissing(answer.Missing)
+		}
+		for index := start; index < end; index++ {
+			newTracePrinter(p, &answer.Traces[index], selected[answer.Traces[index].ID]).printAll()
+		}
+		if end == len(answer.Traces) {
+			p.printStatus(answer)
+		}
+		return p.buffer
 	})
-	if err != nil {
-		return err
+}
+
+func (p *printer) printStatus(answer *trace.Answer) {
+	if answer.Status == trace.Refused {
+		p.printLine("%s %s", p.applyStyle(styleFailure, "REFUSED:"), Escape(answer.Reason))
+		return
 	}
 	if len(answer.Traces) == 0 {
 		p.printLine("No captured message matches the query.")
-	} else if !options.ObservedOnly {
+	} else if !p.ObservedOnly {
 		p.printLine("%s", p.applyStyle(styleDetail,
 			"● captured by a tap   ○ hidden, inferred from the model [rule, confidence]   ? lost by every tap   ~ estimated time"))
 	}
 	p.printLine("%s, status %s, model %s", FormatCount(len(answer.Traces), "trace"),
 		Escape(string(answer.Status)), Escape(answer.ModelVersion))
-	return p.output.Flush()
 }
 
 // WriteMissing writes the coverage that a result lacks. It writes nothing if missing is empty.
 func WriteMissing(output io.Writer, missing []trace.Missing, options Options) error {
-	p := &printer{options, bufio.NewWriter(output)}
+	p := &printer{Options: options}
 	p.printMissing(missing)
-	return p.output.Flush()
-}
-
-func appendTraces(buffer []byte, traces []trace.Trace, selected map[string][]string, options Options) []byte {
-	output := bytes.NewBuffer(buffer)
-	p := &printer{options, bufio.NewWriter(output)}
-	for index := range traces {
-		current := newTracePrinter(p, &traces[index], selected[traces[index].ID])
-		if options.ObservedOnly {
-			current.printObserved()
-		} else {
-			current.printTrace()
-		}
-		p.printLine("")
-	}
-	_ = p.output.Flush() // a bytes.Buffer never fails
-	return output.Bytes()
+	_, err := output.Write(p.buffer)
+	return err
 }
 
 func (p *printer) printMissing(missing []trace.Missing) {

@@ -32,61 +32,73 @@ func (t *tracePrinter) formatLabel(node *trace.Node) string {
 	return t.applyStyle(styleWarning, "? GAP     ")
 }
 
-func (t *tracePrinter) formatNode(node *trace.Node) string {
-	causeMarker := ""
-	if slices.ContainsFunc(t.explained, func(failure *trace.Step) bool { return failure.Cause == node.ID() && !failure.Recovered }) {
-		causeMarker = t.applyStyle(styleFailure, "◀ CAUSE")
-		if node.Step != nil && findSharedOrigin(node.Step, node) != nil {
-			causeMarker = t.applyStyle(styleFailure, "◀ FROM THE SHARED CALL")
-		}
-	}
+func (t *tracePrinter) printMessage(node *trace.Node) {
 	if gap := node.Gap; gap != nil {
-		return joinWords(formatName(gap.From), "→", formatName(gap.To)+" ",
-			t.applyStyle(styleWarning, "message missed by every tap ("+Escape(gap.Reason)+")"), causeMarker)
+		t.printStrings(formatName(gap.From), " → ", formatName(gap.To), " ")
+		t.printWord(styleWarning, "message missed by every tap ("+Escape(gap.Reason)+")")
+		t.printWord(styleFailure, t.getCauseMarker(node))
+		return
 	}
 	step := node.Step
-	endpoints := formatName(step.From) + " → " + formatName(step.To)
-	if step.Kind == trace.KindTimer {
-		endpoints = formatName(step.From)
+	t.printStrings(formatName(step.From))
+	if step.Kind != trace.KindTimer {
+		t.printStrings(" → ", formatName(step.To))
 	}
-	return joinWords(endpoints+" ", Escape(step.Type), FormatFields(step.Fields, step.ValueNames),
-		t.formatFindings(step), causeMarker, t.formatBasis(step))
+	t.printStrings("  ", Escape(step.Type))
+	if len(step.Fields) > 0 {
+		t.buffer = appendFields(append(t.buffer, ' '), step.Fields, step.ValueNames)
+	}
+	t.printFindings(step)
+	t.printWord(styleFailure, t.getCauseMarker(node))
+	t.printBasis(step)
 }
 
-// formatFindings returns what went wrong with step. A timeout is a conclusion of inference.
-func (t *tracePrinter) formatFindings(step *trace.Step) string {
-	var failure, delivery string
+func (t *tracePrinter) getCauseMarker(node *trace.Node) string {
+	switch {
+	case !slices.ContainsFunc(t.explained, func(failure *trace.Step) bool { return failure.Cause == node.ID() && !failure.Recovered }):
+		return ""
+	case node.Step != nil && findSharedOrigin(node.Step, node) != nil:
+		return "◀ FROM THE SHARED CALL"
+	}
+	return "◀ CAUSE"
+}
+
+// printFindings prints what went wrong with step.
+func (t *tracePrinter) printFindings(step *trace.Step) {
 	if step.Failure && !(t.ObservedOnly && hasInferredOutcome(step)) {
-		failure = "✗ " + Escape(strings.ToUpper(strings.ReplaceAll(cmp.Or(step.Outcome, "failure"), "_", " ")))
+		t.printWord(styleFailure, "✗ "+Escape(strings.ToUpper(strings.ReplaceAll(cmp.Or(step.Outcome, "failure"), "_", " "))))
 	}
 	if step.Recovered && !t.ObservedOnly {
-		failure += " (recovered)"
+		t.printWord(styleFailure, "(recovered)")
 	}
 	if step.Delivery == trace.NotDelivered {
-		delivery = t.applyStyle(styleFailure, "NOT DELIVERED")
+		t.printWord(styleFailure, "NOT DELIVERED")
 	} else if step.Delivery != "" {
-		delivery = t.applyStyle(styleWarning, "(delivery "+Escape(step.Delivery)+")")
+		t.printWord(styleWarning, "(delivery "+Escape(step.Delivery)+")")
 	}
-	return joinWords(t.applyStyle(styleFailure, failure), delivery)
 }
 
-// formatBasis returns the rule and confidence of a step that is inferred, uncertain or unmodeled.
-func (t *tracePrinter) formatBasis(step *trace.Step) string {
-	if t.ObservedOnly {
-		return ""
-	}
-	basis := Escape(step.Rule) + ", " + formatConfidence(step.Confidence)
+// printBasis prints the rule and confidence of a step that is inferred, uncertain or unmodeled.
+func (t *tracePrinter) printBasis(step *trace.Step) {
+	basisStyle, ending := styleDetail, "]"
 	switch {
+	case t.ObservedOnly:
+		return
 	case step.Rule == trace.UnmodeledRule:
-		return t.applyStyle(styleWarning, "[unmodeled]")
+		t.printWord(styleWarning, "[unmodeled]")
+		return
 	case step.Confidence < trace.Confident && step.Label == trace.Observed:
-		return t.applyStyle(styleWarning, "["+basis+", UNCERTAIN PARENT]")
+		basisStyle, ending = styleWarning, ", UNCERTAIN PARENT]"
 	case step.Confidence < trace.Confident:
-		return t.applyStyle(styleWarning, "["+basis+", UNCERTAIN]")
-	case step.Label == trace.Inferred:
-		return t.applyStyle(styleDetail, "["+basis+"]")
+		basisStyle, ending = styleWarning, ", UNCERTAIN]"
+	case step.Label != trace.Inferred:
+		return
 	}
-	return ""
+	t.printStrings(" ")
+	t.setStyle(basisStyle)
+	t.printStrings("[", Escape(step.Rule), ", ")
+	t.buffer = append(appendConfidence(t.buffer, step.Confidence), ending...)
+	t.setStyle(styleReset)
 }
 
 // listNotes returns the lines under a step: the taps that missed it, then its alternatives or its evidence.

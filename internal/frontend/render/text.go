@@ -1,10 +1,9 @@
 package render
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
-	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -20,10 +19,19 @@ import (
 // Escape returns text unchanged if it is printable, and otherwise as a quoted Go string, so that
 // control characters, bidirectional overrides and invalid UTF-8 never reach a terminal.
 func Escape(text string) string {
-	if utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+	if isPrintableASCII(text) || utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
 		return text
 	}
 	return strconv.Quote(text)
+}
+
+func isPrintableASCII(text string) bool {
+	for index := range len(text) {
+		if text[index] < ' ' || text[index] > '~' {
+			return false
+		}
+	}
+	return true
 }
 
 // escapeValue is Escape for a field value, which is also quoted where it could pass for several fields.
@@ -36,15 +44,44 @@ func escapeValue(text string) string {
 
 // FormatFields returns "name=value" pairs sorted by name. A named value reads "reason=PointLocked(3)".
 func FormatFields(fields map[string]any, valueNames map[string]string) string {
-	pairs := make([]string, 0, len(fields))
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		value := escapeValue(fmt.Sprint(fields[name]))
-		if valueName := valueNames[name]; valueName != "" {
-			value = escapeValue(valueName) + "(" + value + ")"
-		}
-		pairs = append(pairs, Escape(name)+"="+value)
+	return string(appendFields(make([]byte, 0, 64), fields, valueNames))
+}
+
+func appendFields(buffer []byte, fields map[string]any, valueNames map[string]string) []byte {
+	if len(fields) == 0 {
+		return buffer
 	}
-	return strings.Join(pairs, " ")
+	names := make([]string, 0, 8)
+	for name := range fields {
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	for index, name := range names {
+		if index > 0 {
+			buffer = append(buffer, ' ')
+		}
+		buffer = appendStrings(buffer, Escape(name), "=")
+		if valueName := valueNames[name]; valueName != "" {
+			buffer = appendStrings(buffer, escapeValue(valueName), "(", formatValue(fields[name]), ")")
+		} else {
+			buffer = append(buffer, formatValue(fields[name])...)
+		}
+	}
+	return buffer
+}
+
+func formatValue(value any) string {
+	if number, isNumber := value.(json.Number); isNumber {
+		return Escape(string(number))
+	}
+	return escapeValue(fmt.Sprint(value))
+}
+
+func appendStrings(buffer []byte, texts ...string) []byte {
+	for _, text := range texts {
+		buffer = append(buffer, text...)
+	}
+	return buffer
 }
 
 // FormatTime returns t to the microsecond in location (UTC if nil), in a form that --start accepts.
@@ -64,12 +101,25 @@ func FormatCount(count int, noun string) string {
 }
 
 // formatConfidence rounds down to three digits, so that only certainty reads 1.000.
-func formatConfidence(confidence float64) string {
-	return strconv.FormatFloat(math.Floor(float64(confidence*1000)+1e-9)/1000, 'f', 3, 64)
+func formatConfidence(confidence float64) string { return string(appendConfidence(nil, confidence)) }
+
+func appendConfidence(buffer []byte, confidence float64) []byte {
+	return appendThousandths(buffer, int64(float64(confidence*1000)+1e-9))
 }
 
-func formatMilliseconds(duration trace.Time) string {
-	return strconv.FormatFloat(float64(duration)/1e6, 'f', 3, 64) + " ms"
+func formatMilliseconds(duration trace.Time) string { return string(appendMilliseconds(nil, duration)) }
+
+func appendMilliseconds(buffer []byte, duration trace.Time) []byte {
+	return append(appendThousandths(buffer, int64(time.Duration(duration).Round(time.Microsecond)/time.Microsecond)), " ms"...)
+}
+
+// appendThousandths appends count/1000 with three decimals.
+func appendThousandths(buffer []byte, count int64) []byte {
+	if count < 0 {
+		buffer, count = append(buffer, '-'), -count
+	}
+	buffer = strconv.AppendInt(buffer, count/1000, 10)
+	return append(buffer, '.', byte('0'+count/100%10), byte('0'+count/10%10), byte('0'+count%10))
 }
 
 // joinWords joins the non-empty words with spaces.
@@ -87,6 +137,7 @@ func SupportsColor(output io.Writer) bool {
 type style string
 
 const (
+	styleReset    style = "0"
 	styleHeading  style = "1"
 	styleDetail   style = "2"
 	styleFailure  style = "1;31"
@@ -98,5 +149,12 @@ func (p *printer) applyStyle(s style, text string) string {
 	if !p.Color || text == "" {
 		return text
 	}
-	return "\x1b[" + string(s) + "m" + text + "\x1b[0m"
+	return "\x1b[" + string(s) + "m" + text + "\x1b[" + string(styleReset) + "m"
+}
+
+// setStyle applies s to what is printed from now on.
+func (p *printer) setStyle(s style) {
+	if p.Color {
+		p.printStrings("\x1b[", string(s), "m")
+	}
 }

@@ -12,6 +12,9 @@ import (
 const (
 	// maxIndentDepth limits the tree's indentation, so that the output is linear in the number of steps.
 	maxIndentDepth = 40
+	offsetWidth    = 13
+	middleBranch   = "├ "
+	lastBranch     = "└ "
 	// noteIndent is as wide as the time and label columns.
 	noteIndent = "                           "
 )
@@ -22,6 +25,7 @@ type tracePrinter struct {
 	tree       *trace.Tree
 	explained  []*trace.Step // the failures whose causes are printed
 	start, end trace.Time
+	indent     []byte // of the current node's line, before its branch
 }
 
 func newTracePrinter(p *printer, current *trace.Trace, selectedIDs []string) *tracePrinter {
@@ -40,6 +44,15 @@ func newTracePrinter(p *printer, current *trace.Trace, selectedIDs []string) *tr
 	return t
 }
 
+func (t *tracePrinter) printAll() {
+	if t.ObservedOnly {
+		t.printObserved()
+	} else {
+		t.printTrace()
+	}
+	t.printLine("")
+}
+
 func (t *tracePrinter) printTrace() {
 	for _, failure := range t.explained {
 		t.printCause(failure)
@@ -47,7 +60,7 @@ func (t *tracePrinter) printTrace() {
 	t.printHeading()
 	t.printPlacements()
 	for _, root := range t.tree.Roots {
-		t.printSubtree(root, "", "", 0)
+		t.printSubtree(root, "", 0)
 	}
 	t.printPossibleLoss()
 }
@@ -60,7 +73,7 @@ func (t *tracePrinter) printObserved() {
 	nodes := slices.SortedStableFunc(slices.Values(t.tree.Nodes), func(a, b *trace.Node) int { return cmp.Compare(a.Time, b.Time) })
 	for _, node := range nodes {
 		if node.Step == nil || node.Step.Label == trace.Observed {
-			t.printNode(node, "", "  ")
+			t.printNode(node)
 		}
 	}
 	t.printPossibleLoss()
@@ -71,7 +84,7 @@ func (t *tracePrinter) printList(title string, nodes []*trace.Node) {
 		t.printLine("\n%s", t.applyStyle(styleHeading, title))
 	}
 	for _, node := range nodes {
-		t.printNode(node, "", "  ")
+		t.printNode(node)
 	}
 }
 
@@ -112,33 +125,55 @@ func (t *tracePrinter) printPlacements() {
 	}
 }
 
-// printSubtree prints node after connector, and its descendants after indent.
-func (t *tracePrinter) printSubtree(node *trace.Node, connector, indent string, depth int) {
-	noteConnector := indent + "│ "
+// printSubtree prints node after t.indent and branch, and then its descendants.
+func (t *tracePrinter) printSubtree(node *trace.Node, branch string, depth int) {
+	continuation := ""
+	switch {
+	case depth > maxIndentDepth:
+		branch = fmt.Sprintf("(depth %d) ", depth)
+	case branch == middleBranch:
+		continuation = "│ "
+	case branch == lastBranch:
+		continuation = "  "
+	}
+	t.printNodeLine(node, branch)
+	outerLength := len(t.indent)
+	t.indent = append(t.indent, continuation...)
 	if len(node.Children) == 0 {
-		noteConnector = indent + "  "
+		t.printNotes(node, "  ")
+	} else {
+		t.printNotes(node, "│ ")
 	}
-	t.printNode(node, connector, noteConnector)
 	for index, child := range node.Children {
-		branch, continuation := "├ ", "│ "
-		if index == len(node.Children)-1 {
-			branch, continuation = "└ ", "  "
+		if index < len(node.Children)-1 {
+			t.printSubtree(child, middleBranch, depth+1)
+		} else {
+			t.printSubtree(child, lastBranch, depth+1)
 		}
-		if depth >= maxIndentDepth {
-			branch, continuation = fmt.Sprintf("(depth %d) ", depth+1), ""
-		}
-		t.printSubtree(child, indent+branch, indent+continuation, depth+1)
 	}
+	t.indent = t.indent[:outerLength]
 }
 
-func (t *tracePrinter) printNode(node *trace.Node, connector, noteConnector string) {
-	sign := "+"
+// printNode prints node outside the tree.
+func (t *tracePrinter) printNode(node *trace.Node) {
+	t.printNodeLine(node, "")
+	t.printNotes(node, "  ")
+}
+
+func (t *tracePrinter) printNodeLine(node *trace.Node, branch string) {
+	offset := append(make([]byte, 0, 32), '+')
 	if hasEstimatedSend(node) {
-		sign = "~"
+		offset[0] = '~'
 	}
-	t.printLine("%13s  %s  %s%s", sign+formatMilliseconds(node.Time-t.start), t.formatLabel(node), connector, t.formatNode(node))
+	offset = appendMilliseconds(offset, node.Time-t.start)
+	t.printStrings(noteIndent[:max(offsetWidth-len(offset), 0)], string(offset), "  ", t.formatLabel(node), "  ", string(t.indent), branch)
+	t.printMessage(node)
+	t.printStrings("\n")
+}
+
+func (t *tracePrinter) printNotes(node *trace.Node, connector string) {
 	for _, note := range t.listNotes(node) {
-		t.printLine("%s%s%s", noteIndent, noteConnector, note)
+		t.printStrings(noteIndent, string(t.indent), connector, note, "\n")
 	}
 }
 
