@@ -47,7 +47,8 @@ func TestDemoWithSimulatedCaptures(t *testing.T) {
 // A wrong sequence number, timestamp or join in the live truth shows as a violation in the second run.
 func TestLiveDemo(t *testing.T) {
 	output := runKilnsim(t, "demo")
-	if requirePatterns(t, output, "Cause: ", refusalPattern); strings.Contains(output, fallbackNotice) {
+	requirePatterns(t, output, "Cause: ", refusalPattern)
+	if strings.Contains(output, fallbackNotice) {
 		t.Skip("this machine has no user namespaces for the live application")
 	}
 	output = runKilnsim(t, "demo", "--load", "2s", "--query-rate", "5", "--window-interval", "1500ms")

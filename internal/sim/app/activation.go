@@ -106,7 +106,8 @@ func (a *activation) runStep(step *Step, next func()) {
 func (a *activation) runParallel(step *Step, next func()) {
 	remaining := len(step.Branches)
 	joinBranch := func() {
-		if remaining--; remaining == 0 {
+		remaining--
+		if remaining == 0 {
 			next()
 		}
 	}
@@ -141,7 +142,8 @@ func (a *activation) chooseBranch(step *Step) int {
 	}
 	remainder := a.node.random.Float64()
 	for branch, weight := range step.Weights {
-		if remainder -= weight; remainder < 0 {
+		remainder -= weight
+		if remainder < 0 {
 			return branch
 		}
 	}

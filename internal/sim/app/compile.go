@@ -48,7 +48,8 @@ func (s *System) resolveStep(step *Step, types map[string]*MessageType) error {
 	if step.Message == "" {
 		return nil
 	}
-	if step.messageType = types[step.Message]; step.messageType == nil {
+	step.messageType = types[step.Message]
+	if step.messageType == nil {
 		return fmt.Errorf("unknown message type %s", step.Message)
 	}
 	if step.Operation != Reply && s.FindHandler(step.To, step.Message) == nil {
@@ -62,7 +63,8 @@ func (s *System) assignSlots() error {
 	for i := range s.Components {
 		component := &s.Components[i]
 		component.slot = counts[component.Host]
-		if counts[component.Host]++; counts[component.Host] > PortCount {
+		counts[component.Host]++
+		if counts[component.Host] > PortCount {
 			return fmt.Errorf("host %s has more than %d components", s.GetComponentHost(i).Name, PortCount)
 		}
 	}

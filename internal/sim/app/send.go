@@ -19,7 +19,8 @@ func (a *activation) runAfterDelays(step *Step, task func()) {
 func (a *activation) scheduleSend(step *Step, next func()) {
 	var shared *sharedStep
 	if step.Sharing != Unshared {
-		if shared = a.joinSharedStep(step, next); shared == nil {
+		shared = a.joinSharedStep(step, next)
+		if shared == nil {
 			return
 		}
 	}

@@ -121,7 +121,8 @@ func summarize(hosts []*host, comparisons [][]*comparison, traces []*simulate.Tr
 			if !compared.counted {
 				continue
 			}
-			if counts.add(compared); compared.verdict != exact {
+			counts.add(compared)
+			if compared.verdict != exact {
 				isWrong[compared.traceID] = true
 				fmt.Fprintf(details, "host %d: %v", next.index, compared)
 			}

@@ -110,7 +110,8 @@ func (h *host) indexEvents() {
 	h.byID, h.replies, h.solutions = map[wire.ID]*wire.Event{}, map[wire.ID]*wire.Event{}, map[timeline.Tile]*infer.Solution{}
 	for index := range h.events {
 		event := &h.events[index]
-		if h.byID[event.ID] = event; event.Call != nil {
+		h.byID[event.ID] = event
+		if event.Call != nil {
 			h.replies[event.Call.ID] = event
 		}
 	}

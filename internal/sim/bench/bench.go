@@ -168,7 +168,8 @@ func (b *benchmark) measureColdQueries(ctx context.Context, cluster *testbed.Clu
 		waits = append(waits, time.Since(start))
 		measured.Identical = measured.Identical && bytes.Equal(answer, measured.answers[index])
 	}
-	if measured.ColdCount = len(waits); mode == presolved {
+	measured.ColdCount = len(waits)
+	if mode == presolved {
 		measured.PresolvedColdWaits = load.SummarizeWaits(waits)
 	} else {
 		measured.ColdWaits = load.SummarizeWaits(waits)

@@ -35,7 +35,8 @@ type FileReport struct {
 // CountViolations counts a file whose answers are not identical everywhere as one more violation.
 func (r *Report) CountViolations() (count int) {
 	for _, file := range r.Files {
-		if count += file.Accuracy.ViolationCount; !file.Identical {
+		count += file.Accuracy.ViolationCount
+		if !file.Identical {
 			count++
 		}
 	}

@@ -225,7 +225,8 @@ func (h *handlerBuilder) propagateFailures(step app.Step, target *endpoint) app.
 // wire: a branch that is both frequent and silent could not be reconstructed by any method.
 func (h *handlerBuilder) generateInteraction(budget float64, needsEvidence bool) (step app.Step, target *endpoint, total cost) {
 	fanout := h.sampleEvent(0.25) || budget > 15 && h.sampleEvent(0.6)
-	if target = h.findReusable(budget, needsEvidence); target != nil {
+	target = h.findReusable(budget, needsEvidence)
+	if target != nil {
 		fanout = fanout && target.cost.messages*2 <= budget
 	} else {
 		target = h.addTarget(budget, fanout, needsEvidence)

@@ -107,7 +107,8 @@ func (l *Log) selectEntries(query *workload.Query) (selected []Index) {
 		}
 		if sighting := l.flows[candidate.flow-1].findSighting(candidate); sighting.First < query.Window.End && sighting.Last >= query.Window.Start {
 			record, step := l.getRecord(getIndex(i)), &simulate.Step{}
-			if record.fillStep(step, l.system, l.host, l.types[candidate.messageType]); query.MaySelect(l.system, step) {
+			record.fillStep(step, l.system, l.host, l.types[candidate.messageType])
+			if query.MaySelect(l.system, step) {
 				selected = append(selected, record.Index)
 			}
 		}

@@ -97,7 +97,8 @@ func runHost(ctx context.Context, group *errgroup.Group, site *Site, index int, 
 	if err := h.addServiceAddresses(options.Bridge); err != nil {
 		return err
 	}
-	if h.openSockets(); h.err != nil {
+	h.openSockets()
+	if h.err != nil {
 		return h.err
 	}
 	listener, err := net.Listen("tcp4", netip.AddrPortFrom(site.System.Hosts[index].Address, site.LogPort).String())

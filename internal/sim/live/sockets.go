@@ -179,7 +179,8 @@ func (c *connection) flushOutput() {
 	c.unwritten = append(c.unwritten[:0], c.unwritten[size:]...)
 	if blocked := len(c.unwritten) > 0; blocked != c.awaitsWritable {
 		events := uint32(unix.EPOLLIN)
-		if c.awaitsWritable = blocked; blocked {
+		c.awaitsWritable = blocked
+		if blocked {
 			events |= unix.EPOLLOUT
 		}
 		c.host.setEvents(unix.EPOLL_CTL_MOD, c.socket, events)

@@ -119,7 +119,8 @@ func (t *tap) copyPacket(frame *packet.Frame) error {
 	}
 	rawTime := t.clock.convertTime(frame.Time)
 	dropped := t.ownBursts.SampleDrop(frame.Time, t.random) || t.sharedBursts.SampleDrop(frame.Time, t.random)
-	if t.log.AddPacket(&parsed, rawTime, dropped); dropped {
+	t.log.AddPacket(&parsed, rawTime, dropped)
+	if dropped {
 		return nil
 	}
 	return t.output.writeFrame(frame, rawTime)

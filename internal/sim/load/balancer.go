@@ -48,7 +48,8 @@ func (b *balancer) startHealthChecks(ctx context.Context, group *sync.WaitGroup)
 				ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 				err := collector.CheckReady(ctx)
 				cancel()
-				if b.unready[index].Store(err != nil); err == nil {
+				b.unready[index].Store(err != nil)
+				if err == nil {
 					readyTime = time.Now()
 				} else if time.Since(readyTime) >= minOutage {
 					b.outageStart.CompareAndSwap(nil, new(readyTime))
@@ -63,7 +64,8 @@ func (b *balancer) getOutageStart() time.Time { return *cmp.Or(b.outageStart.Loa
 
 func (b *balancer) pickCollector() (index int) {
 	for range b.collectors {
-		if index = int(b.turn.Add(1)) % len(b.collectors); !b.unready[index].Load() {
+		index = int(b.turn.Add(1)) % len(b.collectors)
+		if !b.unready[index].Load() {
 			break
 		}
 	}
@@ -81,7 +83,8 @@ func (b *balancer) sendQuery(ctx context.Context, query trace.Query) (result res
 		}
 		select {
 		case result = <-results:
-			if result.attemptCount = attemptCount; result.err == nil {
+			result.attemptCount = attemptCount
+			if result.err == nil {
 				return result
 			}
 			failureCount++

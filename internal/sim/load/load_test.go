@@ -58,7 +58,8 @@ func TestPoolYieldsEachMatureObservedFailureOnce(t *testing.T) {
 	for failure := pool.takeFailure(8, random); failure != nil; failure = pool.takeFailure(8, random) {
 		taken = append(taken, failure.SendTime)
 	}
-	if slices.Sort(taken); !slices.Equal(taken, []int64{2, 3, 5, 6, 7}) {
+	slices.Sort(taken)
+	if !slices.Equal(taken, []int64{2, 3, 5, 6, 7}) {
 		t.Errorf("took the failures sent at %v", taken)
 	}
 }

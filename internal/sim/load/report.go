@@ -100,10 +100,12 @@ func (r *Report) addKind(kind string, samples []*Sample, accuracy score.Report) 
 	slices.SortFunc(samples, func(a, b *Sample) int { return a.Index - b.Index })
 	added := KindReport{Summary: summarizeSamples(kind, samples), Accuracy: accuracy, Samples: samples}
 	for _, sample := range samples {
-		if added.SelectedCount += sample.SelectedCount; kind == Failure {
+		added.SelectedCount += sample.SelectedCount
+		if kind == Failure {
 			r.TimelyCause.AddTrial(sample.RightCause && sample.Wait <= TargetWait)
 		}
-		if r.MaxSendDelay = max(r.MaxSendDelay, sample.SendDelay); sample.AttemptCount > 1 {
+		r.MaxSendDelay = max(r.MaxSendDelay, sample.SendDelay)
+		if sample.AttemptCount > 1 {
 			r.ResentCount++
 		}
 	}

@@ -105,7 +105,8 @@ func newAnsweredTrace(source *trace.Trace, encoding digest) (*answeredTrace, err
 		}
 	}
 	var acyclic bool
-	if t.tree, acyclic = digestForest(t.nodes); !acyclic {
+	t.tree, acyclic = digestForest(t.nodes)
+	if !acyclic {
 		return nil, errors.New("the parents form a cycle")
 	}
 	return t, nil

@@ -46,7 +46,8 @@ func (c *comparison) findClosestTrace(expected *trueTrace) (closest *answeredTra
 	sharedCounts := map[*answeredTrace]int{}
 	for _, n := range expected.nodes {
 		if step, found := c.observed[n.key]; found {
-			if sharedCounts[step.trace]++; sharedCounts[step.trace] > sharedCounts[closest] {
+			sharedCounts[step.trace]++
+			if sharedCounts[step.trace] > sharedCounts[closest] {
 				closest = step.trace
 			}
 		}

@@ -76,7 +76,8 @@ func (o *Oracle) addTrace(source *truth.Trace) error {
 		}
 	}
 	var acyclic bool
-	if added.tree, acyclic = digestForest(added.nodes); !acyclic {
+	added.tree, acyclic = digestForest(added.nodes)
+	if !acyclic {
 		return input.Errorf("true trace %d has a cycle", source.ID)
 	}
 	o.traces[source.ID], o.trees[added.tree] = added, true

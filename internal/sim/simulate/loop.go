@@ -43,7 +43,8 @@ func (c *loopCounters) listFields(p *packet) (fields []loop.Field) {
 		step, protocol := held.step, held.step.Type.Protocol
 		addField := func(counter, value uint32, offset, size int) {
 			field := loop.Field{Counter: counter, Value: value, Size: uint8(size), LittleEndian: protocol.LittleEndian}
-			if field = field.Clip(payloadOffset+held.offset+offset, payloadOffset, payloadOffset+len(p.payload)); field.Size > 0 {
+			field = field.Clip(payloadOffset+held.offset+offset, payloadOffset, payloadOffset+len(p.payload))
+			if field.Size > 0 {
 				fields = append(fields, field)
 			}
 		}

@@ -61,7 +61,8 @@ func (c *loopChecker) decodeMessages(key [2]gopacket.Flow, protocol *app.Protoco
 	flow.undecoded = append(flow.undecoded, payload...)
 	for {
 		message, sequence, size, err := c.system.DecodeMessage(protocol, flow.undecoded)
-		if testutil.NoError(c, err); message == nil {
+		testutil.NoError(c, err)
+		if message == nil {
 			return
 		}
 		flow.undecoded = flow.undecoded[size:]
@@ -112,7 +113,8 @@ func TestLoopContinuesEveryCounter(t *testing.T) {
 	c := &loopChecker{t, system, map[[2]gopacket.Flow]*flowState{}, map[[2]int]map[uint16]bool{}}
 	for previousTime := start.UnixNano(); ; {
 		frame, rawTime, err := reader.AppendFrame(nil, start.Add(3*manifest.Period).UnixNano())
-		if testutil.NoError(t, err); frame == nil {
+		testutil.NoError(t, err)
+		if frame == nil {
 			break
 		}
 		if rawTime < previousTime {
@@ -129,7 +131,8 @@ func TestLoopContinuesEveryCounter(t *testing.T) {
 				firstCount++
 			}
 		}
-		if callCount += len(ids); firstCount != 1 {
+		callCount += len(ids)
+		if firstCount != 1 {
 			t.Errorf("the call ids of components %v form %d ranges", pair, firstCount)
 		}
 	}

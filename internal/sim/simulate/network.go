@@ -81,7 +81,8 @@ func (s *simulator) advanceStage(last *int64, median time.Duration, sigma float6
 // appendMessage encodes step into the flow's open packet. It returns that packet, and the time at which
 // it leaves if it is new, or else 0.
 func (s *simulator) appendMessage(flow *Flow, step *Step) (current *packet, departure int64) {
-	if current = flow.openPacket; current == nil || len(current.payload) >= coalesceLimit || s.now >= flow.lastDeparture {
+	current = flow.openPacket
+	if current == nil || len(current.payload) >= coalesceLimit || s.now >= flow.lastDeparture {
 		current = &packet{flow: flow, sequence: flow.nextSequence, payload: make([]byte, 0, 64)}
 		flow.openPacket = current
 		s.advanceStage(&flow.lastDeparture, stackDelay, stackSigma)

@@ -62,7 +62,8 @@ type counters struct {
 func newCounters(system *app.System) counters { return counters{load: NewLoad(system)} }
 
 func (c *counters) countGap(queueing, processing int64) {
-	if c.gaps++; c.gaps%gapSampleInterval == 0 {
+	c.gaps++
+	if c.gaps%gapSampleInterval == 0 {
 		c.gapSamples = append(c.gapSamples, time.Duration(queueing+processing))
 	}
 	if queueing > 0 {

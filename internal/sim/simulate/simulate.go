@@ -132,7 +132,8 @@ func (s *simulator) Send(message *app.Message) {
 	local := s.system.IsLocal(message)
 	var stream *stream
 	if !local && message.Type.Transport == app.TCP {
-		if stream = s.findStream(message); stream.closed && message.Type.Kind == app.KindReply {
+		stream = s.findStream(message)
+		if stream.closed && message.Type.Kind == app.KindReply {
 			return // the write of a reply to a closed connection fails
 		}
 	}

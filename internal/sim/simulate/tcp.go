@@ -170,7 +170,8 @@ func (s *simulator) receiveSegment(direction *stream, segment *packet) {
 		direction.reordered = slices.Delete(direction.reordered, index, index+1)
 	}
 	direction.acknowledgmentTime = s.now
-	if direction.unacknowledgedCount++; direction.unacknowledgedCount == 1 && distance == 0 {
+	direction.unacknowledgedCount++
+	if direction.unacknowledgedCount == 1 && distance == 0 {
 		direction.acknowledgmentTime += int64(acknowledgmentDelay)
 	}
 	s.acknowledgeWhenDue(direction)

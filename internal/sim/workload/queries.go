@@ -119,13 +119,15 @@ func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (que
 				entryTimes = append(entryTimes, entryTime)
 			}
 		})
-		if slices.Sort(entryTimes); len(entryTimes) > windowMessageCount {
+		slices.Sort(entryTimes)
+		if len(entryTimes) > windowMessageCount {
 			window.End = entryTimes[windowMessageCount]
 		}
 		q := NewQuery(window)
 		g.visitObservedSteps(func(step *simulate.Step) { q.AddIfSelected(g.plan.Production, step) })
 		if g.isAnswerable(q) {
-			if queries = append(queries, q); len(queries) == countWindowQueries(g.plan) {
+			queries = append(queries, q)
+			if len(queries) == countWindowQueries(g.plan) {
 				break
 			}
 		}
@@ -137,7 +139,8 @@ func (g *queryGenerator) generateWindowQueries(candidates []timeline.Range) (que
 // scenario affects. The provoked refusal comes first.
 func (g *queryGenerator) generateFailureQueries() (queries []*Query) {
 	addQuery := func(q *Query) {
-		if g.selectFailures(q); g.isAnswerable(q) {
+		g.selectFailures(q)
+		if g.isAnswerable(q) {
 			queries = append(queries, q)
 		}
 	}
