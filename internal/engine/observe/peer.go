@@ -172,7 +172,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 			segment.Time, uncertainty = clock.convertTime(absent.Time, absent.direction)
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
-		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && p.belongsToHost(absent, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time)) {
+		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && p.belongsToHost(absent, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time, clock != nil)) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift})
 		}
 	}
@@ -211,8 +211,8 @@ func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
 }
 
 // isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
-// host at localTime, can have done so.
-func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64) bool {
+// host at localTime, can have done so. Without a clock, localTime is a guess, so TCP needs an acknowledgement.
+func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64, hasClock bool) bool {
 	if sent.connection.Flow.Transport != wire.TCP {
 		return !slices.ContainsFunc(sent.connection.Rejections, func(rejection decode.Rejection) bool {
 			return rejection.Direction == decode.Outbound && rejection.Time >= sent.Time && rejection.Time < sent.Time+burstRadius
@@ -235,7 +235,7 @@ func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime 
 		}
 	}
 	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
-	return isAcknowledged || !isDecided && !isRefused
+	return isAcknowledged || !isDecided && !isRefused && hasClock
 }
 
 // isControlDelivered is isDelivered for a SYN, FIN or RST without a payload. Nothing acknowledges an RST, but a host
