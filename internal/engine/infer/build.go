@@ -48,6 +48,7 @@ type job struct {
 	labels  []*lattice.Label
 	// maxConfidence is the highest confidence that the search justifies.
 	maxConfidence float32
+	isCut         bool // the beam dropped states for its width
 }
 
 // buildLattices completes p.jobs, in parallel if they are much work, and returns that work.
@@ -84,6 +85,7 @@ func (p *problem) buildBatch(builder *lattice.Builder, batch int, beams beamPair
 		}
 		next.lattice, next.labels = builder.Build(p.roots[next.run], min(max(maxOverrun*available-total, budgetPerEvent), maxLatticeWork))
 		work, isCut, isExhausted := builder.GetWork()
+		next.isCut = isCut
 		if total += work; isExhausted {
 			next.maxConfidence = unknownConfidence
 		} else if !isCut {
@@ -102,6 +104,7 @@ func (p *problem) buildAll(beams beamPair) {
 		p.builders[index].Reset()
 	}
 	p.assignment.Lattices, p.labels, p.maxConfidences = p.assignment.Lattices[:0], p.labels[:0], p.maxConfidences[:0]
+	p.isCut = p.isCut[:0]
 	p.buildMissing(beams)
 	p.assignment.ResetPrices()
 }
@@ -117,5 +120,6 @@ func (p *problem) buildMissing(beams beamPair) {
 		done := &p.jobs[index]
 		p.assignment.Lattices = append(p.assignment.Lattices, done.lattice)
 		p.labels, p.maxConfidences = append(p.labels, done.labels), append(p.maxConfidences, done.maxConfidence)
+		p.isCut = append(p.isCut, done.isCut)
 	}
 }

@@ -18,8 +18,6 @@ const (
 	unknownConfidence = 0.5
 	// approximateConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
 	approximateConfidence = 0.9
-	// faultCorrelation is how much likelier than in the profile a hidden fault is in a run that received a failure.
-	faultCorrelation = 10
 	// minAlternativeProbability and maxAlternatives select the alternatives that a step lists.
 	minAlternativeProbability = 0.005
 	maxAlternatives           = 3
@@ -34,8 +32,6 @@ type estimate struct {
 	path          float32   // probability of the chosen path, given the run's events
 	totalOdds     float32   // of the chosen solution and all alternatives
 	maxConfidence float32
-	// mayMaskFault: the hidden steps are uncertain, and a failed wire call would mask a failure among them.
-	mayMaskFault bool
 }
 
 func (p *problem) estimateConfidence(run int) estimate {
@@ -45,31 +41,12 @@ func (p *problem) estimateConfidence(run int) estimate {
 	for _, alternative := range chosen.Alternatives {
 		result.totalOdds += alternative.Odds
 	}
-	result.mayMaskFault = path < 0.9999 && p.hasFailedCall(run)
-	result.path = float32(result.discountForFaults(path))
 	if !chosen.Examined || p.deviatesFromRule(run) {
 		result.maxConfidence = unknownConfidence
 	} else if p.hasTimingBelow(run, extremeTimingScore-5*logspace.Bit) {
 		result.maxConfidence = min(result.maxConfidence, approximateConfidence)
 	}
 	return result
-}
-
-func (p *problem) hasFailedCall(run int) bool {
-	for index := range p.iterateEvents(run) {
-		if event := p.window.Events[index].Source; event.Failure && event.Kind == wire.KindReply && !event.Outbound {
-			return true
-		}
-	}
-	return false
-}
-
-// discountForFaults lowers the probability of hidden steps whose alternative may be a masked failure.
-func (e *estimate) discountForFaults(probability float64) float64 {
-	if !e.mayMaskFault {
-		return probability
-	}
-	return min(probability, max(1-float64(faultCorrelation*(1-probability)), approximateConfidence))
 }
 
 // computeEventConfidence returns the probability that the run has the right events in this tile, given
@@ -130,7 +107,8 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 			alternatives = addAlternative(alternatives, e.describeExchange(exchange, share))
 		}
 	}
-	confidence := e.maxConfidence * float32(min(e.discountForFaults(probability), 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
+	confidence := e.maxConfidence * float32(min(probability, 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
+	confidence = min(confidence, e.boundByTruncation(step))
 	if len(alternatives) == 0 {
 		return confidence, nil
 	}

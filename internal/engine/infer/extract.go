@@ -61,13 +61,14 @@ func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 		}
 	}
 	slices.SortStableFunc(runs, func(a, b int) int { return cmp.Compare(p.roots[a].Event, p.roots[b].Event) })
+	p.findTruncations()
 	omissionProbabilities := p.estimateOmissionProbabilities(runs)
 	for _, run := range runs {
 		if omissionProbabilities[run] == 0 && p.isDecidedEarlier(run) {
 			continue
 		}
 		extracted := p.extractPartialRun(run)
-		if extracted.moves[0].action != lattice.Start {
+		if len(extracted.moves) == 0 || extracted.moves[0].action != lattice.Start {
 			continue // no path through its own events is better than leaving all of them unexplained
 		}
 		extracted.eventConfidence *= 1 - omissionProbabilities[run]

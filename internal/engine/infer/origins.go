@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
@@ -98,22 +99,40 @@ func (e *estimate) estimateOrigins(moves []move) {
 	}
 }
 
-// countVotes returns the estimate for a failure whose chosen origin is given.
+// countVotes returns the estimate for a failure whose chosen origin is given. The rates and delays of faults differ
+// between the profile and production, most of all for faults that the profile lacks, so the odds of a rival are
+// raised to a power below 1.
 func (e *estimate) countVotes(votes []originVote, failure, origin uint64) *originEstimate {
 	result := new(originEstimate)
-	for _, vote := range votes {
-		switch {
-		case vote.failure != failure:
-		case vote.origin == origin:
-			result.confidence = min(float32(vote.probability), 1) * e.maxConfidence
-			if vote.isGuess {
-				result.confidence = min(result.confidence, vote.description.getGuessConfidence())
-			}
-		case vote.probability >= minRivalProbability:
-			vote.description.confidence = float32(vote.probability)
-			result.rivals = append(result.rivals, vote.description)
-		}
+	index := slices.IndexFunc(votes, func(vote originVote) bool { return vote.failure == failure && vote.origin == origin })
+	if index < 0 || votes[index].probability == 0 {
+		return result
 	}
+	chosen := &votes[index]
+	total, temperedTotal := chosen.probability, 1.0
+	for _, vote := range votes {
+		if vote.failure != failure || vote.origin == origin {
+			continue
+		}
+		odds := logspace.Log(vote.probability / chosen.probability)
+		if vote.isGuess || chosen.isGuess {
+			odds = odds * guessOddsExponent / 100
+		} else {
+			odds = odds * originOddsExponent / 100
+		}
+		vote.description.confidence = float32(odds.Exp())
+		total, temperedTotal = total+vote.probability, temperedTotal+odds.Exp()
+		result.rivals = append(result.rivals, vote.description)
+	}
+	share := float32(min(total, 1) / temperedTotal)
+	result.confidence = share * e.maxConfidence
+	if chosen.isGuess {
+		result.confidence = min(result.confidence, chosen.description.getGuessConfidence())
+	}
+	for index := range result.rivals {
+		result.rivals[index].confidence *= share
+	}
+	result.rivals = slices.DeleteFunc(result.rivals, func(other rival) bool { return other.confidence < minRivalProbability })
 	slices.SortStableFunc(result.rivals, func(a, b rival) int { return cmp.Compare(b.confidence, a.confidence) })
 	result.rivals = result.rivals[:min(len(result.rivals), maxAlternatives)]
 	return result
@@ -121,7 +140,7 @@ func (e *estimate) countVotes(votes []originVote, failure, origin uint64) *origi
 
 // getGuessConfidence returns the most that is stated for an origin that the profile never showed.
 func (m *move) getGuessConfidence() float32 {
-	if m.program.Mined {
+	if m.program.Mined || m.outcome == program.Timeout {
 		return minedGuessConfidence
 	}
 	return staticGuessConfidence

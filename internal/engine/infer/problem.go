@@ -45,6 +45,12 @@ type problem struct {
 	hasUnmodeled bool
 	// maxConfidences holds the highest confidence that the search for each run justifies.
 	maxConfidences []float32
+	// isCut holds whether the beam dropped states of each run for its width.
+	isCut []bool
+	// deviatingRuns holds the runs without a path through their rule. hasUnexplained: a rule could have sent a
+	// message that no run has.
+	deviatingRuns  []int
+	hasUnexplained bool
 	// budget is the work of one round, and wideningWork what widening has used of it.
 	budget, wideningWork int
 	moves                []move // scratch
@@ -95,7 +101,8 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 	p.window.FocusStart, p.window.FocusEnd = p.window.ToTicks(contested.Start), p.window.ToTicks(contested.End)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset(len(p.window.Events))
-	p.eventRuns = p.eventRuns[:0]
+	p.eventRuns, p.deviatingRuns = p.eventRuns[:0], p.deviatingRuns[:0]
+	p.hasUnexplained = false
 	p.coreStart, p.coreEnd = p.window.FindRange(core)
 	start, end := p.window.FindRange(contested)
 	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, !p.window.Host.Variant.IsZero()
@@ -151,7 +158,7 @@ func (p *problem) canReceiveLost(receiver *program.Program, lost *wire.Event) bo
 	if lost.To != deployment.UnknownComponent && lost.To != receiver.Component {
 		return false
 	}
-	return lost.Kind == wire.KindCall || p.solver.library.FindSender(lost.Peer, receiver) != deployment.UnknownComponent
+	return lost.Kind == wire.KindCall || len(p.solver.library.ListSenders(lost.Peer, receiver)) > 0
 }
 
 // listUnexplained returns the captured messages of the core that a rule could have sent but no run did,

@@ -89,8 +89,7 @@ func (r *replayer) isRetry(call, later int) bool {
 	}
 	// A request for another key is no retry. A field without a variable, such as an attempt counter, may differ.
 	return first.Event == nil || second.Event == nil || !slices.ContainsFunc(instruction.Bindings, func(binding program.Binding) bool {
-		return binding.Slot != program.NoSlot && binding.Field < min(len(first.Event.Fields), len(second.Event.Fields)) &&
-			first.Event.Fields[binding.Field].Number != second.Event.Fields[binding.Field].Number
+		return binding.Slot != program.NoSlot && haveDifferentValues(first.Event, second.Event, binding.Field)
 	})
 }
 
@@ -231,6 +230,10 @@ func (r *replayer) weighOwnFields(index int, fields []wire.Value) float64 {
 		for _, binding := range r.details[index].instruction.Bindings {
 			if distribution := &r.library.ValueDistributions[binding.Source]; binding.Field == field && binding.Source != 0 {
 				share = float64(distribution.Shares[value.Number] + float32(distribution.Unseen*unknownValueLikelihood))
+				isCode := distribution.Unseen < maxCodeUnseenShare && binding.Slot < program.LocalSlots
+				if isCode && distribution.Shares[value.Number] == 0 {
+					r.details[index].probability = unknownConfidence // the code names a fault that this step never had
+				}
 			}
 		}
 		likelihood = float64(likelihood * share)
@@ -276,4 +279,10 @@ func (r *replayer) weighCopiedFields(index int, source *intake, fields []wire.Va
 		likelihood = float64(likelihood * r.linkCause(source.step, sourceFields))
 	}
 	return likelihood
+}
+
+// haveDifferentValues reports whether two messages of one type both have a field, with different values.
+func haveDifferentValues(a, b *wire.Event, field int) bool {
+	return field < min(len(a.Fields), len(b.Fields)) && a.Fields[field].Present && b.Fields[field].Present &&
+		a.Fields[field].Number != b.Fields[field].Number
 }

@@ -121,7 +121,9 @@ func (r *replayer) replayStart(m *move) {
 	if m.event == nil || m.event.Kind == wire.UnknownKind {
 		step.Confidence = float64(m.confidence)
 		if step.From == deployment.UnknownComponent {
-			step.From = r.library.FindSender(m.event.Peer, m.program)
+			if senders := r.library.ListSenders(m.event.Peer, m.program); len(senders) > 0 {
+				step.From, step.Confidence = senders[0], step.Confidence/float64(len(senders))
+			}
 		}
 	}
 	step.To = m.to

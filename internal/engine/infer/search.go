@@ -30,6 +30,7 @@ func (p *problem) solveAssignment() {
 		}
 		p.buildAll(narrowBeams)
 	}
+	p.calibrateFaults()
 	p.learnAssociations()
 	p.addOrderEvidence()
 	p.assignEvents()

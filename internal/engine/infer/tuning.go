@@ -12,6 +12,8 @@ const (
 	// the least probability that a copied field differs from its source.
 	unknownValueLikelihood = 0.1
 	mismatchLikelihood     = 0.003
+	// maxCodeUnseenShare is the probability of a new value below which a field counts as a code with few values.
+	maxCodeUnseenShare = 0.1
 	// intakeJitter is the error of the time at which an activation takes in a captured message.
 	intakeJitter = int64(10 * time.Microsecond)
 )
@@ -20,9 +22,16 @@ const (
 	// minedGuessConfidence and staticGuessConfidence are the most that is stated for an origin that neither a packet
 	// nor the profile shows, in a mined rule and in one from the static structure.
 	minedGuessConfidence  = 0.5
-	staticGuessConfidence = 0.98
+	staticGuessConfidence = 0.995
+	// originOddsExponent and guessOddsExponent, in percent, temper the odds of a rival origin. The second applies if
+	// the profile lacks either origin.
+	originOddsExponent = 85
+	guessOddsExponent  = 55
 	// minRivalProbability selects the rival origins that a failure lists, if its confidence is below
 	// maxConfidenceWithRivals.
 	minRivalProbability     = 0.003
 	maxConfidenceWithRivals = 0.997
 )
+
+// truncatedRivalConfidence is the most that is stated for a message that a run with a truncated search may have sent.
+const truncatedRivalConfidence = 0.85

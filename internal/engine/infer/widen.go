@@ -59,6 +59,7 @@ func (p *problem) rebuildLattices(isSuspect []bool) bool {
 			p.maxConfidences[done.run] = min(p.maxConfidences[done.run], approximateConfidence)
 		} else if p.assignment.Replace(done.run, done.lattice) {
 			p.labels[done.run], p.maxConfidences[done.run], rebuilt = done.labels, done.maxConfidence, true
+			p.isCut[done.run] = done.isCut
 		}
 	}
 	return rebuilt

@@ -8,7 +8,7 @@ import (
 const (
 	// maxClasses bounds the classes that are kept for each node, and minClassProbability their probability.
 	maxClasses          = 16
-	minClassProbability = 1e-5
+	minClassProbability = 1e-6
 )
 
 // PathClass is a set of paths whose edges have the same sum of keys.

@@ -58,6 +58,8 @@ type Label struct {
 	Earliest, Latest delay.Ticks
 	Action           Action
 	Depth, Iteration uint8
+	// IsFault: the message is a failure reply of an activation that took in no failure.
+	IsFault bool
 	// TimingScore is the part of the edge's score that Timing contributes.
 	TimingScore logspace.Score
 	Timing      Timing

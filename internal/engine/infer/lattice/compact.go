@@ -44,6 +44,9 @@ func (b *Builder) compactLattice() (assign.Lattice, []*Label) {
 		out.backward[edge.From] = max(out.backward[edge.From], out.backward[edge.To]+edge.Score+edge.bias)
 	}
 	threshold := out.backward[assign.StartNode] - b.Beam.Margin
+	if b.mayFail && !b.Beam.Exhaustive {
+		threshold -= rivalOriginMargin
+	}
 	start, nodeCount, lastLabel := len(out.edges), int32(2), noLabel
 	for index, edge := range b.edges {
 		score := out.forward[edge.From] + edge.Score + edge.bias

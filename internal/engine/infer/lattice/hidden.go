@@ -132,6 +132,11 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 	}
 	label := f.newLabel(Transmit, instruction, deployment.UnknownComponent)
 	mark, labelIndex := len(b.callers), b.addLabel(&label)
+	faultIndex := labelIndex
+	if instruction.Failure {
+		label.IsFault = true
+		faultIndex = b.addLabel(&label)
+	}
 	timeoutMargin := b.Beam.Margin + recoveryBias
 	if b.mayFail {
 		timeoutMargin = b.Beam.Margin + failureMargin
@@ -143,7 +148,11 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		}
 		s.hasHiddenFailure = s.hasHiddenFailure || outcome.Failure && !s.failed
 		s.replied, s.bounded, s.previous = true, false, instruction.Type
-		b.advanceState(s, assign.None, labelIndex)
+		if s.failed {
+			b.advanceState(s, assign.None, labelIndex)
+		} else {
+			b.advanceState(s, assign.None, faultIndex)
+		}
 		resumed := b.callers[s.caller]
 		if timeout != nil && f.call.Timeout > 0 && (b.mayFail || s.clock.canReach(resumed.clock.estimateTime()+f.call.Timeout)) {
 			lateProbability := float64(s.clock.computeSurvivalSince(&resumed.clock, f.conditions.At(s.clock[0].anchor), f.call.Timeout))

@@ -26,6 +26,13 @@ func (b *Builder) beginMessage(f *frame, instruction *program.Instruction, state
 		}
 		states = b.mergeStates(states)
 	}
+	if instruction.Failure && instruction.Operation == program.Reply {
+		for index := range states {
+			if s := &states[index]; !s.failed {
+				s.addScore(b.Window.ScoreFault(instruction))
+			}
+		}
+	}
 	states = b.resumeAfterPause(f, instruction, states)
 	waitAll(states, instruction.Delay)
 	return states

@@ -42,6 +42,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		found := &b.matches[entry.index]
 		s := &states[found.state]
 		label.Timing, label.TimingScore = s.clock.measureTiming(reply), found.timing
+		label.IsFault = instruction.Failure && !s.failed
 		s.addScore(found.score)
 		s.addBias(-excess)
 		s.assignFields(instruction.Bindings, reply.Source)

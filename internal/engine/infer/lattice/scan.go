@@ -1,6 +1,7 @@
 package lattice
 
 import (
+	"iter"
 	"slices"
 
 	"kilntrace/internal/engine/infer/delay"
@@ -133,4 +134,25 @@ func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
 		}
 	}
 	return low
+}
+
+// IterateTwins yields the other messages of a label's stream that have the same values in its copied fields, and are
+// near enough in time for the step to have sent them.
+func (w *Window) IterateTwins(label *Label) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		event := &w.Events[label.Event]
+		candidates, radius := w.streams[event.Stream].candidates, reorderLimit
+		if chain := label.Timing.Chain(); chain != nil {
+			radius += max(chain.Typical, label.Timing.Delay())
+		}
+		first := findFirstCandidate(candidates, event.Time-radius)
+		for _, entry := range candidates[first:min(first+maxScan, len(candidates))] {
+			if entry.time > event.Time+radius {
+				return
+			}
+			if entry.event != label.Event && w.shareFields(label.Instruction.Bindings, label.Event, entry.event) && !yield(entry.event) {
+				return
+			}
+		}
+	}
 }

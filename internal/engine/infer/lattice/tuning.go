@@ -17,3 +17,9 @@ const (
 	minBacklog        = delay.Millisecond
 	backlogPerMessage = 100 * delay.Microsecond
 )
+
+// maxFaultFactor bounds by how much a window's fault rate is taken to exceed the profile's.
+const maxFaultFactor = 32
+
+// rivalOriginMargin widens the lattice of a run that may have failed, since the odds of its origins are tempered.
+const rivalOriginMargin = 5 * logspace.Bit

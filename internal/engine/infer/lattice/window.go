@@ -74,6 +74,8 @@ type Window struct {
 	failureStreams []int // that hold a failure message
 	activities     map[activityKey]activity
 	iterations     map[iterationKey]delay.Ticks
+	faults         faultCounts
+	FaultScore     logspace.Score // the log factor by which faults are more frequent than in the profile
 	pauses         []pause
 	lastSends      []int32  // scratch of findPauses
 	times          []int64  // wire.Message.Time of each event
@@ -87,7 +89,7 @@ func (w *Window) Reset(library *program.Library, host *program.Host, origin, hor
 	w.Library, w.Host, w.Origin = library, host, origin
 	w.Horizon = w.ToTicks(horizon)
 	w.Events, w.lost, w.failureStreams = slices.Grow(w.Events[:0], eventCount), w.lost[:0], w.failureStreams[:0]
-	w.Unmatched = w.Unmatched[:0]
+	w.Unmatched, w.faults = w.Unmatched[:0], faultCounts{}
 	size := 256
 	for size < 8*eventCount {
 		size *= 2
@@ -116,6 +118,7 @@ func (w *Window) Add(source *wire.Event) {
 	case source.Kind == wire.KindReply:
 		if call := w.FindEvent(source.Call); call != assign.None && w.Events[call].Partner == assign.None {
 			event.Partner, w.Events[call].Partner = call, index
+			w.countReply(w.Events[call].Source, source)
 		} else if source.Call != nil && source.Call.Time >= source.Time {
 			w.early = append(w.early, index)
 		}
@@ -201,6 +204,7 @@ func (w *Window) Finish(duration delay.Ticks) {
 	}
 	w.early = w.early[:0]
 	w.findPauses()
+	w.FaultScore = w.faults.scoreFaultRate()
 	for index := range w.streams {
 		target := &w.streams[index]
 		target.sortEvents()

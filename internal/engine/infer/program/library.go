@@ -7,6 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -20,6 +21,8 @@ type Library struct {
 	Transit *delay.Delay
 	// ValueDistributions is indexed by Binding.Source.
 	ValueDistributions []ValueDistribution
+	// FailureShares holds, by the type of a call, the share of its profiled replies that are failures.
+	FailureShares []float32
 
 	types       map[string]wire.TypeIndex
 	handlers    map[string][]*Handler // by class
@@ -60,6 +63,7 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
 	}
 	library.boundAssumedTimeouts()
+	library.estimateFailureShares()
 	for index := range source.Deployment.Hosts {
 		library.hosts = append(library.hosts, sync.OnceValue(func() *Host { return library.linkHost(deployment.HostIndex(index), Variant{}) }))
 	}
@@ -136,6 +140,8 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	instruction.Index = len(handler.Messages)
 	handler.Messages = append(handler.Messages, instruction)
 	instruction.IsProfiled = step.Count > 0
+	instruction.FaultShare = max((float64(step.Count)+0.5)/float64(handler.Count+1), minFailureProbability)
+	instruction.MaxFaultScore = max(logspace.Log(float64(handler.Count+1)/float64(3*step.Count+1)), 0)
 	instruction.Name, instruction.Class, instruction.FanoutAll = step.Name, step.To, step.FanoutAll
 	instruction.Type = l.findType(step.Message)
 	instruction.Failure = l.Model.Types[instruction.Type].Failure

@@ -28,15 +28,21 @@ func (l *Library) listPeers(sender deployment.ComponentIndex, class string) []de
 	return peers
 }
 
-// FindSender returns the first component on host that can trigger receiver, or UnknownComponent.
-func (l *Library) FindSender(host deployment.HostIndex, receiver *Program) deployment.ComponentIndex {
+// ListSenders returns the components on host that can trigger receiver.
+func (l *Library) ListSenders(host deployment.HostIndex, receiver *Program) (senders []deployment.ComponentIndex) {
+	if host < 0 {
+		return nil
+	}
 	source := l.Host(host)
 	for _, program := range source.Programs {
 		for index, instruction := range program.Messages {
 			if instruction.Type == receiver.Trigger && slices.Contains(program.Targets[index].Remote, receiver.Component) {
-				return program.Component
+				senders = append(senders, program.Component)
 			}
 		}
+	}
+	if len(senders) > 0 {
+		return slices.Compact(senders)
 	}
 	candidates := l.Model.Deployment.ListStandbyComponents(host)
 	if !l.Model.Deployment.Hosts[host].IsCaptured() {
@@ -45,10 +51,10 @@ func (l *Library) FindSender(host deployment.HostIndex, receiver *Program) deplo
 	class := l.Model.Deployment.Components[receiver.Component].Class
 	for _, component := range candidates {
 		if slices.Contains(l.listPeers(component, class), receiver.Component) {
-			return component
+			senders = append(senders, component)
 		}
 	}
-	return deployment.UnknownComponent
+	return senders
 }
 
 // linkHost instantiates the handlers of a host's components and resolves their receivers.

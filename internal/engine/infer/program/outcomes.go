@@ -161,3 +161,22 @@ func (l *Library) estimateDuration(handler *Handler, durations map[*Handler]dela
 	durations[handler], handler.duration = latestReply, latestReply
 	return latestReply
 }
+
+func (l *Library) estimateFailureShares() {
+	failures, totals := make([]int, len(l.Model.Types)), make([]int, len(l.Model.Types))
+	for _, rule := range l.Model.Rules {
+		trigger := l.findType(rule.Trigger)
+		for step := range model.WalkSteps(rule.Steps) {
+			if step.Operation != model.Reply {
+				continue
+			}
+			totals[trigger] += step.Count
+			if l.Model.Types[l.findType(step.Message)].Failure {
+				failures[trigger] += step.Count
+			}
+		}
+	}
+	for index, total := range totals {
+		l.FailureShares = append(l.FailureShares, float32(failures[index])/float32(total+1))
+	}
+}

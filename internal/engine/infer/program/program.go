@@ -3,6 +3,7 @@ package program
 
 import (
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -70,6 +71,10 @@ type Instruction struct {
 	Destination Binding
 	Timeout     delay.Ticks
 	Outcomes    []Outcome
+	// MaxFaultScore is the log factor by which a failure message can become more frequent than in the profile.
+	MaxFaultScore logspace.Score
+	// FaultShare is the share of its handler's activations that send it, in the profile.
+	FaultShare float64
 	// Aborts lists how the handler can continue after the connection of a call failed.
 	Aborts []Outcome
 	// AssumedTimeout is set on a call without a known timeout. MayTimeOut: the rule is mined, so it may have one.

@@ -1,0 +1,38 @@
+package lattice
+
+import (
+	"kilntrace/internal/engine/infer/logspace"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// Faults come in storms, in which the profile's rates are far too low: a second, hidden fault beside an observed one
+// is then likely. The replies of a window show by what factor.
+
+// faultCounts compares the failure replies of a window with the number that the profile predicts.
+type faultCounts struct {
+	observed int
+	expected float32
+}
+
+func (w *Window) countReply(call, reply *wire.Event) {
+	if call.Type < 0 || reply.Type < 0 {
+		return
+	}
+	w.faults.expected += w.Library.FailureShares[call.Type]
+	if reply.Failure {
+		w.faults.observed++
+	}
+}
+
+// scoreFaultRate returns the log factor by which faults are more frequent than in the profile. The first observed
+// failure is the one that is being explained, and shows nothing.
+func (c faultCounts) scoreFaultRate() logspace.Score {
+	factor := float64(c.observed) / float64(c.expected+1)
+	return logspace.Log(min(max(factor, 1), maxFaultFactor))
+}
+
+// ScoreFault returns what a lattice adds to a failure reply in which a failure originates.
+func (w *Window) ScoreFault(reply *program.Instruction) logspace.Score {
+	return min(w.FaultScore, reply.MaxFaultScore)
+}

@@ -1,0 +1,52 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+)
+
+// Exchanges weigh only what the lattices hold. Where a search was cut short, a message can look certain merely because
+// the path that would take it elsewhere was dropped. Its confidence is bounded if such a rival actually exists:
+// a run without a path that could send it, or an equal message nearby that is unexplained or in another cut lattice.
+
+// findTruncations sets p.deviatingRuns and p.hasUnexplained.
+func (p *problem) findTruncations() {
+	for run := range p.roots {
+		if p.deviatesFromRule(run) {
+			p.deviatingRuns = append(p.deviatingRuns, run)
+		}
+	}
+	for event := range int32(len(p.window.Events)) {
+		p.hasUnexplained = p.hasUnexplained || p.isUnexplained(event)
+	}
+}
+
+// boundByTruncation returns the highest confidence of a step that truncated searches justify.
+func (e *estimate) boundByTruncation(step *lattice.Label) float32 {
+	if step.Action != lattice.Transmit || step.Event == assign.None || step.Instruction.Operation == program.Reply {
+		return 1
+	}
+	event := &e.window.Events[step.Event]
+	if event.Stream < 0 {
+		return 1
+	}
+	for _, rival := range e.deviatingRuns {
+		hasEdge := slices.ContainsFunc(e.assignment.Lattices[rival].Edges, func(edge assign.Edge) bool { return edge.Event == step.Event })
+		if rival != e.run && hasEdge {
+			return truncatedRivalConfidence
+		}
+	}
+	if !e.isCut[e.run] && !e.hasUnexplained {
+		return 1
+	}
+	for twin := range e.window.IterateTwins(step) {
+		owner := e.assignment.Events[twin].Owner
+		if e.isUnexplained(twin) || owner != assign.None && owner != int32(e.run) && e.isCut[e.run] && e.isCut[owner] {
+			return truncatedRivalConfidence
+		}
+	}
+	return 1
+}
