@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -20,6 +21,7 @@ type Filter struct {
 	messageType wire.TypeIndex            // UnknownType: any
 	fields      []fieldFilter
 	failures    bool
+	screen      observe.Screen // matches at least what the filter does
 }
 
 // fieldFilter holds the condition of one field name, for each type that has the field.
@@ -52,6 +54,8 @@ func NewFilter(source *model.Model, query trace.Query) (*Filter, error) {
 		}
 		filter.fields = append(filter.fields, conditions)
 	}
+	isFailureType := filter.messageType != wire.UnknownType && source.Types[filter.messageType].Failure
+	filter.screen = observe.Screen{Type: filter.messageType, Component: deployment.UnknownComponent, Failures: filter.failures || isFailureType}
 	return filter, nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
@@ -178,5 +179,27 @@ func TestUnavailableSegmentUnderValidRecordsGivesNoWrongAnswer(t *testing.T) {
 	}
 	if partialCount == 0 {
 		t.Error("no answer names an unavailable tile")
+	}
+}
+
+func TestNewModelReusesTheDeltas(t *testing.T) {
+	w := simulateWorkload(t, "loss")
+	source, queries := &maskedSource{Source: w.Captures}, w.ReadQueries(t, workload.QueriesFile)
+	records, previous := presolveWorkload(t, w, source, query.SessionOptions{}), w.NewEngine(t, source, query.Options{})
+	encoded, err := w.Model.Marshal()
+	testutil.NoError(t, err)
+	w.Model, err = model.Parse(encoded)
+	testutil.NoError(t, err)
+	w.Model.RemoteTransit = w.Model.LocalTransit
+	engine := w.NewEngine(t, source, query.Options{History: source, Records: records})
+	if engine.GetVariant(query.Deltas) != previous.GetVariant(query.Deltas) || engine.GetVariant(query.Decisions) == previous.GetVariant(query.Decisions) {
+		t.Error("expected the same key for the deltas, and another for the decisions")
+	}
+	source.readCount.Store(0)
+	expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries[:1])
+	coldReadCount := source.readCount.Swap(0)
+	expectEqualAnswers(t, "under a new model", queries[:1], explainAll(t, engine, query.SessionOptions{}, queries[:1]), expected)
+	if readCount := source.readCount.Load(); readCount >= coldReadCount {
+		t.Errorf("the query reads %d tiles with deltas, and %d without", readCount, coldReadCount)
 	}
 }

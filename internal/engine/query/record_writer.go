@@ -106,8 +106,7 @@ func (l tileLoader) loadRecord(key TileKey) (*result, error) {
 }
 
 func (l tileLoader) encodeDelta(host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {
-	_, err := l.engine.observer.ReadObservation(l, host, tile)
-	return nil, err // an empty delta makes its reader compute the observation
+	return l.engine.observer.EncodeDelta(l, host, tile)
 }
 
 func (l tileLoader) encodeDecisions(host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {

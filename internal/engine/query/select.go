@@ -47,6 +47,13 @@ func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList,
 }
 
 func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stitch.Probe, err error) {
+	if plan.locator == nil {
+		isPossible, tapMissing, err := r.engine.observer.ScreenTile(r.tileLoader, r.host, plan.window.Intersect(tile.Range()), plan.filter.screen)
+		if err != nil || !isPossible {
+			r.addTapMissing(tapMissing, plan.window)
+			return nil, err
+		}
+	}
 	observation, err := r.loadObservation(tile)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
 )
@@ -34,8 +35,8 @@ var columnSettings = [query.ColumnCount]struct {
 	priority  schedule.Priority
 	lookahead int64
 }{
-	query.Deltas:    {schedule.Delta, 3 * timeline.TileLength},
-	query.Decisions: {schedule.Decisions, 3*timeline.TileLength + timeline.TileLength},
+	query.Deltas:    {schedule.Delta, observe.Lookahead},
+	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength},
 }
 
 // pass derives one column of a live host in time order. It starts each tile when the watermarks cover what that reads.
