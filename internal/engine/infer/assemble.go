@@ -36,7 +36,7 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 			request = event // a second reply to one call
 		}
 	}
-	run := &Run{Confidence: unknownConfidence}
+	run := &Run{Confidence: unknownConfidence, IsSearchTruncated: source.isTruncated}
 	run.addUnmodeled(request, NoStep)
 	if request.Kind == wire.KindCall {
 		reply, err := solutions.FindReply(request)
@@ -65,7 +65,7 @@ func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, sou
 	}
 	index := FindEventIndex(source.events, reference)
 	if index < 0 {
-		return event, nil, nil, nil
+		return event, source, nil, nil
 	}
 	request = &source.events[index]
 	for range maxRunTiles {
@@ -81,7 +81,7 @@ func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, sou
 			return nil, nil, nil, err
 		}
 	}
-	return request, nil, nil, nil
+	return request, source, nil, nil
 }
 
 func readDecisions(solutions Solutions, tile timeline.Tile) (*decisions, error) {
@@ -257,6 +257,7 @@ func (a *assembly) buildRun() (*Run, error) {
 	}
 	if slices.ContainsFunc(run.Steps, func(step Step) bool { return step.Rule == UnmodeledRule }) {
 		confidence = min(confidence, unknownConfidence)
+		run.IsSearchTruncated = slices.ContainsFunc(a.parts, func(next part) bool { return next.isTruncated })
 	}
 	run.Confidence = float64(confidence)
 	run.linkUnmodeledFailures()

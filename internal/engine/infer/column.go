@@ -14,7 +14,7 @@ import (
 
 // The stored form of decisions is one stream of package entropy, with models that start anew in each tile:
 //
-//	event count, variant of the host, then for each run a true bit and the run, then a false bit
+//	event count, isTruncated, variant of the host, then for each run a true bit and the run, then a false bit
 //
 // The functions of the column_*.go files define it for both directions. Each takes the value to encode, which is
 // zero when decoding, and returns or stores the coded value. Everything is predicted from the tile's events and the
@@ -90,7 +90,7 @@ func decodeDecisions(source *Solution) (*decisions, error) {
 		c.err = errTruncated
 	}
 	result := &decisions{
-		c.host, c.tile, c.events, slices.Clone(c.runs), slices.Clone(c.moves), slices.Clone(c.notes), slices.Clone(c.resumptions),
+		c.host, c.tile, c.events, c.isTruncated, slices.Clone(c.runs), slices.Clone(c.moves), slices.Clone(c.notes), slices.Clone(c.resumptions),
 		slices.Clone(c.owners), slices.Clone(c.replies),
 	}
 	c.events = nil
@@ -124,6 +124,7 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 	c.lastTrigger, c.err = -1, nil
 	count := int32(len(c.events))
 	c.requireRange("event count", c.CodeNumber(&c.models.header, count), count, len(c.events)+1)
+	c.isTruncated = c.codeFlag(&c.models.header, c.isTruncated)
 	variant := c.host.Variant
 	if c.codeFlag(&c.models.header, !variant.IsZero()) {
 		variant.IsMoved = c.codeFlag(&c.models.header, variant.IsMoved)

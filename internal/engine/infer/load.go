@@ -13,8 +13,9 @@ import (
 // part is a partial run with its tile.
 type part struct {
 	partialRun
-	host *program.Host
-	tile timeline.Tile
+	host        *program.Host
+	tile        timeline.Tile
+	isTruncated bool
 }
 
 // loadPart resolves a stored run. It reads other tiles only for the events that the run has in them.
@@ -37,7 +38,7 @@ func (a *assembly) loadPart(source *decisions, stored *storedRun) (part, error) 
 		}
 	}
 	moves := a.loaded[first:len(a.loaded):len(a.loaded)]
-	return part{partialRun{moves, confidenceLevels[stored.pathConfidence], confidenceLevels[stored.eventConfidence]}, source.host, source.tile}, nil
+	return part{partialRun{moves, confidenceLevels[stored.pathConfidence], confidenceLevels[stored.eventConfidence]}, source.host, source.tile, source.isTruncated}, nil
 }
 
 func (a *assembly) loadMove(source *decisions, stored *storedMove, triggerReply *wire.Event) (result move, err error) {

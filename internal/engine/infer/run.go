@@ -22,6 +22,9 @@ type Run struct {
 	Steps []Step
 	// Confidence is the probability that the whole run is right.
 	Confidence float64
+	// IsSearchTruncated marks a run with an unmodeled step in a tile whose search was cut short. The model may well
+	// allow that step.
+	IsSearchTruncated bool
 }
 
 // Step is a message or timer of a run.

@@ -62,6 +62,8 @@ type decisions struct {
 	host   *program.Host
 	tile   timeline.Tile
 	events []wire.Event
+	// isTruncated: some run has no path, and the beam cut some lattice.
+	isTruncated bool
 	// runs is in the order of the first events.
 	runs        []storedRun
 	moves       []storedMove
@@ -73,7 +75,7 @@ type decisions struct {
 }
 
 func (d *decisions) reset(host *program.Host, tile timeline.Tile, events []wire.Event) {
-	*d = decisions{host, tile, events, d.runs[:0], d.moves[:0], d.notes[:0], d.resumptions[:0], d.owners[:0], d.replies[:0]}
+	*d = decisions{host, tile, events, false, d.runs[:0], d.moves[:0], d.notes[:0], d.resumptions[:0], d.owners[:0], d.replies[:0]}
 }
 
 // span is a range of indexes, from start to before end.

@@ -55,7 +55,13 @@ func (b *Builder) refuseCall(call *program.Instruction, states []state) []state 
 	}
 	refused := b.copyStates(states, outcome.Score)
 	for index := range refused {
-		refused[index].status = returned
+		s := &refused[index]
+		s.status = returned
+		if b.callers[s.caller].failed {
+			s.addScore(max(repeatedAbortScore-outcome.Score, 0))
+		} else {
+			s.addScore(min(b.Window.FaultScore, max(repeatedAbortScore-outcome.Score, 0)) / 2)
+		}
 	}
 	return refused
 }

@@ -23,3 +23,7 @@ const maxFaultFactor = 32
 
 // rivalOriginMargin widens the lattice of a run that may have failed, since the odds of its origins are tempered.
 const rivalOriginMargin = 5 * logspace.Bit
+
+// repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
+// a component that has gone down refuses the retry too.
+const repeatedAbortScore = -3 * logspace.Bit

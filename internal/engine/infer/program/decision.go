@@ -10,10 +10,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// minFailureProbability applies to static branches however long the profile went without a failure: a test environment lacks
-// many of the faults of production.
-const minFailureProbability = 3e-4
-
 // decision holds the branch scores of a choice or loop in one context.
 type decision struct {
 	previous  wire.TypeIndex
@@ -38,10 +34,7 @@ func (t *decisionTable) listContexts(iteration int) []decision {
 // ScoreBranches returns the log probability of each branch of a Choice, or of {exit, repeat} for a Loop,
 // in the context that model.Decision describes.
 func (i *Instruction) ScoreBranches(failed bool, previous wire.TypeIndex, iteration int) []logspace.Score {
-	table := &i.decisions[0]
-	if failed {
-		table = &i.decisions[1]
-	}
+	table := &i.decisions[i.library.findFailureState(failed, previous)]
 	for _, context := range table.listContexts(iteration) {
 		if context.iteration > iteration {
 			break
@@ -76,41 +69,69 @@ func countLikelyIterations(loop *Instruction) int {
 	return count
 }
 
+// The failure states of an activation, each with its own decisionTable.
+const (
+	hasNotFailed = iota
+	// hasFailedEarlier: it took in a failure, but its latest outcome is none.
+	hasFailedEarlier
+	hasJustFailed
+	failureStates
+)
+
+func (l *Library) findFailureState(failed bool, previous wire.TypeIndex) int {
+	switch {
+	case !failed:
+		return hasNotFailed
+	case previous == Timeout || previous == Aborted || previous >= 0 && l.Model.Types[previous].Failure:
+		return hasJustFailed
+	}
+	return hasFailedEarlier
+}
+
 // compileDecisions smooths the counts of each context toward those of all contexts with the same failure
 // state, and these toward a prior in which failures propagate and rarely originate.
-func (l *Library) compileDecisions(handler *Handler, step *model.Step, instruction *Instruction) {
-	for index, failed := range []bool{false, true} {
-		table := &instruction.decisions[index]
-		prior := computePrior(instruction, failed)
-		pooled := make([]int, len(prior))
-		for _, counted := range step.Decisions {
-			if counted.Failed == failed || l.Disabled[BranchContext] {
-				for branch, count := range counted.Counts {
-					pooled[branch] += count
-				}
+func (l *Library) compileDecisions(handler *Handler, step *model.Step, instruction *Instruction, followsFailure bool) {
+	instruction.library = l
+	for state := range instruction.decisions {
+		var counted []model.Decision
+		for _, context := range step.Decisions {
+			if l.findFailureState(context.Failed, l.findType(context.Previous)) == state || l.Disabled[BranchContext] {
+				counted = append(counted, context)
 			}
 		}
-		shared := smoothCounts(pooled, prior, 1)
-		floors := make([]float64, len(prior))
+		prior := computePrior(instruction, state != hasNotFailed)
+		pooled := make([]int, len(prior))
+		for _, context := range counted {
+			for branch, count := range context.Counts {
+				pooled[branch] += count
+			}
+		}
+		shared, floors := smoothCounts(pooled, prior, 1), make([]float64, len(prior))
 		for branch := range floors {
 			canOriginate := instruction.Operation == Choice && sendsFailure(instruction.Branches[branch])
-			if canOriginate && !failed && pooled[branch] == 0 && slices.ContainsFunc(step.Decisions, func(d model.Decision) bool { return d.Counts[branch] > 0 }) {
-				// The profile took the branch only after a failure, so that is probably its condition.
-				shared[branch], canOriginate = shared[branch]/50, false
+			isTaken := slices.ContainsFunc(step.Decisions, func(d model.Decision) bool { return d.Counts[branch] > 0 })
+			if canOriginate && state == hasNotFailed && pooled[branch] == 0 && (isTaken || followsFailure) {
+				// The branch was taken only after a failure, or is the first to react to one, so that is probably its condition.
+				shared[branch], canOriginate = shared[branch]*unconditionalExitShare, false
+				for index := range instruction.Branches[branch] {
+					instruction.Branches[branch][index].MaxFaultScore = 0
+				}
 			}
 			floors[branch] = shared[branch] / float64(pooled[branch]+1)
 			if canOriginate && !handler.Mined {
 				floors[branch] = max(floors[branch], minFailureProbability)
 			}
 		}
-		for _, counted := range step.Decisions {
-			if counted.Failed == failed && !l.Disabled[BranchContext] {
-				scores := convertToScores(smoothCounts(counted.Counts, shared, 3), floors)
-				table.contexts = append(table.contexts, decision{l.findType(counted.Previous), counted.Iteration, scores})
-			}
+		table := &instruction.decisions[state]
+		table.fallback = convertToScores(shared, floors)
+		if l.Disabled[BranchContext] {
+			continue
+		}
+		for _, context := range counted {
+			scores := convertToScores(smoothCounts(context.Counts, shared, 3), floors)
+			table.contexts = append(table.contexts, decision{l.findType(context.Previous), context.Iteration, scores})
 		}
 		slices.SortStableFunc(table.contexts, func(a, b decision) int { return cmp.Compare(a.iteration, b.iteration) })
-		table.fallback = convertToScores(shared, floors)
 	}
 	if instruction.Operation == Loop {
 		instruction.LikelyIterations = countLikelyIterations(instruction)

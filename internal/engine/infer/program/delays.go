@@ -24,6 +24,7 @@ func (l *Library) compileSharedDelays() {
 		}
 	}
 	l.Transit, l.pooledDelay = delay.NewDelay(transit), delay.Smooth(pooled)
+	l.unprofiledDelay = delay.NewDelay(l.pooledDelay)
 }
 
 // smoothShortDelay smooths a delay that is assumed to be near 10 µs if the profile has no sample.
@@ -44,6 +45,8 @@ func (l *Library) compileDelay(handler *Handler, step *model.Step) *delay.Delay 
 	prior := l.pooledDelay
 	if step.Operation == model.Reply && len(handler.typicalReplyDelay) > 0 {
 		prior = prior.Mix(delay.Smooth(handler.typicalReplyDelay), 0.6)
+	} else if count == 0 {
+		return l.unprofiledDelay // one pointer, so that all such steps share their tables
 	}
 	return delay.NewDelay(own.Mix(prior, 1/float32(count+1)))
 }

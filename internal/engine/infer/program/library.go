@@ -24,11 +24,12 @@ type Library struct {
 	// FailureShares holds, by the type of a call, the share of its profiled replies that are failures.
 	FailureShares []float32
 
-	types       map[string]wire.TypeIndex
-	handlers    map[string][]*Handler // by class
-	pooledDelay *delay.Distribution   // for steps that the profile rarely exercised
-	hosts       []func() *Host
-	variants    *lru.Cache[string, *Host]
+	types           map[string]wire.TypeIndex
+	handlers        map[string][]*Handler // by class
+	pooledDelay     *delay.Distribution   // for steps that the profile rarely exercised
+	unprofiledDelay *delay.Delay
+	hosts           []func() *Host
+	variants        *lru.Cache[string, *Host]
 }
 
 var operations = map[model.Operation]Operation{
@@ -117,6 +118,7 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 		if instruction.Operation <= Reply {
 			l.compileMessage(handler, step, instruction)
 		}
+		followsFailure := handler.hasUnhandledFailure
 		for branch, steps := range step.Branches {
 			firstMessage := len(handler.Messages)
 			instruction.Branches = append(instruction.Branches, l.compileBlock(handler, steps))
@@ -130,7 +132,10 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 			return slices.ContainsFunc(branch, func(inner Instruction) bool { return inner.Replies })
 		})
 		if instruction.Operation == Choice || instruction.Operation == Loop {
-			l.compileDecisions(handler, step, instruction)
+			l.compileDecisions(handler, step, instruction, followsFailure)
+		}
+		if instruction.Operation == Choice && slices.ContainsFunc(instruction.Branches, sendsFailure) {
+			handler.hasUnhandledFailure = false
 		}
 	}
 	return block

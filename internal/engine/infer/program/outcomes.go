@@ -48,6 +48,7 @@ func (l *Library) compileOutcomes(handler *Handler, step *model.Step, call *Inst
 			compiled.Delay = delay.NewDelay(delay.Smooth(outcome.Delay))
 		}
 		call.Outcomes = append(call.Outcomes, compiled)
+		handler.hasUnhandledFailure = handler.hasUnhandledFailure || compiled.Failure && compiled.Case < 0
 	}
 	call.Aborts = listAborts(call)
 	if step.Timeout == 0 {

@@ -49,6 +49,8 @@ type Handler struct {
 	Messages []*Instruction
 
 	typicalReplyDelay model.Histogram
+	// hasUnhandledFailure, during compilation: a call has a failure without a case, and no choice has reacted to it.
+	hasUnhandledFailure bool
 	// duration is the typical time to its latest profiled reply.
 	duration delay.Ticks
 }
@@ -88,7 +90,8 @@ type Instruction struct {
 	MaxIterations int
 	// LikelyIterations bounds the iterations of a Loop, except with negligible probability.
 	LikelyIterations int
-	decisions        [2]decisionTable // by whether the activation has failed
+	decisions        [failureStates]decisionTable
+	library          *Library
 	// endIndex is the Index of the first message after a call and its cases.
 	endIndex int
 	// threads lists the branches of Parallel instructions that enclose a message, outermost first.

@@ -3,6 +3,11 @@ package program
 import "kilntrace/internal/engine/infer/logspace"
 
 const (
+	// minFailureProbability applies to static branches however long the profile went without a failure: a test
+	// environment lacks many of the faults of production.
+	minFailureProbability = 3e-4
+	// unconditionalExitShare is the probability that a branch which seems to propagate failures can also originate one.
+	unconditionalExitShare = 0.02
 	// assumedTimeoutScore spreads an unknown timeout over three decades instead of the one range that the run allows.
 	assumedTimeoutScore = -3 * logspace.Bit
 	// keyedJoinScore is the log probability of joining an open call with the same key.
