@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -15,11 +16,11 @@ func (b *builder) countRule(rule *model.Rule) []align.Path {
 	triggers := b.activations[getHandler(rule)]
 	paths := b.environment.Align(rule, triggers).Paths
 	rule.Count = len(paths)
-	branches := indexBranches(rule.Steps)
+	branches, aborts := indexBranches(rule.Steps), newAbortEstimator(paths)
 	for _, path := range paths {
-		abortShifts := shiftAborts(path)
+		abortTimes := aborts.estimateAbortTimes(path)
 		for index := range path.Executions {
-			countExecution(&path.Executions[index], abortShifts)
+			countExecution(&path.Executions[index], abortTimes)
 		}
 		countStartGaps(path, branches)
 	}
@@ -45,36 +46,7 @@ func removePauses(periods model.Histogram) {
 	maps.DeleteFunc(periods, func(bin, _ int) bool { return model.BinDuration(bin) > limit })
 }
 
-// abortReaction is the assumed time from an abort to the next send, where the profile lacks the abort's time.
-const abortReaction = 50_000
-
-// shiftAborts corrects the aborts of a path for which alignment had only a lower bound. It moves the excess
-// of the delay that follows each into the abort, and returns that excess by call.
-func shiftAborts(path align.Path) map[*profile.Message]int64 {
-	var shifts map[*profile.Message]int64
-	for index, execution := range path.Executions {
-		for _, call := range execution.Messages {
-			if !execution.AssumesAbort || call.FindEndTime() != 0 {
-				continue
-			}
-			later := path.Executions[index+1:]
-			next := slices.IndexFunc(later, func(e align.Execution) bool {
-				return len(e.Messages) > 0 && e.SendTime-e.Delay == align.EstimateAbortTime(call)
-			})
-			if next < 0 {
-				continue
-			}
-			if shifts == nil {
-				shifts = map[*profile.Message]int64{}
-			}
-			shifts[call] = later[next].Delay - min(later[next].Delay/2, abortReaction)
-			later[next].Delay -= shifts[call]
-		}
-	}
-	return shifts
-}
-
-func countExecution(execution *align.Execution, abortShifts map[*profile.Message]int64) {
+func countExecution(execution *align.Execution, abortTimes map[*profile.Message]int64) {
 	step := execution.Step
 	if execution.Iteration == 0 {
 		step.Count++
@@ -92,7 +64,7 @@ func countExecution(execution *align.Execution, abortShifts map[*profile.Message
 			step.Spread.Add(message.SendTime - execution.SendTime)
 		}
 		if step.Operation == model.Call {
-			countOutcome(execution, message, abortShifts[message])
+			countOutcome(execution, message, abortTimes[message])
 		}
 	}
 }
@@ -109,7 +81,8 @@ func countJoin(execution *align.Execution, call *profile.Message) {
 	}
 }
 
-func countOutcome(execution *align.Execution, call *profile.Message, abortShift int64) {
+// countOutcome counts how call ended. estimatedAbortTime is 0 if there is none.
+func countOutcome(execution *align.Execution, call *profile.Message, estimatedAbortTime int64) {
 	step, end := execution.Step, execution.FindOutcome(call)
 	if end.Name == "" {
 		return
@@ -119,8 +92,8 @@ func countOutcome(execution *align.Execution, call *profile.Message, abortShift 
 	}
 	outcome := step.FindOutcome(end.Name)
 	outcome.Count++
-	if end.Name == model.AbortedOutcome {
-		outcome.Delay.Add(end.Time + abortShift - call.GetSentCall().SendTime)
+	if abortTime := cmp.Or(call.AbandonTime, estimatedAbortTime); end.Name == model.AbortedOutcome && abortTime != 0 {
+		outcome.Delay.Add(abortTime - call.GetSentCall().SendTime)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/learn/align"
 	"kilntrace/internal/model/learn/mine"
 	"kilntrace/internal/model/learn/profile"
 	"kilntrace/internal/model/wire"
@@ -84,8 +83,7 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	if rule.Mined {
 		rule.Steps = mine.DiscoverSteps(b.environment, triggers, timeouts)
 	} else {
-		for round := 0; round < maxAbortCaseRounds && b.addAbortCases(rule, triggers); round++ {
-		}
+		b.addAbortCases(rule, triggers)
 	}
 	unparsed := b.environment.Align(rule, triggers).Unparsed
 	if len(unparsed) == 0 {
@@ -117,55 +115,4 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 		addWarning("fit no control flow and are ignored")
 	}
 	return warnings
-}
-
-// maxAbortCaseRounds limits the aborts in a row, as of a call and its retries, that get cases.
-const maxAbortCaseRounds = 4
-
-// addAbortCases gives each static call that the profile aborts, and that has no case for it, a copy of its
-// timeout case: a program handles both on its error path.
-func (b *builder) addAbortCases(rule *model.Rule, triggers []*profile.Message) (isChanged bool) {
-	trial := *rule
-	trial.Steps = model.CloneSteps(rule.Steps)
-	originals := map[*model.Step]*model.Step{} // by the step of trial that has an added case
-	steps := slices.Collect(model.WalkSteps(rule.Steps))
-	for index, step := range slices.Collect(model.WalkSteps(trial.Steps)) {
-		if step.FindCase(model.TimeoutOutcome) != nil && step.FindCase(model.AbortedOutcome) == nil {
-			originals[step] = steps[index]
-		}
-	}
-	for step, original := range originals {
-		copyTimeoutCase(step, original)
-	}
-	candidates := slices.DeleteFunc(slices.Clone(triggers), func(trigger *profile.Message) bool {
-		return !slices.ContainsFunc(trigger.Children, func(call *profile.Message) bool { return call.Kind == wire.KindCall && !call.IsAnswered() })
-	})
-	aborted := listAbortedSteps(b.environment.Align(&trial, candidates).Paths)
-	for _, step := range slices.Collect(model.WalkSteps(trial.Steps)) {
-		if original := originals[step]; original != nil && aborted[step] {
-			copyTimeoutCase(original, original)
-			isChanged = true
-		}
-	}
-	return isChanged
-}
-
-// copyTimeoutCase gives target an aborted case with the steps of the timeout case of source.
-func copyTimeoutCase(target, source *model.Step) {
-	steps := model.CloneSteps(source.FindCase(model.TimeoutOutcome).Steps)
-	target.Cases = append(target.Cases, model.Case{When: model.AbortedOutcome, Steps: steps})
-}
-
-func listAbortedSteps(paths []align.Path) map[*model.Step]bool {
-	aborted := map[*model.Step]bool{}
-	for _, path := range paths {
-		for _, execution := range path.Executions {
-			for _, message := range execution.Messages {
-				if message.Kind == wire.KindCall && execution.FindOutcome(message).Name == model.AbortedOutcome {
-					aborted[execution.Step] = true
-				}
-			}
-		}
-	}
-	return aborted
 }

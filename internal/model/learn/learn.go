@@ -125,19 +125,19 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	b.collectActivations()
 	b.warnAboutCallGraph()
 	b.listRules()
-	keyFields := b.addSharedCalls()
+	b.addSharedCalls()
 	b.fitRules()
 	b.addUnprofiledPaths()
 	paths := make([][]align.Path, len(result.Rules))
 	forEachRule(result.Rules, func(index int, rule *model.Rule) { paths[index] = b.countRule(rule) })
 	dataflow.Learn(result.Rules, paths, b.types, inputs.Profile.Messages)
+	forEachRule(result.Rules, func(index int, rule *model.Rule) { setKeyFields(rule, paths[index]) })
 	b.countTransit()
 	result.Resources = resource.Learn(inputs.Structure.Resources, paths)
 	if b.removeUndeployedRules(); len(result.Rules) == 0 {
 		return nil, nil, input.Errorf("no class of the deployment receives a profiled message: %s", strings.Join(b.warnings, "; "))
 	}
 	for index := range result.Rules {
-		setKeyFields(&result.Rules[index], keyFields[getHandler(&result.Rules[index])])
 		b.widenUndecidedFanouts(&result.Rules[index])
 		nameSteps(&result.Rules[index])
 	}

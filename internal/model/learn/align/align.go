@@ -52,7 +52,16 @@ const refinementRounds = 2
 
 // Align returns the most probable parse of each activation.
 func (e *Environment) Align(rule *model.Rule, triggers []*profile.Message) Result {
-	p := parser{environment: e, rule: rule, order: newBranchOrder(rule.Steps, triggers)}
+	return e.AlignWithJoins(rule, triggers, nil)
+}
+
+// JoinFinder returns the calls, with Shared set, that the activation of trigger can share at a call step which it
+// reaches at the given time.
+type JoinFinder func(step *model.Step, trigger *profile.Message, time int64) []*profile.Message
+
+// AlignWithJoins is Align, but a call step may also take a call from findJoins, which may be nil.
+func (e *Environment) AlignWithJoins(rule *model.Rule, triggers []*profile.Message, findJoins JoinFinder) Result {
+	p := parser{findJoins: findJoins, environment: e, rule: rule, order: newBranchOrder(rule.Steps, triggers)}
 	result := Result{Paths: make([]Path, 0, len(triggers))}
 	var ambiguous []int
 	for _, trigger := range triggers {
@@ -91,6 +100,9 @@ func estimateStatistics(paths []Path) statistics {
 	result := statistics{}
 	for _, path := range paths {
 		for _, execution := range path.Executions {
+			if len(execution.Messages) > 0 && execution.Messages[0].Shared != nil {
+				continue
+			}
 			entry := result[execution.Step]
 			if entry == nil {
 				entry = &stepStatistics{branchCounts: map[int]int{}}

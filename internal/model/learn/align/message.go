@@ -53,6 +53,17 @@ func (p *parser) parseMessage(step *model.Step, state thread, next func(thread))
 	}
 }
 
+// parseJoins lets a call step send nothing, and take the outcome of another activation's call.
+func (p *parser) parseJoins(step *model.Step, state thread, next func(thread)) {
+	state.cost += anomalyCost
+	if p.findJoins == nil || step.Operation != model.Call || step.FanoutAll || state.cost > p.best.Cost+ambiguityMargin {
+		return
+	}
+	for _, join := range p.findJoins(step, p.trigger, state.time) {
+		p.parseCall(Execution{Step: step, InParallel: state.inParallel, SendTime: state.time, Messages: []*profile.Message{join}}, state, next)
+	}
+}
+
 // parseFanout matches a step with messages to distinct receivers, starting at index first.
 func (p *parser) parseFanout(step *model.Step, first int, state thread, next func(thread)) {
 	var indexes []int
@@ -91,7 +102,9 @@ func (p *parser) consumeMessages(step *model.Step, indexes []int, state thread, 
 		state.cost += anomalyCost / 2
 	}
 	execution.Delay = execution.SendTime - state.time
-	state.cost += p.statistics.scoreDelay(step, execution.Delay)
+	if execution.Messages[0].Shared == nil {
+		state.cost += p.statistics.scoreDelay(step, execution.Delay)
+	}
 	if execution.Delay < 0 {
 		state.cost += anomalyCost
 	}

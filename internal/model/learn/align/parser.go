@@ -24,6 +24,7 @@ type parser struct {
 	environment *Environment
 	rule        *model.Rule
 	statistics  statistics
+	findJoins   JoinFinder
 	order       branchOrder
 
 	trigger     *profile.Message
@@ -102,6 +103,7 @@ func (p *parser) parseSteps(steps []model.Step, state thread, next func(thread))
 		p.popExecution()
 	default:
 		p.parseMessage(step, state, parseRest)
+		p.parseJoins(step, state, parseRest)
 	}
 	if p.truncatable && (p.unusedCount == 0 || state.inParallel) {
 		state.stopped, state.cost = true, state.cost+anomalyCost

@@ -127,7 +127,7 @@ func (e *timeoutEvidence) addCall(call *profile.Message, later []*profile.Messag
 			return
 		}
 		key, offset := computeSignature(message), message.SendTime-call.SendTime
-		if first, found := e.firstOverlaps[key]; !found || offset < first {
+		if first, found := e.firstOverlaps[key]; call.Reply != nil && (!found || offset < first) {
 			e.firstOverlaps[key] = offset
 		}
 		if idle := message.SendTime - previousEvents[index]; idle >= max(timeoutResolution, offset/8) {

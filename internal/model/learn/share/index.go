@@ -16,27 +16,30 @@ const maxScannedCalls = 64
 // Index holds the calls of a profile that other activations could share. It is safe for concurrent use.
 type Index struct {
 	calls   map[callGroup][]*profile.Message // by send time
-	targets map[Target]*targetSummary
+	targets map[target]*targetSummary
 	// byClass holds the targets of each sending class. It is false for one that an activation sends to several
 	// receivers, since a fanout is not shared.
-	byClass map[string]map[Target]bool
+	byClass map[string]map[target]bool
 }
 
 type callGroup struct {
 	sender *profile.Endpoint
-	target Target
+	target target
 }
 
 type targetSummary struct {
 	fields []string
-	// typicalLag is the median time from the end of a call to the next send of its activation.
-	typicalLag int64
+	// maxLag is the usual limit of the time from the end of a call to the next send of its activation.
+	maxLag int64
 }
+
+// minLag is the least targetSummary.maxLag, in nanoseconds.
+const minLag = 200_000
 
 // NewIndex indexes the messages of a profile.
 func NewIndex(messages []*profile.Message) *Index {
-	x := &Index{map[callGroup][]*profile.Message{}, map[Target]*targetSummary{}, map[string]map[Target]bool{}}
-	lags := map[Target][]int64{}
+	x := &Index{map[callGroup][]*profile.Message{}, map[target]*targetSummary{}, map[string]map[target]bool{}}
+	lags := map[target][]int64{}
 	for _, trigger := range messages {
 		for index, call := range trigger.Children {
 			if call.Kind != wire.KindCall {
@@ -51,59 +54,59 @@ func NewIndex(messages []*profile.Message) *Index {
 	for _, calls := range x.calls {
 		slices.SortStableFunc(calls, func(a, b *profile.Message) int { return cmp.Compare(a.SendTime, b.SendTime) })
 	}
-	for target, samples := range lags {
+	for callee, samples := range lags {
 		slices.Sort(samples)
-		x.targets[target].typicalLag = samples[len(samples)/2]
+		x.targets[callee].maxLag = max(minLag, 2*samples[len(samples)*3/4])
 	}
 	return x
 }
 
 // addCall adds a call, which its activation sent after earlier.
 func (x *Index) addCall(call *profile.Message, earlier []*profile.Message) {
-	target, class := getTarget(call), call.From.Class
-	group := callGroup{call.From, target}
+	callee, class := getTarget(call), call.From.Class
+	group := callGroup{call.From, callee}
 	x.calls[group] = append(x.calls[group], call)
-	if x.targets[target] == nil {
-		x.targets[target] = &targetSummary{}
+	if x.targets[callee] == nil {
+		x.targets[callee] = &targetSummary{maxLag: minLag}
 		for _, field := range call.Fields {
-			x.targets[target].fields = append(x.targets[target].fields, field.Name)
+			x.targets[callee].fields = append(x.targets[callee].fields, field.Name)
 		}
 	}
 	if x.byClass[class] == nil {
-		x.byClass[class] = map[Target]bool{}
+		x.byClass[class] = map[target]bool{}
 	}
-	wasShareable, isKnown := x.byClass[class][target]
-	x.byClass[class][target] = (wasShareable || !isKnown) && !slices.ContainsFunc(earlier, func(other *profile.Message) bool {
-		return getTarget(other) == target && other.To != call.To && other.FindEndTime() > call.SendTime
+	wasShareable, isKnown := x.byClass[class][callee]
+	x.byClass[class][callee] = (wasShareable || !isKnown) && !slices.ContainsFunc(earlier, func(other *profile.Message) bool {
+		return getTarget(other) == callee && other.To != call.To && other.FindEndTime() > call.SendTime
 	})
 }
 
-func (x *Index) listTargets(class string) []Target {
+// listTargets returns the targets that a class sends to without fanout.
+func (x *Index) listTargets(class string) []target {
 	targets := slices.SortedFunc(maps.Keys(x.byClass[class]), compareTargets)
-	return slices.DeleteFunc(targets, func(target Target) bool { return !x.byClass[class][target] })
+	return slices.DeleteFunc(targets, func(callee target) bool { return !x.byClass[class][callee] })
 }
 
-// findCandidate returns the call of another activation for which period waits under h, or nil.
-func (x *Index) findCandidate(h hypothesis, period idlePeriod) *profile.Message {
+// listCandidates returns the calls of other activations for which period can wait under h, latest first.
+func (x *Index) listCandidates(h hypothesis, period idlePeriod) (candidates []*profile.Message) {
 	calls := x.calls[callGroup{period.trigger.To, h.target}]
 	first := sort.Search(len(calls), func(index int) bool { return calls[index].SendTime > period.start })
 	isMatch := func(call *profile.Message) bool {
 		return call.Parent != period.next.Parent && (h.keyField == "" || period.hasSeenKey(call, h.keyField))
 	}
 	if h.isBatch {
-		for _, call := range calls[first:min(first+maxScannedCalls, len(calls))] {
-			if isMatch(call) {
-				return call
-			}
+		later := calls[first:min(first+maxScannedCalls, len(calls))]
+		if index := slices.IndexFunc(later, isMatch); index >= 0 {
+			return []*profile.Message{later[index]}
 		}
 		return nil
 	}
 	for _, call := range slices.Backward(calls[max(first-maxScannedCalls, 0):first]) {
 		if end := call.FindEndTime(); (end > period.start || end == 0 && call.Parent.FindLastEventTime() > period.start) && isMatch(call) {
-			return call
+			candidates = append(candidates, call)
 		}
 	}
-	return nil
+	return candidates
 }
 
 // hasSeenKey reports whether the activation received or sent the value of a field of call before the period.
@@ -116,6 +119,6 @@ func (p idlePeriod) hasSeenKey(call *profile.Message, keyField string) bool {
 		return slices.ContainsFunc(message.Fields, func(field profile.Field) bool { return field.Value == key })
 	}
 	return found && (hasKey(p.trigger) || slices.ContainsFunc(p.trigger.Children, func(message *profile.Message) bool {
-		return message.SendTime <= p.start && (hasKey(message) || message.IsAnswered() && hasKey(message.Reply))
+		return message.Shared == nil && message.SendTime <= p.start && (hasKey(message) || message.IsAnswered() && hasKey(message.Reply))
 	}))
 }

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"kilntrace/internal/model/learn/align"
 	"kilntrace/internal/model/learn/learntest"
 	"kilntrace/internal/model/learn/share"
 )
 
 func TestJoins(t *testing.T) {
 	learntest.RunCases(t, "testdata/cases.txt", func(c *learntest.Case) []string {
-		triggers, keyFields := share.NewIndex(c.Messages).AddJoins(c.Triggers, c.Rule.Steps)
+		triggers := share.NewIndex(c.Messages).AddJoins(align.NewEnvironment(c.Messages), c.Rule, c.Triggers)
 		joinCount := 0
 		for _, trigger := range triggers {
 			for _, message := range trigger.Children {
@@ -19,6 +20,6 @@ func TestJoins(t *testing.T) {
 				}
 			}
 		}
-		return []string{fmt.Sprintf("%d joins, key %q", joinCount, keyFields[share.Target{Message: "Ask", Class: "A"}])}
+		return []string{fmt.Sprint(joinCount, " joins")}
 	})
 }
