@@ -47,3 +47,12 @@ func FuzzCorruptLog(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkStoreLog(b *testing.B) {
+	log := openTestLog(b, b.TempDir())
+	for index := uint64(1); b.Loop(); index++ {
+		if err := log.StoreLog(&raft.Log{Index: index, Term: 1, Data: make([]byte, 200)}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
