@@ -51,7 +51,9 @@ func BenchmarkBitFlips(b *testing.B) {
 		testutil.NoError(b, err)
 		data[random.IntN(len(bytes.TrimRight(data, "\x00")))] ^= 1 << random.IntN(8)
 		testutil.NoError(b, os.WriteFile(paths[0], data, 0o600))
-		counts[classifyLog(directory, entryCount)]++
+		copied := b.TempDir() // Close keeps the lock on the metadata file
+		testutil.NoError(b, os.CopyFS(copied, os.DirFS(directory)))
+		counts[classifyLog(copied, entryCount)]++
 	}
 	for outcome, count := range counts {
 		b.ReportMetric(float64(count), outcome)

@@ -105,17 +105,6 @@ func (n *Node) GetCoverageVersion(span timeline.Range, hosts ...string) uint64 {
 // CoverageGeneration returns a number that changes whenever a result of GetCoverageVersion may.
 func (n *Node) CoverageGeneration() uint64 { return n.cluster.GetState().CoverageIndex }
 
-// ListRepeatedRanges returns the time in span that the clock of a selected host passed twice.
-func (n *Node) ListRepeatedRanges(span timeline.Range, isSelected func(host string) bool) (missing []timeline.Missing) {
-	state := n.cluster.GetState()
-	for name := range state.Hosts {
-		if repeated := state.ListRepeated(name, span); len(repeated) > 0 && isSelected(name) {
-			missing = append(missing, repeated...)
-		}
-	}
-	return missing
-}
-
 // OnStored registers a function that is called, and must not block, whenever a new segment is
 // durable on this collector. isFirst says that this collector took it from the agent. Call it before Run.
 func (n *Node) OnStored(observe func(header segment.Header, isFirst bool)) {

@@ -38,8 +38,11 @@ var mutations = map[string]mutation{
 		answer.Traces = answer.Traces[:0:0]
 		for _, t := range byID { answer.Traces = append(answer.Traces, t) }`,
 	},
-	"forget-spool":    {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
-	"damaged-records": {"kilntrace/internal/cluster/store", `byteOrder\.Uint32\(data\[4:\]\)\^offset != crc32\.Checksum\(data\[8:\], checksumTable\)`, `false`},
+	"forget-spool":        {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
+	"other-model-records": {"kilntrace/internal/engine/query", `Decisions, e\.version\)`, `Decisions)`},
+	"stale-records":       {"kilntrace/internal/engine/query", `l\.view\.hasGaps\(l\.ctx, decoded\.spans, decoded\.gaps\)`, `true`},
+	"unversioned-records": {"kilntrace/internal/engine/query", `l\.engine\.computeVersion\(decoded\.spans\) == decoded\.version`, `true`},
+	"damaged-records":     {"kilntrace/internal/cluster/store", `byteOrder\.Uint32\(data\[4:\]\)\^offset != crc32\.Checksum\(data\[8:\], checksumTable\)`, `false`},
 }
 
 // ListMutants returns the names of the deliberate defects.

@@ -75,7 +75,7 @@ func (c *Cluster) start(index int, bootstrap bool) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	node, err := collector.Open(config)
-	if err == nil && c.clients[index] == nil {
+	if err == nil {
 		c.clients[index], err = api.NewClient(config.Listen, config.Identity)
 	}
 	if err == nil && c.options.Attach != nil {

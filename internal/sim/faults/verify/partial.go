@@ -26,20 +26,32 @@ func getMissingRange(missing trace.Missing) timeline.Range {
 	return timeline.Range{Start: int64(missing.Start), End: int64(missing.End)}
 }
 
-// groupMissing returns the ranges of list that do not have the reason excluded.
-func groupMissing(list []trace.Missing, excluded timeline.Reason) hostRanges {
+// groupMissing returns the ranges of list that have none of the excluded reasons.
+func groupMissing(list []trace.Missing, excluded ...timeline.Reason) hostRanges {
 	ranges := hostRanges{}
 	for _, missing := range list {
-		if missing.Reason != string(excluded) {
+		if !slices.Contains(excluded, timeline.Reason(missing.Reason)) {
 			ranges[missing.Host] = append(ranges[missing.Host], getMissingRange(missing))
 		}
 	}
 	return ranges
 }
 
+// listWatermarkTails returns, for each host of which list names unflushed time, all time from the start of the last such range.
+// A query reads nothing there if that range lies above the watermark that it fixed at its start.
+func listWatermarkTails(list []trace.Missing) hostRanges {
+	tails := hostRanges{}
+	for _, missing := range list { // in time order
+		if missing.Reason == string(timeline.NotFlushed) {
+			tails[missing.Host] = []timeline.Range{{Start: int64(missing.Start), End: never}}
+		}
+	}
+	return tails
+}
+
 // checkPartial checks that the partial answer encoded, which names the ranges in missing, names enough.
 func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing, encoded []byte) error {
-	named, unsent := groupMissing(missing, timeline.ClockSkew), hostRanges{} // a skewed range is not absent
+	named, unsent := groupMissing(missing, timeline.ClockSkew, timeline.NotUnderstood), hostRanges{} // those ranges are not absent
 	for host := range c.byHost {
 		sent := c.listRanges(host, func(e *entry) bool { return e.seenAt <= event.Interval.End })
 		unsent[host] = subtractFrom(timeline.Range{End: never}, sent)
@@ -58,7 +70,7 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 		return nil
 	}
 	omitted := findNeeded(expected, subtractByHost(unsent, named))
-	return c.checkDependenciesNamed(ctx, o, event, omitted, named, unsent)
+	return c.checkDependenciesNamed(ctx, o, event, omitted, [][]hostRanges{{unsent, named}, {unsent, named, listWatermarkTails(missing)}})
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
@@ -75,9 +87,9 @@ func (c *checker) checkNamedRanges(event history.Query, list []trace.Missing) {
 // mayNameAcknowledged reports whether a fault allows the answer to event to name acknowledged data in missing.
 func (c *checker) mayNameAcknowledged(event history.Query, missing trace.Missing) bool {
 	switch timeline.Reason(missing.Reason) {
-	case timeline.NotCaptured:
+	case timeline.NotCaptured, timeline.Expired:
 		return false
-	case timeline.ClockSkew:
+	case timeline.ClockSkew, timeline.NotUnderstood: // above the skew limit, a host can seem to lack its peers' traffic
 		nearby := timeline.Range{Start: int64(missing.Start) - maxInjectedSkew, End: int64(missing.End) + maxInjectedSkew}
 		return slices.ContainsFunc(c.listFaults(nearby), func(fault history.Fault) bool { return fault.ExceedsSkew })
 	default:
@@ -106,19 +118,22 @@ func (c *checker) areEpochsRegistered(deadline int64) bool {
 	return !slices.Contains(slices.Collect(maps.Values(isRegistered)), false)
 }
 
-// checkDependenciesNamed checks that the answer names each unsent range that it needs. The oracle needs
-// omitted if it has all that was sent. A named range may have arrived too late for the query, so a range
-// counts only if the oracle also needs it without the named ones.
-func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, omitted, named, unsent hostRanges) error {
+// checkDependenciesNamed checks that the answer names each unsent range that it needs. The oracle needs omitted if it has
+// all that was sent. The query may have seen less, so a range counts only if the oracle also needs it in each of views,
+// which are the masks that the query may have had.
+func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, omitted hostRanges, views [][]hostRanges) error {
 	c.report.Counts["answers partial and recomputed"]++
-	if len(omitted) == 0 {
-		return nil
+	for _, masks := range views {
+		if len(omitted) == 0 {
+			return nil
+		}
+		recomputed, err := o.explainWithout(ctx, event.Query, masks...)
+		if err != nil {
+			return err
+		}
+		omitted = findNeeded(recomputed, omitted)
 	}
-	withoutNamed, err := o.explainWithout(ctx, event.Query, unsent, named)
-	if err != nil {
-		return err
-	}
-	if omitted = findNeeded(withoutNamed, omitted); len(omitted) > 0 {
+	if len(omitted) > 0 {
 		host := slices.Min(slices.Collect(maps.Keys(omitted)))
 		c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
 			describeQuery(event), formatRange(omitted[host][0]), host)
