@@ -15,8 +15,8 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-// BenchmarkReadTiles derives every tile of every host from frames in memory: the host's own messages
-// (tap), and its events after recovery and pairing (observation).
+// BenchmarkReadTiles derives every tile of every host from frames in memory: the host's own messages (tap), its events
+// after recovery and pairing (observation), those and their deltas (encode), and the events from the deltas (apply).
 func BenchmarkReadTiles(b *testing.B) {
 	w := workloadtest.OpenOrSimulate(b, *workloadFlag, scenario.Options{HostCount: 40, Seed: 1})
 	site, coverage := w.Model.Deployment, getCoverage(b, w)
@@ -39,20 +39,48 @@ func BenchmarkReadTiles(b *testing.B) {
 		return w.Captures.ReadWindow(b.Context(), name, span)
 	})
 	observer := observe.NewObserver(w.Model)
-	for _, name := range []string{"tap", "observation"} {
-		b.Run(name, func(b *testing.B) {
+	deltas := map[deployment.HostIndex]map[timeline.Tile][]byte{}
+	stages := []struct {
+		name     string
+		readTile func(store observe.Store, key observe.Key)
+	}{
+		{"tap", func(store observe.Store, key observe.Key) {
+			requireValue(observer.ReadTap(store, key.Host, key.Tile))(b)
+		}},
+		{"observation", func(store observe.Store, key observe.Key) {
+			requireValue(observer.ReadObservation(store, key.Host, key.Tile))(b)
+		}},
+		{"encode", func(store observe.Store, key observe.Key) {
+			if deltas[key.Host] == nil {
+				deltas[key.Host] = map[timeline.Tile][]byte{}
+			}
+			deltas[key.Host][key.Tile] = requireValue(observer.EncodeDelta(store, key.Host, key.Tile))(b)
+		}},
+		{"apply", func(store observe.Store, key observe.Key) {
+			stored := uncachedObservationStore{store, key.Tile, deltas[key.Host][key.Tile]}
+			requireValue(observer.ReadObservation(stored, key.Host, key.Tile))(b)
+		}},
+	}
+	for _, stage := range stages {
+		b.Run(stage.name, func(b *testing.B) {
 			b.ReportAllocs()
+			var counts exchangeCounts
 			for b.Loop() {
-				store := observe.NewMemoryStore(b.Context(), observer, source)
+				counts = exchangeCounts{}
+				store := countingStore{MemoryStore: observe.NewMemoryStore(b.Context(), observer, source), counts: &counts}
 				for _, key := range keys {
-					if name == "tap" {
-						requireValue(observer.ReadTap(store, key.Host, key.Tile))(b)
-					} else {
-						requireValue(observer.ReadObservation(store, key.Host, key.Tile))(b)
-					}
+					stage.readTile(store, key)
 				}
 			}
-			capturetest.ReportPacketRate(b, packetCount)
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*packetCount), "ns/packet")
+			b.ReportMetric(float64(counts.requestCount)/float64(len(keys)), "exchanges/tile")
+			b.ReportMetric(float64(counts.batchCount)/float64(len(keys)), "batches/tile")
+			if size := 0; stage.name == "encode" {
+				for _, key := range keys {
+					size += len(deltas[key.Host][key.Tile])
+				}
+				b.ReportMetric(float64(size)/float64(len(keys)), "B/tile")
+			}
 		})
 	}
 }

@@ -21,16 +21,20 @@ import (
 
 var workloadFlag = flag.String("workload", "", "directory of a workload for the benchmarks")
 
-// countingStore counts the reads of peers, and passes each through the encoding for other nodes.
+type exchangeCounts struct{ requestCount, batchCount int }
+
+// countingStore counts the reads of peers. If isRemote is set, it passes each through the encoding for other nodes.
 type countingStore struct {
 	*observe.MemoryStore
-	exchangeCount *int
+	counts   *exchangeCounts
+	isRemote bool
 }
 
 func (s countingStore) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
-	*s.exchangeCount += len(requests)
+	s.counts.requestCount += len(requests)
+	s.counts.batchCount++
 	exchanges, err := s.MemoryStore.ReadExchanges(requests)
-	for i := 0; i < len(exchanges) && err == nil; i++ {
+	for i := 0; i < len(exchanges) && err == nil && s.isRemote; i++ {
 		data, _ := exchanges[i].MarshalBinary()
 		exchanges[i] = &decode.Packets{}
 		err = exchanges[i].UnmarshalBinary(data)
@@ -76,18 +80,18 @@ func getCoverage(t testing.TB, w *workloadtest.Workload) timeline.Range {
 
 func auditWorkload(t *testing.T, w *workloadtest.Workload) *audit {
 	m, source, coverage := w.Model, w.Captures, getCoverage(t, w)
-	exchangeCount := 0
+	var counts exchangeCounts
 	a := &audit{
 		T: t, model: m, observer: observe.NewObserver(m), span: coverage.Widen(-int64(time.Second)),
 		events: map[eventKey]*wire.Event{}, lost: map[deployment.HostIndex][]*wire.Event{}, totals: map[string]int{}, errors: map[string]int{},
 	}
-	a.store = countingStore{observe.NewMemoryStore(t.Context(), a.observer, source), &exchangeCount}
+	a.store = countingStore{observe.NewMemoryStore(t.Context(), a.observer, source), &counts, true}
 	for host := range m.Deployment.Hosts {
 		for tile := timeline.TileAt(coverage.Start); tile <= timeline.TileAt(coverage.End) && m.Deployment.Hosts[host].IsCaptured(); tile++ {
 			a.addObservation(deployment.HostIndex(host), tile)
 		}
 	}
-	a.totals["peer reads"] = exchangeCount
+	a.totals["peer reads"] = counts.requestCount
 	expected := requireValue(truth.Load(filepath.Join(w.Directory, "truth.jsonl")))(t)
 	a.checkEvents(expected.Flows)
 	for _, trace := range expected.Traces {
