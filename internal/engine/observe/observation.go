@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"time"
+	"unsafe"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -18,11 +19,18 @@ const neighbourhood = int64(350 * time.Millisecond)
 // indexedObservation is the result of the last stage.
 type indexedObservation struct {
 	wire.Observation
-	replies replyIndex
-	losses  lossOutline
+	replies      replyIndex
+	losses       lossOutline
+	sharesEvents bool // with the message stage
 }
 
-func (o *indexedObservation) Size() int { return o.Observation.Size() + 4*len(o.replies) }
+// Size leaves out the events that the message stage counts.
+func (o *indexedObservation) Size() int {
+	if o.sharesEvents {
+		return int(unsafe.Sizeof(*o)) + 4*len(o.replies)
+	}
+	return o.Observation.Size() + 4*len(o.replies)
+}
 
 func (o *indexedObservation) findReply(call *wire.Event) *wire.Event {
 	return o.replies.findReply(o.Events, call)
@@ -51,7 +59,9 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		})
 		events = slices.Insert(events, index, event)
 	}
-	observation := &indexedObservation{wire.Observation{Events: events}, newReplyIndex(events), r.outlineLosses(tile)}
+	observation := &indexedObservation{Observation: wire.Observation{Events: events}, replies: newReplyIndex(events), losses: r.outlineLosses(tile)}
+	decoded := r.readMessages(tile).Events
+	observation.sharesEvents = len(events) > 0 && len(decoded) > 0 && &events[0] == &decoded[0]
 	observation.PossibleLoss = r.listPossibleLoss(tile)
 	if r.hasRaSTA {
 		cause := r.diagnoseSilence(tile)

@@ -85,7 +85,12 @@ type Screen struct {
 
 func (s Screen) matchesFailure(failure failureSummary) bool {
 	return (s.Type == wire.UnknownType || s.Type == failure.messageType) &&
-		(s.Component == deployment.UnknownComponent || s.Component == failure.from || s.Component == failure.to)
+		(s.matchesComponent(failure.from) || s.matchesComponent(failure.to))
+}
+
+// matchesComponent holds for an unknown sender or receiver too, since inference may identify it.
+func (s Screen) matchesComponent(component deployment.ComponentIndex) bool {
+	return s.Component == deployment.UnknownComponent || component == deployment.UnknownComponent || component == s.Component
 }
 
 // ScreenTile reports whether host can have captured a message in span, which lies in one tile, that matches screen. It
@@ -102,7 +107,7 @@ func (o *Observer) ScreenTile(store Store, host deployment.HostIndex, span timel
 		return true, nil, nil
 	}
 	if screen.Type != wire.UnknownType && !slices.Contains(decoded.types, screen.Type) ||
-		screen.Component != deployment.UnknownComponent && !slices.Contains(decoded.components, screen.Component) || len(decoded.types) == 0 {
+		!slices.ContainsFunc(decoded.components, screen.matchesComponent) {
 		return false, decoded.tapMissing, nil
 	}
 	first, last := getTilePart(span.Start), getTilePart(min(span.End, tile.Range().End)-1)
