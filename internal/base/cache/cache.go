@@ -28,9 +28,15 @@ type Cache[Key comparable, Value Sized] struct {
 	capacity int64
 
 	mutex      sync.Mutex
-	values     *simplelru.LRU[Key, Value]
+	values     *simplelru.LRU[Key, *entry[Value]]
 	flights    map[flightKey[Key]]*flight[Value]
 	statistics Statistics
+	period     int // the number of calls of RemoveIdle
+}
+
+type entry[Value any] struct {
+	value  Value
+	usedIn int // the period of the latest use
 }
 
 // Loader supplies the values of one caller of Cache.Load.
@@ -59,7 +65,7 @@ type flight[Value any] struct {
 func New[Key comparable, Value Sized](capacity int64) *Cache[Key, Value] {
 	c := &Cache[Key, Value]{capacity: capacity, flights: map[flightKey[Key]]*flight[Value]{}}
 	// NewLRU fails only for a count below 1.
-	c.values, _ = simplelru.NewLRU(math.MaxInt, func(_ Key, value Value) { c.statistics.Size -= int64(value.Size()) })
+	c.values, _ = simplelru.NewLRU(math.MaxInt, func(_ Key, evicted *entry[Value]) { c.statistics.Size -= int64(evicted.value.Size()) })
 	return c
 }
 
@@ -67,11 +73,18 @@ func New[Key comparable, Value Sized](capacity int64) *Cache[Key, Value] {
 func (c *Cache[Key, Value]) Get(key Key) (value Value, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	value, found = c.values.Get(key)
-	if found {
-		c.statistics.HitCount++
+	return c.findValue(key)
+}
+
+// findValue requires the mutex.
+func (c *Cache[Key, Value]) findValue(key Key) (value Value, found bool) {
+	cached, found := c.values.Get(key)
+	if !found {
+		return value, false
 	}
-	return value, found
+	c.statistics.HitCount++
+	cached.usedIn = c.period
+	return cached.value, true
 }
 
 // Add stores value under key.
@@ -80,18 +93,24 @@ func (c *Cache[Key, Value]) Add(key Key, value Value) {
 	defer c.mutex.Unlock()
 	c.statistics.MissCount++
 	c.values.Remove(key)
-	c.values.Add(key, value)
+	c.values.Add(key, &entry[Value]{value, c.period})
 	c.statistics.Size += int64(value.Size())
 	for c.statistics.Size > c.capacity {
 		c.values.RemoveOldest()
 	}
 }
 
-// Remove deletes the value of key.
-func (c *Cache[Key, Value]) Remove(key Key) {
+// RemoveIdle ends a period, and deletes the values that were not used in the last periodCount.
+func (c *Cache[Key, Value]) RemoveIdle(periodCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.values.Remove(key)
+	c.period++
+	for {
+		if _, oldest, found := c.values.GetOldest(); !found || oldest.usedIn >= c.period-periodCount {
+			return
+		}
+		c.values.RemoveOldest()
+	}
 }
 
 // Load returns the cached value of key if it is valid, and otherwise computes it.
@@ -128,8 +147,7 @@ func (c *Cache[Key, Value]) Load(ctx context.Context, key Key, loader Loader[Val
 func (c *Cache[Key, Value]) findOrStart(id flightKey[Key], rejected *Value) (value Value, current *flight[Value], isOwner bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if cached, found := c.values.Get(id.key); found && (rejected == nil || cached != *rejected) {
-		c.statistics.HitCount++
+	if cached, found := c.findValue(id.key); found && (rejected == nil || cached != *rejected) {
 		return cached, nil, false
 	}
 	if current = c.flights[id]; current != nil {

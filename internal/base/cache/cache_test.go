@@ -98,3 +98,16 @@ func TestLoadDoesNotWaitForAnotherGroup(t *testing.T) {
 		t.Errorf("value %d and error %v, expected 5", value, err)
 	}
 }
+
+func TestRemoveIdleKeepsTheValuesInUse(t *testing.T) {
+	c := New[string, block](100)
+	c.Add("idle", 1)
+	c.Add("used", 2)
+	for period, expectedSize := range []int64{3, 3, 2, 2} {
+		c.Get("used")
+		c.RemoveIdle(2)
+		if size := c.Statistics().Size; size != expectedSize {
+			t.Errorf("after period %d the size is %d, expected %d", period, size, expectedSize)
+		}
+	}
+}

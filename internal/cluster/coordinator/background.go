@@ -13,8 +13,12 @@ import (
 	"kilntrace/internal/engine/query"
 )
 
-// modelPollInterval is how soon after its publication a model is compiled.
-const modelPollInterval = 250 * time.Millisecond
+const (
+	// maintenanceInterval is how soon after its publication a model is compiled.
+	maintenanceInterval = 250 * time.Millisecond
+	// maxIdleTime is how long an unused tile stays in memory while passes run. They read few tiles that are older.
+	maxIdleTime = 3500 * time.Millisecond
+)
 
 // OnSlot registers a handler for each slot that this collector presolves. Call it before Run.
 func (c *Coordinator) OnSlot(handle presolve.SlotHandler) {
@@ -28,8 +32,11 @@ func (c *Coordinator) Run(ctx context.Context) {
 	if c.options.Presolves {
 		presolving.Go(func() { c.presolver.Run(ctx) })
 	}
-	for wait.Sleep(ctx, modelPollInterval) {
+	for wait.Sleep(ctx, maintenanceInterval) {
 		_, _ = c.FindEngine("", time.Now().UnixNano()) // a query returns the same error
+		if c.presolver.HasLiveHosts() {
+			c.resources.ReleaseIdleTiles(int(maxIdleTime / maintenanceInterval))
+		}
 	}
 }
 

@@ -39,11 +39,18 @@ type Resources struct {
 func NewResources(cacheSize, maxSteps int64) *Resources {
 	return &Resources{
 		Scheduler: schedule.New(runtime.GOMAXPROCS(0)),
-		stages:    cache.New[resultKey, *result](cacheSize * 9 / 16),
-		solutions: cache.New[resultKey, *result](cacheSize * 6 / 16),
+		stages:    cache.New[resultKey, *result](cacheSize * 10 / 16),
+		solutions: cache.New[resultKey, *result](cacheSize * 5 / 16),
 		records:   cache.New[resultKey, *result](cacheSize / 16),
 		maxSteps:  maxSteps,
 	}
+}
+
+// ReleaseIdleTiles ends a period, and drops the decoded and solved tiles that were not used in the last periodCount.
+// Where records make them cheap to restore, marking them in each garbage collection costs more.
+func (r *Resources) ReleaseIdleTiles(periodCount int) {
+	r.stages.RemoveIdle(periodCount)
+	r.solutions.RemoveIdle(periodCount)
 }
 
 // CacheStatistics describes the cache of derived tiles.

@@ -17,6 +17,8 @@ type solvedTile struct {
 	missing, optionalMissing []timeline.Missing
 }
 
+func (t *solvedTile) Size() int { return t.Solution.Size() + t.observation.Size() }
+
 func (r *hostReader) getSolutionKey(tile timeline.Tile) resultKey {
 	return resultKey{engine: r.engine, Key: observe.Key{Host: r.host, Tile: tile}, kind: solutionResult}
 }

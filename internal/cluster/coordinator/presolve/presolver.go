@@ -69,6 +69,9 @@ func (p *Presolver) Run(ctx context.Context) {
 	loops.Wait()
 }
 
+// HasLiveHosts reports whether any pass is running.
+func (p *Presolver) HasLiveHosts() bool { return len(p.latest.Load().watermarks) > 0 }
+
 func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, column query.Column) error {
 	err := session.StoreSlot(ctx, host, slot, column)
 	if err == nil {
