@@ -121,7 +121,7 @@ func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIn
 	return func(yield func(candidate, []candidate) bool) {
 		start, end := 0, 0
 		for index, leader := range target.candidates {
-			if leader.to != firstPeer || w.Events[leader.event].Next != assign.None {
+			if leader.to != firstPeer || w.Events[leader.event].Next != assign.None || w.Events[leader.event].isAmbiguous {
 				continue
 			}
 			for target.candidates[start].time < leader.time-radius {
@@ -144,7 +144,7 @@ func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIn
 
 func (w *Window) canJoin(fanouts []program.Sender, leader, other candidate) bool {
 	event := &w.Events[other.event]
-	return !event.IsFollower && event.Next == assign.None && w.shareFields(fanouts[0].Bindings, leader.event, other.event)
+	return !event.IsFollower && !event.isAmbiguous && event.Next == assign.None && w.shareFields(fanouts[0].Bindings, leader.event, other.event)
 }
 
 // linkBurst makes members a burst with the first as its leader, unless the outcome of one is uncertain.

@@ -27,6 +27,8 @@ type Event struct {
 	// Next is the next message of the burst that the event belongs to, or assign.None.
 	Next       int32
 	IsFollower bool
+	// isAmbiguous: several streams hold the event, so it is in no burst.
+	isAmbiguous bool
 	// isSuccess: the message is no failure, and is known to have arrived.
 	isSuccess   bool
 	messageType wire.TypeIndex
@@ -152,7 +154,7 @@ func (w *Window) addToStreams(event *Event, index int32) {
 		target := &w.streams[streamIndex]
 		target.candidates = append(target.candidates, candidate{event.Time, index, to, makeValueFilter(source)})
 		target.maxUncertainty = max(target.maxUncertainty, event.Uncertainty)
-		event.Stream = int32(streamIndex)
+		event.Stream, event.isAmbiguous = int32(streamIndex), event.Stream >= 0
 		if source.Failure {
 			target.lastFailure = event.Time
 		}
