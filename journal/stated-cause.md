@@ -22,6 +22,17 @@ Tuning seeds: 1 and 2 of all 16 scenarios with both applications at 30 hosts, an
 the solver's sum, 16 of 6,935 causes stated at 0.99 or more were wrong there, all by errors within one run. In `controller-death`, 526 of 741 causes
 were stated at 0.99 or more, and one of them was wrong.
 
+### Origins that no packet supports
+
+Seeds 3 to 6 of eight scenarios gave 0.79% wrong among the confident causes, and 10% on one random application with tap loss. In most of them a
+late or unanswered wire call had gone to another run. The run that lacked it explained its long wait by a hidden timeout, or by a failure of its own, and had
+no alternative to weigh. The solver's sum cannot see that, so stitching bounds such origins.
+
+| On the ten worst workloads, which are also those that it was tuned on | Confident causes | Wrong among them |
+|---|--:|--:|
+| Without the bounds | 58.8% | 1.22% |
+| With them | 57.3% | 0.24% |
+
 ## The request behind a failure
 
 A lock's holder, a breaker's openers and the call ahead in a queue are all on the host of the failure.

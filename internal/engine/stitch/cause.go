@@ -88,7 +88,7 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 		risks.addPath(chain[0])
 		risks.addPath(origin)
 	}
-	confidence := t.combineRisks(risks)
+	confidence := min(t.combineRisks(risks), t.estimateSupport(chain))
 	if t.mayHideCause(origin) {
 		confidence *= conflictConfidence
 	}

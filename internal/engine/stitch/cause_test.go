@@ -251,3 +251,39 @@ func TestUndescribedReplyIsThePresumedCause(t *testing.T) {
 		t.Errorf("cause %s with candidates %s, expected s3 with %s", refusal.Cause, actual, expected)
 	}
 }
+
+func TestOriginWithoutSupportingPacketIsNotConfident(t *testing.T) {
+	for name, test := range map[string]struct {
+		addOrigin func(*fixture, *testRun) (cause int, stall int64)
+		expected  float64
+	}{
+		"hidden timeout": {func(f *fixture, run *testRun) (int, int64) {
+			run.addStep(0, f.newMessage(alpha, alpha, requestType)).TimedOut = true
+			return 1, 0
+		}, unsupportedConfidence},
+		"observed timeout": {func(f *fixture, run *testRun) (int, int64) {
+			run.addStep(0, f.newMessage(alpha, desk, requestType)).TimedOut = true
+			return 1, 0
+		}, 1},
+		"observed timeout beside a hidden failure": {func(f *fixture, run *testRun) (int, int64) {
+			run.addStep(0, f.newMessage(alpha, desk, requestType)).TimedOut = true
+			run.addStep(0, f.newMessage(alpha, alpha, requestType))
+			run.addStep(2, f.newMessage(alpha, alpha, refusedType))
+			return 1, 0
+		}, unsupportedConfidence},
+		"unexplained wait after a call": {func(f *fixture, run *testRun) (int, int64) {
+			run.addStep(0, f.newMessage(alpha, desk, requestType))
+			return infer.NoStep, 1e8
+		}, stalledConfidence},
+	} {
+		f := newFixture()
+		run := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
+		cause, stall := test.addOrigin(f, run)
+		refusal := run.addStep(0, f.newMessage(alpha, desk, refusedType))
+		refusal.Cause, refusal.Stall = cause, stall
+		steps := f.stitchAll(t)[0].Steps
+		if actual := steps[len(steps)-1].CauseConfidence; actual != test.expected {
+			t.Errorf("%s: confidence %v, expected %v", name, actual, test.expected)
+		}
+	}
+}

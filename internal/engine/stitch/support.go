@@ -1,0 +1,69 @@
+package stitch
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model/wire"
+)
+
+// The solver weighs the explanations that its search found. Where it gave a message to the wrong run, the true
+// explanation is not among them, and the run makes up for that with a hidden timeout or an unexplained wait. These
+// bounds apply to such origins, which no packet supports; journal/stated-cause.md has the error rates.
+const (
+	// unsupportedConfidence is the most for a hidden timeout, or for the order of two failures of which one is hidden.
+	unsupportedConfidence = 0.95
+	// stalledConfidence is the most for a failure that originates after a wait which no rule explains.
+	stalledConfidence = 0.5
+)
+
+// estimateSupport returns the most that may be stated for chain, given the packets of the runs that it passes.
+func (t *tree) estimateSupport(chain []*node) float64 {
+	origin := chain[len(chain)-1]
+	switch sender := origin.sender; {
+	case sender == nil:
+	case sender.Failure && sender.Stall > 0 && sender.SharedCause == nil && sender.vertex.hasCallBefore(sender.index):
+		return stalledConfidence
+	case sender.TimedOut && origin.isHidden() && !t.hasLateDescendant(origin):
+		return unsupportedConfidence
+	}
+	for index, n := range chain {
+		if entersRun(chain, index) && t.hasUnorderedFailures(n.sender.vertex, chain) {
+			return unsupportedConfidence
+		}
+	}
+	return 1
+}
+
+// hasCallBefore reports whether the run made a call before the step at index, whose timeout could explain a wait.
+func (v *vertex) hasCallBefore(index int) bool {
+	return index > 1 && slices.ContainsFunc(v.ends[1:index], func(earlier end) bool { return earlier.Kind == wire.KindCall })
+}
+
+// hasLateDescendant reports whether a packet shows that the callee of call was still at work after its timeout.
+func (t *tree) hasLateDescendant(call *node) bool {
+	deadline := t.findDeadline(call)
+	return slices.ContainsFunc(t.nodes, func(n *node) bool {
+		return n.isObserved() && n.isSentWithin(call) && (n.times.Send > deadline || n.reply != nil && n.reply.times.Receive > deadline)
+	})
+}
+
+// hasUnorderedFailures reports whether v has an origin outside chain, and either that or the one in chain is hidden.
+func (t *tree) hasUnorderedFailures(v *vertex, chain []*node) bool {
+	var hasOther, hasHidden bool
+	for index := range v.ends {
+		if current := &v.ends[index]; current.HasFailed() && current.Cause == infer.NoStep && !current.Recovered && v.root == t.root {
+			n := t.getStepNode(current, index)
+			hasOther = hasOther || n != nil && !slices.Contains(chain, n) && !n.descendsFrom(chain[len(chain)-1])
+			hasHidden = hasHidden || current.Event == nil
+		}
+	}
+	return hasOther && hasHidden
+}
+
+func (n *node) descendsFrom(ancestor *node) bool {
+	for n != nil && n != ancestor {
+		n = n.parent
+	}
+	return n != nil
+}
