@@ -17,6 +17,8 @@ type Tap struct {
 	Signals []Signal
 	// Missing lists the absent coverage on which the other fields depend. The reader of the packets sets it.
 	Missing []timeline.Missing
+	// ContextFlows lists, by Connection.Flow, the connections for which DecodeAlone may give other events.
+	ContextFlows []wire.Flow
 	// Causes says, sorted, why application traffic of the tile is not in Events.
 	Causes []string
 	// UnitCounts counts, by description, the units of the layers below the messages, such as RaSTA PDUs.

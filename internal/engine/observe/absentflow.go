@@ -121,8 +121,30 @@ func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, flow wire.Flow, i
 }
 
 // isAlwaysAbsent reports whether the host's tap has missed packets of kind in minSeparateLosses bursts since it last
-// captured one.
+// captured one, and holds none that clock skew could make their copies.
 func (r *repair) isAlwaysAbsent(kind trafficKind) bool {
+	const radius = maxSkewTiles + 2
+	for tile := r.tile - 2; tile >= r.tile-radius; tile-- {
+		if r.hasTrafficKind(kind, tile) {
+			return false
+		}
+	}
+	if !r.isRepeatedlyMissed(kind) {
+		return false
+	}
+	coveredCount := timeline.Tile(0)
+	for tile := r.tile - radius; tile <= r.tile+radius; tile++ { // only this waits for coverage
+		if r.hasTrafficKind(kind, tile) {
+			return false
+		}
+		if !r.isUncovered(tile) {
+			coveredCount++
+		}
+	}
+	return coveredCount > maxSkewTiles
+}
+
+func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 	tap := r.getPeerTap(kind.peer)
 	var missedTimes []int64
 	first, end := r.tile-1, r.tile+2

@@ -198,6 +198,8 @@ var accidents = map[string]func(s *site){
 			return frame.Time%int64(700*time.Millisecond) > int64(80*time.Millisecond)
 		}, 0)
 	},
+	"a clock 1.9 s ahead":  func(s *site) { s.shiftClock(0, 1900*time.Millisecond) },
+	"a clock 1.9 s behind": func(s *site) { s.shiftClock(0, -1900*time.Millisecond) },
 	"an idle site": func(s *site) {
 		s.changeFrames(func(frame *packet.Frame) bool { return hasPort(frame, 514) }, s.listCapturedHosts()...)
 	},
