@@ -58,6 +58,7 @@ func (c *connectionDecoder) addAttempt() {
 
 // addConnectionError adds an event with the kind, the components, the call id and the sequence of message.
 func (c *connectionDecoder) addConnectionError(message wire.Message, direction Direction, outcome wire.ConnectionError, when arrival) {
+	c.addContextFlow()
 	event := c.addEvent(direction, message.ID.Sequence, 0, when)
 	event.ID.Ordinal, event.ConnectionError = wire.ConnectionErrorOrdinal, outcome
 	event.Kind, event.Failure = message.Kind, message.Kind == wire.KindReply

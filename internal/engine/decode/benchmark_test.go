@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"flag"
 	"testing"
+	"unsafe"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/capture/capturetest"
 	"kilntrace/internal/packets/segment"
@@ -93,6 +95,35 @@ func BenchmarkStages(b *testing.B) {
 	})
 	measureStage("verify-segment", func(s *sampleTile) (int, error) { return 0, segment.Verify(s.stored.Segments[0]) })
 	measureStage("decode", func(s *sampleTile) (int, error) { return decoder.DecodeTile(s.host, s.tile, s.read).Size(), nil })
+	measureStage("decode-alone", func(s *sampleTile) (int, error) {
+		return wire.MeasureEvents(decoder.DecodeAlone(s.host, s.tile, s.packets)), nil
+	})
+	// The next two stages decode packets that are still in the processor's cache, as the product does.
+	parseSegment := func(s *sampleTile) (*decode.Packets, error) {
+		window, err := s.stored.Decode()
+		packets, parseErr := decoder.ParseWindow(s.host, window)
+		return packets, cmp.Or(err, parseErr)
+	}
+	var previous *decode.Packets
+	measureStage("segment-to-events", func(s *sampleTile) (int, error) {
+		packets, err := parseSegment(s)
+		tap := decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *decode.Packets {
+			switch other := s.read(tile); {
+			case tile == s.tile:
+				return packets
+			case tile == s.tile-1 && other.PacketCount > 0:
+				return previous
+			default:
+				return other
+			}
+		})
+		previous = packets
+		return len(tap.Events) * int(unsafe.Sizeof(wire.Event{})), err
+	})
+	measureStage("segment-to-events-alone", func(s *sampleTile) (int, error) {
+		packets, err := parseSegment(s)
+		return len(decoder.DecodeAlone(s.host, s.tile, packets)) * int(unsafe.Sizeof(wire.Event{})), err
+	})
 	b.Run("lookback", func(b *testing.B) { reportLookback(b, decoder, samples) })
 	measureStage("find-holes", func(s *sampleTile) (int, error) {
 		return (&decode.Tap{Holes: decode.FindHoles(s.tile, s.read)}).Size(), nil
@@ -113,15 +144,15 @@ func transferExchanges(s *sampleTile) (size int, err error) {
 }
 
 // reportLookback reports how many packets DecodeTile reads from beyond the recent tiles, which a pass in time
-// order must parse again.
+// order must parse again, and how many packets lie in Tap.ContextFlows.
 func reportLookback(b *testing.B, decoder *decode.Decoder, samples []sampleTile) {
 	const recentTileCount = 5
-	var packetCount, oldPacketCount, oldTileCount int
+	var packetCount, oldPacketCount, oldTileCount, contextCount int
 	for b.Loop() {
-		packetCount, oldPacketCount, oldTileCount = 0, 0, 0
+		packetCount, oldPacketCount, oldTileCount, contextCount = 0, 0, 0, 0
 		for _, s := range samples {
 			isRead := map[timeline.Tile]bool{}
-			decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *decode.Packets {
+			tap := decoder.DecodeTile(s.host, s.tile, func(tile timeline.Tile) *decode.Packets {
 				if tile < s.tile-recentTileCount && !isRead[tile] {
 					isRead[tile] = true
 					oldPacketCount += s.read(tile).PacketCount
@@ -130,8 +161,13 @@ func reportLookback(b *testing.B, decoder *decode.Decoder, samples []sampleTile)
 			})
 			packetCount += s.packets.PacketCount
 			oldTileCount += len(isRead)
+			for _, flow := range tap.ContextFlows {
+				segments := s.packets.FindConnection(flow).Segments
+				contextCount += len(segments[decode.Inbound]) + len(segments[decode.Outbound])
+			}
 		}
 	}
 	b.ReportMetric(float64(oldPacketCount)/float64(packetCount), "old-packets/packet")
+	b.ReportMetric(float64(contextCount)/float64(packetCount), "context-packets/packet")
 	b.ReportMetric(float64(oldTileCount)/float64(len(samples)), "old-tiles/tile")
 }

@@ -18,6 +18,11 @@ type binaryCodec struct {
 	messageByID    idTable[*protocol.Message]
 
 	lengthField, typeField, sourceField, destinationField, callIDField, sequenceField headerField
+
+	// magicField holds the first word of the magic. Without a magic, its value is 0.
+	magicField   headerField
+	magicValue   uint64
+	hasLongMagic bool
 }
 
 func newBinaryCodec(p *protocol.Protocol) *binaryCodec {
@@ -26,6 +31,12 @@ func newBinaryCodec(p *protocol.Protocol) *binaryCodec {
 	b.lengthField, b.typeField = compileField(p.Header.Length), compileField(p.Header.Type)
 	b.sourceField, b.destinationField = compileField(p.Header.Source), compileField(p.Header.Destination)
 	b.callIDField, b.sequenceField = compileField(p.Header.CallID), compileField(p.Header.Sequence)
+	b.magicField = compileField(protocol.HeaderField{})
+	if p.Magic != nil {
+		word := p.Magic.Bytes[:min(len(p.Magic.Bytes), wordSize)]
+		b.magicField = compileField(protocol.HeaderField{Offset: p.Magic.Offset, Size: len(word)})
+		b.magicValue, b.hasLongMagic = readInteger(word, b.isLittleEndian), len(p.Magic.Bytes) > wordSize
+	}
 	for i := range p.Messages {
 		b.messageByID.setValue(*p.Messages[i].ID, &p.Messages[i])
 	}
@@ -33,6 +44,7 @@ func newBinaryCodec(p *protocol.Protocol) *binaryCodec {
 }
 
 func (b *binaryCodec) decodeConnection(c *connectionDecoder) {
+	c.isSelfContained = true
 	for direction := range directionCount {
 		if b.Transport == wire.TCP {
 			b.decodeStream(c, direction)
@@ -45,7 +57,7 @@ func (b *binaryCodec) decodeConnection(c *connectionDecoder) {
 // readSize returns the size of the message at the start of data, which may exceed len(data), or 0 unless
 // data starts with a whole header that has the magic and a possible length.
 func (b *binaryCodec) readSize(data []byte) int {
-	if len(data) < b.HeaderSize || b.Magic != nil && !bytes.HasPrefix(data[b.Magic.Offset:], b.Magic.Bytes) {
+	if len(data) < b.HeaderSize || b.magicField.readValue(data) != b.magicValue || b.hasLongMagic && !bytes.HasPrefix(data[b.Magic.Offset:], b.Magic.Bytes) {
 		return 0
 	}
 	if b.Header.Length.Size == 0 {
@@ -103,13 +115,41 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 	}
 	event := c.addEvent(direction, sequence, size, when)
 	event.Peer = peer
-	event.From, event.To, event.CallID = header.from, header.to, b.callIDField.readValue(data)
 	if header.message == nil {
 		c.tap.UnknownTypeCount++
-		event.Kind = wire.KindEvent
+	}
+	b.fillEvent(c, event, header, data[:min(size, len(data))])
+}
+
+// fillEvent sets what the bytes of a message, in data, say about it.
+func (b *binaryCodec) fillEvent(c *connectionDecoder, event *wire.Event, header binaryHeader, data []byte) {
+	event.From, event.To = header.from, header.to
+	event.CallID = b.callIDField.readValue(data)
+	if header.message == nil {
+		event.Type, event.Kind = wire.UnknownType, wire.KindEvent
 		return
 	}
-	c.setType(event, header.message, c.readFixedFields(header.message, data[:min(size, len(data))], b.isLittleEndian))
+	c.setType(event, header.message, c.readFixedFields(header.message, data, b.isLittleEndian))
+}
+
+// locateMessages adds the whole messages of described types and known components that follow offset in the
+// segment at index of source. It returns the offset after the last one.
+func (b *binaryCodec) locateMessages(c *connectionDecoder, source int32, index int, segment *Segment, offset int) (end int) {
+	for payload := c.current.GetPayload(segment); offset < len(payload); {
+		data := payload[offset:]
+		size := b.readSize(data)
+		if size == 0 || size > len(data) {
+			break
+		}
+		header := b.readHeader(c, data)
+		if header.message == nil || !header.hasComponents {
+			break
+		}
+		c.addEntry(segment.Time, locatedMessage{source, int32(index), uint32(offset), uint32(size), header})
+		c.valueCount += len(c.types[header.message.Type].Fields)
+		offset += size
+	}
+	return offset
 }
 
 func (b *binaryCodec) getSequenceBits() int { return min(32, 8*b.Header.Sequence.Size) }
@@ -150,10 +190,20 @@ func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
 }
 
 func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction) {
-	for connection, datagram := range c.iterateDatagrams(0, direction) {
-		data := connection.GetPayload(datagram)
+	source, datagrams := c.addSource(b, direction), c.current.Segments[direction]
+	mayRepeat := c.mayRepeatEarlierTile(direction)
+	for i := range datagrams {
+		datagram := &datagrams[i]
+		if mayRepeat && c.repeatsEarlierTile(direction, i) {
+			c.isSelfContained = false
+			continue
+		}
+		data := c.current.GetPayload(datagram)
+		if !c.current.IsMulticast {
+			data = data[b.locateMessages(c, source, i, datagram, 0):]
+		}
 		for size := b.readSize(data); size > 0; size = b.readSize(data) {
-			b.addMessage(c, direction, b.sequenceField.readValue(data), data, size, connection.describeSegment(datagram))
+			b.addMessage(c, direction, b.sequenceField.readValue(data), data, size, c.current.describeSegment(datagram))
 			data = data[min(size, len(data)):]
 		}
 		c.tap.UndecodedByteCount += len(data)

@@ -25,8 +25,14 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 	if !found {
 		return
 	}
+	first, isRepeated := c.findFirstTransmission(direction, lowest)
+	// A later tile may fill a hole.
+	if (isContiguous || c.isAlone) && !isRepeated && c.continuesStream(direction, first, lowest) && b.locateSegments(c, direction) {
+		return
+	}
+	c.isSelfContained = false
 	s := &c.streams[direction]
-	if first := c.findFirstTransmission(direction, lowest); first < -1 || !isContiguous || !b.frameContinuation(c, direction, lowest) {
+	if first < -1 || !isContiguous || !b.frameContinuation(c, direction, lowest) {
 		for last := 0; last <= timeline.CountTiles(maxLookahead) || c.isSenderBlocked(direction, last); last++ {
 			if last > 1 && len(c.getSegments(last, direction)) == 0 {
 				continue

@@ -7,6 +7,7 @@ package decode
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -99,17 +100,17 @@ type PacketReader func(tile timeline.Tile) *Packets
 
 // workspace holds the buffers that successive calls of DecodeTile reuse.
 type workspace struct {
-	events  []wire.Event
-	sorter  eventSorter
+	eventList
+	history
 	extents [2][]extent // of the framed TCP messages of the current connection, by Direction
 	streams [2]stream
+	joined  []byte // see joinMessage
 }
 
 // connectionDecoder is the input and output of a codec for one connection in one tile.
 type connectionDecoder struct {
 	*Decoder
 	*workspace
-	history
 	host   deployment.HostIndex
 	span   timeline.Range // of the tile
 	flows  [2]wire.Flow   // of the current connection, by Direction
@@ -117,84 +118,96 @@ type connectionDecoder struct {
 	values []wire.Value // unused storage for field values
 	// isIdle is set if the codec has found that the current connection has no open call, so that its close
 	// ends none.
-	isIdle              bool
+	isIdle bool
+	// isSelfContained is set if the codec has found that other tiles do not affect the messages of the current
+	// connection.
+	isSelfContained     bool
 	attemptedPortCounts map[scanKey]int
 }
 
 // DecodeTile returns the messages of host whose first byte was first captured in tile.
 func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *Tap {
-	buffers := d.workspaces.Get().(*workspace)
-	defer d.workspaces.Put(buffers)
 	packets := read(tile)
-	c := &connectionDecoder{Decoder: d, workspace: buffers, host: host, span: tile.Range(), tap: &Tap{Counters: packets.Counters}}
-	c.tile, c.read = tile, read
+	c := d.newConnectionDecoder(host, tile, read)
+	defer c.returnToPool()
+	c.tap.Counters = packets.Counters
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
 	}
-	c.tap.Events, c.events = c.sorter.sortEvents(c.events, tile), c.events[:0]
+	c.tap.Events = c.buildEvents()
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
 	d.diagnoseTap(c.tap, packets)
 	return c.tap
 }
 
-func (c *connectionDecoder) decodeIncarnation() {
+// absentTile stands for a tile that was not captured.
+var absentTile = &Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
+
+// DecodeAlone returns the messages of packets, which host captured in tile, as if no other tile existed. It
+// leaves out connection errors, so the messages of a connection do not depend on the other connections.
+// Outside Tap.ContextFlows, the result equals that of DecodeTile.
+func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) []wire.Event {
+	c := d.newConnectionDecoder(host, tile, func(other timeline.Tile) *Packets {
+		if other == tile {
+			return packets
+		}
+		return absentTile
+	})
+	defer c.returnToPool()
+	c.isAlone = true
+	for i := range packets.Connections {
+		c.visitIncarnations(&packets.Connections[i], c.decodeMessages)
+	}
+	return c.buildEvents()
+}
+
+func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *connectionDecoder {
+	c := &connectionDecoder{Decoder: d, workspace: d.workspaces.Get().(*workspace), host: host, span: tile.Range(), tap: &Tap{}}
+	c.tile, c.read, c.isAlone = tile, read, false
+	return c
+}
+
+func (c *connectionDecoder) returnToPool() {
+	c.eventList.reset()
+	c.read = nil
+	c.workspaces.Put(c.workspace)
+}
+
+// decodeMessages adds the messages of the current incarnation.
+func (c *connectionDecoder) decodeMessages() {
 	c.flows = [2]wire.Flow{c.current.GetFlow(Inbound), c.current.GetFlow(Outbound)}
 	c.extents = [2][]extent{c.extents[Inbound][:0], c.extents[Outbound][:0]}
-	c.isIdle = false
-	codec := c.codecs[c.current.Protocol]
-	codec.decodeConnection(c)
+	c.isIdle, c.isSelfContained = false, false
+	c.codecs[c.current.Protocol].decodeConnection(c)
+}
+
+// decodeIncarnation adds the messages, holes, signals and connection errors of the current incarnation.
+func (c *connectionDecoder) decodeIncarnation() {
+	c.decodeMessages()
+	if !c.isSelfContained {
+		c.addContextFlow()
+	}
 	c.addHoles()
 	c.addSignals()
 	if c.current.Flow.Transport != wire.TCP {
 		return
 	}
 	c.addAttempt()
-	if binary, isBinary := codec.(*binaryCodec); isBinary && c.site != nil {
+	if binary, isBinary := c.codecs[c.current.Protocol].(*binaryCodec); isBinary && c.site != nil {
 		binary.addAborts(c)
+	}
+}
+
+// addContextFlow records that DecodeAlone may give other events for the current connection.
+func (c *connectionDecoder) addContextFlow() {
+	if flows := c.tap.ContextFlows; len(flows) == 0 || flows[len(flows)-1] != c.current.Flow {
+		c.tap.ContextFlows = append(flows, c.current.Flow)
 	}
 }
 
 func (c *connectionDecoder) getProtocol() *protocol.Protocol {
 	return &c.description.Protocols[c.current.Protocol]
-}
-
-// addEvent appends a message of unknown type. The pointer is valid until the next call.
-func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size int, when arrival) *wire.Event {
-	c.events = append(c.events, wire.Event{})
-	event := &c.events[len(c.events)-1]
-	event.ID.Flow, event.ID.Sequence = c.flows[direction], sequence
-	event.Peer, event.Outbound, event.Size = c.current.Peer, direction == Outbound, uint32(size)
-	event.Type, event.From, event.To = wire.UnknownType, deployment.UnknownComponent, deployment.UnknownComponent
-	event.Time, event.EffectiveTime, event.Uncertainty = when.first, when.readable, int64(when.uncertainty)
-	event.Origin, event.PeerTime, event.DeliveryUnknown = when.origin, when.peerTime, when.deliveryUnknown
-	if event.Outbound {
-		event.EffectiveTime = when.first
-	}
-	return event
-}
-
-// allocateFields returns absent values for the fields of message's type.
-func (c *connectionDecoder) allocateFields(message *protocol.Message) []wire.Value {
-	const maxBlockLength = 256
-	count := len(c.types[message.Type].Fields)
-	if count == 0 {
-		return nil
-	}
-	if len(c.values) < count {
-		c.values = make([]wire.Value, max(count, min(len(c.events), maxBlockLength)))
-	}
-	fields := c.values[:count:count]
-	c.values = c.values[count:]
-	return fields
-}
-
-// setType gives event the type of message. A lost event takes only the kind.
-func (c *connectionDecoder) setType(event *wire.Event, message *protocol.Message, fields []wire.Value) {
-	event.Kind = message.Kind
-	if event.Origin != wire.Lost {
-		event.Type, event.Fields, event.Failure = message.Type, fields, c.types[message.Type].IsFailure(fields)
-	}
 }
 
 func (c *connectionDecoder) addSignal(kind SignalKind, direction Direction, time int64) {
@@ -208,7 +221,7 @@ func (c *connectionDecoder) addSignals() {
 	if c.isIdle {
 		return
 	}
-	for direction := range directionCount {
+	for direction := Inbound; direction < directionCount && c.flags&(packet.FIN|packet.RST) != 0; direction++ {
 		for i := range c.current.Segments[direction] {
 			if segment := &c.current.Segments[direction][i]; segment.Flags&packet.RST != 0 {
 				c.addSignal(Reset, direction, segment.Time)

@@ -2,7 +2,6 @@ package decode
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 	"time"
 
@@ -27,19 +26,24 @@ func (c *Connection) hasRecentDatagram(direction Direction, sequence uint32, pay
 	return false
 }
 
-// iterateDatagrams yields the datagrams of the tile at offset, each with the connection that holds it, if
-// they do not repeat one of the tile before. ParseWindow has removed the duplicates within a tile.
-func (h *history) iterateDatagrams(offset int, direction Direction) iter.Seq2[*Connection, *Segment] {
-	return func(yield func(*Connection, *Segment) bool) {
-		connection := h.getConnection(offset)
-		for i := range connection.Segments[direction] {
-			datagram := &connection.Segments[direction][i]
-			isRepeat := i < duplicateWindow && h.getConnection(offset-1).hasRecentDatagram(direction, datagram.Sequence, connection.GetPayload(datagram))
-			if !isRepeat && !yield(connection, datagram) {
-				return
-			}
-		}
+// mayRepeatEarlierTile reports whether one of the first datagrams of direction has a number within the range of the
+// last ones of the tile before.
+func (h *history) mayRepeatEarlierTile(direction Direction) bool {
+	earlier, current := h.getSegments(-1, direction), h.current.Segments[direction]
+	var recent sequenceSpace
+	for i := max(0, len(earlier)-duplicateWindow); i < len(earlier); i++ {
+		recent.extendRange(earlier[i].Sequence, earlier[i].Sequence)
 	}
+	// With few bits, the numbers wrap within the window.
+	isWrapping := h.current.SequenceUnit >= 1<<31/(4*duplicateWindow)
+	return recent.isKnown && isWrapping || slices.ContainsFunc(current[:min(len(current), duplicateWindow)], func(s Segment) bool { return recent.contains(s.Sequence) })
+}
+
+// repeatsEarlierTile reports whether the datagram at index repeats one of the tile before. ParseWindow has
+// removed the duplicates within a tile.
+func (h *history) repeatsEarlierTile(direction Direction, index int) bool {
+	datagram := &h.current.Segments[direction][index]
+	return index < duplicateWindow && h.getConnection(-1).hasRecentDatagram(direction, datagram.Sequence, h.current.GetPayload(datagram))
 }
 
 // removeLateCopies returns connection, which is that of the tile at offset, without the datagrams that a

@@ -25,33 +25,36 @@ func readInteger(data []byte, isLittleEndian bool) (number uint64) {
 // wordSize is the number of bytes that headerField loads at once.
 const wordSize = 8
 
-// headerField is readInteger for one field of every message, compiled to one load and two shifts.
+// headerField is readInteger for one field of every message, compiled to one load, a shift and a mask.
 type headerField struct {
-	wordOffset            int
-	leftShift, rightShift uint8
-	isLittleEndian        bool
+	wordOffset     int
+	mask           uint64
+	shift          uint8
+	isLittleEndian bool
 }
 
 func newHeaderField(field protocol.HeaderField, isLittleEndian bool) headerField {
 	wordOffset := max(0, field.Offset+field.Size-wordSize)
-	higherByteCount := field.Offset - wordOffset
-	if isLittleEndian {
-		higherByteCount = wordSize - higherByteCount - field.Size
+	lowerByteCount := field.Offset - wordOffset
+	if !isLittleEndian {
+		lowerByteCount = wordSize - lowerByteCount - field.Size
 	}
-	return headerField{wordOffset, uint8(8 * higherByteCount), uint8(8 * (wordSize - field.Size)), isLittleEndian}
+	return headerField{wordOffset, 1<<(8*field.Size) - 1, uint8(8 * lowerByteCount), isLittleEndian}
 }
 
 // readValue returns the value of f in header, or 0 if the protocol lacks the field.
 func (f *headerField) readValue(header []byte) uint64 {
-	header = header[f.wordOffset:]
-	if len(header) < wordSize {
-		header = append(make([]byte, 0, wordSize), header...)[:wordSize]
+	var word [wordSize]byte
+	if len(header) >= wordSize {
+		word = [wordSize]byte(header[f.wordOffset:])
+	} else {
+		copy(word[:], header)
 	}
-	word := binary.BigEndian.Uint64(header)
-	if f.isLittleEndian {
-		word = bits.ReverseBytes64(word)
+	value := binary.LittleEndian.Uint64(word[:])
+	if !f.isLittleEndian {
+		value = bits.ReverseBytes64(value)
 	}
-	return word << f.leftShift >> f.rightShift
+	return value >> (f.shift % 64) & f.mask
 }
 
 // readFixedFields returns the values of fields at fixed offsets in data. One beyond data is absent.

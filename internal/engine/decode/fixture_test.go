@@ -3,6 +3,7 @@ package decode
 import (
 	"encoding/binary"
 	"net/netip"
+	"reflect"
 	"testing"
 	"time"
 
@@ -94,6 +95,7 @@ func (s *serverTap) decodeAll() (all Tap) {
 	}
 	for _, tile := range tiles {
 		tap := s.decoder.DecodeTile(s.host, tile, read)
+		s.checkDecodeAlone(tile, read(tile), tap)
 		all.Events, all.Holes = append(all.Events, tap.Events...), append(all.Holes, tap.Holes...)
 		all.Signals = append(all.Signals, tap.Signals...)
 		all.UndecodedByteCount += tap.UndecodedByteCount
@@ -105,6 +107,13 @@ func (s *serverTap) decodeAll() (all Tap) {
 		}
 	}
 	return all
+}
+
+// checkDecodeAlone checks that DecodeAlone gives the events of tap, unless a connection needs context.
+func (s *serverTap) checkDecodeAlone(tile timeline.Tile, packets *Packets, tap *Tap) {
+	if alone := s.decoder.DecodeAlone(s.host, tile, packets); len(tap.ContextFlows) == 0 && !reflect.DeepEqual(alone, tap.Events) {
+		s.Fatalf("tile %d alone gives %+v, expected %+v", tile, alone, tap.Events)
+	}
 }
 
 // encodeReport returns a message from the client. number is its call id and its sequence number.

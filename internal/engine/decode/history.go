@@ -29,6 +29,7 @@ type history struct {
 	current *Connection
 	tile    timeline.Tile
 	read    PacketReader
+	isAlone bool // read gives no packets for other tiles
 
 	// earlier and later hold the tiles that have been read, by their distance from the current one minus 1.
 	earlier, later []*Connection
@@ -36,27 +37,44 @@ type history struct {
 	earliest, latest *incarnation
 	// incarnations holds those of the current flow by tile offset, if its current tile has several.
 	incarnations map[int][]incarnation
+	// soleIncarnations is the storage of those that are the only one of their tile.
+	soleIncarnations []incarnation
+	flags            packet.Flags // of the segments of current
 }
 
 // visitIncarnations calls visit with h set to each incarnation of connection. UDP has one.
 func (h *history) visitIncarnations(connection *Connection, visit func()) {
 	h.current, h.incarnations = connection, nil
+	h.soleIncarnations, h.flags = h.soleIncarnations[:0], 0
 	h.earlier, h.later = h.earlier[:0], h.later[:0]
 	if connection.Flow.Transport != wire.TCP {
 		h.current = h.removeLateCopies(connection, 0)
 		visit()
 		return
 	}
-	incarnations := splitIncarnations(connection)
+	incarnations := h.listIncarnations(connection)
 	if len(incarnations) > 1 {
 		h.incarnations = map[int][]incarnation{}
 	}
 	for i := range incarnations {
-		h.current = incarnations[i].connection
+		h.current, h.flags = incarnations[i].connection, incarnations[i].flags
 		h.earliest, h.latest = &incarnations[i], &incarnations[i]
 		h.earlier, h.later = h.earlier[:0], h.later[:0]
 		visit()
 	}
+}
+
+// listIncarnations is splitIncarnations, without allocation in the usual case.
+func (h *history) listIncarnations(connection *Connection) []incarnation {
+	if connection == &emptyConnection {
+		return nil
+	}
+	index := len(h.soleIncarnations)
+	h.soleIncarnations = append(h.soleIncarnations, incarnation{})
+	if h.soleIncarnations[index].summarizeSole(connection) {
+		return h.soleIncarnations[index : index+1]
+	}
+	return splitIncarnations(connection)
 }
 
 // getConnection returns the packets of the tile at offset from the current one.
@@ -87,7 +105,7 @@ func (h *history) followConnection(offset int) *Connection {
 	}
 	candidates, found := h.incarnations[offset]
 	if !found {
-		candidates = splitIncarnations(h.readConnection(offset))
+		candidates = h.listIncarnations(h.readConnection(offset))
 	}
 	if h.incarnations != nil {
 		h.incarnations[offset] = candidates
@@ -103,6 +121,12 @@ func (h *history) followConnection(offset int) *Connection {
 	}
 	*outermost = &candidates[index]
 	return candidates[index].connection
+}
+
+// hasReadOtherSegments reports whether getConnection has returned a segment of another tile.
+func (h *history) hasReadOtherSegments() bool {
+	hasSegments := func(c *Connection) bool { return len(c.Segments[Inbound])+len(c.Segments[Outbound]) > 0 }
+	return slices.ContainsFunc(h.earlier, hasSegments) || slices.ContainsFunc(h.later, hasSegments)
 }
 
 func (h *history) getSpan(offset int) timeline.Range { return (h.tile + timeline.Tile(offset)).Range() }
@@ -155,6 +179,9 @@ func (h *history) findFirstClose(direction Direction, first, last int) (closing 
 
 // isClosedFirst reports whether the current tile holds a FIN or RST of direction, whose sender closed first.
 func (h *history) isClosedFirst(direction Direction) bool {
+	if h.flags&(packet.FIN|packet.RST) == 0 {
+		return false
+	}
 	if _, found := h.findSegment(direction, 0, 0, (*Segment).isClosing); !found {
 		return false
 	}
@@ -186,12 +213,12 @@ func (h *history) isAcknowledged(direction Direction, end uint32) bool {
 
 // findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
 // sequence on, or of the nearest tile before it that holds the segments from which framing starts.
-// It is at most -1.
-func (h *history) findFirstTransmission(direction Direction, sequence uint32) int {
+// It is at most -1. isRepeated is set in the first case.
+func (h *history) findFirstTransmission(direction Direction, sequence uint32) (first int, isRepeated bool) {
 	first, earliestCopy, hasContext := -1, 0, false
 	earliestActivity := 0
 	// In the usual case, the first tile with a segment ends the search.
-	for offset := -1; offset >= -timeline.CountTiles(maxBackoff); offset-- {
+	for offset := -1; offset >= -timeline.CountTiles(maxBackoff) && !h.isAlone; offset-- {
 		segments := h.getSegments(offset, direction)
 		if len(segments) > 0 {
 			earliestActivity = offset
@@ -205,7 +232,7 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) in
 				first, hasContext = offset, true
 			}
 			if h.precedesFirstTransmission(offset, direction, sequence) {
-				return first
+				return first, earliestCopy < 0
 			}
 		}
 		if h.isOpenedAt(0) || h.isOpenedAt(offset) {
@@ -220,7 +247,7 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) in
 			break
 		}
 	}
-	return first
+	return first, earliestCopy < 0
 }
 
 // lacksWholeTile reports whether the tap was not capturing in the tile at offset.

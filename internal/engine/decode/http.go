@@ -43,12 +43,14 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 	first, hasPayload := -1, false
 	for direction := range directionCount {
 		if lowest, _, found := findLowestSequence(c.getSegments(0, direction)); found {
-			first, hasPayload = min(first, c.findFirstTransmission(direction, lowest)), true
+			offset, _ := c.findFirstTransmission(direction, lowest)
+			first, hasPayload = min(first, offset), true
 		}
 	}
 	c.findRoles()
-	c.isServerClosing = c.site != nil && c.isClosedFirst(c.toServer.Reverse())
+	c.isServerClosing = c.site != nil && !c.isAlone && c.isClosedFirst(c.toServer.Reverse())
 	if !hasPayload && !c.isServerClosing {
+		c.isSelfContained = true
 		return
 	}
 	last := 0
@@ -64,7 +66,8 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 	}
 	c.addRequests()
 	c.addResponses()
-	if c.site != nil {
+	c.isSelfContained = !c.hasReadOtherSegments()
+	if c.site != nil && !c.isAlone {
 		c.addAborts(first, last)
 	}
 }

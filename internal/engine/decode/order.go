@@ -1,53 +1,62 @@
 package decode
 
 import (
+	"math/bits"
+	"slices"
+
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/model/wire"
 )
 
-// eventSorter sorts the events of a tile with a radix sort. Successive calls reuse its buffers.
-type eventSorter struct{ keys, spareKeys []eventKey }
+// eventKey holds the offset of an event's time from the start of its tile in the high half, and the event's
+// number in the low half. So keys sort by time, and equal times keep their order.
+type eventKey uint64
 
-type eventKey struct {
-	offset uint32 // of the event's time from the start of the tile
-	index  uint32
+func newEventKey(offset int64, number int) eventKey { return eventKey(offset)<<32 | eventKey(number) }
+
+func (k eventKey) getNumber() int { return int(uint32(k)) }
+
+// eventSorter sorts the keys of a tile. Successive calls reuse its buffers.
+type eventSorter struct {
+	sorted    []eventKey
+	positions []uint32
 }
 
-// radixBits gives four passes for the 28 bits of an offset.
-const radixBits = 7
+// maxInsertionSortLength is the size of a bucket up to which an insertion sort is the fastest.
+const maxInsertionSortLength = 24
 
-// sortEvents returns a copy of events, whose times lie in tile, sorted by time. Equal times keep their order.
-func (s *eventSorter) sortEvents(events []wire.Event, tile timeline.Tile) []wire.Event {
-	keys := s.keys[:0]
-	for i := range events {
-		keys = append(keys, eventKey{uint32(events[i].Time - tile.Range().Start), uint32(i)})
-	}
-	s.keys, s.spareKeys = keys, append(s.spareKeys[:0], keys...)
-	for shift := uint(0); uint32(timeline.TileLength)>>shift > 0; shift += radixBits {
-		sortByDigit(s.spareKeys, s.keys, shift)
-		s.keys, s.spareKeys = s.spareKeys, s.keys
-	}
-	sorted := make([]wire.Event, len(events))
-	for i, key := range s.keys {
-		sorted[i] = events[key.index]
-	}
-	return sorted
-}
-
-// sortByDigit copies keys to target, stably sorted by the radixBits bits of their offsets from shift on.
-func sortByDigit(target, keys []eventKey, shift uint) {
-	const digitCount = 1 << radixBits
-	var positions [digitCount]uint32
+// sortKeys returns a sorted copy of keys, which is valid until the next call. It distributes them over at
+// least as many time ranges as there are keys, so that each moves only a few positions afterwards.
+func (s *eventSorter) sortKeys(keys []eventKey) []eventKey {
+	offsetBits := bits.Len64(uint64(timeline.TileLength))
+	bucketBits := min(bits.Len(uint(len(keys))), offsetBits)
+	shift := uint(32+offsetBits-bucketBits) % 64
+	s.positions = append(s.positions[:0], make([]uint32, 1<<bucketBits)...)
+	s.sorted = slices.Grow(s.sorted[:0], len(keys))[:len(keys)]
+	positions, sorted := s.positions, s.sorted
 	for _, key := range keys {
-		positions[key.offset>>(shift%32)%digitCount]++
+		positions[key>>shift]++
 	}
-	var next uint32
-	for digit, count := range positions {
-		positions[digit], next = next, next+count
+	var next, maxCount uint32
+	for bucket, count := range positions {
+		positions[bucket] = next
+		next, maxCount = next+count, max(maxCount, count)
 	}
 	for _, key := range keys {
-		position := &positions[key.offset>>(shift%32)%digitCount]
-		target[*position] = key
+		position := &positions[key>>shift]
+		sorted[*position] = key
 		*position++
 	}
+	for start, bucket := uint32(0), 0; maxCount > maxInsertionSortLength && bucket < len(positions); bucket++ {
+		if positions[bucket]-start > maxInsertionSortLength {
+			slices.Sort(sorted[start:positions[bucket]])
+		}
+		start = positions[bucket]
+	}
+	for i, key := range sorted {
+		for ; i > 0 && sorted[i-1] > key; i-- {
+			sorted[i] = sorted[i-1]
+		}
+		sorted[i] = key
+	}
+	return sorted
 }

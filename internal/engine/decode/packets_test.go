@@ -58,19 +58,18 @@ func TestRecoveredSegmentAppearsOnlyInTheClone(t *testing.T) {
 	}
 }
 
-func TestSortEventsIsStable(t *testing.T) {
-	const tile = timeline.Tile(7e9)
+func TestSortKeysSortsEvenAndClusteredTimes(t *testing.T) {
 	var sorter eventSorter
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, eventCount := range []int{1000, 0, 1, 30} {
-		events := make([]wire.Event, eventCount)
-		for i := range events {
-			events[i].CallID = uint64(i)
-			events[i].Time = cmp.Or(events[random.IntN(eventCount)].Time, tile.Range().Start+random.Int64N(timeline.TileLength))
-		}
-		actual := sorter.sortEvents(events, tile)
-		if slices.SortStableFunc(events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) }); !reflect.DeepEqual(actual, events) {
-			t.Errorf("the order of %d events differs from that of a stable sort", eventCount)
+	for _, keyCount := range []int{1000, 0, 1, 30} {
+		for _, spread := range []int64{1, 1000, timeline.TileLength} {
+			var keys []eventKey
+			for number := range keyCount {
+				keys = append(keys, newEventKey(timeline.TileLength-1-random.Int64N(spread), number))
+			}
+			if !slices.Equal(sorter.sortKeys(keys), slices.Sorted(slices.Values(keys))) {
+				t.Errorf("%d keys within %d ns are not sorted", keyCount, spread)
+			}
 		}
 	}
 }

@@ -47,7 +47,9 @@ func (r rastaCodec) identifyEndpoints(payload []byte) (source, destination uint1
 
 // readPDUs returns the PDUs of the tile at offset, without the copies of those of the tile before.
 func (r rastaCodec) readPDUs(c *connectionDecoder, offset int, direction Direction) (pdus []capturedPDU) {
-	for connection, segment := range c.iterateDatagrams(offset, direction) {
+	connection := c.getConnection(offset)
+	for i := range connection.Segments[direction] {
+		segment := &connection.Segments[direction][i]
 		const bodyStart = redundancyHeaderSize + safetyHeaderSize
 		payload := connection.GetPayload(segment)
 		if pdu, valid := parseRaSTAHeader(payload); valid {

@@ -1,0 +1,91 @@
+package decode
+
+import (
+	"kilntrace/internal/packets/packet"
+)
+
+// This file decodes the usual tile of a binary TCP stream without reassembly: its segments are new, in order and
+// whole, and they start and end with a message. Any other tile is left to decodeStream.
+
+// continuesStream reports whether no byte before lowest is outstanding, as far as the tile at offset shows.
+func (h *history) continuesStream(direction Direction, offset int, lowest uint32) bool {
+	earlier, reverse := h.getSegments(offset, direction), h.getSegments(0, direction.Reverse())
+	if len(earlier) == 0 {
+		return true
+	}
+	if earlier[len(earlier)-1].GetEnd() != lowest {
+		return false
+	}
+	if len(reverse) > 0 && reverse[len(reverse)-1].Acknowledges(lowest) {
+		return true
+	}
+	_, isContiguous, hasPayload := findLowestSequence(earlier)
+	return isContiguous || !hasPayload
+}
+
+// locateSegments adds the messages of direction, if its segments ascend and hold only whole messages of
+// described types and known components. Otherwise it adds nothing, and returns false.
+func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) bool {
+	source, start := c.addSource(b, direction), c.getPosition()
+	segments := c.current.Segments[direction]
+	offset, end, isFirst := 0, uint32(0), true
+	for i := 0; i < len(segments); {
+		segment := &segments[i]
+		if segment.Length == 0 {
+			i++
+			continue
+		}
+		isValid := segment.isWhole() && (isFirst || offset > 0 || Subtract(segment.Sequence, end) >= 0)
+		isFirst, end = false, segment.GetEnd()
+		offset = b.locateMessages(c, source, i, segment, offset)
+		if isValid && offset == int(segment.Length) {
+			i, offset = i+1, 0
+			continue
+		}
+		if isValid {
+			i, offset, isValid = b.joinMessage(c, direction, i, offset)
+		}
+		if !isValid {
+			c.truncateTo(start)
+			return false
+		}
+	}
+	return true
+}
+
+// isWhole reports whether the tap holds the whole payload of s, which belongs to the stream.
+func (s *Segment) isWhole() bool { return s.Length == s.sizeAndNetwork>>8 && s.Flags&packet.RST == 0 }
+
+// maxJoinedSize is the size limit of a message for joinMessage, which copies it.
+const maxJoinedSize = 1 << 16
+
+// joinMessage adds the message that starts at offset in the segment at index and continues in the next ones. It
+// returns where the message ends. It fails for recovered segments, whose arrival needs describePieces.
+func (b *binaryCodec) joinMessage(c *connectionDecoder, direction Direction, index, offset int) (endIndex, endOffset int, isValid bool) {
+	segments := c.current.Segments[direction]
+	first := &segments[index]
+	sequence := first.Sequence + uint32(offset)
+	c.joined = append(c.joined[:0], c.current.GetPayload(first)[offset:]...)
+	firstSize := len(c.joined)
+	for index++; index < len(segments) && len(c.joined) <= maxJoinedSize && !first.Recovered; index++ {
+		segment := &segments[index]
+		if segment.Length == 0 {
+			continue
+		}
+		joinedSize := len(c.joined)
+		if !segment.isWhole() || segment.Recovered || segment.Sequence != sequence+uint32(joinedSize) {
+			break
+		}
+		c.joined = append(c.joined, c.current.GetPayload(segment)...)
+		size := b.readSize(c.joined)
+		if len(c.joined) < b.HeaderSize || size > len(c.joined) {
+			continue
+		}
+		if header := b.readHeader(c, c.joined); size <= firstSize || header.message == nil || !header.hasComponents {
+			break
+		}
+		b.addMessage(c, direction, uint64(sequence), c.joined, size, arrival{first: first.Time, readable: segment.Time})
+		return index, size - joinedSize, true
+	}
+	return 0, 0, false
+}
