@@ -32,13 +32,14 @@ type hostTile struct {
 
 // accumulator sums the results of samples, in any order.
 type accumulator struct {
-	model      *model.Model
-	hosts      map[deployment.HostIndex]*hostTotals
-	faults     map[string]map[string]bool // the hosts of each description
-	flows      map[flow]*FlowReport
-	delays     map[string]model.Histogram // by step name
-	sendCounts map[string]int             // by step name
-	copies     map[string][]fieldCopy     // by step name
+	model         *model.Model
+	hosts         map[deployment.HostIndex]*hostTotals
+	faults        map[string]map[string]bool // the hosts of each description
+	flows         map[flow]*FlowReport
+	modelledFlows map[flow]bool
+	delays        map[string]model.Histogram // by step name
+	sendCounts    map[string]int             // by step name
+	copies        map[string][]fieldCopy     // by step name
 }
 
 // checker reads samples concurrently.
@@ -54,7 +55,8 @@ func Check(ctx context.Context, engine *query.Engine, samples []Sample, onProgre
 	checked := engine.Model()
 	c := checker{session: engine.NewSession(query.SessionOptions{}), observer: observe.NewObserver(checked), totals: accumulator{
 		model: checked, hosts: map[deployment.HostIndex]*hostTotals{}, faults: map[string]map[string]bool{},
-		flows: map[flow]*FlowReport{}, delays: map[string]model.Histogram{}, sendCounts: map[string]int{}, copies: listFieldCopies(checked),
+		flows: map[flow]*FlowReport{}, modelledFlows: listModelledFlows(checked),
+		delays: map[string]model.Histogram{}, sendCounts: map[string]int{}, copies: listFieldCopies(checked),
 	}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))

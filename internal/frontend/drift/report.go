@@ -12,7 +12,9 @@ const (
 	// A flow is unexplained from this share of its messages. Under a current model, capture loss and
 	// runs that the solver misses leave a few percent.
 	unexplainedPercent = 10
-	minUnexplained     = 3
+	// A search that is cut short under heavy load leaves more.
+	truncatedPercent = 40
+	minUnexplained   = 3
 	// One stall or loss burst leaves many in one or two tiles, whereas a stale model keeps leaving them.
 	minUnexplainedTiles = 3
 	minDelaySamples     = 30
@@ -50,14 +52,17 @@ type FlowReport struct {
 	To               string `json:"to"`
 	CheckedCount     int    `json:"checked"`
 	UnexplainedCount int    `json:"unexplained"`
-	Example          string `json:"example"` // an argument for explain --trace
-	IsFinding        bool   `json:"finding"`
+	// TruncatedCount counts those of them that a rule may explain, where the solver's search was cut short.
+	TruncatedCount int    `json:"search_truncated"`
+	Example        string `json:"example"` // an argument for explain --trace
+	IsFinding      bool   `json:"finding"`
 
 	checkedTiles, unexplainedTiles map[hostTile]bool
 }
 
 func (f *FlowReport) isPersistentlyUnexplained() bool {
-	return f.UnexplainedCount >= minUnexplained && f.UnexplainedCount*100 >= f.CheckedCount*unexplainedPercent &&
+	isFrequent := (f.UnexplainedCount-f.TruncatedCount)*100 >= f.CheckedCount*unexplainedPercent || f.UnexplainedCount*100 >= f.CheckedCount*truncatedPercent
+	return f.UnexplainedCount >= minUnexplained && isFrequent &&
 		len(f.unexplainedTiles) >= min(minUnexplainedTiles, len(f.checkedTiles))
 }
 

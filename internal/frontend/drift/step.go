@@ -20,11 +20,33 @@ const minConfidence = 0.8
 // flow identifies the messages of one type between two classes.
 type flow struct{ from, messageType, to string }
 
+// listModelledFlows returns the flows of all steps and triggers. The class that a rule does not name is empty.
+func listModelledFlows(m *model.Model) map[flow]bool {
+	flows := map[flow]bool{}
+	for _, rule := range m.Rules {
+		flows[flow{"", rule.Trigger, rule.Class}] = true
+		for step := range model.WalkSteps(rule.Steps) {
+			flows[flow{rule.Class, step.Message, step.To}] = true
+		}
+	}
+	return flows
+}
+
 func (a *accumulator) getClass(component deployment.ComponentIndex) string {
 	if component == deployment.UnknownComponent {
 		return unknownName
 	}
 	return a.model.Deployment.Components[component].Class
+}
+
+// isModelled reports whether a rule has a step or a trigger for the message of step.
+func (a *accumulator) isModelled(key flow, step *infer.Step) bool {
+	if !step.Event.Outbound {
+		key.from = ""
+	} else if step.Kind == wire.KindReply {
+		key.to = ""
+	}
+	return a.modelledFlows[key]
 }
 
 // addStep counts a captured step of host.
@@ -41,6 +63,9 @@ func (a *accumulator) addStep(host deployment.HostIndex, run *infer.Run, step *i
 	total.CheckedCount++
 	if step.Rule == infer.UnmodeledRule {
 		total.unexplainedTiles[tile] = true
+		if run.IsSearchTruncated && a.isModelled(key, step) {
+			total.TruncatedCount++
+		}
 		total.UnexplainedCount++
 		total.Example = max(total.Example, stitch.NewLocator(host, &step.Event.Message).String())
 		return

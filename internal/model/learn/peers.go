@@ -6,6 +6,7 @@ import (
 
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn/mine"
+	"kilntrace/internal/model/wire"
 )
 
 // countProductionPeers returns, by class, the most peers that one production component of class lists.
@@ -92,4 +93,33 @@ func (b *builder) widenUndecidedFanouts(rule *model.Rule) {
 			*step = model.Step{Operation: model.Choice, Count: step.Count, Branches: [][]model.Step{{*step}, all}}
 		}
 	}
+}
+
+// maxFaultReports limits the guessed events of one class.
+const maxFaultReports = 4
+
+// listFaultReports returns, by class, optional steps for the failure events that no rule sends. They go to the
+// production peers of the class to which none of its rules sends: a profile without failures never uses those.
+func (b *builder) listFaultReports() map[string][]model.Step {
+	isAddressed, isSent, reports := map[[2]string]bool{}, map[string]bool{}, map[string][]model.Step{}
+	for _, rule := range b.model.Rules {
+		isSent[rule.Trigger], reports[rule.Class] = true, nil
+		for step := range model.WalkSteps(rule.Steps) {
+			isAddressed[[2]string{rule.Class, step.To}] = true
+		}
+	}
+	events := slices.DeleteFunc(b.Protocol.Types(), func(t wire.Type) bool { return t.Kind != wire.KindEvent || !t.Failure || isSent[t.Name] })
+	for class := range reports {
+		for _, receiver := range slices.Sorted(maps.Keys(b.countProductionPeers(class))) {
+			for _, event := range events {
+				if !isAddressed[[2]string{class, receiver}] && b.Structure.Graph == nil {
+					reports[class] = append(reports[class], mine.MakeOptional(model.Step{Operation: model.Send, Message: event.Name, To: receiver}))
+				}
+			}
+		}
+		if len(reports[class]) > maxFaultReports {
+			reports[class] = nil
+		}
+	}
+	return reports
 }

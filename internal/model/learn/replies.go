@@ -17,10 +17,12 @@ type replyIndex struct {
 	isDescribed map[string]bool // the types of the protocol
 	byHandler   map[handler][]string
 	triggers    map[string]map[string]bool // the calls that each reply type answers
+	// isOrdered: protocol.yaml lists nearly every known reply after its call, so that outranks a similar name.
+	isOrdered bool
 }
 
 func (b *builder) collectReplies() *replyIndex {
-	index := &replyIndex{b.model.Types, map[string]bool{}, map[handler][]string{}, map[string]map[string]bool{}}
+	index := &replyIndex{b.model.Types, map[string]bool{}, map[handler][]string{}, map[string]map[string]bool{}, false}
 	for _, described := range b.Protocol.Types() {
 		index.isDescribed[described.Name] = true
 	}
@@ -41,8 +43,21 @@ func (b *builder) collectReplies() *replyIndex {
 			}
 		}
 	}
+	listedCount := 0
+	for key := range index.byHandler {
+		if index.isGroupedByCall(key, profile.ListFollowingReplies(index.types, key.trigger)) {
+			listedCount++
+		}
+	}
+	index.isOrdered = len(index.byHandler) >= minOrderedHandlers && listedCount*100 >= len(index.byHandler)*orderedPercent
 	return index
 }
+
+// A protocol lists replies after their calls if it does so for orderedPercent of minOrderedHandlers or more.
+const (
+	orderedPercent     = 80
+	minOrderedHandlers = 4
+)
 
 func (r *replyIndex) addReply(key handler, reply string) {
 	if slices.Contains(r.byHandler[key], reply) {
@@ -63,7 +78,7 @@ func (r *replyIndex) listPlausible(key handler, failure bool) []string {
 		func(reply string) bool { return slices.Contains(r.byHandler[key], reply) },
 		func(reply string) bool { return r.triggers[reply][key.trigger] },
 		func(reply string) bool {
-			if namesake := r.findNamesake(reply); namesake != "" {
+			if namesake := r.findNamesake(reply); namesake != "" && !r.isOrdered {
 				return namesake == key.trigger
 			}
 			return slices.Contains(listed, reply) && len(r.triggers[reply]) != 1

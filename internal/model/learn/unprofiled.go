@@ -16,7 +16,7 @@ func (b *builder) addUnprofiledPaths() {
 	}
 	b.addUnprofiledPeers()
 	guessed := b.addAbsentHandlers()
-	replies := b.collectReplies()
+	replies, reports := b.collectReplies(), b.listFaultReports()
 	for index := range b.model.Rules {
 		rule := &b.model.Rules[index]
 		if rule.Mined {
@@ -27,9 +27,10 @@ func (b *builder) addUnprofiledPaths() {
 			if len(b.activations[key]) == 0 {
 				rule.Steps = append(rule.Steps, makeReplyChoice(replies.listPlausible(key, false))...)
 			}
-			b.addFailureExits(rule, replies.listPlausible(key, true))
+			b.addFailureExits(rule, replies.listPlausible(key, true), reports[rule.Class])
 		}
 	}
+	b.addAbsentHandlers() // for the events of listFaultReports
 	for _, name := range guessed {
 		b.addWarning("%q is in neither the structure nor the profile; its rule sends nothing but a reply", name)
 	}
@@ -112,15 +113,19 @@ func makeReplyChoice(replies []string) []model.Step {
 }
 
 // addFailureExits lets a mined handler fail between any two of its steps up to its reply. The solver's
-// smoothing makes such an exit likely after a failure outcome, and otherwise rare.
-func (b *builder) addFailureExits(rule *model.Rule, failures []string) {
+// smoothing makes such an exit likely after a failure outcome, and otherwise rare. Each exit may also send reports.
+func (b *builder) addFailureExits(rule *model.Rule, failures []string, reports []model.Step) {
 	for index := findFinalReply(rule.Steps); index >= 0; index-- {
 		neighbours := rule.Steps[max(index-1, 0):min(index+1, len(rule.Steps))]
 		absent := slices.DeleteFunc(slices.Clone(failures), func(failure string) bool {
 			return slices.ContainsFunc(neighbours, func(step model.Step) bool { return canStartWith(step, failure) })
 		})
 		if len(absent) > 0 {
-			exit := append(makeReplyChoice(absent), model.Step{Operation: model.Return})
+			exit := makeReplyChoice(absent)
+			if len(reports) > 0 {
+				exit = []model.Step{{Operation: model.Parallel, Branches: [][]model.Step{exit, model.CloneSteps(reports)}}}
+			}
+			exit = append(exit, model.Step{Operation: model.Return})
 			rule.Steps = slices.Insert(rule.Steps, index, mine.MakeOptional(exit...))
 		}
 	}

@@ -42,7 +42,7 @@ func isLikelyAborted(trigger, call *profile.Message, timeout int64) bool {
 type continuation struct {
 	message signature
 	offset  int64 // from the send of the call
-	// isProven: the callee replied, so the caller did not continue because of an abort.
+	// isProven: the reply arrived later, so the caller did not continue because of an abort.
 	isProven bool
 }
 
@@ -127,12 +127,12 @@ func (e *timeoutEvidence) addCall(call *profile.Message, later []*profile.Messag
 			return
 		}
 		key, offset := computeSignature(message), message.SendTime-call.SendTime
-		if first, found := e.firstOverlaps[key]; call.Reply != nil && (!found || offset < first) {
+		if first, found := e.firstOverlaps[key]; call.IsAnswered() && (!found || offset < first) {
 			e.firstOverlaps[key] = offset
 		}
 		if idle := message.SendTime - previousEvents[index]; idle >= max(timeoutResolution, offset/8) {
-			if !isContinued || call.Reply != nil {
-				e.continuations = append(e.continuations, continuation{key, offset, call.Reply != nil})
+			if !isContinued || call.IsAnswered() {
+				e.continuations = append(e.continuations, continuation{key, offset, call.IsAnswered()})
 			}
 			isContinued = true
 		}
@@ -154,7 +154,7 @@ func (e *timeoutEvidence) listOffsets() []int64 {
 			unproven = append(unproven, c.offset)
 		}
 	}
-	offsets = append(offsets, selectTimerOffsets(unproven, max(minUnprovenTimeout, 2*slowTrip))...)
+	offsets = append(offsets, selectTimerOffsets(unproven, max(minUnprovenTimeout, slowTrip*3/2))...)
 	slices.Sort(offsets)
 	return offsets
 }
