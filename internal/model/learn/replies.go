@@ -2,6 +2,7 @@ package learn
 
 import (
 	"slices"
+	"strings"
 
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn/profile"
@@ -17,7 +18,7 @@ type replyIndex struct {
 	isDescribed map[string]bool // the types of the protocol
 	byHandler   map[handler][]string
 	triggers    map[string]map[string]bool // the calls that each reply type answers
-	// isOrdered: protocol.yaml lists nearly every known reply after its call, so that outranks a similar name.
+	// isOrdered: protocol.yaml lists nearly every known reply after its call, so that outranks a partly equal name.
 	isOrdered bool
 }
 
@@ -78,7 +79,7 @@ func (r *replyIndex) listPlausible(key handler, failure bool) []string {
 		func(reply string) bool { return slices.Contains(r.byHandler[key], reply) },
 		func(reply string) bool { return r.triggers[reply][key.trigger] },
 		func(reply string) bool {
-			if namesake := r.findNamesake(reply); namesake != "" && !r.isOrdered {
+			if namesake := r.findNamesake(reply); namesake != "" && (!r.isOrdered || strings.HasPrefix(reply, namesake)) {
 				return namesake == key.trigger
 			}
 			return slices.Contains(listed, reply) && len(r.triggers[reply]) != 1

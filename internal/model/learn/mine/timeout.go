@@ -1,6 +1,7 @@
 package mine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -82,6 +83,9 @@ func InferTimeouts(triggers []*profile.Message, staticSteps []model.Step) Timeou
 		if timeout, support := entry.estimateTimeout(); timeouts[key] == 0 || support >= significantCount {
 			timeouts[key] = timeout
 		}
+	}
+	for key, masked := range inferMaskedTimeouts(triggers) {
+		timeouts[key] = cmp.Or(timeouts[key], masked)
 	}
 	return timeouts
 }
