@@ -187,3 +187,12 @@ func checkSelection(t *testing.T, file *truth.File, expected truth.Query, line [
 		}
 	}
 }
+
+func BenchmarkLoopOfFullSite(b *testing.B) {
+	for b.Loop() {
+		plan, err := scenario.Build(scenario.Options{HostCount: 600, Duration: scenario.MinDuration, Loop: true})
+		testutil.NoError(b, err)
+		_, err = Write(b.Context(), plan, b.TempDir())
+		testutil.NoError(b, err)
+	}
+}
