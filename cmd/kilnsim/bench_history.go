@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,15 +11,21 @@ import (
 	"kilntrace/internal/sim/testbed"
 )
 
-func addHistoryScheduleFlags(command *cobra.Command, schedule *load.Schedule) {
-	addScheduleFlags(command, schedule, load.DefaultHistorySchedule)
-	command.Flags().DurationVar(&schedule.Duration, "query-duration", load.DefaultHistorySchedule.Duration,
+func addHistoryQueryFlags(command *cobra.Command, config *load.HistoryConfig) {
+	addScheduleFlags(command, &config.Schedule, load.DefaultHistorySchedule)
+	flags := command.Flags()
+	flags.DurationVar(&config.Duration, "query-duration", load.DefaultHistorySchedule.Duration,
 		"length of the phase of failure queries; the other three phases take half as long")
+	flags.BoolVar(&config.FailuresOnly, "failures-only", false, "omit the window, freshness and idle phases")
+	flags.DurationVar(&config.OversizedInterval, "oversized-interval", 0, "time between unfiltered windows beside the failure queries; 0 sends none")
+	flags.DurationVar(&config.OversizedLength, "oversized-length", 500*time.Millisecond, "length of those windows")
+	flags.DurationVar(&config.ReportInterval, "report-interval", 0, "also report the failure queries of each such interval of the wall clock")
 }
 
 func newBenchHistoryCommand() *cobra.Command {
 	var config load.HistoryConfig
 	var collectors collectorFlags
+	var kilntrace, modelPath string
 	var format reportFormat
 	command := &cobra.Command{
 		Use:   "history WORKLOAD --replay-start TIME --collectors ADDRESS,...",
@@ -38,18 +45,23 @@ func newBenchHistoryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return format.writeReport(command, report, report.ViolationCount)
+			if modelPath != "" {
+				err = bench.CompareOffline(command.Context(), testbed.Program(kilntrace), modelPath, config, report)
+			}
+			return errors.Join(err, format.writeReport(command, report, report.ViolationCount))
 		},
 	}
 	collectors.register(command)
 	addFormatFlag(command, &format)
-	addHistoryScheduleFlags(command, &config.Schedule)
+	addHistoryQueryFlags(command, &config)
 	flags := command.Flags()
 	flags.TimeVar(&config.ReplayStart, "replay-start", time.Time{}, []string{time.RFC3339}, "the --start `TIME` of the kilnsim replay that feeds the cluster")
 	flags.DurationVar(&config.From, "from", 0, "start of the queried history, counted from --replay-start")
 	flags.DurationVar(&config.To, "to", 0, "end of the queried history (default: 5 s ago)")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the choice of queries")
 	flags.StringVar(&config.Directory, "output", "", "`DIR` in which to keep the answers, the waits and the wrong links")
+	flags.StringVar(&modelPath, "compare-model", "", "the published model's `FILE`, to compare a sample of answers with those from capture files")
+	flags.StringVar(&kilntrace, "kilntrace", "kilntrace", "`PATH` of kilntrace for that comparison")
 	cobra.CheckErr(command.MarkFlagRequired("replay-start"))
 	return command
 }
@@ -83,7 +95,7 @@ func newBenchReplayCommand() *cobra.Command {
 	addCaptureFlags(command, &config.Options)
 	addWorkspaceFlags(command, &location.Kilntrace, &location.Directory)
 	addFormatFlag(command, &format)
-	addHistoryScheduleFlags(command, &config.Schedule)
+	addHistoryQueryFlags(command, &config.Queries)
 	flags := command.Flags()
 	flags.StringVar(&config.Workload, "workload", "", "use this looped workload `DIR` instead of simulating one")
 	flags.IntVar(&config.CollectorCount, "collector-count", 3, "number of collectors")

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -33,9 +34,9 @@ type ReplayConfig struct {
 	Workload       string // a looped workload to use instead of simulating Options
 	CollectorCount int
 	CollectorArgs  []string
-	History        time.Duration // ingested before the restart
-	StoppedCount   int           // agents that never start
-	Schedule       load.Schedule
+	History        time.Duration      // ingested before the restart
+	StoppedCount   int                // agents that never start
+	Queries        load.HistoryConfig // RunReplay sets the cluster, the workload, the history and the seed
 	Progress       io.Writer
 }
 
@@ -78,17 +79,18 @@ func RunReplay(ctx context.Context, workspace *testbed.Workspace, config ReplayC
 		return nil, err
 	}
 	wait.Sleep(ctx, settleTime)
+	queries := config.Queries
+	queries.Config = load.Config{Collectors: cluster.ListClients(), Directory: workspace.Directory, Progress: config.Progress}
+	queries.Workload, queries.ReplayStart, queries.To, queries.Seed = b.directory, start, config.History, config.Options.Seed
 	if config.StoppedCount > 0 {
-		config.Schedule.FreshnessInterval = 0 // some answers never become complete
+		queries.FreshnessInterval = 0 // some answers never become complete
 	}
-	report, err := load.RunHistory(ctx, load.HistoryConfig{
-		Config:   load.Config{Collectors: cluster.ListClients(), Directory: workspace.Directory, Progress: config.Progress},
-		Schedule: config.Schedule, Workload: b.directory, ReplayStart: start, To: config.History, Seed: config.Options.Seed,
-	})
-	if err != nil {
+	report, err := load.RunHistory(ctx, queries)
+	if err := errors.Join(err, replay.CheckRunning()); err != nil {
 		return nil, err
 	}
-	return report, replay.CheckRunning()
+	cluster.Close()
+	return report, CompareOffline(ctx, b.kilntrace, b.modelPath, queries, report)
 }
 
 // startSecureCluster creates credentials, starts the collectors and publishes the model.

@@ -30,6 +30,11 @@ type HistoryConfig struct {
 	// for minAge before the first query.
 	From, To time.Duration
 	Seed     uint64
+	// FailuresOnly omits the other phases, and does not round Duration.
+	FailuresOnly bool
+	// If OversizedInterval is not 0, a window of OversizedLength is queried that often in the Failure phase.
+	OversizedInterval, OversizedLength time.Duration
+	ReportInterval                     time.Duration // the length of Report.Intervals; 0 omits them
 }
 
 // DefaultHistorySchedule is the query load of RunHistory at a full site.
@@ -37,9 +42,10 @@ var DefaultHistorySchedule = Schedule{Duration: time.Minute, Rate: 20, WindowInt
 
 // history holds the queries of every iteration of a replay.
 type history struct {
-	manifest *loop.Manifest
-	start    time.Time
-	samples  []*Sample // of iteration 0, sorted by the end of the window
+	manifest      *loop.Manifest
+	start         time.Time
+	samples       []*Sample // of iteration 0, sorted by the end of the window
+	repeatedCount int
 }
 
 // RunHistory queries a cluster that ingests a replay. It has one phase for each kind of query and an idle
@@ -48,6 +54,10 @@ type history struct {
 func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 	if err := config.Schedule.checkLimits(); err != nil {
 		return nil, err
+	}
+	if min(config.OversizedInterval, config.OversizedLength, config.ReportInterval) < 0 {
+		return nil, input.Errorf("oversized interval %v, oversized length %v and report interval %v must not be negative",
+			config.OversizedInterval, config.OversizedLength, config.ReportInterval)
 	}
 	manifest, err := loop.LoadManifest(filepath.Join(config.Workload, workload.LoopDirectory))
 	if err != nil {
@@ -78,19 +88,25 @@ func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report.Cluster = usage
+	report.Cluster, report.RepeatedCount = usage, failures.repeatedCount+windows.repeatedCount
+	if config.ReportInterval > 0 {
+		report.Intervals = splitIntoIntervals(report.ListSamples(Failure), config.ReportInterval)
+	}
 	return report, nil
 }
 
 func readHistory(config HistoryConfig, manifest *loop.Manifest, kind string) (*history, error) {
 	samples, err := readSamples(config.Workload, kind)
 	slices.SortFunc(samples, func(a, b *Sample) int { return a.getWindowEnd().Compare(b.getWindowEnd()) })
-	return &history{manifest, config.ReplayStart, samples}, err
+	return &history{manifest: manifest, start: config.ReplayStart, samples: samples}, err
 }
 
 func (r *runner) runPhases(ctx context.Context, config HistoryConfig, failures, windows *history) *ClusterUsage {
 	defer r.startMonitoring(ctx)()
 	random, period := rand.New(rand.NewPCG(config.Seed, 1)), failures.manifest.Period
+	if config.FailuresOnly {
+		period = 1
+	}
 	from, to := config.ReplayStart.Add(config.From), config.ReplayStart.Add(config.To)
 	meter := startUsageMeter(ctx, r.Collectors, failures.manifest.GetMessageRate())
 	runPhase := func(name string, duration time.Duration, planSamples func(start, end time.Time) []*Sample) {
@@ -104,8 +120,12 @@ func (r *runner) runPhases(ctx context.Context, config HistoryConfig, failures, 
 		}
 	}
 	runPhase(Failure, config.Duration, func(start, end time.Time) []*Sample {
-		return failures.drawSamples(from, to, collectBefore(sampleArrivals(start, config.Rate, random), end), random)
+		oversized := drawOversized(from, to, config.OversizedLength, collectBefore(generateTicks(start, config.OversizedInterval), end), random)
+		return append(oversized, failures.drawSamples(from, to, collectBefore(sampleArrivals(start, config.Rate, random), end), random)...)
 	})
+	if config.FailuresOnly {
+		return meter.stop()
+	}
 	runPhase(Window, config.Duration/2, func(start, end time.Time) []*Sample {
 		return windows.drawSamples(from, to, collectBefore(generateTicks(start, config.WindowInterval), end), random)
 	})
@@ -142,17 +162,29 @@ func (h *history) findPosition(t time.Time) int {
 	return sort.Search(limit, func(position int) bool { return !h.getSample(position).getWindowEnd().Before(t) })
 }
 
-// drawSamples returns a query between from and to for each due time, as far as there are enough. It draws one
-// from each of equal parts of that history, so that few queries read what another has read, and shuffles them.
+// drawSamples returns a query between from and to for each due time. It draws one from each of equal parts of that history,
+// so that few queries read what another has read, and shuffles them.
 func (h *history) drawSamples(from, to time.Time, dueTimes []time.Time, random *rand.Rand) (samples []*Sample) {
 	first := h.findPosition(from)
 	availableCount := h.findPosition(to) - first
-	count := min(len(dueTimes), availableCount)
+	if availableCount == 0 {
+		return nil
+	}
+	count := len(dueTimes)
+	h.repeatedCount += max(0, count-availableCount)
 	for index, part := range random.Perm(count) {
 		start, end := part*availableCount/count, (part+1)*availableCount/count
-		sample := h.getSample(first + start + random.IntN(end-start))
+		sample := h.getSample(first + start + random.IntN(max(1, end-start)))
 		sample.Due = dueTimes[index]
 		samples = append(samples, sample)
+	}
+	return samples
+}
+
+func drawOversized(from, to time.Time, length time.Duration, dueTimes []time.Time, random *rand.Rand) (samples []*Sample) {
+	for index, due := range dueTimes {
+		start := trace.Time(from.UnixNano() + random.Int64N(max(1, int64(to.Sub(from)-length))))
+		samples = append(samples, &Sample{Kind: Oversized, Index: index, Due: due, Query: trace.Query{Start: start, End: start + trace.Time(length)}})
 	}
 	return samples
 }

@@ -38,9 +38,22 @@ func TestHistoryDrawsOneQueryFromEachPart(t *testing.T) {
 	}
 }
 
-func TestShortHistoryRepeatsNoQuery(t *testing.T) {
+func TestShortHistoryCountsRepeatedQueries(t *testing.T) {
 	start := time.Unix(1000, 0)
-	if samples := newHistory(start).drawSamples(start, start.Add(time.Second), make([]time.Time, 50), rand.New(rand.NewPCG(1, 1))); len(samples) != 10 {
-		t.Errorf("got %d queries, expected the 10 of one second", len(samples))
+	h := newHistory(start)
+	samples := h.drawSamples(start, start.Add(time.Second), make([]time.Time, 50), rand.New(rand.NewPCG(1, 1)))
+	if len(samples) != 50 || h.repeatedCount != 40 {
+		t.Errorf("got %d queries with %d repeats, expected 50 from the 10 of one second", len(samples), h.repeatedCount)
+	}
+}
+
+func TestIntervalsFollowTheWallClock(t *testing.T) {
+	var samples []*Sample
+	for _, second := range []int64{31, 12, 19} {
+		samples = append(samples, &Sample{Due: time.Unix(second, 0), Wait: time.Duration(second) * 60 * time.Millisecond, RightCause: true})
+	}
+	intervals := splitIntoIntervals(samples, 10*time.Second)
+	if len(intervals) != 2 || intervals[0].Start.Unix() != 10 || intervals[0].Count != 2 || intervals[0].TimelyCount != 1 || intervals[1].Start.Unix() != 30 {
+		t.Errorf("unexpected intervals:\n%s", formatIntervals(intervals))
 	}
 }

@@ -35,6 +35,8 @@ const (
 	Failure   = "failure"   // a failure of a trace that was not asked about before
 	Window    = "window"    // about windowMessageCount messages, without a filter
 	Freshness = "freshness" // a failure as it happens, repeated until the answer is complete
+	// Oversized is an unfiltered window of any size. Its answer is discarded, so it is not scored.
+	Oversized = "oversized"
 )
 
 var kinds = []string{Window, Freshness, Failure}

@@ -2,12 +2,14 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,14 +53,16 @@ type Sample struct {
 	trueQuery *workload.Query // in a live run: Query in the form that selects from the hosts' logs
 }
 
+func (s *Sample) isTimely() bool { return s.RightCause && s.Wait <= TargetWait }
+
 // recorder keeps samples in memory and their answers on disk.
 type recorder struct {
 	directory string
 	answers   *os.File
+	size      atomic.Int64 // of answers
 
 	mutex         sync.Mutex
 	samples       []*Sample
-	size          int64
 	err           error // of the first write that failed
 	requestErrors []error
 }
@@ -73,18 +77,23 @@ func newRecorder(directory string) (*recorder, error) {
 
 // addSample records a failed request like a refusal, so that all that it omits counts as wrong.
 func (r *recorder) addSample(sample *Sample, result response) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if result.err != nil {
 		refusal, _ := json.Marshal(trace.Answer{Status: trace.Refused, Reason: result.err.Error()})
 		result.answer, result.status = append(refusal, '\n'), failedStatus
-		r.requestErrors = append(r.requestErrors, result.err)
+	}
+	if sample.Kind == Oversized {
+		result.answer = nil
 	}
 	sample.Collector, sample.AttemptCount = result.collector, result.attemptCount
-	sample.Status, sample.Offset, sample.Size = result.status, r.size, len(result.answer)
-	r.samples, r.size = append(r.samples, sample), r.size+int64(sample.Size)
-	if r.err == nil {
-		_, r.err = r.answers.Write(result.answer)
+	sample.Status, sample.Size = result.status, len(result.answer)
+	sample.Offset = r.size.Add(int64(sample.Size)) - int64(sample.Size)
+	_, err := r.answers.WriteAt(result.answer, sample.Offset)
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.samples, r.err = append(r.samples, sample), cmp.Or(r.err, err)
+	if result.err != nil {
+		r.requestErrors = append(r.requestErrors, result.err)
 	}
 }
 

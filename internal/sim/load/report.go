@@ -27,7 +27,13 @@ type Report struct {
 	OutageStart time.Time     `json:"outage_start,omitzero"` // of the first collector that stayed down
 	Kinds       []KindReport  `json:"kinds"`
 	// TimelyCause counts the Failure queries with the right stated cause within TargetWait.
-	TimelyCause    score.Ratio `json:"timely_stated_cause"`
+	TimelyCause score.Ratio `json:"timely_stated_cause"`
+	Intervals   []Interval  `json:"intervals,omitempty"`
+	// RepeatedCount is the number of queries that were sent before, because the history has too few.
+	RepeatedCount int `json:"repeated_count,omitempty"`
+	// Identical counts the compared answers that equal those from capture files in every byte.
+	Identical      score.Ratio `json:"identical,omitzero"`
+	Oversized      Summary     `json:"oversized,omitzero"`
 	ViolationCount int         `json:"violation_count"`
 	// MaxSendDelay and ResentCount bound the load generator's own part in the waits.
 	MaxSendDelay time.Duration `json:"max_send_delay_ns"`
@@ -102,7 +108,7 @@ func (r *Report) addKind(kind string, samples []*Sample, accuracy score.Report) 
 	for _, sample := range samples {
 		added.SelectedCount += sample.SelectedCount
 		if kind == Failure {
-			r.TimelyCause.AddTrial(sample.RightCause && sample.Wait <= TargetWait)
+			r.TimelyCause.AddTrial(sample.isTimely())
 		}
 		r.MaxSendDelay = max(r.MaxSendDelay, sample.SendDelay)
 		if sample.AttemptCount > 1 {
@@ -119,6 +125,11 @@ func (r *Report) addKind(kind string, samples []*Sample, accuracy score.Report) 
 	r.ViolationCount += accuracy.ViolationCount
 }
 
+// ListSamples returns the scored samples of kind.
+func (r *Report) ListSamples(kind string) []*Sample {
+	return r.Kinds[slices.Index(kinds, kind)].Samples
+}
+
 func (k *KindReport) addSubset(condition string, isSelected func(*Sample) bool) {
 	if samples := selectSamples(k.Samples, isSelected); len(samples) > 0 {
 		k.Subsets = append(k.Subsets, Subset{condition, summarizeSamples(k.Kind, samples)})
@@ -128,6 +139,7 @@ func (k *KindReport) addSubset(condition string, isSelected func(*Sample) bool) 
 // String returns the accuracy of each kind, and then the summary.
 func (r *Report) String() string {
 	var accuracy, summary strings.Builder
+	summary.WriteString(formatIntervals(r.Intervals))
 	if r.Traffic != nil {
 		fmt.Fprintln(&summary, "offered", r.Traffic)
 	}
@@ -139,6 +151,15 @@ func (r *Report) String() string {
 		for _, subset := range kind.Subsets {
 			fmt.Fprintf(&summary, "  %s: %v\n", subset.Condition, subset.Summary)
 		}
+	}
+	if r.Oversized.Count > 0 {
+		fmt.Fprintln(&summary, r.Oversized)
+	}
+	if r.RepeatedCount > 0 {
+		fmt.Fprintf(&summary, "the history is too short: %d queries were repeats\n", r.RepeatedCount)
+	}
+	if r.Identical.Total > 0 {
+		fmt.Fprintln(&summary, "identical to the answers from capture files:", r.Identical)
 	}
 	if r.Cluster != nil {
 		fmt.Fprint(&summary, r.Cluster)

@@ -40,6 +40,9 @@ func (r *runner) buildReport(busiestHost string, scoreSamples func(*sampleScorer
 		return nil, err
 	}
 	report := &Report{BusiestHost: busiestHost, OutageStart: r.balancer.getOutageStart()}
+	if oversized := selectKind(r.recorder.samples, Oversized); len(oversized) > 0 {
+		report.Oversized = summarizeSamples(Oversized, oversized)
+	}
 	for _, kind := range kinds {
 		report.addKind(kind, selectKind(r.recorder.samples, kind), scorer.reports[kind])
 	}

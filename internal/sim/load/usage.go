@@ -50,7 +50,7 @@ func (u *ClusterUsage) String() string {
 	fmt.Fprintf(&text, "replay: %.0f messages/s\n", u.MessageRate)
 	for _, phase := range u.Phases {
 		fmt.Fprintf(&text, "%s phase, %.0f s: collectors used %.2f cores", phase.Name, phase.Duration.Seconds(), phase.Cores)
-		if phase.QueryCount > 0 {
+		if phase.QueryCPUTime != 0 {
 			fmt.Fprintf(&text, "; %.1f ms of CPU a query", 1e3*phase.QueryCPUTime.Seconds())
 		}
 		text.WriteByte('\n')
@@ -131,7 +131,8 @@ func (r scrape) computeRate(earlier scrape, metric string) float64 {
 	return (r.sums[metric] - earlier.sums[metric]) / r.time.Sub(earlier.time).Seconds()
 }
 
-// endPhase leaves out a phase at whose start or end a collector was down.
+// endPhase leaves out a phase at whose start or end a collector was down. One that restarted in between
+// makes the cores too low.
 func (m *usageMeter) endPhase(ctx context.Context, name string, queryCount int) {
 	start := m.last
 	m.last = m.readMetrics(ctx)
@@ -141,7 +142,7 @@ func (m *usageMeter) endPhase(ctx context.Context, name string, queryCount int) 
 	}
 }
 
-// stop returns the usage. The last phase must be Idle.
+// stop returns the usage. Without an Idle phase, it has no CPU time for a query.
 func (m *usageMeter) stop() *ClusterUsage {
 	m.stopPolling()
 	m.polling.Wait()
@@ -151,7 +152,9 @@ func (m *usageMeter) stop() *ClusterUsage {
 	}
 	idle := usage.Phases[len(usage.Phases)-1]
 	for index, phase := range usage.Phases {
-		usage.Phases[index].QueryCPUTime = time.Duration((phase.Cores - idle.Cores) * float64(phase.Duration) / float64(max(phase.QueryCount, 1)))
+		if idle.Name == Idle && phase.QueryCount > 0 {
+			usage.Phases[index].QueryCPUTime = time.Duration((phase.Cores - idle.Cores) * float64(phase.Duration) / float64(phase.QueryCount))
+		}
 	}
 	usage.StoredBytes = m.last.computeRate(m.first, storedMetric) / usage.MessageRate
 	usage.DerivedBytes = cmp.Or(m.last.computeRate(m.first, derivedMetric), m.last.computeRate(m.first, runCacheMetric)) / usage.MessageRate

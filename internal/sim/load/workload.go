@@ -67,7 +67,8 @@ func (r *runner) scoreWorkload(directory string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	queries, err := findTrueQueries(file, r.recorder.samples)
+	samples := selectSamples(r.recorder.samples, func(sample *Sample) bool { return sample.Kind != Oversized })
+	queries, err := findTrueQueries(file, samples)
 	if err != nil {
 		return nil, err
 	}
@@ -79,11 +80,11 @@ func (r *runner) scoreWorkload(directory string) (*Report, error) {
 		// Batches bound the memory of the parsed answers.
 		for start := 0; start < len(queries); start += scoringBatchSize {
 			end := min(start+scoringBatchSize, len(queries))
-			answers, err := r.recorder.readAnswers(r.recorder.samples[start:end])
+			answers, err := r.recorder.readAnswers(samples[start:end])
 			if err != nil {
 				return err
 			}
-			scorer.scoreAnswers(indexed, queries[start:end], r.recorder.samples[start:end], answers)
+			scorer.scoreAnswers(indexed, queries[start:end], samples[start:end], answers)
 		}
 		return nil
 	})

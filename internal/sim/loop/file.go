@@ -98,7 +98,7 @@ func (r *Reader) AppendFrame(buffer []byte, end int64) (extended []byte, rawTime
 func (r *Reader) peekRecord() ([]byte, error) {
 	header, err := r.buffer.Peek(recordHeaderSize)
 	if errors.Is(err, io.EOF) && len(header) == 0 && r.offset > 0 {
-		if err := r.startNextIteration(); err != nil {
+		if err := r.SeekIteration(r.iteration + 1); err != nil {
 			return nil, err
 		}
 		return r.peekRecord()
@@ -108,8 +108,9 @@ func (r *Reader) peekRecord() ([]byte, error) {
 	return r.buffer.Peek(recordHeaderSize + int(byteOrder.Uint16(header[8:])) + fieldSize*int(byteOrder.Uint16(header[10:])))
 }
 
-func (r *Reader) startNextIteration() error {
-	r.iteration++
+// SeekIteration moves to the first frame of iteration.
+func (r *Reader) SeekIteration(iteration int) error {
+	r.iteration = iteration
 	r.offset, r.timeShift = 0, int64(r.manifest.ComputeTimeShift(r.start, r.iteration))
 	r.buffer.Reset(r.file)
 	_, err := r.file.Seek(0, io.SeekStart)
