@@ -132,16 +132,25 @@ func (r *repair) isAlwaysAbsent(kind trafficKind) bool {
 	if !r.isRepeatedlyMissed(kind) {
 		return false
 	}
-	coveredCount := timeline.Tile(0)
-	for tile := r.tile - radius; tile <= r.tile+radius; tile++ { // only this waits for coverage
-		if r.hasTrafficKind(kind, tile) {
-			return false
+	isAbsent, coveredCount := r.isAbsentWithin(kind, radius) // only this waits for coverage
+	if isAbsent && coveredCount <= 2*radius {
+		// The copies may lie in absent coverage, as at the ends of a capture. A wrong tap then lacks them further away too.
+		isAbsent, coveredCount = r.isAbsentWithin(kind, timeline.Tile(timeline.CountTiles(absenceLookback)))
+	}
+	return isAbsent && coveredCount > radius
+}
+
+// isAbsentWithin reports whether the tiles within radius of r.tile are final and lack kind, and counts the covered ones.
+func (r *repair) isAbsentWithin(kind trafficKind, radius timeline.Tile) (isAbsent bool, coveredCount timeline.Tile) {
+	for tile := r.tile - radius; tile <= r.tile+radius; tile++ {
+		if r.hasTrafficKind(kind, tile) || timeline.HasTransient(r.readPackets(tile).Missing) {
+			return false, 0
 		}
 		if !r.isUncovered(tile) {
 			coveredCount++
 		}
 	}
-	return coveredCount > maxSkewTiles
+	return true, coveredCount
 }
 
 func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {

@@ -36,6 +36,7 @@ const (
 	tapStage
 	tapHoleStage
 	neighbourStage
+	offsetStage
 	skewStage
 	repairStage
 	boundaryStage

@@ -28,7 +28,7 @@ const (
 
 // offsetSearches holds the growing ranges around an instant in which a packet of both taps is searched. Only the
 // last one waits for coverage.
-var offsetSearches = [...]struct{ before, after time.Duration }{{8 * time.Second, 0}, {32 * time.Second, 0}, {32 * time.Second, 8 * time.Second}}
+var offsetSearches = [...]struct{ before, after time.Duration }{{8 * time.Second, 0}, {32 * time.Second, 0}, {32 * time.Second, 10 * time.Second}}
 
 // skewVerdict is the result of a test of two clocks.
 type skewVerdict uint8
@@ -268,8 +268,23 @@ func (t *skewTest) compareLogs(taps [2]*exchangeLog) (sides [2]skewSide) {
 	return sides
 }
 
-// searchOffset returns the verdict of the packet nearest to t.instant that the taps of a and b both hold.
+// searchOffset returns the verdict of the packet nearest to t.instant that the taps of a and b both hold. The search
+// is long, so the instants of one slot share it.
 func (t *skewTest) searchOffset(a, b deployment.HostIndex) skewVerdict {
+	r, start := t.newReader(t.store, min(a, b)), timeline.SlotAt(max(t.instant, 0)).Range().Start
+	r.err = t.err
+	key := Key{Tile: timeline.TileAt(start), Host: r.host, Stage: offsetStage, Part: int32(max(a, b))}
+	result := readPart(r, key, func(r *reader, _ timeline.Tile) *skewResult {
+		search := &skewTest{Observer: r.Observer, store: r.store, instant: start}
+		verdict := search.findNearestCopy(min(a, b), max(a, b))
+		r.err = search.err
+		return &skewResult{verdict, timeline.NormalizeMissing(search.missing)}
+	})
+	t.missing, t.err = append(t.missing, result.missing...), r.err
+	return result.verdict
+}
+
+func (t *skewTest) findNearestCopy(a, b deployment.HostIndex) skewVerdict {
 	for _, search := range offsetSearches {
 		taps := t.readTaps(a, b, timeline.TileAt(t.instant-int64(search.before)), timeline.TileAt(t.instant+int64(search.after))+1)
 		verdict, nearest := skewUnknown, int64(0)
