@@ -74,7 +74,7 @@ func (o *Observer) Fingerprint() uint64 {
 func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {
 	r := o.newReader(store, host)
 	observation, decoded, own := r.readObservation(tile), r.readMessages(tile), r.readPackets(tile)
-	contextFlows := slices.Concat(r.listContextFlows(tile), r.readRepaired(tile).changedFlows)
+	contextFlows := slices.Concat(decoded.ContextFlows, r.readRepaired(tile).changedFlows)
 	resolutions := r.listResolutions(tile)
 	if r.err != nil {
 		return nil, r.err
@@ -101,13 +101,6 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	return codec.Encode(&encoded, codeDelta), r.err
 }
 
-func (r *reader) listContextFlows(tile timeline.Tile) (flows []wire.Flow) {
-	for _, connection := range r.readPackets(tile).Connections {
-		flows = append(flows, connection.Flow)
-	}
-	return flows
-}
-
 // listUnpairedReplies returns those of the events of an observation that are orphans or derived replies.
 func listUnpairedReplies(events []wire.Event, orphans []*wire.Event) (replies []*wire.Event) {
 	for i := range events {
@@ -123,17 +116,9 @@ func listUnpairedReplies(events []wire.Event, orphans []*wire.Event) (replies []
 	return replies
 }
 
-// isolatedTile stands for every tile but the decoded one. It lacks coverage, which ends each search.
-var isolatedTile = &decode.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: timeline.TileLength}, Reason: timeline.NotCaptured}}}
-
 // decodeBase returns the base events of packets.
 func (r *reader) decodeBase(packets *decode.Packets, tile timeline.Tile, resolutions []resolution) []wire.Event {
-	events := r.decoder.DecodeTile(r.host, tile, func(other timeline.Tile) *decode.Packets {
-		if other == tile {
-			return packets
-		}
-		return isolatedTile
-	}).Events
+	events := r.decoder.DecodeAlone(r.host, tile, packets)
 	applyHandovers(events, resolutions)
 	return events
 }
