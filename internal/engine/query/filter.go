@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
@@ -55,7 +56,7 @@ func NewFilter(source *model.Model, query trace.Query) (*Filter, error) {
 		filter.fields = append(filter.fields, conditions)
 	}
 	isFailureType := filter.messageType != wire.UnknownType && source.Types[filter.messageType].Failure
-	filter.screen = observe.Screen{Type: filter.messageType, Component: deployment.UnknownComponent, Failures: filter.failures || isFailureType}
+	filter.screen = observe.Screen{Type: filter.messageType, Component: filter.component, Failures: filter.failures || isFailureType}
 	return filter, nil
 }
 
@@ -136,6 +137,19 @@ func (f *Filter) Hosts() []deployment.HostIndex {
 		}
 	}
 	return hosts
+}
+
+// canHideMatch reports whether absent can hold a match that the query would not find otherwise. A host that can neither
+// run the filter's component nor one of its peers has a message of it only if the deployment is stale. The tap at the
+// other end then selects that message, and its trace names the host.
+func (f *Filter) canHideMatch(absent timeline.Missing) bool {
+	if f.component == deployment.UnknownComponent || f.host != deployment.UnknownHost || absent.Reason == timeline.NotUnderstood {
+		return true
+	}
+	host, _ := f.site.FindHost(absent.Host)
+	return slices.ContainsFunc(slices.Concat(f.site.ListHostComponents(host), f.site.ListStandbyComponents(host)), func(other deployment.ComponentIndex) bool {
+		return other == f.component || f.site.HasPeer(other, f.component) || f.site.HasPeer(f.component, other)
+	})
 }
 
 // widenComponent returns message with the filter's component in place of an unknown sender or receiver that it can be.

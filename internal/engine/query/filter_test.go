@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -65,6 +66,24 @@ func TestFilterHosts(t *testing.T) {
 	} {
 		if actual := newTestFilter(t, test.query).Hosts(); !slices.Equal(actual, test.expected) {
 			t.Errorf("%+v: hosts %v, expected %v", test.query, actual, test.expected)
+		}
+	}
+}
+
+func TestAbsentRangeHidesAMatchOnlyNearTheComponent(t *testing.T) {
+	for _, test := range []struct {
+		query    trace.Query
+		absent   timeline.Missing
+		expected bool
+	}{
+		{trace.Query{Type: "Move"}, timeline.Missing{Host: "c", Reason: timeline.NotFlushed}, true},
+		{trace.Query{Component: "point"}, timeline.Missing{Host: "a", Reason: timeline.NotFlushed}, true},
+		{trace.Query{Component: "point"}, timeline.Missing{Host: "c", Reason: timeline.NotFlushed}, false},
+		{trace.Query{Component: "point"}, timeline.Missing{Host: "c", Reason: timeline.NotUnderstood}, true},
+		{trace.Query{Component: "point", Host: "c"}, timeline.Missing{Host: "c", Reason: timeline.NotCaptured}, true},
+	} {
+		if actual := newTestFilter(t, test.query).canHideMatch(test.absent); actual != test.expected {
+			t.Errorf("%+v without %+v: %t, expected %t", test.query, test.absent, actual, test.expected)
 		}
 	}
 }

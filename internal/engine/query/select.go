@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"kilntrace/internal/base/timeline"
@@ -32,10 +33,10 @@ func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList,
 			}
 			parts[index].probes = append(parts[index].probes, probes...)
 		}
-		parts[index].missing = timeline.NormalizeMissing(reader.missing)
+		parts[index].missing = reader.missing
 		return nil
 	})
-	whole := selection{missing: list.skipped}
+	whole := selection{missing: slices.DeleteFunc(list.skipped, func(absent timeline.Missing) bool { return !plan.filter.canHideMatch(absent) })}
 	if err != nil {
 		return whole, err
 	}
@@ -50,7 +51,7 @@ func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stit
 	if plan.locator == nil {
 		isPossible, tapMissing, err := r.engine.observer.ScreenTile(r.tileLoader, r.host, plan.window.Intersect(tile.Range()), plan.filter.screen)
 		if err != nil || !isPossible {
-			r.addTapMissing(tapMissing, plan.window)
+			r.addTapMissing(tapMissing, plan)
 			return nil, err
 		}
 	}
@@ -66,17 +67,17 @@ func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stit
 			probes = append(probes, stitch.NewProbe(r.host, &events[index]))
 		}
 	}
-	r.addTapMissing(observation.TapMissing, plan.window)
+	r.addTapMissing(observation.TapMissing, plan)
 	if plan.locator != nil && len(probes) == 0 { // only a peer's tap may hold the message
 		r.addMissing(observation.Missing, false)
 	}
 	return probes, nil
 }
 
-func (r *hostReader) addTapMissing(missing []timeline.Missing, window timeline.Range) {
+func (r *hostReader) addTapMissing(missing []timeline.Missing, plan *Plan) {
 	for _, absent := range missing {
-		if absent.Overlaps(window) {
-			absent.Range = absent.Intersect(window)
+		if absent.Overlaps(plan.window) && plan.filter.canHideMatch(absent) {
+			absent.Range = absent.Intersect(plan.window)
 			r.missing = append(r.missing, absent)
 		}
 	}

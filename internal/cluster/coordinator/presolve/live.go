@@ -22,21 +22,23 @@ const (
 	idlePollInterval   = 500 * time.Millisecond
 	// maxPeerLag is how far behind a tile a running agent can be for a pass to wait for it. It exceeds the greatest skew.
 	maxPeerLag = 5 * time.Second
-	// maxPassLag is how far behind its watermark a pass can be before it leaves tiles to the backfill.
-	maxPassLag = int64(15 * time.Second)
+	// restartLag is how far behind the watermark a pass starts, or continues after it has skipped tiles.
+	restartLag = int64(2 * time.Second)
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its calls have their replies then.
 	handlerDelay = 1
 )
 
-// columnSettings holds, by column, the priority of its passes and how far after a tile they usually read.
+// columnSettings holds, by column, the priority of its passes, how far after a tile they usually read, and how far
+// behind the watermark they can start a slot. Beyond that the observations have left the memory, so catching up would cost more
+// than keeping up.
 var columnSettings = [query.ColumnCount]struct {
-	priority  schedule.Priority
-	lookahead int64
+	priority          schedule.Priority
+	lookahead, maxLag int64
 }{
-	query.Deltas:    {schedule.Delta, observe.Lookahead},
-	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength},
+	query.Deltas:    {schedule.Delta, observe.Lookahead, int64(15 * time.Second)},
+	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength, int64(6 * time.Second)},
 }
 
 // pass derives one column of a live host in time order. It starts each tile when the watermarks cover what that reads.
@@ -77,7 +79,7 @@ func (p *Presolver) followLiveHosts(ctx context.Context) {
 			interval = activePollInterval
 			for column := range query.ColumnCount {
 				if _, isRunning := p.passes.Load(passKey{host, column}); !isRunning {
-					started := &pass{Presolver: p, passKey: passKey{host, column}, tile: getFirstTile(timeline.SlotAt(watermark - int64(maxPeerLag)/2))}
+					started := &pass{Presolver: p, passKey: passKey{host, column}, tile: getFirstTile(timeline.SlotAt(watermark - restartLag))}
 					p.passes.Store(started.passKey, started)
 					passes.Go(func() { started.run(rpc.WithBatching(ctx)) })
 				}
@@ -98,8 +100,8 @@ func (p *pass) run(ctx context.Context) {
 			return
 		}
 		p.lag.Store(watermark - p.tile.Range().Start)
-		if p.lag.Load() > maxPassLag {
-			p.skipTo(timeline.SlotAt(watermark - int64(maxPeerLag)/2))
+		if p.lag.Load() > columnSettings[p.column].maxLag && p.tile == getFirstTile(timeline.SlotAt(p.tile.Range().Start)) {
+			p.skipTo(timeline.SlotAt(watermark - restartLag))
 		}
 		if watermark < p.tile.Range().End+columnSettings[p.column].lookahead || !p.tryTile(ctx, current) {
 			current.waitUntilReplaced(ctx)
