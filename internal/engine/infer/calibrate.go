@@ -6,7 +6,6 @@ import (
 
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 )
 
@@ -17,9 +16,14 @@ const (
 	minClassSamples = 64
 	// maxCalibrationSamples bounds the delays to which one condition is fitted.
 	maxCalibrationSamples = 96
-	// calibrationStepCost is the gain in likelihood that justifies one increment of a condition.
-	calibrationStepCost = 2 * logspace.Bit
+	// maxDelayClasses bounds the classes whose samples are counted.
+	maxDelayClasses = 32
+	// minCongestedSamples is the least number of long delays that shows a congested interval.
+	minCongestedSamples = 3
 )
+
+// initialCondition is that of a lightly loaded host, from which the fit starts.
+var initialCondition = delay.Condition{Noise: 3, Overhead: 36 * delay.Microsecond}
 
 // delayClass groups the edges of one component that have the same chain of delays.
 type delayClass struct {
@@ -29,133 +33,153 @@ type delayClass struct {
 
 // sample is a delay on a probable edge.
 type sample struct {
-	timing *lattice.Timing
-	delayClass
-	interval int
+	delay.Sample
+	component, interval int32
 }
 
-func (p *problem) classifyDelay(label *lattice.Label) sample {
-	class := delayClass{label.Program.ComponentPosition, label.Timing.Chain()}
-	return sample{&label.Timing, class, lattice.FindInterval(p.window.Events[label.Event].Time - label.Timing.Delay())}
+// calibration is the memory of calibrateDelays.
+type calibration struct {
+	samples   []sample
+	selected  []delay.Sample
+	baselines []delay.Condition // by component
+	classes   []classCondition
+}
+
+// classCondition is the condition of a class with sampleCount samples.
+type classCondition struct {
+	delayClass
+	sampleCount int
+	condition   delay.Condition
+}
+
+func classifyDelay(label *lattice.Label) delayClass {
+	return delayClass{label.Program.ComponentPosition, label.Timing.Chain()}
+}
+
+func (p *problem) findInterval(label *lattice.Label) int {
+	return lattice.FindInterval(p.window.Events[label.Event].Time - label.Timing.Delay())
 }
 
 // drawSamples selects edges in proportion to their posterior: the best paths alone would understate the spread.
-func (p *problem) drawSamples() []sample {
-	var samples []sample
+func (p *problem) drawSamples(samples []sample) []sample {
 	mass := float32(0.5)
 	for run, labels := range p.labels {
 		for edge, posterior := range p.assignment.Lattices[run].Posterior {
-			if label := labels[edge]; posterior > 0.01 && label != nil && label.Timing.IsExact() {
+			if label := labels[edge]; posterior > 0.01 && label != nil && label.Timing.IsExact() && label.Timing.IsSingle() {
 				if mass += posterior; mass >= 1 {
 					mass--
-					samples = append(samples, p.classifyDelay(label))
+					measured := delay.Sample{Chain: label.Timing.Chain(), Delay: label.Timing.Delay()}
+					samples = append(samples, sample{measured, int32(label.Program.ComponentPosition), int32(p.findInterval(label))})
 				}
 			}
 		}
 	}
 	// Any prefix of a group is then a fair sample of it.
-	random := rand.NewPCG(1, 1)
+	var random rand.PCG
 	for index := range samples {
-		other := random.Uint64() % uint64(index+1)
+		other := random.Uint64() >> 32 * uint64(index+1) >> 32
 		samples[index], samples[other] = samples[other], samples[index]
 	}
 	return samples
 }
 
-func groupSamples[K comparable](samples []sample, key func(sample) K) map[K][]sample {
-	groups := map[K][]sample{}
-	for _, next := range samples {
-		groups[key(next)] = append(groups[key(next)], next)
+// fitSelected fits a condition to the first samples for which isSelected holds.
+func (c *calibration) fitSelected(start delay.Condition, isSelected func(*sample) bool) delay.Condition {
+	c.selected = c.selected[:0]
+	for index := 0; index < len(c.samples) && len(c.selected) < maxCalibrationSamples; index++ {
+		if isSelected(&c.samples[index]) {
+			c.selected = append(c.selected, c.samples[index].Sample)
+		}
 	}
-	return groups
+	return delay.Fit(c.selected, start)
 }
 
 // calibrateDelays fits a condition to the host, from there one to each component, and from there one to each
 // congested interval and each frequent class of delays. It reports whether a component's delays are so much
 // longer than assumed that the lattices lack candidates.
 func (p *problem) calibrateDelays() bool {
-	samples := p.drawSamples()
-	if len(samples) < minCalibrationSamples {
+	c := &p.calibration
+	c.samples = p.drawSamples(c.samples[:0])
+	if len(c.samples) < minCalibrationSamples {
 		return false
 	}
-	conditions, exceeded := p.conditions, false
-	shared := fitCondition(samples, delay.Condition{Noise: 3, Overhead: 36 * delay.Microsecond})
-	baseline, byClass := make([]delay.Condition, len(conditions)), map[delayClass]delay.Condition{}
-	byComponent := groupSamples(samples, func(s sample) int { return s.component })
-	for component := range conditions {
-		baseline[component] = fitCondition(byComponent[component], shared)
-		exceeded = exceeded || baseline[component].Exceeds(conditions[component][lattice.IntervalCount-1])
-		conditions[component : component+1].Fill(baseline[component])
-		for interval, group := range groupSamples(byComponent[component], func(s sample) int { return s.interval }) {
-			if !p.solver.library.Disabled[program.Queueing] && isCongested(group, baseline[component]) {
-				conditions[component][interval] = fitCondition(group, baseline[component])
-			}
+	shared, exceeded := c.fitSelected(initialCondition, func(*sample) bool { return true }), false
+	c.baselines = c.baselines[:0]
+	for component := range p.conditions {
+		baseline := c.fitSelected(shared, func(s *sample) bool { return int(s.component) == component })
+		c.baselines = append(c.baselines, baseline)
+		exceeded = exceeded || baseline.Exceeds(p.conditions[component][lattice.IntervalCount-1])
+		p.conditions[component : component+1].Fill(baseline)
+		if len(c.selected) >= minCongestedSamples && !p.solver.library.Disabled[program.Queueing] {
+			c.fitCongestedIntervals(int32(component), &p.conditions[component])
 		}
 	}
-	for class, group := range groupSamples(samples, func(s sample) delayClass { return s.delayClass }) {
-		if len(group) >= minClassSamples {
-			byClass[class] = fitCondition(group, baseline[class.component])
-		}
-	}
-	p.rescoreTimings(func(at sample) delay.Condition {
-		local := conditions[at.component][at.interval]
-		if fitted, found := byClass[at.delayClass]; found && local == baseline[at.component] {
-			return fitted
-		}
-		return local
-	})
+	c.fitClasses()
+	p.rescoreTimings()
 	return exceeded
 }
 
-// isCongested reports whether a third of the samples, and at least 3, are among the longest tenth.
-func isCongested(samples []sample, baseline delay.Condition) bool {
-	count := 0
-	for _, next := range samples {
-		if next.chain.Curve(baseline).Survival(next.timing.Delay()) < 0.1 {
-			count++
+// fitCongestedIntervals fits a condition to each interval of a component in which a third of the delays are among
+// the longest tenth.
+func (c *calibration) fitCongestedIntervals(component int32, conditions *lattice.ComponentConditions) {
+	var counts, longCounts [lattice.IntervalCount]int32
+	baseline := c.baselines[component]
+	for _, next := range c.samples {
+		if next.component != component {
+			continue
+		}
+		counts[next.interval]++
+		if next.Chain.Curve(baseline).Survival(next.Delay) < 0.1 {
+			longCounts[next.interval]++
 		}
 	}
-	return count >= max(3, len(samples)/3)
-}
-
-// fitCondition maximizes the likelihood of samples by hill climbing from best.
-func fitCondition(samples []sample, best delay.Condition) delay.Condition {
-	samples = samples[:min(len(samples), maxCalibrationSamples)]
-	var tried []delay.Condition
-	computeScore := func(condition delay.Condition) (total logspace.Score) {
-		tried = append(tried, condition)
-		for _, next := range samples {
-			total += next.timing.Score(condition)
-		}
-		return total
-	}
-	bestScore := computeScore(best)
-	for {
-		start, threshold := best, bestScore+calibrationStepCost
-		for _, neighbor := range start.Neighbors() {
-			if slices.Contains(tried, neighbor) {
-				continue
-			}
-			if score := computeScore(neighbor); score > max(bestScore, threshold) {
-				best, bestScore = neighbor, score
-			}
-		}
-		if best == start {
-			return best
+	for interval := range int32(lattice.IntervalCount) {
+		if longCounts[interval] >= max(minCongestedSamples, counts[interval]/3) {
+			conditions[interval] = c.fitSelected(baseline, func(s *sample) bool { return s.interval == interval && s.component == component })
 		}
 	}
 }
 
-// rescoreTimings updates the edges for new conditions.
-func (p *problem) rescoreTimings(findCondition func(sample) delay.Condition) {
+func (c *calibration) findClass(class delayClass) int {
+	return slices.IndexFunc(c.classes, func(other classCondition) bool { return other.delayClass == class })
+}
+
+// fitClasses leaves the frequent classes in c.classes, with their conditions.
+func (c *calibration) fitClasses() {
+	c.classes = c.classes[:0]
+	// A class that the first samples lack is not frequent.
+	for position, next := range c.samples {
+		class := delayClass{int(next.component), next.Chain}
+		if index := c.findClass(class); index >= 0 {
+			c.classes[index].sampleCount++
+		} else if position < max(len(c.samples)/8, minCalibrationSamples) && len(c.classes) < maxDelayClasses {
+			c.classes = append(c.classes, classCondition{delayClass: class, sampleCount: 1})
+		}
+	}
+	c.classes = slices.DeleteFunc(c.classes, func(class classCondition) bool { return class.sampleCount < minClassSamples })
+	for index := range c.classes {
+		class := &c.classes[index]
+		class.condition = c.fitSelected(c.baselines[class.component], func(s *sample) bool { return s.Chain == class.chain && int(s.component) == class.component })
+	}
+}
+
+// rescoreTimings updates the edges for the new conditions.
+func (p *problem) rescoreTimings() {
+	c := &p.calibration
 	for run, labels := range p.labels {
 		edges := p.assignment.Lattices[run].Edges
 		for edge, label := range labels {
-			if label != nil && label.Timing.Chain() != nil {
-				score := label.Timing.Score(findCondition(p.classifyDelay(label)))
-				edges[edge].Score += score - label.TimingScore
-				label.TimingScore = score
+			if label == nil || label.Timing.Chain() == nil {
+				continue
 			}
+			class := classifyDelay(label)
+			condition := p.conditions[class.component][p.findInterval(label)]
+			if index := c.findClass(class); index >= 0 && condition == c.baselines[class.component] {
+				condition = c.classes[index].condition
+			}
+			score := label.Timing.Score(condition)
+			edges[edge].Score += score - label.TimingScore
+			label.TimingScore = score
 		}
 	}
 }

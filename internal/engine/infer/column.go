@@ -6,7 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/entropy"
+	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -28,8 +30,10 @@ type columnCoder struct {
 	models  columnModels
 	// requests holds, by message type, the indexes of the calls and events that the host sent.
 	requests [][]int32
-	// lastTrigger is the index of the latest trigger in this tile.
-	lastTrigger int32
+	// triggers holds the indexes of the events that usually start a stored run. nextTrigger follows the latest.
+	triggers    []int32
+	nextTrigger int
+	calls       lattice.CallTable
 	cursor      runCursor
 	err         error
 }
@@ -38,7 +42,7 @@ type columnCoder struct {
 type columnModels struct {
 	hasRun, isSameNote, isOtherAnchor, isLinkTrigger entropy.Bit
 	isIrregular                                      [3]entropy.Bit
-	header, triggerKind, triggerRank                 entropy.Number
+	header, triggerKind                              entropy.Number
 	position                                         [positionUses]struct{ offset, delta, index entropy.Number }
 	resumption                                       [3]entropy.Number
 	runConfidence                                    [2][2]entropy.Number
@@ -121,7 +125,7 @@ func (c *columnCoder) codeFlag(model *entropy.Number, value bool) bool {
 // codeHeader resets the models, codes the event count and the variant of host, and indexes the events.
 func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 	c.models, c.cursor = columnModels{}, runCursor{trigger: noEvent}
-	c.lastTrigger, c.err = -1, nil
+	c.nextTrigger, c.err = 0, nil
 	count := int32(len(c.events))
 	c.requireRange("event count", c.CodeNumber(&c.models.header, count), count, len(c.events)+1)
 	c.isTruncated = c.codeFlag(&c.models.header, c.isTruncated)
@@ -160,33 +164,38 @@ func (c *columnCoder) codeComponents(source []deployment.ComponentIndex) (result
 	return result
 }
 
-// indexEvents fills c.requests and c.replies, and clears c.owners.
+// indexEvents fills c.requests, c.triggers and c.replies, and clears c.owners.
 func (c *columnCoder) indexEvents() {
 	c.owners, c.replies = append(c.owners[:0], make([]int32, len(c.events))...), append(c.replies[:0], make([]int32, len(c.events))...)
 	c.requests = slices.Grow(c.requests[:0], len(c.library.Model.Types))[:len(c.library.Model.Types)]
 	for messageType := range c.requests {
 		c.requests[messageType] = c.requests[messageType][:0]
 	}
-	tileStart := c.tile.Range().Start
-	for index := range c.events {
-		switch event := &c.events[index]; {
-		case event.Call != nil && event.Call.Time >= tileStart:
-			if call := FindEventIndex(c.events, *event.Call); call >= 0 && c.replies[call] == 0 {
-				c.replies[call] = int32(index + 1)
+	c.calls.Reset(len(c.events))
+	c.triggers = c.triggers[:0]
+	for index := range int32(len(c.events)) {
+		event := &c.events[index]
+		switch {
+		case event.Call != nil:
+			if call := c.calls.Find(event.Call); call != assign.None && c.replies[call] == 0 {
+				c.replies[call] = index + 1
 			}
-		case event.Outbound && event.Kind != wire.KindReply && event.Type >= 0:
-			c.requests[event.Type] = append(c.requests[event.Type], int32(index))
+			continue
+		case event.Kind == wire.KindReply || event.Type < 0:
+			continue
+		case event.Outbound:
+			c.requests[event.Type] = append(c.requests[event.Type], index)
+		default:
+			if handler := c.host.FindProgram(event.To, event.Type); handler == nil || handler.IsLeaf {
+				continue
+			}
+			c.triggers = append(c.triggers, index)
+		}
+		if event.Kind == wire.KindCall {
+			c.calls.Add(event, index)
 		}
 	}
 }
-
-// The kinds of trigger.
-const (
-	localTrigger = iota
-	timerTrigger
-	foreignTrigger
-	triggerKinds
-)
 
 func (c *columnCoder) codeRun(run *storedRun, index int32) {
 	trigger := noEvent

@@ -34,60 +34,37 @@ func (c *columnCoder) codePosition(use int, position, near eventPosition) eventP
 	return position
 }
 
-// isLikelyTrigger reports whether a run of the decisions usually starts with event.
-func (c *columnCoder) isLikelyTrigger(event *wire.Event) bool {
-	if event.Outbound || event.Kind == wire.KindReply {
-		return false
-	}
-	handler := c.host.FindProgram(event.To, event.Type)
-	return handler != nil && !handler.IsLeaf
-}
+// The codes of a trigger that c.triggers lacks. Other codes are the number of its entries that the run skips.
+const (
+	timerTrigger = -1
+	otherTrigger = -2
+)
 
-// codeTrigger codes the trigger of a run, which is noEvent for a timer. A trigger in this tile follows the previous
-// one. It is coded as the number of likely triggers in between, or else of all events, negated.
+// codeTrigger codes the trigger of a run, which is noEvent for a timer.
 func (c *columnCoder) codeTrigger(trigger eventPosition) eventPosition {
-	kind := int32(localTrigger)
-	if trigger == noEvent {
-		kind = timerTrigger
-	} else if trigger.offset != 0 || trigger.index <= c.lastTrigger {
-		kind = foreignTrigger
+	code, remaining := int32(otherTrigger), c.triggers[c.nextTrigger:]
+	switch {
+	case c.IsDecoding() || trigger.offset != 0:
+	case trigger == noEvent:
+		code = timerTrigger
+	case len(remaining) > 0 && remaining[0] == trigger.index:
+		code = 0
+	default:
+		if position, found := slices.BinarySearch(remaining, trigger.index); found {
+			code = int32(position)
+		}
 	}
-	switch c.requireRange("kind of trigger", c.CodeNumber(&c.models.triggerKind, kind), 0, triggerKinds) {
+	code = c.requireRange("code of the trigger", c.CodeNumber(&c.models.triggerKind, code), otherTrigger, len(remaining))
+	switch code {
 	case timerTrigger:
 		return noEvent
-	case foreignTrigger:
+	case otherTrigger:
 		trigger = c.codePosition(triggerPosition, trigger, c.cursor.trigger)
 		c.requireRange("trigger index", trigger.index, 0, 1<<30)
 		return trigger
 	}
-	var rank int32
-	if !c.IsDecoding() {
-		for index := c.lastTrigger + 1; index < trigger.index; index++ {
-			if c.isLikelyTrigger(&c.events[index]) {
-				rank++
-			}
-		}
-		if !c.isLikelyTrigger(&c.events[trigger.index]) {
-			rank = c.lastTrigger - trigger.index
-		}
-	}
-	rank = c.CodeNumber(&c.models.triggerRank, rank)
-	switch {
-	case !c.IsDecoding():
-	case rank < 0:
-		trigger.index = c.lastTrigger - rank
-	default:
-		for trigger.index = c.lastTrigger + 1; int(trigger.index) < len(c.events); trigger.index++ {
-			if c.isLikelyTrigger(&c.events[trigger.index]) {
-				rank--
-			}
-			if rank < 0 {
-				break
-			}
-		}
-	}
-	c.lastTrigger = c.requireRange("trigger index", trigger.index, 0, len(c.events))
-	return eventPosition{0, c.lastTrigger}
+	c.nextTrigger += int(code) + 1
+	return eventPosition{0, remaining[code]}
 }
 
 // codeRequest codes the call or event that a move sends. In this tile it is nearly always the first one of its type

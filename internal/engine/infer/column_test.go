@@ -53,7 +53,7 @@ func TestDecodedDecisionsEqualTheSolvers(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			events := extent.tiles[tile].Events
+			events := extent.getCoreEvents()
 			p.extractDecisions(tile, events)
 			expected := decisions{runs: slices.Clone(p.decisions.runs), resumptions: slices.Clone(p.decisions.resumptions)}
 			expectedMoves, expectedNotes := expandNotes(&p.decisions)

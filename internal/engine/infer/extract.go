@@ -54,12 +54,13 @@ type alternative struct {
 func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 	d := &p.decisions
 	d.reset(p.window.Host, tile, events)
-	var runs []int
-	for run, root := range p.roots {
-		if !p.isLeaf(&p.window.Events[root.Event], root.Programs[0]) && p.overlapsCore(run) {
+	runs := p.extractedRuns[:0]
+	for run := range p.roots {
+		if p.overlapsCore(run) {
 			runs = append(runs, run)
 		}
 	}
+	p.extractedRuns = runs
 	slices.SortStableFunc(runs, func(a, b int) int { return cmp.Compare(p.roots[a].Event, p.roots[b].Event) })
 	p.findTruncations()
 	d.isTruncated = (p.hasUnexplained || len(p.deviatingRuns) > 0) && slices.Contains(p.isCut, true)
@@ -214,14 +215,14 @@ func (p *problem) appendResumptions(ranges []tileRange, run int) []tileRange {
 
 // locateEvent returns the position of an event of the window, which may be assign.None.
 func (p *problem) locateEvent(index int32) eventPosition {
-	switch {
-	case index == assign.None:
+	if index == assign.None {
 		return noEvent
-	case p.isInCore(index):
-		return eventPosition{0, index - p.coreStart}
 	}
-	tile := timeline.TileAt(p.window.Events[index].Source.Time)
-	return eventPosition{int32(tile - p.decisions.tile), index - p.tileStarts[tile]}
+	event := &p.window.Events[index]
+	if p.isInCore(index) {
+		return eventPosition{0, event.TileIndex}
+	}
+	return eventPosition{int32(timeline.TileAt(event.Source.Time) - p.decisions.tile), event.TileIndex}
 }
 
 // storeRun appends a run to p.decisions.

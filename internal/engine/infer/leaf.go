@@ -1,8 +1,6 @@
 package infer
 
 import (
-	"slices"
-
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
@@ -97,7 +95,7 @@ func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
 // lacksRule reports whether event is a sent call or event of a type that no rule of its host sends.
 func lacksRule(host *program.Host, event *wire.Event) bool {
 	return event.Outbound && event.Kind != wire.KindReply && event.Origin != wire.Lost && !event.IsConnectionAttempt() &&
-		!slices.ContainsFunc(host.Streams, func(stream program.Stream) bool { return stream.Type == event.Type })
+		(event.Type < 0 || len(host.GetTraits(event.Type).Streams) == 0)
 }
 
 // isLeaf reports whether findLeafRun finds the run of a trigger, which then needs no partial run.

@@ -1,10 +1,13 @@
 package infer
 
 import (
+	"slices"
 	"sort"
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/model/wire"
 )
 
@@ -17,10 +20,13 @@ const (
 
 // readAhead extends the visible range while two competing calls are both open at its end. Often only their replies
 // tell their runs apart, and no later tile can revise this one's choice.
-func (s *scope) readAhead() error {
+func (s *scope) readAhead(window *lattice.Window) error {
 	var open []*wire.Event
-	for tile := timeline.TileAt(s.contested.Start); tile.Range().Start < s.visible.End; tile++ {
-		open = s.updateOpenCalls(open, s.tiles[tile].Events)
+	start, end := window.FindRange(timeline.Range{Start: s.core.Start - competingCallDistance, End: s.core.End})
+	for _, call := range window.Events[start:end] {
+		if call.Kind == wire.KindCall && !call.IsOutbound && call.Partner == assign.None && s.host.GetTraits(call.Source.Type).IsActive {
+			open = append(open, call.Source)
+		}
 	}
 	for s.visible.End < s.core.End+MaxLookahead && hasCompetingCalls(open) {
 		tile := timeline.TileAt(s.visible.End)
@@ -28,36 +34,26 @@ func (s *scope) readAhead() error {
 		if err != nil || len(observation.Missing) > 0 {
 			return err
 		}
-		s.tiles[tile], s.visible.End = observation, tile.Range().End
-		open = s.updateOpenCalls(open, observation.Events)
+		s.tiles, s.visible.End = append(s.tiles, tileEvents{tile, observation.Events}), tile.Range().End
+		open = removeAnswered(open, observation.Events)
 	}
 	return nil
 }
 
-// updateOpenCalls adds the calls received in the core to open, which is sorted by time, and removes those that
-// events answer.
-func (s *scope) updateOpenCalls(open []*wire.Event, events []wire.Event) []*wire.Event {
-	for index := findFirstEvent(events, s.core.Start-competingCallDistance); index < len(events) && events[index].Time < s.core.End; index++ {
-		if call := &events[index]; call.Kind == wire.KindCall && !call.Outbound {
-			open = append(open, call)
-		}
-	}
-	isAnswered := make([]bool, len(open))
+// removeAnswered removes the calls that events answer from open, which is sorted by time.
+func removeAnswered(open []*wire.Event, events []wire.Event) []*wire.Event {
 	for index := range events {
-		if reply := &events[index]; reply.Outbound && reply.Call != nil && reply.Call.Time < s.core.End {
+		if reply := &events[index]; reply.Outbound && reply.Call != nil {
 			position := sort.Search(len(open), func(position int) bool { return open[position].Time >= reply.Call.Time })
-			for ; position < len(open) && open[position].Time == reply.Call.Time; position++ {
-				isAnswered[position] = isAnswered[position] || open[position].ID == reply.Call.ID
+			for position < len(open) && open[position].Time == reply.Call.Time && open[position].ID != reply.Call.ID {
+				position++
+			}
+			if position < len(open) && open[position].Ref() == *reply.Call {
+				open = slices.Delete(open, position, position+1)
 			}
 		}
 	}
-	remaining := open[:0]
-	for position, call := range open {
-		if !isAnswered[position] {
-			remaining = append(remaining, call)
-		}
-	}
-	return remaining
+	return open
 }
 
 // hasCompetingCalls reports whether one component received two of calls, which are sorted by time, within competingCallDistance.

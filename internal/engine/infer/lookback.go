@@ -23,7 +23,13 @@ const (
 // ones that can have caused it, and adds what it reaches to the scope. It returns the events that it added to s.causes.
 func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire.Event, err error) {
 	seedCount := len(queue)
-	clear(s.traced)
+	if seedCount == 0 {
+		return nil, nil
+	}
+	if s.causes == nil {
+		s.causes, s.replyTimes, s.indexedTiles = map[*wire.Event]bool{}, map[callKey]int64{}, map[timeline.Tile]bool{}
+	}
+	s.traced = map[*wire.Event]bool{}
 	s.scanBudget = maxScans
 	for position := 0; position < len(queue); position++ {
 		event := queue[position]

@@ -74,7 +74,7 @@ func (p *problem) listQueues() map[delayClass][]queuedEdge {
 				continue
 			}
 			if chain := label.Timing.Chain(); label.Timing.IsExact() && chain.LongestStep <= maxQueuedStep {
-				class, time := p.classifyDelay(label).delayClass, p.window.Events[label.Event].Time
+				class, time := classifyDelay(label), p.window.Events[label.Event].Time
 				queues[class] = append(queues[class], queuedEdge{edge, posterior, [2]queuePosition{{time: time - label.Timing.Delay()}, {time: time}}})
 			}
 		}

@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"maps"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -57,39 +56,40 @@ type problem struct {
 	replayer             replayer
 	decisions            decisions
 	encoder              columnCoder
-	// tileStarts holds the index in the window of the first event of each tile.
-	tileStarts map[timeline.Tile]int32
+	extractedRuns        []int // scratch
+	calibration          calibration
 }
 
-// loadScope indexes the events of a scope and lists the runs that can be active in its contested range.
-func (p *problem) loadScope(extent *scope) {
+// fillWindow indexes the events of a scope.
+func (p *problem) fillWindow(extent *scope) {
 	eventCount := 0
-	for _, observation := range extent.tiles {
-		eventCount += len(observation.Events)
+	for _, next := range extent.tiles {
+		eventCount += len(next.events)
 	}
-	p.window.Reset(p.solver.library, extent.host, extent.core.Start, extent.visible.End, eventCount)
-	p.tileStarts = map[timeline.Tile]int32{}
-	for _, tile := range slices.Sorted(maps.Keys(extent.tiles)) {
-		p.tileStarts[tile] = int32(len(p.window.Events))
-		events := extent.tiles[tile].Events
-		for index := range events {
-			p.window.Add(&events[index])
+	p.window.Reset(p.solver.library, extent.host, extent.core, extent.visible.End, eventCount)
+	for position, next := range extent.tiles {
+		if position > 0 && extent.tiles[position-1].tile != next.tile-1 {
+			p.window.Interrupt()
+		}
+		for index := range next.events {
+			p.window.Add(&next.events[index], int32(index))
 		}
 	}
+}
+
+// listRoots resets the problem for its window, and lists the runs that can be active in the contested range.
+func (p *problem) listRoots(extent *scope) {
 	p.resetForWindow(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
-	isCause := make([]bool, eventCount)
-	for cause := range extent.causes {
-		isCause[p.window.FindEvent(new(cause.Ref()))] = true
-	}
 	firstVisible, _ := p.window.FindRange(extent.visible)
 	firstContested, end := p.window.FindRange(extent.contested)
 	for index := range end {
-		if event := &p.window.Events[index]; isCause[index] || index >= firstVisible {
+		event := &p.window.Events[index]
+		if event.Kind == wire.KindReply || event.IsOutbound && len(p.window.Host.Timers) == 0 {
+			continue
+		}
+		if isCause := index < firstContested && len(extent.causes) > 0 && extent.causes[event.Source]; isCause || index >= firstVisible {
 			p.addRoots(index, func(handler *program.Program) bool {
-				if event.Source.Kind == wire.KindEvent && p.isLeaf(event, handler) {
-					return false // unlike a call, it has no delay to calibrate with
-				}
-				return index >= firstContested || p.window.CanSendInFocus(event, handler, isCause[index])
+				return !p.isLeaf(event, handler) && (index >= firstContested || p.window.CanSendInFocus(event, handler, isCause))
 			})
 		}
 	}
@@ -108,46 +108,43 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, !p.window.Host.Variant.IsZero()
 	for index := start; index < end; index++ {
 		event, entry := &p.window.Events[index], &p.assignment.Events[index]
-		if source := event.Source; source.Outbound && source.Kind != wire.KindReply && !event.IsFollower {
+		if event.IsOutbound && event.Kind != wire.KindReply && !event.IsFollower {
 			entry.Unexplained = unmodeledScore
-			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && lacksRule(p.window.Host, source)
-			if source.Kind == wire.UnknownKind {
+			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && lacksRule(p.window.Host, event.Source)
+			if event.Kind == wire.UnknownKind {
 				entry.Unexplained = unknownLossScore
 			}
 		}
 	}
 	p.trie = p.solver.loadTrie()
-	p.conditions = make(lattice.Conditions, len(p.window.Host.Components))
+	p.conditions = append(p.conditions[:0], make(lattice.Conditions, len(p.window.Host.Components))...)
 }
 
 // addRoots adds the runs that an event can start with a program for which isActive holds.
 func (p *problem) addRoots(index int32, isActive func(*program.Program) bool) {
-	event, programs := &p.window.Events[index], p.window.Host.Programs
-	source := event.Source
-	if source.Kind == wire.KindReply || source.Outbound && event.Stream < 0 {
-		return
-	}
-	var receivers []*program.Program
-	for position, candidate := range programs {
-		switch {
-		case source.Outbound:
-			if candidate.Kind != wire.KindTimer || candidate.Summary.StartDelay[event.Stream] == 0 {
-				continue
-			}
-		case source.Origin == wire.Lost:
-			if p.canReceiveLost(candidate, source) {
-				receivers = append(receivers, candidate)
-			}
-			continue
-		case candidate.Trigger != source.Type || candidate.Component != source.To:
-			continue
-		}
-		if isActive(candidate) {
-			p.roots = append(p.roots, lattice.Root{Event: index, Programs: programs[position : position+1]})
+	event, host := &p.window.Events[index], p.window.Host
+	addRoot := func(handler *program.Program) {
+		if isActive(handler) {
+			p.roots = append(p.roots, lattice.Root{Event: index, Programs: host.Programs[handler.Index : handler.Index+1]})
 		}
 	}
-	if len(receivers) > 0 {
-		p.roots = append(p.roots, lattice.Root{Event: index, Programs: receivers})
+	switch source := event.Source; {
+	case event.Kind == wire.KindReply:
+	case event.IsOutbound:
+		for _, timer := range host.Timers {
+			if event.Stream >= 0 && timer.Summary.StartDelay[event.Stream] != 0 {
+				addRoot(timer)
+			}
+		}
+	case source.Origin == wire.Lost:
+		receivers := slices.DeleteFunc(slices.Clone(host.Programs), func(handler *program.Program) bool { return !p.canReceiveLost(handler, source) })
+		if len(receivers) > 0 {
+			p.roots = append(p.roots, lattice.Root{Event: index, Programs: receivers})
+		}
+	default:
+		if handler := host.FindProgram(source.To, source.Type); handler != nil {
+			addRoot(handler)
+		}
 	}
 }
 

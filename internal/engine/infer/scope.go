@@ -1,10 +1,14 @@
 package infer
 
 import (
+	"cmp"
+	"slices"
 	"sort"
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -21,7 +25,7 @@ const (
 type scope struct {
 	host         *program.Host
 	observations Observations
-	tiles        map[timeline.Tile]*wire.Observation
+	tiles        []tileEvents // sorted
 	core         timeline.Range
 	contested    timeline.Range // core, widened by contestedMargin
 	visible      timeline.Range
@@ -34,6 +38,11 @@ type scope struct {
 	// replyTimes holds the received replies of indexedTiles.
 	replyTimes   map[callKey]int64
 	indexedTiles map[timeline.Tile]bool
+}
+
+type tileEvents struct {
+	tile   timeline.Tile
+	events []wire.Event
 }
 
 // callKey is a compact wire.Ref.
@@ -51,17 +60,41 @@ func ListVisibleTiles(tile timeline.Tile) []timeline.Tile {
 	return tiles
 }
 
-func readScope(library *program.Library, host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
+// loadScope reads the tiles that the problem of a tile needs, fills the window and lists the runs.
+func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
+	library := p.solver.library
+	s, err := readVisibleTiles(library, host, tile, observations)
+	if err != nil {
+		return nil, err
+	}
+	p.fillWindow(s)
+	if peers := library.ListExtraPeers(s.host, p.window.Unmatched); len(peers) > 0 {
+		variant := s.host.Variant
+		variant.ExtraPeers = peers
+		s.host = library.LinkVariant(host, variant)
+		p.fillWindow(s)
+	}
+	lateReplies := s.listLateReplies(&p.window)
+	tileCount := len(s.tiles)
+	if err := s.readAhead(&p.window); err != nil {
+		return nil, err
+	}
+	if _, err := s.addCauses(lateReplies, false); err != nil {
+		return nil, err
+	}
+	if len(s.tiles) > tileCount {
+		p.fillWindow(s)
+	}
+	p.listRoots(s)
+	return s, nil
+}
+
+func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
 	core := tile.Range()
 	s := &scope{
 		observations: observations, core: core,
-		tiles:        map[timeline.Tile]*wire.Observation{},
-		contested:    timeline.Range{Start: core.Start - contestedMargin, End: core.End + contestedMargin},
-		visible:      timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
-		causes:       map[*wire.Event]bool{},
-		replyTimes:   map[callKey]int64{},
-		indexedTiles: map[timeline.Tile]bool{},
-		traced:       map[*wire.Event]bool{},
+		contested: timeline.Range{Start: core.Start - contestedMargin, End: core.End + contestedMargin},
+		visible:   timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
 	}
 	var visible []*wire.Observation
 	for _, next := range ListVisibleTiles(tile) {
@@ -69,24 +102,27 @@ func readScope(library *program.Library, host deployment.HostIndex, tile timelin
 		if err != nil {
 			return nil, err
 		}
-		s.tiles[next], visible = observation, append(visible, observation)
+		s.tiles, visible = append(s.tiles, tileEvents{next, observation.Events}), append(visible, observation)
 	}
 	var variant program.Variant
 	variant.Placement, variant.IsMoved = wire.FindPlacement(library.Model.Deployment, host, visible...)
 	s.host = library.LinkVariant(host, variant)
-	var lateReplies []*wire.Event
-	for _, observation := range visible {
-		for index := range observation.Events {
-			if event := &observation.Events[index]; event.Call != nil && s.isLate(event) && s.host.CanSendNear(event) {
-				lateReplies = append(lateReplies, event)
-			}
+	return s, nil
+}
+
+func (s *scope) listLateReplies(window *lattice.Window) (replies []*wire.Event) {
+	start, _ := window.FindRange(s.contested)
+	earliestCall := window.ToTicks(s.core.Start - visibility/4)
+	for index := int(start); index < len(window.Events); index++ {
+		reply := &window.Events[index]
+		if reply.Kind != wire.KindReply || reply.Partner != assign.None && window.Events[reply.Partner].Time > earliestCall {
+			continue
+		}
+		if reply.Source.Call != nil && s.isLate(reply.Source) && s.host.CanSendNear(reply.Source) {
+			replies = append(replies, reply.Source)
 		}
 	}
-	if err := s.readAhead(); err != nil {
-		return nil, err
-	}
-	_, err := s.addCauses(lateReplies, false)
-	return s, err
+	return replies
 }
 
 // isLate reports whether a reply shows a run that is open in the contested range and may have started
@@ -98,8 +134,10 @@ func (s *scope) isLate(reply *wire.Event) bool {
 	return reply.Call.Time < s.core.Start-visibility/2 && s.contested.Contains(reply.Time)
 }
 
+// readTile returns the events of a tile, and adds it to the scope. A tile beyond the limits of the search has none.
 func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
-	if s.tiles[tile] == nil {
+	position, found := slices.BinarySearchFunc(s.tiles, tile, func(next tileEvents, tile timeline.Tile) int { return cmp.Compare(next.tile, tile) })
+	if !found {
 		if len(s.tiles) >= maxTiles || tile.Range().Start < s.core.Start-maxLookback || tile.Range().Start >= s.visible.End {
 			return nil, nil
 		}
@@ -107,9 +145,14 @@ func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.tiles[tile] = observation
+		s.tiles = slices.Insert(s.tiles, position, tileEvents{tile, observation.Events})
 	}
-	return s.tiles[tile].Events, nil
+	return s.tiles[position].events, nil
+}
+
+// getCoreEvents returns the events of the tile that is being solved.
+func (s *scope) getCoreEvents() []wire.Event {
+	return s.tiles[slices.IndexFunc(s.tiles, func(next tileEvents) bool { return next.tile.Range() == s.core })].events
 }
 
 // findFirstEvent returns the index of the first event at or after time.

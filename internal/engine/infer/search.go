@@ -34,7 +34,7 @@ func (p *problem) solveAssignment() {
 	p.learnAssociations()
 	p.addOrderEvidence()
 	p.assignEvents()
-	p.widened = map[int32]bool{}
+	clear(p.widened)
 	p.widenSearch()
 }
 
@@ -45,7 +45,7 @@ func (p *problem) addRuns(starts []*wire.Event) {
 		isRoot[root.Event] = true
 	}
 	for _, start := range starts {
-		if index := p.window.FindEvent(new(start.Ref())); !isRoot[index] {
+		if index := p.window.FindEvent(new(start.Ref())); index != assign.None && !isRoot[index] {
 			p.addRoots(index, func(handler *program.Program) bool {
 				return p.window.CanSendInFocus(&p.window.Events[index], handler, true)
 			})

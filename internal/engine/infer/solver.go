@@ -44,7 +44,9 @@ func NewSolverWithOptions(source *model.Model, options Options) (*Solver, error)
 	}
 	solver := &Solver{library: library, greedy: options.Greedy}
 	solver.trie.Store(delay.NewTrie())
-	solver.problems.New = func() any { return &problem{solver: solver, replayer: replayer{library: library}} }
+	solver.problems.New = func() any {
+		return &problem{solver: solver, widened: map[int32]bool{}, replayer: replayer{library: library}}
+	}
 	solver.assemblies.New = func() any { return &assembly{solver: solver, replayer: replayer{library: library}} }
 	return solver, nil
 }
@@ -59,7 +61,7 @@ func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observ
 	if err != nil {
 		return nil, err
 	}
-	events := extent.tiles[tile].Events
+	events := extent.getCoreEvents()
 	p.extractDecisions(tile, events)
 	data, err := p.encoder.encodeDecisions(s.library, &p.decisions)
 	if err != nil {
@@ -70,16 +72,9 @@ func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observ
 
 // solveTile solves a tile, and adds earlier runs if messages stay unexplained that they may have sent.
 func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations) (*scope, error) {
-	extent, err := readScope(p.solver.library, host, tile, observations)
+	extent, err := p.loadScope(host, tile, observations)
 	if err != nil {
 		return nil, err
-	}
-	p.loadScope(extent)
-	if peers := p.solver.library.ListExtraPeers(extent.host, p.window.Unmatched); len(peers) > 0 {
-		variant := extent.host.Variant
-		variant.ExtraPeers = peers
-		extent.host = p.solver.library.LinkVariant(host, variant)
-		p.loadScope(extent)
 	}
 	p.solveAssignment()
 	unexplained := p.listUnexplained()
@@ -98,7 +93,8 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	if len(extent.tiles) == tileCount {
 		p.addRuns(starts)
 	} else if len(starts) > 0 {
-		p.loadScope(extent)
+		p.fillWindow(extent)
+		p.listRoots(extent)
 		p.solveAssignment()
 	}
 	return extent, err

@@ -125,12 +125,10 @@ func TestSolutionDoesNotDependOnParallelism(t *testing.T) {
 func TestBuildingLatticesStopsAtItsBudget(t *testing.T) {
 	const budget = 100_000
 	h := newFloodedHost(t, 400)
-	extent, err := readScope(h.solver.library, 0, timeline.TileAt(h.events[0].Time), h)
-	if err != nil {
+	p := h.solver.acquireProblem(1)
+	if _, err := p.loadScope(0, timeline.TileAt(h.events[0].Time), h); err != nil {
 		t.Fatal(err)
 	}
-	p := h.solver.acquireProblem(1)
-	p.loadScope(extent)
 	for run := range p.roots {
 		p.jobs = append(p.jobs, job{run: run})
 	}

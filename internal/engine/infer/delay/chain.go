@@ -15,14 +15,15 @@ type Chain struct {
 	// LongestStep is the largest of those medians.
 	LongestStep Ticks
 
-	parent   *Chain
-	link     link
-	depth    int32
-	inbound  bool
-	trie     *Trie
-	children atomic.Pointer[[]*Chain]
-	sum      atomic.Pointer[Distribution]
-	tables   [noiseLevels + 1]atomic.Pointer[table]
+	parent *Chain
+	link   link
+	depth  int32
+	// overheadMask has all bits set if the chain starts at a received message, and otherwise none.
+	overheadMask Ticks
+	trie         *Trie
+	children     atomic.Pointer[[]*Chain]
+	sum          atomic.Pointer[Distribution]
+	tables       [noiseLevels + 1]atomic.Pointer[table]
 }
 
 // link is one delay, or the later of two parallel chains.
@@ -53,7 +54,7 @@ type Trie struct {
 // NewTrie returns a trie without delays.
 func NewTrie() *Trie {
 	trie := new(Trie)
-	trie.AfterInbound = &Chain{inbound: true, trie: trie}
+	trie.AfterInbound = &Chain{overheadMask: -1, trie: trie}
 	trie.AfterOutbound = &Chain{trie: trie}
 	return trie
 }
@@ -65,7 +66,7 @@ func (t *Trie) Size() int64 { return t.size.Load() }
 func (c *Chain) IsEmpty() bool { return c.parent == nil }
 
 // IsAfterInbound reports whether c starts at a received message.
-func (c *Chain) IsAfterInbound() bool { return c.inbound }
+func (c *Chain) IsAfterInbound() bool { return c.overheadMask != 0 }
 
 // Append returns c followed by delay.
 func (c *Chain) Append(delay *Delay) *Chain { return c.appendLink(link{delay: delay}) }
@@ -124,7 +125,7 @@ func (c *Chain) appendLink(next link) *Chain {
 	if child != nil {
 		return child
 	}
-	child = &Chain{parent: c, link: next, depth: c.depth + 1, inbound: c.inbound, trie: c.trie}
+	child = &Chain{parent: c, link: next, depth: c.depth + 1, overheadMask: c.overheadMask, trie: c.trie}
 	if next.delay != nil {
 		child.Typical = min(c.Typical+next.delay.Median, MaxTicks)
 		child.LongestStep = max(c.LongestStep, next.delay.Median)

@@ -39,20 +39,32 @@ const heldMedian = 180e3
 
 const noiseLevels = len(noises)
 
-// Neighbors returns the conditions that differ from c by one increment.
-func (c Condition) Neighbors() []Condition {
+// iterateNeighbors yields the conditions that differ from c by one increment.
+func (c Condition) iterateNeighbors(yield func(Condition) bool) {
 	overheadStep := max(c.Overhead/4, 12*Microsecond)
-	neighbors := make([]Condition, 0, 10)
 	for _, change := range [...]Condition{{Noise: 1}, {Slowdown: 1}, {Overhead: overheadStep}, {Noise: 1, Slowdown: -1}, {Slowdown: -1, Overhead: 2 * overheadStep}} {
 		for _, sign := range [...]int8{1, -1} {
 			next := Condition{c.Noise + sign*change.Noise, c.Slowdown + sign*change.Slowdown, c.Overhead + Ticks(sign)*change.Overhead}
-			if next.Noise >= 1 && int(next.Noise) <= noiseLevels && next.Overhead >= 0 && next.Slowdown >= -16 && next.Slowdown <= 24 {
-				neighbors = append(neighbors, next)
+			isValid := next.Noise >= 1 && int(next.Noise) <= noiseLevels && next.Overhead >= 0 && next.Slowdown >= minSlowdown && next.Slowdown <= maxSlowdown
+			if isValid && !yield(next) {
+				return
 			}
 		}
 	}
-	return neighbors
 }
+
+// The range of Condition.Slowdown: from 16 times faster to 64 times slower.
+const minSlowdown, maxSlowdown = -16, 24
+
+// speeds holds the inverse of the factor of each slowdown, from minSlowdown on.
+var speeds = func() (result [64]float32) {
+	for index := range result {
+		result[index] = float32(logspace.Exp2(-float64(index+minSlowdown) / 4))
+	}
+	return result
+}()
+
+func (c Condition) getSpeed() float32 { return speeds[(c.Slowdown-minSlowdown)&63] }
 
 // noiseDistribution is the noise between a wire event and the next sent message. After a sent message it can
 // be negative, since the tap may have seen that one late.
@@ -74,7 +86,7 @@ var noiseDistributions = sync.OnceValue(func() (result [noiseLevels]noiseDistrib
 })
 
 func (c *Chain) addNoise(level int8) *Distribution {
-	if c.inbound {
+	if c.IsAfterInbound() {
 		return convolve(c.computeSum(), noiseDistributions()[level-1].afterInbound)
 	}
 	return convolve(c.computeSum(), noiseDistributions()[level-1].afterOutbound)
@@ -94,7 +106,7 @@ func (c *Chain) buildTable(noise int8) *table {
 	var mass Distribution
 	if noise == 0 {
 		var overhead Ticks
-		if c.inbound {
+		if c.IsAfterInbound() {
 			overhead = 50 * Microsecond
 		}
 		idle, busy := c.addNoise(3), c.addNoise(6)
@@ -127,15 +139,17 @@ type Curve struct {
 }
 
 // Curve returns the distribution of c under condition.
-func (c *Chain) Curve(condition Condition) Curve {
-	curve := Curve{table: c.tables[condition.Noise].Load(), speed: float32((logspace.Score(-condition.Slowdown) * (logspace.Bit / 4)).Exp())}
-	if curve.table == nil {
-		curve.table = c.buildTable(condition.Noise)
+func (c *Chain) Curve(condition Condition) Curve { return c.findCurve(condition, condition.getSpeed()) }
+
+func (c *Chain) findCurve(condition Condition, speed float32) Curve {
+	return Curve{c.getTable(condition.Noise), speed, condition.Overhead & c.overheadMask}
+}
+
+func (c *Chain) getTable(noise int8) *table {
+	if built := c.tables[noise].Load(); built != nil {
+		return built
 	}
-	if c.inbound {
-		curve.overhead = condition.Overhead
-	}
-	return curve
+	return c.buildTable(noise)
 }
 
 func (c Curve) normalize(t Ticks) Ticks {
@@ -162,6 +176,10 @@ func (c Curve) Density(t, uncertainty Ticks) float32 {
 		// The wider window allows for an uncertainty that is understated.
 		return float32(0.9*c.averageDensity(t, uncertainty)) + float32(0.1*c.averageDensity(t, uncertainty+min(2*uncertainty, Millisecond/2)))
 	}
+	return c.findExactDensity(t)
+}
+
+func (c Curve) findExactDensity(t Ticks) float32 {
 	normalized := c.normalize(t)
 	bin, fraction := locate(normalized)
 	density := c.table.density[bin] + float32(fraction*(c.table.density[bin+1]-c.table.density[bin]))

@@ -18,6 +18,7 @@ type activity struct {
 	// tail is lastSend counted from the reply. It holds unless a hidden call has timed out, which takes at
 	// least minTimeout.
 	tail, minTimeout delay.Ticks
+	isKnown          bool
 }
 
 type activityKey struct {
@@ -66,14 +67,21 @@ func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStal
 	return latest >= w.FocusStart
 }
 
-func (w *Window) boundActivity(key activityKey) activity {
-	bound, found := w.activities[key]
-	if !found {
-		w.activities[key] = activity{delay.MaxTicks, delay.MaxTicks, delay.MaxTicks, 0} // for recursive references
-		bound = activity{lastSend: never, minTimeout: delay.MaxTicks}
-		w.boundBlock(key, &bound, key.program.Body, progress{0, never})
-		w.activities[key] = bound
+func (k activityKey) getIndex() int {
+	if k.withStalls {
+		return 2*k.program.Index + 1
 	}
+	return 2 * k.program.Index
+}
+
+func (w *Window) boundActivity(key activityKey) activity {
+	if known := w.activities[key.getIndex()]; known.isKnown {
+		return known
+	}
+	w.activities[key.getIndex()] = activity{delay.MaxTicks, delay.MaxTicks, delay.MaxTicks, 0, true} // for recursive references
+	bound := activity{lastSend: never, minTimeout: delay.MaxTicks, isKnown: true}
+	w.boundBlock(key, &bound, key.program.Body, progress{0, never})
+	w.activities[key.getIndex()] = bound
 	return bound
 }
 
@@ -108,6 +116,9 @@ func (w *Window) boundIteration(key activityKey, loop *program.Instruction) dela
 	duration, found := w.iterations[iterationKey{key, loop}]
 	if !found {
 		duration = max(w.boundBlock(key, new(activity), loop.Branches[0], progress{0, never}).sinceTrigger, 0)
+		if w.iterations == nil {
+			w.iterations = map[iterationKey]delay.Ticks{}
+		}
 		w.iterations[iterationKey{key, loop}] = duration
 	}
 	return duration

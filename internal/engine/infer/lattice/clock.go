@@ -153,14 +153,14 @@ func (c *clock) measureTiming(event *Event) Timing {
 // IsExact reports whether both ends of the delay were captured on this host.
 func (t *Timing) IsExact() bool { return t[0].chain != nil && t[0].uncertainty == 0 }
 
+// IsSingle reports whether the time depends on one chain. After a join it can depend on two.
+func (t *Timing) IsSingle() bool { return t[1].chain == nil }
+
 // Chain returns the delays since the latest wire event, or nil for an edge without a timing.
 func (t *Timing) Chain() *delay.Chain { return t[0].chain }
 
 // Delay returns the time since the latest wire event.
 func (t *Timing) Delay() delay.Ticks { return t[0].anchor }
-
-// minDensity, per tick, allows for a stall that no delay distribution explains.
-const minDensity = 1e-11
 
 // curves holds the distributions of a clock's fronts.
 type curves [2]delay.Curve
@@ -177,6 +177,9 @@ func (c *curves) findPeak() logspace.Score { return logspace.Log(float64(c[0].Pe
 
 // Score returns the log density of the timing under condition.
 func (t *Timing) Score(condition delay.Condition) logspace.Score {
+	if t[1].chain == nil {
+		return logspace.Log(float64(t[0].chain.Curve(condition).Density(t[0].anchor, t[0].uncertainty)) + delay.MinDensity)
+	}
 	return t.scoreWithCurves(new((*clock)(t).findCurves(condition)))
 }
 
@@ -186,5 +189,5 @@ func (t *Timing) scoreWithCurves(under *curves) logspace.Score {
 		density = float32(density*(1-under[1].Survival(t[1].anchor+t[1].uncertainty))) +
 			float32(under[1].Density(t[1].anchor, t[1].uncertainty)*(1-under[0].Survival(t[0].anchor+t[0].uncertainty)))
 	}
-	return logspace.Log(float64(density) + minDensity)
+	return logspace.Log(float64(density) + delay.MinDensity)
 }

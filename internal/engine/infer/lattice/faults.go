@@ -3,7 +3,6 @@ package lattice
 import (
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
-	"kilntrace/internal/model/wire"
 )
 
 // Faults come in storms, in which the profile's rates are far too low: a second, hidden fault beside an observed one
@@ -15,12 +14,12 @@ type faultCounts struct {
 	expected float32
 }
 
-func (w *Window) countReply(call, reply *wire.Event) {
-	if call.Type < 0 || reply.Type < 0 {
+func (w *Window) countReply(call, reply *Event) {
+	if call.messageType < 0 || reply.messageType < 0 {
 		return
 	}
-	w.faults.expected += w.Library.FailureShares[call.Type]
-	if reply.Failure {
+	w.faults.expected += w.Library.FailureShares[call.messageType]
+	if reply.Source.Failure {
 		w.faults.observed++
 	}
 }

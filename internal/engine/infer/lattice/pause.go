@@ -25,46 +25,71 @@ type pause struct {
 
 const wholeHost = -1
 
-// findPauses fills w.pauses.
-func (w *Window) findPauses() {
-	w.pauses = w.pauses[:0]
-	w.lastSends = resizeFilled(w.lastSends, int32(len(w.Host.Components)+1), -1)
-	for index := range w.Events {
-		event := &w.Events[index]
-		if !event.Source.Outbound || event.Source.IsConnectionFailure() {
-			continue
+// silence tracks the time since a component, or the host, last sent a message.
+type silence struct {
+	start        delay.Ticks // never before the first message
+	inboundCount int32
+	// dueTimes holds when the first calls of the silence were long overdue.
+	dueTimes     [maxPauseWitnesses]delay.Ticks
+	witnessCount int32
+}
+
+// Interrupt states that events are absent before the next one.
+func (w *Window) Interrupt() {
+	w.silences = resizeFilled(w.silences, int32(len(w.Host.Components)+1), silence{start: never})
+}
+
+// trackSilences accounts for the next event of the host.
+func (w *Window) trackSilences(source *wire.Event, time delay.Ticks) {
+	if source.Outbound {
+		if source.IsConnectionFailure() {
+			return // the kernel sends it
 		}
-		for _, component := range [...]int{wholeHost, slices.Index(w.Host.Components, event.Source.From)} {
-			last := &w.lastSends[component+1]
-			if *last >= 0 && event.Time-w.Events[*last].Time >= minPause {
-				w.addPause(component, *last, int32(index))
-			}
-			*last = int32(index)
+		w.endSilence(wholeHost, time)
+		if component := slices.Index(w.Host.Components, source.From); component >= 0 {
+			w.endSilence(component, time)
 		}
+		return
+	}
+	host := &w.silences[0]
+	host.inboundCount++
+	if source.Kind != wire.KindCall {
+		return
+	}
+	if handler := w.Host.FindProgram(source.To, source.Type); handler != nil {
+		w.silences[handler.ComponentPosition+1].addWitness(time, handler.Silences[0])
+		host.addWitness(time, handler.Silences[1])
 	}
 }
 
-// addPause adds the time between two sent events. Each call that arrived in it and would have been served well
-// before its end is evidence.
-func (w *Window) addPause(component int, before, after int32) {
-	next := pause{start: w.Events[before].Time, end: w.Events[after].Time, backlog: minBacklog, component: component, score: unwitnessedPauseScore}
-	for _, event := range w.Events[before+1 : after] {
-		source := event.Source
-		if source.Outbound || component != wholeHost && source.To != w.Host.Components[component] {
-			continue
+func (s *silence) addWitness(arrival, typicalSilence delay.Ticks) {
+	if s.witnessCount < maxPauseWitnesses && typicalSilence < maxWitnessSilence {
+		s.dueTimes[s.witnessCount] = arrival + minPause + 8*typicalSilence
+		s.witnessCount++
+	}
+}
+
+func (w *Window) endSilence(component int, time delay.Ticks) {
+	ended := &w.silences[component+1]
+	if ended.start != never && time-ended.start >= minPause {
+		backlog := minBacklog + backlogPerMessage*delay.Ticks(min(max(ended.inboundCount, 2*ended.witnessCount), maxBacklogCount))
+		next := pause{ended.start, time, backlog, component, unwitnessedPauseScore}
+		for _, due := range ended.dueTimes[:ended.witnessCount] {
+			if due < time {
+				next.score = min(next.score+pauseWitnessScore, -logspace.Bit/4)
+			}
 		}
-		next.backlog += backlogPerMessage
-		if source.Kind != wire.KindCall || next.end-event.Time < minPause {
-			continue
-		}
-		handler := w.Host.FindProgram(source.To, source.Type)
-		if handler != nil && (next.end-event.Time-minPause)/8 > handler.BoundSilence(component == wholeHost) {
-			next.score = min(next.score+pauseWitnessScore, -logspace.Bit/4)
+		if component == wholeHost || next.score > unwitnessedPauseScore {
+			w.pauses = append(w.pauses, next)
+			w.hasWitnessedPause = w.hasWitnessedPause || next.score > unwitnessedPauseScore
 		}
 	}
-	if component == wholeHost || next.score > unwitnessedPauseScore {
-		w.pauses = append(w.pauses, next)
-	}
+	ended.start, ended.inboundCount, ended.witnessCount = time, 0, 0
+}
+
+// considersPauses reports whether findPause can find any.
+func (b *Builder) considersPauses() bool {
+	return b.Window.hasWitnessedPause || b.Beam.Exhaustive && len(b.Window.pauses) > 0
 }
 
 // findPause returns the most probable pause that can have stopped an activation at some time in [earliest, latest],
@@ -83,7 +108,7 @@ func (b *Builder) findPause(handler *program.Program, earliest, latest delay.Tic
 
 // resumeAfterPause appends to states those in which the activation was stopped and continues after the pause.
 func (b *Builder) resumeAfterPause(f *frame, instruction *program.Instruction, states []state) []state {
-	if len(b.Window.pauses) == 0 {
+	if !b.considersPauses() {
 		return states
 	}
 	count := len(states)
@@ -107,7 +132,7 @@ func (b *Builder) resumeAfterPause(f *frame, instruction *program.Instruction, s
 // isMissedInPause reports whether a reply arrived while its caller was stopped, and the call's timeout expired
 // before that ended.
 func (b *Builder) isMissedInPause(f *frame, reply *Event, expiry delay.Ticks) bool {
-	if len(b.Window.pauses) == 0 || reply.Source == nil {
+	if !b.considersPauses() || reply.Source == nil {
 		return false
 	}
 	stop := b.findPause(f.program, reply.Time, reply.Time+reorderLimit)

@@ -13,9 +13,13 @@ const (
 	// that it left unserved adds.
 	unwitnessedPauseScore = -11 * logspace.Bit
 	pauseWitnessScore     = 4 * logspace.Bit
+	// maxPauseWitnesses bounds those calls. One whose handler is usually silent for maxWitnessSilence is none.
+	maxPauseWitnesses = 3
+	maxWitnessSilence = 500 * delay.Millisecond
 	// minBacklog and backlogPerMessage give the time in which a process catches up.
 	minBacklog        = delay.Millisecond
 	backlogPerMessage = 100 * delay.Microsecond
+	maxBacklogCount   = 500
 )
 
 // maxFaultFactor bounds by how much a window's fault rate is taken to exceed the profile's.

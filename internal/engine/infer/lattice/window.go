@@ -25,7 +25,12 @@ type Event struct {
 	// Stream is the first stream that holds the event, or -1.
 	Stream int32
 	// Next is the next message of the burst that the event belongs to, or assign.None.
-	Next       int32
+	Next int32
+	// TileIndex is the index of Source in its tile.
+	TileIndex int32
+	// Kind and IsOutbound are those of Source.
+	Kind       wire.Kind
+	IsOutbound bool
 	IsFollower bool
 	// isAmbiguous: several streams hold the event, so it is in no burst.
 	isAmbiguous bool
@@ -55,14 +60,21 @@ type stream struct {
 }
 
 func (s *stream) sortEvents() {
-	slices.SortFunc(s.candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.event, b.event)) })
+	for index := 1; index < len(s.candidates); index++ {
+		if s.candidates[index].time < s.candidates[index-1].time {
+			slices.SortStableFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.time, b.time) })
+			return
+		}
+	}
 }
 
 // Window indexes the events that one problem can see.
 type Window struct {
 	Library *program.Library
 	Host    *program.Host
-	Origin  int64
+	// Core is the range whose runs are being decided. Origin is its start.
+	Core   timeline.Range
+	Origin int64
 	// Horizon is the time from which events are not visible.
 	Horizon delay.Ticks
 	// FocusStart and FocusEnd bound the events that are being decided. Others only serve as evidence, so the
@@ -72,79 +84,116 @@ type Window struct {
 	// Unmatched holds the captured calls and events that were sent and belong to no stream.
 	Unmatched []*wire.Event
 
-	streams        []stream
-	failureStreams []int // that hold a failure message
-	activities     map[activityKey]activity
-	iterations     map[iterationKey]delay.Ticks
-	faults         faultCounts
-	FaultScore     logspace.Score // the log factor by which faults are more frequent than in the profile
-	pauses         []pause
-	lastSends      []int32  // scratch of findPauses
-	times          []int64  // wire.Message.Time of each event
-	early          []int32  // replies whose estimated time precedes that of their call
-	lost           []int32  // outbound lost messages that may be calls or events
-	valueCounts    []uint16 // hash table without collision handling
+	streams           []stream
+	failureStreams    []int      // that hold a failure message
+	activities        []activity // by activityKey.getIndex
+	iterations        map[iterationKey]delay.Ticks
+	faults            faultCounts
+	FaultScore        logspace.Score // the log factor by which faults are more frequent than in the profile
+	pauses            []pause
+	silences          []silence // of the host, then by component
+	hasWitnessedPause bool
+	calls             CallTable
+	times             []int64  // wire.Message.Time of each event
+	early             []int32  // replies whose estimated time precedes that of their call
+	lost              []int32  // outbound lost messages that may be calls or events
+	valueCounts       []uint16 // hash table without collision handling
 }
 
 // Reset empties w, and prepares it for eventCount events.
-func (w *Window) Reset(library *program.Library, host *program.Host, origin, horizon int64, eventCount int) {
-	w.Library, w.Host, w.Origin = library, host, origin
+func (w *Window) Reset(library *program.Library, host *program.Host, core timeline.Range, horizon int64, eventCount int) {
+	w.Library, w.Host, w.Origin = library, host, core.Start
+	w.Core, w.times, w.early = core, w.times[:0], w.early[:0]
+	w.pauses, w.hasWitnessedPause = w.pauses[:0], false
+	w.Interrupt()
+	w.calls.Reset(eventCount)
 	w.Horizon = w.ToTicks(horizon)
 	w.Events, w.lost, w.failureStreams = slices.Grow(w.Events[:0], eventCount), w.lost[:0], w.failureStreams[:0]
 	w.Unmatched, w.faults = w.Unmatched[:0], faultCounts{}
 	size := 256
-	for size < 8*eventCount {
+	for size < 4*eventCount {
 		size *= 2
 	}
 	w.valueCounts = slices.Grow(w.valueCounts[:0], size)[:size]
 	clear(w.valueCounts)
-	w.activities, w.iterations = map[activityKey]activity{}, map[iterationKey]delay.Ticks{}
+	w.activities = resizeFilled(w.activities, int32(2*len(host.Programs)), activity{})
+	clear(w.iterations)
 	w.streams = slices.Grow(w.streams[:0], len(w.Host.Streams))[:len(w.Host.Streams)]
 	for index := range w.streams {
-		w.streams[index] = stream{lastFailure: never, candidates: w.streams[index].candidates[:0]}
+		w.streams[index] = stream{lastFailure: never, receivers: w.streams[index].receivers[:0], candidates: w.streams[index].candidates[:0]}
 	}
 }
 
 // ToTicks converts a time on the host's clock.
 func (w *Window) ToTicks(time int64) delay.Ticks { return delay.FromNanoseconds(time - w.Origin) }
 
-// Add appends an event. Events must be added in the order of wire.Message.Time.
-func (w *Window) Add(source *wire.Event) {
+// Add appends the event with the given index in its tile, unless it belongs to a run outside w.Core that competes
+// for nothing. Events must be added in the order of wire.Message.Time.
+func (w *Window) Add(source *wire.Event, tileIndex int32) {
+	time, traits := w.ToTicks(source.EffectiveTime), w.Host.GetTraits(source.Type)
+	w.trackSilences(source, time)
+	isReply := source.Kind == wire.KindReply
+	if !traits.IsActive && source.Outbound == isReply {
+		start := source.Time
+		if source.Call != nil {
+			start = source.Call.Time
+		}
+		if !w.Core.Contains(start) {
+			return
+		}
+	}
 	index := int32(len(w.Events))
-	event := Event{
-		Source: source, Time: w.ToTicks(source.EffectiveTime), Uncertainty: delay.FromNanoseconds(source.Uncertainty),
-		Partner: assign.None, Stream: -1, Next: assign.None, lastAnswered: assign.None,
-		messageType: source.Type, isSuccess: !source.Failure && source.Origin != wire.Lost && !source.DeliveryUnknown,
+	w.Events, w.times = append(w.Events, Event{}), append(w.times, source.Time)
+	event := &w.Events[index]
+	event.Source, event.Time, event.TileIndex, event.messageType = source, time, tileIndex, source.Type
+	event.Partner, event.Stream, event.Next, event.lastAnswered = assign.None, -1, assign.None, assign.None
+	event.Kind, event.IsOutbound = source.Kind, source.Outbound
+	event.isSuccess = !source.Failure && source.Origin != wire.Lost && !source.DeliveryUnknown
+	if source.Uncertainty != 0 {
+		event.Uncertainty = delay.FromNanoseconds(source.Uncertainty)
 	}
 	switch {
-	case source.Kind == wire.KindReply:
-		if call := w.FindEvent(source.Call); call != assign.None && w.Events[call].Partner == assign.None {
-			event.Partner, w.Events[call].Partner = call, index
-			w.countReply(w.Events[call].Source, source)
-		} else if source.Call != nil && source.Call.Time >= source.Time {
-			w.early = append(w.early, index)
-		}
+	case isReply:
+		w.pairReply(index)
 	case source.Outbound && source.Origin == wire.Lost:
 		w.lost = append(w.lost, index)
 	case source.Outbound:
-		w.addToStreams(&event, index)
+		w.addToStreams(event, index, traits)
 		if event.Stream < 0 {
 			w.Unmatched = append(w.Unmatched, source)
 		}
 	}
-	if source.Outbound || source.Kind == wire.KindReply {
+	if source.Kind == wire.KindCall || source.Kind == wire.UnknownKind {
+		w.calls.Add(source, index)
+	}
+	if traits.HasBindings && (source.Outbound || isReply) {
 		w.countValues(source)
 	}
-	w.Events = append(w.Events, event)
-	w.times = append(w.times[:index], source.Time)
+}
+
+func (w *Window) pairReply(index int32) {
+	reply := &w.Events[index]
+	reference := reply.Source.Call
+	if reference == nil {
+		return
+	}
+	if call := w.calls.Find(reference); call != assign.None && w.Events[call].Partner == assign.None {
+		reply.Partner, w.Events[call].Partner = call, index
+		w.countReply(&w.Events[call], reply)
+	} else if reference.Time >= reply.Source.Time {
+		w.early = append(w.early, index)
+	}
 }
 
 // addToStreams makes a sent call or event a candidate of each stream that can hold it. A connection attempt can
 // stand for a message of any type.
-func (w *Window) addToStreams(event *Event, index int32) {
+func (w *Window) addToStreams(event *Event, index int32, traits *program.TypeTraits) {
 	source := event.Source
-	for streamIndex, key := range slices.Backward(w.Host.Streams) {
-		if key.Type != source.Type && !source.IsConnectionAttempt() || key.From != source.From && source.From != deployment.UnknownComponent {
+	if source.Type < 0 && !source.IsConnectionAttempt() {
+		return
+	}
+	for _, streamIndex := range traits.Streams {
+		if w.Host.Streams[streamIndex].From != source.From && source.From != deployment.UnknownComponent {
 			continue
 		}
 		to := w.findReceiver(w.Host.Receivers[streamIndex], source)
@@ -154,7 +203,7 @@ func (w *Window) addToStreams(event *Event, index int32) {
 		target := &w.streams[streamIndex]
 		target.candidates = append(target.candidates, candidate{event.Time, index, to, makeValueFilter(source)})
 		target.maxUncertainty = max(target.maxUncertainty, event.Uncertainty)
-		event.Stream, event.isAmbiguous = int32(streamIndex), event.Stream >= 0
+		event.Stream, event.isAmbiguous = streamIndex, event.Stream >= 0
 		if source.Failure {
 			target.lastFailure = event.Time
 		}
@@ -200,12 +249,10 @@ func (w *Window) FindEvent(reference *wire.Ref) int32 {
 // Finish completes the index. duration is the total time that the events cover.
 func (w *Window) Finish(duration delay.Ticks) {
 	for _, reply := range w.early {
-		if call := w.FindEvent(w.Events[reply].Source.Call); call != assign.None && w.Events[call].Partner == assign.None {
+		if call := w.calls.Find(w.Events[reply].Source.Call); call != assign.None && w.Events[call].Partner == assign.None {
 			w.Events[reply].Partner, w.Events[call].Partner = call, reply
 		}
 	}
-	w.early = w.early[:0]
-	w.findPauses()
 	w.FaultScore = w.faults.scoreFaultRate()
 	for index := range w.streams {
 		target := &w.streams[index]
@@ -214,11 +261,15 @@ func (w *Window) Finish(duration delay.Ticks) {
 			w.failureStreams = append(w.failureStreams, index)
 		}
 		target.rate = logspace.Log(float64(max(len(target.candidates), 1)) / float64(duration))
+		isAssumed := w.Host.Senders[index][0].IsAssumed
 		for _, entry := range target.candidates {
-			if w.Host.Senders[index][0].IsAssumed && !slices.Contains(target.receivers, entry.to) {
+			if entry.time >= 0 && !isAssumed {
+				break
+			}
+			if isAssumed && !slices.Contains(target.receivers, entry.to) {
 				target.receivers = append(target.receivers, entry.to)
 			}
-			if call := &w.Events[entry.event]; call.Source.Kind == wire.KindCall && call.Time < 0 {
+			if call := &w.Events[entry.event]; call.Kind == wire.KindCall && call.Time < 0 {
 				end := w.Horizon
 				if call.Partner != assign.None {
 					end = w.Events[call.Partner].Time

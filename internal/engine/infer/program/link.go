@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 )
 
 // listPeers returns the components of class to which sender is configured to send. Unlike
@@ -61,12 +60,15 @@ func (l *Library) ListSenders(host deployment.HostIndex, receiver *Program) (sen
 func (l *Library) linkHost(hostIndex deployment.HostIndex, variant Variant) *Host {
 	site := l.Model.Deployment
 	host := &Host{Variant: variant, Components: site.ListHostComponents(hostIndex)}
+	host.traits = make([]TypeTraits, len(l.Model.Types)+1)
 	if variant.IsMoved {
 		host.Components = variant.Local
 	}
 	for position, component := range host.Components {
 		for _, handler := range l.handlers[site.Components[component].Class] {
-			host.Programs = append(host.Programs, &Program{Handler: handler, Component: component, Index: len(host.Programs), ComponentPosition: position})
+			program := &Program{Handler: handler, Component: component, Index: len(host.Programs), ComponentPosition: position}
+			traits := host.GetTraits(handler.Trigger)
+			host.Programs, traits.Programs = append(host.Programs, program), append(traits.Programs, program)
 		}
 	}
 	for _, program := range host.Programs {
@@ -75,6 +77,7 @@ func (l *Library) linkHost(hostIndex deployment.HostIndex, variant Variant) *Hos
 		}
 	}
 	summarizePrograms(host)
+	host.indexTraits()
 	host.indexCauses(l.Transit)
 	for _, program := range host.Programs {
 		program.findFutures(program.Body, 0)
@@ -121,14 +124,4 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 		host.Senders[targets.Stream] = append(host.Senders[targets.Stream], Sender{instruction, targets})
 	}
 	return targets
-}
-
-// FindProgram returns the handler of trigger at component, or nil.
-func (h *Host) FindProgram(component deployment.ComponentIndex, trigger wire.TypeIndex) *Program {
-	for _, program := range h.Programs {
-		if program.Component == component && program.Trigger == trigger {
-			return program
-		}
-	}
-	return nil
 }

@@ -155,6 +155,8 @@ type Program struct {
 	Targets []Targets
 	// Summary describes a run that starts with this program.
 	Summary Summary
+	// Silences holds the typical time from the trigger to the first wire message of the component, and of the host.
+	Silences [2]delay.Ticks
 }
 
 // Targets lists the components to which an instruction can send.
@@ -190,7 +192,10 @@ type Host struct {
 	Variant    Variant
 	Components []deployment.ComponentIndex
 	Programs   []*Program
-	Streams    []Stream
+	// Timers lists the programs of timers that can send on the wire.
+	Timers  []*Program
+	Streams []Stream
+	traits  []TypeTraits // by 1 + type
 	// Receivers holds the possible receivers of each stream, sorted.
 	Receivers [][]deployment.ComponentIndex
 	// Senders holds the instructions that send on each stream.

@@ -116,9 +116,9 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	return after
 }
 
-// BoundSilence returns the typical time from the trigger to the first wire message of the program's component, or
+// boundSilence returns the typical time from the trigger to the first wire message of the program's component, or
 // with includeHidden of its host, on the slowest path.
-func (p *Program) BoundSilence(includeHidden bool) delay.Ticks {
+func (p *Program) boundSilence(includeHidden bool) delay.Ticks {
 	first := slices.IndexFunc(p.Messages, func(message *Instruction) bool { return message.IsProfiled && message.Operation != Reply })
 	switch {
 	case first < 0:
