@@ -102,8 +102,14 @@ func (r *hostReader) decodeSolution(tile timeline.Tile) (*solvedTile, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := r.readEncodedTile(TileKey{r.host, tile, Decisions})
-	if data == nil {
+	key := TileKey{r.host, tile, Decisions}
+	data, err := r.readEncodedTile(key)
+	if data != nil {
+		r.engine.resources.DecodedTileCount.Add(1)
+	} else if err == nil {
+		data, err = r.deriveTile(key) // a pass can then use it too
+	}
+	if err != nil {
 		return nil, err
 	}
 	decisions, err := codec.Decode(data, newDecisionsCoder(tile))
@@ -114,6 +120,5 @@ func (r *hostReader) decodeSolution(tile timeline.Tile) (*solvedTile, error) {
 	if err != nil {
 		return nil, nil
 	}
-	r.engine.resources.DecodedTileCount.Add(1)
 	return &solvedTile{solution, observation, decisions.missing, decisions.optionalMissing}, nil
 }

@@ -80,14 +80,23 @@ func (l tileLoader) computeSlot(key TileKey) (*result, error) {
 func (l tileLoader) joinTiles(key TileKey) (*record, error) {
 	whole := &record{first: key.Tile}
 	for ; key.Tile < whole.first+tilesPerSlot; key.Tile++ {
-		part, err := l.loadRecord(key)
+		data, err := l.deriveTile(key)
 		if err != nil {
 			return nil, err
 		}
-		l.recorder.addSpans(part.spans...)
-		whole.tiles = append(whole.tiles, part.value.(*record).getTile(key.Tile))
+		whole.tiles = append(whole.tiles, data)
 	}
 	return whole, nil
+}
+
+// deriveTile returns the content of key, which it computes in this process if it must.
+func (l tileLoader) deriveTile(key TileKey) ([]byte, error) {
+	loaded, err := l.loadRecord(key)
+	if err != nil {
+		return nil, err
+	}
+	l.recorder.addSpans(loaded.spans...)
+	return loaded.value.(*record).getTile(key.Tile), nil
 }
 
 // loadRecord returns a valid record that holds key.

@@ -156,7 +156,7 @@ func (v *visit) ensureSlot(ctx context.Context, session *query.Session, host dep
 		}
 	}
 	err := v.storeSlot(ctx, session, host, slot, column)
-	if err == nil && column == query.Deltas {
+	if err == nil && column == query.Decisions {
 		v.callHandlers(ctx, session, host, slot)
 	}
 	return err

@@ -26,8 +26,8 @@ const (
 	restartLag = int64(2 * time.Second)
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
-	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its calls have their replies then.
-	handlerDelay = 1
+	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
+	handlerDelay = 2
 )
 
 // columnSettings holds, by column, the priority of its passes, how far after a tile they usually read, and how far
@@ -154,7 +154,7 @@ func (p *pass) deriveTile(ctx context.Context, current *snapshot, session *query
 			return err
 		}
 		p.stored, p.failureCount = storedSlot{session.Engine(), host, slot}, 0
-	case p.tile == getFirstTile(slot)+handlerDelay && p.column == query.Deltas && p.stored.slot == slot-1:
+	case p.tile == getFirstTile(slot)+handlerDelay && p.column == query.Decisions && p.stored.slot == slot-1:
 		p.callHandlers(ctx, current.getSession(p.stored.engine, session.Priority(), 0), p.stored.host, p.stored.slot)
 	}
 	return nil

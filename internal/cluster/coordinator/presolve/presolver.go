@@ -35,7 +35,7 @@ type Cluster interface {
 	Logger() *slog.Logger
 }
 
-// SlotHandler is called after the deltas of a slot have been stored, while its observations are still in memory.
+// SlotHandler is called after the decisions of a slot have been stored, while its observations are still in memory.
 // session waits for no agent, and has the priority of the caller.
 type SlotHandler func(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot)
 
