@@ -3,244 +3,167 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 	"syscall"
 	"time"
-
-	"kilntrace/internal/base/fileutil"
 )
 
-// maxPartitionEntries bounds the memory index and the recovery time of a partition of small records.
-const maxPartitionEntries = 1 << 17
+// maxGroupSize is the size at which a group takes no more appends, and is committed without waiting for the interval.
+const maxGroupSize = 8 << 20
 
 // ErrFull means that the device or Options.MaxBytes leaves no room for an append.
 var ErrFull = errors.New("disk is full")
 
-// errRotate means that the writer takes no more records.
-var errRotate = errors.New("partition needs rotation")
+// group is the appends that share one write and one fsync. The first of them commits it.
+type group struct {
+	data    *[]byte
+	entries []Entry // with offsets into data
 
-// errUnlinked means that another program has deleted the writer's file.
-var errUnlinked = errors.New("data file was deleted")
+	// These fields may be read once done is closed.
+	done      chan struct{}
+	partition PartitionID
+	err       error
+}
 
-// writer appends to the data file of a partition.
-type writer struct {
-	partition *partition
-	files     fileutil.FileSystem
-	file      fileutil.File
+// groupQueue collects appends into groups.
+type groupQueue struct {
+	mutex sync.Mutex // guards the fields below, and the open group
+	open  *group     // nil if the next append starts a group
+	// freeBytes is the free space at the last check, less the groups since then. It saves a system call for each append.
+	freeBytes int64
 
-	mutex       sync.Mutex // guards the fields below and orders writes
-	size        int64
-	recordCount int
-	failed      bool
-
-	syncMutex  sync.Mutex // held during fsync, and guards the fields below
-	syncedSize int64
-	syncedAt   time.Time
-	syncErr    error // permanent: the kernel may have dropped the dirty pages
+	commitMutex sync.Mutex // held by the append that commits; guards committedAt
+	committedAt time.Time
 }
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Append stores records and returns their partition once they are durable. Concurrent calls share
-// an fsync. It does not check for duplicates; lookups return a duplicated segment once.
+// a write and an fsync. It does not check for duplicates; lookups return a duplicated segment once.
 func (s *Store) Append(records []Record) (PartitionID, error) {
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
-	entries, err := encodeRecords(buffer, records)
-	if err != nil {
-		return 0, err
+	size := int64(0)
+	for _, record := range records {
+		if record.Start < 0 || record.IsEmpty() || len(record.Data) > MaxRecordSize {
+			return 0, fmt.Errorf("invalid record: range [%d, %d), %d bytes", record.Start, record.End, len(record.Data))
+		}
+		size += recordHeaderSize + int64(len(record.Data))
 	}
-	if s.GetUsage().FreeBytes < int64(len(*buffer)) {
+	joined, isFirst := s.joinGroup(records, size)
+	if joined == nil {
 		return 0, ErrFull
 	}
-	for {
-		current, err := s.commit(*buffer, entries)
+	if isFirst {
+		s.commitGroup(joined)
+	}
+	<-joined.done
+	return joined.partition, joined.err
+}
+
+// joinGroup adds records of the given encoded size to the open group. It returns nil if they do not fit on the disk.
+func (s *Store) joinGroup(records []Record, size int64) (joined *group, isFirst bool) {
+	q := &s.groups
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isFirst = q.open == nil
+	if isFirst {
+		q.freeBytes = s.GetUsage().FreeBytes
+	}
+	if q.freeBytes < size {
+		return nil, false
+	}
+	q.freeBytes -= size
+	if isFirst {
+		q.open = &group{data: bufferPool.Get().(*[]byte), done: make(chan struct{})}
+		*q.open.data = (*q.open.data)[:0]
+	}
+	joined = q.open
+	*joined.data, joined.entries = encodeRecords(*joined.data, joined.entries, records)
+	if len(*joined.data) >= maxGroupSize {
+		q.open = nil
+	}
+	return joined, isFirst
+}
+
+// encodeRecords appends records to data, and their entries, with offsets into data, to entries.
+func encodeRecords(data []byte, entries []Entry, records []Record) ([]byte, []Entry) {
+	for _, record := range records {
+		entries = append(entries, Entry{Descriptor: record.Descriptor, Size: uint32(len(record.Data)), offset: uint32(len(data))})
+		data = appendRecord(data, record)
+	}
+	return data, entries
+}
+
+// commitGroup waits for the previous group and for Options.SyncInterval, and then makes g durable and visible.
+func (s *Store) commitGroup(g *group) {
+	q := &s.groups
+	q.commitMutex.Lock()
+	if q.isOpen(g) {
+		time.Sleep(s.options.SyncInterval - time.Since(q.committedAt))
+	}
+	q.committedAt = time.Now()
+	q.closeGroup(g)
+	replaced := s.writeGroup(g)
+	q.commitMutex.Unlock()
+	bufferPool.Put(g.data)
+	close(g.done)
+	if err := s.sealWriter(replaced); err != nil {
+		s.options.Logger.Error("cannot seal partition; its index stays in memory", "partition", replaced.partition.ID, "error", err)
+	}
+}
+
+func (q *groupQueue) isOpen(g *group) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.open == g
+}
+
+func (q *groupQueue) closeGroup(g *group) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.open == g {
+		q.open = nil
+	}
+}
+
+// writeGroup sets the result of g. It returns the writer that it has replaced, if any, for the caller to seal.
+func (s *Store) writeGroup(g *group) (replaced *writer) {
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	if s.writer != nil && !s.writer.hasRoom(s.options.PartitionSize) {
+		replaced, s.writer = s.writer, nil
+	}
+	err := s.writeToActive(g)
+	if errors.Is(err, errUnlinked) {
+		err = s.removeLostPartitionLocked(s.writer.partition.ID)
 		if err == nil {
-			return current.partition.ID, nil
-		}
-		if errors.Is(err, errRotate) {
-			err = s.rotate(current)
-		} else if errors.Is(err, errUnlinked) {
-			err = s.removeLostPartition(current.partition.ID)
-			entries, _ = encodeRecords(buffer, records) // the write has bound them to their offsets
-		}
-		if errors.Is(err, syscall.ENOSPC) {
-			return 0, ErrFull
-		} else if err != nil {
-			return 0, fmt.Errorf("append segments: %w", err)
+			err = s.writeToActive(g)
 		}
 	}
-}
-
-// encodeRecords replaces the content of buffer by records, and returns their entries with offsets into it.
-func encodeRecords(buffer *[]byte, records []Record) ([]Entry, error) {
-	*buffer = (*buffer)[:0]
-	entries := make([]Entry, len(records))
-	for i, record := range records {
-		if record.Start < 0 || record.IsEmpty() || len(record.Data) > MaxRecordSize {
-			return nil, fmt.Errorf("invalid record: range [%d, %d), %d bytes", record.Start, record.End, len(record.Data))
-		}
-		entries[i] = Entry{Descriptor: record.Descriptor, Size: uint32(len(record.Data)), offset: uint32(len(*buffer))}
-		*buffer = appendRecord(*buffer, record)
-	}
-	return entries, nil
-}
-
-// commit writes, syncs and publishes a batch, and returns the writer that it tried.
-func (s *Store) commit(data []byte, entries []Entry) (*writer, error) {
-	s.writerMutex.RLock()
-	defer s.writerMutex.RUnlock()
-	w := s.writer
-	if w == nil {
-		return nil, errRotate
-	}
-	end, err := w.write(data, entries, s.options.PartitionSize)
-	if err == nil {
-		err = w.syncUntil(end, s.options.SyncInterval)
-	}
-	if err == nil {
-		s.mutex.Lock()
-		s.addEntries(w.partition, entries)
-		s.mutex.Unlock()
-	}
-	return w, err
-}
-
-// write appends data, makes the offsets of its entries absolute, and returns the new file size.
-func (w *writer) write(data []byte, entries []Entry, maxSize int64) (int64, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.failed || w.size >= maxSize || w.recordCount >= maxPartitionEntries {
-		return 0, errRotate
-	}
-	err := w.writeAtEnd(data, entries)
-	return w.size, err
-}
-
-// writeAtEnd is write without a size limit. The caller has exclusive use of w.
-func (w *writer) writeAtEnd(data []byte, entries []Entry) error {
-	for i := range entries {
-		record := data[entries[i].offset:]
-		entries[i].offset += uint32(w.size)
-		bindOffset(record, entries[i].offset)
-	}
-	if _, err := w.file.WriteAt(data, w.size); err != nil {
-		w.failed = true
-		return err
-	}
-	w.size += int64(len(data))
-	w.recordCount += len(entries)
-	return nil
-}
-
-// syncUntil makes the first end bytes durable. One fsync serves every caller that was waiting.
-func (w *writer) syncUntil(end int64, interval time.Duration) error {
-	w.syncMutex.Lock()
-	defer w.syncMutex.Unlock()
-	if w.syncedSize >= end {
-		return nil
-	}
-	if w.syncErr != nil {
-		return w.syncErr
-	}
-	time.Sleep(interval - time.Since(w.syncedAt))
-	w.syncedAt = time.Now()
-	w.mutex.Lock()
-	size := w.size
-	w.mutex.Unlock()
-	w.syncErr = w.syncFile()
-	if w.syncErr != nil {
-		w.mutex.Lock()
-		w.failed = true
-		w.mutex.Unlock()
-		// A later scan must not find records that exist only in the page cache.
-		return errors.Join(w.syncErr, w.file.Truncate(w.syncedSize))
-	}
-	w.syncedSize = size
-	return nil
-}
-
-// syncFile makes the file durable, and checks that it still has its name.
-func (w *writer) syncFile() error {
-	if err := w.file.Sync(); err != nil {
-		return err
-	}
-	named, err := w.files.Open(w.partition.ID.dataName())
-	if errors.Is(err, fs.ErrNotExist) {
-		return errUnlinked
+	if errors.Is(err, syscall.ENOSPC) {
+		g.err = ErrFull
 	} else if err != nil {
-		return err
+		g.err = fmt.Errorf("append %d records: %w", len(g.entries), err)
 	}
-	return named.Close()
+	return replaced
 }
 
-// rotate replaces the writer old, which may be nil, unless another call has done so.
-func (s *Store) rotate(old *writer) error {
-	s.writerMutex.Lock()
-	if s.writer != old {
-		s.writerMutex.Unlock()
-		return nil
+// writeToActive writes, syncs and publishes g. The caller holds s.writerMutex.
+func (s *Store) writeToActive(g *group) (err error) {
+	if s.writer == nil {
+		if s.writer, err = s.createWriter(); err != nil {
+			return err
+		}
 	}
-	var err error
-	s.writer, err = s.createWriter()
-	s.writerMutex.Unlock()
-	if sealErr := s.sealWriter(old); sealErr != nil {
-		s.options.Logger.Error("cannot seal partition; its index stays in memory", "partition", old.partition.ID, "error", sealErr)
+	entries, err := s.writer.writeRecords(*g.data, g.entries)
+	if err == nil {
+		err = s.writer.syncFile()
 	}
-	return err
-}
-
-// createWriter creates the next partition. The caller holds s.writerMutex exclusively.
-func (s *Store) createWriter() (*writer, error) {
-	if s.closed {
-		return nil, fs.ErrClosed
-	}
-	file, err := s.files.Create(s.nextID.dataName())
 	if err != nil {
-		return nil, err
-	}
-	if err := s.files.SyncDirectory(); err != nil {
-		file.Close()
-		return nil, err
-	}
-	p := &partition{ID: s.nextID, memory: memoryIndex{}}
-	s.nextID++
-	s.mutex.Lock()
-	s.partitions[p.ID] = p
-	s.mutex.Unlock()
-	return &writer{partition: p, files: s.files, file: file}, nil
-}
-
-// Seal ends the active partition, if there is one, so that it can expire.
-func (s *Store) Seal() error {
-	s.writerMutex.Lock()
-	old := s.writer
-	s.writer = nil
-	s.writerMutex.Unlock()
-	return s.sealWriter(old)
-}
-
-// sealWriter closes a writer that no append uses any more. w may be nil.
-func (s *Store) sealWriter(w *writer) error {
-	if w == nil {
-		return nil
-	}
-	if w.syncedSize == 0 {
-		return errors.Join(w.file.Close(), s.Delete(w.partition.ID))
-	}
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	return errors.Join(w.file.Close(), s.writeIndex(w.partition))
-}
-
-// writeIndex moves the index of p from memory to its file. The caller holds s.maintenanceMutex.
-func (s *Store) writeIndex(p *partition) error {
-	if err := fileutil.WriteFile(s.files, p.ID.indexName(), encodeIndex(p.memory.search(allKeys))); err != nil {
 		return err
 	}
+	g.partition = s.writer.partition.ID
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	p.memory, s.manifestStale = nil, true
+	s.addEntries(s.writer.partition, entries)
 	return nil
 }

@@ -14,8 +14,8 @@ import (
 // finds it sealed. That can only lengthen its life, and lets the caller supply a time that other
 // collectors have confirmed.
 func (s *Store) ListExpired(now, cutoff time.Time) []PartitionID {
-	s.writerMutex.RLock()
-	defer s.writerMutex.RUnlock()
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var expired []PartitionID
@@ -60,17 +60,16 @@ func (s *Store) Compact(id PartitionID, kept []Entry) error {
 func (s *Store) copyRecords(w *writer, sources []Entry) (copies []Entry, err error) {
 	var buffer []byte
 	err = s.ReadBatches(sources, func(records []Record) error {
-		entries, err := encodeRecords(&buffer, records)
-		if err == nil {
-			err = w.writeAtEnd(buffer, entries)
-		}
-		copies = append(copies, entries...)
+		var entries []Entry
+		buffer, entries = encodeRecords(buffer[:0], nil, records)
+		written, err := w.writeRecords(buffer, entries)
+		copies = append(copies, written...)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return copies, w.syncUntil(w.size, 0)
+	return copies, w.syncFile()
 }
 
 // removeLostPartition forgets a partition whose data file another program has deleted. Its records count as corrupt,
@@ -78,6 +77,11 @@ func (s *Store) copyRecords(w *writer, sources []Entry) (copies []Entry, err err
 func (s *Store) removeLostPartition(id PartitionID) error {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
+	return s.removeLostPartitionLocked(id)
+}
+
+// removeLostPartitionLocked requires s.writerMutex.
+func (s *Store) removeLostPartitionLocked(id PartitionID) error {
 	p := s.getPartition(id)
 	if p == nil {
 		return nil

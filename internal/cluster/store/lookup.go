@@ -29,6 +29,20 @@ func (s *Store) Lookup(host HostKey, span timeline.Range) ([]Entry, error) {
 
 // Find returns the entries of those keys that are stored.
 func (s *Store) Find(keys []Key) (map[Key]Entry, error) {
+	if s.areAboveWatermarks(keys) {
+		return nil, nil
+	}
+	return s.searchKeys(keys)
+}
+
+// areAboveWatermarks reports whether every key ends after all stored records of its epoch, as a live upload does.
+func (s *Store) areAboveWatermarks(keys []Key) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return !slices.ContainsFunc(keys, func(key Key) bool { return key.End <= s.watermarks[EpochKey{key.Host, key.Epoch}].End })
+}
+
+func (s *Store) searchKeys(keys []Key) (map[Key]Entry, error) {
 	hostsByBucket, isRequested := map[bucket][]HostKey{}, make(map[Key]bool, len(keys))
 	for _, key := range keys {
 		index := makeIndexKey(key)

@@ -40,6 +40,8 @@ func (s *Store) Read(entries []Entry) ([]Record, error) {
 		case err == nil, errors.Is(err, ErrCorrupt):
 			s.markCorrupt(entry)
 			continue
+		case errors.Is(err, fs.ErrNotExist) && s.getPartition(entry.Partition) == nil: // it has expired
+			continue
 		case errors.Is(err, fs.ErrNotExist):
 			err = s.removeLostPartition(entry.Partition)
 		}

@@ -132,7 +132,7 @@ func appendRecord(buffer []byte, record Record) []byte {
 }
 
 // bindOffset mixes the file offset into the checksum of the encoded record. A copy of a record
-// inside a captured packet is then never mistaken for a record.
+// inside a captured packet is then never mistaken for a record. A second call undoes the first.
 func bindOffset(record []byte, offset uint32) {
 	byteOrder.PutUint32(record[4:], byteOrder.Uint32(record[4:])^offset)
 }

@@ -73,9 +73,11 @@ type Store struct {
 	files   fileutil.FileSystem
 	options Options
 
-	// writerMutex is held shared from the write of a batch to its publication, and exclusively
-	// to replace the writer. It is acquired before mutex.
-	writerMutex sync.RWMutex
+	groups groupQueue
+
+	// writerMutex guards the fields below, and is held from the write of a group to its publication. It is acquired
+	// before maintenanceMutex and mutex.
+	writerMutex sync.Mutex
 	writer      *writer // nil until the first append, and after Seal
 	nextID      PartitionID
 	closed      bool

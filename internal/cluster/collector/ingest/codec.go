@@ -3,6 +3,7 @@ package ingest
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
@@ -13,9 +14,25 @@ import (
 // A replication request is a copyHeader, little-endian, followed by the segments as frames.
 // Its response is one byte per segment, which is not 0 for an api.Conflict.
 var (
-	uploadCodec  = rpc.Codec[replica.Upload]{Encode: encodeUpload, Decode: decodeUpload}
+	uploadCodec = rpc.Codec[*copyRequest]{
+		Encode: func(request *copyRequest) ([]byte, error) { return request.getEncoded() },
+		Decode: func(data []byte) (*copyRequest, error) {
+			upload, err := decodeUpload(data)
+			return &copyRequest{Upload: upload}, err
+		},
+	}
 	outcomeCodec = rpc.Codec[[]api.Outcome]{Encode: encodeOutcomes, Decode: decodeOutcomes}
 )
+
+// copyRequest is an upload that is encoded once for all its targets.
+type copyRequest struct {
+	replica.Upload
+	getEncoded func() ([]byte, error) // nil on the receiver
+}
+
+func newCopyRequest(upload replica.Upload) *copyRequest {
+	return &copyRequest{upload, sync.OnceValues(func() ([]byte, error) { return encodeUpload(upload) })}
+}
 
 type copyHeader struct {
 	Report      api.AgentReport

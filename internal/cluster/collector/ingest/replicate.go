@@ -34,7 +34,7 @@ var errSkipped = errors.New("collector is down")
 // copySet is the writes of one upload.
 type copySet struct {
 	*Service
-	upload       replica.Upload
+	upload       *copyRequest
 	targets      []api.Member
 	initialCount int // of the targets that are written to without a delay
 	startedAt    time.Time
@@ -67,7 +67,7 @@ func (s *Service) replicateUpload(ctx context.Context, upload replica.Upload) ([
 func (s *Service) newCopySet(upload replica.Upload) *copySet {
 	targets := s.cluster.RankWriteTargets(upload.Segments[0].Header.Host, upload.Segments[0].Start)
 	c := &copySet{
-		Service: s, upload: upload, targets: targets[:min(len(targets), placement.CopyCount+spareCount)], initialCount: placement.CopyCount,
+		Service: s, upload: newCopyRequest(upload), targets: targets[:min(len(targets), placement.CopyCount+spareCount)], initialCount: placement.CopyCount,
 		startedAt: time.Now(), outcomes: slices.Repeat([]api.Outcome{api.Stored}, len(upload.Segments)),
 	}
 	if len(targets) >= placement.CopyCount && s.cluster.IsDown(targets[placement.CopyCount-1]) {
@@ -142,7 +142,7 @@ func (s *Service) getTargetBudget(target api.Member) *replica.Budget {
 	return budget.(*replica.Budget)
 }
 
-func measureUpload(upload replica.Upload) (size int64) {
+func measureUpload(upload *copyRequest) (size int64) {
 	for i := range upload.Segments {
 		size += int64(len(upload.Segments[i].Data))
 	}
@@ -150,7 +150,7 @@ func measureUpload(upload replica.Upload) (size int64) {
 }
 
 // storeCopy stores this collector's copy of an upload.
-func (s *Service) storeCopy(_ context.Context, upload replica.Upload) ([]api.Outcome, error) {
+func (s *Service) storeCopy(_ context.Context, upload *copyRequest) ([]api.Outcome, error) {
 	if !upload.IsFirst { // otherwise Service.Budget has admitted it
 		release, err := s.replica.Budget.AdmitRequest(measureUpload(upload), upload.Report.Backlog)
 		if err != nil {
@@ -158,5 +158,5 @@ func (s *Service) storeCopy(_ context.Context, upload replica.Upload) ([]api.Out
 		}
 		defer release()
 	}
-	return s.replica.StoreUpload(upload)
+	return s.replica.StoreUpload(upload.Upload)
 }

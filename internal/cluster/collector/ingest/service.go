@@ -31,7 +31,7 @@ type Service struct {
 
 	cluster       *membership.Cluster
 	replica       *replica.Replica
-	replication   *rpc.Method[replica.Upload, []api.Outcome]
+	replication   *rpc.Method[*copyRequest, []api.Outcome]
 	targetBudgets sync.Map      // from member id to *replica.Budget
 	latency       hedge.Latency // of the remote writes that acknowledgements waited for
 	decodeSlots   *semaphore.Weighted
