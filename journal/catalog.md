@@ -61,3 +61,29 @@ acknowledged, a query had read there, so that two complete answers differed.
 
 The same review found that a collector which restarted just after answering a fence could forget it, since commit marks were
 not synced. It now syncs the mark before it answers.
+
+## Against raft-wal
+
+`journal/library-comparison` in commit 0f6b596 measures raft-wal 0.4.0, and `BenchmarkStoreLog` our log.
+
+| | Own log | raft-wal |
+|---|---|---|
+| A synced append of 200 bytes, three alternating runs, µs | 266, 332, 360 | 633, 350, 374 |
+| One inverted bit in a log of 50 entries | A prefix of the entries, by its CRC-32 (`FuzzCorruptLog`) | Of 200 trials: **168 returned a wrong entry without an error**, 25 were intact, 4 shorter, 3 failed |
+| Term, vote and snapshot | The same file | A Bolt file, and snapshot files that the library does not cover |
+
+Speed is equal. raft-wal verifies only its last batch, and says so. A wrong entry would give one replica another owner for a range, and so a
+different complete answer. It also calls itself experimental, and `Close` left its Bolt file locked. We keep our log, and the released one opens unchanged.
+
+## A failed fsync
+
+`PersistState` could sync the same file again after an error, which Linux may report as success with the page dropped. Returning the error to
+Raft is no option either: it panics when it cannot store a term. Blocking in the write would leave a leader that sends heartbeats and commits nothing.
+The store now takes the change in memory and marks itself failed. While it is, no request, response or probe result leaves the replica, so the others
+elect a leader, and nobody relies on what it may forget. Each second it tries to write everything to a new file.
+
+## Refusals when the leader is lost during a change
+
+A follower with an uncommitted entry cannot confirm that it is current until the next leader commits or drops it. The check gave up after 2 s, and an
+election takes 0.8 to 1.6 s and longer after a split vote. It now gives up after 2 s only if no majority responds, and otherwise after 6 s. Treating an entry that a majority holds
+in its current term as committed would save the wait in about half of these cases; it was not built, since it has to reason about configuration changes.

@@ -76,3 +76,31 @@ ready among voters of the first release.
 
 We first accepted that the two releases cannot read from each other. The fault harness showed what that means: the first upgraded
 collector of three reported acknowledged data as unavailable. Reads now fall back to the first release's HTTP routes.
+
+## Against gRPC
+
+The first design had never been measured against a library. `journal/library-comparison` in commit 0f6b596 is a module that does so: mutual TLS on
+loopback, raw bytes on both sides, gRPC 1.85.0 with 16 stream workers and fixed 16 MiB windows, four cores of a virtual machine with a load average
+near 20. *One stream* multiplexes calls with ids on a single bidirectional stream, and lacks cancellation, errors and reconnection, so it is a lower
+bound for gRPC. Cells are CPU µs of both ends for a call, in three alternating runs.
+
+| Workload | Own layer | gRPC, unary | gRPC, one stream |
+|---|---|---|---|
+| A chain of calls: 100 B, 2 KB back | 68, 75, 107 | 166, 221, 362 | 123, 144, 169 |
+| 64 callers, the same sizes | 26, 28, 25 | 110, 97, 99 | 54, 51, 46 |
+| 16 callers, 30 KB back | 175, 192, 191 | 292, 309, 316 | 272, 351, 237 |
+| Copies: 800 a second of 15 KB | 270, 301, 298 | 723, 742, 862 | 610, 641, 633 |
+
+We keep our layer: unary gRPC takes 1.6 to 4.3 times its CPU time. Part of the last row is our 10 ms batching, which gRPC has no option for. The
+module was deleted afterwards, since its `go.sum` broke with every new dependency of the product.
+
+## One of each
+
+- **Calls.** `rpc.Method` is the typed call, and runs locally when the target is this collector. Progress, coverage, reads, confirmations, copies,
+  derived records and search use it. Heartbeats, Raft and the two bulk routes of repair stay plain HTTP, on purpose: they must work between
+  releases, and before a collector knows its peers' protocol. The fallbacks for builds before 90afa06 are gone; the catalog records the protocol
+  version once every member reports it, and only then takes commands that an older replica would skip.
+- **Hedging.** `hedge.Run` and `hedge.RunAdaptive` are one loop with two policies. `CallAll` became `hedge.RunAll` with a context for each call. That
+  costs a goroutine for each call, which the earlier design avoided because a query made 8,000 of them; queries now make a few.
+- **Failure detection.** The pings, the suspicion timers and the 25 ms monitor of each connection are gone. A peer is suspect after 350 ms without a
+  heartbeat, where pings took 300 ms. A stalled connection is still replaced by `TCP_USER_TIMEOUT`.

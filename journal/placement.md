@@ -50,3 +50,25 @@ segment after 2 s, at 32 bytes per segment and peer, and of all its segments whe
 
 Repair and retention conflict: a collector whose copy is younger would send it back to each one that deletes it. Records
 therefore carry the cluster's first time of receipt, and repair skips expired ones.
+
+## Owners
+
+A host's records are derived in one pass in time order, so one collector should own it for long. Random ownership gave the busiest of 12 collectors 1.27 times the
+mean load, and three of its four reads were remote.
+
+| Option | Verdict |
+|---|---|
+| Rank by host alone, all three copies | A hot host stays on three disks, and the data of 90afa06 needs a second ranking. Not built. |
+| A history of assignments in the catalog, which agents follow | Changes the agents and grows with every move. Not built. |
+| The owner takes the place of the third in the slot's ranking | Chosen. Agents are unchanged, and a reader that knows no owner still finds two holders, so the catalog needs only the current assignment. |
+
+A fixed copy of a host with 20 times the traffic would, by calculation, put 1.5 times the mean on its owner (60 hosts, 12 collectors), against the promised 1.3. Such a
+*heavy* host keeps rotating all three copies, and its owner reads remotely. `TestHotHostKeepsTheDisksBalanced` computes the result for three sites.
+
+The balancer moves one host at a time from the busiest to the idlest collector. It starts at 1.12 times the mean and stops at 1.03, so steady traffic moves nothing.
+
+## The store of derived records
+
+It is a second instance of the segment store, with the variant in the epoch field. That gives checksums, recovery, flat memory and expiry by partition without new
+code, for 120 bytes of overhead a record. Records wait up to 500 ms in memory, where they are already visible, and then take one write and one call to each holder.
+A record that a query writes for old data stays on disk for a retention period from then, though no reader accepts it once its time has expired.

@@ -47,11 +47,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		{"power-loss-all", "agent-kill", "model-publication"},
 		{"isolated-disk-loss", "agent-pause", "bad-input", "full-disk"},
 		{"old-disk", "leader-partition", "lost-acknowledgements", "late-import"}, // the agents of seed 3 import files
+		{"outage", "derived-damage"},
 	} {
 		t.Run(strings.Join(kinds, ","), func(t *testing.T) {
 			report := runSchedule(t, campaign, uint64(index+1), kinds...)
-			if report.CountViolations() > 0 || report.Counts[verify.ComparedTraces] == 0 || report.Counts[verify.CachedRuns] == 0 {
-				t.Errorf("expected compared traces, cached runs and no violation:\n%v", report)
+			if report.CountViolations() > 0 || report.Counts[verify.ComparedTraces] == 0 || report.Counts[verify.StoredTiles] == 0 {
+				t.Errorf("expected compared traces, stored tiles and no violation:\n%v", report)
 			}
 		})
 	}

@@ -128,7 +128,7 @@ func (n *Node) openServices() error {
 	n.replica = replica.New(n.cluster, segments, retention.GetMargin(n.config.Retention), metrics)
 	n.ingest = ingest.New(n.cluster, n.replica, metrics)
 	n.reader = read.New(n.cluster, n.replica, metrics)
-	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, metrics)
+	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, n.scheduler, metrics)
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
 	}, metrics)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/catalog"
@@ -36,14 +37,16 @@ type Service struct {
 	replica       *replica.Replica
 	derived       *derived.Store
 	retention     time.Duration
+	scheduler     *schedule.Scheduler
 	queue         queue
 	scrubbedBytes prometheus.Counter
 }
 
 // New returns the Service of the segments in local, which are kept for retention. It copies their derived records with them.
-func New(cluster *membership.Cluster, local *replica.Replica, records *derived.Store, retention time.Duration, metrics promauto.Factory) *Service {
+func New(cluster *membership.Cluster, local *replica.Replica, records *derived.Store, retention time.Duration,
+	scheduler *schedule.Scheduler, metrics promauto.Factory) *Service {
 	s := &Service{
-		cluster: cluster, replica: local, derived: records, retention: retention,
+		cluster: cluster, replica: local, derived: records, retention: retention, scheduler: scheduler,
 		queue:         queue{pending: map[store.PartitionID]bool{}, underReplicated: map[store.PartitionID]bool{}},
 		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber."}),
 	}
@@ -117,7 +120,7 @@ func (s *Service) repairNext(ctx context.Context, state *catalog.State) bool {
 	}
 	defer s.queue.popPending()
 	start := time.Now()
-	entries, err := s.replica.ListEntries(id)
+	entries, err := s.listEntries(ctx, id)
 	if err == nil {
 		descriptors := make([]store.Descriptor, len(entries))
 		for i, entry := range entries {
@@ -128,6 +131,15 @@ func (s *Service) repairNext(ctx context.Context, state *catalog.State) bool {
 	s.requeueOnError(ctx, id, err)
 	wait.Sleep(ctx, time.Duration(len(entries))*time.Second/maxCheckRate-time.Since(start))
 	return err == nil
+}
+
+// listEntries starts the check of an old partition. It waits behind queries, unlike the check of new segments.
+func (s *Service) listEntries(ctx context.Context, id store.PartitionID) (entries []store.Entry, err error) {
+	err = s.scheduler.Run(ctx, schedule.Backlog, func(context.Context) (err error) {
+		entries, err = s.replica.ListEntries(id)
+		return err
+	})
+	return entries, err
 }
 
 func (s *Service) requeueOnError(ctx context.Context, id store.PartitionID, err error) {

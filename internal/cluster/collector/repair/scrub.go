@@ -37,7 +37,7 @@ func (s *Service) RunScrubber(ctx context.Context) {
 }
 
 func (s *Service) scrubPartition(ctx context.Context, id store.PartitionID) error {
-	entries, err := s.replica.ListEntries(id)
+	entries, err := s.listEntries(ctx, id)
 	if err != nil {
 		return err
 	}

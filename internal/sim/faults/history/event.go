@@ -158,7 +158,7 @@ type Audit struct {
 	Pieces    []Piece     `json:"pieces"` // read from the whole cluster
 }
 
-// Lookups counts the runs that the final queries found in a run cache, and those that they computed.
+// Lookups counts the tiles that the final queries took from stored decisions, and those that they solved.
 type Lookups struct {
 	HitCount  int `json:"hit_count"`
 	MissCount int `json:"miss_count"`

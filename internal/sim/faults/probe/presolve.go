@@ -33,7 +33,7 @@ func (u *User) sumPresolveMetric(ctx context.Context, collectors []string, name 
 	return sum
 }
 
-// WaitForPresolving waits until collectors have stored tiles in their run caches and add no more, or else
+// WaitForPresolving waits until collectors have stored the decisions of some tiles and add no more, or else
 // for presolveTimeout.
 func (u *User) WaitForPresolving(ctx context.Context, collectors []string) {
 	u.waitForTiles(ctx, collectors, 0)
@@ -52,8 +52,8 @@ func (u *User) waitForTiles(ctx context.Context, collectors []string, ignoredCou
 	}
 }
 
-// repeatAfterPresolving calls sendQueries now and once presolving has ended, and records how many runs the
-// queries took from the run caches.
+// repeatAfterPresolving calls sendQueries now and once presolving has ended, and records how many tiles the
+// queries took from stored decisions.
 func (u *User) repeatAfterPresolving(ctx context.Context, collectors []string, sendQueries func()) {
 	tileCount := u.sumPresolveMetric(ctx, collectors, storedTilesMetric)
 	first := u.countLookups(ctx, collectors, sendQueries)

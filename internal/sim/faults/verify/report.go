@@ -36,7 +36,7 @@ const (
 // The keys in Report.Counts that show whether a run has tested anything.
 const (
 	ComparedTraces = "traces compared with the oracle"
-	CachedRuns     = "final runs from the run cache"
+	StoredTiles    = "final tiles from stored decisions"
 )
 
 // The names of the samples.

@@ -47,8 +47,8 @@ func newChecker(events *history.History) (*checker, error) {
 		c.report.Faults[fault.Kind]++
 	}
 	for _, lookups := range events.Lookups {
-		c.report.Counts[CachedRuns] += lookups.HitCount
-		c.report.Counts["final runs computed"] += lookups.MissCount
+		c.report.Counts[StoredTiles] += lookups.HitCount
+		c.report.Counts["final tiles solved"] += lookups.MissCount
 	}
 	return c, err
 }
