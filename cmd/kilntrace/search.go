@@ -43,6 +43,8 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 	flags.StringVar(&options.request.Kinds, "kind", "", "only these `KINDS`, separated by commas: failure, timeout, unanswered, reset, stopped")
 	flags.StringVar(&options.request.Host, "host", "", "only what host `NAME` sent or received")
 	flags.StringVar(&options.request.Responsible, "responsible", "", "only the findings that are counted under component `NAME`")
+	flags.StringVar(&options.request.Cause, "cause", "", "only the findings that originate in a message of type `NAME`, or in the reply to one; it may be hidden")
+	flags.StringVar(&options.request.CauseComponent, "cause-component", "", "only the findings that originate in component `NAME`; it may be hidden")
 	flags.IntVar(&options.request.Limit, "limit", search.DefaultLimit, "`COUNT` of findings on a page")
 	flags.StringVar(&options.request.Cursor, "cursor", "", "continue from the `CURSOR` that the previous page printed")
 	return command
@@ -65,7 +67,7 @@ func writeSearchText(output io.Writer, result *search.Result, options render.Opt
 		_, err = fmt.Fprintln(output, "Next page: add --cursor", render.Escape(result.NextCursor))
 	}
 	if err == nil && len(result.Findings) > 0 {
-		_, err = fmt.Fprintln(output, "To see a cause, run kilntrace explain with the same source and --trace TRACE.")
+		_, err = fmt.Fprintln(output, "To see a trace, run kilntrace explain with the same source and --trace TRACE.")
 	}
 	return err
 }

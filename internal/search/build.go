@@ -16,6 +16,9 @@ import (
 // rollupTimeout bounds the building of one block, which continues after its requester has left.
 const rollupTimeout = 5 * time.Minute
 
+// maxCountedAge is the age from which the findings of a block are history, which Options.CountFindings omits.
+const maxCountedAge = 10 * time.Minute
+
 // storedBlock describes a block that some collector holds.
 type storedBlock struct {
 	Block  index.Block
@@ -94,5 +97,26 @@ func (t task) buildBlock(ctx context.Context, request blockRequest, coverageVers
 		return index.Dependencies{}, err
 	}
 	content.CoverageVersion = coverageVersion
-	return content.Dependencies, t.store.WriteBlock(content)
+	if t.CountFindings == nil || time.Since(time.Unix(0, request.Block.Range().End)) > maxCountedAge {
+		return content.Dependencies, t.store.WriteBlock(content)
+	}
+	previous := t.countCauses(ctx, request.Block)
+	if err := t.store.WriteBlock(content); err != nil {
+		return index.Dependencies{}, err
+	}
+	for cause, count := range t.countCauses(ctx, request.Block) {
+		if added := count.Count - previous[cause].Count; added > 0 {
+			t.CountFindings(cause, added)
+		}
+	}
+	return content.Dependencies, nil
+}
+
+// countCauses returns the causes of a stored block, and none if it cannot be read.
+func (t task) countCauses(ctx context.Context, block index.Block) map[Cause]index.CauseCount {
+	counts := map[Cause]index.CauseCount{}
+	if tally, err := t.store.ScanBlocks(ctx, &index.Scan{Span: block.Range(), BucketLength: index.BlockLength}, []index.Block{block}); err == nil {
+		addCauses(counts, t.store.Model, tally)
+	}
+	return counts
 }

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -26,9 +25,19 @@ func describeFinding(m *model.Model, finding *index.Finding) Finding {
 	}
 	described.ConnectionError = finding.ConnectionError.String()
 	if finding.Kind != index.Reset {
-		described.Trace = stitch.Locator{Host: finding.Host, Time: finding.Time, Hash: finding.Key}.String()
+		described.Trace = finding.GetLocator().String()
+	}
+	if finding.Origin.Outcome != index.NoCause {
+		described.Cause = &FindingCause{describeCause(m, finding.Origin.Cause), trace.Observed}
+		if finding.Origin.IsHidden {
+			described.Cause.Label = trace.Inferred
+		}
 	}
 	return described
+}
+
+func describeCause(m *model.Model, cause index.Cause) Cause {
+	return Cause{getType(m, cause.Type).Name, getEndpointName(m.Deployment, cause.Component, deployment.UnknownHost), index.OutcomeNames[cause.Outcome]}
 }
 
 // getType returns a type without a name or fields for wire.UnknownType.

@@ -39,14 +39,16 @@ type Request struct {
 	index.Filter
 	ModelVersion string // by default, the model that applies at each time
 	Cursor       string // Result.NextCursor of the previous page
-	Limit        int    // 0 is DefaultLimit
+	// Wait, if not 0, is how long the search waits for absent blocks of the index, whose building then continues.
+	Wait  time.Duration
+	Limit int // 0 is DefaultLimit
 }
 
 func (r *Request) mapParameters() map[string]*string {
 	return map[string]*string{
 		"start": &r.Start, "end": &r.End, "around": &r.Around, "radius": &r.Radius, "since": &r.Since, "timezone": &r.Timezone,
 		"kind": &r.Kinds, "host": &r.Host, "component": &r.Component, "responsible": &r.Responsible, "type": &r.Type,
-		"model_version": &r.ModelVersion, "cursor": &r.Cursor,
+		"cause": &r.Cause, "cause_component": &r.CauseComponent, "model_version": &r.ModelVersion, "cursor": &r.Cursor,
 	}
 }
 
@@ -62,6 +64,10 @@ func ParseRequest(parameters url.Values) (request Request, err error) {
 		case name == "limit":
 			if request.Limit, err = strconv.Atoi(values[0]); err != nil {
 				return request, input.Errorf("parameter limit: %q is not an integer", values[0])
+			}
+		case name == "wait":
+			if request.Wait, err = time.ParseDuration(values[0]); err != nil || request.Wait <= 0 {
+				return request, input.Errorf("parameter wait: %q is not a positive duration such as 500ms", values[0])
 			}
 		case targets[name] == nil:
 			return request, input.Errorf("unknown parameter %q", name)

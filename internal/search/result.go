@@ -11,6 +11,9 @@ import (
 	"kilntrace/internal/search/index"
 )
 
+// maxCauseCounts limits Result.Causes.
+const maxCauseCounts = 200
+
 // Result is the outcome of a search. Its counts cover the whole window, and Findings one page of it.
 type Result struct {
 	ModelVersion string           `json:"model_version"` // at the end of the window
@@ -21,6 +24,7 @@ type Result struct {
 	Total        int64            `json:"total"`
 	Types        []TypeCount      `json:"types"`      // largest first
 	Components   []ComponentCount `json:"components"` // largest first; see index.Group
+	Causes       []CauseCount     `json:"causes"`     // largest first; at most maxCauseCounts
 	Findings     []Finding        `json:"findings"`   // earliest first
 	NextCursor   string           `json:"next_cursor,omitempty"`
 	Histogram    Histogram        `json:"histogram"`
@@ -40,8 +44,31 @@ type Finding struct {
 	ValueNames      map[string]string `json:"value_names,omitempty"`
 	ConnectionError string            `json:"connection_error,omitempty"` // why an unanswered call has no reply, if a packet shows it
 	DurationNS      int64             `json:"duration_ns,omitempty"`      // see index.Kind
+	Cause           *FindingCause     `json:"cause,omitempty"`
 
 	position index.Position
+}
+
+// Cause is a kind of origin. Type is empty if it is not described, and Component if it is not identified.
+type Cause struct {
+	Type      string `json:"type"`
+	Component string `json:"component"` // the sender of a failure message, or the callee of a failed call
+	Outcome   string `json:"outcome"`   // one of index.OutcomeNames
+}
+
+// FindingCause is the most probable origin of one finding.
+type FindingCause struct {
+	Cause
+	Label string `json:"label"`
+}
+
+// CauseCount summarizes the findings that have one cause.
+type CauseCount struct {
+	Cause
+	Count   int64      `json:"count"`
+	First   trace.Time `json:"first"`
+	Last    trace.Time `json:"last"`
+	Example string     `json:"example"` // the Finding.Trace of the first
 }
 
 // TypeCount counts the findings of one kind and message type.
@@ -78,6 +105,7 @@ type resultBuilder struct {
 	result     Result
 	types      map[TypeCount]int64
 	components map[string]int64
+	causes     map[Cause]index.CauseCount
 	traffic    map[string]index.Traffic
 	missing    []timeline.Missing
 	scanned    []timeline.Range
@@ -86,7 +114,7 @@ type resultBuilder struct {
 func newResultBuilder(scan *index.Scan, modelVersion string) *resultBuilder {
 	histogramStart := trace.Time(scan.Span.Start - scan.Span.Start%scan.BucketLength)
 	return &resultBuilder{
-		scan: scan, types: map[TypeCount]int64{}, components: map[string]int64{}, traffic: map[string]index.Traffic{},
+		scan: scan, types: map[TypeCount]int64{}, components: map[string]int64{}, causes: map[Cause]index.CauseCount{}, traffic: map[string]index.Traffic{},
 		result: Result{
 			ModelVersion: modelVersion, Status: trace.Complete, Start: trace.Time(scan.Span.Start), End: trace.Time(scan.Span.End),
 			Types: []TypeCount{}, Components: []ComponentCount{}, Findings: []Finding{}, Hosts: []HostTraffic{},
@@ -109,13 +137,16 @@ func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[
 			b.missing = append(b.missing, missing)
 		}
 	}
-	for group, count := range tally.Groups {
+	for key, count := range tally.Types {
 		b.result.Total += count
-		b.types[TypeCount{Kind: group.Kind.String(), Type: getType(m, group.Type).Name}] += count
-		if group.Component >= 0 {
-			b.components[m.Deployment.Components[group.Component].Name] += count
+		b.types[TypeCount{Kind: key.Kind.String(), Type: getType(m, key.Type).Name}] += count
+	}
+	for component, count := range tally.Components {
+		if count > 0 {
+			b.components[m.Deployment.Components[component].Name] += count
 		}
 	}
+	addCauses(b.causes, m, tally)
 	for host, traffic := range tally.Traffic {
 		name := m.Deployment.Hosts[host].Name
 		traffic.Add(b.traffic[name])
@@ -125,6 +156,27 @@ func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[
 		b.result.Findings = append(b.result.Findings, describeFinding(m, &tally.Findings[position]))
 	}
 	b.addBuckets(tally)
+}
+
+// addCauses adds the causes of a tally under m to counts.
+func addCauses(counts map[Cause]index.CauseCount, m *model.Model, tally *index.Tally) {
+	for key, added := range tally.Causes {
+		cause := describeCause(m, key)
+		count := counts[cause]
+		count.Add(*added)
+		counts[cause] = count
+	}
+}
+
+func (b *resultBuilder) listCauses() []CauseCount {
+	causes := []CauseCount{}
+	for cause, count := range b.causes {
+		causes = append(causes, CauseCount{cause, count.Count, trace.Time(count.First.Time), trace.Time(count.LastTime), count.First.String()})
+	}
+	slices.SortFunc(causes, func(a, b CauseCount) int {
+		return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Example, b.Example))
+	})
+	return causes[:min(len(causes), maxCauseCounts)]
 }
 
 func (b *resultBuilder) addBuckets(tally *index.Tally) {
@@ -173,5 +225,6 @@ func (b *resultBuilder) buildResult(uncaptured []timeline.Missing) *Result {
 			result.Hosts = append(result.Hosts, HostTraffic{name, traffic.MessageCount, traffic.HoleCount, trace.Time(traffic.LastMessage)})
 		}
 	}
+	result.Causes = b.listCauses()
 	return result
 }

@@ -47,7 +47,7 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	if err := cmp.Or(scan.Filter.Validate(latest.Model), err); err != nil {
 		return nil, err
 	}
-	buildCtx, cancel := shortenDeadline(ctx)
+	buildCtx, cancel := limitBuildTime(ctx, request.Wait)
 	defer cancel()
 	builder := newResultBuilder(scan, latest.Model.Version())
 	for _, part := range parts {
@@ -63,9 +63,12 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	return builder.buildResult(s.listUncaptured(ctx, scan.Span, blocks, extents)), nil
 }
 
-func shortenDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+// limitBuildTime returns a context that ends after wait, unless that is 0, or after two thirds of the time of ctx.
+func limitBuildTime(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
 	if deadline, found := ctx.Deadline(); found {
-		return context.WithTimeout(ctx, time.Until(deadline)*2/3)
+		return context.WithTimeout(ctx, min(cmp.Or(wait, math.MaxInt64), time.Until(deadline)*2/3))
+	} else if wait > 0 {
+		return context.WithTimeout(ctx, wait)
 	}
 	return context.WithCancel(ctx)
 }

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/truth"
 	"kilntrace/internal/sim/workload"
@@ -105,5 +107,51 @@ func TestUnbuiltBlockIsMissingRatherThanEmpty(t *testing.T) {
 	expected := []trace.Missing{{Host: AllHosts, Start: result.Start, End: result.End, Reason: string(NotIndexed)}}
 	if result.Status != trace.Partial || !slices.Equal(result.Missing, expected) {
 		t.Errorf("status is %s with missing %v, expected %v", result.Status, result.Missing, expected)
+	}
+}
+
+// TestCauseOfEachFindingIsThatOfItsTrace also follows each count of a cause to its findings.
+func TestCauseOfEachFindingIsThatOfItsTrace(t *testing.T) {
+	_, node, service := openScenario(t, "storm")
+	result := searchAllPages(t, service, Request{Filter: index.Filter{Kinds: "failure"}, Limit: MaxLimit})
+	hiddenCount := 0
+	for _, finding := range result.Findings {
+		answer, err := node.Explain(t.Context(), trace.Query{Trace: finding.Trace}, "")
+		testutil.NoError(t, err)
+		tree := trace.NewTree(&answer.Traces[0])
+		origin := tree.ByID[tree.ByID[answer.Selected[0].Steps[0]].Step.Cause].Step
+		if slices.ContainsFunc(tree.Nodes, func(node *trace.Node) bool { return node.Step == nil }) {
+			continue // a chain in the index ends at a message that every tap missed
+		}
+		expected := FindingCause{Cause{origin.Type, origin.From, "failure"}, origin.Label}
+		if origin.Outcome != "" {
+			expected.Component, expected.Outcome = origin.To, "timeout"
+		}
+		if origin.Label == trace.Inferred {
+			hiddenCount++
+		}
+		if *finding.Cause != expected {
+			t.Errorf("%s %s has the cause %+v, and %+v in its trace", finding.Type, finding.Trace, finding.Cause, expected)
+		}
+	}
+	if hiddenCount < 20 {
+		t.Errorf("only %d of %d findings have a hidden cause", hiddenCount, len(result.Findings))
+	}
+	for _, entry := range result.Causes[:5] {
+		findings := searchAllPages(t, service, Request{Filter: index.Filter{Kinds: "failure", Cause: entry.Type, CauseComponent: entry.Component}}).Findings
+		findings = slices.DeleteFunc(findings, func(finding Finding) bool { return finding.Cause.Cause != entry.Cause })
+		if int(entry.Count) != len(findings) || findings[0].Trace != entry.Example || findings[0].Time != entry.First || findings[len(findings)-1].Time != entry.Last {
+			t.Errorf("%+v selects %d findings, of which the first is %+v", entry, len(findings), findings[0])
+		}
+	}
+}
+
+func TestHiddenNamesSelectTheFindingsThatTheyCause(t *testing.T) {
+	_, _, service := openScenario(t, "storm")
+	for _, filter := range []index.Filter{{Type: "ReserveRoute"}, {Component: "lock-table-01"}} {
+		findings := searchAllPages(t, service, Request{Filter: filter}).Findings
+		if len(findings) == 0 || slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Cause.Type != "ReservationRefused" }) {
+			t.Errorf("%+v selects %d findings, expected those that ReservationRefused causes", filter, len(findings))
+		}
 	}
 }

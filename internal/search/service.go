@@ -46,6 +46,8 @@ type Options struct {
 	Entries   EntryStore // nil: the recent ones stay in memory
 	Cluster   Cluster    // nil for capture files
 	Logger    *slog.Logger
+	// CountFindings, if set, receives the findings that this node adds to the index of the last minutes.
+	CountFindings func(cause Cause, count int64)
 }
 
 // Service is one node's part of the search. It is safe for concurrent use.

@@ -78,22 +78,7 @@ func (t *tree) getStepNode(e *end, index int) *node {
 	return n
 }
 
-// findCause returns the index of the step that e propagates, or infer.NoStep. A failure that its run does not explain
-// is taken to stem from the last reply before it, if the protocol does not describe that reply.
-func (e *end) findCause() int {
-	if !e.Failure || e.Cause != infer.NoStep || e.SharedCause != nil {
-		return e.Cause
-	}
-	for index := e.index - 1; index > 0; index-- {
-		if earlier := &e.vertex.ends[index]; earlier.isInbound() && earlier.Kind == wire.KindReply && earlier.ReceiveTime <= e.SendTime {
-			if earlier.Event.Type != wire.UnknownType || earlier.Failure || earlier.isLost() {
-				break
-			}
-			return index
-		}
-	}
-	return infer.NoStep
-}
+func (e *end) findCause() int { return findCause(e.vertex.match.Run, e.index) }
 
 // markPresumedFailures marks the undescribed replies in which a failure is taken to originate.
 func (t *tree) markPresumedFailures() {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -110,6 +111,13 @@ func TestBrowserFollowsALargeTraceAndPages(t *testing.T) {
 	browser.WaitForText(".pager", "51 to ")
 	browser.Click(".pager a")
 	browser.WaitForText(".pager", "1 to 50 of")
+
+	count := strings.Fields(browser.Evaluate(`document.querySelector(".causes td").textContent`))[0]
+	browser.SaveScreenshot("causes")
+	browser.Click(".causes td a")
+	browser.WaitForText("h1", count+" findings ")
+	browser.Click(".causes td:last-child a")
+	browser.WaitForText("h1", "Cause")
 
 	var largest string
 	var stepCount int

@@ -71,7 +71,7 @@ func DescribeSite(m *model.Model) *Site {
 	for _, component := range m.Deployment.Components {
 		site.Components = append(site.Components, component.Name)
 	}
-	for _, messageType := range m.Protocol.Types() {
+	for _, messageType := range m.Types {
 		site.Types = append(site.Types, messageType.Name)
 	}
 	return site

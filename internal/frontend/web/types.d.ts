@@ -151,7 +151,21 @@ export interface Finding extends Message {
   time: string;
   host: string;
   connection_error?: string;
+  cause?: Cause & { label: string };
   duration_ns?: number;
+}
+
+export interface Cause {
+  type: string;
+  component: string;
+  outcome: string;
+}
+
+export interface CauseCount extends Cause {
+  count: number;
+  first: string;
+  last: string;
+  example: string;
 }
 
 export interface Histogram {
@@ -177,6 +191,7 @@ export interface SearchResult {
   histogram: Histogram;
   types: { kind: string; type: string; count: number }[];
   components: { component: string; count: number }[];
+  causes: CauseCount[];
   hosts: HostTraffic[];
   findings: Finding[];
   next_cursor?: string;

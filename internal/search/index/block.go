@@ -70,12 +70,13 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Time, other.Time), cmp.Compare(p.Key, other.Key), cmp.Compare(p.Kind, other.Kind))
 }
 
-// Group is the findings of one kind and type that one component is responsible for: the callee of a call
+// Group is the findings of one kind, type and cause that one component is responsible for: the callee of a call
 // that timed out or was not answered, and otherwise the sender.
 type Group struct {
 	Kind      Kind
 	Type      wire.TypeIndex
 	Component deployment.ComponentIndex
+	Cause     Cause
 }
 
 // getRoles returns the responsible component of f, and the other one.
@@ -88,7 +89,13 @@ func (f *Finding) getRoles() (responsible, other *deployment.ComponentIndex) {
 
 func (f *Finding) getGroup() Group {
 	responsible, _ := f.getRoles()
-	return Group{f.Kind, f.Type, *responsible}
+	return Group{f.Kind, f.Type, *responsible, f.Origin.Cause}
+}
+
+func (g Group) compare(other Group) int {
+	a, b := g.Cause, other.Cause
+	return cmp.Or(cmp.Compare(g.Kind, other.Kind), cmp.Compare(g.Type, other.Type), cmp.Compare(g.Component, other.Component),
+		cmp.Compare(a.Type, b.Type), cmp.Compare(a.CallType, b.CallType), cmp.Compare(a.Component, b.Component), cmp.Compare(a.Outcome, b.Outcome))
 }
 
 // Content is what the index holds about one block.

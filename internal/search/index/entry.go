@@ -32,6 +32,7 @@ type Record struct {
 	Outbound   bool
 	// ConnectionError says why an Unanswered call has no reply, if a packet shows it.
 	ConnectionError wire.ConnectionError
+	Origin          Origin
 }
 
 // Activity is an uninterrupted series of one sender's periodic messages of one type.
@@ -52,7 +53,9 @@ type Dependencies struct {
 type Entry struct {
 	Dependencies
 	Traffic
-	Sightings  []Finding
+	Sightings []Finding
+	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
+	Recovered  []Finding
 	Activities []Activity
 }
 

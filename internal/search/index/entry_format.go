@@ -7,17 +7,13 @@ import (
 
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
-//	dependencies, traffic, sighting count, {group, row}..., {start, group, row of the last message}...
+//	dependencies, traffic, sighting count, {group, row}..., recovered count, {group, row}..., {start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
 func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	start := slot.Range().Start
 	data := appendTraffic(appendDependencies(nil, entry.Dependencies, start), entry.Traffic, start)
-	data = appendIntegers(data, int64(len(entry.Sightings)))
-	for index := range entry.Sightings {
-		sighting := &entry.Sightings[index]
-		data = appendRow(appendGroup(data, sighting.getGroup()), sighting, start)
-	}
+	data = appendFindings(appendFindings(data, entry.Sightings, start), entry.Recovered, start)
 	for _, activity := range entry.Activities {
 		last := &Finding{activity.Last, Stopped}
 		data = appendRow(appendGroup(appendIntegers(data, activity.Start-start), last.getGroup()), last, start)
@@ -29,10 +25,8 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 	d, start, limits := decoder{varint.NewReader(data)}, slot.Range().Start, r.getDimensions()
 	entry := &Entry{Dependencies: d.readDependencies(start), Traffic: d.readTraffic(start)}
-	entry.Sightings = make([]Finding, d.readLength())
-	for index := range entry.Sightings {
-		d.readRow(&entry.Sightings[index], d.readGroup(&limits), start, &limits)
-	}
+	entry.Sightings = d.readFindings(start, &limits)
+	entry.Recovered = d.readFindings(start, &limits)
 	for d.Len() > 0 {
 		activityStart := start + d.ReadSigned()
 		var last Finding
@@ -40,4 +34,20 @@ func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 		entry.Activities = append(entry.Activities, Activity{activityStart, last.Record})
 	}
 	return entry, d.getError()
+}
+
+func appendFindings(data []byte, findings []Finding, start int64) []byte {
+	data = appendIntegers(data, int64(len(findings)))
+	for index := range findings {
+		data = appendRow(appendGroup(data, findings[index].getGroup()), &findings[index], start)
+	}
+	return data
+}
+
+func (d *decoder) readFindings(start int64, limits *dimensions) []Finding {
+	findings := make([]Finding, d.readLength())
+	for index := range findings {
+		d.readRow(&findings[index], d.readGroup(limits), start, limits)
+	}
+	return findings
 }

@@ -20,22 +20,57 @@ type Filter struct {
 	// Responsible is the component by which results are counted; see Group.
 	Responsible string
 	Type        string
-	Fields      []string // NAME=VALUE, as in a query
+	// Cause is the type of the origin, or of the call to which that replies. CauseComponent is Cause.Component.
+	Cause, CauseComponent string
+	Fields                []string // NAME=VALUE, as in a query
 }
 
-// Validate returns an input.Error if f has a name or a value that m does not know, or that is never on the wire.
+// Validate returns an input.Error if f has a name or a value that m does not know.
 func (f Filter) Validate(m *model.Model) error {
-	const advice = "a search sees only the wire; find the failure that it leads to, or use timeline"
-	resolved, err := newMatcher(m, f)
-	switch {
-	case err != nil:
-		return err
-	case int(resolved.typeIndex) >= len(m.Protocol.Types()) && len(m.Protocol.Protocols) > 0:
-		return input.Errorf("messages of type %q stay within a host, and %s", f.Type, advice)
-	case resolved.component >= 0 && isHidden(m, resolved.component):
-		return input.Errorf("the messages of component %q stay within its host, and %s", f.Component, advice)
+	_, err := newMatcher(m, f)
+	return err
+}
+
+// redirectHiddenNames makes a type or a component that is never on the wire select the findings that it causes.
+func (f *Filter) redirectHiddenNames(m *model.Model) {
+	if f.Cause == "" && isHiddenType(m, f.Type) {
+		f.Type, f.Cause = "", f.Type
 	}
-	return nil
+	if component, found := m.Deployment.FindComponent(f.Component); found && f.CauseComponent == "" && isHidden(m, component) {
+		f.Component, f.CauseComponent = "", f.Component
+	}
+}
+
+// isHiddenType reports whether rules send the type with the given name, and only to components on their own host.
+func isHiddenType(m *model.Model, name string) bool {
+	isSent := false
+	for index := range m.Rules {
+		rule := &m.Rules[index]
+		for step := range model.WalkSteps(rule.Steps) {
+			if !step.IsMessage() || step.Message != name {
+				continue
+			}
+			isSent = true
+			if step.Operation == model.Reply && !isHiddenType(m, rule.Trigger) || step.Operation != model.Reply && crossesHosts(m.Deployment, rule.Class, step.To) {
+				return false
+			}
+		}
+	}
+	return isSent
+}
+
+// crossesHosts reports whether a component of senderClass can have a peer of receiverClass on another host.
+func crossesHosts(site *deployment.Deployment, senderClass, receiverClass string) bool {
+	return slices.ContainsFunc(site.ListClassComponents(senderClass), func(sender deployment.ComponentIndex) bool {
+		return slices.ContainsFunc(site.ListClassComponents(receiverClass), func(receiver deployment.ComponentIndex) bool {
+			return site.HasPeer(sender, receiver) && maySeparate(site, sender, receiver)
+		})
+	})
+}
+
+// maySeparate reports whether two components can be on different hosts.
+func maySeparate(site *deployment.Deployment, a, b deployment.ComponentIndex) bool {
+	return site.GetComponentHost(a) != site.GetComponentHost(b) || len(site.Components[a].StandbyHosts)+len(site.Components[b].StandbyHosts) > 0
 }
 
 // isHidden reports whether the deployment lets component exchange messages only with others on its host.
@@ -43,8 +78,7 @@ func isHidden(m *model.Model, component deployment.ComponentIndex) bool {
 	site := m.Deployment
 	for other := range deployment.ComponentIndex(len(site.Components)) {
 		isPeer := site.HasPeer(component, other) || site.HasPeer(other, component)
-		mayMove := len(site.Components[component].StandbyHosts)+len(site.Components[other].StandbyHosts) > 0
-		if isPeer && (mayMove || site.GetComponentHost(other) != site.GetComponentHost(component)) {
+		if isPeer && maySeparate(site, component, other) {
 			return false
 		}
 	}
@@ -53,16 +87,19 @@ func isHidden(m *model.Model, component deployment.ComponentIndex) bool {
 
 // matcher is a Filter with its names resolved. A negative index matches anything.
 type matcher struct {
-	site          *deployment.Deployment
-	excludedKinds [len(KindNames)]bool
-	host          deployment.HostIndex
-	component     deployment.ComponentIndex
-	responsible   deployment.ComponentIndex
-	typeIndex     wire.TypeIndex
-	fields        *query.Filter // nil without field filters
+	site           *deployment.Deployment
+	excludedKinds  [len(KindNames)]bool
+	host           deployment.HostIndex
+	component      deployment.ComponentIndex
+	responsible    deployment.ComponentIndex
+	typeIndex      wire.TypeIndex
+	causeType      wire.TypeIndex
+	causeComponent deployment.ComponentIndex
+	fields         *query.Filter // nil without field filters
 }
 
 func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
+	filter.redirectHiddenNames(m)
 	fields, err := trace.ParseFields(filter.Fields)
 	if err != nil {
 		return nil, err
@@ -78,6 +115,12 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 	var found bool
 	if result.responsible, found = m.Deployment.FindComponent(filter.Responsible); !found && filter.Responsible != "" {
 		return nil, input.Errorf("component %q is not in the model's deployment", filter.Responsible)
+	}
+	if result.causeComponent, found = m.Deployment.FindComponent(filter.CauseComponent); !found && filter.CauseComponent != "" {
+		return nil, input.Errorf("component %q is not in the model's deployment", filter.CauseComponent)
+	}
+	if result.causeType, found = m.FindType(filter.Cause); !found && filter.Cause != "" {
+		return nil, input.Errorf("message type %q is not in the model", filter.Cause)
 	}
 	if result.host, found = m.Deployment.FindHost(filter.Host); !found && filter.Host != "" {
 		return nil, input.Errorf("host %q is not in the model's deployment", filter.Host)
@@ -97,6 +140,9 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 // matchGroup reports whether some findings of group may match, and whether all of them do.
 func (m *matcher) matchGroup(group Group) (matchesSome, matchesAll bool) {
 	matchesSome = !m.excludedKinds[group.Kind] && (m.typeIndex < 0 || m.typeIndex == group.Type) && (m.responsible < 0 || m.responsible == group.Component)
+	cause := &group.Cause
+	matchesSome = matchesSome && (m.causeType < 0 || m.causeType == cause.Type || m.causeType == cause.CallType) &&
+		(m.causeComponent < 0 || m.causeComponent == cause.Component)
 	return matchesSome, m.host < 0 && m.component < 0 && m.fields == nil
 }
 

@@ -16,8 +16,9 @@ import (
 // varints, times count from the start of the block, and a string is its length followed by its bytes.
 //
 //	dependencies: coverage version, range count, {host, reason, detail, start, end}...
-//	summary:      host count, {message count, hole count, last message}..., {kind, type, component, row count, byte count}...
-//	rows:         {time, other component, host, peer, outbound, connection error, key, duration, fields, call type, call fields}..., in the order of the groups
+//	summary:      host count, {message count, hole count, last message}..., {group, row count, byte count, first time, last time}...
+//	group:        kind, type, component, and the type, call type, component and outcome of the cause
+//	rows:         {time, other component, host, peer, outbound, connection error, key, duration, fields, call type, call fields, hidden origin, next key, [next time]}..., in the order of the groups
 const (
 	dependencySection = iota
 	summarySection
@@ -78,16 +79,14 @@ func encodeContent(content *Content) [][]byte {
 		summary = appendTraffic(summary, traffic, start)
 	}
 	slices.SortFunc(content.Findings, func(a, b Finding) int {
-		first, second := a.getGroup(), b.getGroup()
-		return cmp.Or(cmp.Compare(first.Kind, second.Kind), cmp.Compare(first.Type, second.Type),
-			cmp.Compare(first.Component, second.Component), a.Position().Compare(b.Position()))
+		return cmp.Or(a.getGroup().compare(b.getGroup()), a.Position().Compare(b.Position()))
 	})
 	for findings := content.Findings; len(findings) > 0; {
 		group, rowCount, offset := findings[0].getGroup(), 0, len(rows)
 		for ; rowCount < len(findings) && findings[rowCount].getGroup() == group; rowCount++ {
 			rows = appendRow(rows, &findings[rowCount], start)
 		}
-		summary = appendIntegers(appendGroup(summary, group), int64(rowCount), int64(len(rows)-offset))
+		summary = appendIntegers(appendGroup(summary, group), int64(rowCount), int64(len(rows)-offset), findings[0].Time-start, findings[rowCount-1].Time-start)
 		findings = findings[rowCount:]
 	}
 	return [][]byte{dependencySection: appendDependencies(nil, content.Dependencies, start), summarySection: summary, rowSection: rows}
@@ -131,7 +130,8 @@ func (d *decoder) readTraffic(start int64) Traffic {
 }
 
 func appendGroup(buffer []byte, group Group) []byte {
-	return appendIntegers(buffer, int64(group.Kind), int64(group.Type), int64(group.Component))
+	return appendIntegers(buffer, int64(group.Kind), int64(group.Type), int64(group.Component),
+		int64(group.Cause.Type), int64(group.Cause.CallType), int64(group.Cause.Component), int64(group.Cause.Outcome))
 }
 
 func (d *decoder) readGroup(limits *dimensions) Group {
@@ -139,19 +139,32 @@ func (d *decoder) readGroup(limits *dimensions) Group {
 		Kind(max(0, d.readIndex(len(KindNames)))),
 		wire.TypeIndex(d.readIndex(limits.typeCount)),
 		deployment.ComponentIndex(d.readIndex(limits.componentCount)),
+		Cause{
+			wire.TypeIndex(d.readIndex(limits.typeCount)),
+			wire.TypeIndex(d.readIndex(limits.typeCount)),
+			deployment.ComponentIndex(d.readIndex(limits.componentCount)),
+			Outcome(max(0, d.readIndex(len(OutcomeNames)))),
+		},
 	}
 }
 
 func appendRow(rows []byte, finding *Finding, start int64) []byte {
 	_, other := finding.getRoles()
-	var outbound int64
-	if finding.Outbound {
-		outbound = 1
-	}
-	rows = appendIntegers(rows, finding.Time-start, int64(*other), int64(finding.Host), int64(finding.Peer), outbound,
+	rows = appendIntegers(rows, finding.Time-start, int64(*other), int64(finding.Host), int64(finding.Peer), convertFlag(finding.Outbound),
 		int64(finding.ConnectionError), int64(finding.Key), finding.Duration)
 	rows = appendIntegers(appendValues(rows, finding.Fields), int64(finding.CallType))
-	return appendValues(rows, finding.CallFields)
+	rows = appendIntegers(appendValues(rows, finding.CallFields), convertFlag(finding.Origin.IsHidden), int64(finding.Origin.NextKey))
+	if finding.Origin.NextKey != 0 {
+		rows = appendIntegers(rows, finding.Origin.NextTime-start)
+	}
+	return rows
+}
+
+func convertFlag(flag bool) int64 {
+	if flag {
+		return 1
+	}
+	return 0
 }
 
 // readRow overwrites finding, and reuses its field slices.
@@ -168,6 +181,10 @@ func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *di
 	finding.Fields = d.readValues(finding.Fields[:0])
 	finding.CallType = wire.TypeIndex(d.readIndex(limits.typeCount))
 	finding.CallFields = d.readValues(finding.CallFields[:0])
+	finding.Origin = Origin{Cause: group.Cause, IsHidden: d.ReadSigned() == 1, NextKey: uint64(d.ReadSigned())}
+	if finding.Origin.NextKey != 0 {
+		finding.Origin.NextTime = start + d.ReadSigned()
+	}
 }
 
 func appendValues(buffer []byte, values []wire.Value) []byte {

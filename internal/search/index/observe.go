@@ -16,6 +16,7 @@ const minSilence = int64(time.Second)
 
 // Observer is the part of query.Session that an Entry needs.
 type Observer interface {
+	stitch.Source
 	ReadObservation(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error)
 	FindReply(ctx context.Context, host deployment.HostIndex, call *wire.Event) (*wire.Event, []timeline.Missing, error)
 }
@@ -79,7 +80,7 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 	for index := range observation.Resets {
 		reset := b.newRecord(&observation.Resets[index])
 		reset.Type, reset.From, reset.To = wire.UnknownType, deployment.UnknownComponent, deployment.UnknownComponent
-		b.entry.Sightings = append(b.entry.Sightings, Finding{reset, Reset})
+		b.addSighting(Finding{reset, Reset})
 	}
 	return nil
 }
@@ -90,6 +91,9 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 	}
 	if event.Origin != wire.Captured {
 		b.entry.HoleCount++
+		if event.Origin == wire.Recovered && event.Outbound && event.Failure && event.ConnectionError == wire.NoConnectionError {
+			return b.addFailure(event)
+		}
 		return nil
 	}
 	if event.ConnectionError != wire.NoConnectionError {
@@ -132,8 +136,20 @@ func (b *entryBuilder) addFailure(event *wire.Event) error {
 			failure.CallType, failure.CallFields = observation.Events[index].Type, observation.Events[index].Fields
 		}
 	}
-	b.entry.Sightings = append(b.entry.Sightings, failure)
-	return nil
+	var err error
+	failure.Origin, err = b.findOrigin(&failure, event)
+	if event.Origin == wire.Recovered {
+		b.entry.Recovered = append(b.entry.Recovered, failure)
+	} else {
+		b.entry.Sightings = append(b.entry.Sightings, failure)
+	}
+	return err
+}
+
+// addSighting adds a finding that is its own origin.
+func (b *entryBuilder) addSighting(finding Finding) {
+	finding.Origin = finding.getOwnOrigin()
+	b.entry.Sightings = append(b.entry.Sightings, finding)
 }
 
 // addCall adds a call that timed out or was not answered. reply is nil unless the slot holds it.
@@ -160,7 +176,7 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 	}
 	record := b.newRecord(&call.Message)
 	record.Duration, record.ConnectionError = duration, connectionError
-	b.entry.Sightings = append(b.entry.Sightings, Finding{record, kind})
+	b.addSighting(Finding{record, kind})
 	return nil
 }
 
@@ -194,6 +210,6 @@ func (b *entryBuilder) newRecord(message *wire.Message) Record {
 	return Record{
 		Key: stitch.NewLocator(b.host, message).Hash, Time: message.Time,
 		Host: b.host, Peer: message.Peer, From: message.From, To: message.To, Outbound: message.Outbound,
-		Type: message.Type, Fields: message.Fields, CallType: wire.UnknownType,
+		Type: message.Type, Fields: message.Fields, CallType: wire.UnknownType, Origin: Origin{Cause: noCause},
 	}
 }

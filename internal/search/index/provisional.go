@@ -13,7 +13,7 @@ const Lookahead = max(minSilence, wire.MaxSkew)
 // mayChangeMatch reports whether a group of absent messages matches now, or could after a late reply.
 func (s *scanner) mayChangeMatch(group Group) bool {
 	matchesNow, _ := s.matcher.matchGroup(group)
-	matchesAsTimeout, _ := s.matcher.matchGroup(Group{Timeout, group.Type, group.Component})
+	matchesAsTimeout, _ := s.matcher.matchGroup(Group{Timeout, group.Type, group.Component, group.Cause})
 	return matchesNow || group.Kind == Unanswered && matchesAsTimeout
 }
 

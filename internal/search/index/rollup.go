@@ -117,8 +117,8 @@ func (h *hostHistory) findCoverageEnd(start int64) int64 {
 	return end
 }
 
-// listSightings returns each tap's findings in and near the block.
-func (r *rollup) listSightings() (sightings []*Finding) {
+// listSightings returns each tap's findings in and near the block, and the failures that it recovered.
+func (r *rollup) listSightings() (sightings, recovered []*Finding) {
 	span := r.block.Range().Widen(wire.MaxSkew)
 	for _, history := range r.histories {
 		if history == nil {
@@ -128,14 +128,18 @@ func (r *rollup) listSightings() (sightings []*Finding) {
 			for index := range entry.Sightings {
 				sightings = append(sightings, &entry.Sightings[index])
 			}
+			for index := range entry.Recovered {
+				recovered = append(recovered, &entry.Recovered[index])
+			}
 		}
 	}
-	return sightings
+	return sightings, recovered
 }
 
 // mergeSightings keeps the sender's sighting of each finding, or else the receiver's, if it lies in the block.
 func (r *rollup) mergeSightings() (findings []Finding) {
-	sightings := r.listSightings()
+	sightings, recovered := r.listSightings()
+	sent := newSentFailures(slices.Concat(sightings, recovered))
 	sendTimes := map[uint64][]int64{}
 	// A call that one tap finds late and the other unanswered is one finding.
 	getKey := func(sighting *Finding) uint64 {
@@ -152,7 +156,9 @@ func (r *rollup) mergeSightings() (findings []Finding) {
 	for _, sighting := range sightings {
 		isCopy := !sighting.Outbound && slices.ContainsFunc(sendTimes[getKey(sighting)], func(time int64) bool { return isNear(time, sighting.Time) })
 		if !isCopy && r.block.Range().Contains(sighting.Time) {
-			findings = append(findings, *sighting)
+			finding := *sighting
+			finding.Origin = sent.resolveOrigin(finding.Origin)
+			findings = append(findings, finding)
 		}
 	}
 	return findings

@@ -13,6 +13,7 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
@@ -222,4 +223,9 @@ func TestRollupCountsEachFindingOnce(t *testing.T) {
 			t.Errorf("%s: found %q, expected %q", testCase.name, actual, testCase.expected)
 		}
 	}
+}
+
+// FindRun implements Observer. Without a run, each failure is its own origin.
+func (s *testTaps) FindRun(context.Context, stitch.Probe) (stitch.Match, error) {
+	return stitch.Match{}, nil
 }

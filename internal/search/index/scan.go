@@ -9,7 +9,9 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/varint"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/wire"
 )
 
 // Scan describes what to count and list.
@@ -26,13 +28,22 @@ type Scan struct {
 // BucketAt returns the index of the histogram bucket that contains t.
 func (s *Scan) BucketAt(t int64) int { return int(t/s.BucketLength - s.Span.Start/s.BucketLength) }
 
+// KindAndType is the first two members of a Group.
+type KindAndType struct {
+	Kind Kind
+	Type wire.TypeIndex
+}
+
 // Tally is the result of scanning some blocks.
 type Tally struct {
-	Buckets      [][len(KindNames)]int64
-	Groups       map[Group]int64
-	Traffic      []Traffic // by host, of the whole blocks
-	Findings     []Finding // the first Scan.Limit after Scan.After, sorted
-	AbsentBlocks []Block   // could not be read
+	Buckets [][len(KindNames)]int64
+	// Types, Components and Causes count the findings by the members of their Group.
+	Types        map[KindAndType]int64
+	Components   []int64               // by component
+	Causes       map[Cause]*CauseCount // without noCause
+	Traffic      []Traffic             // by host, of the whole blocks
+	Findings     []Finding             // the first Scan.Limit after Scan.After, sorted
+	AbsentBlocks []Block               // could not be read
 	// Pending is absent coverage, possibly outside Scan.Span, whose arrival could change a finding.
 	Pending []timeline.Missing
 }
@@ -44,8 +55,14 @@ func (t *Tally) Add(other *Tally, limit int) {
 			t.Buckets[index][kind] += count
 		}
 	}
-	for group, count := range other.Groups {
-		t.Groups[group] += count
+	for key, count := range other.Types {
+		t.Types[key] += count
+	}
+	for component, count := range other.Components {
+		t.Components[component] += count
+	}
+	for cause, count := range other.Causes {
+		t.addCause(cause, *count)
 	}
 	for host, traffic := range other.Traffic {
 		t.Traffic[host].Add(traffic)
@@ -57,12 +74,31 @@ func (t *Tally) Add(other *Tally, limit int) {
 	t.AbsentBlocks = append(t.AbsentBlocks, other.AbsentBlocks...)
 }
 
+func (t *Tally) addCause(cause Cause, count CauseCount) {
+	if known := t.Causes[cause]; known != nil {
+		known.Add(count)
+	} else if cause.Outcome != NoCause {
+		t.Causes[cause] = new(count)
+	}
+}
+
+// addGroup counts some findings of group.
+func (t *Tally) addGroup(group Group, count CauseCount) {
+	t.Types[KindAndType{group.Kind, group.Type}] += count.Count
+	if group.Component >= 0 {
+		t.Components[group.Component] += count.Count
+	}
+	t.addCause(group.Cause, count)
+}
+
 // NewTally returns the tally of no block.
 func (s *Store) NewTally(scan *Scan) *Tally {
 	return &Tally{
-		Buckets: make([][len(KindNames)]int64, scan.BucketAt(scan.Span.End-1)+1),
-		Groups:  map[Group]int64{},
-		Traffic: make([]Traffic, len(s.Model.Deployment.Hosts)),
+		Buckets:    make([][len(KindNames)]int64, scan.BucketAt(scan.Span.End-1)+1),
+		Types:      map[KindAndType]int64{},
+		Components: make([]int64, len(s.Model.Deployment.Components)),
+		Causes:     map[Cause]*CauseCount{},
+		Traffic:    make([]Traffic, len(s.Model.Deployment.Hosts)),
 	}
 }
 
@@ -107,7 +143,9 @@ func (r *Rules) getDimensions() dimensions {
 type groupRows struct {
 	Group
 	rowCount, start, end int64
-	// countsWhole: every row matches and lies in one bucket, so only listing needs the rows.
+	firstTime, lastTime  int64
+	// countsWhole: every row matches and lies in one bucket, and the tally has an earlier example of the cause. Only
+	// listing then needs the rows.
 	countsWhole bool
 }
 
@@ -160,7 +198,7 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 	for _, group := range s.groups {
 		if group.countsWhole && !isListed {
 			s.tally.Buckets[s.BucketAt(span.Start)][group.Kind] += group.rowCount
-			s.tally.Groups[group.Group] += group.rowCount
+			s.tally.addGroup(group.Group, CauseCount{group.rowCount, group.lastTime, stitch.Locator{Time: group.firstTime}})
 		} else if err := s.scanRows(group); err != nil {
 			return err
 		}
@@ -180,15 +218,21 @@ func (s *scanner) decodeSummary() error {
 		group := groupRows{start: offset, Group: d.readGroup(&s.limits)}
 		group.rowCount = d.ReadSigned()
 		offset += d.ReadSigned()
-		if group.end = offset; (group.Kind == Unanswered || group.Kind == Stopped) && s.mayChangeMatch(group.Group) {
+		group.end, group.firstTime, group.lastTime = offset, span.Start+d.ReadSigned(), span.Start+d.ReadSigned()
+		if (group.Kind == Unanswered || group.Kind == Stopped) && s.mayChangeMatch(group.Group) {
 			s.openGroups = append(s.openGroups, group)
 		}
 		if matchesSome, matchesAll := s.matcher.matchGroup(group.Group); matchesSome {
-			group.countsWhole = matchesAll && inOneBucket
+			group.countsWhole = matchesAll && inOneBucket && s.hasEarlierExample(group)
 			s.groups = append(s.groups, group)
 		}
 	}
 	return d.getError()
+}
+
+func (s *scanner) hasEarlierExample(group groupRows) bool {
+	known := s.tally.Causes[group.Cause]
+	return group.Cause.Outcome == NoCause || known != nil && known.First.Time < group.firstTime
 }
 
 // visitRows reads each row of group into s.finding, and calls visit if it lies in s.Span.
@@ -206,16 +250,16 @@ func (s *scanner) visitRows(group groupRows, visit func()) error {
 }
 
 func (s *scanner) scanRows(group groupRows) error {
-	var matchCount int64
+	var matches CauseCount
 	err := s.visitRows(group, func() {
 		if s.matcher.matchFinding(&s.finding) {
-			matchCount++
+			matches.Add(CauseCount{1, s.finding.Time, s.finding.GetLocator()})
 			s.tally.Buckets[s.BucketAt(s.finding.Time)][group.Kind]++
 			s.listFinding()
 		}
 	})
-	if matchCount > 0 {
-		s.tally.Groups[group.Group] += matchCount
+	if matches.Count > 0 {
+		s.tally.addGroup(group.Group, matches)
 	}
 	return err
 }

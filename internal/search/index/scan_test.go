@@ -31,6 +31,10 @@ func generateContent(random *rand.Rand, block Block, hostCount, findingCount int
 			finding.Kind, finding.Type, finding.Fields = Failure, jammedType, []wire.Value{wire.NewNumberValue(random.Uint64N(3))}
 			finding.CallType, finding.CallFields = moveType, route
 		}
+		finding.Origin = finding.getOwnOrigin()
+		if finding.Kind == Failure { // one of four devices causes each failure of a component
+			finding.Origin.Component = deployment.ComponentIndex((from + random.IntN(4)) % hostCount)
+		}
 		content.Findings = append(content.Findings, finding)
 	}
 	return content
@@ -60,6 +64,7 @@ func TestScanMatchesLinearSearch(t *testing.T) {
 		{Filter{Kinds: "Timeout, reset"}, func(f Finding) bool { return f.Kind == Timeout }},
 		{Filter{Type: "Jammed", Component: "point-2"}, func(f Finding) bool { return f.Type == jammedType && (f.From == 2 || f.To == 2) }},
 		{Filter{Responsible: "point-2"}, func(f Finding) bool { return f.getGroup().Component == 2 }},
+		{Filter{Cause: "Jammed", CauseComponent: "point-1"}, func(f Finding) bool { return f.Origin.Type == jammedType && f.Origin.Component == 1 }},
 		{Filter{Host: "host-3"}, func(f Finding) bool { return f.Host == 3 || f.Peer == 3 }},
 		{Filter{Fields: []string{"reason=Ice", "route=7"}}, func(f Finding) bool {
 			return f.Kind == Failure && f.Fields[0].Number == 1 && f.CallFields[0].Number == 7
@@ -75,14 +80,15 @@ func TestScanMatchesLinearSearch(t *testing.T) {
 		for _, finding := range findings {
 			if scan.Span.Contains(finding.Time) && testCase.matches(finding) {
 				expected.Buckets[scan.BucketAt(finding.Time)][finding.Kind]++
-				expected.Groups[finding.getGroup()]++
+				expected.addGroup(finding.getGroup(), CauseCount{1, finding.Time, finding.GetLocator()})
 				if finding.Position().Compare(scan.After) > 0 && len(expected.Findings) < scan.Limit {
 					expected.Findings = append(expected.Findings, finding)
 				}
 			}
 		}
 		actual, err := store.ScanBlocks(t.Context(), scan, blocks)
-		if err != nil || !slices.Equal(actual.Buckets, expected.Buckets) || !reflect.DeepEqual(actual.Groups, expected.Groups) ||
+		if err != nil || !slices.Equal(actual.Buckets, expected.Buckets) || !maps.Equal(actual.Types, expected.Types) ||
+			!slices.Equal(actual.Components, expected.Components) || !reflect.DeepEqual(actual.Causes, expected.Causes) ||
 			fmt.Sprint(actual.Findings) != fmt.Sprint(expected.Findings) {
 			t.Fatalf("scan %+v returned %+v, %v; expected %+v", scan, actual, err, expected)
 		}
@@ -102,7 +108,7 @@ func TestDamagedBlockCountsAsAbsent(t *testing.T) {
 				t.Fatal(err)
 			}
 			tally, err := store.ScanBlocks(t.Context(), &Scan{Span: testBlock.Range(), BucketLength: BlockLength, Limit: 9}, []Block{testBlock})
-			if _, readErr := store.ReadDependencies(testBlock); err != nil || len(tally.AbsentBlocks) != 1 || len(tally.Groups) > 0 || readErr == nil {
+			if _, readErr := store.ReadDependencies(testBlock); err != nil || len(tally.AbsentBlocks) != 1 || len(tally.Types) > 0 || readErr == nil {
 				t.Fatalf("damage at offset %d: tally %+v, %v; expected the block to be absent and removed", offset, tally, err)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/render"
 	"kilntrace/internal/search"
 	"kilntrace/internal/search/index"
@@ -16,6 +17,9 @@ import (
 
 // maxSummaryCounts limits the counts in each summary line of the text form.
 const maxSummaryCounts = 6
+
+// maxListedCauses limits the table of causes.
+const maxListedCauses = 10
 
 var durationLabels = map[string]string{
 	index.Timeout.String():    "reply after",
@@ -42,7 +46,29 @@ func WriteResult(output io.Writer, result *search.Result, options render.Options
 		return strings.TrimSpace(fmt.Sprint(entry.Type, " ", entry.Kind, " ", entry.Count))
 	})
 	writeCounts(table, "By component", result.Components, func(entry search.ComponentCount) string { return fmt.Sprint(entry.Component, " ", entry.Count) })
+	writeCauses(table, result.Causes, options.Location)
 	return table.Flush()
+}
+
+func writeCauses(table io.Writer, causes []search.CauseCount, location *time.Location) {
+	if len(causes) > 0 {
+		fmt.Fprintln(table, "\nFINDINGS\tCAUSE\tCOMPONENT\tFIRST\tLAST\tEXAMPLE")
+	}
+	for _, entry := range causes[:min(len(causes), maxListedCauses)] {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", entry.Count, formatCause(entry.Cause), render.Escape(cmp.Or(entry.Component, "-")),
+			render.FormatTime(entry.First, location), render.FormatTime(entry.Last, location), render.Escape(entry.Example))
+	}
+	if len(causes) > maxListedCauses {
+		fmt.Fprintln(table, "More causes: --format json")
+	}
+}
+
+func formatCause(cause search.Cause) string {
+	name := render.Escape(cmp.Or(cause.Type, trace.UnknownType))
+	if cause.Outcome != index.OutcomeNames[index.FailureMessage] {
+		return name + " " + render.Escape(cause.Outcome)
+	}
+	return name
 }
 
 func formatFinding(finding search.Finding, location *time.Location) string {
@@ -51,6 +77,9 @@ func formatFinding(finding search.Finding, location *time.Location) string {
 		details = strings.TrimSpace(fmt.Sprintf("%s (%s)", details, finding.ConnectionError))
 	} else if finding.DurationNS > 0 {
 		details = strings.TrimSpace(fmt.Sprintf("%s (%s %s)", details, durationLabels[finding.Kind], time.Duration(finding.DurationNS).Round(100*time.Microsecond)))
+	}
+	if cause := finding.Cause; cause != nil && (cause.Type != finding.Type || cause.Outcome == "failure" && cause.Component != finding.From) && cause.Type != "" {
+		details = strings.TrimSpace(fmt.Sprintf("%s (cause: %s of %s, %s)", details, formatCause(cause.Cause), render.Escape(cause.Component), render.Escape(cause.Label)))
 	}
 	cells := []string{render.FormatTime(finding.Time, location)}
 	for _, text := range []string{finding.Kind, finding.Type, finding.From, finding.To, finding.Trace} {

@@ -1,13 +1,15 @@
 // The failure search: filters, histogram, counts and one page of findings.
 
-/** @import { Finding, SearchResult } from "../types.js" */
-import { createBlock, createElement, createSelect, createSpan, createTable } from "./dom.js";
+/** @import { Cause, CauseCount, Finding, SearchResult } from "../types.js" */
+import { createBlock, createElement, createSelect, createSpan, createTable, setChildren } from "./dom.js";
 import { formatCount, formatDuration, formatFields, formatNumber, formatTime } from "./format.js";
 import { createHistogram } from "./histogram.js";
 import { buildLink, getRoute, getTimeZone, replaceWindow } from "./route.js";
+import { labelSymbols } from "./trace-tree.js";
 import { createInput, createWindowForm, fetchSite, loadWindowPage } from "./window-form.js";
 
 const maxFacetEntries = 12;
+const maxListedCauses = 5;
 /** The default limit of a search. */
 const pageLength = 50;
 
@@ -36,6 +38,8 @@ export async function loadSearchPage(signal) {
     createInput("type", "Message type", { suggestions: site.types }),
     createInput("component", "Component", { suggestions: site.components }),
     createInput("responsible", "Responsible", { suggestions: site.components }),
+    createInput("cause", "Cause", { suggestions: site.types }),
+    createInput("cause_component", "Cause in", { suggestions: site.components }),
     createInput("host", "Host", { suggestions: site.captured_hosts }),
     createInput("field", "Fields", { placeholder: "name=value" }),
   ]);
@@ -84,15 +88,52 @@ function createResults(result) {
       ),
   ]);
   const rows = result.findings.map((finding) => createFindingCells(finding, result.model_version));
-  const table = createTable(["Captured", "Kind", "Message", "From → to", "Details", "Tap"], rows);
+  const table = createTable(["Captured", "Kind", "Message", "From → to", "Details"], rows);
   return [
     overview,
+    createCauses(result),
     createBlock(
       "results",
       createBlock("card facets", ...facets),
       createBlock("card findings", table, createPager(result)),
     ),
   ];
+}
+
+/** @param {Finding} finding */
+function createCauseNote({ type, from, cause }) {
+  if (!cause || (cause.type === type && (cause.outcome !== "failure" || cause.component === from))) return false;
+  return createBlock("muted", `${labelSymbols[cause.label]} ${formatCause(cause)} of ${cause.component}`);
+}
+
+/** @param {Cause} cause */
+function formatCause({ type, outcome }) {
+  return `${type || "unknown"}${outcome === "failure" ? "" : ` ${outcome}`}`;
+}
+
+/** @param {SearchResult} result */
+function createCauses({ causes, model_version }) {
+  const createCells = (/** @type {CauseCount} */ entry) => [
+    createElement(
+      "a",
+      { href: buildRefinedLink({ cause: entry.type, cause_component: entry.component }) },
+      formatCount(entry.count, "finding"),
+    ),
+    formatCause(entry),
+    entry.component,
+    ...[entry.first, entry.last].map((time) => createElement("code", {}, formatTime(time, getTimeZone()))),
+    createElement("a", { href: buildLink("trace", { id: entry.example, model_version }, []) }, "explain"),
+  ];
+  const createCauseTable = (/** @type {CauseCount[]} */ entries) =>
+    createTable(["By root cause", "Origin", "Component", "First", "Last", "Example"], entries.map(createCells));
+  const card = createBlock("card causes");
+  const showAll = () => setChildren(card, [createCauseTable(causes)]);
+  setChildren(card, [
+    createCauseTable(causes.slice(0, maxListedCauses)),
+    causes.length > maxListedCauses &&
+      createElement("button", { class: "link", click: showAll }, `${causes.length - maxListedCauses} more`),
+  ]);
+  return causes.length > 0 && card;
 }
 
 /** @param {string} kind */
@@ -123,12 +164,17 @@ function createFindingCells(finding, modelVersion) {
   const href = trace && buildLink("trace", { id: trace, model_version: modelVersion }, []);
   const duration = duration_ns ? `${durationLabels[kind]} ${formatDuration(duration_ns)} ` : "";
   return [
-    createElement("code", {}, formatTime(time, getTimeZone())),
+    createElement("code", { title: `by the tap of ${finding.host}` }, formatTime(time, getTimeZone())),
     createSpan("", createKindMarker(kind), kind),
     href ? createElement("a", { href, title: "Explain" }, type) : type,
     `${finding.from} → ${finding.to}`,
-    createSpan("wrap", finding.connection_error, duration, createElement("code", {}, formatFields(finding))),
-    createSpan("muted", finding.host),
+    createSpan(
+      "wrap",
+      finding.connection_error,
+      duration,
+      createElement("code", {}, formatFields(finding)),
+      createCauseNote(finding),
+    ),
   ];
 }
 

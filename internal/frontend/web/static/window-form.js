@@ -1,6 +1,6 @@
 // The form that the search, timeline and coverage pages share: a time window and filters.
 
-/** @import { Page, Site } from "../types.js" */
+/** @import { Missing, Page, Site } from "../types.js" */
 import { fetchJSON } from "./api.js";
 import { createBlock, createElement, createErrorNotice, createSelect, setChildren } from "./dom.js";
 import { formatOffset, formatTime } from "./format.js";
@@ -9,6 +9,10 @@ import { buildLink, getRoute, getTimeZone, mergeParameters, replaceWindow } from
 
 /** @type {Record<string, string>} the labels of the form, by the flag that the server's messages name */
 const flagLabels = { start: "From", end: "To", around: "Time", radius: "±", since: "Duration", field: "Fields" };
+
+/** How long a search waits for the index: briefly for a first page, and longer for each update of it. */
+const [firstWait, laterWait] = ["600ms", "2s"];
+const refreshDelayMilliseconds = 300;
 
 /** @type {Site} the latest response, which keeps the form usable while the server is down */
 let knownSite = { model_version: "", captured_hosts: [], components: [], types: [] };
@@ -113,10 +117,23 @@ export async function loadWindowPage({ title, form, path, signal }, createConten
     .parameters.get("field")
     ?.split(/[\s,]+(?=[\w.-]+=)/) ?? [])
     parameters.append("field", field);
-  try {
+  const results = createBlock("window-results");
+  const showResult = async (/** @type {string} */ wait) => {
+    if (path === "search") parameters.set("wait", wait);
     const result = await fetchJSON(path, parameters, signal);
-    const content = [form, createMissingNotice(result.missing, getTimeZone(), knownSite), ...createContent(result)];
-    return { title, content, pinnedParameters: replaceWindow(result.start, result.end) };
+    const isIndexing = result.missing.some((/** @type {Missing} */ range) => range.reason === "not_indexed");
+    setChildren(results, [
+      isIndexing && createBlock("notice", "The index is being built. This page updates itself."),
+      createMissingNotice(result.missing, getTimeZone(), knownSite),
+      ...createContent(result),
+    ]);
+    if (isIndexing) setTimeout(() => showResult(laterWait).catch(showError), refreshDelayMilliseconds);
+    return result;
+  };
+  const showError = (/** @type {unknown} */ error) => signal.aborted || results.prepend(createErrorNotice(error));
+  try {
+    const { start, end } = await showResult(firstWait);
+    return { title, content: [form, results], pinnedParameters: replaceWindow(start, end) };
   } catch (error) {
     const message = (error instanceof Error ? error.message : String(error)).replace(
       /--(start|end|around|radius|since|field)\b/g,
