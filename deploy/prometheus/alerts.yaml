@@ -96,3 +96,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Collector {{ $labels.instance }} cannot write its catalog."
+
+      - alert: KilntraceFailureBurst
+        expr: >-
+          sum by (cause, component, outcome) (rate(kilntrace_findings_total[5m]))
+          > 0.1 + 10 * (sum by (cause, component, outcome) (rate(kilntrace_findings_total[1h] offset 10m))
+          or 0 * sum by (cause, component, outcome) (rate(kilntrace_findings_total[5m])))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cause }} of {{ $labels.component }} causes ten times as many findings as in the last hour."

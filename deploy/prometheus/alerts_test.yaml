@@ -16,6 +16,8 @@ tests:
       - {series: 'kilntrace_agent_pending_bytes{host="b",instance="2"}', values: 1e9+0x41}
       - {series: 'kilntrace_agent_pending_bytes{host="b",instance="3"}', values: 0+0x41}
       - {series: 'kilntrace_agent_dropped_packets_total{host="a"}', values: 500+0x20 500+50x20}
+      - {series: 'kilntrace_findings_total{cause="Jam",component="a",outcome="failure"}', values: 0+60x29 1800+6000x11}
+      - {series: 'kilntrace_findings_total{cause="Jam",component="b",outcome="failure"}', values: 0+60x41}
       - {series: kilntrace_corrupt_records, values: 2+0x20 3+0x20}
       - {series: kilntrace_catalog_current, values: 1+0x20 0+0x20}
       - {series: kilntrace_catalog_disk_error, values: 0+0x20 1+0x20}
@@ -28,5 +30,5 @@ tests:
       - {series: kilntrace_stored_bytes, values: 500+0x20 995+0x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 13}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 14}]}
       - {expr: 'count(ALERTS{alertname="KilntraceAgentStopped"})', eval_time: 8h, exp_samples: [{value: 1}]}

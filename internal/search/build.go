@@ -100,16 +100,21 @@ func (t task) buildBlock(ctx context.Context, request blockRequest, coverageVers
 	if t.CountFindings == nil || time.Since(time.Unix(0, request.Block.Range().End)) > maxCountedAge {
 		return content.Dependencies, t.store.WriteBlock(content)
 	}
-	previous := t.countCauses(ctx, request.Block)
+	return content.Dependencies, t.writeAndCount(ctx, content)
+}
+
+// writeAndCount stores content, and passes the findings that the block's previous content lacked to CountFindings.
+func (t task) writeAndCount(ctx context.Context, content *index.Content) error {
+	previous := t.countCauses(ctx, content.Block)
 	if err := t.store.WriteBlock(content); err != nil {
-		return index.Dependencies{}, err
+		return err
 	}
-	for cause, count := range t.countCauses(ctx, request.Block) {
+	for cause, count := range t.countCauses(ctx, content.Block) {
 		if added := count.Count - previous[cause].Count; added > 0 {
 			t.CountFindings(cause, added)
 		}
 	}
-	return content.Dependencies, nil
+	return nil
 }
 
 // countCauses returns the causes of a stored block, and none if it cannot be read.

@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/search/index"
 	"kilntrace/internal/sim/scenario"
 	"kilntrace/internal/sim/truth"
@@ -153,5 +155,27 @@ func TestHiddenNamesSelectTheFindingsThatTheyCause(t *testing.T) {
 		if len(findings) == 0 || slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Cause.Type != "ReservationRefused" }) {
 			t.Errorf("%+v selects %d findings, expected those that ReservationRefused causes", filter, len(findings))
 		}
+	}
+}
+
+func TestRebuiltBlockIsCountedOnce(t *testing.T) {
+	_, node, service := openScenario(t, "full")
+	var counted int64
+	service.CountFindings = func(_ Cause, count int64) { counted += count }
+	result := searchAllPages(t, service, Request{Limit: MaxLimit})
+	if counted != 0 {
+		t.Fatalf("%d findings of old captures are counted", counted)
+	}
+	block, builder := index.BlockAt(int64(result.Start)), task{service, service.getStore(node.Engine.Model()), true}
+	content, err := index.Rollup(builder.store.Rules, block, func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
+		return builder.gatherEntries(t.Context(), entriesRequest{Slot: slot, Hosts: hosts})
+	})
+	testutil.NoError(t, err)
+	testutil.NoError(t, builder.store.WriteBlock(&index.Content{Block: block, Findings: slices.Clone(content.Findings[:5])}))
+	for range 2 {
+		testutil.NoError(t, builder.writeAndCount(t.Context(), content))
+	}
+	if expected := int64(len(content.Findings) - 5); counted != expected {
+		t.Errorf("%d findings are counted, expected %d", counted, expected)
 	}
 }

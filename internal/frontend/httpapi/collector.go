@@ -19,8 +19,16 @@ import (
 // Attach adds the routes to a collector, and indexes what it stores until ctx ends. Call it before node.Run.
 func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coordinator) {
 	source := searchNode{node, queries}
+	findings := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "kilntrace_findings_total", Help: "Findings that this collector has indexed, by root cause.",
+	}, []string{"cause", "component", "outcome"})
+	findings.WithLabelValues("", "", "failure") // the metric exists before the first finding
+	node.Metrics().MustRegister(findings)
 	service := search.NewService(ctx, source, search.Options{
 		Directory: filepath.Join(node.DerivedDirectory(), "search"), Entries: derivedEntries{node.Derived()}, Cluster: node, Logger: node.Logger(),
+		CountFindings: func(cause search.Cause, count int64) {
+			findings.WithLabelValues(cause.Type, cause.Component, cause.Outcome).Add(float64(count))
+		},
 	})
 	RegisterRoutes(func(pattern string, handler http.Handler) { node.Handle(pattern, credentials.Reader, handler) }, source, service, queries.Explain)
 	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
