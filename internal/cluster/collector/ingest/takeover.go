@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -17,9 +18,15 @@ import (
 const maxClaimAttempts = 3
 
 // ensureClaim returns the host's ownership once every instant of segments belongs either to epoch
-// or, permanently, to another epoch.
+// or, until its removal or expiry, to another epoch.
 func (s *Service) ensureClaim(ctx context.Context, epoch api.Epoch, segments []replica.Segment) (catalog.Host, error) {
 	state := s.cluster.GetState()
+	if epoch.End != api.OpenEnd && isPartlyForeign(state.Hosts[epoch.Host], segments) {
+		var err error
+		if state, err = s.cluster.SyncState(ctx); err != nil { // the other epoch may just have been removed for this import
+			return catalog.Host{}, err
+		}
+	}
 	for attempt := 0; s.needsClaim(state, epoch, segments); attempt++ {
 		if attempt == maxClaimAttempts {
 			return catalog.Host{}, api.Errorf(http.StatusServiceUnavailable, "several epochs are claiming host %q at once", epoch.Host)
@@ -39,6 +46,13 @@ func (s *Service) ensureClaim(ctx context.Context, epoch api.Epoch, segments []r
 		state = s.cluster.GetState()
 	}
 	return state.Hosts[epoch.Host], nil
+}
+
+// isPartlyForeign reports whether another epoch owns some time of segments.
+func isPartlyForeign(host catalog.Host, segments []replica.Segment) bool {
+	return slices.ContainsFunc(segments, func(next replica.Segment) bool {
+		return slices.ContainsFunc(host.ClipSpans(next.Range), func(span catalog.Span) bool { return span.Epoch != next.Epoch })
+	})
 }
 
 func (s *Service) needsClaim(state *catalog.State, epoch api.Epoch, segments []replica.Segment) bool {
