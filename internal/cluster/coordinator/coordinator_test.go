@@ -18,6 +18,16 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
+// countTiles empties the caches of decoded tiles, and returns how many tiles queries have solved and decoded so far.
+func countTiles(coordinators []*Coordinator) (solvedCount, decodedCount uint64) {
+	for _, c := range coordinators {
+		c.resources.ReleaseIdleTiles(0)
+		solvedCount += c.resources.SolvedTileCount.Load()
+		decodedCount += c.resources.DecodedTileCount.Load()
+	}
+	return solvedCount, decodedCount
+}
+
 // TestClusterLifecycle follows one cluster from empty, through a late import and a stopped collector, to
 // the loss of its catalog majority.
 func TestClusterLifecycle(t *testing.T) {
@@ -69,7 +79,12 @@ func TestClusterLifecycle(t *testing.T) {
 	}
 	w.ImportHosts(t, cluster.Addresses, hosts[:1])
 	expectOfflineAnswers(0, 1)
-	expectOfflineAnswers(2, 3)
+	collectortest.WaitUntil(t, "a query needs no solver", func() bool {
+		solvedCount, decodedCount := countTiles(coordinators)
+		expectOfflineAnswers(2, 3)
+		laterSolvedCount, laterDecodedCount := countTiles(coordinators)
+		return laterSolvedCount == solvedCount && laterDecodedCount > decodedCount
+	})
 
 	cluster.Stop(3)
 	expectOfflineAnswers(0)

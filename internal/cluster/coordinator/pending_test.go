@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/model"
+)
+
+func newPendingRange(host string, watermark, silence time.Duration) api.PendingRange {
+	return api.PendingRange{Missing: timeline.Missing{Host: host, Range: timeline.Range{Start: int64(watermark), End: api.OpenEnd}}, Silence: silence}
+}
+
+func TestQueryWaitsOnlyForAnImminentUpload(t *testing.T) {
+	loaded, err := model.Load("../../model/testdata/site.model")
+	testutil.NoError(t, err)
+	engine, err := query.NewEngine(loaded, nil, query.Options{})
+	testutil.NoError(t, err)
+	const windowEnd = time.Hour
+	for name, test := range map[string]struct {
+		watermark, neededEnd, silence, timeout time.Duration // the first two from windowEnd
+		isAwaited                              bool
+	}{
+		"about to upload":    {0, time.Second, 0, maxFlushWait, true},
+		"agent has stopped":  {0, time.Second, 2 * maxSilence, maxFlushWait, false},
+		"agent far behind":   {-time.Minute, time.Second, 0, maxFlushWait, false},
+		"beyond the horizon": {3 * time.Second, 4 * time.Second, 0, maxFlushWait, false},
+		"wait is over":       {0, time.Second, 0, -time.Millisecond, false},
+		"arrived":            {time.Second, time.Second, 0, maxFlushWait, false},
+	} {
+		pending := []api.PendingRange{newPendingRange(loaded.Deployment.Hosts[0].Name, windowEnd+test.watermark, test.silence)}
+		session := engine.NewSession(query.SessionOptions{Pending: convertPending(engine, pending, awaitLimits{test.timeout, int64(windowEnd + maxFlushWait)})})
+		if actual := session.IsAwaited(&query.PendingError{End: int64(windowEnd + test.neededEnd)}); actual != test.isAwaited {
+			t.Errorf("%s: awaited is %t", name, actual)
+		}
+	}
+}
+
+func TestAnswerSaysWhetherAnAgentIsLateOrSilent(t *testing.T) {
+	notFlushed := string(timeline.NotFlushed)
+	missing := []trace.Missing{{Host: "late", Reason: notFlushed}, {Host: "silent", Reason: notFlushed}, {Host: "late", Reason: string(timeline.Unavailable)}}
+	describeAgents(missing, []api.PendingRange{newPendingRange("late", 0, time.Second), newPendingRange("silent", 0, time.Minute)})
+	for index, expected := range []string{lateAgentDetail, silentAgentDetail, ""} {
+		if missing[index].Detail != expected {
+			t.Errorf("range %+v, expected the detail %q", missing[index], expected)
+		}
+	}
+}

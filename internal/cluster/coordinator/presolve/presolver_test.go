@@ -1,0 +1,241 @@
+package presolve
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/packets/capture"
+	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload"
+	"kilntrace/internal/sim/workload/workloadtest"
+)
+
+// These tests run on the virtual clock of package synctest.
+
+const captureLength = 12 * time.Second
+
+type recordKey struct {
+	host    string
+	span    timeline.Range
+	variant uint64
+}
+
+// liveCluster is one collector whose agents deliver capture files as the clock passes their times.
+type liveCluster struct {
+	*capture.Directory
+	engine   *query.Engine
+	captured timeline.Range
+
+	mutex      sync.Mutex
+	stoppedAt  map[string]int64 // the watermarks of the silent agents
+	records    map[recordKey][]byte
+	putCount   int
+	readCounts map[recordKey]int
+}
+
+func newLiveCluster(t *testing.T, w *workloadtest.Workload, resources *query.Resources) *liveCluster {
+	start := int64(w.ReadQueries(t, workload.WindowQueriesFile)[0].Start)
+	start -= start % int64(time.Minute)
+	c := &liveCluster{
+		Directory: w.Captures, captured: timeline.Range{Start: start, End: start + int64(captureLength)},
+		stoppedAt: map[string]int64{}, records: map[recordKey][]byte{}, readCounts: map[recordKey]int{},
+	}
+	c.engine = w.NewEngine(t, c, query.Options{Resources: resources, Records: c})
+	return c
+}
+
+func (c *liveCluster) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	c.mutex.Lock()
+	c.readCounts[recordKey{host: host, span: span}]++
+	c.mutex.Unlock()
+	return c.Directory.ReadWindow(ctx, host, span)
+}
+
+func (c *liveCluster) Put(host string, span timeline.Range, variant uint64, data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.records[recordKey{host, span, variant}] = data
+	c.putCount++
+}
+
+func (c *liveCluster) Get(host string, span timeline.Range, variant uint64) ([]byte, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	data, found := c.records[recordKey{host, span, variant}]
+	return data, found
+}
+
+func (c *liveCluster) ListRecords(host string, span timeline.Range, variant uint64) (spans []timeline.Range) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key := range c.records {
+		if key.host == host && key.variant == variant && key.span.Overlaps(span) {
+			spans = append(spans, key.span)
+		}
+	}
+	return spans
+}
+
+func (c *liveCluster) ListPending(context.Context, time.Duration) (pending []api.PendingRange, _ error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now().UnixNano()
+	for _, host := range c.Hosts() {
+		next := api.PendingRange{Missing: timeline.Missing{Host: host, Range: timeline.Range{Start: timeline.TileAt(now).Range().Start, End: api.OpenEnd}}}
+		if watermark, isSilent := c.stoppedAt[host]; isSilent && watermark < now {
+			next.Start, next.Silence = watermark, time.Duration(now-watermark)
+		}
+		if next.Start < c.captured.End+2*timeline.SlotLength { // later, the agent has ended its epoch
+			pending = append(pending, next)
+		}
+	}
+	return pending, nil
+}
+
+func (c *liveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration) *query.Session {
+	var options query.SessionOptions
+	for _, next := range pending {
+		host, _ := engine.Model().Deployment.FindHost(next.Host)
+		converted := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.Silence > 2*time.Second}
+		if !converted.IsSilent && timeout > 0 {
+			converted.AwaitEnd = next.Start + int64(timeout)
+		}
+		options.Pending = append(options.Pending, converted)
+	}
+	return engine.NewSession(options)
+}
+
+func (c *liveCluster) FindEngine(string, int64) (*query.Engine, error)     { return c.engine, nil }
+func (c *liveCluster) CoverageGeneration() uint64                          { return 0 }
+func (c *liveCluster) GetCoverageVersion(timeline.Range, ...string) uint64 { return 0 }
+func (c *liveCluster) OwnsLiveHost(string) bool                            { return true }
+func (c *liveCluster) OwnsSlot(string, timeline.Slot) bool                 { return true }
+func (c *liveCluster) Logger() *slog.Logger                                { return slog.Default() }
+
+func (c *liveCluster) sleepUntil(offset time.Duration) {
+	time.Sleep(time.Until(time.Unix(0, c.captured.Start).Add(offset)))
+	synctest.Wait()
+}
+
+// startPresolver runs a Presolver until the test ends.
+func startPresolver(t *testing.T, c *liveCluster, handlers ...SlotHandler) *Presolver {
+	p := New(c)
+	p.Handlers = handlers
+	go p.Run(t.Context())
+	return p
+}
+
+// countValidSlots returns how many hosts have valid decisions for the slot at offset.
+func (c *liveCluster) countValidSlots(t *testing.T, offset time.Duration) (count int) {
+	pending, _ := c.ListPending(t.Context(), 0)
+	session := c.NewPresolveSession(c.engine, pending, 0)
+	for host := range deployment.HostIndex(len(c.Hosts())) {
+		found, err := session.HasSlot(t.Context(), host, timeline.SlotAt(c.captured.Start+int64(offset)), query.Decisions)
+		if testutil.NoError(t, err); found {
+			count++
+		}
+	}
+	return count
+}
+
+// expectStoredAnswers requires the answers of the capture files from the records alone.
+func (c *liveCluster) expectStoredAnswers(t *testing.T, w *workloadtest.Workload) {
+	resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
+	stored, offline := w.NewEngine(t, w.Captures, query.Options{Resources: resources, Records: c}), w.NewEngine(t, w.Captures, query.Options{})
+	for _, request := range w.ReadQueries(t, workload.QueriesFile) {
+		if !bytes.Equal(workloadtest.Explain(t, stored, request).AppendJSON(nil), workloadtest.Explain(t, offline, request).AppendJSON(nil)) {
+			t.Errorf("the records change the answer to %+v", request)
+		}
+	}
+	if solvedCount := resources.SolvedTileCount.Load(); solvedCount > 0 {
+		t.Errorf("queries solved %d tiles", solvedCount)
+	}
+}
+
+func runWithCluster(t *testing.T, test func(t *testing.T, w *workloadtest.Workload, c *liveCluster)) {
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 200, Duration: captureLength, Seed: 5, QueryCount: 10, ProfileMessages: 10_000})
+	for _, host := range w.Captures.Hosts() {
+		_, err := w.Captures.Recording(host)
+		testutil.NoError(t, err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newLiveCluster(t, w, query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps))
+		c.sleepUntil(0)
+		test(t, w, c)
+	})
+}
+
+func TestPassesReadEachTileOnceAndKeepUp(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		var handled sync.Map
+		p := startPresolver(t, c, func(_ context.Context, _ *query.Session, host deployment.HostIndex, slot timeline.Slot) {
+			handled.Store([2]int64{int64(host), slot.Range().Start - c.captured.Start}, nil)
+		})
+		c.sleepUntil(11 * time.Second)
+		if _, found := handled.Load([2]int64{0, int64(4 * time.Second)}); !found || c.countValidSlots(t, 6*time.Second) != len(c.Hosts()) {
+			t.Errorf("3 s after a slot, %d hosts have its decisions; handler called: %t", c.countValidSlots(t, 6*time.Second), found)
+		}
+		c.sleepUntil(time.Minute)
+		if len(c.records) != c.putCount || p.skippedCount.Load() > 0 {
+			t.Errorf("%d writes for %d records, and %d skipped tiles", c.putCount, len(c.records), p.skippedCount.Load())
+		}
+		readCount := 0
+		for _, count := range c.readCounts {
+			readCount += count
+		}
+		if readCount > len(c.readCounts)*11/10 {
+			t.Errorf("%d reads of %d tiles", readCount, len(c.readCounts))
+		}
+		c.expectStoredAnswers(t, w)
+	})
+}
+
+func TestSilentAgentStopsNoOtherPassAndItsReturnIsBackfilled(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		c.stoppedAt[c.Hosts()[0]] = c.captured.Start + int64(3*time.Second)
+		startPresolver(t, c)
+		c.sleepUntil(11 * time.Second)
+		if count := c.countValidSlots(t, 6*time.Second); count != len(c.Hosts())-1 {
+			t.Errorf("%d of %d hosts have valid decisions while one is silent", count, len(c.Hosts()))
+		}
+		c.sleepUntil(time.Minute)
+		c.mutex.Lock()
+		clear(c.stoppedAt)
+		c.mutex.Unlock()
+		if count := c.countValidSlots(t, 6*time.Second); count >= len(c.Hosts())-1 {
+			t.Errorf("%d hosts still have valid decisions after the silent one has delivered", count)
+		}
+		c.sleepUntil(2 * time.Minute)
+		c.expectStoredAnswers(t, w)
+	})
+}
+
+func TestBackfillAfterARestartDerivesOnlyWhatIsAbsent(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(time.Hour)
+		runUntil := func(offset time.Duration) {
+			ctx, cancel := context.WithDeadline(t.Context(), time.Unix(0, c.captured.Start).Add(offset))
+			defer cancel()
+			New(c).Run(ctx)
+		}
+		runUntil(time.Hour + time.Minute)
+		recordCount := len(c.records)
+		delete(c.records, recordKey{c.Hosts()[1], timeline.SlotAt(c.captured.Start + 5e9).Range(), c.engine.GetVariant(query.Decisions)})
+		c.putCount, c.engine = 0, w.NewEngine(t, c, query.Options{Records: c})
+		runUntil(time.Hour + 2*time.Minute)
+		if c.putCount != 1 || len(c.records) != recordCount {
+			t.Errorf("%d writes restored %d of %d records, expected one write", c.putCount, len(c.records), recordCount)
+		}
+		c.expectStoredAnswers(t, w)
+	})
+}
