@@ -121,8 +121,10 @@ func BenchmarkStages(b *testing.B) {
 		return len(tap.Events) * int(unsafe.Sizeof(wire.Event{})), err
 	})
 	measureStage("segment-to-events-alone", func(s *sampleTile) (int, error) {
-		packets, err := parseSegment(s)
-		return len(decoder.DecodeAlone(s.host, s.tile, packets)) * int(unsafe.Sizeof(wire.Event{})), err
+		var events []wire.Event
+		window, err := s.stored.Decode()
+		visitErr := decoder.VisitWindow(s.host, window, func(packets *decode.Packets) { events = decoder.DecodeAlone(s.host, s.tile, packets) })
+		return len(events) * int(unsafe.Sizeof(wire.Event{})), cmp.Or(err, visitErr)
 	})
 	b.Run("lookback", func(b *testing.B) { reportLookback(b, decoder, samples) })
 	measureStage("find-holes", func(s *sampleTile) (int, error) {

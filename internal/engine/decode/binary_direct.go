@@ -54,7 +54,7 @@ func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) 
 }
 
 // isWhole reports whether the tap holds the whole payload of s, which belongs to the stream.
-func (s *Segment) isWhole() bool { return s.Length == s.sizeAndNetwork>>8 && s.Flags&packet.RST == 0 }
+func (s *Segment) isWhole() bool { return s.Length == s.getPayloadSize() && s.Flags&packet.RST == 0 }
 
 // maxJoinedSize is the size limit of a message for joinMessage, which copies it.
 const maxJoinedSize = 1 << 16

@@ -34,8 +34,12 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 		for _, rejection := range connection.Rejections {
 			data = appendIntegers(data, rejection.Time, int64(rejection.Sequence), int64(rejection.Direction))
 		}
-		data = appendByteString(data, connection.payloads)
 		data = appendSegments(appendSegments(data, connection.Segments[Inbound]), connection.Segments[Outbound])
+		for _, segments := range connection.Segments {
+			for i := range segments {
+				data = append(data, connection.GetPayload(&segments[i])...)
+			}
+		}
 	}
 	return data, nil
 }
@@ -47,8 +51,7 @@ func appendSegments(data []byte, segments []Segment) []byte {
 	for i := range segments {
 		s := &segments[i]
 		data = appendIntegers(data, s.Time-previous.Time, int64(s.Sequence-previous.GetEnd()), int64(s.Length),
-			int64(s.Acknowledgement-previous.Acknowledgement), int64(s.Flags),
-			int64(s.payloadStart-previous.getPayloadEnd()), int64(bits.RotateLeft32(s.sizeAndNetwork, -8)))
+			int64(s.Acknowledgement-previous.Acknowledgement), int64(s.Flags), int64(bits.RotateLeft32(s.sizeAndNetwork, -8)))
 		previous = s
 	}
 	return data
@@ -116,26 +119,23 @@ func (r *packetsReader) readConnection() Connection {
 	connection.Rejections = readList(r, func() Rejection {
 		return Rejection{r.readInteger(), uint32(r.readInteger()), Direction(r.readInteger() & 1)}
 	})
-	connection.payloads = slices.Clone(r.readByteString())
 	for direction := range directionCount {
-		connection.Segments[direction] = r.readSegments(len(connection.payloads))
+		connection.Segments[direction] = r.readSegments(&connection.payloadSize)
 	}
+	connection.payloads = slices.Clone(r.ReadBytes(connection.payloadSize))
 	return connection
 }
 
-// readSegments is the inverse of appendSegments, for a connection with payloadSize bytes.
-func (r *packetsReader) readSegments(payloadSize int) []Segment {
-	const minEncodedSize = 7
+// readSegments is the inverse of appendSegments. Their payloads follow the payloadSize bytes, which it increases.
+func (r *packetsReader) readSegments(payloadSize *int) []Segment {
+	const minEncodedSize = 6
 	segments, previous := make([]Segment, r.CheckCount(r.readInteger(), minEncodedSize)), &Segment{}
 	for i := range segments {
 		s := &segments[i]
 		s.Time, s.Sequence, s.Length = previous.Time+r.readInteger(), previous.GetEnd()+uint32(r.readInteger()), uint32(r.readInteger())
 		s.Acknowledgement, s.Flags = previous.Acknowledgement+uint32(r.readInteger()), packet.Flags(r.readInteger())
-		s.payloadStart = previous.getPayloadEnd() + uint32(r.readInteger())
-		s.sizeAndNetwork = bits.RotateLeft32(uint32(r.readInteger()), 8)
-		if s.payloadStart > s.getPayloadEnd() || int(s.getPayloadEnd()) > payloadSize {
-			r.MarkFailed()
-		}
+		s.payloadStart, s.sizeAndNetwork = uint32(*payloadSize), bits.RotateLeft32(uint32(r.readInteger()), 8)
+		*payloadSize += int(s.getPayloadSize())
 		previous = s
 	}
 	return segments

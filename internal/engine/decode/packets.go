@@ -46,7 +46,9 @@ func (s *Segment) GetEnd() uint32 { return s.Sequence + s.Length }
 // maxPayloadSize is the number of captured bytes that a Segment can hold. No interface has such frames.
 const maxPayloadSize = 1<<24 - 1
 
-func (s *Segment) getPayloadEnd() uint32 { return s.payloadStart + s.sizeAndNetwork>>8 }
+func (s *Segment) getPayloadSize() uint32 { return s.sizeAndNetwork >> 8 }
+
+func (s *Segment) getPayloadEnd() uint32 { return s.payloadStart + s.getPayloadSize() }
 
 func (s *Segment) getNetwork() packet.Network { return packet.Network(s.sizeAndNetwork) }
 
@@ -87,7 +89,8 @@ type Connection struct {
 	SequenceUnit uint32 // see Segment.Sequence
 	IsMulticast  bool   // one address of Flow is that of a group, so each message names its own peer
 
-	payloads []byte
+	payloads    []byte // shared by the connections of a tile
+	payloadSize int    // of its own segments
 }
 
 // GetPayload returns the captured bytes of segment, which must be one of c's.
@@ -129,21 +132,9 @@ func (s *Segment) precedes(other *Segment) bool {
 	return s.Time < other.Time || s.Time == other.Time && s.Flags&packet.SYN != 0 && other.Acknowledges(s.Sequence)
 }
 
-// storePayload appends a copy of payload to c, and makes it that of segment.
-func (c *Connection) storePayload(segment *Segment, payload []byte) {
-	payload = payload[:min(len(payload), maxPayloadSize)]
-	segment.payloadStart, segment.sizeAndNetwork = uint32(len(c.payloads)), uint32(len(payload))<<8
-	c.payloads = append(c.payloads, payload...)
-}
-
-// addSegment appends a segment with a copy of payload. The caller sets the other fields of the result.
-func (c *Connection) addSegment(direction Direction, time int64, payload []byte) *Segment {
-	segments := &c.Segments[direction]
-	*segments = append(*segments, Segment{})
-	segment := &(*segments)[len(*segments)-1]
-	segment.Time = time
-	c.storePayload(segment, payload)
-	return segment
+// setPayload makes size bytes at offset in the payloads of its connection those of s.
+func (s *Segment) setPayload(offset, size int, network packet.Network) {
+	s.payloadStart, s.sizeAndNetwork = uint32(offset), uint32(min(size, maxPayloadSize))<<8|uint32(network)
 }
 
 // GetFlow returns the flow of one direction.
@@ -163,42 +154,19 @@ type Packets struct {
 	Causes      []string           // why traffic of the tile is not understood
 	Counters
 
-	indexByFlow map[wire.Flow]int32 // nil if there are at most maxScannedConnections
+	index flowIndex
 }
-
-// maxScannedConnections is the number of connections up to which a linear search is faster than a map.
-const maxScannedConnections = 8
 
 // NewPackets returns packets that consist of connections, whose flows must be distinct.
 func NewPackets(connections []Connection) *Packets {
-	p := &Packets{Connections: connections}
-	if len(connections) > maxScannedConnections {
-		p.indexByFlow = make(map[wire.Flow]int32, len(connections))
-		for i := range connections {
-			p.indexByFlow[connections[i].Flow] = int32(i)
-		}
-	}
-	return p
-}
-
-func (p *Packets) findIndex(flow wire.Flow) (index int32, found bool) {
-	if p.indexByFlow != nil {
-		index, found = p.indexByFlow[flow]
-		return index, found
-	}
-	for i := range p.Connections {
-		if p.Connections[i].Flow == flow {
-			return int32(i), true
-		}
-	}
-	return 0, false
+	return &Packets{Connections: connections, index: flowIndex(nil).reindex(connections, 0)}
 }
 
 var emptyConnection Connection
 
 // FindConnection returns the connection whose outbound direction is flow, or one without segments.
 func (p *Packets) FindConnection(flow wire.Flow) *Connection {
-	if index, found := p.findIndex(flow); found {
+	if index := p.index.findIndex(p.Connections, flow); index >= 0 {
 		return &p.Connections[index]
 	}
 	return &emptyConnection
@@ -222,7 +190,7 @@ func (p *Packets) SelectPeer(peer deployment.HostIndex) *Packets {
 func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 	connections := slices.Clone(p.Connections)
 	for _, replacement := range replacements {
-		if index, found := p.findIndex(replacement.Flow); found {
+		if index := p.index.findIndex(p.Connections, replacement.Flow); index >= 0 {
 			connections[index] = replacement
 		} else {
 			connections = append(connections, replacement)
@@ -236,10 +204,10 @@ func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 
 // Size returns the approximate memory use of p in bytes.
 func (p *Packets) Size() int {
-	size := int(unsafe.Sizeof(*p)) + len(p.Connections)*int(unsafe.Sizeof(Connection{})+2*unsafe.Sizeof(wire.Flow{}))
+	size := int(unsafe.Sizeof(*p)) + len(p.Connections)*int(unsafe.Sizeof(Connection{})+4*unsafe.Sizeof(p.index[0]))
 	for i := range p.Connections {
 		connection := &p.Connections[i]
-		size += (len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))*int(unsafe.Sizeof(Segment{})) + len(connection.payloads)
+		size += (len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))*int(unsafe.Sizeof(Segment{})) + connection.payloadSize
 	}
 	return size
 }

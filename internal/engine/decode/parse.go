@@ -15,7 +15,7 @@ import (
 // maxWindowPayloadSize keeps the payload offsets of a Segment, with those of recovered ones, in 32 bits.
 const maxWindowPayloadSize = math.MaxInt32
 
-// windowParser holds the state of one ParseWindow call. Later calls reuse its buffers.
+// windowParser holds the state of one ParseWindow or VisitWindow call. Later calls reuse its buffers.
 type windowParser struct {
 	*Decoder
 	host        deployment.HostIndex
@@ -25,35 +25,63 @@ type windowParser struct {
 	rowRoutes   []route // parallel to table.Rows
 	connections []Connection
 	builders    []connectionBuilder // parallel to connections
-	indexByFlow map[wire.Flow]int32 // into connections
+	index       flowIndex           // of connections
+	segments    []Segment           // the storage of VisitWindow
 }
 
 // connectionBuilder is what ParseWindow needs to fill a Connection.
 type connectionBuilder struct {
-	segmentCounts [2]int // by Direction
-	payloadSize   int
+	segmentCounts [2]int        // by Direction
 	numberer      datagramCodec // nil for TCP
 	// highestOffsets holds, by Direction, the largest distance of a datagram's Sequence from the first one's.
 	highestOffsets [2]uint32
 }
 
-var windowParsers = sync.Pool{New: func() any { return &windowParser{indexByFlow: map[wire.Flow]int32{}} }}
+var windowParsers = sync.Pool{New: func() any { return &windowParser{} }}
 
 // ParseWindow groups the packets that host captured by connection. The result does not alias window.
 // After an error it is empty.
 func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) (*Packets, error) {
 	w := windowParsers.Get().(*windowParser)
 	defer w.returnToPool()
-	if err := window.ParseInto(&w.table); err != nil {
+	reused := w.segments
+	defer func() { w.segments = reused }()
+	w.segments = nil // the result keeps an allocation of the exact size
+	if err := w.parseWindow(d, host, window); err != nil {
 		return &Packets{}, err
 	}
+	packets := w.getPackets(window)
+	packets.Connections, packets.index = slices.Clone(w.connections), slices.Clone(w.index)
+	w.copyPayloads(packets.Connections)
+	packets.Causes = d.diagnoseTable(host, &w.table, w.counters.UndecodedByteCount > 0)
+	return packets, nil
+}
+
+// VisitWindow calls visit with the result of ParseWindow, without Causes, unless there is an error. It allocates
+// nothing for a packet, so the packets are valid only during the call. Events that are decoded from them stay valid.
+func (d *Decoder) VisitWindow(host deployment.HostIndex, window capture.Window, visit func(*Packets)) error {
+	w := windowParsers.Get().(*windowParser)
+	defer w.returnToPool()
+	if err := w.parseWindow(d, host, window); err != nil {
+		return err
+	}
+	visit(w.getPackets(window))
+	return nil
+}
+
+// parseWindow fills w.connections, whose payloads are those of w.table.
+func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window capture.Window) error {
+	if err := window.ParseInto(&w.table); err != nil {
+		return err
+	}
 	if size := len(w.table.Payloads); size > maxWindowPayloadSize {
-		return &Packets{}, input.Errorf("one tile of a capture holds %d payload bytes, which exceeds the limit of %d", size, maxWindowPayloadSize)
+		return input.Errorf("one tile of a capture holds %d payload bytes, which exceeds the limit of %d", size, maxWindowPayloadSize)
 	}
 	w.Decoder, w.host = d, host
 	w.counters = Counters{PacketCount: w.table.FrameCount, UnrelatedPacketCount: w.table.FrameCount - len(w.table.Rows)}
+	w.index = w.index.reindex(nil, len(w.table.Flows)/2)
 	w.routeRows()
-	packets := NewPackets(w.allocateConnections())
+	w.allocateSegments()
 	for i, target := range w.rowRoutes {
 		switch target.connection {
 		case unrelatedFlow:
@@ -61,28 +89,52 @@ func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) 
 		case unknownPeerFlow:
 			w.counters.UnknownPeerCount++
 		default:
-			w.addRow(&packets.Connections[target.connection], target, &w.table.Rows[i])
+			w.addRow(&w.connections[target.connection], target, &w.table.Rows[i])
 		}
 	}
-	packets.Counters, packets.Missing = w.counters, slices.Clone(window.Missing)
-	packets.Causes = d.diagnoseTable(host, &w.table, w.counters.UndecodedByteCount > 0)
+	return nil
+}
+
+// getPackets returns packets that alias the buffers of w.
+func (w *windowParser) getPackets(window capture.Window) *Packets {
+	packets := &Packets{Connections: w.connections, index: w.index, Counters: w.counters, Missing: slices.Clone(window.Missing)}
 	for _, drop := range window.Drops {
 		packets.Drops = append(packets.Drops, drop.Range)
 	}
-	return packets, nil
+	return packets
+}
+
+// copyPayloads detaches connections from w.table. One copy of all payloads is the fastest, unless many bytes
+// belong to no connection.
+func (w *windowParser) copyPayloads(connections []Connection) {
+	usedSize := 0
+	for i := range connections {
+		usedSize += connections[i].payloadSize
+	}
+	if usedSize < len(w.table.Payloads)*3/4 {
+		for i := range connections {
+			connections[i].compactPayloads()
+		}
+		return
+	}
+	payloads := slices.Clip(slices.Clone(w.table.Payloads))
+	for i := range connections {
+		connections[i].payloads = payloads
+	}
 }
 
 func (w *windowParser) returnToPool() {
 	w.table.Reset()
-	clear(w.indexByFlow)
-	w.Decoder, w.connections, w.builders = nil, w.connections[:0], w.builders[:0]
+	clear(w.connections)
+	w.Decoder = nil
+	w.connections, w.builders = w.connections[:0], w.builders[:0]
 	windowParsers.Put(w)
 }
 
-// routeRows finds the route of each row, and measures the connections.
+// routeRows finds the route of each row, and counts the segments of the connections.
 func (w *windowParser) routeRows() {
 	w.flowRoutes = append(w.flowRoutes[:0], make([]route, len(w.table.Flows))...)
-	w.rowRoutes = append(w.rowRoutes[:0], make([]route, len(w.table.Rows))...)
+	w.rowRoutes = slices.Grow(w.rowRoutes[:0], len(w.table.Rows))[:len(w.table.Rows)]
 	for i := range w.table.Rows {
 		row := &w.table.Rows[i]
 		target := &w.flowRoutes[row.Flow]
@@ -91,28 +143,27 @@ func (w *windowParser) routeRows() {
 		}
 		w.rowRoutes[i] = *target
 		if target.connection >= 0 {
-			builder := &w.builders[target.connection]
-			builder.segmentCounts[target.direction]++
-			builder.payloadSize += int(row.PayloadLength)
+			w.builders[target.connection].segmentCounts[target.direction]++
 		}
 	}
 }
 
-// allocateConnections returns the connections, empty, with the capacity for their rows in two allocations.
-func (w *windowParser) allocateConnections() []Connection {
-	segmentCount, payloadSize := 0, 0
+// allocateSegments gives each connection the capacity for its rows, within w.segments.
+func (w *windowParser) allocateSegments() {
+	segmentCount := 0
 	for _, builder := range w.builders {
 		segmentCount += builder.segmentCounts[Inbound] + builder.segmentCounts[Outbound]
-		payloadSize += builder.payloadSize
 	}
-	connections, segments, payloads := slices.Clone(w.connections), make([]Segment, segmentCount), make([]byte, payloadSize)
+	if cap(w.segments) < segmentCount {
+		w.segments = make([]Segment, segmentCount)
+	}
+	segments := w.segments[:segmentCount]
 	for i, builder := range w.builders {
 		for direction, count := range builder.segmentCounts {
-			connections[i].Segments[direction], segments = segments[:0:count], segments[count:]
+			w.connections[i].Segments[direction], segments = segments[:0:count], segments[count:]
 		}
-		connections[i].payloads, payloads = payloads[:0:builder.payloadSize], payloads[builder.payloadSize:]
+		w.connections[i].payloads = w.table.Payloads
 	}
-	return connections
 }
 
 func (w *windowParser) addRow(connection *Connection, target route, row *packet.Row) {
@@ -127,42 +178,55 @@ func (w *windowParser) addRow(connection *Connection, target route, row *packet.
 		w.addDatagrams(connection, target, row)
 		return
 	}
-	segment := connection.addSegment(target.direction, row.Time, w.table.GetPayload(row))
+	segment := connection.addSegment(target.direction, row, row.PayloadOffset, int(row.PayloadLength))
 	segment.Sequence, segment.Length = row.Sequence, row.PayloadLength+row.CutLength
 	segment.Acknowledgement, segment.Flags = row.Acknowledgement, row.Flags
-	segment.sizeAndNetwork |= uint32(row.Network)
 	if row.Flags&packet.SYN != 0 {
 		segment.Sequence++
 	}
 }
 
-// addDatagrams adds the datagrams of row.
+// addSegment appends a segment with a part of the payload of row. The caller sets the other fields of the result.
+func (c *Connection) addSegment(direction Direction, row *packet.Row, payloadOffset, payloadSize int) *Segment {
+	segments := &c.Segments[direction%directionCount]
+	*segments = append(*segments, Segment{})
+	segment := &(*segments)[len(*segments)-1]
+	segment.Time = row.Time
+	segment.setPayload(payloadOffset, payloadSize, row.Network)
+	c.payloadSize += payloadSize
+	return segment
+}
+
+// addDatagrams adds the datagrams of row, except duplicates and those that are not of the connection's protocol.
 func (w *windowParser) addDatagrams(connection *Connection, target route, row *packet.Row) {
 	builder := &w.builders[target.connection]
-	for payload := w.table.GetPayload(row); len(payload) > 0; {
-		size := builder.numberer.measureDatagram(payload)
-		w.addDatagram(connection, target, row, payload[:size])
-		payload = payload[size:]
+	for offset, end := row.PayloadOffset, row.PayloadOffset+int(row.PayloadLength); offset < end; {
+		payload := w.table.Payloads[offset:end]
+		payload = payload[:builder.numberer.measureDatagram(payload)]
+		first, count := builder.numberer.numberDatagram(payload)
+		sequence := first * connection.SequenceUnit
+		switch {
+		case count == 0:
+			w.counters.UndecodedByteCount += len(payload)
+		case builder.isDuplicate(connection, target.direction, sequence, payload):
+			w.counters.DuplicateCount++
+		default:
+			segment := connection.addSegment(target.direction, row, offset, len(payload))
+			segment.Sequence, segment.Length = sequence, count*connection.SequenceUnit
+		}
+		offset += len(payload)
 	}
 }
 
-// addDatagram adds payload unless it is a duplicate, or not of the connection's protocol.
-func (w *windowParser) addDatagram(connection *Connection, target route, row *packet.Row, payload []byte) {
-	builder := &w.builders[target.connection]
-	first, count := builder.numberer.numberDatagram(payload)
-	if count == 0 {
-		w.counters.UndecodedByteCount += len(payload)
-		return
+// isDuplicate reports whether a datagram repeats a recent one of connection. It updates b.highestOffsets.
+func (b *connectionBuilder) isDuplicate(connection *Connection, direction Direction, sequence uint32, payload []byte) bool {
+	earlier := connection.Segments[direction]
+	if len(earlier) == 0 {
+		return false
 	}
-	sequence := first * connection.SequenceUnit
-	if earlier := connection.Segments[target.direction]; len(earlier) > 0 {
-		if offset := sequence - earlier[0].Sequence; offset > builder.highestOffsets[target.direction] {
-			builder.highestOffsets[target.direction] = offset
-		} else if connection.hasRecentDatagram(target.direction, sequence, payload) {
-			w.counters.DuplicateCount++
-			return
-		}
+	if offset := sequence - earlier[0].Sequence; offset > b.highestOffsets[direction] {
+		b.highestOffsets[direction] = offset
+		return false
 	}
-	segment := connection.addSegment(target.direction, row.Time, payload)
-	segment.Sequence, segment.Length = sequence, count*connection.SequenceUnit
+	return connection.hasRecentDatagram(direction, sequence, payload)
 }

@@ -28,19 +28,39 @@ const (
 func (c *Connection) Clone() Connection {
 	clone := *c
 	clone.Segments = [2][]Segment{slices.Clone(c.Segments[Inbound]), slices.Clone(c.Segments[Outbound])}
-	clone.payloads = slices.Clip(c.payloads)
+	clone.compactPayloads()
 	return clone
 }
 
+// compactPayloads gives c a copy of its own payloads.
+func (c *Connection) compactPayloads() {
+	payloads := make([]byte, 0, c.payloadSize)
+	for _, segments := range c.Segments {
+		for i := range segments {
+			segment := &segments[i]
+			end := segment.getPayloadEnd()
+			if segment.Recovered {
+				end += recoverySize
+			}
+			stored := c.payloads[segment.payloadStart:end]
+			segment.payloadStart = uint32(len(payloads))
+			payloads = append(payloads, stored...)
+		}
+	}
+	c.payloads, c.payloadSize = payloads, len(payloads)
+}
+
 // InsertRecovered inserts a copy of recovered and its payload after the segments of direction that are
-// not later.
+// not later. c must come from Clone, or have no segments.
 func (c *Connection) InsertRecovered(direction Direction, recovered RecoveredSegment) {
 	var recovery [recoverySize]byte
 	binary.LittleEndian.PutUint64(recovery[peerTimeOffset:], uint64(recovered.PeerTime))
 	binary.LittleEndian.PutUint32(recovery[uncertaintyOffset:], uint32(recovered.Uncertainty))
 	segment, segments := recovered.Segment, c.Segments[direction]
-	c.storePayload(&segment, recovered.Payload)
-	segment.Recovered, c.payloads = true, append(c.payloads, recovery[:]...)
+	segment.setPayload(len(c.payloads), len(recovered.Payload), 0)
+	segment.Recovered = true
+	c.payloads = append(append(c.payloads, recovered.Payload[:segment.getPayloadSize()]...), recovery[:]...)
+	c.payloadSize = len(c.payloads)
 	index := sort.Search(len(segments), func(i int) bool { return segments[i].Time > segment.Time })
 	c.Segments[direction] = slices.Insert(segments, index, segment)
 }

@@ -48,8 +48,8 @@ func (w *windowParser) findRoute(flow packet.Flow, payload []byte) route {
 	if direction == Inbound {
 		outbound = outbound.Reverse()
 	}
-	index, found := w.indexByFlow[outbound]
-	if !found {
+	index := w.index.findIndex(w.connections, outbound)
+	if index < 0 {
 		index = w.addConnection(Connection{Flow: outbound, Peer: located.peer, Protocol: int32(protocolIndex), IsMulticast: located.isMulticast})
 	}
 	return route{index, direction, transport != wire.RedundantUDP}
@@ -65,7 +65,11 @@ func (w *windowParser) addConnection(connection Connection) int32 {
 		connection.SequenceUnit = 1 << (32 - builder.numberer.getSequenceBits())
 	}
 	index := int32(len(w.connections))
-	w.connections, w.builders, w.indexByFlow[connection.Flow] = append(w.connections, connection), append(w.builders, builder), index
+	w.connections, w.builders = append(w.connections, connection), append(w.builders, builder)
+	if 2*len(w.connections) > len(w.index) {
+		w.index = w.index.reindex(w.connections, len(w.connections))
+	}
+	*w.index.findSlot(w.connections, connection.Flow) = index + 1
 	return index
 }
 

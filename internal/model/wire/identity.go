@@ -3,10 +3,18 @@ package wire
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 )
 
 // Reverse returns the opposite direction of f.
 func (f Flow) Reverse() Flow { return Flow{f.Destination, f.Source, f.Transport} }
+
+// Hash returns a hash of f whose high bits are the most uniform. It differs between processes.
+func (f Flow) Hash() uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	addresses := uint64(f.Source.address)<<32 | uint64(f.Destination.address)
+	return (bits.RotateLeft64(addresses*multiplier, 32) + uint64(f.Source.port)<<16 + uint64(f.Destination.port)) * multiplier
+}
 
 // Compare orders flows totally.
 func (f Flow) Compare(other Flow) int {

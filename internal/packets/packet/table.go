@@ -7,8 +7,8 @@ import "slices"
 type Table struct {
 	Rows       []Row
 	Flows      []Flow // a flow may occur more than once
-	Payloads   []byte
-	FrameCount int // includes the frames that gave no Row
+	Payloads   []byte // may hold bytes of no Row
+	FrameCount int    // includes the frames that gave no Row
 	// SkippedFrames holds the first maxSkippedFrames frames of each SkipReason that gave no Row, other than
 	// ARP, ICMP and IP fragments.
 	SkippedFrames []SkippedFrame
@@ -61,7 +61,8 @@ func (t *Table) AddFrame(frame *Frame) {
 		t.skipFrame(frame, reason)
 		return
 	}
-	row := t.AddRow(frame.Time, t.findParsedFlow(&parsed.Flow), parsed.Payload)
+	row := t.AddRow(frame.Time, t.findParsedFlow(&parsed.Flow), len(t.Payloads), len(parsed.Payload))
+	t.Payloads = append(t.Payloads, parsed.Payload...)
 	row.Sequence, row.Acknowledgement, row.Flags = parsed.Sequence, parsed.Acknowledgement, parsed.Flags
 	row.CutLength, row.Unreachable = uint32(parsed.CutLength), parsed.Unreachable
 	row.Network = parsed.Network
@@ -78,13 +79,13 @@ func (t *Table) skipFrame(frame *Frame, reason SkipReason) {
 	t.SkippedFrames = append(t.SkippedFrames, sample)
 }
 
-// AddRow adds a frame that the caller has parsed, with a copy of payload. The result, whose other fields
-// are zero, is valid until the next row is added.
-func (t *Table) AddRow(time int64, flow int32, payload []byte) *Row {
+// AddRow adds a frame that the caller has parsed, and whose payload it stores in t.Payloads. The result, whose
+// other fields are zero, is valid until the next row is added.
+func (t *Table) AddRow(time int64, flow int32, payloadOffset, payloadSize int) *Row {
 	t.Rows = append(t.Rows, Row{})
 	row := &t.Rows[len(t.Rows)-1]
-	row.Time, row.Flow, row.PayloadOffset, row.PayloadLength = time, flow, len(t.Payloads), uint32(len(payload))
-	t.Payloads = append(t.Payloads, payload...)
+	row.Time, row.Flow = time, flow
+	row.PayloadOffset, row.PayloadLength = payloadOffset, uint32(payloadSize)
 	t.FrameCount++
 	return row
 }

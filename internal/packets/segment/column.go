@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"kilntrace/internal/base/varint"
@@ -79,6 +80,7 @@ func (e *encoder) appendColumn(encoded []byte, index int) []byte {
 }
 
 // loadColumns is the inverse of appendColumn for all columns. Their total size is limited to MaxSize.
+// It appends the two payload columns to *d.payloads, and decodes the residuals into d.residuals.
 func (d *decoder) loadColumns(body *columnReader) (err error) {
 	totalSize := 0
 	for index := range d.columns {
@@ -88,21 +90,43 @@ func (d *decoder) loadColumns(body *columnReader) (err error) {
 		if totalSize > MaxSize {
 			return newMalformedError("columns exceed the limit of %d bytes", MaxSize)
 		}
-		if len(column) != size {
-			const slack = 64 // lets the decompressor copy whole vectors
-			d.buffers[index] = slices.Grow(d.buffers[index][:0], size+slack)
-			column, err = d.decompressor.DecodeAll(column, d.buffers[index][:0:size+slack])
-			if err != nil || len(column) != size {
-				return newMalformedError("column %d does not decompress to its declared %d bytes", index, size)
-			}
-		} else if index == shortPayloadColumn { // addPrefix modifies it
-			d.buffers[index] = append(d.buffers[index][:0], column...)
+		if index >= shortPayloadColumn {
+			d.payloadRanges[index-shortPayloadColumn] = byteRange{len(*d.payloads), len(*d.payloads) + size}
+			*d.payloads, err = d.appendColumn(*d.payloads, column, size)
+			column = nil
+		} else if len(column) != size {
+			d.buffers[index], err = d.appendColumn(d.buffers[index][:0], column, size)
 			column = d.buffers[index]
+		}
+		if err != nil {
+			return newMalformedError("column %d does not decompress to its declared %d bytes: %v", index, size, err)
 		}
 		d.columns[index] = columnReader{varint.NewReader(column)}
 	}
 	if !body.IsConsumed() {
 		return newMalformedError("column sizes do not add up to the body's %d bytes", body.Size())
 	}
+	residuals, column := d.residuals[:0], &d.columns[residualColumn]
+	for column.Len() > 0 {
+		residuals = append(residuals, uint32(column.readInt32()))
+	}
+	d.residuals, d.residualIndex = append(residuals, make([]uint32, len(residualWindow{}))...), 0
 	return nil
+}
+
+// appendColumn appends the size bytes of a stored column to buffer.
+func (d *decoder) appendColumn(buffer, stored []byte, size int) ([]byte, error) {
+	if len(stored) == size {
+		return append(buffer, stored...), nil
+	}
+	const slack = 64 // lets the decompressor copy whole vectors
+	buffer = slices.Grow(buffer, size+slack)
+	column, err := d.decompressor.DecodeAll(stored, buffer[len(buffer):len(buffer):len(buffer)+size+slack])
+	if err == nil && len(column) != size {
+		err = fmt.Errorf("it has %d", len(column))
+	}
+	if err != nil {
+		return buffer, err
+	}
+	return append(buffer, column...), nil // already in place
 }

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math/bits"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -15,6 +16,15 @@ type decoder struct {
 	buffers      [columnCount][]byte
 	columns      [columnCount]columnReader
 
+	// payloads receives the payload columns. It points to ownPayloads or to those of a packet.Table.
+	payloads      *[]byte
+	ownPayloads   []byte
+	payloadRanges [2]byteRange // the unread parts of the short and the long column
+	residuals     []uint32     // followed by a residualWindow of zeros
+	residualIndex int
+	// restoresFrames is false if only the fields of a packet.Row are needed.
+	restoresFrames bool
+
 	templates    []template
 	headers      []byte // of the templates
 	flows        []flowState
@@ -26,6 +36,17 @@ type decoder struct {
 	frameBuffer   []byte // of addToTable
 }
 
+type byteRange struct{ start, end int }
+
+// residualWindow starts with the residuals of one packet. Its length is a power of two above their number, so
+// that an index needs no bounds check.
+type residualWindow [16]uint32
+
+// getResidual returns the residual of bit, or 0 if mask lacks it. earlierBits are those that are stored first.
+func (w *residualWindow) getResidual(mask, bit, earlierBits uint32) uint32 {
+	return w[bits.OnesCount32(mask&earlierBits)%len(w)] * (mask & bit / bit)
+}
+
 // storedPacket is what the columns hold about one frame. Its slices alias the columns.
 type storedPacket struct {
 	time       int64
@@ -34,7 +55,8 @@ type storedPacket struct {
 	wholeFrame packet.Frame // valid only without a template; the fields below only with one
 
 	tcpFields
-	payload, trailer                               []byte
+	payloadOffset, payloadSize                     int // in decoder.payloads
+	trailer                                        []byte
 	ipv4ID, ipv4ChecksumResidual, checksumResidual uint16
 }
 
@@ -42,6 +64,7 @@ type storedPacket struct {
 type template struct {
 	layout
 	checksumMode, ipv4ChecksumMode checksumMode
+	maskBits                       uint16         // the bits of maskColumn that apply to it
 	network                        packet.Network // which addToTable sets
 	headerOffset                   int32          // in decoder.headers
 	flowIndex                      int32          // into decoder.flows
@@ -51,13 +74,18 @@ type template struct {
 var decoders = sync.Pool{New: func() any { return &decoder{decompressor: newDecompressor()} }}
 
 // visitPackets validates the whole body of part, and calls visit for each packet in its span. The
-// arguments of visit are valid during the call.
-func (part *Part) visitPackets(visit func(*decoder, *storedPacket)) error {
+// arguments of visit are valid during the call. Unless table is nil, the payloads are appended to it, and only the
+// fields of a packet.Row are restored.
+func (part *Part) visitPackets(table *packet.Table, visit func(*decoder, *storedPacket)) error {
 	if part.PacketCount == 0 && len(part.body) == 0 {
 		return nil
 	}
 	d := decoders.Get().(*decoder)
 	defer d.returnToPool()
+	d.payloads, d.restoresFrames = &d.ownPayloads, table == nil && visit != nil
+	if table != nil {
+		d.payloads = &table.Payloads
+	}
 	reader, p, packetCount := columnReader{varint.NewReader(part.body)}, &d.current, int(part.PacketCount)
 	d.remainingSize, p.time, d.timeUnit = reader.readSize(), part.Range.Start+int64(reader.ReadUnsigned()), int64(reader.ReadUnsigned())
 	if d.remainingSize+packetCount*packetOverhead > MaxDecodedSize {
@@ -85,10 +113,23 @@ func (part *Part) visitPackets(visit func(*decoder, *storedPacket)) error {
 			return newMalformedError("column %d does not hold exactly %d packets", index, packetCount)
 		}
 	}
+	if short, long := d.payloadRanges[0], d.payloadRanges[1]; short.start != short.end || long.start != long.end || d.countResiduals() != 0 {
+		return newMalformedError("the payloads or residuals are not those of exactly %d packets", packetCount)
+	}
 	return nil
 }
 
+// countResiduals returns the number of unread residuals, which is negative if too many were read.
+func (d *decoder) countResiduals() int {
+	return len(d.residuals) - len(residualWindow{}) - d.residualIndex
+}
+
+func (d *decoder) getPayload(p *storedPacket) []byte {
+	return (*d.payloads)[p.payloadOffset:][:p.payloadSize]
+}
+
 func (d *decoder) returnToPool() {
+	d.payloads, d.ownPayloads = nil, d.ownPayloads[:0]
 	clear(d.columns[:])
 	d.templates, d.headers, d.flows, d.previousFlow, d.current = d.templates[:0], d.headers[:0], d.flows[:0], 0, storedPacket{}
 	decoders.Put(d)
@@ -120,25 +161,41 @@ func (d *decoder) readPacket(p *storedPacket) (isValid bool) {
 	t := &d.templates[index]
 	flow := &d.flows[t.flowIndex]
 	p.template, d.previousFlow, flow.latestTemplate = t, t.flowIndex, int32(index)
-	if payloadSize := d.columns[lengthColumn].readSize(); payloadSize <= maxShortPayloadSize {
-		p.payload = d.columns[shortPayloadColumn].ReadBytes(payloadSize)
-		flow.addPrefix(p.payload)
-	} else {
-		p.payload = d.columns[longPayloadColumn].ReadBytes(payloadSize)
+	size, column := d.columns[lengthColumn].readSize(), &d.payloadRanges[0]
+	if size > maxShortPayloadSize {
+		column = &d.payloadRanges[1]
 	}
-	mask := d.columns[maskColumn].ReadUnsigned()
-	d.readFields(p, flow, mask)
-	return d.readTrailer(p, mask)
-}
-
-// readTrailer sets the bytes that follow the IP packet, and the size of the frame.
-func (d *decoder) readTrailer(p *storedPacket, mask uint64) (isValid bool) {
-	payloadEnd := int(p.template.headerSize) + len(p.payload)
+	p.payloadOffset, p.payloadSize = column.start, size
+	column.start += size
+	if column.start > column.end || d.countResiduals() < 0 {
+		return false
+	}
+	if size <= maxShortPayloadSize && size > 0 {
+		flow.addPrefix(d.getPayload(p))
+	}
+	mask := uint32(d.columns[maskColumn].ReadUnsigned()) & uint32(t.maskBits)
+	if mask&zeroPaddingBit != 0 {
+		mask &^= trailerBit
+	}
+	residuals := (*residualWindow)(d.residuals[d.residualIndex:])
+	d.residualIndex += bits.OnesCount32(mask &^ zeroPaddingBit)
+	if t.isTCP {
+		reverse := &d.flows[t.flowIndex^1]
+		flow.predictStream(reverse, size, &p.tcpFields)
+		p.sequence += residuals.getResidual(mask, sequenceBit, beforeSequence)
+		p.acknowledgement += residuals.getResidual(mask, acknowledgementBit, beforeAcknowledgement)
+		p.flags ^= packet.Flags(residuals.getResidual(mask, flagsBit, beforeFlags))
+		flow.updateStream(reverse, size, &p.tcpFields)
+	}
+	if d.restoresFrames {
+		d.restoreFields(p, residuals, mask)
+	}
+	payloadEnd := int(t.headerSize) + size
 	p.frameSize, p.trailer = payloadEnd, p.trailer[:0]
 	if mask&zeroPaddingBit != 0 {
 		p.frameSize = minEthernetSize
 	} else if mask&trailerBit != 0 {
-		p.trailer = d.columns[literalColumn].ReadBytes(int(max(0, d.columns[residualColumn].readInt32())))
+		p.trailer = d.columns[literalColumn].ReadBytes(int(max(0, int32(residuals.getResidual(mask, trailerBit, beforeTrailer)))))
 		p.frameSize += len(p.trailer)
 	}
 	return p.frameSize >= payloadEnd
@@ -181,7 +238,12 @@ func (d *decoder) addLiteralTemplate() int {
 	header := d.headers[t.headerOffset:]
 	t.writeLengths(header, int(t.headerSize-t.transportOffset)) // makes it a valid frame for parseTemplate
 	t.checksumMode = takeChecksumMode(header[t.getChecksumOffset():])
+	t.maskBits = commonBits
+	if t.isTCP {
+		t.maskBits |= tcpBits
+	}
 	if t.isIPv4 {
+		t.maskBits |= ipv4Bits
 		t.ipv4ChecksumMode = takeChecksumMode(header[t.ipOffset:][ipv4ChecksumOffset:])
 	}
 	d.templates = append(d.templates, t)
@@ -206,30 +268,20 @@ func (d *decoder) addReverseTemplate() int {
 	return len(d.templates) - 1
 }
 
-// readFields sets the header fields that the template of p clears.
-func (d *decoder) readFields(p *storedPacket, flow *flowState, mask uint64) {
+// restoreFields sets the header fields that the template of p clears and that a packet.Row lacks.
+func (d *decoder) restoreFields(p *storedPacket, residuals *residualWindow, mask uint32) {
+	flow, reverse := &d.flows[p.template.flowIndex], &d.flows[p.template.flowIndex^1]
 	if p.template.isIPv4 {
-		p.ipv4ID = flow.nextID + uint16(d.readResidual(mask&idBit))
-		p.ipv4ChecksumResidual, flow.nextID = uint16(d.readResidual(mask&ipv4ChecksumBit)), p.ipv4ID+1
+		p.ipv4ID = flow.nextID + uint16(residuals.getResidual(mask, idBit, 0))
+		p.ipv4ChecksumResidual = uint16(residuals.getResidual(mask, ipv4ChecksumBit, idBit))
+		flow.nextID = p.ipv4ID + 1
 	}
 	if p.template.isTCP {
-		reverse := &d.flows[p.template.flowIndex^1]
-		flow.predictTCP(reverse, p.time, len(p.payload), &p.tcpFields)
-		p.sequence += d.readResidual(mask & sequenceBit)
-		p.acknowledgement += d.readResidual(mask & acknowledgementBit)
-		p.flags ^= packet.Flags(d.readResidual(mask & flagsBit))
-		p.window += uint16(d.readResidual(mask & windowBit))
-		p.timestamp += d.readResidual(mask & timestampBit)
-		p.echo += d.readResidual(mask & echoBit)
-		flow.updateTCP(reverse, p.time, len(p.payload), &p.tcpFields)
+		flow.predictOptions(reverse, p.time, &p.tcpFields)
+		p.window += uint16(residuals.getResidual(mask, windowBit, beforeWindow))
+		p.timestamp += residuals.getResidual(mask, timestampBit, beforeTimestamp)
+		p.echo += residuals.getResidual(mask, echoBit, beforeEcho)
+		flow.updateOptions(reverse, p.time, &p.tcpFields)
 	}
-	p.checksumResidual = uint16(d.readResidual(mask & checksumBit))
-}
-
-// readResidual returns the next residual, or 0 if its bit of the mask is not set.
-func (d *decoder) readResidual(maskedBit uint64) uint32 {
-	if maskedBit == 0 {
-		return 0
-	}
-	return uint32(d.columns[residualColumn].readInt32())
+	p.checksumResidual = uint16(residuals.getResidual(mask, checksumBit, beforeChecksum))
 }

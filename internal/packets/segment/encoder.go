@@ -199,7 +199,8 @@ func (e *encoder) defineTemplate(headers *layout, template []byte) int32 {
 func (e *encoder) encodeTCP(headers *layout, data []byte, time int64, flow, reverse *flowState) {
 	var predicted tcpFields
 	payloadSize := len(data) - int(headers.headerSize)
-	flow.predictTCP(reverse, time, payloadSize, &predicted)
+	flow.predictStream(reverse, payloadSize, &predicted)
+	flow.predictOptions(reverse, time, &predicted)
 	actual := predicted
 	readTCPFields(data[headers.transportOffset:], headers.hasTimestamps, &actual)
 	e.writeResidual(sequenceBit, int32(actual.sequence-predicted.sequence))
@@ -208,7 +209,8 @@ func (e *encoder) encodeTCP(headers *layout, data []byte, time int64, flow, reve
 	e.writeResidual(windowBit, int32(int16(actual.window-predicted.window)))
 	e.writeResidual(timestampBit, int32(actual.timestamp-predicted.timestamp))
 	e.writeResidual(echoBit, int32(actual.echo-predicted.echo))
-	flow.updateTCP(reverse, time, payloadSize, &actual)
+	flow.updateStream(reverse, payloadSize, &actual)
+	flow.updateOptions(reverse, time, &actual)
 }
 
 // encodeTrailer writes the bytes that follow the IP packet in a frame of frameSize bytes.

@@ -13,9 +13,9 @@ func (d *decoder) buildFrame(p *storedPacket, data []byte) packet.Frame {
 		copy(data, p.wholeFrame.Data)
 		return packet.Frame{Time: p.time, Data: data, Length: p.wholeFrame.Length, LinkType: p.wholeFrame.LinkType}
 	}
-	payloadEnd := int(t.headerSize) + len(p.payload)
+	payloadEnd := int(t.headerSize) + p.payloadSize
 	copy(data, d.getHeader(t))
-	copy(data[t.headerSize:], p.payload)
+	copy(data[t.headerSize:], d.getPayload(p))
 	copy(data[payloadEnd:], p.trailer)
 	p.writeFields(data[:payloadEnd])
 	return packet.Frame{Time: p.time, Data: data, Length: uint32(len(data)), LinkType: t.linkType}

@@ -11,9 +11,9 @@ const (
 	// maxShortPayloadSize separates small binary messages, whose headers resemble the previous one's, from
 	// bulk data and text.
 	maxShortPayloadSize = 127
-	prefixWordCount     = 5
+	prefixSize          = 20
 	// highBits keeps the carries of a word's bytes apart.
-	highBits = 0x80808080
+	highBits = 0x8080808080808080
 )
 
 // The values of referenceColumn.
@@ -41,13 +41,29 @@ const (
 	trailerBit
 )
 
+// The bits whose residuals are stored before that of each field, and those that each kind of template has.
+const (
+	beforeSequence        = idBit | ipv4ChecksumBit
+	beforeAcknowledgement = beforeSequence | sequenceBit
+	beforeFlags           = beforeAcknowledgement | acknowledgementBit
+	beforeWindow          = beforeFlags | flagsBit
+	beforeTimestamp       = beforeWindow | windowBit
+	beforeEcho            = beforeTimestamp | timestampBit
+	beforeChecksum        = beforeEcho | echoBit
+	beforeTrailer         = beforeChecksum | checksumBit
+
+	ipv4Bits   = beforeSequence
+	tcpBits    = beforeChecksum &^ ipv4Bits
+	commonBits = checksumBit | zeroPaddingBit | trailerBit
+)
+
 // flowState predicts the header fields of one flow's next packet. Encoder and decoder update it alike.
 // Opposite flows have indexes that differ in the lowest bit only.
 type flowState struct {
 	nextSequence    uint32
-	timestamp       uint32                  // the latest TCP timestamp
-	timestampOffset uint32                  // timestamp minus the capture time in milliseconds
-	prefix          [prefixWordCount]uint32 // the first words of the latest short payloads
+	timestamp       uint32           // the latest TCP timestamp
+	timestampOffset uint32           // timestamp minus the capture time in milliseconds
+	prefix          [prefixSize]byte // the first whole 32-bit words of the latest short payloads
 	latestTemplate  int32
 	nextID          uint16
 	window          uint16
@@ -63,17 +79,30 @@ type tcpFields struct {
 
 func toMilliseconds(time int64) uint32 { return uint32(uint64(time) / 1e6) }
 
-func (f *flowState) predictTCP(reverse *flowState, time int64, payloadSize int, fields *tcpFields) {
+// predictStream predicts the fields on which reassembly depends.
+func (f *flowState) predictStream(reverse *flowState, payloadSize int, fields *tcpFields) {
 	fields.sequence, fields.acknowledgement = f.nextSequence, reverse.nextSequence
-	fields.timestamp, fields.echo = toMilliseconds(time)+f.timestampOffset, reverse.timestamp
-	fields.window, fields.flags = f.window, packet.ACK|packet.PSH*packet.Flags(min(payloadSize, 1))
+	fields.flags = packet.ACK | packet.PSH*packet.Flags(min(payloadSize, 1))
 }
 
-func (f *flowState) updateTCP(reverse *flowState, time int64, payloadSize int, fields *tcpFields) {
-	f.nextSequence, f.window, f.hasPacket = fields.sequence+uint32(payloadSize), fields.window, true
+func (f *flowState) updateStream(reverse *flowState, payloadSize int, fields *tcpFields) {
+	f.nextSequence, f.hasPacket = fields.sequence+uint32(payloadSize), true
+	if !reverse.hasPacket {
+		reverse.nextSequence = fields.acknowledgement
+	}
+}
+
+// predictOptions predicts the window and the timestamps.
+func (f *flowState) predictOptions(reverse *flowState, time int64, fields *tcpFields) {
+	fields.timestamp, fields.echo = toMilliseconds(time)+f.timestampOffset, reverse.timestamp
+	fields.window = f.window
+}
+
+func (f *flowState) updateOptions(reverse *flowState, time int64, fields *tcpFields) {
+	f.window = fields.window
 	f.timestamp, f.timestampOffset = fields.timestamp, fields.timestamp-toMilliseconds(time)
 	if !reverse.hasPacket {
-		reverse.nextSequence, reverse.window = fields.acknowledgement, fields.window
+		reverse.window = fields.window
 		reverse.timestamp, reverse.timestampOffset = fields.echo, fields.echo-toMilliseconds(time)
 	}
 }
@@ -81,19 +110,33 @@ func (f *flowState) updateTCP(reverse *flowState, time int64, payloadSize int, f
 // subtractPrefix replaces each byte of the first words of payload by its difference from the flow's
 // previous payload, which turns the constants and counters of an application header into repetitions.
 func (f *flowState) subtractPrefix(payload []byte) {
-	for index := 0; index < prefixWordCount && len(payload) >= 4; index, payload = index+1, payload[4:] {
-		word, previous := binary.LittleEndian.Uint32(payload), f.prefix[index]
-		binary.LittleEndian.PutUint32(payload, ((word|highBits)-previous&^highBits)^(word^^previous)&highBits)
-		f.prefix[index] = word
+	for index := 0; index+4 <= min(len(payload), prefixSize); index += 4 {
+		word, previous := binary.LittleEndian.Uint32(payload[index:]), binary.LittleEndian.Uint32(f.prefix[index:])
+		const high = highBits >> 32
+		binary.LittleEndian.PutUint32(payload[index:], ((word|high)-previous&^high)^(word^^previous)&high)
+		binary.LittleEndian.PutUint32(f.prefix[index:], word)
 	}
 }
 
+// addBytes adds each byte of a to that of b.
+func addBytes(a, b uint64) uint64 { return (a&^highBits + b&^highBits) ^ (a^b)&highBits }
+
 // addPrefix is the inverse of subtractPrefix.
 func (f *flowState) addPrefix(payload []byte) {
-	for index := 0; index < prefixWordCount && len(payload) >= 4; index, payload = index+1, payload[4:] {
-		difference, previous := binary.LittleEndian.Uint32(payload), f.prefix[index]
-		f.prefix[index] = (difference&^highBits + previous&^highBits) ^ (difference^previous)&highBits
-		binary.LittleEndian.PutUint32(payload, f.prefix[index])
+	order, index := binary.LittleEndian, 0
+	if len(payload) >= 16 {
+		low := addBytes(order.Uint64(payload), order.Uint64(f.prefix[:]))
+		high := addBytes(order.Uint64(payload[8:]), order.Uint64(f.prefix[8:]))
+		order.PutUint64(payload, low)
+		order.PutUint64(payload[8:], high)
+		order.PutUint64(f.prefix[:], low)
+		order.PutUint64(f.prefix[8:], high)
+		index = 16
+	}
+	for ; index+4 <= min(len(payload), prefixSize); index += 4 {
+		word := uint32(addBytes(uint64(order.Uint32(payload[index:])), uint64(order.Uint32(f.prefix[index:]))))
+		order.PutUint32(payload[index:], word)
+		order.PutUint32(f.prefix[index:], word)
 	}
 }
 

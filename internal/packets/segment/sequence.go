@@ -29,7 +29,7 @@ func (parts Parts) ReadFrames() (frames []packet.Frame, err error) {
 	for index := range parts {
 		var storage []byte
 		frames = slices.Grow(frames, int(parts[index].PacketCount))
-		err := parts[index].visitPackets(func(d *decoder, p *storedPacket) {
+		err := parts[index].visitPackets(nil, func(d *decoder, p *storedPacket) {
 			if storage == nil {
 				storage = make([]byte, p.frameSize+d.remainingSize)
 			}
@@ -46,7 +46,7 @@ func (parts Parts) ReadFrames() (frames []packet.Frame, err error) {
 // for which that does not suffice.
 func (parts Parts) ParseInto(table *packet.Table) error {
 	for index := range parts {
-		if err := parts[index].visitPackets(func(d *decoder, p *storedPacket) { d.addToTable(table, p) }); err != nil {
+		if err := parts[index].visitPackets(table, func(d *decoder, p *storedPacket) { d.addToTable(table, p) }); err != nil {
 			return err
 		}
 	}
@@ -83,7 +83,7 @@ func (d *decoder) addToTable(table *packet.Table, p *storedPacket) {
 		table.AddFrame(new(d.buildFrame(p, d.frameBuffer)))
 		return
 	}
-	row := table.AddRow(p.time, t.tableFlow, p.payload)
+	row := table.AddRow(p.time, t.tableFlow, p.payloadOffset, p.payloadSize)
 	row.Network = t.network
 	if t.isTCP {
 		row.Sequence, row.Acknowledgement, row.Flags = p.sequence, p.acknowledgement, p.flags
