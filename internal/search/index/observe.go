@@ -52,6 +52,9 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 			return nil, err
 		}
 	}
+	if err := b.pairLaterReplies(b.firstTile + timeline.Tile(len(b.tiles))); err != nil {
+		return nil, err
+	}
 	for _, tile := range b.tiles {
 		for index := range tile.events {
 			if call := &tile.events[index]; call.Kind == wire.KindCall && call.Origin == wire.Captured {
@@ -108,6 +111,21 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 	}
 	if event.Failure {
 		return b.addFailure(event)
+	}
+	return nil
+}
+
+// pairLaterReplies pairs the replies in the tile after the slot, which saves a search for most calls that are open
+// at its end. A captured reply is final, so the entry does not depend on the coverage of that tile.
+func (b *entryBuilder) pairLaterReplies(tile timeline.Tile) error {
+	observation, err := b.observer.ReadObservation(b.ctx, b.host, tile)
+	if err != nil {
+		return err
+	}
+	for index := range observation.Events {
+		if event := &observation.Events[index]; event.Kind == wire.KindReply && event.Origin == wire.Captured {
+			b.pairReply(event)
+		}
 	}
 	return nil
 }

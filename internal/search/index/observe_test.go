@@ -44,3 +44,20 @@ func BenchmarkIndexing(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkBuildEntry builds the entries of one slot of 60 hosts from cached tiles, as a collector's pass does.
+func BenchmarkBuildEntry(b *testing.B) {
+	w := workloadtest.Simulate(b, scenario.Options{HostCount: 60, Seed: 1, QueryCount: 1})
+	rules, session := NewRules(w.Model), w.NewEngine(b, w.Captures, query.Options{}).NewSession(query.SessionOptions{})
+	buildEntries := func() {
+		for host := range deployment.HostIndex(60) {
+			if _, err := BuildEntry(b.Context(), rules, session, host, timeline.SlotAt(testBlock.Range().Start)+1); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	buildEntries()
+	for b.Loop() {
+		buildEntries()
+	}
+}
