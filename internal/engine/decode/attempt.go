@@ -152,7 +152,7 @@ func (c *connectionDecoder) findOutcome(a *attempt) {
 
 // mayLackPackets reports whether the tap dropped packets or was not capturing in span, in the tile at offset.
 func (h *history) mayLackPackets(offset int, span timeline.Range) bool {
-	packets := h.read(h.tile + timeline.Tile(offset))
+	packets := h.readTile(offset)
 	return slices.ContainsFunc(packets.Drops, span.Overlaps) ||
 		slices.ContainsFunc(packets.Missing, func(missing timeline.Missing) bool { return missing.Overlaps(span) })
 }
@@ -233,7 +233,7 @@ func (c *connectionDecoder) countAttemptedPorts(a attempt) int {
 	}
 	ports := map[uint16]bool{}
 	for offset := key.offset - 1; offset <= key.offset+1; offset++ {
-		for _, connection := range c.read(c.tile + timeline.Tile(offset)).Connections {
+		for _, connection := range c.readTile(offset).Connections {
 			segments := connection.Segments[a.direction]
 			if connection.Peer == key.peer && connection.Protocol == key.protocol && len(segments) > 0 && segments[0].isOpening() {
 				ports[connection.GetFlow(a.direction).Destination.Port()] = true

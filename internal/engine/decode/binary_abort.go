@@ -76,7 +76,7 @@ func (b *binaryCodec) listMessages(c *connectionDecoder, direction Direction, ki
 func (b *binaryCodec) listOtherReplies(c *connectionDecoder, direction Direction, firstTile timeline.Tile) (replies []streamMessage) {
 	s := &c.streams[direction]
 	for tile := firstTile; tile <= c.tile+1; tile++ {
-		connections := c.read(tile).Connections
+		connections := c.readTile(int(tile - c.tile)).Connections
 		for i := range connections {
 			other := &connections[i]
 			segments := other.Segments[direction]

@@ -63,7 +63,7 @@ func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
 // the stream that reaches to the tile before ends inside it, and nothing later is acknowledged.
 func (c *connectionDecoder) isSenderBlocked(direction Direction, offset int) bool {
 	s := &c.streams[direction]
-	if offset > timeline.CountTiles(maxLookback) || s.hasGapBefore(len(s.pieces)-1) || len(c.read(c.tile+timeline.Tile(offset-1)).Missing) > 0 {
+	if offset > timeline.CountTiles(maxLookback) || s.hasGapBefore(len(s.pieces)-1) || len(c.readTile(offset-1).Missing) > 0 {
 		return false
 	}
 	end := s.getSequence(s.pieces[len(s.pieces)-1].end)

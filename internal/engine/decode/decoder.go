@@ -164,13 +164,13 @@ func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, pac
 
 func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *connectionDecoder {
 	c := &connectionDecoder{Decoder: d, workspace: d.workspaces.Get().(*workspace), host: host, span: tile.Range(), tap: &Tap{}}
-	c.tile, c.read, c.isAlone = tile, read, false
+	c.resetHistory(tile, read)
 	return c
 }
 
 func (c *connectionDecoder) returnToPool() {
 	c.eventList.reset()
-	c.read = nil
+	c.resetHistory(0, nil)
 	c.workspaces.Put(c.workspace)
 }
 

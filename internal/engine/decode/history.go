@@ -23,13 +23,17 @@ const (
 	retransmissionBurst = int64(10 * time.Millisecond)
 )
 
+const nearTileRadius = 8
+
 // history gives access to one connection in the tiles around the one being decoded. For TCP it follows one
 // incarnation, and on redundant channels it omits the copies that a slower channel delivers.
 type history struct {
 	current *Connection
 	tile    timeline.Tile
 	read    PacketReader
-	isAlone bool // read gives no packets for other tiles
+	// nearTiles caches the results of read, by offset plus nearTileRadius.
+	nearTiles [2*nearTileRadius + 1]*Packets
+	isAlone   bool // read gives no packets for other tiles
 
 	// earlier and later hold the tiles that have been read, by their distance from the current one minus 1.
 	earlier, later []*Connection
@@ -94,8 +98,28 @@ func (h *history) getConnection(offset int) *Connection {
 	return h.current
 }
 
+// readTile returns the packets of the tile at offset.
+func (h *history) readTile(offset int) *Packets {
+	if max(offset, -offset) > nearTileRadius {
+		return h.read(h.tile + timeline.Tile(offset))
+	}
+	cached := &h.nearTiles[offset+nearTileRadius]
+	if *cached == nil {
+		*cached = h.read(h.tile + timeline.Tile(offset))
+	}
+	return *cached
+}
+
+// resetHistory prepares h for tile, and drops its references to packets.
+func (h *history) resetHistory(tile timeline.Tile, read PacketReader) {
+	clear(h.soleIncarnations[:cap(h.soleIncarnations)])
+	clear(h.earlier[:cap(h.earlier)])
+	clear(h.later[:cap(h.later)])
+	*h = history{tile: tile, read: read, earlier: h.earlier, later: h.later, soleIncarnations: h.soleIncarnations}
+}
+
 func (h *history) readConnection(offset int) *Connection {
-	return h.read(h.tile + timeline.Tile(offset)).FindConnection(h.current.Flow)
+	return h.readTile(offset).FindConnection(h.current.Flow)
 }
 
 // followConnection returns the packets of the tile at offset, which adjoins the tiles that have been read.
@@ -253,7 +277,7 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) (f
 // lacksWholeTile reports whether the tap was not capturing in the tile at offset.
 func (h *history) lacksWholeTile(offset int) bool {
 	span := h.getSpan(offset)
-	return slices.ContainsFunc(h.read(h.tile+timeline.Tile(offset)).Missing, func(m timeline.Missing) bool { return m.Intersect(span) == span })
+	return slices.ContainsFunc(h.readTile(offset).Missing, func(m timeline.Missing) bool { return m.Intersect(span) == span })
 }
 
 // hasBytesFrom reports whether one of segments ends after sequence.
