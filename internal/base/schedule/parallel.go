@@ -34,7 +34,7 @@ func ForEach(ctx context.Context, count int, work func(ctx context.Context, inde
 	var helpers errgroup.Group
 	for range helperCount {
 		helper := &task{scheduler: parent.scheduler, priority: parent.priority}
-		helper.requestCore()
+		helper.seizeCore()
 		helpers.Go(func() error {
 			defer helper.finish()
 			return next.runRemaining(context.WithValue(ctx, taskKey{}, helper))

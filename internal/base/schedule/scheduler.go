@@ -20,17 +20,18 @@ type Priority uint8
 const (
 	PeerRead   Priority = iota // a short read on which a task of another collector is blocked
 	SmallQuery                 // a user waits, and expects milliseconds
-	Delta                      // observation and indexing of live captures
-	Decisions                  // solving of live captures
+	Overdue                    // work of priority Delta that has used up its slack
 	LargeQuery
-	Backlog // backfill, repair and scrubbing; it gets at most half of the cores
+	Delta     // observation and indexing of live captures
+	Decisions // solving of live captures
+	Backlog   // backfill, repair and scrubbing; it gets at most half of the cores
 
 	// PriorityCount is the number of priorities.
 	PriorityCount
 )
 
 func (p Priority) String() string {
-	return [...]string{"peer_read", "small_query", "delta", "decisions", "large_query", "backlog"}[p]
+	return [...]string{"peer_read", "small_query", "overdue", "large_query", "delta", "decisions", "backlog"}[p]
 }
 
 func (p Priority) isUrgent() bool { return p <= SmallQuery }
@@ -45,14 +46,14 @@ type Scheduler struct {
 	mutex        sync.Mutex
 	runningCount int // of the tasks that have started and are not blocked
 	classes      [PriorityCount]class
-	resuming     list.List // of *task; they precede every task that has not started
 }
 
 type class struct {
-	queue        list.List // of *task, in order of arrival
-	runningCount int
-	startedAt    time.Time // of the latest task
-	busyTime     time.Duration
+	queue, resuming list.List // of the *task that wait to start and to continue, in order of arrival
+	startedCount    int       // of the tasks that have started and not finished
+	runningCount    int
+	startedAt       time.Time // of the latest task
+	busyTime        time.Duration
 }
 
 // New returns a Scheduler that keeps coreCount cores busy, and at least one.
@@ -88,27 +89,33 @@ func (s *Scheduler) Run(ctx context.Context, priority Priority, work func(ctx co
 	return work(context.WithValue(ctx, taskKey{}, current))
 }
 
-// canStart reports whether a new task of priority fits. It requires the mutex.
-func (s *Scheduler) canStart(priority Priority) bool {
-	runningCount := s.classes[priority].runningCount
-	switch {
-	case priority.isUrgent():
-		return runningCount < s.coreCount
-	case priority == Backlog && runningCount >= max(s.coreCount/2, 1):
-		return false
+// canResume reports whether a task of priority fits. It requires the mutex.
+func (s *Scheduler) canResume(priority Priority) bool {
+	if priority.isUrgent() {
+		return s.classes[priority].runningCount < s.coreCount
 	}
 	return s.runningCount < s.coreCount
 }
 
-// canResume reports whether a blocked task may continue. The slack saves a context switch after each short wait.
-func (s *Scheduler) canResume(priority Priority) bool {
-	return s.runningCount < 2*s.coreCount || priority.isUrgent() && s.canStart(priority)
+// canStart is canResume for a new task.
+func (s *Scheduler) canStart(priority Priority) bool {
+	switch {
+	case priority == Backlog && s.classes[priority].runningCount >= max(s.coreCount/2, 1):
+		return false
+	case priority >= Delta && s.classes[SmallQuery].startedCount > 0:
+		// The query's next tasks should find idle cores, since they cannot preempt.
+		return s.runningCount < s.coreCount-s.coreCount/3
+	}
+	return s.canResume(priority)
 }
 
-// grantCores lets the waiting tasks that fit run. It requires the mutex.
+// grantCores lets the waiting tasks that fit run. Those that were blocked come first, since any task may be waiting for
+// their results. It requires the mutex.
 func (s *Scheduler) grantCores() {
-	for front := s.resuming.Front(); front != nil && s.canResume(front.Value.(*task).priority); front = s.resuming.Front() {
-		front.Value.(*task).grantCore()
+	for priority := range PriorityCount {
+		for resuming := &s.classes[priority].resuming; resuming.Len() > 0 && s.canResume(priority); {
+			resuming.Front().Value.(*task).grantCore()
+		}
 	}
 	for priority := range PriorityCount {
 		current := &s.classes[priority]

@@ -34,7 +34,7 @@ func TestTasksStartInOrderOfPriority(t *testing.T) {
 		}
 		group.Wait()
 		actual := []Priority{<-order, <-order, <-order, <-order, <-order, <-order}
-		if expected := []Priority{LargeQuery, SmallQuery, Delta, Decisions, LargeQuery, Backlog}; !slices.Equal(actual, expected) {
+		if expected := []Priority{LargeQuery, SmallQuery, LargeQuery, Delta, Decisions, Backlog}; !slices.Equal(actual, expected) {
 			t.Errorf("order %v, expected %v", actual, expected)
 		}
 	})
@@ -69,7 +69,7 @@ func TestBlockedTasksLendTheirCoresAndResumeWithinTheLimit(t *testing.T) {
 					resume := Block(ctx)
 					time.Sleep(time.Second)
 					resume()
-					if count := runningCount.Add(1); count > 2*coreCount {
+					if count := runningCount.Add(1); count > coreCount {
 						t.Errorf("%d tasks run on %d cores", count, coreCount)
 					}
 					time.Sleep(time.Millisecond)
@@ -129,4 +129,27 @@ func TestRunAllStopsAtTheFirstError(t *testing.T) {
 	if err != errFailed || callCount.Load() > 4 {
 		t.Errorf("error %v after %d calls", err, callCount.Load())
 	}
+}
+
+func TestBlockedSmallQueryKeepsCoresFreeOfBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(6)
+		go s.Run(t.Context(), SmallQuery, func(ctx context.Context) error {
+			defer Block(ctx)()
+			time.Sleep(time.Millisecond)
+			return nil
+		})
+		synctest.Wait()
+		for range 6 {
+			go runFor(t, s, Decisions, time.Second, func() {})
+		}
+		for _, expected := range []int{2, 0} {
+			synctest.Wait()
+			if actual := s.GetStatistics(Decisions).WaitingCount; actual != expected {
+				t.Errorf("%d tasks wait, expected %d", actual, expected)
+			}
+			time.Sleep(time.Second / 2)
+		}
+		time.Sleep(time.Second)
+	})
 }

@@ -13,14 +13,14 @@ const maxResumeDelay = 100 * time.Millisecond
 
 type taskKey struct{}
 
-// task is one call of Scheduler.Run. The scheduler's mutex guards the fields from isRunning on.
+// task is one call of Scheduler.Run. The scheduler's mutex guards the fields from hasStarted on.
 type task struct {
 	scheduler  *Scheduler
 	priority   Priority
 	isFinished atomic.Bool
 
-	isRunning bool
-	changedAt time.Time // when it began to wait or to run
+	hasStarted, isRunning bool
+	changedAt             time.Time // when it began to wait or to run
 	// While the task waits, element is its entry in queue, and granted is closed when it may run.
 	queue   *list.List
 	element *list.Element
@@ -54,6 +54,9 @@ func (t *task) finish() {
 	defer s.mutex.Unlock()
 	t.isFinished.Store(true)
 	t.dequeue()
+	if t.hasStarted {
+		s.classes[t.priority].startedCount--
+	}
 	t.releaseCore()
 }
 
@@ -77,9 +80,22 @@ func (t *task) grantCore() {
 	t.dequeue()
 	t.isRunning, t.changedAt = true, time.Now()
 	current := &t.scheduler.classes[t.priority]
+	if !t.hasStarted {
+		t.hasStarted = true
+		current.startedCount++
+	}
 	current.startedAt = t.changedAt
 	current.runningCount++
 	t.scheduler.runningCount++
+}
+
+// seizeCore makes t run, even if it does not fit.
+func (t *task) seizeCore() {
+	t.scheduler.mutex.Lock()
+	defer t.scheduler.mutex.Unlock()
+	if !t.isRunning && !t.isFinished.Load() {
+		t.grantCore()
+	}
 }
 
 func (t *task) releaseCore() {
@@ -117,11 +133,7 @@ func (t *task) resume() {
 	select {
 	case <-granted:
 	case <-time.After(maxResumeDelay):
-		t.scheduler.mutex.Lock()
-		defer t.scheduler.mutex.Unlock()
-		if t.queue != nil {
-			t.grantCore()
-		}
+		t.seizeCore()
 	}
 }
 
@@ -139,7 +151,7 @@ func (t *task) requestCore() (granted chan struct{}) {
 		t.grantCore()
 		return nil
 	}
-	return t.enqueue(&s.resuming)
+	return t.enqueue(&s.classes[t.priority].resuming)
 }
 
 // Detach returns ctx without its task, for the goroutines that a blocked task starts.

@@ -24,6 +24,8 @@ const (
 	maxPeerLag = 5 * time.Second
 	// restartLag is how far behind the watermark a pass starts, or continues after it has skipped tiles.
 	restartLag = int64(2 * time.Second)
+	// overdueLag is how far behind the watermark large queries can hold the deltas back.
+	overdueLag = int64(2 * time.Second)
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
@@ -127,7 +129,11 @@ func (p *pass) tryTile(ctx context.Context, current *snapshot) bool {
 		p.tile = getFirstTile(slot + 1)
 		return true
 	}
-	session := current.getSession(engine, columnSettings[p.column].priority, maxPeerLag)
+	priority := columnSettings[p.column].priority
+	if p.column == query.Deltas && p.lag.Load() > overdueLag {
+		priority = schedule.Overdue
+	}
+	session := current.getSession(engine, priority, maxPeerLag)
 	if p.needed != nil && session.IsAwaited(p.needed) {
 		return false
 	}
