@@ -41,6 +41,7 @@ type columnCoder struct {
 // columnModels holds the adaptive models.
 type columnModels struct {
 	hasRun, isSameNote, isOtherAnchor, isLinkTrigger entropy.Bit
+	isPlain                                          [64]entropy.Bit // by the program of the trigger
 	isIrregular                                      [3]entropy.Bit
 	header, triggerKind                              entropy.Number
 	position                                         [positionUses]struct{ offset, delta, index entropy.Number }
@@ -204,6 +205,12 @@ func (c *columnCoder) codeRun(run *storedRun, index int32) {
 	}
 	trigger = c.codeTrigger(trigger)
 	c.cursor = runCursor{run: index, trigger: trigger, lastSent: trigger, lastEnd: trigger}
+	c.cursor.stack[0], c.cursor.previous.rule = rule{-1, -1}, rule{-1, -1}
+	if trigger.offset == 0 && trigger.index >= 0 && c.err == nil {
+		c.cursor.stack[0] = makeRule(c.host.FindProgram(c.events[trigger.index].To, c.events[trigger.index].Type), nil)
+	}
+	plainModel := &c.models.isPlain[int(c.cursor.stack[0].program+1)%len(c.models.isPlain)]
+	c.cursor.isPlain = c.CodeBit(plainModel, !c.IsDecoding() && c.isPlain(run))
 	c.codeMoves(run)
 	switch {
 	case !c.cursor.hasEarlierEvent && trigger.offset == 0:
@@ -214,10 +221,23 @@ func (c *columnCoder) codeRun(run *storedRun, index int32) {
 		run.link = c.codePosition(linkPosition, run.link, trigger)
 		c.requireRange("index of the link", run.link.index, noEvent.index, 1<<30)
 	}
+	if c.cursor.isPlain {
+		return
+	}
 	isCertain := min(c.cursor.lowestConfidence, 1)
 	run.pathConfidence = c.codeLevel(&c.models.runConfidence[0][isCertain], run.pathConfidence, 0)
 	run.eventConfidence = c.codeLevel(&c.models.runConfidence[1][isCertain], run.eventConfidence, c.cursor.lowestConfidence)
 	c.codeResumptions(run)
+}
+
+// isPlain reports whether a run is certain in all respects, and has no resumption.
+func (c *columnCoder) isPlain(run *storedRun) bool {
+	for index := run.moves.start; index < run.moves.end; index++ {
+		if c.moves[index].confidence != 0 || c.moves[index].note != 0 {
+			return false
+		}
+	}
+	return run.pathConfidence == 0 && run.eventConfidence == 0 && run.resumptions.start == run.resumptions.end
 }
 
 func (c *columnCoder) codeLevel(model *entropy.Number, level, predicted confidenceLevel) confidenceLevel {
@@ -228,7 +248,7 @@ func (c *columnCoder) codeLevel(model *entropy.Number, level, predicted confiden
 func (c *columnCoder) codeResumptions(run *storedRun) {
 	count := c.CodeNumber(&c.models.resumption[0], run.resumptions.end-run.resumptions.start)
 	count = c.requireRange("resumption count", count, 0, maxTileOffset)
-	if c.IsDecoding() {
+	if count > 0 && c.IsDecoding() {
 		run.resumptions = span{int32(len(c.resumptions)), int32(len(c.resumptions)) + count}
 		c.resumptions = append(c.resumptions, make([]tileRange, count)...)
 	}

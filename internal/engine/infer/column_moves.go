@@ -37,7 +37,7 @@ type runCursor struct {
 	run int32
 	// lastSent is the latest trigger, call or event, and lastEnd its reply if this tile has that.
 	trigger, lastSent, lastEnd eventPosition
-	hasEarlierEvent            bool
+	hasEarlierEvent, isPlain   bool
 	previous                   storedMove
 	repeatCount                int // of the instruction of previous
 	// stack holds, by depth, the rule of the latest move.
@@ -47,10 +47,6 @@ type runCursor struct {
 }
 
 func (c *columnCoder) codeMoves(run *storedRun) {
-	c.cursor.stack[0], c.cursor.previous.rule = rule{-1, -1}, rule{-1, -1}
-	if trigger := c.cursor.trigger; trigger.offset == 0 && trigger.index >= 0 && c.err == nil {
-		c.cursor.stack[0] = makeRule(c.host.FindProgram(c.events[trigger.index].To, c.events[trigger.index].Type), nil)
-	}
 	if c.IsDecoding() {
 		run.moves = span{int32(len(c.moves)), int32(len(c.moves))}
 	}
@@ -66,7 +62,9 @@ func (c *columnCoder) codeMoves(run *storedRun) {
 			return
 		}
 		c.codeEvent(context, &next)
-		c.codeConfidence(&next)
+		if !c.cursor.isPlain {
+			c.codeConfidence(&next)
+		}
 		c.advanceCursor(&next)
 		if c.IsDecoding() {
 			c.moves = append(c.moves, next)

@@ -177,15 +177,26 @@ func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice
 func (p *problem) extractPartialRun(run int) partialRun {
 	estimate := p.estimateConfidence(run)
 	p.moves = p.appendMoves(p.moves[:0], run, p.assignment.Lattices[run].Path)
+	hasFailure := false
 	for index := range p.moves {
+		hasFailure = hasFailure || p.mayHaveFailed(&p.moves[index])
 		if next := &p.moves[index]; index > 0 && next.edge == p.moves[index-1].edge {
 			next.confidence, next.alternatives = p.moves[index-1].confidence, p.moves[index-1].alternatives
 		} else {
 			next.confidence, next.alternatives = estimate.computeStepConfidence(next.edge)
 		}
 	}
-	estimate.estimateOrigins(p.moves)
+	if hasFailure {
+		estimate.estimateOrigins(p.moves)
+	}
 	return partialRun{p.moves, estimate.path, estimate.computeEventConfidence()}
+}
+
+// mayHaveFailed reports whether a move is a failure or ends in one.
+func (p *problem) mayHaveFailed(m *move) bool {
+	isFailedOutcome := m.outcome == program.Timeout || m.outcome == program.Aborted || m.outcome >= 0 && p.solver.library.Model.Types[m.outcome].Failure
+	return m.action == lattice.Expire || m.action == lattice.Abort || m.instruction != nil && (m.instruction.Failure || isFailedOutcome) ||
+		m.event != nil && m.event.Failure || m.reply != nil && m.reply.Failure
 }
 
 // appendResumptions appends the later ranges in which a run may continue.
@@ -237,6 +248,9 @@ func (p *problem) storeRun(run int, source *partialRun) {
 	}
 	d.resumptions = p.appendResumptions(d.resumptions, run)
 	stored.moves.end, stored.resumptions.end = int32(len(d.moves)), int32(len(d.resumptions))
+	if stored.resumptions.start == stored.resumptions.end {
+		stored.resumptions = span{}
+	}
 	d.runs = append(d.runs, stored)
 }
 

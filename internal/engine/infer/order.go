@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"cmp"
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
@@ -26,6 +25,7 @@ const (
 
 // queuedEdge is an edge seen as a passage through a queue.
 type queuedEdge struct {
+	class     delayClass
 	edge      *assign.Edge
 	posterior float32
 	// ends holds the arrival, which is the preceding wire event, and the departure, which is the send.
@@ -44,17 +44,27 @@ func (p *problem) addOrderEvidence() {
 	if p.solver.library.Disabled[program.Order] {
 		return
 	}
-	queues := p.listQueues()
-	if len(queues) == 0 {
+	edges := p.listQueuedEdges()
+	if len(edges) == 0 {
 		return
 	}
 	costs := computeDisplacementCosts(p.countOvertakes())
-	for class, queue := range queues {
-		rankEdges(queue, 0)
-		rankEdges(queue, 1)
-		for _, next := range queue {
-			next.edge.Score -= logspace.Score(float32(costs[class.component]) * next.measureDisplacement())
+	for len(edges) > 0 {
+		// The edges of the first class move to the front.
+		class, count := edges[0].class, 0
+		for index := range edges {
+			if edges[index].class == class {
+				edges[count], edges[index] = edges[index], edges[count]
+				count++
+			}
 		}
+		queue := edges[:count]
+		p.rankEdges(queue, 0)
+		p.rankEdges(queue, 1)
+		for index := range queue {
+			queue[index].edge.Score -= logspace.Score(float32(costs[class.component]) * queue[index].measureDisplacement())
+		}
+		edges = edges[count:]
 	}
 }
 
@@ -65,34 +75,44 @@ func (e *queuedEdge) measureDisplacement() float32 {
 	return min(max(min(low, high), -max(low, high), 0), maxDisplacement)
 }
 
-func (p *problem) listQueues() map[delayClass][]queuedEdge {
-	queues := map[delayClass][]queuedEdge{}
+func (p *problem) listQueuedEdges() []queuedEdge {
+	p.queuedEdges = p.queuedEdges[:0]
 	for run, labels := range p.labels {
-		for index, posterior := range p.assignment.Lattices[run].Posterior {
-			edge, label := &p.assignment.Lattices[run].Edges[index], labels[index]
+		source := &p.assignment.Lattices[run]
+		if !source.IsContested {
+			continue
+		}
+		for index, posterior := range source.Posterior {
+			label := labels[index]
 			if min(posterior, 1-posterior) < minOrderUncertainty || label == nil {
 				continue
 			}
-			if chain := label.Timing.Chain(); label.Timing.IsExact() && chain.LongestStep <= maxQueuedStep {
-				class, time := classifyDelay(label), p.window.Events[label.Event].Time
-				queues[class] = append(queues[class], queuedEdge{edge, posterior, [2]queuePosition{{time: time - label.Timing.Delay()}, {time: time}}})
+			if label.Timing.IsExact() && label.Timing.Chain().LongestStep <= maxQueuedStep {
+				time := p.window.Events[label.Event].Time
+				ends := [2]queuePosition{{time: time - label.Timing.Delay()}, {time: time}}
+				p.queuedEdges = append(p.queuedEdges, queuedEdge{classifyDelay(label), &source.Edges[index], posterior, ends})
 			}
 		}
 	}
-	return queues
+	return p.queuedEdges
 }
 
 // rankEdges fills in the counts of one end of each edge.
-func rankEdges(queue []queuedEdge, end int) {
-	slices.SortStableFunc(queue, func(a, b queuedEdge) int { return cmp.Compare(a.ends[end].time, b.ends[end].time) })
+func (p *problem) rankEdges(queue []queuedEdge, end int) {
+	p.queueOrder = p.queueOrder[:0]
+	for index := range queue {
+		p.queueOrder = append(p.queueOrder, int64(queue[index].ends[end].time)<<32|int64(index))
+	}
+	order := p.queueOrder
+	slices.Sort(order)
 	var position queuePosition
-	for first, last := 0, 0; first < len(queue); {
-		position.time, position.before = queue[first].ends[end].time, position.upTo
-		for ; last < len(queue) && queue[last].ends[end].time-position.time < orderResolution; last++ {
-			position.upTo += queue[last].posterior
+	for first, last := 0, 0; first < len(order); {
+		position.time, position.before = delay.Ticks(order[first]>>32), position.upTo
+		for ; last < len(order) && delay.Ticks(order[last]>>32)-position.time < orderResolution; last++ {
+			position.upTo += queue[int32(order[last])].posterior
 		}
 		for ; first < last; first++ {
-			queue[first].ends[end] = position
+			queue[int32(order[first])].ends[end] = position
 		}
 	}
 }

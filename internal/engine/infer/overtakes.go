@@ -75,7 +75,8 @@ func shareQueues(a, b *delay.Chain) bool { return a == b || max(a.Depth(), b.Dep
 
 // listCertainLabels returns, by event, the label that almost certainly sends it after short steps, or nil.
 func (p *problem) listCertainLabels() []*lattice.Label {
-	certain := make([]*lattice.Label, len(p.window.Events))
+	p.certainLabels = append(p.certainLabels[:0], make([]*lattice.Label, len(p.window.Events))...)
+	certain := p.certainLabels
 	for run, labels := range p.labels {
 		for index, posterior := range p.assignment.Lattices[run].Posterior {
 			if label := labels[index]; posterior > 1-minOrderUncertainty && label != nil && label.Timing.IsExact() && label.Timing.Chain().LongestStep <= maxQueuedStep {

@@ -56,8 +56,13 @@ type problem struct {
 	replayer             replayer
 	decisions            decisions
 	encoder              columnCoder
-	extractedRuns        []int // scratch
-	calibration          calibration
+	// The rest is scratch memory.
+	extractedRuns []int
+	queuedEdges   []queuedEdge
+	queueOrder    []int64
+	certainLabels []*lattice.Label
+	isSuspect     []bool
+	calibration   calibration
 }
 
 // fillWindow indexes the events of a scope.
@@ -89,7 +94,7 @@ func (p *problem) listRoots(extent *scope) {
 		}
 		if isCause := index < firstContested && len(extent.causes) > 0 && extent.causes[event.Source]; isCause || index >= firstVisible {
 			p.addRoots(index, func(handler *program.Program) bool {
-				return !p.isLeaf(event, handler) && (index >= firstContested || p.window.CanSendInFocus(event, handler, isCause))
+				return !p.isLeaf(event, handler) && (p.isInCore(index) || p.window.CanSendInFocus(event, handler, isCause))
 			})
 		}
 	}
@@ -97,8 +102,7 @@ func (p *problem) listRoots(extent *scope) {
 
 // resetForWindow resets the problem for the events in the window.
 func (p *problem) resetForWindow(core, contested timeline.Range, duration int64) {
-	p.window.Finish(delay.FromNanoseconds(duration))
-	p.window.FocusStart, p.window.FocusEnd = p.window.ToTicks(contested.Start), p.window.ToTicks(contested.End)
+	p.window.Finish(contested, delay.FromNanoseconds(duration))
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset(len(p.window.Events))
 	p.eventRuns, p.deviatingRuns = p.eventRuns[:0], p.deviatingRuns[:0]
@@ -179,4 +183,20 @@ func (p *problem) listUnexplained() []*wire.Event {
 func (p *problem) isUnexplained(event int32) bool {
 	entry := &p.assignment.Events[event]
 	return entry.Owner == assign.None && entry.Unexplained < 0 && p.window.Events[event].Stream >= 0
+}
+
+// countUnexplained is Solution.CountUnexplained.
+func (p *problem) countUnexplained() (checkedCount, unexplainedCount int) {
+	for index := p.coreStart; index < p.coreEnd; index++ {
+		event := &p.window.Events[index]
+		if event.Kind == wire.KindReply || event.Source.Origin != wire.Captured || event.Source.ConnectionError != wire.NoConnectionError {
+			continue
+		}
+		checkedCount++
+		entry := &p.assignment.Events[index]
+		if entry.Owner == assign.None && entry.Unexplained < 0 || !event.IsOutbound && p.window.Host.FindProgram(event.Source.To, event.Source.Type) == nil {
+			unexplainedCount++
+		}
+	}
+	return checkedCount, unexplainedCount
 }

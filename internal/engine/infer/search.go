@@ -11,8 +11,9 @@ import (
 
 const (
 	// maxCalibrations bounds how often the lattices are rebuilt because delays are longer than assumed.
-	maxCalibrations = 3
-	priceIterations = 16
+	maxCalibrations  = 3
+	priceIterations  = 16
+	maxSuspectRounds = 2
 )
 
 // solveAssignment assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
@@ -25,6 +26,7 @@ func (p *problem) solveAssignment() {
 	}
 	for round := 1; ; round++ {
 		p.assignment.BalancePrices(priceIterations / 2)
+		p.assignment.CompletePosteriors()
 		if p.solver.library.Disabled[program.LoadCondition] || !p.calibrateDelays() || round == maxCalibrations {
 			break
 		}
@@ -70,10 +72,11 @@ func (p *problem) improveAssignment() {
 }
 
 func (p *problem) widenSearch() {
-	for _, rebuild := range [...]func() bool{p.rebuildImplausible, p.rebuildSuspects, p.rebuildSuspects} {
-		if rebuild() {
-			p.improveAssignment()
-		}
+	if p.rebuildImplausible() {
+		p.improveAssignment()
+	}
+	for round := 0; round < maxSuspectRounds && p.rebuildSuspects(); round++ {
+		p.improveAssignment()
 	}
 	p.eventRuns = p.eventRuns[:0]
 }

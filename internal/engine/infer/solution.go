@@ -23,6 +23,9 @@ type Solution struct {
 	events  []wire.Event
 	data    []byte
 
+	// checkedCount and unexplainedCount are the results of CountUnexplained.
+	checkedCount, unexplainedCount int
+
 	once    sync.Once
 	decoded *decisions
 	err     error
@@ -39,6 +42,12 @@ func (s *Solver) DecodeSolution(host deployment.HostIndex, tile timeline.Tile, e
 		return nil, err
 	}
 	return solution, nil
+}
+
+// CountUnexplained returns the captured calls and events of the tile, and those of them that no rule explains.
+// Both are 0 for a decoded solution.
+func (s *Solution) CountUnexplained() (checkedCount, unexplainedCount int) {
+	return s.checkedCount, s.unexplainedCount
 }
 
 // Size returns the approximate memory use in bytes of the decoded solution, without the events.

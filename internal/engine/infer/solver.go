@@ -67,7 +67,9 @@ func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observ
 	if err != nil {
 		return nil, err
 	}
-	return &Solution{library: s.library, host: host, tile: tile, events: events, data: data}, nil
+	solution := &Solution{library: s.library, host: host, tile: tile, events: events, data: data}
+	solution.checkedCount, solution.unexplainedCount = p.countUnexplained()
+	return solution, nil
 }
 
 // solveTile solves a tile, and adds earlier runs if messages stay unexplained that they may have sent.

@@ -22,12 +22,14 @@ const (
 
 // rebuildImplausible widens the lattices of the runs without a plausible path. It reports whether it replaced any.
 func (p *problem) rebuildImplausible() bool {
-	return p.rebuildLattices(make([]bool, len(p.roots)))
+	p.isSuspect = append(p.isSuspect[:0], make([]bool, len(p.roots))...)
+	return p.rebuildLattices(p.isSuspect)
 }
 
 // rebuildSuspects is rebuildImplausible, and also widens the runs that were active shortly before an unexplained message.
 func (p *problem) rebuildSuspects() bool {
-	isSuspect := make([]bool, len(p.roots))
+	p.isSuspect = append(p.isSuspect[:0], make([]bool, len(p.roots))...)
+	isSuspect := p.isSuspect
 	p.eventRuns = p.eventRuns[:0]
 	for index := p.coreStart; index < p.coreEnd; index++ {
 		if p.isUnexplained(index) && !p.widened[index] {
@@ -51,6 +53,9 @@ func (p *problem) rebuildLattices(isSuspect []bool) bool {
 			p.roots[run].MayFail = isImplausible
 			p.jobs = append(p.jobs, job{run: run, preference: p.makePreference(run, isImplausible)})
 		}
+	}
+	if len(p.jobs) == 0 {
+		return false
 	}
 	p.wideningWork += p.buildLattices(wideBeams, (p.budget-p.wideningWork)/maxOverrun)
 	rebuilt := false

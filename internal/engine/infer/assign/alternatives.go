@@ -77,9 +77,13 @@ func (p *Problem) listAlternativeEdges(lattice *Lattice, owner int32) []int32 {
 		}
 		event := &p.Events[edge.Event]
 		isUnexplained := event.Owner == None && event.Unexplained < 0
-		if event.Owner != owner && (lattice.Posterior[index] >= minAlternativePosterior || isUnexplained) {
+		// An uncontested event that the best path lacks is either unexplained or beyond the contested range.
+		if event.Owner != owner && (isUnexplained || lattice.Posterior == nil || lattice.Posterior[index] >= minAlternativePosterior) {
 			p.candidates = append(p.candidates, int32(index))
 		}
+	}
+	if lattice.Posterior == nil {
+		return p.candidates
 	}
 	slices.SortFunc(p.candidates, func(a, b int32) int {
 		return cmp.Or(cmp.Compare(lattice.Posterior[b], lattice.Posterior[a]), cmp.Compare(a, b))
@@ -105,10 +109,21 @@ func (p *Problem) recordAlternatives(gain logspace.Score) bool {
 			alternative.Partner = p.changes[(position+len(p.changes)-1)%len(p.changes)].lattice
 		}
 		if !slices.ContainsFunc(lattice.Alternatives, func(other Alternative) bool { return other.hash == hash }) {
+			if lattice.Alternatives == nil {
+				lattice.Alternatives = p.allocateAlternatives()
+			}
 			lattice.Alternatives, recorded = append(lattice.Alternatives, alternative), true
 		}
 	}
 	return recorded
+}
+
+// allocateAlternatives returns an empty list with room for the usual number.
+func (p *Problem) allocateAlternatives() []Alternative {
+	const capacity = 4
+	start := len(p.alternatives)
+	p.alternatives = slices.Grow(p.alternatives, capacity)[:start+capacity]
+	return p.alternatives[start : start : start+capacity]
 }
 
 // HashEvent returns a hash whose sum identifies a set of events.
@@ -158,6 +173,9 @@ func (p *Problem) Replace(index int, replacement Lattice) bool {
 // replaces by the best of these paths.
 func (p *Problem) ComputeOwnMarginals(index int) (edges []float64, path float64) {
 	lattice := &p.Lattices[index]
+	if len(lattice.Path) == len(lattice.Edges)-1 && p.findCertainPath(lattice, int32(index)) != nil {
+		return chainMarginals[:len(lattice.Edges)], 1
+	}
 	scores := p.scoreOwnEdges(lattice, int32(index))
 	p.setOwner(lattice, lattice.Path, None)
 	lattice.Path = p.findBestPath(lattice, scores)

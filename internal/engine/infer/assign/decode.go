@@ -14,19 +14,23 @@ func (p *Problem) Decode() {
 		p.Events[index].Owner = None
 	}
 	p.Budget = 0
-	order := make([]uint64, len(p.Lattices))
+	p.order = p.order[:0]
 	for index := range p.Lattices {
 		lattice := &p.Lattices[index]
+		if len(lattice.Posterior) == 0 || !lattice.IsContested {
+			p.takeFreeEvents(int32(index))
+			continue
+		}
 		var variance float32
 		for edge, posterior := range lattice.Posterior {
 			if lattice.Edges[edge].Event != None {
 				variance += float32(posterior * (1 - posterior))
 			}
 		}
-		order[index] = uint64(math.Float32bits(max(variance, 0)))<<32 | uint64(index)
+		p.order = append(p.order, uint64(math.Float32bits(max(variance, 0)))<<32|uint64(index))
 	}
-	slices.Sort(order)
-	for _, key := range order {
+	slices.Sort(p.order)
+	for _, key := range p.order {
 		p.takeFreeEvents(int32(key))
 	}
 }
@@ -41,35 +45,36 @@ func (p *Problem) DecodeAdded(first int) {
 func (p *Problem) takeFreeEvents(index int32) {
 	lattice := &p.Lattices[index]
 	p.Budget += exchangeBudget * len(lattice.Edges)
-	lattice.Path = p.findBestPath(lattice, p.scoreEdges(lattice, func(event *Event) logspace.Score {
-		if event.Owner != None {
-			return logspace.Impossible
-		}
-		return event.Price
-	}))
+	lattice.Path = p.findCertainPath(lattice, index)
+	if lattice.Path == nil {
+		lattice.Path = p.findBestPath(lattice, p.scoreEdges(lattice, func(event *Event) logspace.Score {
+			if event.Owner != None {
+				return logspace.Impossible
+			}
+			return event.Price
+		}))
+	}
 	p.setOwner(lattice, lattice.Path, index)
 }
 
+// collectBids fills p.bids for the contested events.
 func (p *Problem) collectBids() {
-	for index := range p.Events {
-		p.Events[index].bidders = [3]bid{}
-	}
-	for index := range p.Lattices {
-		for edge, posterior := range p.Lattices[index].Posterior {
-			if event := p.Lattices[index].Edges[edge].Event; event != None {
-				p.Events[event].addBid(bid{int32(index), int32(edge), max(posterior, 1e-30)})
+	p.bids = resizeZeroed(p.bids, len(p.quotes))
+	for _, next := range p.bidders {
+		lattice := &p.Lattices[next.lattice]
+		for edge, posterior := range lattice.Posterior {
+			if event := lattice.Edges[edge].Event; event != None && p.Events[event].quote != 0 {
+				p.bids[p.Events[event].quote].addBid(bid{next.lattice, int32(edge), max(posterior, 1e-30)})
 			}
 		}
 	}
 }
 
-// addBid keeps the most probable bids of distinct lattices, in descending order.
-func (e *Event) addBid(candidate bid) {
+func (b *bids) addBid(candidate bid) {
 	lattice := candidate.lattice
-	for rank := range e.bidders {
-		current := e.bidders[rank]
+	for rank, current := range b {
 		if candidate.posterior > current.posterior {
-			e.bidders[rank], candidate = candidate, current
+			b[rank], candidate = candidate, current
 		}
 		if current.lattice == lattice {
 			return

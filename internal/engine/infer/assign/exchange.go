@@ -102,7 +102,7 @@ func (p *Problem) offerFreedEvent() {
 			if event == None || p.Events[event].Owner != None || p.Events[event].Unexplained == 0 {
 				continue
 			}
-			for _, bidder := range p.Events[event].bidders {
+			for _, bidder := range p.bids[p.Events[event].quote] {
 				if bidder.posterior > 0 && !p.isQueued(bidder.lattice) {
 					p.queue = append(p.queue, request{bidder.lattice, bidder.edge})
 					return

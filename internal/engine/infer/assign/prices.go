@@ -29,6 +29,7 @@ type market struct {
 	// quotes holds the contested events. quotes[0] stands for every other event, and for none.
 	quotes  []quote
 	bidders []bidder
+	bids    []bids // by quote
 	edges   []weightedEdge
 }
 
@@ -55,19 +56,13 @@ type weightedEdge struct {
 // for at most iterationLimit iterations. It recomputes only lattices with an event whose price changed.
 func (p *Problem) BalancePrices(iterationLimit int) {
 	p.posteriors = resizeZeroed(p.posteriors, p.quoteContestedEvents())
-	p.bidders, p.edges = p.bidders[:0], p.edges[:0]
-	remaining := p.posteriors
+	p.bidders, p.edges, p.freePosteriors = p.bidders[:0], p.edges[:0], p.posteriors
 	for index := range p.Lattices {
 		lattice := &p.Lattices[index]
-		lattice.Posterior, remaining = remaining[:len(lattice.Edges)], remaining[len(lattice.Edges):]
-		start := len(p.edges)
-		p.edges = slices.Grow(p.edges, len(lattice.Edges))[:start+len(lattice.Edges)]
-		isContested := p.weighEdges(lattice, p.edges[start:])
-		p.updatePosterior(lattice, p.edges[start:])
-		if isContested {
-			p.bidders = append(p.bidders, bidder{int32(index), int32(start)})
-		} else {
-			p.edges = p.edges[:start]
+		lattice.Posterior = nil
+		if lattice.IsContested {
+			p.bidders = append(p.bidders, bidder{int32(index), int32(len(p.edges))})
+			p.computePosterior(lattice)
 		}
 	}
 	for range iterationLimit {
@@ -83,6 +78,30 @@ func (p *Problem) BalancePrices(iterationLimit int) {
 	}
 }
 
+// CompletePosteriors gives the lattices that are not contested their Posterior. It follows BalancePrices.
+func (p *Problem) CompletePosteriors() {
+	for index := range p.Lattices {
+		switch lattice := &p.Lattices[index]; {
+		case lattice.IsContested:
+		case p.findCertainPath(lattice, int32(index)) != nil:
+			lattice.Posterior = chainPosterior[:len(lattice.Edges)]
+		default:
+			start := len(p.edges)
+			p.computePosterior(lattice)
+			p.edges = p.edges[:start]
+		}
+	}
+}
+
+// computePosterior appends the weighted edges of lattice to p.edges, and sets its Posterior.
+func (p *Problem) computePosterior(lattice *Lattice) {
+	start, count := len(p.edges), len(lattice.Edges)
+	lattice.Posterior, p.freePosteriors = p.freePosteriors[:count], p.freePosteriors[count:]
+	p.edges = slices.Grow(p.edges, count)[:start+count]
+	p.weighEdges(lattice, p.edges[start:])
+	p.updatePosterior(lattice, p.edges[start:])
+}
+
 // quoteContestedEvents creates a quote for each event of several lattices, and gives the others their exact
 // price. It returns the number of edges of all lattices.
 func (p *Problem) quoteContestedEvents() (edgeCount int) {
@@ -92,14 +111,18 @@ func (p *Problem) quoteContestedEvents() (edgeCount int) {
 	p.quotes = append(p.quotes[:0], quote{factor: 1})
 	for index := range p.Lattices {
 		edgeCount += len(p.Lattices[index].Edges)
+		p.Lattices[index].IsContested = false
 		for _, edge := range p.Lattices[index].Edges {
 			if edge.Event == None {
 				continue
 			}
 			event := &p.Events[edge.Event]
-			if event.quote == 0 && event.lastBidder != None && event.lastBidder != int32(index) {
-				event.quote = int32(len(p.quotes))
-				p.quotes = append(p.quotes, quote{factor: 1, event: edge.Event, stepSize: 0.5})
+			if event.lastBidder != None && event.lastBidder != int32(index) {
+				p.Lattices[index].IsContested, p.Lattices[event.lastBidder].IsContested = true, true
+				if event.quote == 0 {
+					event.quote = int32(len(p.quotes))
+					p.quotes = append(p.quotes, quote{factor: 1, event: edge.Event, stepSize: 0.5})
+				}
 			}
 			event.lastBidder = int32(index)
 		}
@@ -147,20 +170,19 @@ func (p *Problem) updatePrices() bool {
 	return changed
 }
 
-// weighEdges fills edges from lattice, and reports whether one has a contested event. Weights are relative to
+// weighEdges fills edges from lattice. Weights are relative to
 // the best path to each node under the present prices, so that their products cannot overflow.
-func (p *Problem) weighEdges(lattice *Lattice, edges []weightedEdge) (isContested bool) {
+func (p *Problem) weighEdges(lattice *Lattice, edges []weightedEdge) {
 	scores := p.scoreEdges(lattice, func(event *Event) logspace.Score { return event.Price })
 	best := p.runViterbi(lattice, scores)
 	for index, edge := range lattice.Edges {
 		weighted := weightedEdge{edge.From, edge.To, 0, (best[edge.From].score + scores[index] - best[edge.To].score).Exp()}
 		if edge.Event != None && p.Events[edge.Event].quote != 0 {
-			weighted.quote, isContested = p.Events[edge.Event].quote, true
+			weighted.quote = p.Events[edge.Event].quote
 			weighted.weight /= p.quotes[weighted.quote].factor
 		}
 		edges[index] = weighted
 	}
-	return isContested
 }
 
 // sumForward returns the total weight of the paths to each node. The result is valid until the next call.

@@ -33,8 +33,10 @@ type Lattice struct {
 	// Alternatives holds the alternatives with other events; it is complete only if Examined is set.
 	Alternatives []Alternative
 	Examined     bool
+	// IsContested: another lattice has an edge for one of its events. BalancePrices sets it.
+	IsContested bool
 
-	// Posterior is the probability of each edge under the prices.
+	// Posterior is the probability of each edge under the prices. It may be nil unless IsContested is set.
 	Posterior []float32
 }
 
@@ -51,7 +53,6 @@ type Event struct {
 	lastBidder int32
 	lockedAt   int32 // exchange in which the event was last claimed
 	seenAt     int32 // path on which the event was last seen
-	bidders    [3]bid
 }
 
 // bid is a lattice's most probable edge for an event.
@@ -59,6 +60,9 @@ type bid struct {
 	lattice, edge int32
 	posterior     float32
 }
+
+// bids holds the most probable bids of distinct lattices, in descending order.
+type bids [3]bid
 
 // Problem is a set of competing lattices.
 type Problem struct {
@@ -68,26 +72,29 @@ type Problem struct {
 	Budget int
 
 	market
-	sums          []pathSums
-	weights       []float64
-	posteriors    []float32
-	scores        []logspace.Score
-	best          []bestPath
-	exchangeCount int32
-	pathCount     int32
-	paths         []int32 // storage of all paths
-	changes       []change
-	queue         []request
-	candidates    []int32
+	sums                       []pathSums
+	weights                    []float64
+	posteriors, freePosteriors []float32 // storage of Lattice.Posterior, and its unused end
+	scores                     []logspace.Score
+	best                       []bestPath
+	exchangeCount              int32
+	pathCount                  int32
+	paths                      []int32 // storage of all paths
+	changes                    []change
+	queue                      []request
+	candidates                 []int32
+	order                      []uint64
+	alternatives               []Alternative // storage of Lattice.Alternatives
 }
 
 // Reset removes the lattices, and leaves eventCount events without an owner. It keeps the memory of p.
 func (p *Problem) Reset(eventCount int) {
 	p.Lattices, p.Events, p.paths = p.Lattices[:0], slices.Grow(p.Events[:0], eventCount)[:eventCount], p.paths[:0]
+	clear(p.Events)
 	for index := range p.Events {
-		p.Events[index] = Event{Owner: None}
+		p.Events[index].Owner = None
 	}
-	p.exchangeCount, p.pathCount = 0, 0
+	p.exchangeCount, p.pathCount, p.alternatives = 0, 0, p.alternatives[:0]
 }
 
 // resizeZeroed returns buffer with the given length and zeroed content.

@@ -49,8 +49,8 @@ func (p progress) joinBranch(other progress) progress {
 	return progress{max(p.sinceTrigger, other.sinceTrigger), max(p.sinceReply, other.sinceReply)}
 }
 
-// CanSendInFocus reports whether a run of handler that starts with an event before the focus can still send a call
-// or an event in it. withStalls also allows for hidden steps that take far longer than usual.
+// CanSendInFocus reports whether a run of handler that starts with an event outside the core can send a call
+// or an event in the focus. withStalls also allows for hidden steps that take far longer than usual.
 func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStalls bool) bool {
 	bound := w.boundActivity(activityKey{handler, withStalls || w.hasFailureAfter(w.FocusStart, handler)})
 	latest := addTicks(start.Time+start.Uncertainty, bound.lastSend)
@@ -167,5 +167,5 @@ func (w *Window) boundMessage(key activityKey, bound *activity, instruction *pro
 
 func (w *Window) hasEventInFocus(target *stream) bool {
 	first := findFirstCandidate(target.candidates, w.FocusStart)
-	return len(w.lost) > 0 || first < len(target.candidates) && target.candidates[first].time <= w.FocusEnd
+	return w.hasLossInFocus || first < len(target.candidates) && target.candidates[first].time <= w.FocusEnd
 }

@@ -108,6 +108,7 @@ type Builder struct {
 	callers                    []registers
 	callerHashes               []uint32
 	forks                      []fork
+	frames                     [program.MaxDepth + 1]frame
 	freeLists                  [][]state
 	ranking                    []ranked
 	hashes                     []uint32
@@ -180,9 +181,9 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 		b.addDeviation(&state{})
 	}
 	for _, rootProgram := range root.Programs {
-		activation := b.newFrame(rootProgram, mixSignature(0, rootProgram.Trigger, rootProgram.Component))
-		states := b.startRun(&activation, root)
-		states = b.executeBlock(&activation, rootProgram.Body, states)
+		activation := b.newFrame(rootProgram, mixSignature(0, rootProgram.Trigger, rootProgram.Component), 0)
+		states := b.startRun(activation, root)
+		states = b.executeBlock(activation, rootProgram.Body, states)
 		for index := range states {
 			s := &states[index]
 			if s.awaited != 0 {
@@ -208,8 +209,10 @@ func (b *Builder) GetWork() (work int, isCut, isExhausted bool) {
 	return b.work, b.isCut, b.work > b.workLimit
 }
 
-func (b *Builder) newFrame(handler *program.Program, signature uint32) frame {
-	return frame{program: handler, signature: signature, conditions: &b.Conditions[handler.ComponentPosition]}
+// newFrame returns the frame of a new activation, which is valid until the next one at that depth.
+func (b *Builder) newFrame(handler *program.Program, signature uint32, depth uint8) *frame {
+	b.frames[depth] = frame{program: handler, signature: signature, depth: depth, conditions: &b.Conditions[handler.ComponentPosition]}
+	return &b.frames[depth]
 }
 
 func mixSignature(parent uint32, messageType wire.TypeIndex, to deployment.ComponentIndex) uint32 {

@@ -127,11 +127,11 @@ func (b *Builder) predictReplyBias(f *frame, block []program.Instruction) logspa
 // an enclosing one. The cost therefore follows the probable iterations, not Instruction.MaxIterations.
 func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states []state) []state {
 	var result []state
-	body, outerExits := *f, b.loopExits
+	outerIteration, outerExits := f.iteration, b.loopExits
 	for iteration := 1; len(states) > 0; iteration++ {
-		body.iteration = f.iteration*7 + uint8(iteration-1)
+		f.iteration = outerIteration*7 + uint8(iteration-1)
 		firstLabel := int32(len(b.labels))
-		states, result = b.extractStates(b.executeBlock(&body, instruction.Branches[0], states), result, isStopped)
+		states, result = b.extractStates(b.executeBlock(f, instruction.Branches[0], states), result, isStopped)
 		if iteration >= instruction.MaxIterations {
 			break
 		}
@@ -148,7 +148,7 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 		b.releaseStates(states)
 		states = repeating
 	}
-	b.loopExits = outerExits
+	f.iteration, b.loopExits = outerIteration, outerExits
 	return b.mergeStates(b.concatenateStates(result, states))
 }
 

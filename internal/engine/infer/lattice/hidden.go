@@ -21,8 +21,8 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	}
 	targets := &f.program.Targets[instruction.Index]
 	label := f.newLabel(Transmit, instruction, receiver.Component)
-	callee := b.newFrame(receiver, label.Signature)
-	callee.call, callee.depth = instruction, f.depth+1
+	callee := b.newFrame(receiver, label.Signature, f.depth+1)
+	callee.call = instruction
 	callee.future = f.future | targets.Future
 	if instruction.FanoutAll {
 		callee.future |= program.ListStreams(targets.Hidden[slices.Index(targets.Hidden, receiver)+1:])
@@ -34,13 +34,13 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 		s.addScore(s.scoreDestination(&instruction.Destination, receiver.Component, len(targets.Remote)+len(targets.Hidden)))
 		s.assignDestination(&instruction.Destination, receiver.Component)
 		b.advanceState(s, assign.None, labelIndex)
-		b.enterActivation(s, &callee, mark)
+		b.enterActivation(s, callee, mark)
 	}
 	refused := b.refuseCall(instruction, states)
-	states = b.concatenateStates(refused, b.executeBlock(&callee, receiver.Body, states))
+	states = b.concatenateStates(refused, b.executeBlock(callee, receiver.Body, states))
 	for index := range states {
 		s := &states[index]
-		if label.Action = b.leaveActivation(s, &callee); label.Action != 0 {
+		if label.Action = b.leaveActivation(s, callee); label.Action != 0 {
 			b.advanceState(s, assign.None, b.addLabel(&label))
 		}
 	}

@@ -84,20 +84,20 @@ type Window struct {
 	// Unmatched holds the captured calls and events that were sent and belong to no stream.
 	Unmatched []*wire.Event
 
-	streams           []stream
-	failureStreams    []int      // that hold a failure message
-	activities        []activity // by activityKey.getIndex
-	iterations        map[iterationKey]delay.Ticks
-	faults            faultCounts
-	FaultScore        logspace.Score // the log factor by which faults are more frequent than in the profile
-	pauses            []pause
-	silences          []silence // of the host, then by component
-	hasWitnessedPause bool
-	calls             CallTable
-	times             []int64  // wire.Message.Time of each event
-	early             []int32  // replies whose estimated time precedes that of their call
-	lost              []int32  // outbound lost messages that may be calls or events
-	valueCounts       []uint16 // hash table without collision handling
+	streams                           []stream
+	failureStreams                    []int      // that hold a failure message
+	activities                        []activity // by activityKey.getIndex
+	iterations                        map[iterationKey]delay.Ticks
+	faults                            faultCounts
+	FaultScore                        logspace.Score // the log factor by which faults are more frequent than in the profile
+	pauses                            []pause
+	silences                          []silence // of the host, then by component
+	hasWitnessedPause, hasLossInFocus bool
+	calls                             CallTable
+	times                             []int64  // wire.Message.Time of each event
+	early                             []int32  // replies whose estimated time precedes that of their call
+	lost                              []int32  // outbound lost messages that may be calls or events
+	valueCounts                       []uint16 // hash table without collision handling
 }
 
 // Reset empties w, and prepares it for eventCount events.
@@ -247,7 +247,12 @@ func (w *Window) FindEvent(reference *wire.Ref) int32 {
 }
 
 // Finish completes the index. duration is the total time that the events cover.
-func (w *Window) Finish(duration delay.Ticks) {
+func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
+	w.FocusStart, w.FocusEnd = w.ToTicks(focus.Start), w.ToTicks(focus.End)
+	w.hasLossInFocus = slices.ContainsFunc(w.lost, func(index int32) bool {
+		lost := &w.Events[index]
+		return lost.Time+lost.Uncertainty >= w.FocusStart && lost.Time-lost.Uncertainty <= w.FocusEnd
+	})
 	for _, reply := range w.early {
 		if call := w.calls.Find(w.Events[reply].Source.Call); call != assign.None && w.Events[call].Partner == assign.None {
 			w.Events[reply].Partner, w.Events[call].Partner = call, reply
