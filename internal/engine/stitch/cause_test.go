@@ -287,3 +287,18 @@ func TestOriginWithoutSupportingPacketIsNotConfident(t *testing.T) {
 		}
 	}
 }
+
+func TestReplyThatTheNetworkLostIsNoPause(t *testing.T) {
+	f := newFixture()
+	f.model.Rules = []model.Rule{{Steps: []model.Step{{Operation: model.Call, Name: "rule", Timeout: 50e6}}}}
+	caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
+	call, reply := f.newMessage(alpha, beta, requestType), f.newMessage(beta, alpha, doneType)
+	reply.ID.Flow.Transport = wire.UDP
+	caller.addStep(0, call).TimedOut = true
+	caller.addStep(1, markRecovered(reply))
+	f.startRun(beta, call).addStep(0, reply)
+	result := f.expectTraces(t, "Request>alpha(Request>beta[timeout](Done>alpha[not_delivered missed by alpha]))")[0]
+	if links := result.Steps[1].Links; len(links) > 0 || result.Gaps[0].Reason != trace.NetworkLoss {
+		t.Errorf("links %+v and gaps %+v, expected only a loss in the network", links, result.Gaps)
+	}
+}

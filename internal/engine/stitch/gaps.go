@@ -14,8 +14,11 @@ func formatGapID(number int) string { return "g" + strconv.Itoa(number) }
 // getDelivery says whether an observed message reached its receiver. It is empty if it did. A message that
 // the receiver's tap lacks may have been lost by that tap or by the network; only a call that then failed
 // tells the two apart.
-func (s *Site) getDelivery(n *node) string {
-	if n.hasObservedEffect || !s.hasTap(n.to.host) || n.receiver != nil && !n.receiver.Event.DeliveryUnknown {
+func (t *tree) getDelivery(n *node) string {
+	if t.isLostReply(n) {
+		return trace.NotDelivered
+	}
+	if n.hasObservedEffect || !t.hasTap(n.to.host) || n.receiver != nil && !n.receiver.Event.DeliveryUnknown {
 		return ""
 	}
 	if _, captured := findCaptureTime(n.receiver, n.sender); captured {
@@ -29,6 +32,17 @@ func (s *Site) getDelivery(n *node) string {
 		return trace.NotDelivered
 	}
 	return trace.UnknownDelivery
+}
+
+// isLostReply reports whether n is a datagram that only its sender's tap holds, and whose call timed out although n
+// was sent in time.
+func (t *tree) isLostReply(n *node) bool {
+	call := n.parent
+	if call == nil || call.reply != n || n.receiver == nil || n.hasEffect || n.receiver.Event.Origin != wire.Recovered || n.receiver.Event.ID.Flow.Transport == wire.TCP {
+		return false
+	}
+	deadline := t.findDeadline(call)
+	return call.getView().TimedOut && deadline != noTime && n.times.Receive < deadline
 }
 
 // formatGaps returns a gap for each lost message, then one for each message that one tap missed.

@@ -27,7 +27,9 @@ func (t *tree) addStallLink(failure *node) {
 	var host participant
 	switch deadline := t.findDeadline(failure); {
 	case step.Outcome == trace.Timeout && failure.reply != nil && failure.reply.isObserved() && failure.reply.times.Receive < deadline && deadline != noTime:
-		found, host = t.findCallerStall(failure), failure.from
+		if failure.reply.step.Delivery == "" {
+			found, host = t.findCallerStall(failure), failure.from
+		}
 	case step.Outcome == trace.Timeout || step.Outcome == trace.Unanswered:
 		found, host = t.findCalleeStall(failure, deadline)
 	case failure.origin == failure && failure.sender != nil && failure.sender.Stall > 0 && len(failure.after) > 0:

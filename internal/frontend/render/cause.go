@@ -55,8 +55,14 @@ func describeOrigin(node *trace.Node) string {
 	description := describeMessage(trace.NewReference(node.Step))
 	if node.Step.Delivery == trace.NotDelivered {
 		description += "; the network did not deliver it"
+	} else if slices.ContainsFunc(node.Children, isUndeliveredReply) {
+		description += "; the network did not deliver its reply"
 	}
 	return description
+}
+
+func isUndeliveredReply(node *trace.Node) bool {
+	return node.Step != nil && node.Step.Kind == trace.KindReply && node.Step.Delivery == trace.NotDelivered
 }
 
 // printCause prints the origin of failure, what else it may be, and the path to it.
