@@ -1,11 +1,12 @@
 package catalog
 
 import (
-	"encoding/binary"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/placement"
 )
 
 // repeatedDetail is the timeline.Missing.Detail of Host.Repeated.
@@ -55,7 +56,8 @@ func (s *State) ListRepeated(name string, r timeline.Range) (missing []timeline.
 // hosts, nor on any change outside r. An absent host and one without an owner in r are equal.
 func (s *State) GetCoverageVersion(r timeline.Range, hosts ...string) (version uint64) {
 	for _, name := range hosts {
-		version += s.Hosts[name].hashCoverage(name, r)
+		host := s.Hosts[name]
+		version += host.hashCoverage(name, r)
 	}
 	if len(hosts) == 0 {
 		for name, host := range s.Hosts {
@@ -65,30 +67,33 @@ func (s *State) GetCoverageVersion(r timeline.Range, hosts ...string) (version u
 	return version
 }
 
-func (h Host) hashCoverage(name string, r timeline.Range) uint64 {
-	encoded := make([]byte, 0, 128)
-	appendRange := func(kind byte, part timeline.Range) {
-		encoded = binary.LittleEndian.AppendUint64(append(encoded, kind), uint64(part.Start))
-		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(part.End))
-	}
-	spans := h.ClipSpans(r)
-	if len(spans) == 0 {
+// hashCoverage allocates nothing unless time in r is expired or repeated, since every use of a derived record calls it.
+func (h *Host) hashCoverage(name string, r timeline.Range) uint64 {
+	first := sort.Search(len(h.Spans), func(i int) bool { return h.Spans[i].End > r.Start })
+	if first == len(h.Spans) || !h.Spans[first].Overlaps(r) {
 		return 0
 	}
-	for i, span := range spans {
+	hash := xxhash.Sum64String(name)
+	for spans := h.Spans[first:]; len(spans) > 0 && spans[0].Overlaps(r); {
+		span := spans[0]
 		// Settling splits a span without changing its owner.
-		if next := i + 1; next < len(spans) && spans[next].Start == span.End && spans[next].Epoch == span.Epoch {
-			spans[next].Start = span.Start
-			continue
+		for spans = spans[1:]; len(spans) > 0 && spans[0].Start == span.End && spans[0].Epoch == span.Epoch; spans = spans[1:] {
+			span.End = spans[0].End
 		}
-		appendRange('o', span.Range)
-		encoded = binary.LittleEndian.AppendUint64(encoded, span.Epoch)
+		hash = hashRange(hash, span.Epoch, span.Intersect(r))
 	}
-	for _, expired := range clipRanges(h.Expired, r) {
-		appendRange('e', expired)
+	for kind, ranges := range [...][]timeline.Range{h.Expired, h.Repeated} {
+		hash = placement.MixBits(hash + 1) // ends the previous list
+		for _, part := range clipRanges(ranges, r) {
+			hash = hashRange(hash, uint64(kind), part)
+		}
 	}
-	for _, repeated := range clipRanges(h.Repeated, r) {
-		appendRange('r', repeated)
+	return hash
+}
+
+func hashRange(hash, label uint64, r timeline.Range) uint64 {
+	for _, value := range [...]uint64{label, uint64(r.Start), uint64(r.End)} {
+		hash = placement.MixBits(hash ^ value)
 	}
-	return xxhash.Sum64(append(encoded, name...))
+	return hash
 }

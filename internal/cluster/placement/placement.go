@@ -42,10 +42,10 @@ func RankByHash(members []Member, hostHash uint64, slot timeline.Slot) []Member 
 		index, rankInZone int
 		score             uint64
 	}
-	key := mixBits(hostHash + uint64(slot))
+	key := MixBits(hostHash + uint64(slot))
 	candidates := make([]candidate, len(members))
 	for i, member := range members {
-		candidates[i] = candidate{index: i, score: mixBits(key ^ xxhash.Sum64String(member.ID))}
+		candidates[i] = candidate{index: i, score: MixBits(key ^ xxhash.Sum64String(member.ID))}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	zoneSizes := map[string]int{}
@@ -79,8 +79,8 @@ func Defer(ranked []Member, isDeferred func(Member) bool) []Member {
 	return append(preferred, deferred...)
 }
 
-// mixBits is the SplitMix64 finalizer.
-func mixBits(x uint64) uint64 {
+// MixBits is the SplitMix64 finalizer, a bijection in which each input bit affects every output bit.
+func MixBits(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31

@@ -15,7 +15,7 @@ const (
 	// maxQueueSize is the size of the unsent frames, in bytes, at which responses block and new calls fail.
 	maxQueueSize = 16 << 20
 	// maxSpareSize is the capacity, in bytes, above which a written buffer is not reused.
-	maxSpareSize = 1 << 20
+	maxSpareSize = 4 << 20
 )
 
 type batchingKey struct{}

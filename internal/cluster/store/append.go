@@ -16,7 +16,7 @@ var ErrFull = errors.New("disk is full")
 
 // group is the appends that share one write and one fsync. The first of them commits it.
 type group struct {
-	data    *[]byte
+	data    []byte
 	entries []Entry // with offsets into data
 
 	// These fields may be read once done is closed.
@@ -30,13 +30,12 @@ type groupQueue struct {
 	mutex sync.Mutex // guards the fields below, and the open group
 	open  *group     // nil if the next append starts a group
 	// freeBytes is the free space at the last check, less the groups since then. It saves a system call for each append.
-	freeBytes int64
+	freeBytes    int64
+	spareBuffers [][]byte // of committed groups
 
 	commitMutex sync.Mutex // held by the append that commits; guards committedAt
 	committedAt time.Time
 }
-
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Append stores records and returns their partition once they are durable. Concurrent calls share
 // a write and an fsync. It does not check for duplicates; lookups return a duplicated segment once.
@@ -73,12 +72,14 @@ func (s *Store) joinGroup(records []Record, size int64) (joined *group, isFirst 
 	}
 	q.freeBytes -= size
 	if isFirst {
-		q.open = &group{data: bufferPool.Get().(*[]byte), done: make(chan struct{})}
-		*q.open.data = (*q.open.data)[:0]
+		q.open = &group{done: make(chan struct{})}
+		if last := len(q.spareBuffers) - 1; last >= 0 {
+			q.open.data, q.spareBuffers = q.spareBuffers[last], q.spareBuffers[:last]
+		}
 	}
 	joined = q.open
-	*joined.data, joined.entries = encodeRecords(*joined.data, joined.entries, records)
-	if len(*joined.data) >= maxGroupSize {
+	joined.data, joined.entries = encodeRecords(joined.data, joined.entries, records)
+	if len(joined.data) >= maxGroupSize {
 		q.open = nil
 	}
 	return joined, isFirst
@@ -104,7 +105,7 @@ func (s *Store) commitGroup(g *group) {
 	q.closeGroup(g)
 	replaced := s.writeGroup(g)
 	q.commitMutex.Unlock()
-	bufferPool.Put(g.data)
+	q.reuseBuffer(g.data)
 	close(g.done)
 	if err := s.sealWriter(replaced); err != nil {
 		s.options.Logger.Error("cannot seal partition; its index stays in memory", "partition", replaced.partition.ID, "error", err)
@@ -122,6 +123,16 @@ func (q *groupQueue) closeGroup(g *group) {
 	defer q.mutex.Unlock()
 	if q.open == g {
 		q.open = nil
+	}
+}
+
+// reuseBuffer keeps a buffer for the group that fills and one for the group that commits. A sync.Pool would drop them in
+// garbage collections, and growing a new one costs page faults.
+func (q *groupQueue) reuseBuffer(data []byte) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.spareBuffers) < 2 && cap(data) <= 2*maxGroupSize {
+		q.spareBuffers = append(q.spareBuffers, data[:0])
 	}
 }
 
@@ -154,7 +165,7 @@ func (s *Store) writeToActive(g *group) (err error) {
 			return err
 		}
 	}
-	entries, err := s.writer.writeRecords(*g.data, g.entries)
+	entries, err := s.writer.writeRecords(g.data, g.entries)
 	if err == nil {
 		err = s.writer.syncFile()
 	}

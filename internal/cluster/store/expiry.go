@@ -116,8 +116,9 @@ func (s *Store) Delete(id PartitionID) error {
 		p.memory, s.manifestStale = nil, true
 	}
 	s.mutex.Unlock()
-	for _, name := range []string{id.dataName(), id.indexName()} {
-		if err := s.files.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, key := range []fileKey{{id, false}, {id, true}} {
+		s.openFiles.forgetFile(key)
+		if err := s.files.Remove(key.getName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -7,9 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"sort"
 	"syscall"
-
-	"kilntrace/internal/base/fileutil"
 )
 
 const (
@@ -45,7 +44,7 @@ func encodeIndex(entries []Entry) []byte {
 // readIndexEntries reads and verifies count entries from position.
 func readIndexEntries(file io.ReaderAt, position, count int) ([]Entry, error) {
 	data := make([]byte, count*indexEntrySize)
-	if _, err := file.ReadAt(data, int64(position)*indexEntrySize); errors.Is(err, syscall.EIO) {
+	if _, err := file.ReadAt(data, int64(position)*indexEntrySize); errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) {
 		return nil, ErrCorrupt
 	} else if err != nil {
 		return nil, err
@@ -64,50 +63,95 @@ func readIndexEntries(file io.ReaderAt, position, count int) ([]Entry, error) {
 	return entries, nil
 }
 
-// searchIndex returns the entries in keys of the index file name, which must hold entryCount entries.
-func searchIndex(files fileutil.FileSystem, name string, entryCount int, keys keyRange) ([]Entry, error) {
-	file, size, err := fileutil.OpenWithSize(files, name)
+// searchIndexFile returns the entries in keys of a partition's index file, which must hold entryCount entries.
+func (s *Store) searchIndexFile(id PartitionID, entryCount int, keys keyRange) ([]Entry, error) {
+	key := fileKey{id, true}
+	file, err := s.openFiles.acquireFile(s.files, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrCorrupt
 	} else if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	if size != int64(entryCount)*indexEntrySize {
+	defer file.release()
+	entries, err := searchIndex(file, entryCount, keys)
+	if errors.Is(err, ErrCorrupt) { // the file may have been replaced since it was opened
+		s.openFiles.forgetFile(key)
+	}
+	return entries, err
+}
+
+func searchIndex(file *openFile, entryCount int, keys keyRange) ([]Entry, error) {
+	if file.size != int64(entryCount)*indexEntrySize {
 		return nil, ErrCorrupt
 	}
-	position, end := 0, entryCount
-	for end-position > searchBlockEntries {
-		middle := (position + end) / 2
-		probe, err := readIndexEntries(file, middle, 1)
-		if err != nil {
-			return nil, err
-		}
-		if makeIndexKey(probe[0].Key).compare(keys.first) < 0 {
-			position = middle + 1
-		} else {
-			end = middle
-		}
+	position, err := findBlock(file, entryCount, keys.first)
+	if err != nil {
+		return nil, err
 	}
 	var entries []Entry
-	for blockSize := searchBlockEntries; position < entryCount; blockSize = min(2*blockSize, maxBlockEntries) {
-		block, err := readIndexEntries(file, position, min(blockSize, entryCount-position))
+	for blockSize := searchBlockEntries; position < entryCount; {
+		var block []Entry
+		if count := min(blockSize, entryCount-position); keys.first == keys.last {
+			block, err = file.readCachedEntries(position, count)
+		} else {
+			block, err = readIndexEntries(file, position, count)
+			blockSize = min(2*blockSize, maxBlockEntries)
+		}
 		if err != nil {
 			return nil, err
 		}
-		for _, entry := range block {
-			if key := makeIndexKey(entry.Key); key.compare(keys.last) > 0 {
-				return entries, nil
-			} else if key.compare(keys.first) >= 0 {
-				entries = append(entries, entry)
-			}
+		first := sort.Search(len(block), func(i int) bool { return makeIndexKey(block[i].Key).compare(keys.first) >= 0 })
+		end := sort.Search(len(block), func(i int) bool { return makeIndexKey(block[i].Key).compare(keys.last) > 0 })
+		entries = append(entries, block[first:end]...)
+		if end < len(block) {
+			break
 		}
 		position += len(block)
 	}
 	return entries, nil
 }
 
-// memoryIndex is the index of a partition that has no index file yet.
+// findBlock returns the position of the last block of searchBlockEntries that starts before key, or 0.
+func findBlock(file *openFile, entryCount int, key indexKey) (position int, err error) {
+	low, high := 0, (entryCount+searchBlockEntries-1)/searchBlockEntries
+	for high-low > 1 {
+		middle := (low + high) / 2
+		probe, err := file.readCachedEntries(middle*searchBlockEntries, 1)
+		if err != nil {
+			return 0, err
+		}
+		if makeIndexKey(probe[0].Key).compare(key) < 0 {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low * searchBlockEntries, nil
+}
+
+// readCachedEntries is readIndexEntries, with the results kept while the file is open. The lookups of one query are
+// neighbours in the index, so most then need no system call. Callers must not modify the result.
+func (f *openFile) readCachedEntries(position, count int) ([]Entry, error) {
+	f.mutex.RLock()
+	cached := f.entries[position]
+	f.mutex.RUnlock()
+	if len(cached) >= count {
+		return cached[:count], nil
+	}
+	entries, err := readIndexEntries(f, position, count)
+	if err != nil {
+		return nil, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.entries == nil {
+		f.entries = map[int][]Entry{}
+	}
+	f.entries[position] = entries
+	return entries, nil
+}
+
+// memoryIndex is the index of a partition that has no index file yet, or was sealed last.
 type memoryIndex map[indexKey][]Entry
 
 func (m memoryIndex) add(entries []Entry) {

@@ -226,5 +226,5 @@ func (s *Store) searchIndexOf(p *partition, keys keyRange) ([]Entry, error) {
 		return p.memory.search(keys), nil
 	}
 	s.mutex.RUnlock()
-	return searchIndex(s.files, p.ID.indexName(), entryCount, keys)
+	return s.searchIndexFile(p.ID, entryCount, keys)
 }

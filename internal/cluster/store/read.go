@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"kilntrace/internal/base/fileutil"
 	"kilntrace/internal/base/timeline"
 )
 
@@ -19,20 +18,8 @@ const (
 // corrupt; later lookups omit the corrupt ones too, so that repair replaces them.
 func (s *Store) Read(entries []Entry) ([]Record, error) {
 	records := make([]Record, 0, len(entries))
-	files := map[PartitionID]fileutil.File{}
 	for _, entry := range entries {
-		var record Record
-		var err error
-		file := files[entry.Partition]
-		if file == nil {
-			if file, err = s.files.Open(entry.Partition.dataName()); err == nil {
-				files[entry.Partition] = file
-				defer file.Close()
-			}
-		}
-		if err == nil {
-			record, err = readRecord(file, entry.offset, entry.Size)
-		}
+		record, err := s.readEntry(entry)
 		switch {
 		case err == nil && record.Descriptor == entry.Descriptor:
 			records = append(records, record)
@@ -50,6 +37,15 @@ func (s *Store) Read(entries []Entry) ([]Record, error) {
 		}
 	}
 	return records, nil
+}
+
+func (s *Store) readEntry(entry Entry) (Record, error) {
+	file, err := s.openFiles.acquireFile(s.files, fileKey{partition: entry.Partition})
+	if err != nil {
+		return Record{}, err
+	}
+	defer file.release()
+	return readRecord(file, entry.offset, entry.Size)
 }
 
 // ReadSelected returns the records of the entries that selectEntries picks from the result of Lookup. It looks again

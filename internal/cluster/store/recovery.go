@@ -134,12 +134,17 @@ func (s *Store) rebuildIndex(p *partition) error {
 	s.mutex.Lock()
 	s.corruptCount.Add(int64(max(0, p.EntryCount-len(p.CorruptOffsets)-len(entries))))
 	s.segmentCount -= int64(p.EntryCount)
-	p.EntryCount, p.CorruptOffsets, p.memory = 0, nil, memoryIndex{}
+	p.EntryCount, p.CorruptOffsets = 0, nil
+	p.memory, p.isUnindexed = memoryIndex{}, true
 	s.addEntries(p, entries)
 	s.mutex.Unlock()
 	if err := s.writeIndex(p); err != nil { // a full disk must not prevent reads
 		s.options.Logger.Error("cannot write index; it stays in memory", "partition", p.ID, "error", err)
+		return nil
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p.memory = nil
 	return nil
 }
 
@@ -176,7 +181,7 @@ func (s *Store) takeManifest() (content manifest, stale bool) {
 	content.Watermarks = maps.Clone(s.watermarks)
 	for _, p := range s.partitions {
 		content.NextID = max(content.NextID, p.ID+1)
-		if p.memory == nil {
+		if !p.isUnindexed {
 			summary := *p
 			summary.Masks, summary.CorruptOffsets = slices.Clone(p.Masks), maps.Clone(p.CorruptOffsets)
 			content.Partitions = append(content.Partitions, summary)

@@ -48,7 +48,8 @@ type partition struct {
 	SealedAt       int64           // Unix nanoseconds, no earlier than the last append; 0 until ListExpired sets it
 	CorruptOffsets map[uint32]bool // records that lookups omit
 
-	memory memoryIndex // nil once the index file is written
+	memory      memoryIndex // nil once the index file is written and another partition has been sealed
+	isUnindexed bool        // its index file is not written yet
 }
 
 // EpochKey identifies an epoch of a host.
@@ -92,8 +93,10 @@ type Store struct {
 	storedBytes   int64
 	segmentCount  int64
 	manifestStale bool
+	lastSealed    *partition // keeps its memory index, since live data is read within seconds
 
 	corruptCount atomic.Int64
+	openFiles    openFiles
 }
 
 // addEntries accounts for durable entries of p. The caller holds s.mutex.

@@ -90,7 +90,7 @@ func (s *Store) createWriter() (*writer, error) {
 		file.Close()
 		return nil, err
 	}
-	p := &partition{ID: s.nextID, memory: memoryIndex{}}
+	p := &partition{ID: s.nextID, memory: memoryIndex{}, isUnindexed: true}
 	s.nextID++
 	s.mutex.Lock()
 	s.partitions[p.ID] = p
@@ -117,16 +117,26 @@ func (s *Store) sealWriter(w *writer) error {
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	return errors.Join(w.file.Close(), s.writeIndex(w.partition))
-}
-
-// writeIndex moves the index of p from memory to its file. The caller holds s.maintenanceMutex.
-func (s *Store) writeIndex(p *partition) error {
-	if err := fileutil.WriteFile(s.files, p.ID.indexName(), encodeIndex(p.memory.search(allKeys))); err != nil {
+	if err := errors.Join(w.file.Close(), s.writeIndex(w.partition)); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	p.memory, s.manifestStale = nil, true
+	if previous := s.lastSealed; previous != nil && !previous.isUnindexed {
+		previous.memory = nil
+	}
+	s.lastSealed = w.partition
+	return nil
+}
+
+// writeIndex writes the memory index of p to its file. The caller holds s.maintenanceMutex.
+func (s *Store) writeIndex(p *partition) error {
+	if err := fileutil.WriteFile(s.files, p.ID.indexName(), encodeIndex(p.memory.search(allKeys))); err != nil {
+		return err
+	}
+	s.openFiles.forgetFile(fileKey{p.ID, true})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p.isUnindexed, s.manifestStale = false, true
 	return nil
 }
