@@ -102,9 +102,11 @@ type PacketReader func(tile timeline.Tile) *Packets
 type workspace struct {
 	eventList
 	history
-	extents [2][]extent // of the framed TCP messages of the current connection, by Direction
-	streams [2]stream
-	joined  []byte // see joinMessage
+	extents   [2][]extent // of the framed TCP messages of the current connection, by Direction
+	streams   [2]stream
+	exchanges httpExchanges
+	matcher   protocol.RequestMatcher
+	joined    []byte // see joinMessage
 }
 
 // connectionDecoder is the input and output of a codec for one connection in one tile.

@@ -78,7 +78,7 @@ func (h *history) listIncarnations(connection *Connection) []incarnation {
 	if h.soleIncarnations[index].summarizeSole(connection) {
 		return h.soleIncarnations[index : index+1]
 	}
-	return splitIncarnations(connection)
+	return splitIncarnations(h.soleIncarnations[index:index:index+1], connection)
 }
 
 // getConnection returns the packets of the tile at offset from the current one.

@@ -39,7 +39,7 @@ type httpConnection struct {
 }
 
 func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
-	c := httpConnection{connectionDecoder: decoder, protocol: h.Protocol}
+	c := httpConnection{connectionDecoder: decoder, httpExchanges: &decoder.exchanges, protocol: h.Protocol}
 	first, hasPayload := -1, false
 	for direction := range directionCount {
 		if lowest, _, found := findLowestSequence(c.getSegments(0, direction)); found {
@@ -93,7 +93,7 @@ func (c *httpConnection) findRoles() {
 func (c *httpConnection) assembleMessages(first, last int) {
 	toClient := c.toServer.Reverse()
 	requestStream := c.assembleStream(c.toServer, c.findBase(c.toServer), first, last)
-	c.httpExchanges = newHTTPExchanges(requestStream, c.assembleStream(toClient, c.findBase(toClient), first, last))
+	c.frameStreams(requestStream, c.assembleStream(toClient, c.findBase(toClient), first, last))
 	c.opening, c.isOpened = c.findSegment(c.toServer, first, 0, (*Segment).isOpening)
 	for direction := range directionCount {
 		c.extents[direction] = c.extents[direction][:0]
@@ -178,8 +178,8 @@ func (c *httpConnection) addRequests() {
 		request := &c.requests[i]
 		if when, isCurrent := c.describeHead(c.requestStream, request); isCurrent {
 			c.tap.countUnit("HTTP requests")
-			described, texts := c.protocol.MatchRequest(string(request.method), string(request.target))
-			c.addMessage(request, request, described, texts, when)
+			described := c.matcher.MatchRequest(c.protocol, request.method, string(request.target))
+			c.addMessage(request, request, described, c.matcher.Fields, when)
 		}
 	}
 	c.countUndecoded(c.toServer)
@@ -241,7 +241,7 @@ func (c *httpConnection) getCallID(request *httpMessage) uint64 {
 }
 
 // addMessage adds request or a response to it. request and described are nil if they are unknown.
-func (c *httpConnection) addMessage(message, request *httpMessage, described *protocol.Message, texts map[string]string, when arrival) {
+func (c *httpConnection) addMessage(message, request *httpMessage, described *protocol.Message, texts []protocol.FieldText, when arrival) {
 	if c.site != nil && c.callee == deployment.UnknownComponent {
 		c.tap.UnknownComponentCount++
 		return
@@ -260,11 +260,14 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 		return
 	}
 	values := c.allocateFields(described)
-	for _, field := range described.Fields {
-		if text, found := texts[field.Name]; found {
-			values[field.Index] = newTextValue(text)
-		} else if text, found := message.findHeader(field.Header); found && field.Header != "" {
-			values[field.Index] = newTextValue(string(text))
+	for _, text := range texts {
+		values[text.Index] = newTextValue(text.Text)
+	}
+	for i := range described.Fields {
+		if field := &described.Fields[i]; field.Header != "" {
+			if text, found := message.findHeader(field.Header); found {
+				values[field.Index] = newTextValue(string(text))
+			}
 		}
 	}
 	c.setType(event, described, values)

@@ -2,7 +2,6 @@ package decode
 
 import (
 	"bytes"
-	"iter"
 	"math"
 	"regexp"
 	"strconv"
@@ -38,35 +37,50 @@ func (m *httpMessage) isInterim() bool {
 	return m.status/100 == 1 && m.status != statusSwitchingProtocols || m.isUnsolicited
 }
 
-// iterateHeaders yields the values of the header fields with name.
-func (m *httpMessage) iterateHeaders(name string) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for line := range bytes.Lines(m.header) {
-			isMatch := len(line) > len(name) && line[len(name)] == ':' && bytes.EqualFold(line[:len(name)], []byte(name))
-			if isMatch && !yield(bytes.TrimSpace(line[len(name)+1:])) {
-				return
-			}
-		}
-	}
-}
-
-// findHeader returns the value of the first header field with name.
-func (m *httpMessage) findHeader(name string) (value []byte, found bool) {
-	for value := range m.iterateHeaders(name) {
-		return value, true
+// cutHeaderValue returns the value of line if it is a header field with name.
+func cutHeaderValue(line []byte, name string) (value []byte, found bool) {
+	if len(line) > len(name) && line[len(name)] == ':' && bytes.EqualFold(line[:len(name)], []byte(name)) {
+		return bytes.TrimSpace(line[len(name)+1:]), true
 	}
 	return nil, false
 }
 
-// findTransferCoding returns the last of the transfer codings, which may be on several lines, or nil.
-func (m *httpMessage) findTransferCoding() (coding []byte) {
-	for value := range m.iterateHeaders("Transfer-Encoding") {
-		value = bytes.TrimRight(value, ", \t")
-		if len(value) > 0 {
-			coding = bytes.TrimSpace(value[bytes.LastIndexByte(value, ',')+1:])
+// findHeader returns the value of the first header field with name.
+func (m *httpMessage) findHeader(name string) (value []byte, found bool) {
+	for line := range bytes.Lines(m.header) {
+		if value, found := cutHeaderValue(line, name); found {
+			return value, true
 		}
 	}
-	return coding
+	return nil, false
+}
+
+// bodyHeaders holds the header fields that delimit the body of a message.
+type bodyHeaders struct {
+	length         []byte // the value of the first Content-Length
+	coding         []byte // the last of the transfer codings, which may be on several lines
+	hasLength      bool
+	hasExpectation bool
+}
+
+// addLine updates h from one line of a header, which must not be empty.
+func (h *bodyHeaders) addLine(line []byte) {
+	const lowerCaseBit = 0x20
+	switch line[0] | lowerCaseBit {
+	case 'c':
+		if value, found := cutHeaderValue(line, "Content-Length"); found && !h.hasLength {
+			h.length, _, _ = bytes.Cut(value, []byte(",")) // a proxy may join equal fields
+			h.hasLength = true
+		}
+	case 't':
+		value, _ := cutHeaderValue(line, "Transfer-Encoding")
+		if codings := bytes.TrimRight(value, ", \t"); len(codings) > 0 {
+			h.coding = bytes.TrimSpace(codings[bytes.LastIndexByte(codings, ',')+1:])
+		}
+	case 'e':
+		_, found := cutHeaderValue(line, "Expect")
+		h.hasExpectation = h.hasExpectation || found
+	}
 }
 
 var (
@@ -79,7 +93,11 @@ var (
 // holds no whole line.
 func cutLine(data []byte) (line []byte, size int) {
 	size = bytes.IndexByte(data[:min(len(data), MaxHTTPHeadSize)], '\n') + 1
-	return bytes.TrimRight(data[:size], "\r\n"), size
+	line = data[:max(0, size-1)]
+	for len(line) > 0 && line[len(line)-1] == '\r' {
+		line = line[:len(line)-1]
+	}
+	return line, size
 }
 
 func (m *httpMessage) parseStatusLine(line []byte) bool {
@@ -101,44 +119,60 @@ func (m *httpMessage) parseRequestLine(line []byte) bool {
 	return !bytes.ContainsFunc(m.method, func(r rune) bool { return (r < 'A' || r > 'Z') && r != '-' && r != '_' })
 }
 
-// parseHTTPHead parses the start line and the header of a message at position.
-func parseHTTPHead(s *stream, position int, isRequest bool) (m httpMessage, found bool) {
+// parseStartLine parses the first line of data, and returns its size, or 0 if it is no start line.
+func (m *httpMessage) parseStartLine(data []byte, isRequest bool) (size int) {
+	if !isRequest && !bytes.HasPrefix(data, httpVersion) { // spares the search for the end of a long line
+		return 0
+	}
+	line, size := cutLine(data)
+	if isRequest && m.parseRequestLine(line) || !isRequest && m.parseStatusLine(line) {
+		return size
+	}
+	return 0
+}
+
+// parseHead parses the start line and the header of a message at position.
+func (m *httpMessage) parseHead(s *stream, position int, isRequest bool) (headers bodyHeaders, found bool) {
 	data := s.getBytes(position)
 	data = data[:min(len(data), MaxHTTPHeadSize)]
-	line, headerStart := cutLine(data)
-	if !(isRequest && m.parseRequestLine(line) || !isRequest && m.parseStatusLine(line)) {
-		return m, false
+	headerStart := m.parseStartLine(data, isRequest)
+	if headerStart == 0 {
+		return headers, false
 	}
 	headSize := headerStart
-	for size := headerStart; size > 0 && !m.hasEnd; headSize += size {
-		line, size = cutLine(data[headSize:])
-		m.hasEnd = size > 0 && len(line) == 0
+	for {
+		line, size := cutLine(data[headSize:])
+		headSize += size
+		if len(line) == 0 {
+			m.hasEnd = size > 0
+			break
+		}
+		headers.addLine(line)
 	}
-	m.header, m.headEnd, m.extent = data[headerStart:headSize], position+headSize, extent{position, position + headSize}
-	return m, true
+	m.header = data[headerStart:headSize]
+	m.headEnd, m.extent = position+headSize, extent{position, position + headSize}
+	return headers, true
 }
 
 // skipBody extends m, whose header is whole, over its body. hasHeadRequest is set if m is a response and the
 // stream of the requests holds a HEAD.
-func (m *httpMessage) skipBody(s *stream, hasHeadRequest bool) {
+func (m *httpMessage) skipBody(s *stream, headers *bodyHeaders, hasHeadRequest bool) {
 	if m.status == statusSwitchingProtocols { // another protocol follows
 		m.end = s.pieces[len(s.pieces)-1].end
 		return
 	}
-	if m.isInterim() || m.status == statusNoContent || m.status == statusNotModified || m.omitsBody(s, hasHeadRequest) {
+	if m.isInterim() || m.status == statusNoContent || m.status == statusNotModified || m.omitsBody(s, headers, hasHeadRequest) {
 		return
 	}
 	if hasHeadRequest && len(s.getBytes(m.end)) == 0 {
 		m.hasEnd = false
 		return
 	}
-	lengthText, hasLength := m.findHeader("Content-Length")
-	switch coding := m.findTransferCoding(); {
+	switch coding := headers.coding; {
 	case bytes.EqualFold(coding, []byte("chunked")):
 		m.hasEnd = m.skipChunks(s)
-	case hasLength && (coding == nil || m.status == 0 || bytes.EqualFold(coding, []byte("identity"))):
-		lengthText, _, _ = bytes.Cut(lengthText, []byte(",")) // a proxy may join equal fields
-		length, err := strconv.ParseUint(string(bytes.TrimSpace(lengthText)), 10, 48)
+	case headers.hasLength && (coding == nil || m.status == 0 || bytes.EqualFold(coding, []byte("identity"))):
+		length, err := strconv.ParseUint(string(bytes.TrimSpace(headers.length)), 10, 48)
 		m.hasEnd = err == nil
 		if m.hasEnd {
 			m.end += int(length)
@@ -151,12 +185,9 @@ func (m *httpMessage) skipBody(s *stream, hasHeadRequest bool) {
 // omitsBody reports whether the next message follows the header of m, whatever body that announces. It does
 // after a response to HEAD, and after a request whose expectation the server refused. The message of the
 // other direction may lie in a tile that was not read, but it shows in the acknowledgements.
-func (m *httpMessage) omitsBody(s *stream, hasHeadRequest bool) bool {
+func (m *httpMessage) omitsBody(s *stream, headers *bodyHeaders, hasHeadRequest bool) bool {
 	isRequest := m.status == 0
-	if _, hasExpectation := m.findHeader("Expect"); isRequest && !hasExpectation {
-		return false
-	}
-	if _, isFollowed := parseHTTPHead(s, m.end, isRequest); !isFollowed {
+	if isRequest && !headers.hasExpectation || new(httpMessage).parseStartLine(s.getBytes(m.end), isRequest) == 0 {
 		return false
 	}
 	own, next := s.pieces[s.findPiece(m.start)].segment, s.pieces[s.findPiece(m.end)].segment
@@ -232,8 +263,8 @@ func findStatusLine(line []byte) int {
 	}
 }
 
-// frameHTTP returns the requests or the responses whose start lines s holds.
-func frameHTTP(s *stream, isRequest, hasHeadRequest bool) (messages []httpMessage) {
+// frameHTTP appends the requests or the responses whose start lines s holds to messages, which is empty.
+func frameHTTP(messages []httpMessage, s *stream, isRequest, hasHeadRequest bool) []httpMessage {
 	for position, found := s.findCaptured(math.MinInt32); found; position, found = s.findCaptured(position) {
 		if data := s.getBytes(position); data[0] == '\r' || data[0] == '\n' { // RFC 9112, section 2.2
 			position++
@@ -242,13 +273,14 @@ func frameHTTP(s *stream, isRequest, hasHeadRequest bool) (messages []httpMessag
 			}
 			continue
 		}
-		message, isMessage := parseHTTPHead(s, position, isRequest)
+		var message httpMessage
+		headers, isMessage := message.parseHead(s, position, isRequest)
 		if !isMessage {
 			position += findHTTPStart(s.getBytes(position), isRequest)
 			continue
 		}
 		if message.hasEnd {
-			message.skipBody(s, hasHeadRequest)
+			message.skipBody(s, &headers, hasHeadRequest)
 		}
 		messages, position = append(messages, message), message.end
 	}

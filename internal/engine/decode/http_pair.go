@@ -20,15 +20,15 @@ type httpExchanges struct {
 	slotOfResponse                []int         // unused for an interim response
 }
 
-func newHTTPExchanges(requestStream, responseStream *stream) *httpExchanges {
-	x := &httpExchanges{requestStream: requestStream, responseStream: responseStream}
-	x.requests = frameHTTP(requestStream, true, false)
+// frameStreams replaces the content of x, whose buffers it reuses.
+func (x *httpExchanges) frameStreams(requestStream, responseStream *stream) {
+	x.requestStream, x.responseStream = requestStream, responseStream
+	x.requests = frameHTTP(x.requests[:0], requestStream, true, false)
 	hasHeadRequest := slices.ContainsFunc(x.requests, func(m httpMessage) bool { return string(m.method) == "HEAD" })
-	x.responses = frameHTTP(responseStream, false, hasHeadRequest)
+	x.responses = frameHTTP(x.responses[:0], responseStream, false, hasHeadRequest)
 	x.markIdleTimeout()
 	x.listSlots()
 	x.pairResponses()
-	return x
 }
 
 // markIdleTimeout marks a last response with status 408 that acknowledges nothing new.
@@ -57,7 +57,7 @@ func (s *stream) getAcknowledged(position int, other *stream) int {
 }
 
 func (x *httpExchanges) listSlots() {
-	x.slots = []requestSlot{{start: math.MinInt}}
+	x.slots = append(x.slots[:0], requestSlot{start: math.MinInt})
 	for i := range x.requests {
 		request := &x.requests[i]
 		x.slots = append(x.slots, requestSlot{request.start, request})
@@ -77,7 +77,7 @@ func (x *httpExchanges) listSlots() {
 //   - if no response is missing before it, it answers at most the request after that of the previous one;
 //   - it answers at most the first request that acknowledges everything before it.
 func (x *httpExchanges) pairResponses() {
-	x.slotOfResponse = make([]int, len(x.responses))
+	x.slotOfResponse = append(x.slotOfResponse[:0], make([]int, len(x.responses))...)
 	limit := len(x.slots)
 	for i, response := range slices.Backward(x.responses) {
 		if response.isInterim() {

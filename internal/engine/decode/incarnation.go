@@ -197,7 +197,8 @@ func (n *incarnation) summarizeSole(connection *Connection) bool {
 }
 
 // splitIncarnations returns the incarnations of a TCP connection, in the order of their first segments.
-func splitIncarnations(connection *Connection) (incarnations []incarnation) {
+// It appends them to incarnations, which is empty.
+func splitIncarnations(incarnations []incarnation, connection *Connection) []incarnation {
 	var counts [2]int // of the segments visited
 	for direction, segment := range connection.iterateSegments() {
 		index := findPredecessor(incarnations, direction, segment)

@@ -7,48 +7,79 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
+// FieldText is the value of a path or query field of a request.
+type FieldText struct {
+	Name  string
+	Index int // into wire.Type.Fields
+	Text  string
+}
+
+// RequestMatcher matches request lines, and reuses its buffers. The zero value is ready for use.
+type RequestMatcher struct {
+	// Fields holds the values of the latest match.
+	Fields []FieldText
+
+	segments []string
+}
+
 // MatchRequest returns the first call of an http1 protocol that matches a request line, or nil, and the
 // values of its path and query fields by name. target is percent-encoded, and may be an absolute URL.
 func (p *Protocol) MatchRequest(method, target string) (*Message, map[string]string) {
+	var matcher RequestMatcher
+	message := matcher.MatchRequest(p, []byte(method), target)
+	if message == nil {
+		return nil, nil
+	}
+	values := map[string]string{}
+	for _, field := range matcher.Fields {
+		values[field.Name] = field.Text
+	}
+	return message, values
+}
+
+// MatchRequest is Protocol.MatchRequest, with the values in m.Fields.
+func (m *RequestMatcher) MatchRequest(p *Protocol, method []byte, target string) *Message {
 	path, rawQuery, _ := strings.Cut(target, "?")
 	if _, authority, isAbsolute := strings.Cut(path, "://"); isAbsolute && !strings.HasPrefix(path, "/") {
 		_, path, _ = strings.Cut(authority, "/")
 		path = "/" + path
 	}
-	segments := strings.Split(path, "/")
-	for i, segment := range segments {
+	m.segments = m.segments[:0]
+	for segment := range strings.SplitSeq(path, "/") {
 		if decoded, err := url.PathUnescape(segment); err == nil {
-			segments[i] = decoded
+			segment = decoded
 		}
+		m.segments = append(m.segments, segment)
 	}
-	values := map[string]string{}
 	for i := range p.Messages {
 		message := &p.Messages[i]
-		clear(values)
-		if p.Codec == HTTP1 && message.Kind == wire.KindCall && (message.Method == "" || message.Method == method) && matchPath(message.Path, segments, values) {
-			addQueryValues(message, rawQuery, values)
-			return message, values
+		m.Fields = m.Fields[:0]
+		if p.Codec == HTTP1 && message.Kind == wire.KindCall && (message.Method == "" || message.Method == string(method)) && m.matchPath(message) {
+			m.addQueryValues(message, rawQuery)
+			return message
 		}
 	}
-	return nil, nil
+	m.Fields = m.Fields[:0]
+	return nil
 }
 
-// matchPath reports whether segments match pattern, and adds the values of its parameters to values.
-// The empty pattern matches every path.
-func matchPath(pattern string, segments []string, values map[string]string) bool {
-	if pattern == "" {
+// matchPath reports whether m.segments match the path of message, and adds the values of its parameters.
+// The empty path matches every request.
+func (m *RequestMatcher) matchPath(message *Message) bool {
+	if message.Path == "" {
 		return true
 	}
-	for expected := range strings.SplitSeq(pattern, "/") {
+	segments := m.segments
+	for expected := range strings.SplitSeq(message.Path, "/") {
 		name, isRemainder, isParameter := parsePathParameter(expected)
 		switch {
 		case len(segments) == 0:
 			return false
 		case isRemainder:
-			values[name] = strings.Join(segments, "/")
+			m.addField(message, name, strings.Join(segments, "/"))
 			return true
 		case isParameter && segments[0] != "":
-			values[name] = segments[0]
+			m.addField(message, name, segments[0])
 		case expected != segments[0]:
 			return false
 		}
@@ -57,14 +88,23 @@ func matchPath(pattern string, segments []string, values map[string]string) bool
 	return len(segments) == 0
 }
 
-func addQueryValues(message *Message, rawQuery string, values map[string]string) {
-	if rawQuery == "" {
-		return
+func (m *RequestMatcher) addField(message *Message, name, text string) {
+	for i := range message.Fields {
+		if message.Fields[i].Name == name {
+			m.Fields = append(m.Fields, FieldText{name, message.Fields[i].Index, text})
+		}
 	}
-	query, _ := url.ParseQuery(rawQuery) // the well-formed parameters remain
-	for _, field := range message.Fields {
+}
+
+func (m *RequestMatcher) addQueryValues(message *Message, rawQuery string) {
+	var query url.Values
+	for i := 0; i < len(message.Fields) && rawQuery != ""; i++ {
+		field := &message.Fields[i]
+		if field.Query != "" && query == nil {
+			query, _ = url.ParseQuery(rawQuery) // the well-formed parameters remain
+		}
 		if field.Query != "" && query.Has(field.Query) {
-			values[field.Name] = query.Get(field.Query)
+			m.addField(message, field.Name, query.Get(field.Query))
 		}
 	}
 }

@@ -16,15 +16,17 @@ func NewNumberValue(number uint64) Value { return Value{Number: number, Present:
 // canonical decimal, so a number keeps its identity when it is copied into a URL or a string field.
 func NewTextValue(text string) Value {
 	value := Value{Text: text, Present: true}
-	if unsigned, err := strconv.ParseUint(text, 10, 64); err == nil && strconv.FormatUint(unsigned, 10) == text {
-		value.Number = unsigned
-	} else if signed, err := strconv.ParseInt(text, 10, 64); err == nil && strconv.FormatInt(signed, 10) == text {
-		value.Number = uint64(signed)
-	} else {
-		hash := fnv.New64a()
-		hash.Write([]byte(text))
-		value.Number = hash.Sum64()
+	digits := strings.TrimPrefix(text, "-")
+	if text == "0" || digits != "" && digits[0] >= '1' && digits[0] <= '9' {
+		var isInteger bool
+		value.Number, isInteger = ParseInteger(text)
+		if isInteger {
+			return value
+		}
 	}
+	hash := fnv.New64a()
+	hash.Write([]byte(text))
+	value.Number = hash.Sum64()
 	return value
 }
 
