@@ -13,7 +13,7 @@ import (
 // spreading a task costs processor time.
 func CountIdleCores(ctx context.Context) int {
 	current := findTask(ctx)
-	if current == nil || current.priority != SmallQuery && current.priority != LargeQuery {
+	if current == nil || !current.priority.IsQuery() {
 		return 0
 	}
 	s := current.scheduler

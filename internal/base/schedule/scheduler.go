@@ -34,6 +34,9 @@ func (p Priority) String() string {
 	return [...]string{"peer_read", "small_query", "overdue", "large_query", "delta", "decisions", "backlog"}[p]
 }
 
+// IsQuery reports whether a user waits for the tasks of p.
+func (p Priority) IsQuery() bool { return p == SmallQuery || p == LargeQuery }
+
 func (p Priority) isUrgent() bool { return p <= SmallQuery }
 
 // maxStarvation is how long a class without a running task waits before it precedes all others, once.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,11 +31,7 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 	addCounter("cache_misses_total", "Derived tiles computed.", func() uint64 { return resources.CacheStatistics().MissCount })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Size of the cached derived tiles."},
 		func() float64 { return float64(resources.CacheStatistics().Size) })
-	presolved := promauto.With(prometheus.WrapRegistererWithPrefix("kilntrace_presolve_", registerer))
-	presolved.NewCounterFunc(prometheus.CounterOpts{Name: "hits_total", Help: "Solutions that queries have taken from decisions."},
-		func() float64 { return float64(resources.DecodedTileCount.Load()) })
-	presolved.NewCounterFunc(prometheus.CounterOpts{Name: "misses_total", Help: "Tiles that were solved for queries."},
-		func() float64 { return float64(resources.SolvedTileCount.Load()) })
+	registerPresolveMetrics(registerer, resources)
 	registerSchedulerMetrics(registerer, resources.Scheduler)
 	m := &metrics{
 		defects: factory.NewCounterVec(prometheus.CounterOpts{
@@ -57,6 +54,17 @@ const (
 	violationDefect = "violation"
 	panicDefect     = "panic"
 )
+
+func registerPresolveMetrics(registerer prometheus.Registerer, resources *query.Resources) {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("kilntrace_presolve_", registerer))
+	addCounter := func(name, help string, counter *atomic.Uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(counter.Load()) })
+	}
+	addCounter("hits_total", "Solutions that queries have taken from decisions.", &resources.DecodedTileCount)
+	addCounter("misses_total", "Tiles that were solved for queries.", &resources.SolvedTileCount)
+	addCounter("checked_messages_total", "Captured calls and events of the solved tiles.", &resources.CheckedMessageCount)
+	addCounter("unexplained_messages_total", "Checked messages that no rule of the model explains; kilntrace model check names them.", &resources.UnexplainedMessageCount)
+}
 
 func registerSchedulerMetrics(registerer prometheus.Registerer, scheduler *schedule.Scheduler) {
 	for priority := range schedule.PriorityCount {

@@ -132,7 +132,7 @@ func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, er
 		loader.Group = 1
 	}
 	loaded, err := l.engine.resources.selectCache(key).Load(l.ctx, key, loader)
-	if err == nil && !loaded.isUnversioned && slices.ContainsFunc(loaded.gaps, func(absent gap) bool { return !l.view.isSilent(absent) }) {
+	if err == nil && !loaded.isUnversioned && slices.ContainsFunc(loaded.gaps, l.view.isClosing) {
 		l.pinned.Store(key, loaded)
 		l.hasPinned.Store(true)
 	}

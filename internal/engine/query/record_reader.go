@@ -105,7 +105,7 @@ func (r *hostReader) decodeSolution(tile timeline.Tile) (*solvedTile, error) {
 	key := TileKey{r.host, tile, Decisions}
 	data, err := r.readEncodedTile(key)
 	if data != nil {
-		r.engine.resources.DecodedTileCount.Add(1)
+		r.countForQuery(&r.engine.resources.DecodedTileCount)
 	} else if err == nil {
 		data, err = r.deriveTile(key) // a pass can then use it too
 	}

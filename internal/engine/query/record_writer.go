@@ -123,6 +123,11 @@ func (l tileLoader) encodeDecisions(host deployment.HostIndex, tile timeline.Til
 	if err != nil {
 		return nil, err
 	}
+	if len(solved.missing) == 0 {
+		checkedCount, unexplainedCount := solved.CountUnexplained()
+		l.engine.resources.CheckedMessageCount.Add(uint64(checkedCount))
+		l.engine.resources.UnexplainedMessageCount.Add(uint64(unexplainedCount))
+	}
 	decisions := encodedDecisions{solved.missing, solved.optionalMissing, l.engine.solver.EncodeSolution(solved.Solution)}
 	return codec.Encode(&decisions, newDecisionsCoder(tile)), nil
 }

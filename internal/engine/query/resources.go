@@ -27,8 +27,12 @@ type Resources struct {
 	// DecodedTileCount counts the solutions that queries have taken from decisions, and SolvedTileCount the tiles
 	// that were solved for queries.
 	DecodedTileCount, SolvedTileCount atomic.Uint64
+	// CheckedMessageCount counts the captured calls and events of the complete tiles whose decisions were encoded, and
+	// UnexplainedMessageCount those of them that no rule explains.
+	CheckedMessageCount, UnexplainedMessageCount atomic.Uint64
 
-	// Each has its own cache, since a solution reads ten times its size in stages, and a record is far smaller than both.
+	// Each has its own cache, since a solution reads ten times its size in stages, and a pass needs the records of its
+	// tiles until their slot is stored.
 	stages, solutions, records *cache.Cache[resultKey, *result]
 	maxSteps                   int64
 	stepCount                  atomic.Int64
@@ -65,9 +69,9 @@ func (r *Resources) CacheStatistics() (total cache.Statistics) {
 
 func (r *Resources) selectCache(key resultKey) *cache.Cache[resultKey, *result] {
 	switch key.kind {
-	case solutionResult:
+	case solutionResult, slotRecordResult:
 		return r.solutions
-	case tileRecordResult, slotRecordResult:
+	case tileRecordResult:
 		return r.records
 	}
 	return r.stages

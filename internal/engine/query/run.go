@@ -90,6 +90,7 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 	if err != nil {
 		return stitch.Match{}, err
 	}
+	detachRun(run)
 	match, times := stitch.Match{Run: run}, make([]int64, 0, len(run.Steps))
 	for index := range run.Steps {
 		member := run.Steps[index].Event

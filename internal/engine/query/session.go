@@ -65,6 +65,13 @@ func (s *Session) SetPriority(priority schedule.Priority) { s.priority.Store(uin
 // Priority returns the priority of the session's tasks.
 func (s *Session) Priority() schedule.Priority { return schedule.Priority(s.priority.Load()) }
 
+// countForQuery increments counter, unless s works in the background.
+func (s *Session) countForQuery(counter *atomic.Uint64) {
+	if s.Priority().IsQuery() {
+		counter.Add(1)
+	}
+}
+
 // runTask calls work as a task of the session, and returns its panic as an error.
 func (s *Session) runTask(ctx context.Context, work func(ctx context.Context) error) (err error) {
 	defer panics.Recover(&err)

@@ -59,8 +59,6 @@ func (r *hostReader) solveTile(tile timeline.Tile) (*solvedTile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if priority := r.Priority(); priority == schedule.SmallQuery || priority == schedule.LargeQuery {
-		r.engine.resources.SolvedTileCount.Add(1)
-	}
+	r.countForQuery(&r.engine.resources.SolvedTileCount)
 	return &solvedTile{solution, r.observations[tile], timeline.NormalizeMissing(r.missing), timeline.NormalizeMissing(r.optionalMissing)}, nil
 }

@@ -14,8 +14,12 @@ import (
 	"kilntrace/internal/packets/capture"
 )
 
-// maxUploadReordering is how far below a watermark a concurrent upload of the same agent is awaited.
-const maxUploadReordering = int64(2 * time.Second)
+const (
+	// maxUploadReordering is how far below a watermark a concurrent upload of the same agent is awaited.
+	maxUploadReordering = int64(2 * time.Second)
+	// closingLength is how far a watermark can advance during a query.
+	closingLength = int64(10 * time.Second)
+)
 
 // PendingRange is time that an agent has yet to deliver. It starts at the agent's watermark.
 type PendingRange struct {
@@ -232,10 +236,10 @@ func (v *view) hasGaps(ctx context.Context, spans []tileSpan, gaps []gap) bool {
 	return slices.Equal(v.listGaps(spans), gaps)
 }
 
-// isSilent reports whether absent lies in the pending range of an agent that has stopped.
-func (v *view) isSilent(absent gap) bool {
+// isClosing reports whether absent lies shortly after the watermark of a running agent.
+func (v *view) isClosing(absent gap) bool {
 	return slices.ContainsFunc(v.listPending(absent.host), func(pending PendingRange) bool {
-		return pending.IsSilent && pending.Intersect(absent.Range) == absent.Range
+		return !pending.IsSilent && pending.Contains(absent.Start) && absent.Start-pending.Start < closingLength
 	})
 }
 
