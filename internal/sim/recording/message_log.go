@@ -64,7 +64,19 @@ func readRun(system *app.System, logDirectory string) (*run, error) {
 			return nil, input.Errorf("%s: message %q: %w", logDirectory, logged.ID, err)
 		}
 	}
+	for id, step := range r.steps {
+		if hasCauseCycle(step.Message, len(r.steps)) {
+			return nil, input.Errorf("%s: message %q or one that causes it is its own cause", logDirectory, id)
+		}
+	}
 	return r, nil
+}
+
+func hasCauseCycle(message *app.Message, messageCount int) bool {
+	for i := 0; message != nil && i < messageCount; i++ {
+		message = message.Cause
+	}
+	return message != nil
 }
 
 func mergeLog(records map[string]*record, path string) error {

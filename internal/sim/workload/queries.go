@@ -181,7 +181,11 @@ func sampleWindow(step *simulate.Step, random *rand.Rand) (*Query, int) {
 // SampleFailureQuery returns one of four forms in which an engineer could ask for a failure message.
 func SampleFailureQuery(system *app.System, step *simulate.Step, random *rand.Rand) *Query {
 	q, host := sampleWindow(step, random)
-	switch form, field := random.IntN(4), step.Type.Fields[0]; {
+	var field app.Field
+	if len(step.Type.Fields) > 0 {
+		field = step.Type.Fields[0]
+	}
+	switch form := random.IntN(4); {
 	case form == 0:
 		q.Host, q.Failures = system.Hosts[host].Name, true
 	case form == 1:
