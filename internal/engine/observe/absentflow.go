@@ -114,6 +114,7 @@ func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, flow wire.Flow, i
 		return ""
 	}
 	kind, search := r.getTrafficKind(peer, &connection, direction), newRepair(r, tile)
+	defer search.getPeerTap(peer).recordMissing()
 	if r.hasTrafficKindNear(kind, tile) || !search.isAlwaysAbsent(kind) {
 		return ""
 	}

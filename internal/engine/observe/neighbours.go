@@ -38,11 +38,7 @@ func (r *reader) readNeighbourExchanges(tile timeline.Tile) exchangeList {
 		for _, neighbour := range r.listConsultedNeighbours() {
 			requests = append(requests, ExchangeRequest{Host: neighbour, Peer: r.host, Tile: tile})
 		}
-		exchanges := r.readExchanges(requests)
-		for _, exchange := range exchanges {
-			r.missing = append(r.missing, selectTransient(exchange.Missing)...)
-		}
-		return new(exchangeList(exchanges))
+		return new(exchangeList(r.readExchanges(requests)))
 	})
 }
 

@@ -68,10 +68,28 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
 	}
 	observation.Resets = listResets(r.readMessages(tile).Signals)
+	r.missing = append(r.missing, r.selectRelevant(tile, events)...)
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
 	observation.TapMissing = r.selectOwnMissing(observation.Missing, tile.Range())
 	observation.HasMoves = r.hasMoves(events)
 	return observation
+}
+
+// selectRelevant returns the ranges of suspected loss that can change events, the observation of tile. Those of other
+// tiles can only if an event with their host, or the call of one, is lost.
+func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timeline.Missing {
+	unrecovered := r.unrecovered
+	if len(unrecovered) == 0 {
+		return nil
+	}
+	isAffected := map[string]bool{}
+	hosts := r.model.Deployment.Hosts
+	for i := range events {
+		if event := &events[i]; event.Origin == wire.Lost || event.Kind == wire.KindReply && (event.Call == nil || isDerived(event.Call.ID)) {
+			isAffected[hosts[event.Peer].Name] = true
+		}
+	}
+	return slices.DeleteFunc(unrecovered, func(m timeline.Missing) bool { return !isAffected[m.Host] && !m.Overlaps(tile.Range()) })
 }
 
 func listResets(signals []decode.Signal) (resets []wire.Message) {
@@ -91,11 +109,11 @@ func newReset(signal decode.Signal) wire.Message {
 }
 
 // selectOwnMissing returns the host's own entries of missing, clipped to span.
-func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Range) (own []timeline.Missing) {
-	for _, entry := range missing {
-		if entry.Range = entry.Intersect(span); !entry.IsEmpty() && entry.Host == r.model.Deployment.Hosts[r.host].Name {
-			own = append(own, entry)
-		}
+func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Range) []timeline.Missing {
+	name := r.model.Deployment.Hosts[r.host].Name
+	own := slices.DeleteFunc(appendClipped(nil, missing, span), func(entry timeline.Missing) bool { return entry.Host != name })
+	if len(own) == 0 {
+		return nil
 	}
 	return own
 }

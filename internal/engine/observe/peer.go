@@ -30,7 +30,8 @@ type peerTap struct {
 	shift       timeline.Tile
 	exchanges   map[timeline.Tile]*decode.Packets
 	comparisons map[timeline.Tile]*comparison
-	searched    []timeline.Tile // whose absent segments have been recovered
+	suspected   []timeline.Range // the ranges for which it was consulted
+	searched    []timeline.Tile  // whose absent segments have been recovered
 }
 
 // peerTile names a tile of a peer.
@@ -59,7 +60,6 @@ func (r *repair) fetchExchanges(tiles []peerTile) {
 		}
 	}
 	for i, exchange := range r.readExchanges(requests) {
-		r.missing = append(r.missing, selectTransient(exchange.Missing)...) // findUnfilled adds the final ranges that leave a hole
 		r.peers[requests[i].Host].exchanges[requests[i].Tile] = exchange
 	}
 }
@@ -69,6 +69,34 @@ func (p *peerTap) readExchange(tile timeline.Tile) *decode.Packets {
 		p.fetchExchanges([]peerTile{{p, tile}})
 	}
 	return p.exchanges[tile]
+}
+
+// recordMissing records the transient absent coverage of the peer on which the repair depends. findUnfilled records
+// the final ranges that leave a hole.
+func (p *peerTap) recordMissing() {
+	hasPackets := false
+	var missing []timeline.Missing
+	for _, exchange := range p.exchanges { // the result is normalized
+		hasPackets = hasPackets || len(exchange.Connections) > 0
+		missing = append(missing, selectTransient(exchange.Missing)...)
+	}
+	if hasPackets || len(p.suspected) == 0 {
+		p.missing = append(p.missing, missing...)
+		return
+	}
+	for _, span := range p.suspected {
+		p.unrecovered = appendClipped(p.unrecovered, missing, span.Widen(assumedSkew))
+	}
+}
+
+// appendClipped appends the parts of missing that lie in span to list.
+func appendClipped(list, missing []timeline.Missing, span timeline.Range) []timeline.Missing {
+	for _, entry := range missing {
+		if entry.Range = entry.Intersect(span); !entry.IsEmpty() {
+			list = append(list, entry)
+		}
+	}
+	return list
 }
 
 func (p *peerTap) compareTile(tile timeline.Tile) *comparison {
@@ -105,6 +133,7 @@ func (p *peerTap) updateShift(clock *clockMap) bool {
 
 // listTiles returns the peer's tiles that cover spans, which are on the host's clock.
 func (p *peerTap) listTiles(spans []timeline.Range) []peerTile {
+	p.suspected = append(p.suspected, spans...)
 	if same := p.compareTile(p.tile); !same.hasAnchors() && len(same.absent) >= minShiftEvidence {
 		p.findShift(p.tile)
 	}

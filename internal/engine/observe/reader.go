@@ -19,7 +19,10 @@ type reader struct {
 	host    deployment.HostIndex
 	results map[Key]any
 	missing []timeline.Missing
-	err     error
+	// unrecovered holds the ranges of suspected loss for which a peer's tap has no coverage. Unlike missing, each can
+	// change only the messages at its own time.
+	unrecovered []timeline.Missing
+	err         error
 }
 
 func (o *Observer) newReader(store Store, host deployment.HostIndex) *reader {
@@ -36,9 +39,9 @@ func checkResult[T any](r *reader, value *T) (*T, error) {
 
 // stageResult is the Result of every stage.
 type stageResult struct {
-	value   any
-	size    int
-	missing []timeline.Missing
+	value                any
+	size                 int
+	missing, unrecovered []timeline.Missing
 }
 
 // resultOverhead is the approximate size of a cached result that holds nothing, in bytes.
@@ -71,7 +74,7 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 		if inner.err != nil {
 			return nil, inner.err
 		}
-		return &stageResult{value, resultOverhead + value.Size(), timeline.NormalizeMissing(inner.missing)}, nil
+		return &stageResult{value, resultOverhead + value.Size(), timeline.NormalizeMissing(inner.missing), timeline.NormalizeMissing(inner.unrecovered)}, nil
 	})
 	if r.err = err; err != nil {
 		return new(T)
@@ -79,6 +82,7 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 	computed := result.(*stageResult)
 	r.results[key] = computed.value
 	r.missing = append(r.missing, computed.missing...)
+	r.unrecovered = append(r.unrecovered, computed.unrecovered...)
 	return computed.value.(P)
 }
 

@@ -100,6 +100,9 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	r.markUnknownDelivery(bursts)
 	cause := r.diagnoseAbsentTraffic()
 	r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
+	for _, tap := range r.peers {
+		tap.recordMissing()
+	}
 	return r.mergeRecovered(own)
 }
 
@@ -224,7 +227,7 @@ func (r *repair) findUnfilled(holes []decode.Hole) (spans []timeline.Range) {
 		}
 		if len(parts) > 0 {
 			spans = append(spans, hole.Span)
-			r.missing = append(r.missing, slices.DeleteFunc(missing, func(m timeline.Missing) bool { return !m.Overlaps(hole.Span.Widen(assumedSkew)) })...)
+			r.unrecovered = appendClipped(r.unrecovered, missing, hole.Span.Widen(assumedSkew))
 		}
 	}
 	return spans
