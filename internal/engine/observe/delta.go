@@ -233,16 +233,29 @@ func (r *reader) readDelta(tile timeline.Tile) *delta {
 }
 
 // applyDelta returns the observation of tile from its packets and stored, or nil if they do not belong together.
-func (r *reader) applyDelta(stored *delta, tile timeline.Tile) *indexedObservation {
+func (r *reader) applyDelta(stored *delta, tile timeline.Tile) (observation *indexedObservation) {
 	outlined, isValid := decodePart(r.Observer, stored.outline, tile, (*deltaCoder).codeOutline)
 	if !isValid {
 		return nil
 	}
-	// The packets are not memoized, since nothing else reads them.
-	captured := r.parseWindow(tile)
+	window, err := r.store.ReadWindow(r.host, tile)
+	if r.err = err; err != nil {
+		return nil
+	}
+	r.err = r.decoder.VisitWindow(r.host, window, func(captured *decode.Packets) {
+		observation = r.patchBase(stored, &outlined, captured, tile)
+	})
+	if observation != nil {
+		r.missing = slices.Concat(outlined.missing, outlined.optionalMissing)
+	}
+	return observation
+}
+
+// patchBase is applyDelta for the packets of tile. The result does not alias them.
+func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Packets, tile timeline.Tile) *indexedObservation {
 	coder := deltaCoder{Observer: r.Observer, start: tile.Range().Start, packets: captured, isDecoding: true}
 	changes, err := codec.Decode(stored.patch, coder.codeResolvedPatch)
-	if err != nil || r.err != nil || coder.isInvalid {
+	if err != nil || coder.isInvalid {
 		return nil
 	}
 	events, isValid := changes.applyTo(r.decodeBase(coder.packets, tile, changes.resolutions))
@@ -257,31 +270,37 @@ func (r *reader) applyDelta(stored *delta, tile timeline.Tile) *indexedObservati
 		computeChecksum(events, captured.Missing) != stored.checksum {
 		return nil
 	}
-	r.missing = slices.Concat(outlined.missing, outlined.optionalMissing)
 	return &indexedObservation{replies: newReplyIndex(events), losses: outlined.lossOutline, Observation: wire.Observation{
 		Events: events, PossibleLoss: changes.possibleLoss, Resets: changes.resets, HasMoves: changes.hasMoves,
 		Missing: outlined.missing, OptionalMissing: outlined.optionalMissing, TapMissing: r.selectOwnMissing(outlined.missing, tile.Range()),
 	}}
 }
 
-// applyTo returns the patched events, which may share the storage of base, and whether p fits base.
+// applyTo returns the patched events, in the storage of base if that suffices, and whether p fits base.
 func (p *patch) applyTo(base []wire.Event) (events []wire.Event, isValid bool) {
-	if len(p.deletions)+len(p.insertions) == 0 {
-		return base, true
-	}
-	deletions, insertions := p.deletions, p.insertions
-	events = make([]wire.Event, 0, max(len(base)-len(deletions), 0)+len(insertions))
-	for i := 0; i <= len(base); i++ {
-		for ; len(insertions) > 0 && insertions[0].index == len(events); insertions = insertions[1:] {
-			events = append(events, insertions[0].event)
+	events = base
+	if deletions := p.deletions; len(deletions) > 0 {
+		events = base[:0]
+		for i := range base {
+			if len(deletions) > 0 && deletions[0].time == base[i].Time && deletions[0] == getEventKey(&base[i]) {
+				deletions = deletions[1:]
+			} else {
+				events = append(events, base[i])
+			}
 		}
-		switch {
-		case i == len(base):
-		case len(deletions) > 0 && deletions[0].time == base[i].Time && deletions[0] == getEventKey(&base[i]):
-			deletions = deletions[1:]
-		default:
-			events = append(events, base[i])
+		if len(deletions) > 0 {
+			return nil, false
 		}
 	}
-	return events, len(deletions)+len(insertions) == 0
+	end := len(events) // of the events that have yet to be moved
+	events = slices.Grow(events, len(p.insertions))[:end+len(p.insertions)]
+	for earlierCount, inserted := range slices.Backward(p.insertions) {
+		start := inserted.index - earlierCount
+		if start < 0 || start > end {
+			return nil, false
+		}
+		copy(events[inserted.index+1:], events[start:end])
+		events[inserted.index], end = inserted.event, start
+	}
+	return events, true
 }

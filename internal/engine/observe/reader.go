@@ -89,17 +89,12 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 // readCapturedPackets returns the packets of the host's own tap.
 func (r *reader) readCapturedPackets(tile timeline.Tile) *decode.Packets {
 	return readStage(r, packetStage, tile, func(r *reader, tile timeline.Tile) *decode.Packets {
-		packets := r.parseWindow(tile)
+		window, readErr := r.store.ReadWindow(r.host, tile)
+		packets, parseErr := r.decoder.ParseWindow(r.host, window)
+		r.err = cmp.Or(readErr, parseErr)
 		r.missing = slices.Concat(packets.Missing, r.convertCauses(r.host, tile, packets.Causes...))
 		return packets
 	})
-}
-
-func (r *reader) parseWindow(tile timeline.Tile) *decode.Packets {
-	window, readErr := r.store.ReadWindow(r.host, tile)
-	packets, parseErr := r.decoder.ParseWindow(r.host, window)
-	r.err = cmp.Or(readErr, parseErr)
-	return packets
 }
 
 // noPackets is the immutable content of a tile that has not been read.

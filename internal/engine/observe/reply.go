@@ -168,8 +168,28 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 		if losses.isUncovered {
 			searched.End = min(searched.End, tile.Range().End)
 		}
+		if lost == nil && tile == timeline.TileAt(call.Time+pairingHorizon+lostReplyLookahead) && s.isUsuallyPrompt() {
+			near := timeline.Range{Start: call.Time, End: min(searched.End, call.Time+pairingHorizon)}
+			if reply := s.inferLostReply(near); reply != nil {
+				return reply, searched
+			}
+		}
 	}
 	return lost, searched
+}
+
+// isUsuallyPrompt reports whether another call of the same type has its reply within the tile of the call. A loss near
+// such a call is a more probable reason for the lack of its reply than a long delay.
+func (s *replySearch) isUsuallyPrompt() bool {
+	observation := s.readObservation(timeline.TileAt(s.call.Time))
+	for i := range observation.Events {
+		if other := &observation.Events[i]; other.Kind == wire.KindCall && other.Type == s.call.Type {
+			if reply := observation.findReply(other); reply != nil && reply.Origin != wire.Lost {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // collectLosses returns the holes that overlap span, and the bursts and drops of its tiles.

@@ -124,13 +124,13 @@ func (o *Observer) ScreenTile(store Store, host deployment.HostIndex, span timel
 }
 
 // maxPromptReplyTiles is the number of later tiles whose deltas areAnswered reads.
-const maxPromptReplyTiles = 8
+const maxPromptReplyTiles = timeline.Tile((pairingHorizon + lostReplyLookahead) / timeline.TileLength)
 
 // areAnswered reports whether stored deltas show that FindReply finds a captured reply to each open call of tile.
 func (r *reader) areAnswered(open callDigest, tile timeline.Tile) bool {
 	var answered callDigest
 	canEndSearch := false // FindReply always reads the next tile, but may stop after that
-	last := tile + timeline.Tile(max(1, min(maxPromptReplyTiles, r.model.Parameters.MaxActivation/timeline.TileLength-1)))
+	last := tile + max(1, min(maxPromptReplyTiles, timeline.Tile(r.model.Parameters.MaxActivation/timeline.TileLength)-1))
 	for next := tile; next <= last && (next <= tile+1 || !canEndSearch); next++ {
 		stored := r.readStoredOutline(next)
 		if stored == nil {
