@@ -34,6 +34,9 @@ const (
 	negativeBins = 64
 	binCount     = negativeBins + 176
 	axisOffset   = 64
+	// firstCenter and lastCenter are the centers of the outermost bins.
+	firstCenter Ticks = -(31<<9 - axisOffset)
+	lastCenter  Ticks = 31<<23 - axisOffset
 )
 
 var (
@@ -76,7 +79,7 @@ func findMagnitudeBin(t Ticks) int {
 // locate returns the last bin whose center is not after t, and how far t lies toward the next center.
 // It clamps t to the axis.
 func locate(t Ticks) (bin int, fraction float32) {
-	t = min(max(t, binCenters[0]), binCenters[binCount-1]-1)
+	t = min(max(t, firstCenter), lastCenter-1)
 	bin = findBin(t)
 	bin += int((t - binCenters[bin]) >> 31) // a branch would be mispredicted half the time
 	return bin, float32(float32(t-binCenters[bin]) * inverseSpacing[bin])

@@ -94,12 +94,13 @@ func (c *Chain) addNoise(level int8) *Distribution {
 
 // table is a distribution prepared for lookups.
 type table struct {
-	density            [binCount]float32 // per tick, at bin centers
-	survival           [binCount + 1]float32
 	median, long, tail Ticks
 	// floor is the least density of a delay below the median: a fitted condition must not rule one out.
 	floor float32
 	peak  float32
+	// segments holds the density per tick at each bin's center, and its slope toward the next.
+	segments [binCount]struct{ density, slope float32 }
+	survival [binCount + 1]float32
 }
 
 func (c *Chain) buildTable(noise int8) *table {
@@ -122,12 +123,16 @@ func (c *Chain) buildTable(noise int8) *table {
 	result := &table{long: mass.Quantile(0.997), tail: mass.Quantile(0.99998), median: mass.Quantile(0.5)}
 	result.floor = 0.001 / float32(max(result.median, 50*Microsecond))
 	for bin := binCount - 1; bin >= 0; bin-- {
-		result.density[bin] = mass[bin] / float32(binEdges[bin+1]-binEdges[bin])
-		result.peak = max(result.peak, result.density[bin])
+		segment := &result.segments[bin]
+		segment.density = mass[bin] / float32(binEdges[bin+1]-binEdges[bin])
+		if bin < binCount-1 {
+			segment.slope = (result.segments[bin+1].density - segment.density) * inverseSpacing[bin]
+		}
+		result.peak = max(result.peak, segment.density)
 		result.survival[bin] = result.survival[bin+1] + mass[bin]
 	}
 	c.tables[noise].Store(result)
-	c.trie.size.Add(8 * binCount)
+	c.trie.size.Add(12 * binCount)
 	return result
 }
 
@@ -152,8 +157,9 @@ func (c *Chain) getTable(noise int8) *table {
 	return c.buildTable(noise)
 }
 
+// normalize returns the delay of the table that corresponds to t, clamped to the centers of the axis.
 func (c Curve) normalize(t Ticks) Ticks {
-	return Ticks(min(max(int64(float32(t-c.overhead)*c.speed), -int64(MaxTicks)), int64(MaxTicks)))
+	return Ticks(min(max(int64(float32(t-c.overhead)*c.speed), int64(firstCenter)), int64(lastCenter-1)))
 }
 
 // Limits returns the delays that are exceeded with probability 0.003 and 0.00002.
@@ -181,8 +187,10 @@ func (c Curve) Density(t, uncertainty Ticks) float32 {
 
 func (c Curve) findExactDensity(t Ticks) float32 {
 	normalized := c.normalize(t)
-	bin, fraction := locate(normalized)
-	density := c.table.density[bin] + float32(fraction*(c.table.density[bin+1]-c.table.density[bin]))
+	bin := findBin(normalized)
+	bin += int((normalized - binCenters[bin]) >> 31) // the last whose center is not after it, as in locate
+	segment := &c.table.segments[bin]
+	density := segment.density + float32(segment.slope*float32(normalized-binCenters[bin]))
 	if density < c.table.floor && t >= 0 && normalized < c.table.median {
 		density = c.table.floor
 	}
@@ -195,9 +203,9 @@ func (c Curve) averageDensity(t, radius Ticks) float32 {
 
 // Survival returns the probability of a delay above t.
 func (c Curve) Survival(t Ticks) float32 {
-	t = min(max(c.normalize(t), binEdges[0]), binEdges[binCount]-1)
+	t = c.normalize(t)
 	bin := findBin(t)
-	return min(c.table.survival[bin+1]+float32(c.table.density[bin]*float32(binEdges[bin+1]-t)), 1)
+	return min(c.table.survival[bin+1]+float32(c.table.segments[bin].density*float32(binEdges[bin+1]-t)), 1)
 }
 
 // Exceeds reports whether the delays under c are often beyond Curve.Limits under assumed.

@@ -59,3 +59,9 @@ func TestSmallSampleLeavesUnseenDelaysPossible(t *testing.T) {
 		t.Fatalf("one sample of 100 µs rules out delays above %d ns", single.Longest.Nanoseconds())
 	}
 }
+
+func TestOutermostCentersMatchTheAxis(t *testing.T) {
+	if binCenters[0] != firstCenter || binCenters[binCount-1] != lastCenter {
+		t.Errorf("centers %d and %d, expected %d and %d", binCenters[0], binCenters[binCount-1], firstCenter, lastCenter)
+	}
+}

@@ -9,8 +9,13 @@ import (
 // MinDensity, per tick, allows for a stall that no delay distribution explains.
 const MinDensity = 1e-11
 
-// fitStepCost is the gain in likelihood that justifies one increment of a condition.
-const fitStepCost = 2 * logspace.Bit
+const (
+	// fitStepCost is the gain in likelihood that justifies one increment of a condition.
+	fitStepCost = 2 * logspace.Bit
+	// screeningMargin is by how much a condition may be worse on the first screenedSampleCount samples.
+	screeningMargin     = logspace.Bit
+	screenedSampleCount = 32
+)
 
 // Sample is an exact measurement of a chain.
 type Sample struct {
@@ -23,17 +28,24 @@ func Fit(samples []Sample, best Condition) Condition {
 	if len(samples) == 0 {
 		return best
 	}
+	// A neighbor that is clearly worse on the first samples is not scored on the rest.
+	head, tail := samples[:min(len(samples), screenedSampleCount)], samples[min(len(samples), screenedSampleCount):]
 	var storage [64]Condition
-	tried, bestScore := append(storage[:0], best), scoreSamples(samples, best)
+	tried, bestHeadScore := append(storage[:0], best), scoreSamples(head, best)
+	bestScore := bestHeadScore + scoreSamples(tail, best)
 	for {
-		start, threshold := best, bestScore+fitStepCost
+		start, threshold, headThreshold := best, bestScore+fitStepCost, bestHeadScore-screeningMargin
 		for neighbor := range start.iterateNeighbors {
 			if slices.Contains(tried, neighbor) {
 				continue
 			}
 			tried = append(tried, neighbor)
-			if score := scoreSamples(samples, neighbor); score > max(bestScore, threshold) {
-				best, bestScore = neighbor, score
+			headScore := scoreSamples(head, neighbor)
+			if headScore < headThreshold {
+				continue
+			}
+			if score := headScore + scoreSamples(tail, neighbor); score > max(bestScore, threshold) {
+				best, bestScore, bestHeadScore = neighbor, score, headScore
 			}
 		}
 		if best == start {
@@ -47,9 +59,9 @@ func Fit(samples []Sample, best Condition) Condition {
 func scoreSamples(samples []Sample, condition Condition) (total logspace.Score) {
 	const groupSize = 16
 	speed := condition.getSpeed()
-	for group := range slices.Chunk(samples, groupSize) {
+	for ; len(samples) > 0; samples = samples[min(groupSize, len(samples)):] {
 		product := 1.0
-		for _, sample := range group {
+		for _, sample := range samples[:min(groupSize, len(samples))] {
 			product *= float64(sample.Chain.findCurve(condition, speed).findExactDensity(sample.Delay)) + MinDensity
 		}
 		total += logspace.Log(product)

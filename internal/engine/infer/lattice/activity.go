@@ -57,7 +57,7 @@ func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStal
 	if !start.Source.Outbound && start.Partner != assign.None && w.Events[start.Partner].Source.Origin != wire.Lost {
 		reply := &w.Events[start.Partner]
 		// A reply that is later than its bound shows a stall, which may have delayed any step.
-		if handler.Summary.SendsLate || bound.lastSend != never && reply.Time-start.Time > bound.reply {
+		if withStalls && handler.Summary.SendsLate || bound.lastSend != never && reply.Time-start.Time > bound.reply {
 			latest = max(latest, reply.Time)
 		}
 		if reply.Time-start.Time < bound.minTimeout-bound.minTimeout/8 {
@@ -93,7 +93,11 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 			return progress{never, never}
 		case program.Loop:
 			// Only the last iteration matters.
-			earlier := int64(w.boundIteration(key, instruction)) * int64(instruction.LikelyIterations-1)
+			count := instruction.UsualIterations
+			if key.withStalls || w.hasFailedCall(key.program, instruction.Branches[0]) {
+				count = instruction.LikelyIterations
+			}
+			earlier := int64(w.boundIteration(key, instruction)) * int64(count-1)
 			at = at.addDelay(delay.Ticks(min(earlier, int64(delay.MaxTicks))))
 		case program.Parallel:
 			if instruction.Replies {
@@ -108,6 +112,24 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 		}
 	}
 	return at
+}
+
+// hasFailedCall reports whether a call of block, or of its branches, is on a stream on which one failed before the origin.
+func (w *Window) hasFailedCall(handler *program.Program, block []program.Instruction) bool {
+	for index := range block {
+		instruction := &block[index]
+		if instruction.Operation == program.Call {
+			if stream := handler.Targets[instruction.Index].Stream; stream >= 0 && w.streams[stream].hasFailedCall {
+				return true
+			}
+		}
+		for _, branch := range instruction.Branches {
+			if w.hasFailedCall(handler, branch) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // boundIteration returns the duration of one iteration of a loop. Remembering it keeps the cost of nested loops from

@@ -55,8 +55,10 @@ type stream struct {
 	maxUncertainty delay.Ticks
 	receivers      []deployment.ComponentIndex // set only if they are assumed
 	lastFailure    delay.Ticks
-	longestCall    delay.Ticks    // among those sent before the origin
-	rate           logspace.Score // events per tick
+	// longestCall and hasFailedCall concern the calls that were sent before the origin.
+	longestCall   delay.Ticks
+	hasFailedCall bool
+	rate          logspace.Score // events per tick
 }
 
 func (s *stream) sortEvents() {
@@ -280,7 +282,11 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 					end = w.Events[call.Partner].Time
 				}
 				target.longestCall = max(target.longestCall, end-call.Time)
+				target.hasFailedCall = target.hasFailedCall || call.Partner == assign.None || !w.Events[call.Partner].isSuccess
 			}
+		}
+		for _, sender := range w.Host.Senders[index] {
+			target.hasFailedCall = target.hasFailedCall || sender.Timeout > 0 && target.longestCall >= sender.Timeout-findTimeoutSlack(sender.Instruction)
 		}
 		w.groupBursts(target, w.Host.Senders[index])
 	}

@@ -46,27 +46,26 @@ func (i *Instruction) ScoreBranches(failed bool, previous wire.TypeIndex, iterat
 	return table.fallback
 }
 
-// countLikelyIterations returns Instruction.LikelyIterations.
-func countLikelyIterations(loop *Instruction) int {
-	count := 1
-	for _, table := range loop.decisions {
-		iteration := 1
-		for total := logspace.Score(0); iteration < loop.MaxIterations && total > negligibleLoopScore; iteration++ {
-			repeat := logspace.Impossible
-			for _, context := range table.listContexts(iteration) {
-				if context.iteration > iteration {
-					break
-				}
-				repeat = max(repeat, context.scores[1])
+// countIterations returns the number of iterations of a loop whose log probability under table falls below limit.
+func countIterations(loop *Instruction, table *decisionTable, limit logspace.Score) int {
+	iteration := 1
+	for total := logspace.Score(0); iteration < loop.MaxIterations; iteration++ {
+		repeat := logspace.Impossible
+		for _, context := range table.listContexts(iteration) {
+			if context.iteration > iteration {
+				break
 			}
-			if !repeat.IsPossible() {
-				repeat = table.fallback[1]
-			}
-			total += repeat
+			repeat = max(repeat, context.scores[1])
 		}
-		count = max(count, iteration)
+		if !repeat.IsPossible() {
+			repeat = table.fallback[1]
+		}
+		total += repeat
+		if total < limit {
+			break
+		}
 	}
-	return count
+	return iteration
 }
 
 // The failure states of an activation, each with its own decisionTable.
@@ -134,7 +133,11 @@ func (l *Library) compileDecisions(handler *Handler, step *model.Step, instructi
 		slices.SortStableFunc(table.contexts, func(a, b decision) int { return cmp.Compare(a.iteration, b.iteration) })
 	}
 	if instruction.Operation == Loop {
-		instruction.LikelyIterations = countLikelyIterations(instruction)
+		instruction.UsualIterations = countIterations(instruction, &instruction.decisions[hasNotFailed], unusualLoopScore)
+		for state := range instruction.decisions {
+			count := countIterations(instruction, &instruction.decisions[state], negligibleLoopScore)
+			instruction.LikelyIterations = max(instruction.LikelyIterations, count)
+		}
 	}
 }
 

@@ -89,9 +89,10 @@ type Instruction struct {
 	Branches      [][]Instruction
 	MaxIterations int
 	// LikelyIterations bounds the iterations of a Loop, except with negligible probability.
-	LikelyIterations int
-	decisions        [failureStates]decisionTable
-	library          *Library
+	// UsualIterations bounds those of most activations without a failure.
+	LikelyIterations, UsualIterations int
+	decisions                         [failureStates]decisionTable
+	library                           *Library
 	// endIndex is the Index of the first message after a call and its cases.
 	endIndex int
 	// threads lists the branches of Parallel instructions that enclose a message, outermost first.

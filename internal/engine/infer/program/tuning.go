@@ -15,5 +15,7 @@ const (
 	// unstatedValueProbability is the probability of a value other than those that the structure states.
 	unstatedValueProbability = 1e-4
 	// negligibleLoopScore is the log probability at which a number of iterations no longer bounds a run's duration.
+	// unusualLoopScore does so at first; a message that stays unexplained then starts a wider search.
 	negligibleLoopScore = -13 * logspace.Bit
+	unusualLoopScore    = -7 * logspace.Bit
 )
