@@ -57,7 +57,7 @@ func (h *history) removeLateCopies(connection *Connection, offset int) *Connecti
 		if len(datagrams) == 0 {
 			continue
 		}
-		lowest, _, _ := findLowestSequence(datagrams)
+		lowest, isContiguous, _ := findLowestSequence(datagrams)
 		payloads := map[uint32][]byte{} // by sequence number
 		for earlier := offset - timeline.CountTiles(maxChannelDelay); earlier < offset; earlier++ {
 			source := h.readConnection(earlier)
@@ -66,6 +66,9 @@ func (h *history) removeLateCopies(connection *Connection, offset int) *Connecti
 					payloads[datagram.Sequence] = source.GetPayload(datagram)
 				}
 			}
+		}
+		if isContiguous && len(payloads) == 0 {
+			continue
 		}
 		result.Segments[direction] = slices.DeleteFunc(slices.Clone(datagrams), func(datagram Segment) bool {
 			payload := connection.GetPayload(&datagram)

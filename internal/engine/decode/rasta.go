@@ -45,9 +45,10 @@ func (r rastaCodec) identifyEndpoints(payload []byte) (source, destination uint1
 	return uint16(pdu.sender ^ pdu.sender>>16), uint16(pdu.receiver ^ pdu.receiver>>16), valid
 }
 
-// readPDUs returns the PDUs of the tile at offset, without the copies of those of the tile before.
-func (r rastaCodec) readPDUs(c *connectionDecoder, offset int, direction Direction) (pdus []capturedPDU) {
+// appendPDUs appends the PDUs of the tile at offset to pdus.
+func (r rastaCodec) appendPDUs(pdus []capturedPDU, c *connectionDecoder, offset int, direction Direction) []capturedPDU {
 	connection := c.getConnection(offset)
+	pdus = slices.Grow(pdus, len(connection.Segments[direction]))
 	for i := range connection.Segments[direction] {
 		segment := &connection.Segments[direction][i]
 		const bodyStart = redundancyHeaderSize + safetyHeaderSize
@@ -66,7 +67,7 @@ func (r rastaCodec) readFlows(c *connectionDecoder, first int) (flows [2]rastaFl
 	horizon := timeline.CountTiles(rastaHorizon)
 	for offset, isOpen := first, true; offset <= 0 || offset <= horizon && isOpen; offset++ {
 		for direction := range directionCount {
-			flows[direction].sent = append(flows[direction].sent, r.readPDUs(c, offset, direction)...)
+			flows[direction].sent = r.appendPDUs(flows[direction].sent, c, offset, direction)
 			flows[direction.Reverse()].received = flows[direction].sent
 		}
 		isOpen = false
@@ -89,12 +90,11 @@ func (r rastaCodec) isAwaited(c *connectionDecoder, hole Hole) bool {
 // sciMessage is a telegram that an application sent or received.
 type sciMessage struct {
 	telegram
-	sender, receiver string
-	when             arrival
-	direction        Direction
-	sequence         uint32
-	confirmed        uint32
-	ordinal          uint32
+	when      arrival
+	direction Direction
+	sequence  uint32
+	confirmed uint32
+	ordinal   uint32
 	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
 	asReply, asRequest *protocol.Message
 	command            *sciMessage // the call that it answers, or nil
@@ -112,9 +112,15 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 		return
 	}
 	limit := -timeline.CountTiles(max(c.MaxReplyDelay, rastaHorizon))
-	for first := -timeline.CountTiles(rastaHorizon); ; first = max(2*first, limit) {
+	horizon := -timeline.CountTiles(rastaHorizon)
+	for first := -1; ; first = max(2*first, limit) {
 		flows := r.readFlows(c, first)
-		messages := slices.Concat(r.listMessages(flows[Inbound].listAccepted(), Inbound), r.listMessages(flows[Outbound].listTransmissions(), Outbound))
+		if first > horizon && (len(flows[Inbound].requests)+len(flows[Outbound].requests) > 0 || c.hasRetransmissionRequest(horizon, first-1)) {
+			continue
+		}
+		messages := make([]sciMessage, 0, len(flows[Inbound].sent)+len(flows[Outbound].sent))
+		messages = r.appendMessages(messages, flows[Inbound].listAccepted(), Inbound)
+		messages = r.appendMessages(messages, flows[Outbound].listTransmissions(), Outbound)
 		slices.SortStableFunc(messages, func(a, b sciMessage) int { return cmp.Compare(a.when.first, b.when.first) })
 		isDecided := pairStatuses(messages, c.span, &flows, max(c.MaxReplyDelay, rastaHorizon))
 		if !isDecided && first > limit && !c.lacksWholeTile(first) {
@@ -127,6 +133,21 @@ func (r rastaCodec) decodeConnection(c *connectionDecoder) {
 		}
 		return
 	}
+}
+
+// hasRetransmissionRequest reports whether one of the tiles at the offsets first to last has such a PDU.
+func (h *history) hasRetransmissionRequest(first, last int) bool {
+	for offset := first; offset <= last; offset++ {
+		connection := h.readConnection(offset)
+		for _, segments := range connection.Segments {
+			for i := range segments {
+				if readPDUKind(connection.GetPayload(&segments[i])) == retransmissionRequestPDU {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // pairStatuses sets the command of each of messages that lies in span. It reports whether earlier messages
@@ -151,8 +172,10 @@ func pairStatuses(messages []sciMessage, span timeline.Range, flows *[2]rastaFlo
 // addSignals adds the heartbeats and disconnections of the tile, and counts its PDUs and telegrams.
 func (r rastaCodec) addSignals(c *connectionDecoder) (hasData bool) {
 	for direction := range directionCount {
-		for _, pdu := range r.readPDUs(c, 0, direction) {
-			c.tap.countUnit(fmt.Sprintf("RaSTA PDUs of type %d", pdu.kind))
+		for _, pdu := range r.appendPDUs(nil, c, 0, direction) {
+			if c.site == nil { // only an inspection reads the counts
+				c.tap.countUnit(fmt.Sprintf("RaSTA PDUs of type %d", pdu.kind))
+			}
 			switch {
 			case pdu.kind == heartbeatPDU:
 				c.addSignal(Heartbeat, direction, pdu.when.first)
@@ -160,8 +183,8 @@ func (r rastaCodec) addSignals(c *connectionDecoder) (hasData bool) {
 				c.addSignal(Disconnect, direction, pdu.when.first)
 			case pdu.isData():
 				telegrams, undecodedCount := pdu.splitTelegrams()
-				for _, telegram := range telegrams {
-					c.tap.countUnit(fmt.Sprintf("SCI telegrams of protocol 0x%02x", telegram[0]))
+				for i := 0; i < len(telegrams) && c.site == nil; i++ {
+					c.tap.countUnit(fmt.Sprintf("SCI telegrams of protocol 0x%02x", telegrams[i][0]))
 				}
 				c.tap.UndecodedByteCount, hasData = c.tap.UndecodedByteCount+undecodedCount, true
 			}
@@ -170,13 +193,12 @@ func (r rastaCodec) addSignals(c *connectionDecoder) (hasData bool) {
 	return hasData
 }
 
-func (r rastaCodec) listMessages(pdus []capturedPDU, direction Direction) (messages []sciMessage) {
+func (r rastaCodec) appendMessages(messages []sciMessage, pdus []capturedPDU, direction Direction) []sciMessage {
 	for _, pdu := range pdus {
 		telegrams, _ := pdu.splitTelegrams()
 		for ordinal, telegram := range telegrams {
 			message := sciMessage{
-				telegram: telegram, sender: telegram.getSender(), receiver: telegram.getReceiver(),
-				when: pdu.when, direction: direction, sequence: pdu.sequence, confirmed: pdu.confirmed, ordinal: uint32(ordinal),
+				telegram: telegram, when: pdu.when, direction: direction, sequence: pdu.sequence, confirmed: pdu.confirmed, ordinal: uint32(ordinal),
 			}
 			message.asReply, message.asRequest = r.describeTelegram(telegram)
 			messages = append(messages, message)
@@ -206,11 +228,11 @@ func findCommand(status *sciMessage, earlier []sciMessage) (command *sciMessage,
 	var unpaired []*sciMessage // the statuses after earlier[i] that have no command yet, latest first
 	for i := len(earlier) - 1; i >= 0; i-- {
 		other := &earlier[i]
-		if other.sender == status.sender && other.receiver == status.receiver && other.asReply != nil {
+		if other.hasNames(status.getSenderBytes(), status.getReceiverBytes()) && other.asReply != nil {
 			unpaired = append(unpaired, other)
 		}
 		isCall := other.asRequest != nil && other.asRequest.Kind == wire.KindCall
-		if isCall && other.sender == status.receiver && other.receiver == status.sender && status.confirmsCommand(other) {
+		if isCall && other.hasNames(status.getReceiverBytes(), status.getSenderBytes()) && status.confirmsCommand(other) {
 			index := len(unpaired) - 1
 			for index >= 0 && !unpaired[index].confirmsCommand(other) {
 				index--
@@ -230,8 +252,8 @@ func findCommand(status *sciMessage, earlier []sciMessage) (command *sciMessage,
 func (r rastaCodec) addMessage(c *connectionDecoder, message *sciMessage) {
 	from, to := deployment.UnknownComponent, deployment.UnknownComponent
 	if c.site != nil {
-		from, _ = c.site.FindComponent(message.sender)
-		to, _ = c.site.FindComponent(message.receiver)
+		from, _ = c.site.FindComponent(message.getSender())
+		to, _ = c.site.FindComponent(message.getReceiver())
 		if from == deployment.UnknownComponent || to == deployment.UnknownComponent {
 			c.tap.UnknownComponentCount++
 			return

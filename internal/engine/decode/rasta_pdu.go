@@ -34,19 +34,31 @@ type checkCode struct {
 var checkCodes = map[string]checkCode{
 	"A": {0, func([]byte) uint32 { return 0 }},
 	"B": {4, computeCheckCodeB},
-	"C": {4, func(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }},
+	"C": {4, func(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }},
 	"D": {2, newReflectedCRC16(0x8408)},
 	"E": {2, newReflectedCRC16(0xA001)},
 }
 
-// computeCheckCodeB returns a CRC that is not reflected, which package crc32 does not offer.
-func computeCheckCodeB(data []byte) (crc uint32) {
-	const polynomial = 0xEE5B42FD
-	for _, value := range data {
-		crc ^= uint32(value) << 24
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	checkCodeBTable = newUnreflectedTable(0xEE5B42FD)
+)
+
+// newUnreflectedTable returns the table of a CRC that is not reflected, which package crc32 does not offer.
+func newUnreflectedTable(polynomial uint32) (table [256]uint32) {
+	for value := range table {
+		crc := uint32(value) << 24
 		for range 8 {
 			crc = crc<<1 ^ crc>>31*polynomial
 		}
+		table[value] = crc
+	}
+	return table
+}
+
+func computeCheckCodeB(data []byte) (crc uint32) {
+	for _, value := range data {
+		crc = crc<<8 ^ checkCodeBTable[byte(crc>>24)^value]
 	}
 	return crc
 }
@@ -73,9 +85,17 @@ func parseRaSTAHeader(datagram []byte) (pdu rastaPDU, valid bool) {
 	}
 	header, order := datagram[redundancyHeaderSize:], binary.LittleEndian
 	return rastaPDU{
-		kind: order.Uint16(header[2:]), receiver: order.Uint32(header[4:]), sender: order.Uint32(header[8:]),
+		kind: readPDUKind(datagram), receiver: order.Uint32(header[4:]), sender: order.Uint32(header[8:]),
 		sequence: order.Uint32(header[12:]), confirmed: order.Uint32(header[16:]),
 	}, true
+}
+
+// readPDUKind returns the type of the PDU in datagram, or 0 if its headers are incomplete.
+func readPDUKind(datagram []byte) uint16 {
+	if len(datagram) < redundancyHeaderSize+safetyHeaderSize {
+		return 0
+	}
+	return binary.LittleEndian.Uint16(datagram[redundancyHeaderSize+2:])
 }
 
 // isIntact reports whether the two length fields and the check code of datagram are right.
@@ -106,7 +126,15 @@ func (p *rastaPDU) splitTelegrams() (telegrams []telegram, undecodedCount int) {
 	return telegrams, len(body)
 }
 
-func (t telegram) getSender() string   { return trimName(t[3:][:sciNameSize]) }
-func (t telegram) getReceiver() string { return trimName(t[3+sciNameSize:][:sciNameSize]) }
+// getSenderBytes and getReceiverBytes return a name with its padding.
+func (t telegram) getSenderBytes() []byte   { return t[3:][:sciNameSize] }
+func (t telegram) getReceiverBytes() []byte { return t[3+sciNameSize:][:sciNameSize] }
+
+func (t telegram) hasNames(sender, receiver []byte) bool {
+	return bytes.Equal(t.getSenderBytes(), sender) && bytes.Equal(t.getReceiverBytes(), receiver)
+}
+
+func (t telegram) getSender() string   { return trimName(t.getSenderBytes()) }
+func (t telegram) getReceiver() string { return trimName(t.getReceiverBytes()) }
 
 func trimName(padded []byte) string { return string(bytes.TrimRight(padded, "_")) }

@@ -85,7 +85,8 @@ func (f *rastaFlow) matchRetransmissions() (repeatedBy map[int]int, isRepeat map
 
 // listTransmissions returns the first transmission of each data PDU, with the sequence number of its
 // last one, under which the receiver knows it.
-func (f *rastaFlow) listTransmissions() (pdus []capturedPDU) {
+func (f *rastaFlow) listTransmissions() []capturedPDU {
+	pdus := make([]capturedPDU, 0, len(f.sent))
 	repeatedBy, isRepeat := f.matchRetransmissions()
 	for i, pdu := range f.sent {
 		if pdu.isData() && !isRepeat[i] {
