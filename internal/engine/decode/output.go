@@ -114,9 +114,10 @@ func (c *connectionDecoder) setType(event *wire.Event, message *protocol.Message
 	}
 }
 
-// buildEvents returns the collected messages in time order.
+// buildEvents returns the collected messages in time order. The result has some spare capacity, so that the
+// caller can insert recovered and lost messages in place.
 func (c *connectionDecoder) buildEvents() []wire.Event {
-	events := make([]wire.Event, len(c.keys))
+	events := make([]wire.Event, len(c.keys), len(c.keys)+len(c.keys)/32+min(len(c.keys), 8))
 	c.values = make([]wire.Value, c.valueCount)
 	for i, key := range c.sorter.sortKeys(c.keys) {
 		event, entry := &events[i], &c.entries[key.getNumber()]
