@@ -49,3 +49,25 @@ search takes the first failure after the last call that the breaker admitted, wh
 
 On the tuning run of `examples/routes`, with both resources mined from the profile: the right holder for 98.8% of the conflicts (99.8% with the
 model from spans), and the right opener and the right call ahead for all. The links added 0.7 and 1.1 s to 4.4 and 2.4 s of processor time for 1,396 failures (one run each).
+
+## Failures by cause
+
+| Option | Result |
+|---|---|
+| Explain each finding of a search | Not built: 2,000 findings a second, at about 50 tiles each. |
+| Store the whole origin in each host's entry | Impossible in the host's own pass, since the chain continues on hosts whose tiles may not be solved yet. |
+| Store the end of the chain on the host, and join the chains in the rollup | Chosen. It needs only the runs of sent failures. |
+
+The first version disagreed with `explain` for every chain through a failure that its sender's tap had missed, because that is no finding of
+the sender. Entries now also hold those. On a storm of 8 hosts (seed 4), the two then agree for every finding whose trace has no lost message.
+
+A cause in the group of a block keeps counts and filters in the summary section. The rows are read only for a cause's first example.
+Indexing five seconds of 300 hosts from capture files (seed 41) rose from 11.9 and 12.7 to 19.7 and 20.2 processor seconds, because it now solves
+the tiles with failures. On a cluster those are solved already. Pairing the replies of the next tile took the entries of 60 host-slots from 58 and 64 ms
+to 53 ms twice, which is 0.26 cores at 600 hosts.
+
+## Replies that the network lost
+
+Most of the wrong causes of one random application under loss (seed 6) were timeouts whose datagram reply the network had dropped. Recovery took
+the reply from the sender's tap, and the solver then had to explain the long wait otherwise. Letting any recovered datagram reply be undelivered, in a
+fanout too, raised `stated-cause` there from 86.1% to 94.4%, and changed nothing on four other workloads.

@@ -76,3 +76,15 @@ The zstd decoder can take a connection that breaks between two frames for the en
 
 A finished answer holds 800 bytes a step. The limit of 500,000 steps counts a wire message at both hosts, so this query counts
 about 76,000, and six fit on one collector.
+
+## Text and decoding of a window answer
+
+The first window query of a 300-host workload (seed 41), on three cores of a busy machine, one run each:
+
+| Change | Processor ms before | After | Wall ms before | After |
+|---|--:|--:|--:|--:|
+| Text: append each step's line to one buffer, instead of joining strings | 162 | 53 | 57 | 19 |
+| Client: split the traces with a JSON tokenizer and decode them in parallel, instead of one `encoding/json` call (both with the transfer) | 815 | 738 | 602 | 289 |
+
+The tokenizer replaces a split by substring. Following the cached runs takes 520 processor ms, of which building the trees is 150 and the
+checker 21. That profile is flat, and led by first reads of runs and events.

@@ -89,6 +89,9 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 		risks.addPath(origin)
 	}
 	confidence := min(t.combineRisks(risks), t.estimateSupport(chain))
+	if includesPaths {
+		confidence = min(confidence, t.estimateOwnCalls(origin))
+	}
 	if t.mayHideCause(origin) {
 		confidence *= conflictConfidence
 	}

@@ -271,6 +271,12 @@ func TestOriginWithoutSupportingPacketIsNotConfident(t *testing.T) {
 			run.addStep(2, f.newMessage(alpha, alpha, refusedType))
 			return 1, 0
 		}, unsupportedConfidence},
+		"hidden call that requests share": {func(f *fixture, run *testRun) (int, int64) {
+			f.model.Rules = []model.Rule{{Steps: []model.Step{{Operation: model.Call, Name: "shared", Count: 100, Sharing: &model.Sharing{Count: 25}}}}}
+			run.addStep(0, f.newMessage(alpha, alpha, requestType)).Rule = "shared"
+			run.addStep(1, f.newMessage(alpha, alpha, refusedType))
+			return 2, 0
+		}, 0.75},
 		"unexplained wait after a call": {func(f *fixture, run *testRun) (int, int64) {
 			run.addStep(0, f.newMessage(alpha, desk, requestType))
 			return infer.NoStep, 1e8

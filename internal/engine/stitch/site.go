@@ -26,6 +26,8 @@ type Site struct {
 	transit    clock.Transit
 	resources  *resource.Catalog
 	timeouts   map[string]int64 // of calls, by rule
+	// joinShares holds, by rule, the share of the profiled executions of a call that joined the call of another request.
+	joinShares map[string]float64
 	// propagators holds, for each failure that a rule sends, whether that rule can take in another failure.
 	propagators map[classMessage]bool
 	// continuations holds, for each rule, whether it sends anything but a reply.
@@ -45,7 +47,7 @@ func NewSite(source *model.Model) *Site {
 	}
 	site := &Site{
 		deployment: source.Deployment, types: source.Types, transit: transit, resources: resource.NewCatalog(source),
-		timeouts: map[string]int64{}, propagators: map[classMessage]bool{}, continuations: map[classMessage]bool{},
+		timeouts: map[string]int64{}, joinShares: map[string]float64{}, propagators: map[classMessage]bool{}, continuations: map[classMessage]bool{},
 	}
 	for index := range source.Rules {
 		site.addRule(source, &source.Rules[index])
@@ -61,6 +63,9 @@ func (s *Site) addRule(source *model.Model, rule *model.Rule) {
 		continues = continues || step.Operation == model.Call || step.Operation == model.Send
 		if step.Timeout > 0 {
 			s.timeouts[step.Name] = step.Timeout
+		}
+		if step.Sharing != nil {
+			s.joinShares[step.Name] = float64(step.Sharing.Count) / float64(max(step.Count, 1))
 		}
 	}
 	s.continuations[classMessage{rule.Class, rule.Trigger}] = continues

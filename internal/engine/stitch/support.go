@@ -35,6 +35,18 @@ func (t *tree) estimateSupport(chain []*node) float64 {
 	return 1
 }
 
+// estimateOwnCalls returns the probability that the hidden calls on the path to origin belong to this request.
+// Requests that share a hidden call compete for no packet, so each of their runs may hold a copy of it.
+func (t *tree) estimateOwnCalls(origin *node) float64 {
+	probability := 1.0
+	for n := origin; n != nil; n = n.parent {
+		if n.isHidden() {
+			probability = min(probability, 1-t.joinShares[n.primary.Rule])
+		}
+	}
+	return probability
+}
+
 // hasCallBefore reports whether the run made a call before the step at index, whose timeout could explain a wait.
 func (v *vertex) hasCallBefore(index int) bool {
 	return index > 1 && slices.ContainsFunc(v.ends[1:index], func(earlier end) bool { return earlier.Kind == wire.KindCall })
