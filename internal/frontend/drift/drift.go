@@ -112,9 +112,10 @@ func (c *checker) checkSample(ctx context.Context, sample Sample) error {
 	return nil
 }
 
-// isJudged reports whether a check counts event. A reply is judged where it is sent.
+// isJudged reports whether a check counts event. A reply is judged where it is sent, and a failed connection
+// is no message of the model.
 func isJudged(event *wire.Event) bool {
-	return event != nil && event.Origin == wire.Captured && (event.Outbound || event.Kind != wire.KindReply)
+	return event != nil && event.Origin == wire.Captured && event.ConnectionError == 0 && (event.Outbound || event.Kind != wire.KindReply)
 }
 
 // findRuns returns each run that holds a judged event of observation, once.

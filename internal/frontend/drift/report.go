@@ -26,7 +26,7 @@ const (
 	shiftFactor = 2
 	// A copied field differs if mismatchPercent of minCopySamples or more messages have another value.
 	minCopySamples  = 30
-	mismatchPercent = 50
+	mismatchPercent = 90
 	// minUndecodedBytes, per packet, is more than joining a stream or a hole leaves undecoded.
 	minUndecodedBytes = 4
 )
@@ -125,8 +125,13 @@ func (a *accumulator) buildReport() *Report {
 	})
 	a.reportHosts(r)
 	for _, rule := range a.model.Rules {
+		isShared := false
 		for step := range model.WalkSteps(rule.Steps) {
-			a.reportDelay(r, step)
+			// The wait for a shared call would pass for the delay of the next step.
+			isShared = isShared || step.Sharing != nil
+			if !isShared {
+				a.reportDelay(r, step)
+			}
 			a.reportCopies(r, step)
 		}
 	}
