@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/frontend/drift"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/packets/capture"
 )
 
 // maxCheckSample limits --sample.
@@ -33,12 +35,13 @@ func newModelCheckCommand() *cobra.Command {
 	var options modelCheckFlags
 	command := &cobra.Command{
 		Use:   "check (--model FILE --captures DIR | --server ADDRESS [--model FILE])",
-		Short: "Report unexplained traffic, unknown components and shifted delays",
-		Long: `Compare a model with production captures, and report unexplained traffic, unknown components and
-shifted delays. The default window is all of the capture files, or the last minute of a cluster.`,
+		Short: "Compare a model with production, and propose fields that the protocol lacks",
+		Long: `Compare a model with production captures. Report unreadable captures, mistakes in the deployment,
+unexplained traffic and shifted delays, and propose payload fields that the protocol lacks.
+The default window is all of the capture files, or the last minute of a cluster.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.sample <= 0 || options.sample > maxCheckSample {
+			if options.sample <= 0 && command.Flags().Changed("sample") || options.sample > maxCheckSample {
 				return input.Errorf("--sample %v is outside (0s, %v]", options.sample, maxCheckSample)
 			} else if options.source.server.address != "" {
 				return options.checkCluster(command)
@@ -50,7 +53,7 @@ shifted delays. The default window is all of the capture files, or the last minu
 	options.format.Register(command)
 	options.window.AddFlags(command.Flags(), "30s")
 	command.Flags().StringSliceVar(&options.hosts, "host", nil, "check only the hosts with these `NAMES`")
-	command.Flags().DurationVar(&options.sample, "sample", 5*time.Second, "capture time to check on each host, spread over the window")
+	command.Flags().DurationVar(&options.sample, "sample", 0, "capture time to check on each host, spread over the window (default 5s, or 150s divided by the hosts if that is less)")
 	command.Flags().BoolVar(&options.strict, "strict", false, "exit with status 1 if there is a finding")
 	command.MarkFlagsMutuallyExclusive("server", "captures")
 	command.MarkFlagsMutuallyExclusive("model", "model-version")
@@ -70,7 +73,7 @@ func (f *modelCheckFlags) checkFiles(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	return f.checkModel(command, source.Engine, span)
+	return f.checkModel(command, source.Engine, source.captures, span)
 }
 
 func (f *modelCheckFlags) checkCluster(command *cobra.Command) error {
@@ -98,24 +101,28 @@ func (f *modelCheckFlags) checkCluster(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	return f.checkModel(command, engine, span)
+	return f.checkModel(command, engine, client, span)
 }
 
-func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engine, span timeline.Range) error {
+func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engine, source capture.Source, span timeline.Range) error {
 	site := engine.Model().Deployment
 	for _, name := range f.hosts {
 		if _, found := site.FindHost(name); !found {
 			return input.Errorf("--host %q is not in the deployment", name)
 		}
 	}
-	var samples []drift.Sample
+	var hosts []deployment.HostIndex
 	for index, host := range site.Hosts {
 		if host.IsCaptured() && (len(f.hosts) == 0 || slices.Contains(f.hosts, host.Name)) {
-			samples = append(samples, drift.SelectSamples(deployment.HostIndex(index), span, int64(f.sample))...)
+			hosts = append(hosts, deployment.HostIndex(index))
 		}
 	}
+	var samples []drift.Sample
+	for _, host := range hosts {
+		samples = append(samples, drift.SelectSamples(host, span, int64(cmp.Or(f.sample, drift.ChooseDuration(len(hosts)))))...)
+	}
 	progress := cli.NewProgressBar(command.ErrOrStderr(), "checking", int64(len(samples)))
-	report, err := drift.Check(command.Context(), engine, samples, func() { _ = progress.Add(1) })
+	report, err := drift.Check(command.Context(), engine, source, samples, func() { _ = progress.Add(1) })
 	if errors.Is(err, drift.ErrNoTraffic) {
 		return input.Errorf("window %s to %s: %w; choose another with --start and --end, or raise --sample", trace.Time(span.Start), trace.Time(span.End), err)
 	} else if err != nil {

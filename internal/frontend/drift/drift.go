@@ -1,6 +1,6 @@
 // Package drift compares a model with production captures. It reports the captures that cannot be read, the
 // traffic that no rule explains or that the protocol or the deployment does not describe, and the fields and
-// delays that differ from the profile.
+// delays that differ from the profile. It also proposes payload fields that the protocol lacks.
 package drift
 
 import (
@@ -17,9 +17,11 @@ import (
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/frontend/drift/payload"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/capture"
 )
 
 // ErrNoTraffic is returned by Check if its samples hold nothing to check.
@@ -46,24 +48,31 @@ type accumulator struct {
 type checker struct {
 	session  *query.Session
 	observer *observe.Observer
-	mutex    sync.Mutex // guards totals
+	payloads *payloadReader // may be nil
+	mutex    sync.Mutex     // guards totals and links
+	links    []payload.Link
 	totals   accumulator
 }
 
-// Check reconstructs every message of samples. It calls onProgress, concurrently, after each sample.
-func Check(ctx context.Context, engine *query.Engine, samples []Sample, onProgress func()) (*Report, error) {
+// Check reconstructs every message of samples. source is that of engine. It calls onProgress, concurrently, after
+// each sample.
+func Check(ctx context.Context, engine *query.Engine, source capture.Source, samples []Sample, onProgress func()) (*Report, error) {
 	checked := engine.Model()
 	c := checker{session: engine.NewSession(query.SessionOptions{}), observer: observe.NewObserver(checked), totals: accumulator{
 		model: checked, hosts: map[deployment.HostIndex]*hostTotals{}, faults: map[string]map[string]bool{},
 		flows: map[flow]*FlowReport{}, modelledFlows: listModelledFlows(checked),
 		delays: map[string]model.Histogram{}, sendCounts: map[string]int{}, copies: listFieldCopies(checked),
 	}}
+	var err error
+	if c.payloads, err = newPayloadReader(checked, source); err != nil {
+		return nil, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, sample := range samples {
+	for index, sample := range samples {
 		group.Go(func() error {
 			defer onProgress()
-			return c.checkSample(ctx, sample)
+			return c.checkSample(ctx, sample, isSelected(index, len(samples)))
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -73,8 +82,14 @@ func Check(ctx context.Context, engine *query.Engine, samples []Sample, onProgre
 	if report.CheckedCount+report.FindingCount == 0 {
 		return nil, ErrNoTraffic
 	}
+	if c.payloads != nil {
+		report.Proposals = append(report.Proposals, c.payloads.probe.ProposeFields(c.links)...)
+	}
 	return report, nil
 }
+
+// isSelected reports whether index is among maxProbedSamples of count, evenly spread.
+func isSelected(index, count int) bool { return index*maxProbedSamples%count < maxProbedSamples }
 
 // findTraffic returns the tile that sample stands for, and its tap.
 func (c *checker) findTraffic(ctx context.Context, sample Sample) (timeline.Tile, *decode.Tap, error) {
@@ -87,7 +102,7 @@ func (c *checker) findTraffic(ctx context.Context, sample Sample) (timeline.Tile
 	return 0, nil, ctx.Err()
 }
 
-func (c *checker) checkSample(ctx context.Context, sample Sample) error {
+func (c *checker) checkSample(ctx context.Context, sample Sample, isProbed bool) error {
 	tile, tap, err := c.findTraffic(ctx, sample)
 	if err != nil {
 		return err
@@ -100,14 +115,28 @@ func (c *checker) checkSample(ctx context.Context, sample Sample) error {
 	if err != nil {
 		return err
 	}
+	var runs []*infer.Run
+	var missing []timeline.Missing
+	for _, match := range matches {
+		missing = append(missing, match.Missing...)
+		if len(match.Missing) == 0 { // near absent coverage, a message can lack its cause under a correct model
+			runs = append(runs, match.Run)
+		}
+	}
+	sampled := hostTile{sample.Host, tile}
+	var links []payload.Link
+	if isProbed && c.payloads != nil {
+		if links, err = c.payloads.listLinks(ctx, sampled, runs); err != nil {
+			return err
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.links = append(c.links, links...)
 	c.totals.addTile(sample.Host, tap.Counters, observation)
-	for _, match := range matches {
-		c.totals.addMissing(match.Missing)
-		if len(match.Missing) == 0 { // near absent coverage, a message can lack its cause under a correct model
-			c.totals.addRun(hostTile{sample.Host, tile}, match.Run)
-		}
+	c.totals.addMissing(missing)
+	for _, run := range runs {
+		c.totals.addRun(sampled, run)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/frontend/drift"
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/learn"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/scenario"
@@ -43,21 +44,28 @@ func checkEditedModel(t *testing.T, directory string, edit func(*model.Model)) *
 		host, _ := edited.Deployment.FindHost(name)
 		samples = append(samples, drift.SelectSamples(host, recording.Coverage()[0], int64(3*time.Second))...)
 	}
-	report, err := drift.Check(t.Context(), engine, samples, func() {})
+	report, err := drift.Check(t.Context(), engine, captures, samples, func() {})
 	testutil.NoError(t, err)
 	return report
 }
 
-func TestCheck(t *testing.T) {
+func writeWorkload(t *testing.T) string {
 	plan, err := scenario.Build(scenario.Options{HostCount: 6, HostRate: 800, Seed: 1, ProfileMessages: 20_000})
 	testutil.NoError(t, err)
 	directory := filepath.Join(t.TempDir(), "workload")
 	_, err = workload.Write(t.Context(), plan, directory)
 	testutil.NoError(t, err)
+	return directory
+}
 
+func TestCheck(t *testing.T) {
+	directory := writeWorkload(t)
 	report := checkEditedModel(t, directory, func(*model.Model) {})
 	if report.FindingCount != 0 || report.CheckedCount < 1000 || len(report.Delays) == 0 {
 		t.Fatalf("the current model gives %+v, expected measured delays and no finding", report)
+	}
+	if len(report.Proposals) != 1 || report.Proposals[0].Name != "route" {
+		t.Errorf("the proposals are %+v, expected the opaque copies of route", report.Proposals)
 	}
 	shiftedStep := report.Delays[0].Rule
 	report = checkEditedModel(t, directory, func(m *model.Model) {
@@ -89,6 +97,28 @@ func TestCheck(t *testing.T) {
 	})
 	if len(report.Hosts) == 0 || report.Hosts[0].UnknownComponentCount == 0 {
 		t.Errorf("a changed component id gives the hosts %+v", report.Hosts)
+	}
+}
+
+func TestMistakesAreFaults(t *testing.T) {
+	directory := writeWorkload(t)
+	for expected, edit := range map[string]func(*model.Model){
+		"byte_order":        func(m *model.Model) { m.Protocol.Protocols[0].ByteOrder = "little" },
+		"no protocol lists": func(m *model.Model) { m.Protocol.Protocols[0].Ports = []string{"8000"} },
+		"correct host or standby_hosts": func(m *model.Model) {
+			moved := &m.Deployment.Components[m.Deployment.ListClassComponents("Interlocking")[0]]
+			moved.Host = m.Deployment.Hosts[slices.IndexFunc(m.Deployment.Hosts, func(h deployment.Host) bool { return h.Name != moved.Host })].Name
+		},
+		"complete its peers": func(m *model.Model) {
+			for index := range m.Deployment.Components {
+				m.Deployment.Components[index].Peers = []string{}
+			}
+		},
+	} {
+		report := checkEditedModel(t, directory, edit)
+		if !slices.ContainsFunc(report.Faults, func(f drift.FaultReport) bool { return strings.Contains(f.Description, expected) }) {
+			t.Errorf("the faults are %q, expected one with %q", report.Faults, expected)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kilntrace/internal/frontend/drift/payload"
 	"kilntrace/internal/model"
 )
 
@@ -33,16 +34,17 @@ const (
 
 // Report is the result of Check. A message between two checked hosts counts at both.
 type Report struct {
-	ModelVersion        string        `json:"model_version"`
-	CheckedCount        int           `json:"checked"`
-	UnexplainedCount    int           `json:"unexplained"`
-	FindingCount        int           `json:"findings"`
-	Flows               []FlowReport  `json:"flows"`            // with unexplained messages, most first
-	Hosts               []HostReport  `json:"hosts"`            // with undescribed traffic; each is a finding
-	Delays              []DelayReport `json:"delays"`           // of the steps with enough samples
-	Faults              []FaultReport `json:"faults"`           // each is a finding
-	Copies              []CopyReport  `json:"field_mismatches"` // each is a finding
-	HostsWithoutPackets []string      `json:"hosts_without_packets"`
+	ModelVersion        string             `json:"model_version"`
+	CheckedCount        int                `json:"checked"`
+	UnexplainedCount    int                `json:"unexplained"`
+	FindingCount        int                `json:"findings"`
+	Flows               []FlowReport       `json:"flows"`            // with unexplained messages, most first
+	Hosts               []HostReport       `json:"hosts"`            // with undescribed traffic; each is a finding
+	Delays              []DelayReport      `json:"delays"`           // of the steps with enough samples
+	Faults              []FaultReport      `json:"faults"`           // each is a finding
+	Copies              []CopyReport       `json:"field_mismatches"` // each is a finding
+	Proposals           []payload.Proposal `json:"proposed_fields"`  // not findings
+	HostsWithoutPackets []string           `json:"hosts_without_packets"`
 }
 
 // FlowReport counts the messages of one type between two classes.
@@ -111,7 +113,7 @@ func (r *Report) countFinding(isFinding bool) bool {
 func (a *accumulator) buildReport() *Report {
 	r := &Report{
 		ModelVersion: a.model.Version(), Flows: []FlowReport{}, Hosts: []HostReport{}, Delays: []DelayReport{},
-		Faults: []FaultReport{}, Copies: []CopyReport{}, HostsWithoutPackets: []string{},
+		Faults: []FaultReport{}, Copies: []CopyReport{}, Proposals: []payload.Proposal{}, HostsWithoutPackets: []string{},
 	}
 	for _, total := range a.flows {
 		r.CheckedCount, r.UnexplainedCount = r.CheckedCount+total.CheckedCount, r.UnexplainedCount+total.UnexplainedCount

@@ -16,6 +16,17 @@ type Sample struct {
 	Tile, LastTile timeline.Tile
 }
 
+// The default duration of a host's samples is maxDefaultDuration, or less so that all hosts have totalDuration.
+const (
+	maxDefaultDuration = 5 * time.Second
+	totalDuration      = 150 * time.Second
+)
+
+// ChooseDuration returns the capture time to check on each of hostCount hosts.
+func ChooseDuration(hostCount int) time.Duration {
+	return min(maxDefaultDuration, totalDuration/time.Duration(max(hostCount, 1)))
+}
+
 // SelectSamples returns tiles that last about duration nanoseconds in all, spread evenly over span.
 func SelectSamples(host deployment.HostIndex, span timeline.Range, duration int64) (samples []Sample) {
 	if span.IsEmpty() {

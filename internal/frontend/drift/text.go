@@ -6,6 +6,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"kilntrace/internal/frontend/drift/payload"
 	"kilntrace/internal/frontend/render"
 	"kilntrace/internal/frontend/render/describe"
 )
@@ -46,6 +47,7 @@ func WriteReport(output io.Writer, r *Report) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%.2f\n", marks[row.IsFinding], render.Escape(row.Rule), render.Escape(row.Type), row.SampleCount,
 			describe.FormatDuration(row.ProfiledMedian), describe.FormatDuration(row.CapturedMedian), float64(row.CapturedMedian)/float64(row.ProfiledMedian))
 	}
+	writeProposals(table, r.Proposals)
 	if len(r.HostsWithoutPackets) > 0 {
 		fmt.Fprintf(table, "\nHosts without packets in the sample: %s\n", render.Escape(strings.Join(r.HostsWithoutPackets, ", ")))
 	}
@@ -60,4 +62,23 @@ func formatHosts(hosts []string) string {
 		return strings.Join(hosts, ", ")
 	}
 	return fmt.Sprintf("%s and %d more", strings.Join(hosts[:maxListedHosts-1], ", "), len(hosts)-maxListedHosts+1)
+}
+
+func writeProposals(table io.Writer, proposals []payload.Proposal) {
+	if len(proposals) == 0 {
+		return
+	}
+	fmt.Fprint(table, "\nProposed fields: handlers copy these bytes, so describing them in protocol.yaml improves the answers\n\tMESSAGE\tFIELD\n")
+	var traceFields []string
+	for _, proposal := range proposals {
+		for _, location := range proposal.Locations {
+			fmt.Fprintf(table, "\t%s\t{name: %s, offset: %d, size: %d}\n", render.Escape(location.Type), render.Escape(proposal.Name), location.Offset, location.Size)
+		}
+		if proposal.IsTraceWide && !proposal.IsDescribed {
+			traceFields = append(traceFields, proposal.Name)
+		}
+	}
+	if len(traceFields) > 0 {
+		fmt.Fprintf(table, "  and in structure.yaml: trace_fields: [%s]\n", strings.Join(traceFields, ", "))
+	}
 }

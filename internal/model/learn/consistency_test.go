@@ -106,3 +106,16 @@ func BenchmarkOptionalCalls(b *testing.B) {
 		testutil.NoError(b, err)
 	}
 }
+
+func TestDeclaredTraceFieldGetsAVariable(t *testing.T) {
+	f := &fixture{}
+	f.startActivation(1)
+	f.addEvent("b1", 100)
+	f.addReply("Done", 600)
+	files := f.writeInputs(t, "[]")
+	writeFile(t, files.Structure, "trace_fields: [topic]")
+	result, _ := buildModel(t, files)
+	if fields := result.FindRule("B", "Note").TriggerFields; len(fields) != 1 || fields[0].Variable >= 0 {
+		t.Errorf("the bindings of Note are %+v, expected a trace-wide variable", fields)
+	}
+}

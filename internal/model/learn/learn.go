@@ -130,7 +130,7 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	b.addUnprofiledPaths()
 	paths := make([][]align.Path, len(result.Rules))
 	forEachRule(result.Rules, func(index int, rule *model.Rule) { paths[index] = b.countRule(rule) })
-	dataflow.Learn(result.Rules, paths, b.types, inputs.Profile.Messages)
+	dataflow.Learn(result.Rules, paths, b.types, inputs.Profile.Messages, inputs.Structure.TraceFields)
 	forEachRule(result.Rules, func(index int, rule *model.Rule) { setKeyFields(rule, paths[index]) })
 	b.countTransit()
 	result.Resources = resource.Learn(inputs.Structure.Resources, paths)

@@ -111,6 +111,9 @@ func (s *fieldUse) storeBinding(binding model.Binding, variable model.Variable) 
 		if binding.Fresh = !s.copies.holds(copyPercent); !binding.Fresh {
 			binding.Matches, binding.Trials = s.copies.matches, s.copies.trials
 		}
+		if len(s.samples) == 0 && s.isTraceWide && s.step.Count > 0 { // the profile lacks the field, not the step
+			binding.Matches, binding.Trials = maxUnprovenTrials, maxUnprovenTrials
+		}
 		if binding.Trials > maxUnprovenTrials && !s.isFailure && !s.hasVariedValues() {
 			binding.Matches, binding.Trials = binding.Matches*maxUnprovenTrials/binding.Trials, maxUnprovenTrials
 		}

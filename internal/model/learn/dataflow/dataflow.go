@@ -19,8 +19,10 @@ import (
 )
 
 // Learn fills the bindings of rules, whose outcomes must be complete. paths is parallel to rules.
-func Learn(rules []model.Rule, paths [][]align.Path, types map[string]*wire.Type, messages []*profile.Message) {
+// traceFields names fields that hold one value throughout a trace, although the profile lacks them.
+func Learn(rules []model.Rule, paths [][]align.Path, types map[string]*wire.Type, messages []*profile.Message, traceFields []string) {
 	traces := findTraceVariables(paths, messages)
+	traces.declareFields(traceFields)
 	flows := make([]*ruleFlow, len(rules))
 	var group sync.WaitGroup
 	for index := range rules {

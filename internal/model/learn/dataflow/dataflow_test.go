@@ -22,7 +22,7 @@ func TestBindings(t *testing.T) {
 		}
 		rules := []model.Rule{*c.Rule}
 		paths := align.NewEnvironment(c.Messages).Align(&rules[0], c.Triggers).Paths
-		dataflow.Learn(rules, [][]align.Path{paths}, c.Types, c.Messages)
+		dataflow.Learn(rules, [][]align.Path{paths}, c.Types, c.Messages, nil)
 		addLines := func(message string, bindings []model.Binding) {
 			for _, binding := range bindings {
 				if text := formatBinding(binding); text != "" {

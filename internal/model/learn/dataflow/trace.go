@@ -46,6 +46,20 @@ func (t *traceVariables) findVariable(messageType, field string) model.Variable 
 	return t.byField[field]
 }
 
+// declareFields gives an unused variable, while there is one, to each of fields that the profile lacks.
+func (t *traceVariables) declareFields(fields []string) {
+	var lowest model.Variable
+	for _, variable := range t.bySlot {
+		lowest = min(lowest, variable)
+	}
+	for _, field := range fields {
+		if _, isProfiled := t.byField[field]; !isProfiled && lowest > -model.MaxVariables {
+			lowest--
+			t.byField[field] = lowest
+		}
+	}
+}
+
 type slotTable struct {
 	slots   []slot
 	indexes map[slotName]int

@@ -87,3 +87,18 @@ func (c *converter) convertSharing(node string, source *message) *model.Sharing 
 	}
 	return &model.Sharing{KeyField: source.Shared.Key}
 }
+
+// checkTraceFields requires that some type has each of names, and returns them.
+func (c *converter) checkTraceFields(names []string) []string {
+	c.Require(len(names) <= model.MaxVariables, "$.trace_fields", "trace_fields has %d names; the limit is %d", len(names), model.MaxVariables)
+	isKnown := map[string]bool{}
+	for _, fields := range c.names.Fields {
+		for _, field := range fields {
+			isKnown[field.Name] = true
+		}
+	}
+	for _, name := range names {
+		c.Require(isKnown[name], "$.trace_fields", "no type of the protocol or the profile has the field %q", name)
+	}
+	return names
+}

@@ -15,10 +15,11 @@ import (
 
 // Structure is the content of a structure file.
 type Structure struct {
-	Rules     []model.Rule     // control flow only
-	Types     []wire.Type      // the types that only this file names
-	Resources []model.Resource // without statistics
-	Graph     *CallGraph       // of a DOT file, which has neither rules nor types
+	Rules       []model.Rule     // control flow only
+	Types       []wire.Type      // the types that only this file names
+	Resources   []model.Resource // without statistics
+	TraceFields []string         // the fields that hold one value throughout a trace
+	Graph       *CallGraph       // of a DOT file, which has neither rules nor types
 }
 
 // Names holds the classes and types that the other inputs define.
@@ -34,7 +35,8 @@ type document struct {
 		Trigger string `json:"trigger"`
 		Steps   []step `json:"steps"`
 	} `json:"handlers"`
-	Resources []resource `json:"resources"`
+	Resources   []resource `json:"resources"`
+	TraceFields []string   `json:"trace_fields"`
 }
 
 type step struct {
@@ -79,7 +81,7 @@ func Load(path string, names Names) (*Structure, error) {
 		return nil, err
 	}
 	c := converter{names: names}
-	c.Require(source.Handlers != nil || source.Resources != nil, "$", "the key handlers is absent")
+	c.Require(source.Handlers != nil || source.Resources != nil || source.TraceFields != nil, "$", "the key handlers is absent")
 	result, defined := &Structure{}, map[string]bool{}
 	for index, handler := range source.Handlers {
 		node := fmt.Sprintf("$.handlers[%d]", index)
@@ -92,6 +94,7 @@ func Load(path string, names Names) (*Structure, error) {
 		rule.Steps = c.convertSteps(node+".steps", handler.Steps, 0)
 		result.Rules = append(result.Rules, rule)
 	}
+	result.TraceFields = c.checkTraceFields(source.TraceFields)
 	result.Resources = c.convertResources(source.Resources)
 	result.Types = c.resolveTypes()
 	if err := c.LocateErr(path, text); err != nil {
