@@ -26,7 +26,8 @@ func newFaultsCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if campaign.ScheduleCount < 1 || campaign.Parallelism < 1 {
-				return input.Errorf("--schedules %d and --parallel %d must be positive", campaign.ScheduleCount, campaign.Parallelism)
+				return input.Errorf("--schedules %d and --parallel %d must be positive", campaign.ScheduleCount,
+					campaign.Parallelism)
 			}
 			if campaign.Directory, err = os.MkdirTemp("", "kilnsim-faults-"); err != nil {
 				return err
@@ -53,16 +54,23 @@ func newFaultsCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.Uint64Var(&campaign.FirstSeed, "seed", 1, "seed of the first schedule")
-	flags.IntVar(&campaign.ScheduleCount, "schedules", len(faults.ListKinds()), "number of schedules, with consecutive seeds")
+	flags.IntVar(&campaign.ScheduleCount, "schedules", len(faults.ListKinds()),
+		"number of schedules, with consecutive seeds")
 	flags.IntVar(&campaign.Parallelism, "parallel", runtime.NumCPU(), "number of schedules that run at once")
-	flags.StringSliceVar(&campaign.Kinds, "faults", nil, "the `KINDS` of fault in every schedule (default: by seed): none, "+strings.Join(faults.ListKinds(), ", "))
-	flags.StringVar(&campaign.LateKind, "late-fault", "", "the `KIND` of fault that follows presolving (default: by seed; none with --faults)")
-	flags.StringVar((*string)(&campaign.Previous), "previous", "", "`PATH` of an earlier kilntrace, which builds the models and runs each process until its first restart")
+	flags.StringSliceVar(&campaign.Kinds, "faults", nil,
+		"the `KINDS` of fault in every schedule (default: by seed): none, "+strings.Join(faults.ListKinds(), ", "))
+	flags.StringVar(&campaign.LateKind, "late-fault", "",
+		"the `KIND` of fault that follows presolving (default: by seed; none with --faults)")
+	flags.StringVar((*string)(&campaign.Previous), "previous", "",
+		"`PATH` of an earlier kilntrace, which builds the models and runs each process until its first restart")
 	flags.IntVar(&campaign.CollectorCount, "collectors", 0, "number of collectors (default: 3 to 6, by seed)")
-	flags.StringSliceVar(&campaign.Fixtures, "fixture", nil, "`DIR` from 'faults prepare' (default: three small workloads)")
-	flags.StringVar(&mutant, "mutant", "", "test a build with the defect `NAME`, from the source tree: "+strings.Join(faults.ListMutants(), ", "))
+	flags.StringSliceVar(&campaign.Fixtures, "fixture", nil,
+		"`DIR` from 'faults prepare' (default: three small workloads)")
+	flags.StringVar(&mutant, "mutant", "",
+		"test a build with the defect `NAME`, from the source tree: "+strings.Join(faults.ListMutants(), ", "))
 	addFormatFlag(command, &format)
-	command.AddCommand(newFaultsJobCommand(), newFaultsPrepareCommand(), newFaultsHostCommand(), newFaultsUserCommand(), newFaultsCheckCommand())
+	command.AddCommand(newFaultsJobCommand(), newFaultsPrepareCommand(), newFaultsHostCommand(), newFaultsUserCommand(),
+		newFaultsCheckCommand())
 	return command
 }
 
@@ -76,7 +84,8 @@ func prepareCampaign(ctx context.Context, campaign *faults.Campaign, mutant stri
 		campaign.Kilntrace, err = testbed.FindKilntrace(ctx, campaign.Directory)
 	}
 	if err == nil && len(campaign.Fixtures) == 0 {
-		campaign.Fixtures, err = faults.WriteDefaultFixtures(ctx, cmp.Or(campaign.Previous, campaign.Kilntrace), campaign.Directory)
+		campaign.Fixtures, err = faults.WriteDefaultFixtures(ctx, cmp.Or(campaign.Previous, campaign.Kilntrace),
+			campaign.Directory)
 	}
 	if err == nil && mutant != "" {
 		campaign.Kilntrace, err = faults.BuildMutant(ctx, mutant, campaign.Directory)

@@ -72,8 +72,10 @@ func (f *probeFlags) newCommand(use, short string, runProbe func(context.Context
 			return errors.Join(runProbe(command.Context()), f.config.Recorder.Close())
 		},
 	}
-	command.Flags().StringSliceVar(&f.config.Collectors, "collectors", nil, "`ADDRESS`es (IP:PORT) of all collectors, as they advertise them")
-	command.Flags().TimeVar(&f.start, "start", time.Time{}, []string{time.RFC3339}, "`TIME` (RFC 3339) at which the replay starts, equal on all machines")
+	command.Flags().StringSliceVar(&f.config.Collectors, "collectors", nil,
+		"`ADDRESS`es (IP:PORT) of all collectors, as they advertise them")
+	command.Flags().TimeVar(&f.start, "start", time.Time{}, []string{time.RFC3339},
+		"`TIME` (RFC 3339) at which the replay starts, equal on all machines")
 	markRequired(command, "collectors", "start")
 	return command
 }
@@ -82,14 +84,16 @@ func newFaultsHostCommand() *cobra.Command {
 	var options probeFlags
 	var hostIndex int
 	var spoolDirectory string
-	command := options.newCommand("host FIXTURE HISTORY", "Replay one host's capture to an agent, and record its uploads", func(ctx context.Context) (err error) {
-		if options.config.Kilntrace, err = testbed.FindKilntrace(ctx, options.config.LogDirectory); err != nil {
-			return err
-		}
-		return probe.RunHost(ctx, &options.config, hostIndex, spoolDirectory, options.start)
-	})
+	command := options.newCommand("host FIXTURE HISTORY",
+		"Replay one host's capture to an agent, and record its uploads", func(ctx context.Context) (err error) {
+			if options.config.Kilntrace, err = testbed.FindKilntrace(ctx, options.config.LogDirectory); err != nil {
+				return err
+			}
+			return probe.RunHost(ctx, &options.config, hostIndex, spoolDirectory, options.start)
+		})
 	command.Flags().IntVar(&hostIndex, "index", 0, "index of the host in the fixture, from 0")
-	command.Flags().StringVar(&spoolDirectory, "spool-dir", "", "`DIR` of the agent's spool; a restart uses the same one")
+	command.Flags().StringVar(&spoolDirectory, "spool-dir", "",
+		"`DIR` of the agent's spool; a restart uses the same one")
 	markRequired(command, "index", "spool-dir")
 	return command
 }
@@ -97,9 +101,11 @@ func newFaultsHostCommand() *cobra.Command {
 func newFaultsUserCommand() *cobra.Command {
 	var options probeFlags
 	var seed uint64
-	command := options.newCommand("user FIXTURE HISTORY", "Publish the models, query during the replay, and audit the collectors after it", func(ctx context.Context) error {
-		return probe.RunUser(ctx, &options.config, seed, options.start)
-	})
+	command := options.newCommand("user FIXTURE HISTORY",
+		"Publish the models, query during the replay, and audit the collectors after it",
+		func(ctx context.Context) error {
+			return probe.RunUser(ctx, &options.config, seed, options.start)
+		})
 	command.Flags().Uint64Var(&seed, "seed", 1, "seed of the queries")
 	return command
 }

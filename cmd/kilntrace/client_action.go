@@ -25,7 +25,8 @@ func setClientAction(command *cobra.Command, action func(client *api.Client, arg
 }
 
 // setReportAction is setClientAction for a command that prints one response as text or JSON.
-func setReportAction[Report any](command *cobra.Command, fetch func(*api.Client, context.Context) (Report, error), writeText func(io.Writer, Report) error) {
+func setReportAction[Report any](command *cobra.Command,
+	fetch func(*api.Client, context.Context) (Report, error), writeText func(io.Writer, Report) error) {
 	var format cli.Format
 	format.Register(command)
 	setClientAction(command, func(client *api.Client, _ []string) error {

@@ -11,7 +11,8 @@ func TestClusterCommands(t *testing.T) {
 	cluster := collectortest.Start(t, 2, collectortest.Options{})
 	checkCommand := func(line string, expectedStatus int, expectedText string) string {
 		t.Helper()
-		return runCommand(t, strings.NewReplacer("ADDRESS", cluster.Addresses[0], "DIR", t.TempDir()).Replace(line), expectedStatus, expectedText)
+		return runCommand(t, strings.NewReplacer("ADDRESS", cluster.Addresses[0], "DIR", t.TempDir()).Replace(line),
+			expectedStatus, expectedText)
 	}
 	version := checkCommand("model publish ../../internal/model/testdata/site.model --server ADDRESS", 0, "")
 	checkCommand("model list --server ADDRESS --format json", 0, `"version":"`+version+`"`)
@@ -26,7 +27,8 @@ func TestClusterCommands(t *testing.T) {
 	checkCommand("hold --server ADDRESS --since 1h --host misspelt", 2, `unknown host "misspelt"`)
 	checkCommand("epoch list --server ADDRESS", 0, "EPOCH")
 	checkCommand("epoch remove h 1f --server ADDRESS", 2, `host "h" has no epoch 000000000000001f`)
-	checkCommand("model publish ../../internal/model/testdata/site.model --from yesteryear --server ADDRESS", 2, "--from")
+	checkCommand("model publish ../../internal/model/testdata/site.model --from yesteryear --server ADDRESS", 2,
+		"--from")
 	checkCommand("decommission ADDRESS --server ADDRESS", 2, "an acknowledgement requires 2")
 	checkCommand("init --output DIR --agent ctl-001", 0, "agents/ctl-001.pem")
 	checkCommand("collector --listen 127.0.0.1:0 --data-dir DIR", 2, "bootstrap")

@@ -48,15 +48,23 @@ func newCollectorCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.config.Listen, "listen", "", "`ADDRESS` (HOST:PORT) for agents, users and other collectors")
-	flags.StringVar(&options.config.Advertise, "advertise", "", "`ADDRESS` at which they reach this collector (default: --listen)")
-	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "`DIR` for segments and the catalog; an empty one makes a new collector")
-	flags.BoolVar(&options.config.Bootstrap, "bootstrap", false, "create a cluster; give it once, to the first collector")
-	flags.StringSliceVar(&options.config.Join, "join", nil, "`ADDRESS`es of collectors, which may include this one; every restart uses it")
-	flags.BoolVar(&options.config.RecoverCatalog, "recover-catalog", false, "continue as the only voter, after a majority of the voters' disks is lost for good")
+	flags.StringVar(&options.config.Listen, "listen", "",
+		"`ADDRESS` (HOST:PORT) for agents, users and other collectors")
+	flags.StringVar(&options.config.Advertise, "advertise", "",
+		"`ADDRESS` at which they reach this collector (default: --listen)")
+	flags.StringVar(&options.config.DataDirectory, "data-dir", "",
+		"`DIR` for segments and the catalog; an empty one makes a new collector")
+	flags.BoolVar(&options.config.Bootstrap, "bootstrap", false,
+		"create a cluster; give it once, to the first collector")
+	flags.StringSliceVar(&options.config.Join, "join", nil,
+		"`ADDRESS`es of collectors, which may include this one; every restart uses it")
+	flags.BoolVar(&options.config.RecoverCatalog, "recover-catalog", false,
+		"continue as the only voter, after a majority of the voters' disks is permanently lost")
 	flags.StringVar(&options.config.Zone, "zone", "", "`NAME` of the failure domain; copies go to different zones")
-	flags.StringVar(&options.retention, "retention", "72h", "`DURATION` for which segments are kept after their receipt")
-	flags.StringVar(&options.maxDisk, "max-disk", "0", "`SIZE` of segments, such as 2TB, above which writes are refused; 0 uses the whole disk")
+	flags.StringVar(&options.retention, "retention", "72h",
+		"`DURATION` for which segments are kept after their receipt")
+	flags.StringVar(&options.maxDisk, "max-disk", "0",
+		"`SIZE` of segments, such as 2TB, above which writes are refused; 0 uses the whole disk")
 	options.queries.registerFlags(command)
 	options.log.registerFlags(command)
 	addCredentialsFlag(command, &options.credentialsPath)

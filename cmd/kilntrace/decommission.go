@@ -17,11 +17,14 @@ func newDecommissionCommand() *cobra.Command {
 has left the cluster and exited. Interrupting this command does not stop the removal.`,
 		Args: cobra.ExactArgs(1),
 	}
-	command.Flags().BoolVar(&force, "force", false, "remove a collector that is down; repair restores its copies from the others")
+	command.Flags().BoolVar(&force, "force", false,
+		"remove a collector that is down; repair restores its copies from the others")
 	setClientAction(command, func(client *api.Client, args []string) error {
-		member, err := client.Decommission(command.Context(), api.DecommissionRequest{Collector: args[0], Force: force}, func(status api.CollectorStatus) {
-			command.PrintErrf("%s: %s, %d partitions to check or copy\n", status.Address, status.State, status.RepairBacklog)
-		})
+		member, err := client.Decommission(command.Context(), api.DecommissionRequest{Collector: args[0], Force: force},
+			func(status api.CollectorStatus) {
+				command.PrintErrf("%s: %s, %d partitions to check or copy\n", status.Address, status.State,
+					status.RepairBacklog)
+			})
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "removed collector %s at %s\n", member.ID, member.Address)
 		}

@@ -21,7 +21,9 @@ func newEpochCommand() *cobra.Command {
 
 func newEpochListCommand() *cobra.Command {
 	var host string
-	command := &cobra.Command{Use: "list --server ADDRESS", Short: "List the unexpired time of each epoch", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "list --server ADDRESS", Short: "List the unexpired time of each epoch", Args: cobra.NoArgs,
+	}
 	command.Flags().StringVar(&host, "host", "", "list only this `HOST`")
 	setReportAction(command, func(client *api.Client, ctx context.Context) ([]api.EpochInfo, error) {
 		return client.ListEpochs(ctx, host)

@@ -32,9 +32,11 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 		Args:    cobra.NoArgs,
 	}
 	window.AddFlags(command.Flags(), timespec.DefaultRadius)
-	command.Flags().StringSliceVar(&hold.Hosts, "host", nil, "hold only this `HOST` (repeatable; default: all, since traces span hosts)")
+	command.Flags().StringSliceVar(&hold.Hosts, "host", nil,
+		"hold only this `HOST` (repeatable; default: all, since traces span hosts)")
 	command.Flags().StringVar(&hold.Note, "note", "", "`TEXT` that says why the range is held")
-	command.Flags().DurationVar(&margin, "margin", holdMargin, "also hold this `DURATION` on each side, for traces that reach outside the range")
+	command.Flags().DurationVar(&margin, "margin", holdMargin,
+		"also hold this `DURATION` on each side, for traces that reach outside the range")
 	setClientAction(command, func(client *api.Client, _ []string) error {
 		span, _, err := window.Resolve(time.Now())
 		if err != nil {
@@ -53,8 +55,13 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 
 	list := &cobra.Command{Use: "list --server ADDRESS", Short: "List the holds", Args: cobra.NoArgs}
 	setReportAction(list, (*api.Client).ListHolds, statustext.WriteHolds)
-	release := &cobra.Command{Use: "release ID --server ADDRESS", Short: "Delete a hold, so that its range can expire", Args: cobra.ExactArgs(1)}
-	setClientAction(release, func(client *api.Client, args []string) error { return client.ReleaseHold(release.Context(), args[0]) })
+	release := &cobra.Command{
+		Use: "release ID --server ADDRESS", Short: "Delete a hold, so that its range can expire",
+		Args: cobra.ExactArgs(1),
+	}
+	setClientAction(release, func(client *api.Client, args []string) error {
+		return client.ReleaseHold(release.Context(), args[0])
+	})
 	command.AddCommand(list, release)
 	return command
 }

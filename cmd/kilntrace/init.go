@@ -42,7 +42,8 @@ Run it again on the same directory to add agents or names; existing credentials 
 	flags.StringVar(&outputDirectory, "output", "", "`DIR` for the credentials")
 	flags.StringVar(&deploymentPath, "deployment", "", "create agent credentials for each captured host of this `FILE`")
 	flags.StringSliceVar(&request.AgentHosts, "agent", nil, "create agent credentials for this `HOST` (repeatable)")
-	flags.StringSliceVar(&request.ServerNames, "name", nil, "DNS `NAME` or IP address at which curl and browsers reach a collector (repeatable)")
+	flags.StringSliceVar(&request.ServerNames, "name", nil,
+		"DNS `NAME` or IP address at which curl and browsers reach a collector (repeatable)")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
 }

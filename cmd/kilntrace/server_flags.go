@@ -19,7 +19,8 @@ type serverFlags struct {
 }
 
 func (f *serverFlags) registerFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.address, "server", "", "`ADDRESS` (HOST:PORT) of any collector; with a comma-separated list, the next is used when one fails")
+	command.Flags().StringVar(&f.address, "server", "",
+		"`ADDRESS` (HOST:PORT) of any collector; with a comma-separated list, the next is used when one fails")
 	addCredentialsFlag(command, &f.credentialsPath)
 }
 

@@ -24,7 +24,9 @@ func prepareCampaign(t *testing.T) faults.Campaign {
 	campaign.Kilnsim, simulatorErr = testbed.BuildProgram(t.Context(), "kilnsim", t.TempDir())
 	campaign.Kilntrace, productErr = testbed.BuildProgram(t.Context(), "kilntrace", t.TempDir())
 	options := scenario.Options{Seed: 1, HostCount: 6, HostRate: 150, ProfileMessages: 10_000}
-	if err := errors.Join(simulatorErr, productErr, fixture.Write(t.Context(), campaign.Kilntrace, options, campaign.Fixtures[0])); err != nil {
+	err := errors.Join(simulatorErr, productErr,
+		fixture.Write(t.Context(), campaign.Kilntrace, options, campaign.Fixtures[0]))
+	if err != nil {
 		t.Fatal(err)
 	}
 	return campaign
@@ -33,7 +35,9 @@ func prepareCampaign(t *testing.T) faults.Campaign {
 // runSchedule injects the last of kinds after presolving.
 func runSchedule(t *testing.T, campaign faults.Campaign, seed uint64, kinds ...string) *verify.Report {
 	campaign.FirstSeed, campaign.Directory, campaign.Progress = seed, t.TempDir(), t.Output()
-	campaign.ScheduleOptions = faults.ScheduleOptions{CollectorCount: 3, Kinds: kinds[:len(kinds)-1], LateKind: kinds[len(kinds)-1]}
+	campaign.ScheduleOptions = faults.ScheduleOptions{
+		CollectorCount: 3, Kinds: kinds[:len(kinds)-1], LateKind: kinds[len(kinds)-1],
+	}
 	report, err := campaign.Run(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -51,7 +55,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	} {
 		t.Run(strings.Join(kinds, ","), func(t *testing.T) {
 			report := runSchedule(t, campaign, uint64(index+1), kinds...)
-			if report.CountViolations() > 0 || report.Counts[verify.ComparedTraces] == 0 || report.Counts[verify.StoredTiles] == 0 {
+			if report.CountViolations() > 0 || report.Counts[verify.ComparedTraces] == 0 ||
+				report.Counts[verify.StoredTiles] == 0 {
 				t.Errorf("expected compared traces, stored tiles and no violation:\n%v", report)
 			}
 		})
@@ -61,7 +66,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		if campaign.Kilntrace, err = faults.BuildMutant(t.Context(), "skip-fsync", t.TempDir()); err != nil {
 			t.Fatal(err)
 		}
-		if report := runSchedule(t, campaign, 1, "power-loss-all", faults.NoFault); report.Violations[verify.LostSegment] == 0 {
+		report := runSchedule(t, campaign, 1, "power-loss-all",
+			faults.NoFault)
+		if report.Violations[verify.LostSegment] == 0 {
 			t.Errorf("expected lost segments:\n%v", report)
 		}
 	})

@@ -46,7 +46,8 @@ type liveAgent struct {
 }
 
 // prepareAgent encodes the segments. It also uploads earlier, empty ones, which opens the connections.
-func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStart int64, span timeline.Range) *liveAgent {
+func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStart int64,
+	span timeline.Range) *liveAgent {
 	identity, err := credentials.Load(credentials.GetAgentPath(cluster.Directory, host))
 	testutil.NoError(b, err)
 	a := &liveAgent{epoch: api.Epoch{Host: host, ID: 1, Start: epochStart, End: api.OpenEnd}}
@@ -57,14 +58,17 @@ func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStar
 	encodeRange := func(part timeline.Range) []byte {
 		frames, err := capture.ReadFrames(b.Context(), recording, host, part)
 		testutil.NoError(b, err)
-		encoded, err := segment.Encode(segment.Header{Host: host, Epoch: a.epoch.ID, Range: part, Final: part.End == span.End}, frames)
+		encoded, err := segment.Encode(segment.Header{Host: host, Epoch: a.epoch.ID, Range: part,
+			Final: part.End == span.End}, frames)
 		testutil.NoError(b, err)
 		a.packetCount += len(frames)
 		return encoded
 	}
 	var emptySegments [][]byte
 	for start := span.Start - warmUpLength; start < span.Start; start += timeline.SlotLength {
-		emptySegments = append(emptySegments, encodeRange(timeline.Range{Start: start, End: start + timeline.SlotLength}))
+		emptySegments = append(emptySegments, encodeRange(timeline.Range{
+			Start: start, End: start + timeline.SlotLength,
+		}))
 	}
 	_, err = a.uploader.Upload(b.Context(), a.epoch, emptySegments, api.AgentReport{})
 	testutil.NoError(b, err)
@@ -86,7 +90,9 @@ func (a *liveAgent) uploadSegments(b *testing.B, start time.Time) error {
 		time.Sleep(time.Until(scheduled))
 		for outcomes := []api.Outcome{api.Pending}; outcomes[0] == api.Pending; {
 			var err error
-			if outcomes, err = a.uploader.Upload(b.Context(), a.epoch, a.segments[index:index+1], api.AgentReport{}); api.IsPermanent(err) {
+			outcomes, err = a.uploader.Upload(b.Context(), a.epoch, a.segments[index:index+1],
+				api.AgentReport{})
+			if api.IsPermanent(err) {
 				return err
 			}
 		}
@@ -105,7 +111,9 @@ func listCaptures(b *testing.B) ([]string, timeline.Range) {
 		hosts[index] = strings.TrimSuffix(filepath.Base(path), ".pcap")
 	}
 	covered := openRecording(b, hosts[0]).Coverage()[0]
-	return hosts, timeline.Range{Start: timeline.TileAt(covered.Start).Range().Start, End: timeline.TileAt(covered.End).Range().End}
+	return hosts, timeline.Range{
+		Start: timeline.TileAt(covered.Start).Range().Start, End: timeline.TileAt(covered.End).Range().End,
+	}
 }
 
 func startCluster(b *testing.B, hosts []string) *testbed.Cluster {
@@ -123,7 +131,8 @@ func startCluster(b *testing.B, hosts []string) *testbed.Cluster {
 		args = append(args, "--presolve", "none")
 	}
 	cluster, err := testbed.StartCluster(b.Context(), testbed.Config{
-		Kilntrace: program, Directory: directory, CollectorCount: *collectorCount, CollectorArgs: args, Identity: identity, Environment: []string{"GOMAXPROCS=8"},
+		Kilntrace: program, Directory: directory, CollectorCount: *collectorCount, CollectorArgs: args,
+		Identity: identity, Environment: []string{"GOMAXPROCS=8"},
 	})
 	testutil.NoError(b, err)
 	b.Cleanup(cluster.Close)
@@ -161,7 +170,8 @@ func waitForIndex(b *testing.B, cluster *testbed.Cluster) {
 }
 
 func saveProfile(b *testing.B, client *api.Client, seconds int) error {
-	response, err := client.Send(b.Context(), http.MethodGet, "/debug/pprof/profile?seconds="+strconv.Itoa(seconds), nil)
+	response, err := client.Send(b.Context(), http.MethodGet, "/debug/pprof/profile?seconds="+strconv.Itoa(seconds),
+		nil)
 	if err != nil {
 		return err
 	}

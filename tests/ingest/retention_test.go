@@ -18,7 +18,8 @@ import (
 	"kilntrace/internal/sim/testbed"
 )
 
-var retainedStore = flag.String("retained-store", "", "`DIR` that BenchmarkFullRetention of internal/cluster/store kept; without it the stores start empty")
+var retainedStore = flag.String("retained-store", "",
+	"`DIR` that BenchmarkFullRetention of internal/cluster/store kept; without it the stores start empty")
 
 // siteCollectorCount is the size of the cluster of which each collector here holds one share.
 const siteCollectorCount = 12
@@ -30,7 +31,8 @@ func linkFile(b *testing.B, source, target string) {
 
 // linkBlocks fills span with the largest block that the cluster has built.
 func linkBlocks(b *testing.B, cluster *testbed.Cluster, span timeline.Range) {
-	paths, _ := filepath.Glob(filepath.Join(cluster.Directory, "*/derived/search/*/blocks/*/*")) // fails only on a malformed pattern
+	// Fails only on a malformed pattern.
+	paths, _ := filepath.Glob(filepath.Join(cluster.Directory, "*/derived/search/*/blocks/*/*"))
 	source, sourceSize := "", int64(0)
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil && info.Size() > sourceSize {
@@ -41,7 +43,8 @@ func linkBlocks(b *testing.B, cluster *testbed.Cluster, span timeline.Range) {
 	_, blockDirectory, _ := strings.Cut(filepath.Dir(filepath.Dir(source)), "/derived/")
 	for block := index.BlockAt(span.Start); block < index.BlockAt(span.End); block++ {
 		start, holder := block.Range().Start, cluster.Collectors[int(block)%len(cluster.Collectors)]
-		target := filepath.Join(holder.DataDirectory, "derived", blockDirectory, strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
+		target := filepath.Join(holder.DataDirectory, "derived", blockDirectory,
+			strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
 		testutil.NoError(b, os.RemoveAll(target))
 		linkFile(b, source, target)
 	}
@@ -55,7 +58,8 @@ func BenchmarkFullRetention(b *testing.B) {
 	files, _ := os.ReadDir(*retainedStore) // none without the flag
 	for _, collector := range cluster.Collectors {
 		for _, file := range files {
-			linkFile(b, filepath.Join(*retainedStore, file.Name()), filepath.Join(collector.DataDirectory, "segments", file.Name()))
+			linkFile(b, filepath.Join(*retainedStore, file.Name()),
+				filepath.Join(collector.DataDirectory, "segments", file.Name()))
 		}
 	}
 	measureTime := func(name string, run func(context.Context) error) {
@@ -81,11 +85,14 @@ func BenchmarkFullRetention(b *testing.B) {
 	backlog := countBacklog()
 	b.ReportMetric(100*measureCores(cluster, 10*time.Second)/float64(*collectorCount), "repair-%core")
 	b.ReportMetric((backlog-countBacklog())/10, "repair-partitions/s")
-	if b.ReportMetric(0, "ns/op"); *modelPath == "" {
+	b.ReportMetric(0, "ns/op")
+	if *modelPath == "" {
 		return
 	}
 
-	history := timeline.Range{Start: span.Start - int64(72*time.Hour)*int64(*collectorCount)/siteCollectorCount, End: span.Start}
+	history := timeline.Range{
+		Start: span.Start - int64(72*time.Hour)*int64(*collectorCount)/siteCollectorCount, End: span.Start,
+	}
 	for _, host := range hosts {
 		agent := prepareAgent(b, cluster, host, history.Start, span)
 		_, err := agent.uploader.Upload(b.Context(), agent.epoch, agent.segments, api.AgentReport{Backlog: true})
@@ -93,7 +100,8 @@ func BenchmarkFullRetention(b *testing.B) {
 	}
 	measureCommand := func(name string, args ...string) {
 		measureTime(name, func(ctx context.Context) error {
-			output, err := cluster.Kilntrace.Run(ctx, append(args, "--server", cluster.Collectors[0].Address, "--credentials", filepath.Join(cluster.Directory, "admin.pem"))...)
+			output, err := cluster.Kilntrace.Run(ctx, append(args, "--server", cluster.Collectors[0].Address,
+				"--credentials", filepath.Join(cluster.Directory, "admin.pem"))...)
 			if strings.Contains(string(output), "not_indexed") {
 				b.Logf("%s: part of the window was not searched", name)
 			}
@@ -110,5 +118,6 @@ func BenchmarkFullRetention(b *testing.B) {
 	measureCommand("status", "status")
 	b.ReportMetric(float64(cluster.Collectors[0].ReadUsage().PeakMemory>>20), "peak-MiB")
 	middle := (span.Start + span.End) / 2
-	measureCommand("explain", "explain", "--start", formatTime(middle), "--end", formatTime(middle+int64(time.Second)), "--host", hosts[0], "--failures")
+	measureCommand("explain", "explain", "--start", formatTime(middle), "--end", formatTime(middle+int64(time.Second)),
+		"--host", hosts[0], "--failures")
 }

@@ -109,7 +109,8 @@ type DecommissionRequest struct {
 
 // Decommission removes a collector and returns it once it has left the roster. Meanwhile it calls
 // reportProgress whenever the collector's state or repair backlog changes.
-func (c *Client) Decommission(ctx context.Context, request DecommissionRequest, reportProgress func(CollectorStatus)) (member Member, err error) {
+func (c *Client) Decommission(ctx context.Context, request DecommissionRequest,
+	reportProgress func(CollectorStatus)) (member Member, err error) {
 	roster, err := c.GetRoster(ctx)
 	if err == nil {
 		err = c.CallJSON(ctx, http.MethodPost, DecommissionPath, request, &member)
@@ -122,11 +123,14 @@ func (c *Client) Decommission(ctx context.Context, request DecommissionRequest, 
 			observer = c.ForMember(roster.Members[attempt%len(roster.Members)])
 			continue
 		}
-		index := slices.IndexFunc(status.Collectors, func(collector CollectorStatus) bool { return collector.ID == member.ID })
+		index := slices.IndexFunc(status.Collectors, func(collector CollectorStatus) bool {
+			return collector.ID == member.ID
+		})
 		if index < 0 {
 			return member, nil
 		}
-		if current := status.Collectors[index]; current.State != last.State || current.RepairBacklog != last.RepairBacklog {
+		current := status.Collectors[index]
+		if current.State != last.State || current.RepairBacklog != last.RepairBacklog {
 			last = current
 			reportProgress(current)
 		}

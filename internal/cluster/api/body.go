@@ -22,8 +22,10 @@ func (f HandlerFunc) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// NewJSONHandler returns a handler that decodes a request of at most maxSize bytes, and responds with the result of handle.
-func NewJSONHandler[Request, Response any](maxSize int64, handle func(context.Context, Request) (Response, error)) HandlerFunc {
+// NewJSONHandler returns a handler that decodes a request of at most maxSize bytes, and responds with the result of
+// handle.
+func NewJSONHandler[Request, Response any](maxSize int64,
+	handle func(context.Context, Request) (Response, error)) HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var request Request
 		if err := ReadJSON(w, r, maxSize, &request); err != nil {

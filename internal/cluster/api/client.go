@@ -66,7 +66,8 @@ func ParseAddress(address string) (string, error) {
 func CheckAddress(address string, identity *credentials.Identity) (string, error) {
 	address, err := ParseAddress(address)
 	if err == nil && identity == nil && !credentials.IsLoopback(address) {
-		return "", input.Errorf("address %q is not loopback, so --credentials is required (see `kilntrace init`)", address)
+		return "", input.Errorf("address %q is not loopback, so --credentials is required (see `kilntrace init`)",
+			address)
 	}
 	return address, err
 }

@@ -24,7 +24,9 @@ func (s clockSample) getBounds(now time.Time) timeline.Range {
 	if s.clusterTime == 0 {
 		return timeline.Range{}
 	}
-	return timeline.Range{Start: s.clusterTime + int64(now.Sub(s.receivedAt)), End: s.clusterTime + int64(now.Sub(s.sentAt)) + 1}
+	return timeline.Range{
+		Start: s.clusterTime + int64(now.Sub(s.receivedAt)), End: s.clusterTime + int64(now.Sub(s.sentAt)) + 1,
+	}
 }
 
 // addSample takes the time of a response that has just arrived. A slower response replaces the kept one

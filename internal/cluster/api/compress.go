@@ -21,12 +21,14 @@ const zstdEncoding = "zstd"
 const maxZstdWindow = 8 << 20
 
 var getAnswerCompressor = sync.OnceValue(func() *zstd.Encoder {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(512<<10)) // the options are valid
+	// The options are valid.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(512<<10))
 	return encoder
 })
 
 var answerDecompressors = sync.Pool{New: func() any {
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindow)) // the options are valid
+	// The options are valid.
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindow))
 	return decoder
 }}
 
@@ -63,7 +65,8 @@ func readAnswerBody(response *http.Response) ([]byte, error) {
 		body = io.NopCloser(decoder)
 	}
 	data, err := io.ReadAll(http.MaxBytesReader(nil, body, MaxResponseSize))
-	if err == nil && !bytes.HasSuffix(data, []byte("\n")) { // the decoder ignores a connection that breaks between frames
+	// The decoder ignores a connection that breaks between frames.
+	if err == nil && !bytes.HasSuffix(data, []byte("\n")) {
 		return nil, io.ErrUnexpectedEOF
 	}
 	return data, err

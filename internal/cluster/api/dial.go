@@ -21,9 +21,11 @@ var nodeDialer = &net.Dialer{Timeout: dialTimeout}
 // userDialer is for requests that may rightly take long. A machine that loses power sends no reset,
 // so only TCP's probes tell it from a busy one.
 var userDialer = &net.Dialer{
-	Timeout:         dialTimeout,
-	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(deadPeerTimeout/time.Second) - 1},
-	Control:         limitRetransmission(deadPeerTimeout),
+	Timeout: dialTimeout,
+	KeepAliveConfig: net.KeepAliveConfig{
+		Enable: true, Idle: time.Second, Interval: time.Second, Count: int(deadPeerTimeout/time.Second) - 1,
+	},
+	Control: limitRetransmission(deadPeerTimeout),
 }
 
 // streamDialer is for the streams between collectors.

@@ -58,7 +58,8 @@ func readError(response *http.Response) error {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // a truncated message is still useful
 	refusal := &Error{Status: response.StatusCode}
 	if json.Unmarshal(body, refusal) != nil || refusal.Message == "" {
-		refusal.Message = fmt.Sprintf("%s answered %d %q", response.Request.URL.Host, refusal.Status, strings.TrimSpace(string(body)))
+		refusal.Message = fmt.Sprintf("%s answered %d %q", response.Request.URL.Host, refusal.Status,
+			strings.TrimSpace(string(body)))
 	}
 	if strings.Contains(refusal.Message, "HTTP request to an HTTPS server") { // the response of net/http
 		refusal.Message = fmt.Sprintf("collector %s uses TLS, so --credentials is required", response.Request.URL.Host)
@@ -75,7 +76,8 @@ func classifyTransportError(address string, err error) error {
 	if _, found := errors.AsType[*tls.CertificateVerificationError](err); found {
 		return input.Errorf("collector %s does not match --credentials: %w", address, err)
 	}
-	if alert, found := errors.AsType[*net.OpError](err); found && alert.Op == "remote error" && strings.Contains(alert.Error(), "certificate") {
+	alert, found := errors.AsType[*net.OpError](err)
+	if found && alert.Op == "remote error" && strings.Contains(alert.Error(), "certificate") {
 		return input.Errorf("collector %s rejects --credentials: %w", address, err)
 	}
 	if errors.Is(err, http.ErrSchemeMismatch) {

@@ -52,7 +52,8 @@ func NewExplainHandler(explain ExplainFunc) http.Handler {
 }
 
 // ExplainJSON returns the answer to query as one line of JSON, and its status.
-func (c *Client) ExplainJSON(ctx context.Context, query trace.Query, modelVersion string) ([]byte, trace.Status, error) {
+func (c *Client) ExplainJSON(ctx context.Context, query trace.Query,
+	modelVersion string) ([]byte, trace.Status, error) {
 	encodedQuery, err := json.Marshal(query)
 	if err != nil {
 		return nil, "", err
@@ -94,7 +95,8 @@ func (c *Client) fetchAnswer(request *http.Request) (encodedAnswer, error) {
 	defer response.Body.Close()
 	status := trace.Status(response.Header.Get(StatusHeader))
 	if status == "" {
-		return encodedAnswer{}, fmt.Errorf("server %s is not a collector: its response lacks the header %s", c.address, StatusHeader)
+		return encodedAnswer{},
+			fmt.Errorf("server %s is not a collector: its response lacks the header %s", c.address, StatusHeader)
 	}
 	body, err := readAnswerBody(response)
 	if err != nil {

@@ -20,8 +20,11 @@ import (
 func TestExplainNegotiatesCompression(t *testing.T) {
 	answer, _ := tracetest.NewRefusal()
 	answer.Traces = slices.Repeat(answer.Traces, 1000)
-	handler := api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) { return answer, nil })
-	for accepted, expected := range map[string]string{"": "", "gzip": "", "zstd": "zstd", "gzip, br, ZSTD;q=0.5": "zstd", "zstd;q=0": ""} {
+	handler := api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) {
+		return answer, nil
+	})
+	for accepted, expected := range map[string]string{"": "", "gzip": "", "zstd": "zstd",
+		"gzip, br, ZSTD;q=0.5": "zstd", "zstd;q=0": ""} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			r.Header.Set("Accept-Encoding", accepted)
 			handler.ServeHTTP(w, r)
@@ -61,10 +64,13 @@ func TestExplainRejectsAnAnswerThatEndsBetweenFrames(t *testing.T) {
 
 func TestExplainRejectsABodyThatItWouldMisread(t *testing.T) {
 	answer, _ := tracetest.NewRefusal()
-	handler := api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) { return answer, nil })
+	handler := api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) {
+		return answer, nil
+	})
 	const valid = `{"start": "2027-01-08T03:12:07Z", "end": "2027-01-08T03:12:08Z"}` + "\r\n"
 	overflowing := strings.ReplaceAll(valid, "2027", "2612") // its Unix nanoseconds wrap to 2027
-	for body, expected := range map[string]int{valid: http.StatusOK, valid + valid: http.StatusBadRequest, overflowing: http.StatusBadRequest} {
+	for body, expected := range map[string]int{valid: http.StatusOK, valid + valid: http.StatusBadRequest,
+		overflowing: http.StatusBadRequest} {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequest(http.MethodPost, api.ExplainPath, strings.NewReader(body)))
 		if response.Code != expected {

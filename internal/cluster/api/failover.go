@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// readinessHedgeDelay is how long a collector of a list may take to report itself ready before the next is asked too.
+	// readinessHedgeDelay is how long a collector of a list may take to report itself ready before the next is asked
+	// too.
 	readinessHedgeDelay = 200 * time.Millisecond
 	readinessTimeout    = 2 * time.Second
 )
@@ -60,7 +61,8 @@ var errNotReady = errors.New("collector is not ready")
 
 // sendWithFailover calls send with one collector of c after another, until the result is not that collector's failure.
 // Every route is idempotent.
-func sendWithFailover[Result any](c *Client, request *http.Request, send func(*Client, *http.Request) (Result, error)) (result Result, err error) {
+func sendWithFailover[Result any](c *Client, request *http.Request,
+	send func(*Client, *http.Request) (Result, error)) (result Result, err error) {
 	if c.servers == nil {
 		return send(c, request)
 	}

@@ -69,7 +69,8 @@ func TestQueryMovesToTheNextCollector(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}), trace.Complete},
 	} {
-		_, status, err := startServers(t, test.first, answerWith(trace.Complete)).ExplainJSON(t.Context(), trace.Query{}, "")
+		_, status, err := startServers(t, test.first, answerWith(trace.Complete)).ExplainJSON(t.Context(),
+			trace.Query{}, "")
 		if status != test.expected || (err != nil) != (test.expected == "") {
 			t.Errorf("%s: status %q and error %v, expected %q", name, status, err, test.expected)
 		}

@@ -48,7 +48,8 @@ func (c *Client) ListEpochs(ctx context.Context, host string) (epochs []EpochInf
 
 // RemoveEpoch releases the time of an epoch for another capture, and returns the ranges that were readable.
 func (c *Client) RemoveEpoch(ctx context.Context, host, epoch string) (removed []EpochInfo, err error) {
-	err = c.CallJSON(ctx, http.MethodDelete, EpochsPath+"?"+url.Values{"host": {host}, "epoch": {epoch}}.Encode(), nil, &removed)
+	err = c.CallJSON(ctx, http.MethodDelete, EpochsPath+"?"+url.Values{"host": {host}, "epoch": {epoch}}.Encode(), nil,
+		&removed)
 	return removed, err
 }
 

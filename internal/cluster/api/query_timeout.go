@@ -29,7 +29,8 @@ func (c *Client) sendQuery(request *http.Request) (*http.Response, error) {
 		cancel(fmt.Errorf("no response for %s; ask another collector", querySilenceTimeout))
 	})
 	response, err := c.sendRequest(request.WithContext(ctx))
-	if timer.Stop(); err != nil {
+	timer.Stop()
+	if err != nil {
 		cancel(nil)
 		return nil, err
 	}

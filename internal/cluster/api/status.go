@@ -34,10 +34,11 @@ type CollectorState string
 
 // The collector states.
 const (
-	CollectorReady        CollectorState = "ready"
-	CollectorNotReady     CollectorState = "not_ready"     // its catalog is not known to be current
-	CollectorCatalogError CollectorState = "catalog_error" // it cannot write its catalog; see CollectorStatus.CatalogError
-	CollectorSlow         CollectorState = "slow"          // writes are diverted to other collectors
+	CollectorReady    CollectorState = "ready"
+	CollectorNotReady CollectorState = "not_ready" // its catalog is not known to be current
+	// It cannot write its catalog; see CollectorStatus.CatalogError.
+	CollectorCatalogError CollectorState = "catalog_error"
+	CollectorSlow         CollectorState = "slow" // writes are diverted to other collectors
 	CollectorFull         CollectorState = "disk_full"
 	CollectorDraining     CollectorState = "draining"
 	CollectorDown         CollectorState = "down"

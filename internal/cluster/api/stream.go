@@ -35,7 +35,8 @@ func (c *Client) OpenStream(ctx context.Context, path string) (io.ReadWriteClose
 	stream, isUpgraded := response.Body.(io.ReadWriteCloser)
 	if !isUpgraded {
 		response.Body.Close()
-		return nil, fmt.Errorf("collector %s: status %d, expected %d", c.address, response.StatusCode, http.StatusSwitchingProtocols)
+		return nil, fmt.Errorf("collector %s: status %d, expected %d", c.address, response.StatusCode,
+			http.StatusSwitchingProtocols)
 	}
 	return stream, nil
 }

@@ -47,8 +47,9 @@ type AgentReport struct {
 	PendingBytes    int64  `json:"pending_bytes,omitempty"`
 	PendingStart    int64  `json:"pending_start,omitempty"`
 	DropCount       uint64 `json:"drop_count,omitempty"` // packets that the kernel dropped since the agent started
-	ClockLead       int64  `json:"clock_lead,omitempty"` // of the times in its segments over the host's clock, in nanoseconds
-	Backlog         bool   `json:"backlog,omitempty"`    // the upload is not live data, so it has lower priority
+	// ClockLead is how far the times in its segments are ahead of the host's clock, in nanoseconds.
+	ClockLead int64 `json:"clock_lead,omitempty"`
+	Backlog   bool  `json:"backlog,omitempty"` // the upload is not live data, so it has lower priority
 }
 
 // Upload is the metadata of a batch of segments.
@@ -88,7 +89,8 @@ func (c *Client) GetRoster(ctx context.Context) (roster Roster, err error) {
 }
 
 // PostSegments sends one batch to path. body is the output of EncodeFrames.
-func (c *Client) PostSegments(ctx context.Context, path string, upload Upload, body []byte) (result UploadResult, err error) {
+func (c *Client) PostSegments(ctx context.Context, path string, upload Upload,
+	body []byte) (result UploadResult, err error) {
 	metadata, err := json.Marshal(upload)
 	if err != nil {
 		return result, err

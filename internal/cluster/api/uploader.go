@@ -95,7 +95,8 @@ func (u *Uploader) Upload(ctx context.Context, epoch Epoch, segments [][]byte, r
 			if err := untilError.Err(); err != nil {
 				return err
 			}
-			result, err := u.sendBatch(ctx, Upload{Epoch: epoch, Report: report}, batch.slot, segments[batch.start:batch.end])
+			result, err := u.sendBatch(ctx, Upload{Epoch: epoch, Report: report}, batch.slot,
+				segments[batch.start:batch.end])
 			copy(outcomes[batch.start:batch.end], result)
 			return err
 		})
@@ -111,7 +112,8 @@ func splitBatches(segments [][]byte) ([]batch, error) {
 			return nil, input.Errorf("segment %d of the upload: %w", i, err)
 		}
 		slot, last := timeline.SlotAt(header.Range.Start), len(batches)-1
-		if last < 0 || batches[last].slot != slot || batches[last].size+len(data) > maxBatchSize || i-batches[last].start == MaxUploadSegments {
+		if last < 0 || batches[last].slot != slot || batches[last].size+len(data) > maxBatchSize ||
+			i-batches[last].start == MaxUploadSegments {
 			batches, last = append(batches, batch{slot: slot, start: i}), last+1
 		}
 		batches[last].end = i + 1
@@ -120,7 +122,8 @@ func splitBatches(segments [][]byte) ([]batch, error) {
 	return batches, nil
 }
 
-func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.Slot, segments [][]byte) ([]Outcome, error) {
+func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.Slot,
+	segments [][]byte) ([]Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
 	body := EncodeFrames(segments)
@@ -138,11 +141,13 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.S
 	}) {
 		switch {
 		case result.Err == nil && len(result.Value.Outcomes) != len(segments):
-			return nil, fmt.Errorf("collector %s returned %d outcomes for %d segments", result.Target.Address, len(result.Value.Outcomes), len(segments))
+			return nil, fmt.Errorf("collector %s returned %d outcomes for %d segments", result.Target.Address,
+				len(result.Value.Outcomes), len(segments))
 		case result.Err == nil:
 			u.recordResponse(ctx, targets[:slices.Index(targets, result.Target)], result.Value.RosterVersion)
 			return result.Value.Outcomes, nil
-		case IsPermanent(result.Err) && GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict:
+		case IsPermanent(result.Err) &&
+			GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict:
 			return nil, result.Err
 		}
 		failure = selectError(failure, result.Err)
@@ -156,7 +161,8 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.S
 
 // postBatch sends one request. A collector finishes its writes after a timeout too, so even on very
 // slow disks a later attempt finds them done.
-func (u *Uploader) postBatch(ctx context.Context, target Member, upload Upload, body []byte, timeout time.Duration) (UploadResult, error) {
+func (u *Uploader) postBatch(ctx context.Context, target Member, upload Upload, body []byte,
+	timeout time.Duration) (UploadResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := time.Now()
@@ -240,7 +246,8 @@ func (u *Uploader) DescribeHost(ctx context.Context, host string, at int64) (Hos
 }
 
 // askAnyCollector returns the first result of ask from a collector that u knows.
-func askAnyCollector[Result any](ctx context.Context, u *Uploader, ask func(*Client, context.Context) (Result, error)) (none Result, failure error) {
+func askAnyCollector[Result any](ctx context.Context, u *Uploader,
+	ask func(*Client, context.Context) (Result, error)) (none Result, failure error) {
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
 	for result := range hedge.Run(ctx, u.rankTargets("", 0), 1, minHedgeDelay/2, func(target Member) (Result, error) {

@@ -22,7 +22,9 @@ func startMockCollectors(t *testing.T, handlers ...HandlerFunc) *Uploader {
 		mux.HandleFunc(RosterPath, func(w http.ResponseWriter, _ *http.Request) { WriteJSON(w, roster) })
 		mux.Handle(SegmentsPath, handler)
 		servers = append(servers, httptest.NewUnstartedServer(mux))
-		roster.Members = append(roster.Members, Member{ID: strings.Repeat("c", i+1), Address: servers[i].Listener.Addr().String()})
+		roster.Members = append(roster.Members, Member{
+			ID: strings.Repeat("c", i+1), Address: servers[i].Listener.Addr().String(),
+		})
 	}
 	for _, server := range servers {
 		server.Start()
@@ -68,8 +70,10 @@ func TestUploaderSkipsSilentAndRefusingCollectors(t *testing.T) {
 }
 
 func TestUploaderClassifiesRefusals(t *testing.T) {
-	for status, expectPermanent := range map[int]bool{400: true, 403: true, 409: false, 413: true, 500: false, 503: false, 507: false} {
-		outcomes, err := startMockCollectors(t, refuseWith(status)).Upload(t.Context(), Epoch{Host: "host"}, makeSegmentPerSlot(t, 1), AgentReport{})
+	for status, expectPermanent := range map[int]bool{400: true, 403: true, 409: false, 413: true, 500: false,
+		503: false, 507: false} {
+		outcomes, err := startMockCollectors(t, refuseWith(status)).Upload(t.Context(), Epoch{Host: "host"},
+			makeSegmentPerSlot(t, 1), AgentReport{})
 		if err == nil || IsPermanent(err) != expectPermanent || !slices.Equal(outcomes, []Outcome{Pending}) {
 			t.Errorf("status %d: Upload = %v, %v", status, outcomes, err)
 		}
@@ -80,7 +84,9 @@ func TestReadBodyRefusesOversizedRequests(t *testing.T) {
 	for _, declaredLength := range []int64{-1, 11, 1 << 50} {
 		request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader("eleven byte"))
 		request.ContentLength = declaredLength
-		if _, err := ReadBody(httptest.NewRecorder(), request, 10); GetStatusCode(err) != http.StatusRequestEntityTooLarge {
+		_, err := ReadBody(httptest.NewRecorder(), request,
+			10)
+		if GetStatusCode(err) != http.StatusRequestEntityTooLarge {
 			t.Errorf("declared length %d: %v", declaredLength, err)
 		}
 	}
@@ -90,7 +96,8 @@ func FuzzDecodeFrames(f *testing.F) {
 	f.Add(EncodeFrames([][]byte{[]byte("first"), nil}))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if frames, err := DecodeFrames(body, 8); err == nil && (len(frames) > 8 || !bytes.Equal(EncodeFrames(frames), body)) {
+		frames, err := DecodeFrames(body, 8)
+		if err == nil && (len(frames) > 8 || !bytes.Equal(EncodeFrames(frames), body)) {
 			t.Errorf("%x decodes to %x", body, frames)
 		}
 	})

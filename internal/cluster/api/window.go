@@ -45,7 +45,8 @@ func (w EncodedWindow) Decode() (capture.Window, error) {
 		if err != nil {
 			return capture.Window{}, err
 		}
-		if parts = append(parts, part); part.DropCount > 0 {
+		parts = append(parts, part)
+		if part.DropCount > 0 {
 			drops = append(drops, capture.Drop{Range: part.Range, Count: part.DropCount})
 		}
 	}
@@ -69,7 +70,8 @@ func (c *Client) ReadSegments(ctx context.Context, host string, span timeline.Ra
 }
 
 // FetchSegments reads a response of WriteSegments.
-func (c *Client) FetchSegments(ctx context.Context, path string, parameters url.Values, metadata any) ([][]byte, error) {
+func (c *Client) FetchSegments(ctx context.Context, path string, parameters url.Values,
+	metadata any) ([][]byte, error) {
 	body, err := c.Call(ctx, http.MethodGet, path+"?"+parameters.Encode(), nil)
 	if err != nil {
 		return nil, err
@@ -151,8 +153,9 @@ func MeasureRange(span timeline.Range) time.Duration {
 // MakeRange converts [start, end), which must be non-empty and representable in Unix nanoseconds.
 func MakeRange(start, end time.Time) (timeline.Range, error) {
 	if start.Before(time.Unix(0, math.MinInt64)) || end.After(time.Unix(0, math.MaxInt64)) || !start.Before(end) {
-		return timeline.Range{}, input.Errorf("start (%s) must be before end (%s), both between the years 1678 and 2261",
-			start.Format(time.RFC3339Nano), end.Format(time.RFC3339Nano))
+		return timeline.Range{},
+			input.Errorf("start (%s) must be before end (%s), both between the years 1678 and 2261",
+				start.Format(time.RFC3339Nano), end.Format(time.RFC3339Nano))
 	}
 	return timeline.Range{Start: start.UnixNano(), End: end.UnixNano()}, nil
 }

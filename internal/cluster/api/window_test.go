@@ -19,7 +19,8 @@ import (
 
 func FuzzDecodeWindow(f *testing.F) {
 	span := timeline.Range{Start: 10, End: 20}
-	data, err := segment.Encode(segment.Header{Host: "host", Epoch: 1, Range: span}, []capture.Packet{{Time: 12, Data: []byte("frame"), Length: 5}})
+	data, err := segment.Encode(segment.Header{Host: "host", Epoch: 1, Range: span},
+		[]capture.Packet{{Time: 12, Data: []byte("frame"), Length: 5}})
 	testutil.NoError(f, err)
 	for _, index := range []int{0, 1, -1} {
 		seed, err := EncodeSegments(EncodedWindow{Pieces: []Piece{{span, index}}}, [][]byte{data})
@@ -71,7 +72,8 @@ func FuzzReadAnswerBody(f *testing.F) {
 		if isCompressed {
 			response.Header.Set("Content-Encoding", zstdEncoding)
 		}
-		if answer, err := readAnswerBody(response); err == nil && (!bytes.HasSuffix(answer, []byte("\n")) || !isCompressed && !bytes.Equal(answer, body)) {
+		answer, err := readAnswerBody(response)
+		if err == nil && (!bytes.HasSuffix(answer, []byte("\n")) || !isCompressed && !bytes.Equal(answer, body)) {
 			t.Fatalf("body %q was read as %q", body, answer)
 		}
 	})

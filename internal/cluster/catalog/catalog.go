@@ -37,8 +37,9 @@ const (
 	retryInterval    = 50 * time.Millisecond
 	idleInterval     = 200 * time.Millisecond // of background work that no caller waits for
 	pollInterval     = 4 * time.Millisecond   // the first retry while a caller waits; it doubles up to retryInterval
-	commitInterval   = 500 * time.Millisecond // of the leader's commit notices; a waiting replica learns from its probes
-	noElection       = 100 * 365 * 24 * time.Hour
+	// Of the leader's commit notices; a waiting replica learns from its probes.
+	commitInterval = 500 * time.Millisecond
+	noElection     = 100 * 365 * 24 * time.Hour
 )
 
 // Config configures a replica.
@@ -88,7 +89,8 @@ func Open(config Config) (*Catalog, error) {
 	switch isEmpty := log.getLastPosition().Index == 0; {
 	case err != nil:
 	case config.Bootstrap && !isEmpty:
-		err = input.Errorf("%s already belongs to a cluster; restart with --join instead of --bootstrap", config.Directory)
+		err = input.Errorf("%s already belongs to a cluster; restart with --join instead of --bootstrap",
+			config.Directory)
 	case config.Recover && isEmpty:
 		err = input.Errorf("%s holds no catalog to recover", config.Directory)
 	case config.Bootstrap || config.Recover:
@@ -162,7 +164,8 @@ func (c *Catalog) runRaft(ctx context.Context) error {
 func (c *Catalog) startRaft() error {
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(c.self.ID)
-	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = noElection, noElection, heartbeatTimeout
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = noElection, noElection,
+		heartbeatTimeout
 	config.CommitTimeout, config.MaxAppendEntries = commitInterval, maxAppendEntries
 	config.SnapshotThreshold, config.TrailingLogs = math.MaxUint64, trailingEntryCount // compactLog decides by size
 	config.ShutdownOnRemove = false

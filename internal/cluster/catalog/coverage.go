@@ -46,7 +46,9 @@ func (s *State) ListUnreadable(name string, r timeline.Range) (missing []timelin
 // ListRepeated returns the time in r of which the cluster lacks a second pass of the host's clock.
 func (s *State) ListRepeated(name string, r timeline.Range) (missing []timeline.Missing) {
 	for _, repeated := range clipRanges(s.Hosts[name].Repeated, r) {
-		missing = append(missing, timeline.Missing{Host: name, Range: repeated, Reason: timeline.NotUnderstood, Detail: repeatedDetail})
+		missing = append(missing, timeline.Missing{
+			Host: name, Range: repeated, Reason: timeline.NotUnderstood, Detail: repeatedDetail,
+		})
 	}
 	return missing
 }
@@ -77,7 +79,8 @@ func (h *Host) hashCoverage(name string, r timeline.Range) uint64 {
 	for spans := h.Spans[first:]; len(spans) > 0 && spans[0].Overlaps(r); {
 		span := spans[0]
 		// Settling splits a span without changing its owner.
-		for spans = spans[1:]; len(spans) > 0 && spans[0].Start == span.End && spans[0].Epoch == span.Epoch; spans = spans[1:] {
+		for spans = spans[1:]; len(spans) > 0 && spans[0].Start == span.End &&
+			spans[0].Epoch == span.Epoch; spans = spans[1:] {
 			span.End = spans[0].End
 		}
 		hash = hashRange(hash, span.Epoch, span.Intersect(r))

@@ -24,10 +24,12 @@ func (c *Catalog) GetDiskError() error {
 	return nil
 }
 
-// checkDurable returns an error while this replica must send no vote, entry or confirmation, since it could forget them.
+// checkDurable returns an error while this replica must send no vote, entry or confirmation, since it could forget
+// them.
 func (c *Catalog) checkDurable() error {
 	if err := c.log.getFailure(); err != nil {
-		return api.Errorf(http.StatusServiceUnavailable, "the catalog of collector %s has a disk error: %v", c.self.Address, err)
+		return api.Errorf(http.StatusServiceUnavailable, "the catalog of collector %s has a disk error: %v",
+			c.self.Address, err)
 	}
 	return nil
 }
@@ -37,7 +39,8 @@ func (c *Catalog) monitorDisk(ctx context.Context) {
 	for hadError := false; wait.SleepUntilTick(ctx, diskRetryInterval); {
 		err := c.GetDiskError()
 		if err != nil && !hadError {
-			c.config.Logger.Error("cannot write the catalog; this collector is not ready until it can", "directory", c.config.Directory, "error", err)
+			c.config.Logger.Error("cannot write the catalog; this collector is not ready until it can", "directory",
+				c.config.Directory, "error", err)
 		} else if err == nil && hadError {
 			c.config.Logger.Info("the catalog is being written again")
 		}

@@ -53,7 +53,8 @@ func TestFailedSyncIsNotRetriedOnTheSameFile(t *testing.T) {
 		t.Fatalf("error %v after %d fsyncs, expected the first one's", err, file.syncCount.Load())
 	}
 	testutil.NoError(t, errors.Join(log.rewriteFile(), log.syncFile()))
-	if reopened := openTestLog(t, directory); reopened.getTerm() != 7 || reopened.getLastPosition() != (logPosition{7, 1}) {
+	reopened := openTestLog(t, directory)
+	if reopened.getTerm() != 7 || reopened.getLastPosition() != (logPosition{7, 1}) {
 		t.Errorf("the new file has term %d and ends at %+v", reopened.getTerm(), reopened.getLastPosition())
 	}
 }
@@ -81,14 +82,16 @@ func TestReplicaConfirmsNothingUntilItsDiskRecovers(t *testing.T) {
 	_, submitErr := c.submitCommand(ctx, second, false)
 	_, syncErr := c.Sync(ctx)
 	if submitErr == nil || syncErr == nil || c.PersistState() == nil || !errors.Is(c.GetDiskError(), syscall.EIO) {
-		t.Errorf("after a failed fsync, a proposal returned %v, Sync %v and GetDiskError %v", submitErr, syncErr, c.GetDiskError())
+		t.Errorf("after a failed fsync, a proposal returned %v, Sync %v and GetDiskError %v", submitErr, syncErr,
+			c.GetDiskError())
 	}
 
 	testutil.NoError(t, os.Remove(obstacle))
 	_, err = c.Propose(ctx, second)
 	cancel()
 	testutil.NoError(t, errors.Join(err, c.GetDiskError(), <-stopped))
-	if holds := newStateMachine(openTestLog(t, directory)).state.Load().Holds; len(holds) != 2 || !strings.Contains(logged.String(), "input/output error") {
+	holds := newStateMachine(openTestLog(t, directory)).state.Load().Holds
+	if len(holds) != 2 || !strings.Contains(logged.String(), "input/output error") {
 		t.Errorf("holds %v after a restart, and log %q", holds, logged.String())
 	}
 }

@@ -66,7 +66,8 @@ func (h Host) applyRenewal(renewal Renewal) Host {
 		h = h.releaseRange(expired)
 	}
 	renewal.Range = renewal.Hull(h.FindRenewal(renewal.Epoch).Range)
-	h.Renewals = append(removeMatches(h.Renewals, func(other Renewal) bool { return other.Epoch == renewal.Epoch }), renewal)
+	h.Renewals = append(removeMatches(h.Renewals, func(other Renewal) bool { return other.Epoch == renewal.Epoch }),
+		renewal)
 	return h
 }
 
@@ -113,7 +114,9 @@ func (s *State) applyExpiry(expiry Expiry) {
 		}
 		host := s.Hosts[candidate.Host]
 		host.Expired = timeline.MergeRanges(append(expiring, host.Expired...))
-		host.Renewals = removeMatches(host.Renewals, func(renewal Renewal) bool { return renewal.ReceivedAt < expiry.Cutoff })
+		host.Renewals = removeMatches(host.Renewals, func(renewal Renewal) bool {
+			return renewal.ReceivedAt < expiry.Cutoff
+		})
 		s.Hosts[candidate.Host] = host
 		s.CoverageIndex = s.Index
 	}
@@ -129,8 +132,10 @@ func (s *State) CheckRemoval(removal Removal) error {
 		return input.Errorf("epoch %016x is the live capture of host %q; it can be removed once another agent has taken over", removal.Epoch, removal.Host)
 	}
 	for _, hold := range s.Holds {
-		if hold.IncludesHost(removal.Host) && slices.ContainsFunc(spans, func(span Span) bool { return span.Overlaps(hold.Range()) }) {
-			return input.Errorf("hold %s keeps part of epoch %016x of host %q; release it first", hold.ID, removal.Epoch, removal.Host)
+		if hold.IncludesHost(removal.Host) &&
+			slices.ContainsFunc(spans, func(span Span) bool { return span.Overlaps(hold.Range()) }) {
+			return input.Errorf("hold %s keeps part of epoch %016x of host %q; release it first", hold.ID,
+				removal.Epoch, removal.Host)
 		}
 	}
 	return nil

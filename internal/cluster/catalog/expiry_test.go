@@ -13,7 +13,10 @@ import (
 
 func makeClaim(state *State, id uint64, start, end, renewedAt int64) Command {
 	epoch := api.Epoch{Host: "host", ID: id, Start: start, End: end}
-	claim := &Claim{Epoch: epoch, Version: state.Hosts["host"].Version, Watermarks: map[uint64]int64{1: api.OpenEnd, 2: api.OpenEnd}}
+	claim := &Claim{
+		Epoch: epoch, Version: state.Hosts["host"].Version,
+		Watermarks: map[uint64]int64{1: api.OpenEnd, 2: api.OpenEnd},
+	}
 	if renewedAt > 0 {
 		claim.Renewal = &Renewal{epoch.Range(), id, renewedAt}
 	}
@@ -50,7 +53,8 @@ func TestOwnershipThroughExpiryRenewalAndRemoval(t *testing.T) {
 		for start := range int64(9) {
 			span := timeline.Range{Start: start, End: start + 2}
 			isChanged := before.GetCoverageVersion(span, "host", "absent") != state.GetCoverageVersion(span)
-			if isChanged != (previous[start:span.End] != actual[start:span.End]) || isChanged && state.CoverageIndex != state.Index {
+			if isChanged != (previous[start:span.End] != actual[start:span.End]) ||
+				isChanged && state.CoverageIndex != state.Index {
 				t.Errorf("%s: from %s to %s, the version of %v changed: %t", name, previous, actual, span, isChanged)
 			}
 		}
@@ -72,7 +76,8 @@ func TestOwnershipThroughExpiryRenewalAndRemoval(t *testing.T) {
 
 func TestLiveEpochCannotBeRemoved(t *testing.T) {
 	state := State{}.applyCommand(1, makeClaim(&State{}, 1, 0, api.OpenEnd, 0))
-	if err := state.CheckRemoval(Removal{"host", 1}); !input.IsError(err) || !strings.Contains(err.Error(), "live capture") {
+	err := state.CheckRemoval(Removal{"host", 1})
+	if !input.IsError(err) || !strings.Contains(err.Error(), "live capture") {
 		t.Errorf("error %v, expected a refusal that names the live capture", err)
 	}
 }

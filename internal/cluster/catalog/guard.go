@@ -136,14 +136,17 @@ func (c *Catalog) adoptFloor(floor *voteFloor) error {
 func (c *Catalog) findFloor(ctx context.Context, knownVoters []api.Member) (*voteFloor, []api.Member, error) {
 	own, contacts := c.describeLog(), c.listContacts(knownVoters...)
 	results := map[string]probeResult{}
-	for response := range hedge.RunAll(ctx, contacts, func(contact api.Member) (probeResult, error) { return c.probeReplica(ctx, contact, "?confirm") }) {
+	for response := range hedge.RunAll(ctx, contacts,
+		func(contact api.Member) (probeResult, error) { return c.probeReplica(ctx, contact, "?confirm") }) {
 		result, address := response.Value, response.Target.Address
 		if response.Err != nil {
 			continue
 		}
 		if own.ClusterID != "" && result.ClusterID != "" && result.ClusterID != own.ClusterID {
-			if !slices.ContainsFunc(c.GetState().Roster.Members, func(member api.Member) bool { return member.Address == address }) {
-				return nil, nil, input.Errorf("%s belongs to cluster %s, but %s to cluster %s", c.config.Directory, own.ClusterID, address, result.ClusterID)
+			if !slices.ContainsFunc(c.GetState().Roster.Members,
+				func(member api.Member) bool { return member.Address == address }) {
+				return nil, nil, input.Errorf("%s belongs to cluster %s, but %s to cluster %s", c.config.Directory,
+					own.ClusterID, address, result.ClusterID)
 			}
 			result = probeResult{}
 		}
@@ -163,7 +166,8 @@ func compareLogs(own probeResult, results map[string]probeResult, contactCount i
 	for _, result := range results {
 		floor.Term = max(floor.Term, result.Term)
 		// An entry that only a non-voter holds was never committed, and no leader could restore it.
-		if floor.Position.isBefore(result.Position) && slices.ContainsFunc(slices.Concat(own.Voters, result.Voters), hasID(result.NodeID)) {
+		if floor.Position.isBefore(result.Position) &&
+			slices.ContainsFunc(slices.Concat(own.Voters, result.Voters), hasID(result.NodeID)) {
 			floor.Position, voters = result.Position, result.Voters
 		}
 	}

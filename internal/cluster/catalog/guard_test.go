@@ -35,12 +35,15 @@ func TestFloorRequiresIntersectingEveryMajority(t *testing.T) {
 		own := probeResult{NodeID: "a", Term: 1, Position: logPosition{1, 5}, Voters: makeMembers(test.voters)}
 		results := map[string]probeResult{}
 		for _, member := range makeMembers(test.responding) {
-			results[member.Address] = probeResult{NodeID: member.ID, Term: 3, Position: logPosition{2, 9}, Voters: own.Voters}
+			results[member.Address] = probeResult{
+				NodeID: member.ID, Term: 3, Position: logPosition{2, 9}, Voters: own.Voters,
+			}
 		}
 		for _, member := range makeMembers(test.replaced) {
 			results[member.Address] = probeResult{NodeID: "new"}
 		}
-		if floor, _ := compareLogs(own, results, 4); (floor != nil) != test.expectFloor || floor != nil && *floor != (voteFloor{3, logPosition{2, 9}}) {
+		floor, _ := compareLogs(own, results, 4)
+		if (floor != nil) != test.expectFloor || floor != nil && *floor != (voteFloor{3, logPosition{2, 9}}) {
 			t.Errorf("%+v: floor = %+v", test, floor)
 		}
 	}

@@ -71,7 +71,10 @@ func openLogStore(directory string) (*logStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &logStore{InmemStore: raft.NewInmemStore(), directory: fileutil.Directory(directory), file: file, stableRecords: map[string]logRecord{}}
+	s := &logStore{
+		InmemStore: raft.NewInmemStore(), directory: fileutil.Directory(directory), file: file,
+		stableRecords: map[string]logRecord{},
+	}
 	data, err := io.ReadAll(file)
 	if err == nil {
 		s.allocated = int64(len(data))
@@ -92,7 +95,8 @@ func (s *logStore) replayRecords(data []byte) error {
 	for len(data) > logHeaderSize {
 		end := logHeaderSize + int64(binary.LittleEndian.Uint32(data))
 		var record logRecord
-		if end > int64(len(data)) || crc32.ChecksumIEEE(data[logHeaderSize:end]) != binary.LittleEndian.Uint32(data[4:]) ||
+		if end > int64(len(data)) ||
+			crc32.ChecksumIEEE(data[logHeaderSize:end]) != binary.LittleEndian.Uint32(data[4:]) ||
 			json.Unmarshal(data[logHeaderSize:end], &record) != nil {
 			break
 		}

@@ -42,7 +42,8 @@ func FuzzCorruptLog(f *testing.F) {
 			}
 		}
 		err := reopened.StoreLog(&raft.Log{Index: last + 1, Term: 2, Data: []byte("another")})
-		if position := openTestLog(t, directory).getLastPosition(); err != nil || position != (logPosition{2, last + 1}) {
+		position := openTestLog(t, directory).getLastPosition()
+		if err != nil || position != (logPosition{2, last + 1}) {
 			t.Fatalf("after an append (%v) the log ends at %+v", err, position)
 		}
 	})

@@ -116,7 +116,8 @@ func (c *Catalog) reconcileServers(ctx context.Context) {
 			c.config.Logger.Warn("cannot change the catalog's servers", "action", change.action, "error", err)
 			return
 		}
-		c.config.Logger.Info("changed the catalog's servers", "action", change.action, "id", change.member.ID, "address", change.member.Address)
+		c.config.Logger.Info("changed the catalog's servers", "action", change.action, "id", change.member.ID,
+			"address", change.member.Address)
 	}
 }
 
@@ -136,7 +137,8 @@ type serverChange struct {
 }
 
 // planChange returns the next step from servers towards the roster of state.
-func planChange(state *State, servers []raft.Server, getDowntime func(id string) time.Duration, hasCaughtUp func(api.Member) bool) (serverChange, bool) {
+func planChange(state *State, servers []raft.Server, getDowntime func(id string) time.Duration,
+	hasCaughtUp func(api.Member) bool) (serverChange, bool) {
 	var voters, nonvoters []api.Member
 	for _, server := range servers {
 		switch member, found := state.FindMember(string(server.ID)); {
@@ -163,7 +165,8 @@ func planChange(state *State, servers []raft.Server, getDowntime func(id string)
 }
 
 // planVoterChange promotes before it demotes, and spreads the voters over the zones.
-func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime func(id string) time.Duration, hasCaughtUp func(api.Member) bool) (serverChange, bool) {
+func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime func(id string) time.Duration,
+	hasCaughtUp func(api.Member) bool) (serverChange, bool) {
 	isLeaving := func(member api.Member) bool {
 		return state.IsDraining(member.ID) || getDowntime(member.ID) > voterReplacementDelay
 	}
@@ -183,7 +186,8 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 	slices.SortStableFunc(nonvoters, compareZoneSizes)
 	for _, candidate := range nonvoters {
 		improvesSpread := zoneSizes[candidate.Zone]+1 < zoneSizes[slices.MaxFunc(voters, compareZoneSizes).Zone]
-		if (len(staying) < targetCount || improvesSpread) && !state.IsDraining(candidate.ID) && getDowntime(candidate.ID) == 0 && hasCaughtUp(candidate) {
+		if (len(staying) < targetCount || improvesSpread) && !state.IsDraining(candidate.ID) &&
+			getDowntime(candidate.ID) == 0 && hasCaughtUp(candidate) {
 			return serverChange{promoteVoter, candidate}, true
 		}
 	}

@@ -22,14 +22,21 @@ func TestVotersConvergeToTheRoster(t *testing.T) {
 		{roster: "abcde", voters: "abcde", draining: "e", expected: "bcd"},
 		{roster: "abcd", zones: "xxyz", voters: "abc", expected: "bcd"},
 	} {
-		state := &State{Roster: api.Roster{Members: makeMembers(test.roster)}, Draining: strings.Split(test.draining, "")}
+		state := &State{
+			Roster: api.Roster{Members: makeMembers(test.roster)}, Draining: strings.Split(test.draining, ""),
+		}
 		for i, zone := range test.zones {
 			state.Roster.Members[i].Zone = string(zone)
 		}
-		getDowntime := func(id string) time.Duration { return time.Duration(strings.Count(test.down, id)) * time.Minute }
+		getDowntime := func(id string) time.Duration {
+			return time.Duration(strings.Count(test.down, id)) * time.Minute
+		}
 		var servers []raft.Server
 		applyChange := func(change serverChange) {
-			server := raft.Server{Suffrage: raft.Nonvoter, ID: raft.ServerID(change.member.ID), Address: raft.ServerAddress(change.member.Address)}
+			server := raft.Server{
+				Suffrage: raft.Nonvoter, ID: raft.ServerID(change.member.ID),
+				Address: raft.ServerAddress(change.member.Address),
+			}
 			servers = slices.DeleteFunc(servers, func(other raft.Server) bool { return other.ID == server.ID })
 			if change.action == promoteVoter {
 				server.Suffrage = raft.Voter
@@ -56,7 +63,8 @@ func TestVotersConvergeToTheRoster(t *testing.T) {
 				voters = append(voters, string(server.ID))
 			}
 		}
-		if slices.Sort(voters); strings.Join(voters, "") != test.expected || len(servers) != len(test.roster) {
+		slices.Sort(voters)
+		if strings.Join(voters, "") != test.expected || len(servers) != len(test.roster) {
 			t.Errorf("%+v: servers = %v", test, servers)
 		}
 	}

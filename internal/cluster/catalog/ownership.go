@@ -55,7 +55,8 @@ func (h Host) ClipSpans(r timeline.Range) []Span {
 	var clipped []Span
 	first := sort.Search(len(h.Spans), func(i int) bool { return h.Spans[i].End > r.Start })
 	for _, span := range h.Spans[first:] {
-		if span.Range = span.Intersect(r); span.IsEmpty() {
+		span.Range = span.Intersect(r)
+		if span.IsEmpty() {
 			break
 		}
 		clipped = append(clipped, span)
@@ -87,12 +88,15 @@ func (h Host) GetOwnership(epoch uint64, r timeline.Range) (ownership Ownership)
 
 // ListContested returns the spans of other epochs that a claim by epoch could take over.
 func (h Host) ListContested(epoch api.Epoch) []Span {
-	return slices.DeleteFunc(h.ClipSpans(epoch.Range()), func(span Span) bool { return span.Epoch == epoch.ID || span.Settled })
+	return slices.DeleteFunc(h.ClipSpans(epoch.Range()), func(span Span) bool {
+		return span.Epoch == epoch.ID || span.Settled
+	})
 }
 
 // removeSpans returns the spans without the time in r.
 func (h Host) removeSpans(r timeline.Range) []Span {
-	return append(h.ClipSpans(timeline.Range{End: r.Start}), h.ClipSpans(timeline.Range{Start: r.End, End: api.OpenEnd})...)
+	return append(h.ClipSpans(timeline.Range{End: r.Start}),
+		h.ClipSpans(timeline.Range{Start: r.End, End: api.OpenEnd})...)
 }
 
 func (h Host) applyClaim(claim Claim) []Span {
@@ -106,7 +110,9 @@ func (h Host) applyClaim(claim Claim) []Span {
 		spans = append(spans, Span{Range: timeline.Range{Start: position, End: span.Start}, Epoch: claimant}, span)
 		position = span.End
 	}
-	return normalizeSpans(append(spans, Span{Range: timeline.Range{Start: position, End: claimed.End}, Epoch: claimant}))
+	return normalizeSpans(append(spans, Span{
+		Range: timeline.Range{Start: position, End: claimed.End}, Epoch: claimant,
+	}))
 }
 
 // addRepeated returns Repeated with the owned parts of r.
@@ -133,8 +139,9 @@ func normalizeSpans(spans []Span) (normalized []Span) {
 	spans = slices.DeleteFunc(spans, Span.IsEmpty)
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
 	for _, span := range spans {
-		if last := len(normalized) - 1; last >= 0 && normalized[last].End == span.Start &&
-			normalized[last].Epoch == span.Epoch && normalized[last].Settled == span.Settled {
+		last := len(normalized) - 1
+		if last >= 0 && normalized[last].End == span.Start && normalized[last].Epoch == span.Epoch &&
+			normalized[last].Settled == span.Settled {
 			normalized[last].End = span.End
 		} else {
 			normalized = append(normalized, span)

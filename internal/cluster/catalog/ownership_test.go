@@ -29,7 +29,10 @@ func TestClaimsNeverChangeTheOwnerOfStoredData(t *testing.T) {
 		watermarks, storedBy := map[uint64]int64{}, map[int64]uint64{}
 		for range 20 {
 			start := random.Int64N(instantCount)
-			epoch := api.Epoch{Host: "host", ID: 1 + random.Uint64N(6), Start: start, End: start + 1 + random.Int64N(instantCount-start)}
+			epoch := api.Epoch{
+				Host: "host", ID: 1 + random.Uint64N(6), Start: start,
+				End: start + 1 + random.Int64N(instantCount-start),
+			}
 			claim := Claim{Epoch: epoch, Version: state.Hosts["host"].Version, Watermarks: maps.Clone(watermarks)}
 			state = state.applyCommand(state.Index+1, Command{Claim: &claim})
 			host := state.Hosts["host"]
@@ -51,8 +54,10 @@ func TestClaimsNeverChangeTheOwnerOfStoredData(t *testing.T) {
 func TestStaleFencesAndClaimsHaveNoEffect(t *testing.T) {
 	first, second := api.Epoch{Host: "host", ID: 1, End: api.OpenEnd}, api.Epoch{Host: "host", ID: 2, End: api.OpenEnd}
 	state := (&State{}).applyCommand(1, Command{Claim: &Claim{Epoch: first}})
-	state = state.applyCommand(2, Command{Claim: &Claim{Epoch: second}}).applyCommand(3, Command{Fence: &Fence{Host: "host"}})
-	if host := state.Hosts["host"]; host.Fenced || host.GetOwnership(2, timeline.Range{End: 9}) != (Ownership{Contested: true}) {
+	state = state.applyCommand(2, Command{Claim: &Claim{Epoch: second}}).applyCommand(3,
+		Command{Fence: &Fence{Host: "host"}})
+	host := state.Hosts["host"]
+	if host.Fenced || host.GetOwnership(2, timeline.Range{End: 9}) != (Ownership{Contested: true}) {
 		t.Errorf("host = %+v, expected epoch 1 without a fence", host)
 	}
 }

@@ -18,7 +18,8 @@ const (
 	MaxCommandSize = 16 << 20
 )
 
-var errNoLeader = api.Errorf(http.StatusServiceUnavailable, "the catalog has no leader; a majority of its voters must be reachable")
+var errNoLeader = api.Errorf(http.StatusServiceUnavailable,
+	"the catalog has no leader; a majority of its voters must be reachable")
 
 // Propose commits command through the leader, retrying until ctx ends, and returns a local state
 // that includes it.
@@ -89,7 +90,8 @@ func (c *Catalog) serveProposal(w http.ResponseWriter, r *http.Request) error {
 	}
 	state := c.GetState()
 	if command.ClusterID != "" && state.ClusterID != "" && command.ClusterID != state.ClusterID {
-		return api.Errorf(http.StatusMisdirectedRequest, "%s belongs to cluster %s, not %s", c.self.Address, state.ClusterID, command.ClusterID)
+		return api.Errorf(http.StatusMisdirectedRequest, "%s belongs to cluster %s, not %s", c.self.Address,
+			state.ClusterID, command.ClusterID)
 	}
 	if command.Join != nil && slices.Contains(state.Retired, command.Join.ID) {
 		return api.Errorf(http.StatusGone, "collector %s was decommissioned", command.Join.ID)

@@ -47,9 +47,11 @@ func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
 		if confirmedCount >= countMajority(voters) {
 			return state, round.term, nil
 		}
-		if ctx.Err() != nil || respondingCount < countMajority(voters) && time.Since(round.startedAt) >= majorityTimeout {
+		if ctx.Err() != nil ||
+			respondingCount < countMajority(voters) && time.Since(round.startedAt) >= majorityTimeout {
 			return nil, 0, api.Errorf(http.StatusServiceUnavailable,
-				"the catalog is not known to be current: %d of %d voters confirmed it, and a majority is required", confirmedCount, len(voters))
+				"the catalog is not known to be current: %d of %d voters confirmed it, and a majority is required",
+				confirmedCount, len(voters))
 		}
 		select {
 		case result := <-results:
@@ -124,11 +126,13 @@ func (c *Catalog) learnCommit(committed logPosition) {
 
 // WaitForIndex returns the local state once it has reached index, which must be committed.
 func (c *Catalog) WaitForIndex(ctx context.Context, index uint64) (state *State, err error) {
-	if state = c.GetState(); state.Index < index {
+	state = c.GetState()
+	if state.Index < index {
 		state, err = c.Sync(ctx)
 	}
 	if err == nil && state.Index < index {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog ends at index %d, before the required %d", state.Index, index)
+		return nil, api.Errorf(http.StatusServiceUnavailable, "the catalog ends at index %d, before the required %d",
+			state.Index, index)
 	}
 	return state, err
 }

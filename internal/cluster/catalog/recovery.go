@@ -17,8 +17,12 @@ const recoveryTermStep = 1000
 // becomeOnlyVoter commits a configuration of this collector alone. Raft must not be running.
 func (c *Catalog) becomeOnlyVoter() error {
 	term, lastIndex := c.log.getTerm()+recoveryTermStep, c.log.getLastPosition().Index
-	configuration := raft.Configuration{Servers: []raft.Server{{ID: raft.ServerID(c.self.ID), Address: raft.ServerAddress(c.self.Address)}}}
-	entries := []*raft.Log{{Index: lastIndex + 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration)}}
+	configuration := raft.Configuration{
+		Servers: []raft.Server{{ID: raft.ServerID(c.self.ID), Address: raft.ServerAddress(c.self.Address)}},
+	}
+	entries := []*raft.Log{{
+		Index: lastIndex + 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(configuration),
+	}}
 	commands := []Command{{ClusterID: generateID(), Join: &c.self}}
 	if lastIndex == 0 { // a new cluster has no member of an earlier release
 		commands = slices.Insert(commands, 0, Command{Upgrade: &Upgrade{Protocol: api.ProtocolVersion}})
@@ -28,7 +32,9 @@ func (c *Catalog) becomeOnlyVoter() error {
 		if err != nil {
 			return err
 		}
-		entries = append(entries, &raft.Log{Index: lastIndex + 1 + uint64(len(entries)), Term: term, Type: raft.LogCommand, Data: data})
+		entries = append(entries, &raft.Log{
+			Index: lastIndex + 1 + uint64(len(entries)), Term: term, Type: raft.LogCommand, Data: data,
+		})
 	}
 	if err := errors.Join(c.log.SetUint64(currentTermKey, term), c.log.StoreLogs(entries)); err != nil {
 		return err
@@ -52,7 +58,8 @@ func (c *Catalog) isOnlyPeerReplaced(ctx context.Context) bool {
 // restartAsOnlyVoter restarts Raft with becomeOnlyVoter.
 func (c *Catalog) restartAsOnlyVoter() error {
 	c.config.Logger.Warn("the only other voter has lost its disk; continuing from this collector's catalog")
-	for _, step := range []func() error{c.raft.Swap(nil).Shutdown().Error, c.becomeOnlyVoter, c.startRaft, c.enableElections} {
+	for _, step := range []func() error{c.raft.Swap(nil).Shutdown().Error, c.becomeOnlyVoter, c.startRaft,
+		c.enableElections} {
 		if err := step(); err != nil {
 			return err
 		}

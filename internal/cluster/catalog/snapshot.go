@@ -65,12 +65,14 @@ func (s *logStore) getSnapshotIndex() uint64 {
 }
 
 // Create implements raft.SnapshotStore.
-func (s *logStore) Create(version raft.SnapshotVersion, index, term uint64, configuration raft.Configuration, configurationIndex uint64, _ raft.Transport) (raft.SnapshotSink, error) {
+func (s *logStore) Create(version raft.SnapshotVersion, index, term uint64, configuration raft.Configuration,
+	configurationIndex uint64, _ raft.Transport) (raft.SnapshotSink, error) {
 	if latest := s.getSnapshotIndex(); index < latest {
 		return nil, fmt.Errorf("a snapshot at index %d precedes the stored one at %d", index, latest)
 	}
 	return &snapshotSink{log: s, meta: raft.SnapshotMeta{
-		Version: version, ID: strconv.FormatUint(index, 10), Index: index, Term: term, Configuration: configuration, ConfigurationIndex: configurationIndex,
+		Version: version, ID: strconv.FormatUint(index, 10), Index: index, Term: term, Configuration: configuration,
+		ConfigurationIndex: configurationIndex,
 	}}, nil
 }
 

@@ -120,7 +120,8 @@ func (s State) applyCommand(index uint64, command Command) *State {
 			return model.Version == command.Publish.Version && model.From.Equal(command.Publish.From)
 		}), *command.Publish)
 	case command.AddHold != nil:
-		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }), *command.AddHold)
+		s.Holds = append(removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.AddHold.ID }),
+			*command.AddHold)
 	case command.ReleaseHold != "":
 		s.Holds = removeMatches(s.Holds, func(hold api.Hold) bool { return hold.ID == command.ReleaseHold })
 	}
@@ -161,7 +162,9 @@ func (s *State) addMember(joining api.Member) {
 	if slices.Contains(s.Retired, joining.ID) {
 		return
 	}
-	s.removeMembers(func(member api.Member) bool { return member.ID == joining.ID || member.Address == joining.Address })
+	s.removeMembers(func(member api.Member) bool {
+		return member.ID == joining.ID || member.Address == joining.Address
+	})
 	s.Roster.Members = append(s.Roster.Members, joining)
 	slices.SortFunc(s.Roster.Members, func(a, b api.Member) int { return cmp.Compare(a.Address, b.Address) })
 }

@@ -55,22 +55,26 @@ type snapshotRequest struct {
 	State []byte
 }
 
-func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader) error {
+func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress, request *raft.InstallSnapshotRequest,
+	response *raft.InstallSnapshotResponse, data io.Reader) error {
 	state, err := io.ReadAll(data)
 	if err != nil {
 		return err
 	}
-	return t.callPeer(id, address, snapshotPath, rpcTimeout+time.Duration(len(state))*rpcTimeoutPerByte, snapshotRequest{*request, state}, response)
+	return t.callPeer(id, address, snapshotPath, rpcTimeout+time.Duration(len(state))*rpcTimeoutPerByte,
+		snapshotRequest{*request, state}, response)
 }
 
 // TimeoutNow is for leadership transfers, which the catalog does not use.
-func (t *transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest, *raft.TimeoutNowResponse) error {
+func (t *transport) TimeoutNow(raft.ServerID, raft.ServerAddress, *raft.TimeoutNowRequest,
+	*raft.TimeoutNowResponse) error {
 	return raft.ErrUnsupportedProtocol
 }
 
 // AppendEntries retries for as long as the request is relevant. If it returned errors, the library
 // would back off for up to 10 s, and a collector that returns would wait that long to catch up.
-func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress, request *raft.AppendEntriesRequest,
+	response *raft.AppendEntriesResponse) error {
 	if isHeartbeat(request) { // the library would send ten in each heartbeatTimeout, to each follower at another time
 		wait.SleepUntilTick(t.catalog.lifetime, idleInterval)
 	}
@@ -92,15 +96,18 @@ func isHeartbeat(request *raft.AppendEntriesRequest) bool {
 	return request.PrevLogEntry == 0 && len(request.Entries) == 0 && request.LeaderCommitIndex == 0
 }
 
-func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
+func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestVoteRequest,
+	response *raft.RequestVoteResponse) error {
 	return t.callPeer(id, address, votePath, rpcTimeout, request, response)
 }
 
-func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
+func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress, request *raft.RequestPreVoteRequest,
+	response *raft.RequestPreVoteResponse) error {
 	return t.callPeer(id, address, preVotePath, rpcTimeout, request, response)
 }
 
-func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path string, timeout time.Duration, request, response any) error {
+func (t *transport) callPeer(id raft.ServerID, address raft.ServerAddress, path string, timeout time.Duration, request,
+	response any) error {
 	if err := t.catalog.checkDurable(); err != nil {
 		return err
 	}
@@ -131,7 +138,8 @@ func serveRPC[Request any](t *transport) api.HandlerFunc {
 // deliverRPC passes a request to Raft, unless the vote guard refuses it, and returns the response.
 func (t *transport) deliverRPC(ctx context.Context, request any) (any, error) {
 	if t.catalog.raft.Load() == nil || !t.catalog.floor.Load().permitsVote(request) {
-		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s is withholding its vote", t.catalog.self.Address)
+		return nil, api.Errorf(http.StatusServiceUnavailable, "collector %s is withholding its vote",
+			t.catalog.self.Address)
 	}
 	responses := make(chan raft.RPCResponse, 1)
 	rpc, requests := raft.RPC{Command: request, RespChan: responses}, t.requests

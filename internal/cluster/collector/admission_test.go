@@ -24,7 +24,8 @@ func TestOverloadRefusesBacklogBeforeLiveData(t *testing.T) {
 	f, epoch := startFixture(t, 2, collectortest.Options{}), makeLiveEpoch(1, 0)
 	requireSuccess(t, f.Nodes[0].OccupyBacklogBudget())
 	body := api.EncodeFrames(makeSegments(t, epoch, 0, 1))
-	_, err := f.Client(0).PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: epoch, Report: api.AgentReport{Backlog: true}}, body)
+	_, err := f.Client(0).PostSegments(t.Context(), api.SegmentsPath,
+		api.Upload{Epoch: epoch, Report: api.AgentReport{Backlog: true}}, body)
 	if api.GetStatusCode(err) != http.StatusServiceUnavailable {
 		t.Errorf("backlog upload returned %v, expected status 503", err)
 	}

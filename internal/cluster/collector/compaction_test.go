@@ -19,7 +19,9 @@ func TestCompactedCatalogReachesStaleEmptyAndRestartedCollectors(t *testing.T) {
 	kept := f.addHold(0, 0, 1)
 	const holdCount, noteSize = 600, 4000
 	for range holdCount {
-		hold, err := f.Client(0).AddHold(t.Context(), api.Hold{Start: kept.Start, End: kept.End.Add(time.Second), Note: strings.Repeat("n", noteSize)})
+		hold, err := f.Client(0).AddHold(t.Context(), api.Hold{
+			Start: kept.Start, End: kept.End.Add(time.Second), Note: strings.Repeat("n", noteSize),
+		})
 		requireSuccess(t, err)
 		requireSuccess(t, f.Client(0).ReleaseHold(t.Context(), hold.ID))
 	}
@@ -30,8 +32,10 @@ func TestCompactedCatalogReachesStaleEmptyAndRestartedCollectors(t *testing.T) {
 		for index, directory := range f.Directories {
 			info, err := os.Stat(filepath.Join(directory, "catalog.log"))
 			requireSuccess(t, err)
-			if holds := f.getStatus(index).Holds; len(holds) != 1 || holds[0].ID != kept.ID || info.Size() > holdCount*noteSize {
-				t.Errorf("collector %d has %d holds and a log of %d bytes, expected 1 and at most %d", index, len(holds), info.Size(), holdCount*noteSize)
+			holds := f.getStatus(index).Holds
+			if len(holds) != 1 || holds[0].ID != kept.ID || info.Size() > holdCount*noteSize {
+				t.Errorf("collector %d has %d holds and a log of %d bytes, expected 1 and at most %d", index,
+					len(holds), info.Size(), holdCount*noteSize)
 			}
 		}
 		f.Stop(0, 1, 2, 3)

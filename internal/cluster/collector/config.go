@@ -30,11 +30,13 @@ type Config struct {
 
 func normalizeConfig(config Config) (_ Config, err error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	if config.Retention = cmp.Or(config.Retention, DefaultRetention); config.Retention < time.Second {
+	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	if config.Retention < time.Second {
 		return config, input.Errorf("--retention %s is below the minimum of 1s", config.Retention)
 	}
 	if config.Identity != nil && config.Identity.Role != credentials.Collector {
-		return config, input.Errorf("--credentials has the role %q, but a collector needs %q", config.Identity.Role, credentials.Collector)
+		return config, input.Errorf("--credentials has the role %q, but a collector needs %q", config.Identity.Role,
+			credentials.Collector)
 	}
 	addresses := append([]string{config.Listen, config.Advertise}, config.Join...)
 	for i, address := range addresses {

@@ -20,7 +20,9 @@ func configureRetention(_ int, config *collector.Config) { config.Retention = 2 
 func (f *fixture) waitForSegmentCount(span timeline.Range, expected int) {
 	f.t.Helper()
 	for index := range f.Nodes {
-		collectortest.WaitUntil(f.t, "segments have expired", func() bool { return len(f.readLocalSegments(index, span)) <= expected })
+		collectortest.WaitUntil(f.t, "segments have expired", func() bool {
+			return len(f.readLocalSegments(index, span)) <= expected
+		})
 	}
 }
 
@@ -32,8 +34,10 @@ func TestRetentionDeletesAllButHeldRecords(t *testing.T) {
 	heldVersion, allVersion := f.Nodes[0].GetCoverageVersion(makeRange(10, 12)), f.Nodes[0].GetCoverageVersion(all)
 	f.waitForSegmentCount(all, 2)
 	f.waitForRecordCount(0, 40, 2*3)
-	f.checkWindow(all, makePackets(epoch, 10, 12), makeMissing(0, 10, timeline.Expired), makeMissing(12, 40, timeline.Expired))
-	if f.Nodes[0].GetCoverageVersion(makeRange(10, 12)) != heldVersion || f.Nodes[0].GetCoverageVersion(all) == allVersion {
+	f.checkWindow(all, makePackets(epoch, 10, 12), makeMissing(0, 10, timeline.Expired),
+		makeMissing(12, 40, timeline.Expired))
+	if f.Nodes[0].GetCoverageVersion(makeRange(10, 12)) != heldVersion ||
+		f.Nodes[0].GetCoverageVersion(all) == allVersion {
 		t.Error("the coverage version must change exactly where time has expired")
 	}
 	requireSuccess(t, f.Client(1).ReleaseHold(t.Context(), hold.ID))
@@ -42,7 +46,8 @@ func TestRetentionDeletesAllButHeldRecords(t *testing.T) {
 	f.wipeDisks(2)
 	f.Restart(2)
 	f.checkWindow(all, nil, makeMissing(0, 40, timeline.Expired))
-	if coverage := f.getStatus(2).Hosts[0].Coverage; len(coverage) != 1 || coverage[0].State != string(timeline.Expired) {
+	coverage := f.getStatus(2).Hosts[0].Coverage
+	if len(coverage) != 1 || coverage[0].State != string(timeline.Expired) {
 		t.Errorf("coverage %+v, expected one expired range", coverage)
 	}
 }
@@ -54,7 +59,9 @@ func TestHoldInEveryPartitionDoesNotStopIngestOnFullDisks(t *testing.T) {
 	}})
 	held, other := makeLiveEpoch(1, 0), api.Epoch{Host: "other", ID: 2, Start: getTileStart(0), End: api.OpenEnd}
 	f.uploadTiles(held, 0, 1)
-	_, err := f.Client(0).AddHold(t.Context(), api.Hold{Hosts: []string{"host"}, Start: time.Unix(0, baseTime), End: time.Unix(0, getTileStart(1000))})
+	_, err := f.Client(0).AddHold(t.Context(), api.Hold{
+		Hosts: []string{"host"}, Start: time.Unix(0, baseTime), End: time.Unix(0, getTileStart(1000)),
+	})
 	requireSuccess(t, err)
 	const roundCount, tilesPerRound = 10, 8 // twice the capacity
 	for round := range roundCount {
@@ -72,8 +79,11 @@ func TestExpiredTimeCanBeImportedAgain(t *testing.T) {
 	first, second := makeImportEpoch(1, 0, 16), makeImportEpoch(2, 8, 24)
 	f.uploadTiles(first, 0, 16)
 	f.waitForSegmentCount(makeRange(0, 24), 0)
-	created, err := f.Client(1).AddHold(t.Context(), api.Hold{Start: time.Unix(0, getTileStart(0)), End: time.Unix(0, getTileStart(24))})
-	expected := trace.ConvertMissing([]timeline.Missing{makeMissing(0, 16, timeline.Expired), makeMissing(16, 24, timeline.NotCaptured)})
+	created, err := f.Client(1).AddHold(t.Context(), api.Hold{
+		Start: time.Unix(0, getTileStart(0)), End: time.Unix(0, getTileStart(24)),
+	})
+	expected := trace.ConvertMissing([]timeline.Missing{makeMissing(0, 16, timeline.Expired),
+		makeMissing(16, 24, timeline.NotCaptured)})
 	if err != nil || !slices.Equal(created.Missing, expected) {
 		t.Errorf("the hold lacks %v (%v), expected %v", created.Missing, err, expected)
 	}
@@ -86,15 +96,20 @@ func TestExpiredTimeCanBeImportedAgain(t *testing.T) {
 func TestHoldListsDowntimeButNotTheFutureOfALiveAgent(t *testing.T) {
 	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 4)
-	f.uploadSegments(epoch, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(4, 8), Uncovered: true}, nil))
-	created, err := f.Client(1).AddHold(t.Context(), api.Hold{Start: time.Unix(0, getTileStart(0)), End: time.Unix(0, getTileStart(100))})
-	if expected := trace.ConvertMissing([]timeline.Missing{makeMissing(4, 8, timeline.NotCaptured)}); err != nil || !slices.Equal(created.Missing, expected) {
+	f.uploadSegments(epoch, encodeSegment(t,
+		segment.Header{Host: "host", Epoch: 1, Range: makeRange(4, 8), Uncovered: true}, nil))
+	created, err := f.Client(1).AddHold(t.Context(), api.Hold{
+		Start: time.Unix(0, getTileStart(0)), End: time.Unix(0, getTileStart(100)),
+	})
+	expected := trace.ConvertMissing([]timeline.Missing{makeMissing(4, 8, timeline.NotCaptured)})
+	if err != nil || !slices.Equal(created.Missing, expected) {
 		t.Errorf("the hold lacks %v (%v), expected %v", created.Missing, err, expected)
 	}
 }
 
 func TestWrongImportCanBeReplaced(t *testing.T) {
-	f, wrong, right := startFixture(t, 3, collectortest.Options{}), makeImportEpoch(0xa, 0, 16), makeImportEpoch(0xb, 4, 20)
+	f, wrong, right := startFixture(t, 3, collectortest.Options{}), makeImportEpoch(0xa, 0, 16),
+		makeImportEpoch(0xb, 4, 20)
 	f.uploadTiles(wrong, 0, 16)
 	if outcomes := f.uploadTiles(right, 4, 20); outcomes[0] != api.NotOwned {
 		t.Fatalf("outcomes %v, expected a rejection", outcomes)
@@ -104,11 +119,13 @@ func TestWrongImportCanBeReplaced(t *testing.T) {
 		t.Fatalf("epochs %v and error %v", epochs, err)
 	}
 	hold, version := f.addHold(0, 1, 2), f.Nodes[2].GetCoverageVersion(makeRange(4, 8), "host")
-	if _, err := f.Client(2).RemoveEpoch(t.Context(), "host", epochs[0].Epoch); !input.IsError(err) || !strings.Contains(err.Error(), hold.ID) {
+	_, err = f.Client(2).RemoveEpoch(t.Context(), "host", epochs[0].Epoch)
+	if !input.IsError(err) || !strings.Contains(err.Error(), hold.ID) {
 		t.Errorf("the removal of a held epoch returned %v", err)
 	}
 	requireSuccess(t, f.Client(0).ReleaseHold(t.Context(), hold.ID))
-	if removed, err := f.Client(2).RemoveEpoch(t.Context(), "host", epochs[0].Epoch); err != nil || !slices.Equal(removed, epochs[:1]) {
+	removed, err := f.Client(2).RemoveEpoch(t.Context(), "host", epochs[0].Epoch)
+	if err != nil || !slices.Equal(removed, epochs[:1]) {
 		t.Fatalf("removed %v with error %v, expected %v", removed, err, epochs[:1])
 	}
 	f.uploadTiles(right, 4, 20)

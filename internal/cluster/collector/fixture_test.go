@@ -42,7 +42,9 @@ func makeMissing(startTile, endTile int, reason timeline.Reason) timeline.Missin
 func makePackets(epoch api.Epoch, startTile, endTile int) (packets []capture.Packet) {
 	for tile := startTile; tile < endTile; tile++ {
 		data := fmt.Appendf(nil, "epoch %d, tile %d", epoch.ID, tile)
-		packets = append(packets, capture.Packet{Time: getTileStart(tile) + 1000, Data: data, Length: uint32(len(data)), LinkType: packet.LinkEthernet})
+		packets = append(packets, capture.Packet{
+			Time: getTileStart(tile) + 1000, Data: data, Length: uint32(len(data)), LinkType: packet.LinkEthernet,
+		})
 	}
 	return packets
 }
@@ -63,7 +65,9 @@ func encodeSegment(t testing.TB, header segment.Header, packets []capture.Packet
 
 func makeSegments(t testing.TB, epoch api.Epoch, startTile, endTile int) (segments [][]byte) {
 	for tile := startTile; tile < endTile; tile++ {
-		header := segment.Header{Host: epoch.Host, Epoch: epoch.ID, Sequence: uint64(tile), Range: makeRange(tile, tile+1)}
+		header := segment.Header{
+			Host: epoch.Host, Epoch: epoch.ID, Sequence: uint64(tile), Range: makeRange(tile, tile+1),
+		}
 		segments = append(segments, encodeSegment(t, header, makePackets(epoch, tile, tile+1)))
 	}
 	return segments
@@ -121,7 +125,8 @@ func (f *fixture) checkWindow(span timeline.Range, packets []capture.Packet, mis
 			if !slices.Equal(window.Missing, missing) {
 				f.t.Fatalf("collector %d: missing %v, expected %v", index, window.Missing, missing)
 			}
-			if frames := capturetest.ReadFrames(f.t, window.Frames); len(frames)+len(packets) > 0 && !reflect.DeepEqual(frames, packets) {
+			frames := capturetest.ReadFrames(f.t, window.Frames)
+			if len(frames)+len(packets) > 0 && !reflect.DeepEqual(frames, packets) {
 				f.t.Fatalf("collector %d: %d packets differ from the %d expected", index, len(frames), len(packets))
 			}
 		}
@@ -144,7 +149,8 @@ func (f *fixture) waitForCopies(startTile, endTile, copyCount int) {
 				continue
 			}
 			for _, data := range f.readLocalSegments(index, makeRange(startTile, endTile)) {
-				if counts[string(data)]++; counts[string(data)] == copyCount {
+				counts[string(data)]++
+				if counts[string(data)] == copyCount {
 					sufficientCount++
 				}
 			}
@@ -162,7 +168,9 @@ func (f *fixture) getStatus(index int) api.Status {
 
 func (f *fixture) addHold(index, startTile, endTile int) api.Hold {
 	f.t.Helper()
-	hold, err := f.Client(index).AddHold(f.t.Context(), api.Hold{Start: time.Unix(0, getTileStart(startTile)), End: time.Unix(0, getTileStart(endTile))})
+	hold, err := f.Client(index).AddHold(f.t.Context(), api.Hold{
+		Start: time.Unix(0, getTileStart(startTile)), End: time.Unix(0, getTileStart(endTile)),
+	})
 	requireSuccess(f.t, err)
 	return hold.Hold
 }

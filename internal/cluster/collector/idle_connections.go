@@ -11,12 +11,14 @@ import (
 )
 
 const (
-	// maxIdleConnections bounds the idle connections of one certificate. Agents of many hosts share the loopback listener.
+	// maxIdleConnections bounds the idle connections of one certificate. Agents of many hosts share the loopback
+	// listener.
 	maxIdleConnections         = 256
 	maxIdleLoopbackConnections = 2048
 )
 
-// idleConnections closes a client's longest idle connection when it has too many. Its zero value is ready for concurrent use.
+// idleConnections closes a client's longest idle connection when it has too many. Its zero value is ready for
+// concurrent use.
 type idleConnections struct {
 	mutex    sync.Mutex
 	byHolder map[credentials.Holder]*list.List // of net.Conn, the longest idle first

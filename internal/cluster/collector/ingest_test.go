@@ -21,11 +21,13 @@ import (
 func TestEveryCollectorReadsResentSegmentsOnce(t *testing.T) {
 	f, epoch := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
 	for range 2 {
-		if outcomes := f.uploadTiles(epoch, 0, 80); !slices.Equal(outcomes, slices.Repeat([]api.Outcome{api.Stored}, 80)) {
+		outcomes := f.uploadTiles(epoch, 0, 80)
+		if !slices.Equal(outcomes, slices.Repeat([]api.Outcome{api.Stored}, 80)) {
 			t.Fatalf("outcomes = %v", outcomes)
 		}
 	}
-	f.checkWindow(makeRange(-4, 84), makePackets(epoch, 0, 80), makeMissing(-4, 0, timeline.NotCaptured), makeMissing(80, 84, timeline.NotFlushed))
+	f.checkWindow(makeRange(-4, 84), makePackets(epoch, 0, 80), makeMissing(-4, 0, timeline.NotCaptured),
+		makeMissing(80, 84, timeline.NotFlushed))
 	f.checkWindow(timeline.Range{Start: getTileStart(3) + 2000, End: getTileStart(5) + 500}, makePackets(epoch, 4, 5))
 	f.waitForCopies(0, 80, 3)
 }
@@ -36,10 +38,12 @@ func TestUncoveredAndFinalSegmentsReadAsNotCaptured(t *testing.T) {
 	f.uploadTiles(epoch, 0, 2)
 	f.uploadSegments(epoch,
 		encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, resumeTile), Uncovered: true}, nil),
-		encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(resumeTile, resumeTile+100), Final: true}, nil))
+		encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(resumeTile, resumeTile+100),
+			Final: true}, nil))
 	f.checkWindow(makeRange(0, 4), makePackets(epoch, 0, 2), makeMissing(2, 4, timeline.NotCaptured))
 	f.checkWindow(makeRange(resumeTile-4, resumeTile+104), nil,
-		makeMissing(resumeTile-4, resumeTile, timeline.NotCaptured), makeMissing(resumeTile+100, resumeTile+104, timeline.NotCaptured))
+		makeMissing(resumeTile-4, resumeTile, timeline.NotCaptured),
+		makeMissing(resumeTile+100, resumeTile+104, timeline.NotCaptured))
 }
 
 func TestOneCopyIsNeverAcknowledged(t *testing.T) {
@@ -48,7 +52,8 @@ func TestOneCopyIsNeverAcknowledged(t *testing.T) {
 	f.WaitUntilReady()
 	f.Stop(1, 2)
 	for range 2 { // the second attempt finds the segment on the remaining disk
-		if outcomes, err := f.tryUpload(epoch, makeSegments(t, epoch, 1, 2)); err == nil || api.IsPermanent(err) || outcomes[0] != api.Pending {
+		outcomes, err := f.tryUpload(epoch, makeSegments(t, epoch, 1, 2))
+		if err == nil || api.IsPermanent(err) || outcomes[0] != api.Pending {
 			t.Fatalf("upload to one collector returned %v, %v", outcomes, err)
 		}
 	}
@@ -81,12 +86,14 @@ func TestSecondAgentTakesOverOnlyAboveTheWatermark(t *testing.T) {
 	if outcomes := f.uploadTiles(first, 8, 12); !slices.Equal(outcomes, expected) {
 		t.Fatalf("returning first agent: outcomes = %v", outcomes)
 	}
-	f.checkWindow(makeRange(0, 12), slices.Concat(makePackets(first, 0, 8), makePackets(second, 8, 10), makePackets(first, 10, 12)))
+	f.checkWindow(makeRange(0, 12),
+		slices.Concat(makePackets(first, 0, 8), makePackets(second, 8, 10), makePackets(first, 10, 12)))
 }
 
 func TestOverlappingImportsKeepWhatWasStoredFirst(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
-	finished, interrupted, enclosing := makeImportEpoch(1, 10, 20), makeImportEpoch(2, 30, 40), makeImportEpoch(3, 0, 50)
+	finished, interrupted, enclosing := makeImportEpoch(1, 10, 20), makeImportEpoch(2, 30, 40),
+		makeImportEpoch(3, 0, 50)
 	f.uploadTiles(finished, 10, 20)
 	f.uploadTiles(interrupted, 30, 33)
 	f.checkWindow(makeRange(19, 22), makePackets(finished, 19, 20), makeMissing(20, 22, timeline.NotCaptured))
@@ -105,7 +112,8 @@ func TestOtherContentForAStoredRangeIsAConflict(t *testing.T) {
 	f.uploadTiles(epoch, 0, 1)
 	f.waitForCopies(0, 1, 3)
 	other := encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(0, 1)}, nil)
-	if outcomes := f.uploadSegments(epoch, other, makeSegments(t, epoch, 1, 2)[0]); !slices.Equal(outcomes, []api.Outcome{api.Conflict, api.Stored}) {
+	outcomes := f.uploadSegments(epoch, other, makeSegments(t, epoch, 1, 2)[0])
+	if !slices.Equal(outcomes, []api.Outcome{api.Conflict, api.Stored}) {
 		t.Fatalf("outcomes = %v", outcomes)
 	}
 	f.checkWindow(makeRange(0, 2), makePackets(epoch, 0, 2))
@@ -121,10 +129,12 @@ func TestCopiesGoToDifferentZonesAndAvoidAFullDisk(t *testing.T) {
 	f.uploadTiles(makeLiveEpoch(1, 0), 0, 160)
 	f.waitForCopies(0, 160, 3)
 	collectortest.WaitUntil(t, "zones b and c hold every segment", func() bool {
-		return len(f.readLocalSegments(3, makeRange(0, 160))) == 160 && len(f.readLocalSegments(4, makeRange(0, 160))) == 160
+		return len(f.readLocalSegments(3, makeRange(0, 160))) == 160 &&
+			len(f.readLocalSegments(4, makeRange(0, 160))) == 160
 	})
 	for _, status := range f.getStatus(1).Collectors {
-		if isFull := status.Address == f.Addresses[0]; isFull != (status.State == api.CollectorFull) || isFull && status.SegmentCount > 0 {
+		isFull := status.Address == f.Addresses[0]
+		if isFull != (status.State == api.CollectorFull) || isFull && status.SegmentCount > 0 {
 			t.Errorf("unexpected status %+v", status)
 		}
 	}
@@ -156,7 +166,9 @@ func TestBadUploadsAreRefusedAndRegisterNothing(t *testing.T) {
 	if hosts := f.getStatus(0).Hosts; len(hosts) > 0 {
 		t.Errorf("refused uploads registered %+v", hosts)
 	}
-	if _, err := f.Client(0).ReadWindow(t.Context(), "host", timeline.Range{Start: 1, End: api.OpenEnd}); !api.IsPermanent(err) {
+	_, err := f.Client(0).ReadWindow(t.Context(), "host",
+		timeline.Range{Start: 1, End: api.OpenEnd})
+	if !api.IsPermanent(err) {
 		t.Errorf("a read of all time returned %v", err)
 	}
 }
@@ -164,7 +176,8 @@ func TestBadUploadsAreRefusedAndRegisterNothing(t *testing.T) {
 func TestStatusReportsCoverageAndBacklog(t *testing.T) {
 	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 8)
-	f.uploadSegments(epoch, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(8, 16), Uncovered: true}, nil))
+	f.uploadSegments(epoch, encodeSegment(t,
+		segment.Header{Host: "host", Epoch: 1, Range: makeRange(8, 16), Uncovered: true}, nil))
 	f.waitForCopies(0, 9, 3)
 	report := api.AgentReport{PendingSegments: 84, PendingBytes: 5000, PendingStart: getTileStart(16), DropCount: 7}
 	_, err := f.uploader.Upload(t.Context(), epoch, makeSegments(t, epoch, 100, 104), report)
@@ -185,7 +198,8 @@ func TestStatusReportsCoverageAndBacklog(t *testing.T) {
 	for _, coverage := range host.Coverage {
 		parts = append(parts, part{coverage.End.UnixNano(), coverage.State, coverage.Copies})
 	}
-	expected := []part{{getTileStart(8), "covered", 2}, {getTileStart(16), "not_captured", 0}, {getTileStart(100), "not_flushed", 0}, {getTileStart(104), "covered", 2}}
+	expected := []part{{getTileStart(8), "covered", 2}, {getTileStart(16), "not_captured", 0},
+		{getTileStart(100), "not_flushed", 0}, {getTileStart(104), "covered", 2}}
 	if !slices.Equal(parts, expected) {
 		t.Errorf("coverage = %v, expected %v", parts, expected)
 	}
@@ -223,7 +237,8 @@ func truncateBody(t *testing.T, valid []byte) []byte {
 func TestDowntimeFromAnOldSpoolHidesNoStoredPackets(t *testing.T) {
 	f, epoch := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 80)
-	f.uploadSegments(epoch, encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, 90), Uncovered: true}, nil))
+	f.uploadSegments(epoch, encodeSegment(t,
+		segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, 90), Uncovered: true}, nil))
 	f.checkWindow(makeRange(0, 90), makePackets(epoch, 0, 80), makeMissing(80, 90, timeline.NotCaptured))
 }
 

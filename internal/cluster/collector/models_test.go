@@ -19,7 +19,8 @@ func TestModelsApplyFromTheirTimeAfterARestart(t *testing.T) {
 	for i, from := range []time.Time{{}, time.Unix(0, baseTime)} {
 		versions = append(versions, f.publishModel(int64(i), from).Version)
 	}
-	if _, err := f.Client(0).PublishModel(t.Context(), []byte("{}"), time.Time{}); !input.IsError(err) || versions[0] == versions[1] {
+	_, err := f.Client(0).PublishModel(t.Context(), []byte("{}"), time.Time{})
+	if !input.IsError(err) || versions[0] == versions[1] {
 		t.Fatalf("an invalid model returned %v; versions = %v", err, versions)
 	}
 	f.Stop(0, 1, 2)
@@ -45,7 +46,9 @@ func TestModelOfAnEarlierSolverRevisionIsFoundByBothVersions(t *testing.T) {
 	requireSuccess(t, err)
 	data, err := loaded.Marshal()
 	requireSuccess(t, err)
-	published := &catalog.Model{ModelInfo: api.ModelInfo{Version: loaded.ComputeVersion(1)}, Compressed: zstd.EncodeTo(nil, data)}
+	published := &catalog.Model{
+		ModelInfo: api.ModelInfo{Version: loaded.ComputeVersion(1)}, Compressed: zstd.EncodeTo(nil, data),
+	}
 	_, err = f.Nodes[0].GetCluster().ProposeCommand(t.Context(), catalog.Command{Publish: published})
 	requireSuccess(t, err)
 	for _, version := range []string{loaded.Version(), published.Version} {
@@ -77,8 +80,9 @@ func TestLaterModelLeavesThePastAloneByDefault(t *testing.T) {
 	f := startFixture(t, 2, collectortest.Options{})
 	checkVersion := func(at int64, expected string) {
 		t.Helper()
-		if description, err := f.uploader.DescribeHost(t.Context(), "h", at); err != nil || description.ModelVersion != expected ||
-			description.IsKnown != (expected != "") || description.IsKnown != (len(description.Addresses) > 0) {
+		description, err := f.uploader.DescribeHost(t.Context(), "h", at)
+		if err != nil || description.ModelVersion != expected || description.IsKnown != (expected != "") ||
+			description.IsKnown != (len(description.Addresses) > 0) {
 			t.Errorf("description %+v and error %v, expected the version %q", description, err, expected)
 		}
 	}

@@ -86,7 +86,10 @@ func Open(config Config) (_ *Node, err error) {
 	if config, err = normalizeConfig(config); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, mux: http.NewServeMux(), registry: prometheus.NewRegistry(), scheduler: schedule.NewForServer(runtime.GOMAXPROCS(0))}
+	n := &Node{
+		config: config, mux: http.NewServeMux(), registry: prometheus.NewRegistry(),
+		scheduler: schedule.NewForServer(runtime.GOMAXPROCS(0)),
+	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	if n.listener, err = net.Listen("tcp", config.Listen); err != nil {
 		return nil, input.Errorf("--listen: %w", err)
@@ -113,7 +116,8 @@ func (n *Node) openServices() error {
 		return err
 	}
 	n.cluster, err = membership.Open(catalog.Config{
-		Directory: n.config.DataDirectory, Address: address, Zone: n.config.Zone, Client: client, Logger: n.config.Logger,
+		Directory: n.config.DataDirectory, Address: address, Zone: n.config.Zone, Client: client,
+		Logger:    n.config.Logger,
 		Bootstrap: n.config.Bootstrap, Recover: n.config.RecoverCatalog, Join: n.config.Join,
 	})
 	if err != nil {
@@ -121,7 +125,8 @@ func (n *Node) openServices() error {
 	}
 	registerer := prometheus.WrapRegistererWithPrefix(metricPrefix, n.registry)
 	metrics := promauto.With(registerer)
-	n.derived, err = derived.Open(n.cluster, filepath.Join(n.DerivedDirectory(), "records"), n.config.MaxStoredBytes/derivedShareDivisor, metrics)
+	n.derived, err = derived.Open(n.cluster, filepath.Join(n.DerivedDirectory(), "records"),
+		n.config.MaxStoredBytes/derivedShareDivisor, metrics)
 	if err != nil {
 		return err
 	}
@@ -137,7 +142,8 @@ func (n *Node) openServices() error {
 	n.cluster.DescribeStorage = n.describeStorage
 	n.cluster.Endpoint.RegisterMetrics(metrics)
 	registerer.MustRegister(n.status)
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return nil
 }
 
@@ -150,7 +156,9 @@ func (n *Node) openSegments() (*store.Store, error) {
 	if err != nil {
 		return nil, input.Errorf("--data-dir: %w", err)
 	}
-	return store.Open(files, store.Options{MaxBytes: n.config.MaxStoredBytes, SyncInterval: groupCommitInterval, Logger: n.config.Logger})
+	return store.Open(files, store.Options{
+		MaxBytes: n.config.MaxStoredBytes, SyncInterval: groupCommitInterval, Logger: n.config.Logger,
+	})
 }
 
 func (n *Node) describeStorage() api.CollectorStatus {
@@ -173,7 +181,8 @@ func (n *Node) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, n.endLifetime)
 	group.Go(func() error { return n.serveRequests(ctx) })
 	group.Go(func() error { return n.cluster.Run(ctx) })
-	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber, n.retention.Run} {
+	for _, task := range []func(context.Context){n.ingest.Run, n.derived.Run, n.repair.Run, n.repair.RunScrubber,
+		n.retention.Run} {
 		group.Go(func() error {
 			task(ctx)
 			return nil

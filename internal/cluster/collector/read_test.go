@@ -20,7 +20,9 @@ func TestPendingRangesStartAtTheWatermarks(t *testing.T) {
 	f, live := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
 	f.uploadTiles(live, 0, 12)
 	f.uploadTiles(api.Epoch{Host: "finished", ID: 2, Start: getTileStart(0), End: getTileStart(4)}, 0, 4)
-	expected := timeline.Missing{Host: "host", Range: timeline.Range{Start: getTileStart(12), End: api.OpenEnd}, Reason: timeline.NotFlushed}
+	expected := timeline.Missing{
+		Host: "host", Range: timeline.Range{Start: getTileStart(12), End: api.OpenEnd}, Reason: timeline.NotFlushed,
+	}
 	requireSuccess(t, f.Nodes[0].SyncCatalog(t.Context()))
 	for _, stoppedIndex := range []int{4, 3} { // with two collectors down, nothing is known to be pending
 		pending, err := f.Nodes[0].ListPending(t.Context(), 0)
@@ -37,11 +39,14 @@ func TestPendingRangesStartAtTheWatermarks(t *testing.T) {
 func TestTimeThatAClockPassedTwiceIsMissingButKeepsItsFrames(t *testing.T) {
 	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 16)
-	final := segment.Header{Host: "host", Epoch: 1, Range: makeRange(16, 17), Final: true, ClockStep: -9 * timeline.TileLength}
+	final := segment.Header{
+		Host: "host", Epoch: 1, Range: makeRange(16, 17), Final: true, ClockStep: -9 * timeline.TileLength,
+	}
 	f.uploadSegments(epoch, encodeSegment(t, final, nil))
 	window, err := f.Client(2).ReadWindow(t.Context(), "host", makeRange(4, 12))
 	requireSuccess(t, err)
-	if missing := window.Missing; len(missing) != 1 || missing[0].End != getTileStart(12) || missing[0].Reason != timeline.NotUnderstood ||
+	missing := window.Missing
+	if len(missing) != 1 || missing[0].End != getTileStart(12) || missing[0].Reason != timeline.NotUnderstood ||
 		!strings.Contains(missing[0].Detail, "twice") || len(capturetest.ReadFrames(t, window.Frames)) != 8 {
 		t.Errorf("missing %v, expected the repeated time beside its 8 frames", missing)
 	}
@@ -54,13 +59,16 @@ func TestOwnerIsAgreedAndHoldsEveryNewSegment(t *testing.T) {
 		var uploads sync.WaitGroup
 		for index := range hostCount {
 			uploads.Go(func() {
-				f.uploadTiles(api.Epoch{Host: fmt.Sprint("host-", index), ID: 1, Start: baseTime, End: api.OpenEnd}, startTile, endTile)
+				f.uploadTiles(api.Epoch{Host: fmt.Sprint("host-", index), ID: 1, Start: baseTime, End: api.OpenEnd},
+					startTile, endTile)
 			})
 		}
 		uploads.Wait()
 	}
 	uploadAll(0, 4)
-	collectortest.WaitUntil(t, "every host has an owner", func() bool { return len(f.Nodes[0].GetCluster().GetState().Owners) == hostCount })
+	collectortest.WaitUntil(t, "every host has an owner", func() bool {
+		return len(f.Nodes[0].GetCluster().GetState().Owners) == hostCount
+	})
 	f.WaitUntilReady()
 	owners := f.Nodes[0].GetCluster().GetState().Owners
 	uploadAll(8, 72)
@@ -68,7 +76,9 @@ func TestOwnerIsAgreedAndHoldsEveryNewSegment(t *testing.T) {
 		if f.Nodes[0].GetCluster().GetState().Owners[host] != assignment || assignment.IsHeavy {
 			continue // the first interval measured only a part of the uploads
 		}
-		index := slices.IndexFunc(f.Nodes, func(node *collector.Node) bool { return node.Self().ID == assignment.CollectorID })
+		index := slices.IndexFunc(f.Nodes, func(node *collector.Node) bool {
+			return node.Self().ID == assignment.CollectorID
+		})
 		collectortest.WaitUntil(t, "the owner holds every segment", func() bool {
 			segments, err := f.Client(index).ReadSegments(t.Context(), host, makeRange(8, 72))
 			return err == nil && len(segments) == 64

@@ -150,7 +150,8 @@ func TestDecommissionMovesSegmentsFirst(t *testing.T) {
 	f.uploadTiles(makeLiveEpoch(1, 0), 0, 40)
 	f.Add()
 	f.WaitUntilReady()
-	_, err := f.Client(0).Decommission(t.Context(), api.DecommissionRequest{Collector: f.Addresses[0]}, func(api.CollectorStatus) {})
+	_, err := f.Client(0).Decommission(t.Context(), api.DecommissionRequest{Collector: f.Addresses[0]},
+		func(api.CollectorStatus) {})
 	requireSuccess(t, err)
 	for index := 1; index < 4; index++ {
 		if count := len(f.readLocalSegments(index, makeRange(0, 40))); count != 40 {
@@ -177,7 +178,9 @@ func TestCorruptSegmentsAndCatalogAreReplaced(t *testing.T) {
 	}
 	f.Restart(1)
 	collectortest.WaitUntil(t, "the scrubber has found the corrupt record", func() bool {
-		return slices.ContainsFunc(f.getStatus(0).Collectors, func(status api.CollectorStatus) bool { return status.CorruptRecords == 1 })
+		return slices.ContainsFunc(f.getStatus(0).Collectors, func(status api.CollectorStatus) bool {
+			return status.CorruptRecords == 1
+		})
 	})
 	f.waitForCopies(0, 40, 3)
 	f.checkWindow(makeRange(0, 40), makePackets(epoch, 0, 40))
@@ -194,9 +197,11 @@ func TestBadConfigurationsAreRefused(t *testing.T) {
 	checkRefusal(collector.Config{Listen: "0.0.0.0:0", DataDirectory: t.TempDir()}, "--credentials is required")
 	checkRefusal(collector.Config{Listen: ":0", DataDirectory: t.TempDir()}, "--credentials is required")
 	checkRefusal(collector.Config{Listen: "127.0.0.1:0", Join: []string{"localhost"}}, "not HOST:PORT")
-	checkRefusal(collector.Config{Listen: "127.0.0.1:0", DataDirectory: f.Directories[0]}, "in use by another collector")
+	checkRefusal(collector.Config{Listen: "127.0.0.1:0", DataDirectory: f.Directories[0]},
+		"in use by another collector")
 	f.Stop(0)
-	checkRefusal(collector.Config{Listen: "127.0.0.1:0", DataDirectory: f.Directories[0], Bootstrap: true}, "restart with --join")
+	checkRefusal(collector.Config{Listen: "127.0.0.1:0", DataDirectory: f.Directories[0], Bootstrap: true},
+		"restart with --join")
 }
 
 func TestClusterOfTwoSurvivesTheLossOfEitherDisk(t *testing.T) {
@@ -215,7 +220,8 @@ func TestRepairResumesWhenACollectorAcceptsWritesAgain(t *testing.T) {
 	f.Nodes[2].GetReplica().RequireFreeBytes(1 << 60)
 	collectortest.WaitUntil(t, "the others see the full disk", func() bool {
 		isFull := func(status api.CollectorStatus) bool { return status.State == api.CollectorFull }
-		return slices.ContainsFunc(f.getStatus(0).Collectors, isFull) && slices.ContainsFunc(f.getStatus(1).Collectors, isFull)
+		return slices.ContainsFunc(f.getStatus(0).Collectors, isFull) &&
+			slices.ContainsFunc(f.getStatus(1).Collectors, isFull)
 	})
 	requireSuccess(t, f.Nodes[0].StoreOnlyCopy(makeSegments(t, makeLiveEpoch(1, 0), 0, 1)[0]))
 	collectortest.WaitUntil(t, "both holders lack a third collector", func() bool {

@@ -36,8 +36,10 @@ func TestOneWrongClockDeletesNothing(t *testing.T) {
 		{[]time.Time{future, now, now}, 1},
 		{[]time.Time{future, future, now}, 0},
 	} {
-		if err := n.retention.DeleteExpired(ctx, step.clocks); err != nil || n.replica.GetUsage().SegmentCount != step.expectedCount {
-			t.Fatalf("step %d: %d segments remain (%v), expected %d", i, n.replica.GetUsage().SegmentCount, err, step.expectedCount)
+		err := n.retention.DeleteExpired(ctx, step.clocks)
+		if err != nil || n.replica.GetUsage().SegmentCount != step.expectedCount {
+			t.Fatalf("step %d: %d segments remain (%v), expected %d", i, n.replica.GetUsage().SegmentCount, err,
+				step.expectedCount)
 		}
 	}
 }

@@ -68,10 +68,12 @@ func (n *Node) registerRoutes() {
 func (n *Node) Handle(pattern string, required credentials.Role, handler http.Handler) {
 	n.mux.Handle(pattern, api.HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
 		if holder, found := credentials.GetClient(r.TLS); found && !holder.Role.Permits(required) {
-			return api.Errorf(http.StatusForbidden, "%s requires the role %q, but the credentials have the role %q", pattern, required, holder.Role)
+			return api.Errorf(http.StatusForbidden, "%s requires the role %q, but the credentials have the role %q",
+				pattern, required, holder.Role)
 		}
 		if id := r.Header.Get(api.NodeHeader); id != "" && id != n.Self().ID {
-			return api.Errorf(http.StatusMisdirectedRequest, "%s is collector %s, not %q", n.Self().Address, n.Self().ID, id)
+			return api.Errorf(http.StatusMisdirectedRequest, "%s is collector %s, not %q", n.Self().Address,
+				n.Self().ID, id)
 		}
 		if required == credentials.Collector {
 			if err := n.cluster.CheckProtocol(r); err != nil {

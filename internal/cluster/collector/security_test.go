@@ -27,7 +27,9 @@ func createCredentials(t testing.TB, agentHosts ...string) func(name string) *cr
 func TestRolesRestrictRoutes(t *testing.T) {
 	t.Parallel()
 	loadIdentity := createCredentials(t, "host", "other")
-	cluster := collectortest.Start(t, 3, collectortest.Options{Configure: func(_ int, config *collector.Config) { config.Identity = loadIdentity("collector") }})
+	cluster := collectortest.Start(t, 3, collectortest.Options{Configure: func(_ int, config *collector.Config) {
+		config.Identity = loadIdentity("collector")
+	}})
 	connect := func(identity *credentials.Identity) *api.Client {
 		client, err := api.NewClient(cluster.Addresses[1], identity)
 		requireSuccess(t, err)
@@ -36,8 +38,10 @@ func TestRolesRestrictRoutes(t *testing.T) {
 	epoch := makeLiveEpoch(1, 0)
 	for _, name := range []string{"agents/host", "agents/other", "reader", "admin"} {
 		client := connect(loadIdentity(name))
-		_, err := client.PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: epoch}, api.EncodeFrames(makeSegments(t, epoch, 0, 1)))
-		if name == "agents/host" && err != nil || name != "agents/host" && api.GetStatusCode(err) != http.StatusForbidden {
+		_, err := client.PostSegments(t.Context(), api.SegmentsPath, api.Upload{Epoch: epoch},
+			api.EncodeFrames(makeSegments(t, epoch, 0, 1)))
+		if name == "agents/host" && err != nil ||
+			name != "agents/host" && api.GetStatusCode(err) != http.StatusForbidden {
 			t.Errorf("upload as %s returned %v", name, err)
 		}
 		for route, permittedNames := range map[string]string{
@@ -59,13 +63,15 @@ func TestRolesRestrictRoutes(t *testing.T) {
 			"POST /peer/v1/catalog/append": "",
 		} {
 			method, path, _ := strings.Cut(route, " ")
-			if _, err := client.Call(t.Context(), method, path, nil); strings.Contains(permittedNames, name) == (api.GetStatusCode(err) == http.StatusForbidden) {
+			_, err := client.Call(t.Context(), method, path, nil)
+			if strings.Contains(permittedNames, name) == (api.GetStatusCode(err) == http.StatusForbidden) {
 				t.Errorf("%s as %s returned %v", route, name, err)
 			}
 		}
 	}
 	for _, identity := range []*credentials.Identity{nil, createCredentials(t)("admin")} {
-		if err := connect(identity).CheckReady(t.Context()); !api.IsPermanent(err) || !strings.Contains(err.Error(), "--credentials") {
+		err := connect(identity).CheckReady(t.Context())
+		if !api.IsPermanent(err) || !strings.Contains(err.Error(), "--credentials") {
 			t.Errorf("a client without this cluster's credentials got %v", err)
 		}
 	}

@@ -36,7 +36,9 @@ func TestMetricsCoverAbsentHostsAndEscapeNames(t *testing.T) {
 		t.Error("the metrics hold a control character")
 	}
 	f.Stop(1)
-	collectortest.WaitUntil(t, "the stale catalog is reported", func() bool { return strings.Contains(f.readMetrics(0), "kilntrace_catalog_current 0") })
+	collectortest.WaitUntil(t, "the stale catalog is reported", func() bool {
+		return strings.Contains(f.readMetrics(0), "kilntrace_catalog_current 0")
+	})
 	if state := f.Nodes[0].GetCluster().DescribeSelf().Status.State; state != api.CollectorNotReady {
 		t.Errorf("state %s without a majority, expected %s", state, api.CollectorNotReady)
 	}

@@ -31,7 +31,8 @@ func (n *Node) Logger() *slog.Logger { return n.config.Logger }
 // Metrics returns the registry that /metrics serves.
 func (n *Node) Metrics() prometheus.Registerer { return n.registry }
 
-// Scheduler returns the scheduler that orders the computation of all services. Uploads and heartbeats do not wait for it.
+// Scheduler returns the scheduler that orders the computation of all services. Uploads and heartbeats do not wait for
+// it.
 func (n *Node) Scheduler() *schedule.Scheduler { return n.scheduler }
 
 // Self returns this collector.
@@ -75,13 +76,14 @@ func (n *Node) FindModel(version string, at int64) (*model.Model, error) {
 	return loaded.Model, nil
 }
 
-// ReadWindow implements capture.Source for the whole cluster, by the local catalog (see SyncCatalog). For time that the host's
-// clock passed twice it returns the frames of the first pass, and also lists the range as missing.
+// ReadWindow implements capture.Source for the whole cluster, by the local catalog (see SyncCatalog). For time that the
+// host's clock passed twice it returns the frames of the first pass, and also lists the range as missing.
 func (n *Node) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
 	return n.reader.ReadWindow(ctx, host, span)
 }
 
-// ListUncovered returns the time in span that no epoch of host owns or that has expired. It reads only the local catalog.
+// ListUncovered returns the time in span that no epoch of host owns or that has expired. It reads only the local
+// catalog.
 func (n *Node) ListUncovered(_ context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
 	return timeline.NormalizeMissing(n.cluster.GetState().ListUnreadable(host, span)), nil
 }
@@ -96,8 +98,8 @@ func (n *Node) GetExtents(ctx context.Context) map[string]timeline.Range {
 	return n.status.GetExtents(ctx)
 }
 
-// GetCoverageVersion is catalog.State.GetCoverageVersion of the local catalog. A result that was computed from the given hosts
-// in span is valid while the version equals the one that was read before their packets.
+// GetCoverageVersion is catalog.State.GetCoverageVersion of the local catalog. A result that was computed from the
+// given hosts in span is valid while the version equals the one that was read before their packets.
 func (n *Node) GetCoverageVersion(span timeline.Range, hosts ...string) uint64 {
 	return n.cluster.GetState().GetCoverageVersion(span, hosts...)
 }

@@ -78,7 +78,8 @@ func isAbsent(path string) bool {
 func (i *issuer) openAuthority() (err error) {
 	if isAbsent(i.joinPath(authorityName)) {
 		if !isAbsent(i.joinPath("ca.pem")) {
-			return input.Errorf("%s is missing; without it no credentials can be added to this cluster", i.joinPath(authorityName))
+			return input.Errorf("%s is missing; without it no credentials can be added to this cluster",
+				i.joinPath(authorityName))
 		}
 		if err := i.issueCertificate(i.joinPath(authorityName), &x509.Certificate{
 			Subject: pkix.Name{CommonName: "Kilntrace " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
@@ -117,7 +118,8 @@ func (i *issuer) ensureCollector(names []string) error {
 			return err
 		}
 		template.DNSNames, template.IPAddresses = existing.Leaf.DNSNames, existing.Leaf.IPAddresses
-		if names = slices.DeleteFunc(names, func(name string) bool { return existing.Leaf.VerifyHostname(name) == nil }); len(names) == 0 {
+		if names = slices.DeleteFunc(names,
+			func(name string) bool { return existing.Leaf.VerifyHostname(name) == nil }); len(names) == 0 {
 			return nil
 		}
 	}
@@ -147,7 +149,8 @@ func (i *issuer) ensureBrowserArchive() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(i.writeFile(i.joinPath("reader.p12.password"), []byte(password+"\n")), i.writeFile(i.joinPath("reader.p12"), archive))
+	return errors.Join(i.writeFile(i.joinPath("reader.p12.password"), []byte(password+"\n")),
+		i.writeFile(i.joinPath("reader.p12"), archive))
 }
 
 // issueCertificate writes a new key with its certificate, which is self-signed if there is no authority yet.
@@ -170,7 +173,8 @@ func (i *issuer) issueCertificate(path string, template *x509.Certificate) error
 	if err != nil {
 		return err
 	}
-	return i.writeFile(path, slices.Concat(encodePEM("CERTIFICATE", certificate), encodePEM("PRIVATE KEY", encodedKey), chain))
+	return i.writeFile(path, slices.Concat(encodePEM("CERTIFICATE", certificate), encodePEM("PRIVATE KEY", encodedKey),
+		chain))
 }
 
 func encodePEM(kind string, data []byte) []byte {

@@ -18,15 +18,21 @@ import (
 
 func TestInitializeAddsOnlyWhatIsMissing(t *testing.T) {
 	directory := t.TempDir()
-	if _, err := Initialize(directory, Request{AgentHosts: []string{"first"}, ServerNames: []string{"a.example"}}); err != nil {
+	_, err := Initialize(directory,
+		Request{AgentHosts: []string{"first"}, ServerNames: []string{"a.example"}})
+	if err != nil {
 		t.Fatal(err)
 	}
-	written, err := Initialize(directory, Request{AgentHosts: []string{"first", "../second"}, ServerNames: []string{"b.example"}})
-	expected := []string{filepath.Join(directory, "collector.pem"), filepath.Join(directory, "agents", "..%2Fsecond.pem")}
+	written, err := Initialize(directory, Request{
+		AgentHosts: []string{"first", "../second"}, ServerNames: []string{"b.example"},
+	})
+	expected := []string{filepath.Join(directory, "collector.pem"),
+		filepath.Join(directory, "agents", "..%2Fsecond.pem")}
 	if err != nil || !slices.Equal(written, expected) {
 		t.Fatalf("wrote %v (%v), expected %v", written, err, expected)
 	}
-	if collector, err := Load(expected[0]); err != nil || collector.certificate.Leaf.VerifyHostname("a.example") != nil {
+	collector, err := Load(expected[0])
+	if err != nil || collector.certificate.Leaf.VerifyHostname("a.example") != nil {
 		t.Errorf("the reissued collector certificate lost a name: %v", err)
 	}
 	if agent, err := Load(expected[1]); err != nil || agent.Holder != (Holder{Agent, "../second"}) {
@@ -49,7 +55,8 @@ func TestBrowserArchiveHoldsTheReader(t *testing.T) {
 	}
 	archive, _ := os.ReadFile(filepath.Join(directory, "reader.p12"))
 	password, _ := os.ReadFile(filepath.Join(directory, "reader.p12.password"))
-	if _, certificate, err := pkcs12.Decode(archive, strings.TrimSpace(string(password))); err != nil || GetHolder(certificate).Role != Reader {
+	_, certificate, err := pkcs12.Decode(archive, strings.TrimSpace(string(password)))
+	if err != nil || GetHolder(certificate).Role != Reader {
 		t.Errorf("Decode returned %v, %v", certificate, err)
 	}
 }
@@ -65,12 +72,14 @@ func TestLoadRefusesAnExpiredCertificateAndWarnsOfAPublicKeyFile(t *testing.T) {
 		for mode, expected := range map[os.FileMode]bool{0o600: false, 0o440: false, 0o644: true} {
 			logged.Reset()
 			testutil.NoError(t, os.Chmod(filepath.Join(directory, "admin.pem"), mode))
-			if _, err := Load(filepath.Join(directory, "admin.pem")); err != nil || strings.Contains(logged.String(), "chmod 600") != expected {
+			_, err := Load(filepath.Join(directory, "admin.pem"))
+			if err != nil || strings.Contains(logged.String(), "chmod 600") != expected {
 				t.Errorf("mode %o: error %v and log %q", mode, err, logged.String())
 			}
 		}
 	})
-	if _, err := Load(filepath.Join(directory, "reader.pem")); !input.IsError(err) || !strings.Contains(err.Error(), "expired at 2009") {
+	_, err := Load(filepath.Join(directory, "reader.pem"))
+	if !input.IsError(err) || !strings.Contains(err.Error(), "expired at 2009") {
 		t.Errorf("error %v, expected an input error that names the expiry", err)
 	}
 }

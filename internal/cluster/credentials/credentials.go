@@ -92,10 +92,12 @@ func Load(path string) (*Identity, error) {
 		return nil, input.Errorf("%s: %w", path, err)
 	}
 	if expiry := certificate.Leaf.NotAfter; time.Now().After(expiry) {
-		return nil, input.Errorf("%s: the certificate expired at %s; delete the file and run `kilntrace init` again", path, expiry.UTC().Format(time.RFC3339))
+		return nil, input.Errorf("%s: the certificate expired at %s; delete the file and run `kilntrace init` again",
+			path, expiry.UTC().Format(time.RFC3339))
 	}
 	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o006 != 0 {
-		slog.Warn("every user of this machine can access the private key; run chmod 600", "file", path, "mode", fmt.Sprintf("%04o", info.Mode().Perm()))
+		slog.Warn("every user of this machine can access the private key; run chmod 600", "file", path, "mode",
+			fmt.Sprintf("%04o", info.Mode().Perm()))
 	}
 	identity := &Identity{GetHolder(certificate.Leaf), certificate, x509.NewCertPool()}
 	identity.authority.AddCert(root)

@@ -27,13 +27,15 @@ type Policy[Target comparable] struct {
 
 // NewPolicy returns a Policy for calls that are not worth duplicating before minDelay. It adds each call that it
 // duplicates for a slow target to hedgeCount.
-func NewPolicy[Target comparable](minDelay time.Duration, isSuspect func(Target) bool, hedgeCount *atomic.Uint64) *Policy[Target] {
+func NewPolicy[Target comparable](minDelay time.Duration, isSuspect func(Target) bool,
+	hedgeCount *atomic.Uint64) *Policy[Target] {
 	return &Policy[Target]{minDelay: minDelay, isSuspect: isSuspect, hedgeCount: hedgeCount}
 }
 
 // RunAdaptive is Run with one initial call, and with policy in place of a delay. The time before readyAt, in which a
 // call may be waiting for its input, does not count as latency.
-func RunAdaptive[Target comparable, Value any](ctx context.Context, policy *Policy[Target], targets []Target, readyAt time.Time,
+func RunAdaptive[Target comparable, Value any](ctx context.Context, policy *Policy[Target], targets []Target,
+	readyAt time.Time,
 	call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
 	if policy.debt.Load() > 0 {
 		policy.debt.Add(-1)

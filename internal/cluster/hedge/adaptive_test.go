@@ -31,17 +31,19 @@ func TestPolicyDuplicatesOnlyOutliers(t *testing.T) {
 			for callIndex := range peerCount * test.callsPerPeer {
 				targets := []int{callIndex % peerCount, (callIndex + 1) % peerCount}
 				calls.Go(func() {
-					for range RunAdaptive(t.Context(), policy, targets, start.Add(test.readyAfter), func(target int) (any, error) {
-						time.Sleep(test.latencies[target])
-						return nil, nil
-					}) {
+					for range RunAdaptive(t.Context(), policy, targets, start.Add(test.readyAfter),
+						func(target int) (any, error) {
+							time.Sleep(test.latencies[target])
+							return nil, nil
+						}) {
 						break
 					}
 				})
 			}
 			calls.Wait()
 			if hedgeCount.Load() != test.expectedHedgeCount || time.Since(start) > test.maxWait {
-				t.Errorf("%s: %d hedges in %s, expected %d in at most %s", name, hedgeCount.Load(), time.Since(start), test.expectedHedgeCount, test.maxWait)
+				t.Errorf("%s: %d hedges in %s, expected %d in at most %s", name, hedgeCount.Load(), time.Since(start),
+					test.expectedHedgeCount, test.maxWait)
 			}
 			time.Sleep(slow) // lets the abandoned calls end
 		})

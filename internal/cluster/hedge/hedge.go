@@ -34,14 +34,18 @@ func Run[Target, Value any](ctx context.Context, targets []Target, initialCount 
 }
 
 // RunAll is Run with every target called at once.
-func RunAll[Target, Value any](ctx context.Context, targets []Target, call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
+func RunAll[Target, Value any](ctx context.Context, targets []Target,
+	call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
 	return Run(ctx, targets, len(targets), 0, call)
 }
 
 func runWithPolicy[Target, Value any](ctx context.Context, targets []Target, initialCount int, policy policy[Target],
 	call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
 	return func(yield func(Result[Target, Value]) bool) {
-		r := &run[Target, Value]{targets: targets, policy: policy, call: call, results: make(chan indexedResult[Target, Value], len(targets))}
+		r := &run[Target, Value]{
+			targets: targets, policy: policy, call: call,
+			results: make(chan indexedResult[Target, Value], len(targets)),
+		}
 		r.timer = time.NewTimer(time.Hour)
 		defer r.timer.Stop()
 		for range initialCount {

@@ -14,7 +14,8 @@ func TestRunAddsTargetsAfterDelaysAndErrors(t *testing.T) {
 			latency time.Duration
 			err     error
 		}
-		targets := []target{{time.Minute, nil}, {time.Millisecond, errors.New("refused")}, {time.Millisecond, nil}, {time.Millisecond, nil}}
+		targets := []target{{time.Minute, nil}, {time.Millisecond, errors.New("refused")}, {time.Millisecond, nil},
+			{time.Millisecond, nil}}
 		start := time.Now()
 		var arrivals []time.Duration
 		for range Run(t.Context(), targets, 1, time.Second, func(target target) (any, error) {
@@ -31,7 +32,8 @@ func TestRunAddsTargetsAfterDelaysAndErrors(t *testing.T) {
 
 func TestDelayFollowsLatency(t *testing.T) {
 	var latency Latency
-	for _, test := range []struct{ observed, expected time.Duration }{{time.Minute, 10 * time.Second}, {time.Millisecond, time.Second}} {
+	for _, test := range []struct{ observed, expected time.Duration }{{time.Minute, 10 * time.Second},
+		{time.Millisecond, time.Second}} {
 		for range 50 {
 			latency.Observe(test.observed)
 		}

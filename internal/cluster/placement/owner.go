@@ -17,9 +17,9 @@ type Assignment struct {
 	IsHeavy bool `json:"heavy,omitempty"`
 }
 
-// RankHolders is RankByHash with the owner moved to the front, if it keeps a copy of the slot. It displaces the
-// holder in its zone, or else the last one. The other holders are those of Rank, so a reader that does not know the owner
-// of a past slot still finds its segments there.
+// RankHolders is RankByHash with the owner moved to the front, if it keeps a copy of the slot. It displaces the holder
+// in its zone, or else the last one. The other holders are those of Rank, so a reader that does not know the owner of a
+// past slot still finds its segments there.
 func RankHolders(members []Member, hostHash uint64, slot timeline.Slot, owner Assignment) []Member {
 	ranked := RankByHash(members, hostHash, slot)
 	index := slices.IndexFunc(ranked, func(member Member) bool { return member.ID == owner.CollectorID })
@@ -52,8 +52,8 @@ const (
 	endImbalance   = 1.03
 )
 
-// BalanceOwners returns the id of an owner among members for each host of loads. It keeps the owners in current, by host,
-// except for the few moves that even out the load.
+// BalanceOwners returns the id of an owner among members for each host of loads. It keeps the owners in current, by
+// host, except for the few moves that even out the load.
 func BalanceOwners(members []Member, loads map[string]float64, current map[string]Assignment) map[string]string {
 	owners, totals, mean := map[string]string{}, make([]float64, len(members)), 0.0
 	hostsByMember := make([][]string, len(members))

@@ -27,7 +27,9 @@ func TestOwnerHoldsACopyAndEarlierRankingsStillFindOne(t *testing.T) {
 					sharedCount++
 				}
 			}
-			isPermutation := !slices.ContainsFunc(members, func(member Member) bool { return !slices.Contains(ranked, member) })
+			isPermutation := !slices.ContainsFunc(members, func(member Member) bool {
+				return !slices.Contains(ranked, member)
+			})
 			if slot < 100 && !slices.Equal(ranked, plain) || slot >= 100 && ranked[0] != members[4] ||
 				sharedCount < CopyCount-1 || len(zones) < zoneCount || !isPermutation {
 				t.Fatalf("%d zones, slot %d: ranking %v; without the owner %v", zoneCount, slot, ranked, plain)
@@ -46,7 +48,8 @@ func makeZipfLoads(hostCount int) map[string]float64 {
 }
 
 // measureOwnerImbalance returns the load of the busiest member over the mean, and the owners as assignments.
-func measureOwnerImbalance(members []Member, loads map[string]float64, owners map[string]string) (float64, map[string]Assignment) {
+func measureOwnerImbalance(members []Member, loads map[string]float64,
+	owners map[string]string) (float64, map[string]Assignment) {
 	totals, sum, assignments := map[string]float64{}, 0.0, map[string]Assignment{}
 	for host, owner := range owners {
 		totals[owner] += loads[host]
@@ -72,7 +75,8 @@ func TestOwnersAreBalancedAndStable(t *testing.T) {
 			imbalance, _ := measureOwnerImbalance(changed, loads, moved)
 			maps.DeleteFunc(moved, func(host, owner string) bool { return owners[host] == owner })
 			if imbalance > startImbalance || len(moved) > 2*len(loads)/memberCount {
-				t.Errorf("from %d to %d members: imbalance %.2f after %d moves", memberCount, len(changed), imbalance, len(moved))
+				t.Errorf("from %d to %d members: imbalance %.2f after %d moves", memberCount, len(changed), imbalance,
+					len(moved))
 			}
 		}
 	}

@@ -20,7 +20,9 @@ func makeMembers(count int) (members []Member) {
 func TestRemovingAMemberKeepsTheOrderOfTheOthers(t *testing.T) {
 	members := makeMembers(12)
 	for slot := range timeline.Slot(100) {
-		expected := slices.DeleteFunc(Rank(members, "host", slot), func(member Member) bool { return member == members[0] })
+		expected := slices.DeleteFunc(Rank(members, "host", slot), func(member Member) bool {
+			return member == members[0]
+		})
 		if ranked := Rank(members[1:], "host", slot); !slices.Equal(ranked, expected) {
 			t.Fatalf("slot %d: %v, expected %v", slot, ranked, expected)
 		}
@@ -33,7 +35,8 @@ func TestCopiesSpanZones(t *testing.T) {
 		members[i].Zone = string(zone)
 	}
 	for slot := range timeline.Slot(100) {
-		if top := Rank(members, "host", slot); top[0].Zone == top[1].Zone || top[0].Zone == top[2].Zone || top[1].Zone == top[2].Zone {
+		top := Rank(members, "host", slot)
+		if top[0].Zone == top[1].Zone || top[0].Zone == top[2].Zone || top[1].Zone == top[2].Zone {
 			t.Fatalf("slot %d: %v", slot, top[:CopyCount])
 		}
 	}
@@ -51,7 +54,8 @@ func measureImbalance(collectorCount, hostCount int, slotLength time.Duration, m
 				weight = 20
 			}
 			for slot := range slotCount {
-				for _, member := range Rank(members, fmt.Sprint("host-", host), timeline.Slot(minute*slotCount+slot))[:CopyCount] {
+				for _, member := range Rank(members, fmt.Sprint("host-", host),
+					timeline.Slot(minute*slotCount+slot))[:CopyCount] {
 					loads[member], total = loads[member]+weight, total+weight
 				}
 			}

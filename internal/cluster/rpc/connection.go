@@ -50,7 +50,10 @@ type clientConnection struct {
 
 func startConnection(p *peer) *clientConnection {
 	ctx, cancel := context.WithCancelCause(p.endpoint.lifetime)
-	c := &clientConnection{peer: p, writer: newFrameWriter(ctx), close: cancel, calls: map[uint32]*call{}, sessions: map[*Session]openSession{}}
+	c := &clientConnection{
+		peer: p, writer: newFrameWriter(ctx), close: cancel, calls: map[uint32]*call{},
+		sessions: map[*Session]openSession{},
+	}
 	go c.runConnection(ctx)
 	return c
 }
@@ -112,7 +115,9 @@ func (c *clientConnection) getSessionID(session *Session) uint32 {
 		return open.id
 	}
 	c.lastSessionID++
-	c.sessions[session] = openSession{c.lastSessionID, context.AfterFunc(session.ctx, func() { c.closeSession(session) })}
+	c.sessions[session] = openSession{c.lastSessionID, context.AfterFunc(session.ctx, func() {
+		c.closeSession(session)
+	})}
 	c.writer.enqueueFrame(session.encodeOpenFrame(c.lastSessionID), true)
 	return c.lastSessionID
 }

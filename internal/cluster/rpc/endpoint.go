@@ -40,7 +40,9 @@ type Endpoint struct {
 // NewEndpoint returns an Endpoint that connects with the credentials of client. Every collector
 // must serve its own at path.
 func NewEndpoint(client *api.Client, path string) *Endpoint {
-	e := &Endpoint{client: client.NewStreamPool(), path: path, services: map[string]Service{}, peers: map[api.Member]*peer{}}
+	e := &Endpoint{
+		client: client.NewStreamPool(), path: path, services: map[string]Service{}, peers: map[api.Member]*peer{},
+	}
 	e.IsSuspect = func(api.Member) bool { return false }
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	return e

@@ -44,7 +44,8 @@ func NewMethod[Request, Response any](e *Endpoint, name string, requests Codec[R
 }
 
 // NewJSONMethod is NewMethod for requests and responses in JSON.
-func NewJSONMethod[Request, Response any](e *Endpoint, name string, handle func(context.Context, Request) (Response, error)) *Method[Request, Response] {
+func NewJSONMethod[Request, Response any](e *Endpoint, name string,
+	handle func(context.Context, Request) (Response, error)) *Method[Request, Response] {
 	return NewMethod(e, name, NewJSONCodec[Request](), NewJSONCodec[Response](), handle)
 }
 
@@ -61,7 +62,8 @@ func (m *Method[Request, Response]) serveCall(ctx context.Context, data []byte) 
 }
 
 // Call returns the response of target. If that is this collector, nothing is encoded.
-func (m *Method[Request, Response]) Call(ctx context.Context, target api.Member, request Request) (response Response, err error) {
+func (m *Method[Request, Response]) Call(ctx context.Context, target api.Member,
+	request Request) (response Response, err error) {
 	if target.ID == m.session.endpoint.SelfID {
 		return m.handle(ctx, request)
 	}

@@ -10,7 +10,9 @@ import (
 // RegisterMetrics exports the counts of e.
 func (e *Endpoint) RegisterMetrics(metrics promauto.Factory) {
 	exportCount := func(name, help string, count *atomic.Uint64) {
-		metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(count.Load()) })
+		metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 {
+			return float64(count.Load())
+		})
 	}
 	exportCount("peer_calls_total", "Tasks, reads and other calls sent to other collectors for queries.", &e.CallCount)
 	exportCount("peer_writes_total", "Network writes that carried such calls or their responses.", &e.WriteCount)

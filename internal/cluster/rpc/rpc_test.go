@@ -48,7 +48,9 @@ func TestCallsShareWritesAndGetTheirOwnResults(t *testing.T) {
 		endpoint, session := newSession(ctx, t)
 		target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, echoService))
 		runConcurrently(callCount, func(index int) {
-			if result, err := session.Call(ctx, target, []byte(strconv.Itoa(index))); string(result) != strconv.Itoa(index) {
+			result, err := session.Call(ctx, target,
+				[]byte(strconv.Itoa(index)))
+			if string(result) != strconv.Itoa(index) {
 				t.Errorf("call %d has result %q and error %v", index, result, err)
 			}
 		})
@@ -60,7 +62,9 @@ func TestCallsShareWritesAndGetTheirOwnResults(t *testing.T) {
 
 func TestLargeResponsesWaitForQueueCapacity(t *testing.T) {
 	expected := make([]byte, 12<<20)
-	target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) { return expected, nil })))
+	target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(context.Context, []byte) ([]byte, error) {
+		return expected, nil
+	})))
 	_, session := newSession(t.Context(), t)
 	runConcurrently(8, func(int) {
 		if result, err := session.Call(t.Context(), target, nil); len(result) != len(expected) {
@@ -70,22 +74,26 @@ func TestLargeResponsesWaitForQueueCapacity(t *testing.T) {
 }
 
 func TestFailedCallKeepsItsStatusAndTheConnection(t *testing.T) {
-	target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(_ context.Context, request []byte) ([]byte, error) {
-		switch string(request) {
-		case "refuse":
-			return nil, api.Errorf(http.StatusRequestEntityTooLarge, "refused")
-		case "panic":
-			panic("defect")
-		}
-		return request, nil
-	})))
+	target := rpctest.StartPeer(t,
+		rpctest.NewEndpoint(t, rpc.NewService(func(_ context.Context, request []byte) ([]byte, error) {
+			switch string(request) {
+			case "refuse":
+				return nil, api.Errorf(http.StatusRequestEntityTooLarge, "refused")
+			case "panic":
+				panic("defect")
+			}
+			return request, nil
+		})))
 	endpoint, session := newSession(t.Context(), t)
-	for request, expected := range map[string]int{"refuse": http.StatusRequestEntityTooLarge, "panic": http.StatusInternalServerError} {
+	for request, expected := range map[string]int{"refuse": http.StatusRequestEntityTooLarge,
+		"panic": http.StatusInternalServerError} {
 		if _, err := session.Call(t.Context(), target, []byte(request)); api.GetStatusCode(err) != expected {
 			t.Errorf("%s: error %v, expected status %d", request, err, expected)
 		}
 	}
-	if _, err := endpoint.NewSession(t.Context(), "absent", nil).Call(t.Context(), target, nil); api.GetStatusCode(err) != http.StatusNotFound {
+	_, err := endpoint.NewSession(t.Context(), "absent", nil).Call(t.Context(), target,
+		nil)
+	if api.GetStatusCode(err) != http.StatusNotFound {
 		t.Errorf("unknown service: error %v, expected status 404", err)
 	}
 	if _, err := session.Call(t.Context(), target, make([]byte, 17<<20)); err == nil {
@@ -97,12 +105,13 @@ func TestFailedCallKeepsItsStatusAndTheConnection(t *testing.T) {
 func TestEndOfSessionCancelsItsCallsOnThePeer(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancelled := make(chan struct{})
-	target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, rpc.NewService(func(ctx context.Context, _ []byte) ([]byte, error) {
-		cancel()
-		<-ctx.Done()
-		close(cancelled)
-		return nil, nil
-	})))
+	target := rpctest.StartPeer(t,
+		rpctest.NewEndpoint(t, rpc.NewService(func(ctx context.Context, _ []byte) ([]byte, error) {
+			cancel()
+			<-ctx.Done()
+			close(cancelled)
+			return nil, nil
+		})))
 	_, session := newSession(ctx, t)
 	if _, err := session.Call(t.Context(), target, nil); err == nil {
 		t.Error("the cancelled call succeeded")
@@ -129,7 +138,8 @@ func TestCallToASilentPeerEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	_, session := newSession(t.Context(), t)
-	if _, err := session.Call(ctx, rpctest.StartPeer(t, rpctest.SilentHandler), nil); !errors.Is(err, context.DeadlineExceeded) {
+	_, err := session.Call(ctx, rpctest.StartPeer(t, rpctest.SilentHandler), nil)
+	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("error %v, expected the deadline", err)
 	}
 }
@@ -173,7 +183,8 @@ func TestMethodRunsLocallyOrOnItsPeer(t *testing.T) {
 			t.Errorf("response %q and error %v, expected %q", actual, err, expected)
 		}
 	}
-	if _, err := client.NewSession(t.Context(), "join", nil).Call(t.Context(), remote, []byte("{")); api.GetStatusCode(err) != http.StatusBadRequest {
+	if _, err := client.NewSession(t.Context(), "join", nil).Call(t.Context(), remote,
+		[]byte("{")); api.GetStatusCode(err) != http.StatusBadRequest {
 		t.Errorf("a malformed request returned %v, expected status 400", err)
 	}
 }

@@ -17,7 +17,8 @@ import (
 // services available. Further calls fail rather than wait, since the calls in progress may depend on them.
 const MaxCallsInProgress = 4096
 
-var errOverloaded = api.Errorf(http.StatusServiceUnavailable, "overloaded: more than %d calls are in progress", MaxCallsInProgress)
+var errOverloaded = api.Errorf(http.StatusServiceUnavailable, "overloaded: more than %d calls are in progress",
+	MaxCallsInProgress)
 
 // ServeHTTP takes over the connection of a request for the Endpoint's path, and serves its calls until it closes.
 func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -30,7 +31,8 @@ func (e *Endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { stream.Close() })
 	connection := &serverConnection{
-		services: e.services, writer: newFrameWriter(ctx), sessions: map[uint32]*serverSession{}, callCounts: map[string]*atomic.Int32{},
+		services: e.services, writer: newFrameWriter(ctx), sessions: map[uint32]*serverSession{},
+		callCounts: map[string]*atomic.Int32{},
 	}
 	go func() {
 		defer cancel()
@@ -59,7 +61,8 @@ type serverSession struct {
 	getHandler func() (Handler, error)
 }
 
-// handleFrame blocks only to refuse a call while the peer reads no responses. It returns an error if next violates the protocol.
+// handleFrame blocks only to refuse a call while the peer reads no responses. It returns an error if next violates the
+// protocol.
 func (c *serverConnection) handleFrame(ctx context.Context, next frame) error {
 	switch session := c.sessions[next.argument]; {
 	case next.kind > errorFrame:
@@ -87,7 +90,8 @@ func (c *serverConnection) openSession(ctx context.Context, data []byte) *server
 		if service := c.services[name]; service != nil {
 			return service(ctx, header)
 		}
-		return nil, api.Errorf(http.StatusNotFound, "unknown service %q; the collectors may run different releases", name)
+		return nil, api.Errorf(http.StatusNotFound, "unknown service %q; the collectors may run different releases",
+			name)
 	})}
 }
 

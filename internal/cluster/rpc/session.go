@@ -35,10 +35,13 @@ func (s *Session) encodeOpenFrame(sessionID uint32) frame {
 // respond delays it until ctx or the Session ends.
 func (s *Session) Call(ctx context.Context, target api.Member, request []byte) ([]byte, error) {
 	if len(request) > maxRequestSize {
-		return nil, fmt.Errorf("call %s: request of %d bytes exceeds the limit of %d", s.service, len(request), maxRequestSize)
+		return nil, fmt.Errorf("call %s: request of %d bytes exceeds the limit of %d", s.service, len(request),
+			maxRequestSize)
 	}
 	s.endpoint.CallCount.Add(1)
-	peer, next := s.endpoint.findPeer(target), &call{session: s, request: request, isBatched: hasBatching(ctx), response: make(chan response, 1)}
+	peer, next := s.endpoint.findPeer(target), &call{
+		session: s, request: request, isBatched: hasBatching(ctx), response: make(chan response, 1),
+	}
 	peer.sendCall(next)
 	select {
 	case result := <-next.response:

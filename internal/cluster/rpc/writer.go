@@ -123,7 +123,8 @@ func (w *frameWriter) writeFrames(ctx context.Context, stream io.Writer, writeCo
 		}
 		// The scheduler runs a woken goroutine next, so without this each frame of a fan-out is a write.
 		runtime.Gosched()
-		if buffer = w.swapQueue(buffer); len(buffer) == 0 {
+		buffer = w.swapQueue(buffer)
+		if len(buffer) == 0 {
 			continue
 		}
 		writeCount.Add(1)

@@ -29,7 +29,8 @@ type group struct {
 type groupQueue struct {
 	mutex sync.Mutex // guards the fields below, and the open group
 	open  *group     // nil if the next append starts a group
-	// freeBytes is the free space at the last check, less the groups since then. It saves a system call for each append.
+	// freeBytes is the free space at the last check, less the groups since then. It saves a system call for each
+	// append.
 	freeBytes    int64
 	spareBuffers [][]byte // of committed groups
 
@@ -88,7 +89,9 @@ func (s *Store) joinGroup(records []Record, size int64) (joined *group, isFirst 
 // encodeRecords appends records to data, and their entries, with offsets into data, to entries.
 func encodeRecords(data []byte, entries []Entry, records []Record) ([]byte, []Entry) {
 	for _, record := range records {
-		entries = append(entries, Entry{Descriptor: record.Descriptor, Size: uint32(len(record.Data)), offset: uint32(len(data))})
+		entries = append(entries, Entry{
+			Descriptor: record.Descriptor, Size: uint32(len(record.Data)), offset: uint32(len(data)),
+		})
 		data = appendRecord(data, record)
 	}
 	return data, entries
@@ -108,7 +111,8 @@ func (s *Store) commitGroup(g *group) {
 	q.reuseBuffer(g.data)
 	close(g.done)
 	if err := s.sealWriter(replaced); err != nil {
-		s.options.Logger.Error("cannot seal partition; its index stays in memory", "partition", replaced.partition.ID, "error", err)
+		s.options.Logger.Error("cannot seal partition; its index stays in memory", "partition", replaced.partition.ID,
+			"error", err)
 	}
 }
 
@@ -126,8 +130,8 @@ func (q *groupQueue) closeGroup(g *group) {
 	}
 }
 
-// reuseBuffer keeps a buffer for the group that fills and one for the group that commits. A sync.Pool would drop them in
-// garbage collections, and growing a new one costs page faults.
+// reuseBuffer keeps a buffer for the group that fills and one for the group that commits. A sync.Pool would drop them
+// in garbage collections, and growing a new one costs page faults.
 func (q *groupQueue) reuseBuffer(data []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

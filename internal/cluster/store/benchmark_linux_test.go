@@ -47,10 +47,12 @@ var retainedShapes = []retainedShape{
 	{"derived", 600, 3, timeline.SlotLength, 72}, // one of 3 collectors
 }
 
-// sampleStride is the distance of the partitions that have files of their own. The others link to them, which saves 19 GB.
+// sampleStride is the distance of the partitions that have files of their own. The others link to them, which saves 19
+// GB.
 const sampleStride = 120
 
-var retainedDirectory = flag.String("retained-store", "", "keep the segments of BenchmarkFullRetention in `DIR`, for tests/ingest")
+var retainedDirectory = flag.String("retained-store", "",
+	"keep the segments of BenchmarkFullRetention in `DIR`, for tests/ingest")
 
 func (r retainedShape) countPartitions() int {
 	return int(int64(72*time.Hour)/r.recordLength) / r.rangesPerPartition
@@ -67,7 +69,8 @@ func (r retainedShape) listEntries(entries []Entry, id PartitionID) []Entry {
 	descriptor := Descriptor{ReceivedAt: uint32(time.Now().Unix()), Flags: HasPackets}
 	for index := range r.rangesPerPartition {
 		for position := range r.hostCount * r.variantCount {
-			descriptor.Key = Key{HostKey(position / r.variantCount), uint64(position % r.variantCount), r.getRange(int(id)*r.rangesPerPartition + index)}
+			descriptor.Key = Key{HostKey(position / r.variantCount), uint64(position % r.variantCount),
+				r.getRange(int(id)*r.rangesPerPartition + index)}
 			entries = append(entries, Entry{Descriptor: descriptor, offset: uint32(len(entries) * recordHeaderSize)})
 		}
 	}
@@ -99,7 +102,8 @@ func (r retainedShape) createStore(b *testing.B) fileutil.Directory {
 			data = appendRecord(data, Record{Descriptor: entry.Descriptor})
 			bindOffset(data[entry.offset:], entry.offset)
 		}
-		testutil.NoError(b, errors.Join(os.WriteFile(dataPath, data, 0o600), os.WriteFile(indexPath, encodeIndex(entries), 0o600)))
+		testutil.NoError(b, errors.Join(os.WriteFile(dataPath, data, 0o600),
+			os.WriteFile(indexPath, encodeIndex(entries), 0o600)))
 	}
 	testutil.NoError(b, s.Close())
 	return files
@@ -119,7 +123,9 @@ func BenchmarkFullRetention(b *testing.B) {
 			files := shape.createStore(b)
 			b.Run("open", func(b *testing.B) { measureOpen(b, files) })
 			for _, hostCount := range []int{1, 50, shape.hostCount} {
-				b.Run(fmt.Sprintf("%d hosts", hostCount), func(b *testing.B) { shape.measureReads(b, files, hostCount, false) })
+				b.Run(fmt.Sprintf("%d hosts", hostCount), func(b *testing.B) {
+					shape.measureReads(b, files, hostCount, false)
+				})
 			}
 			b.Run("50 hosts, cold", func(b *testing.B) { shape.measureReads(b, files, 50, true) })
 		})
@@ -147,7 +153,9 @@ func (r retainedShape) measureReads(b *testing.B, files fileutil.Directory, host
 		}
 		span := r.getRange(int(id)*r.rangesPerPartition + random.IntN(r.rangesPerPartition))
 		for _, host := range random.Perm(r.hostCount)[:hostCount] {
-			records, err := s.ReadSelected(HostKey(host), span, func(entries []Entry) ([]Entry, error) { return entries[:1], nil })
+			records, err := s.ReadSelected(HostKey(host), span, func(entries []Entry) ([]Entry, error) {
+				return entries[:1], nil
+			})
 			if len(records) != 1 {
 				b.Fatalf("ReadSelected returned %v, %v", records, err)
 			}

@@ -21,7 +21,8 @@ const (
 	baseBucketLength = int64(2 * time.Second)
 )
 
-var bucketLengths = [...]int64{baseBucketLength, baseBucketLength << 6, baseBucketLength << 12, baseBucketLength << 18, math.MaxInt64}
+var bucketLengths = [...]int64{baseBucketLength, baseBucketLength << 6, baseBucketLength << 12, baseBucketLength << 18,
+	math.MaxInt64}
 
 func makeBucket(level int, t int64) bucket {
 	return bucket(level)<<levelShift | bucket(max(t, 0)/bucketLengths[level])

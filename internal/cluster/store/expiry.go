@@ -93,7 +93,8 @@ func (s *Store) removeLostPartitionLocked(id PartitionID) error {
 	s.mutex.RLock()
 	lostCount := p.EntryCount - len(p.CorruptOffsets)
 	s.mutex.RUnlock()
-	s.options.Logger.Error("data file was deleted; its records are lost on this collector", "file", id.dataName(), "records", lostCount)
+	s.options.Logger.Error("data file was deleted; its records are lost on this collector", "file", id.dataName(),
+		"records", lostCount)
 	defer s.corruptCount.Add(int64(lostCount))
 	return s.Delete(id)
 }
@@ -106,7 +107,9 @@ func (s *Store) Delete(id PartitionID) error {
 	if p := s.partitions[id]; p != nil {
 		delete(s.partitions, id)
 		for _, mask := range p.Masks {
-			s.byGroup[mask.Group] = slices.DeleteFunc(s.byGroup[mask.Group], func(other *partition) bool { return other == p })
+			s.byGroup[mask.Group] = slices.DeleteFunc(s.byGroup[mask.Group], func(other *partition) bool {
+				return other == p
+			})
 			if len(s.byGroup[mask.Group]) == 0 {
 				delete(s.byGroup, mask.Group)
 			}

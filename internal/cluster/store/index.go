@@ -44,7 +44,8 @@ func encodeIndex(entries []Entry) []byte {
 // readIndexEntries reads and verifies count entries from position.
 func readIndexEntries(file io.ReaderAt, position, count int) ([]Entry, error) {
 	data := make([]byte, count*indexEntrySize)
-	if _, err := file.ReadAt(data, int64(position)*indexEntrySize); errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) {
+	_, err := file.ReadAt(data, int64(position)*indexEntrySize)
+	if errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) {
 		return nil, ErrCorrupt
 	} else if err != nil {
 		return nil, err
@@ -100,7 +101,9 @@ func searchIndex(file *openFile, entryCount int, keys keyRange) ([]Entry, error)
 		if err != nil {
 			return nil, err
 		}
-		first := sort.Search(len(block), func(i int) bool { return makeIndexKey(block[i].Key).compare(keys.first) >= 0 })
+		first := sort.Search(len(block), func(i int) bool {
+			return makeIndexKey(block[i].Key).compare(keys.first) >= 0
+		})
 		end := sort.Search(len(block), func(i int) bool { return makeIndexKey(block[i].Key).compare(keys.last) > 0 })
 		entries = append(entries, block[first:end]...)
 		if end < len(block) {

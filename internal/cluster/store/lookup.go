@@ -39,7 +39,9 @@ func (s *Store) Find(keys []Key) (map[Key]Entry, error) {
 func (s *Store) areAboveWatermarks(keys []Key) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return !slices.ContainsFunc(keys, func(key Key) bool { return key.End <= s.watermarks[EpochKey{key.Host, key.Epoch}].End })
+	return !slices.ContainsFunc(keys, func(key Key) bool {
+		return key.End <= s.watermarks[EpochKey{key.Host, key.Epoch}].End
+	})
 }
 
 func (s *Store) searchKeys(keys []Key) (map[Key]Entry, error) {
@@ -75,7 +77,8 @@ func (s *Store) searchKeys(keys []Key) (map[Key]Entry, error) {
 func listKeyRanges(bucket bucket, hosts []HostKey) (ranges []keyRange) {
 	const maxSearchCount = 3
 	slices.Sort(hosts)
-	if hosts = slices.Compact(hosts); len(hosts) > maxSearchCount {
+	hosts = slices.Compact(hosts)
+	if len(hosts) > maxSearchCount {
 		return []keyRange{{indexKey{bucket, hosts[0]}, indexKey{bucket, hosts[len(hosts)-1]}}}
 	}
 	for _, host := range hosts {
@@ -150,14 +153,16 @@ func (s *Store) getPartition(id PartitionID) *partition {
 // removeDuplicates sorts entries by start and keeps the most recently received one of each key.
 func removeDuplicates(entries []Entry) []Entry {
 	slices.SortFunc(entries, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Epoch, b.Epoch), compareCopies(a, b))
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Epoch, b.Epoch),
+			compareCopies(a, b))
 	})
 	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.Key == b.Key })
 }
 
 // compareCopies orders the entries of one segment by preference: the latest first.
 func compareCopies(a, b Entry) int {
-	return cmp.Or(cmp.Compare(b.ReceivedAt, a.ReceivedAt), cmp.Compare(b.Partition, a.Partition), cmp.Compare(b.offset, a.offset))
+	return cmp.Or(cmp.Compare(b.ReceivedAt, a.ReceivedAt), cmp.Compare(b.Partition, a.Partition),
+		cmp.Compare(b.offset, a.offset))
 }
 
 type partitionMatch struct {

@@ -14,8 +14,8 @@ const (
 	maxOpenFiles    = 256
 )
 
-// openFiles lets the reads of a partition share their descriptors, since opening a file costs more than reading a record.
-// Its zero value is ready for concurrent use.
+// openFiles lets the reads of a partition share their descriptors, since opening a file costs more than reading a
+// record. Its zero value is ready for concurrent use.
 type openFiles struct {
 	mutex sync.Mutex
 	byKey map[fileKey]*openFile

@@ -50,7 +50,8 @@ func (s *Store) readEntry(entry Entry) (Record, error) {
 
 // ReadSelected returns the records of the entries that selectEntries picks from the result of Lookup. It looks again
 // if one has become unreadable, since compaction may have moved it or a duplicate may exist.
-func (s *Store) ReadSelected(host HostKey, span timeline.Range, selectEntries func([]Entry) ([]Entry, error)) ([]Record, error) {
+func (s *Store) ReadSelected(host HostKey, span timeline.Range,
+	selectEntries func([]Entry) ([]Entry, error)) ([]Record, error) {
 	for isRetry := false; ; isRetry = true {
 		entries, err := s.Lookup(host, span)
 		if err == nil {

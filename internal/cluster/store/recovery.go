@@ -38,7 +38,8 @@ func Open(files fileutil.FileSystem, options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
 		files: files, options: options,
-		partitions: map[PartitionID]*partition{}, byGroup: map[uint64][]*partition{}, watermarks: map[EpochKey]Watermark{},
+		partitions: map[PartitionID]*partition{}, byGroup: map[uint64][]*partition{},
+		watermarks: map[EpochKey]Watermark{},
 	}
 	ids, err := listDataFiles(files)
 	if err != nil {
@@ -110,7 +111,8 @@ func (s *Store) loadManifest(ids map[PartitionID]bool) {
 func (s *Store) recoverPartition(id PartitionID) error {
 	p := &partition{ID: id}
 	s.partitions[id], s.manifestStale = p, true
-	if data, err := fileutil.ReadFile(s.files, id.indexName()); err == nil && len(data) > 0 && len(data)%indexEntrySize == 0 {
+	data, err := fileutil.ReadFile(s.files, id.indexName())
+	if err == nil && len(data) > 0 && len(data)%indexEntrySize == 0 {
 		if entries, err := readIndexEntries(bytes.NewReader(data), 0, len(data)/indexEntrySize); err == nil {
 			s.addEntries(p, entries)
 			return nil

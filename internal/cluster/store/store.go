@@ -128,7 +128,9 @@ func (s *Store) addEntries(p *partition, entries []Entry) {
 }
 
 func (p *partition) findMask(group uint64) (index int, found bool) {
-	return slices.BinarySearchFunc(p.Masks, group, func(mask bucketMask, group uint64) int { return cmp.Compare(mask.Group, group) })
+	return slices.BinarySearchFunc(p.Masks, group, func(mask bucketMask, group uint64) int {
+		return cmp.Compare(mask.Group, group)
+	})
 }
 
 // GetWatermark returns the watermark of an epoch, which is zero if none of it was stored here.

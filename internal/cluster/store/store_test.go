@@ -23,7 +23,10 @@ const (
 func makeRecord(host HostKey, sequence int) Record {
 	start := baseTime + int64(sequence)*segmentLength
 	return Record{
-		Descriptor{Key: Key{host, 7, timeline.Range{Start: start, End: start + segmentLength}}, Digest: uint64(sequence), Flags: HasPackets},
+		Descriptor{
+			Key: Key{host, 7, timeline.Range{Start: start, End: start + segmentLength}}, Digest: uint64(sequence),
+			Flags: HasPackets,
+		},
 		bytes.Repeat([]byte{byte(host), byte(sequence)}, 20+sequence%50),
 	}
 }
@@ -69,7 +72,8 @@ func TestAcknowledgedRecordsSurvivePowerLoss(t *testing.T) {
 			s := openStore(t, files, Options{PartitionSize: 1500})
 			remaining := random.IntN(150)
 			files.injectError = func(string) error {
-				if remaining--; remaining < 0 {
+				remaining--
+				if remaining < 0 {
 					return syscall.EIO
 				}
 				return nil
@@ -184,8 +188,10 @@ func TestBitFlipLosesAtMostOneRecord(t *testing.T) {
 			}
 		}
 		entries, err := s.ListEntries(0)
-		if storedCount != expectedCount || len(entries) != expectedCount || int(s.GetUsage().CorruptCount) != recordCount-expectedCount {
-			t.Fatalf("seed %d, %s: %d records and %d entries (%v), expected %d; %+v", seed, name, storedCount, len(entries), err, expectedCount, s.GetUsage())
+		if storedCount != expectedCount || len(entries) != expectedCount ||
+			int(s.GetUsage().CorruptCount) != recordCount-expectedCount {
+			t.Fatalf("seed %d, %s: %d records and %d entries (%v), expected %d; %+v", seed, name, storedCount,
+				len(entries), err, expectedCount, s.GetUsage())
 		}
 	}
 }
@@ -209,7 +215,8 @@ func TestLookupFindsSegmentsOfEveryLength(t *testing.T) {
 		span, hostCount, allCount := drawRange(44), 0, 0
 		for _, key := range keys {
 			if key.Overlaps(span) {
-				if allCount++; key.Host == 1 {
+				allCount++
+				if key.Host == 1 {
 					hostCount++
 				}
 			}
@@ -218,7 +225,8 @@ func TestLookupFindsSegmentsOfEveryLength(t *testing.T) {
 		scannedCount := 0
 		err = errors.Join(err, s.Scan(span, func(batch []Entry) error { scannedCount += len(batch); return nil }))
 		if err != nil || len(entries) != hostCount || scannedCount != allCount {
-			t.Fatalf("%+v: Lookup %d, expected %d; Scan %d, expected %d; %v", span, len(entries), hostCount, scannedCount, allCount, err)
+			t.Fatalf("%+v: Lookup %d, expected %d; Scan %d, expected %d; %v", span, len(entries), hostCount,
+				scannedCount, allCount, err)
 		}
 	}
 }
@@ -241,17 +249,21 @@ func TestPartitionsExpireByTimeSinceSealing(t *testing.T) {
 	if expired := s.ListExpired(now.Add(2*time.Hour), now.Add(time.Hour)); !slices.Equal(expired, []PartitionID{0}) {
 		t.Fatalf("expired = %v, expected [0]", expired)
 	}
-	if err := s.Delete(0); err != nil || isStored(t, s, makeRecord(1, 0)) || !isStored(t, s, makeRecord(1, 1)) || s.GetUsage().SegmentCount != 1 {
+	err := s.Delete(0)
+	if err != nil || isStored(t, s, makeRecord(1, 0)) || !isStored(t, s, makeRecord(1, 1)) ||
+		s.GetUsage().SegmentCount != 1 {
 		t.Fatalf("after Delete (%v), expected only record 1", err)
 	}
 }
 
 func FuzzOpen(f *testing.F) {
 	record := makeRecord(1, 0)
-	f.Add(appendRecord(nil, record), encodeIndex([]Entry{{Descriptor: record.Descriptor, Size: uint32(len(record.Data))}}), []byte{})
+	f.Add(appendRecord(nil, record),
+		encodeIndex([]Entry{{Descriptor: record.Descriptor, Size: uint32(len(record.Data))}}), []byte{})
 	f.Fuzz(func(t *testing.T, data, index, manifest []byte) {
 		files := newMemoryFileSystem()
-		files.names = map[string]*memoryInode{PartitionID(0).dataName(): {data: data}, PartitionID(0).indexName(): {data: index}, manifestName: {data: manifest}}
+		files.names = map[string]*memoryInode{PartitionID(0).dataName(): {data: data},
+			PartitionID(0).indexName(): {data: index}, manifestName: {data: manifest}}
 		s := openStore(t, files, Options{})
 		isStored(t, s, record)
 		appendRecords(t, s, makeRecord(2, 1))
@@ -297,7 +309,8 @@ func TestFullStoreShrinksToTheKeptRecords(t *testing.T) {
 	}
 	reopened := openStore(t, files.simulatePowerLoss(rand.New(rand.NewPCG(1, 1))), Options{})
 	for index, record := range records[:len(records)-1] {
-		if isKept := index == 3 || index == 4; isStored(t, s, record) != isKept || isKept && !isStored(t, reopened, record) {
+		isKept := index == 3 || index == 4
+		if isStored(t, s, record) != isKept || isKept && !isStored(t, reopened, record) {
 			t.Errorf("record %d: expected it to be stored: %t", index, isKept)
 		}
 	}
@@ -316,7 +329,8 @@ func TestDeletedActiveFileIsNoticedByAppendsAndReads(t *testing.T) {
 		if usage := s.GetUsage(); usage.CorruptCount != 2 || usage.SegmentCount != 1 {
 			t.Errorf("usage %+v, expected 2 lost records and 1 stored", usage)
 		}
-		if !isStored(t, openStore(t, files.simulatePowerLoss(rand.New(rand.NewPCG(1, 1))), Options{}), makeRecord(1, 2)) {
+		if !isStored(t, openStore(t, files.simulatePowerLoss(rand.New(rand.NewPCG(1, 1))), Options{}),
+			makeRecord(1, 2)) {
 			t.Error("a record was acknowledged in a deleted file")
 		}
 	}

@@ -137,7 +137,8 @@ func (i *injection) duplicateAgent() error {
 // alternateAgents pauses an agent until a second one has taken over, and later removes the second one.
 func (i *injection) alternateAgents() error {
 	h := i.stopCapture()
-	return errors.Join(i.runSecondAgent(h, func() error { return i.pauseCapture(h, takeoverDuration) }), h.WaitForCapture(i.ctx))
+	return errors.Join(i.runSecondAgent(h, func() error { return i.pauseCapture(h, takeoverDuration) }),
+		h.WaitForCapture(i.ctx))
 }
 
 func (i *injection) disconnectAgents() error {

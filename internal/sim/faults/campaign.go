@@ -35,7 +35,8 @@ var defaultWorkloads = []scenario.Options{
 }
 
 // WriteDefaultFixtures writes the fixtures of the seeded schedules into directory and returns their paths.
-func WriteDefaultFixtures(ctx context.Context, kilntrace testbed.Program, directory string) (paths []string, err error) {
+func WriteDefaultFixtures(ctx context.Context, kilntrace testbed.Program,
+	directory string) (paths []string, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, options := range defaultWorkloads {
 		options.HostCount, options.ProfileMessages = 6, 20_000
@@ -94,7 +95,8 @@ func (c Campaign) Run(ctx context.Context) (*verify.Report, error) {
 			return nil, err
 		}
 		label := fmt.Sprintf("seed-%d", seed)
-		job := Job{c.ScheduleOptions, seed, c.Kilntrace, c.Previous, c.Fixtures[seed%uint64(len(c.Fixtures))], filepath.Join(c.Directory, label)}
+		job := Job{c.ScheduleOptions, seed, c.Kilntrace, c.Previous, c.Fixtures[seed%uint64(len(c.Fixtures))],
+			filepath.Join(c.Directory, label)}
 		group.Go(func() error {
 			report := c.runJob(ctx, job)
 			mutex.Lock()
@@ -136,7 +138,9 @@ func (c Campaign) runJob(ctx context.Context, job Job) *verify.Report {
 // NewIsolation returns the attributes of a process with its own network and mounts. For another user
 // than root they add a user namespace, in which the process has the capabilities to change those.
 func NewIsolation() *syscall.SysProcAttr {
-	attributes := &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS}
+	attributes := &syscall.SysProcAttr{
+		Pdeathsig: syscall.SIGKILL, Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS,
+	}
 	if os.Geteuid() != 0 {
 		attributes.Cloneflags |= syscall.CLONE_NEWUSER
 		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
@@ -155,8 +159,10 @@ func CheckSupport() error {
 		device.Close()
 	}
 	command := exec.Command("true")
-	if command.SysProcAttr = NewIsolation(); command.Run() != nil {
-		return fmt.Errorf("fault schedules need root or user namespaces, and user %d cannot create namespaces", os.Geteuid())
+	command.SysProcAttr = NewIsolation()
+	if command.Run() != nil {
+		return fmt.Errorf("fault schedules need root or user namespaces, and user %d cannot create namespaces",
+			os.Geteuid())
 	}
 	return nil
 }

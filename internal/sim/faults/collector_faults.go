@@ -22,7 +22,8 @@ func (i *injection) crashCollectors(changeDisk func(*collector) error, collector
 		i.waitFor(i.duration)
 	}
 	for _, c := range collectors {
-		if c.killProcess(); changeDisk != nil {
+		c.killProcess()
+		if changeDisk != nil {
 			err = errors.Join(err, changeDisk(c))
 		}
 	}
@@ -44,7 +45,8 @@ func (i *injection) killMajority() error {
 func (i *injection) destroyCollector() error {
 	c := i.impairAny()
 	c.isMember.Store(false)
-	if c.process.Pause(); i.random.IntN(2) == 0 {
+	c.process.Pause()
+	if i.random.IntN(2) == 0 {
 		c.killProcess()
 	}
 	i.event.Crash, i.event.Interval.End = true, math.MaxInt64
@@ -112,7 +114,8 @@ func (i *injection) decommissionCollector() error {
 			return nil
 		}
 		client := i.user.GetClient(i.drawAddress())
-		_, err := client.Decommission(ctx, api.DecommissionRequest{Collector: c.address.String()}, func(api.CollectorStatus) {})
+		_, err := client.Decommission(ctx, api.DecommissionRequest{Collector: c.address.String()},
+			func(api.CollectorStatus) {})
 		return err
 	})
 	ctx, cancel := context.WithTimeout(i.ctx, testbed.WaitTimeout/2)

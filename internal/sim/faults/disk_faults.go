@@ -62,8 +62,8 @@ func (i *injection) flipBits() error {
 	return nil
 }
 
-// damageDerivedFiles deletes or corrupts the derived files of every running collector, which impairs none of them. It then
-// restarts them in turn, so that no cache hides the damage.
+// damageDerivedFiles deletes or corrupts the derived files of every running collector, which impairs none of them. It
+// then restarts them in turn, so that no cache hides the damage.
 func (i *injection) damageDerivedFiles() error {
 	for _, c := range i.listMembers() {
 		if err := c.disk.DamageFiles(i.random, "derived"); err != nil {

@@ -60,7 +60,8 @@ func (i *injection) acquireMachine(lock *sync.Mutex) {
 func (i *injection) impairCollectors(candidates ...*collector) (acquired []*collector) {
 	for _, c := range i.collectors { // one order for all faults prevents a deadlock
 		if slices.Contains(candidates, c) {
-			if i.acquireMachine(&c.mutex); c.process != nil {
+			i.acquireMachine(&c.mutex)
+			if c.process != nil {
 				acquired = append(acquired, c)
 			} else {
 				c.mutex.Unlock()

@@ -65,7 +65,8 @@ var lateImport = &faultKind{"late-import", 0, (*injection).importLateHost}
 var derivedDamage = &faultKind{"derived-damage", 0, (*injection).damageDerivedFiles}
 
 // lateKindNames are the faults that follow presolving: each can make derived records stale, damaged or unreachable.
-var lateKindNames = []string{"model-publication", "bit-flips", "full-disk", "kill", "power-loss-all", "restart-all", "old-disk", "partition"}
+var lateKindNames = []string{"model-publication", "bit-flips", "full-disk", "kill", "power-loss-all", "restart-all",
+	"old-disk", "partition"}
 
 // ListKinds returns the names of the kinds of fault.
 func ListKinds() (names []string) {

@@ -40,9 +40,12 @@ var mutations = map[string]mutation{
 	},
 	"forget-spool":        {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
 	"other-model-records": {"kilntrace/internal/engine/query", `Decisions, e\.version\)`, `Decisions)`},
-	"stale-records":       {"kilntrace/internal/engine/query", `l\.view\.hasGaps\(l\.ctx, decoded\.spans, decoded\.gaps\)`, `true`},
-	"unversioned-records": {"kilntrace/internal/engine/query", `l\.engine\.computeVersion\(decoded\.spans\) == decoded\.version`, `true`},
-	"damaged-records":     {"kilntrace/internal/cluster/store", `byteOrder\.Uint32\(data\[4:\]\)\^offset != crc32\.Checksum\(data\[8:\], checksumTable\)`, `false`},
+	"stale-records": {"kilntrace/internal/engine/query",
+		`l\.view\.hasGaps\(l\.ctx, decoded\.spans, decoded\.gaps\)`, `true`},
+	"unversioned-records": {"kilntrace/internal/engine/query",
+		`l\.engine\.computeVersion\(decoded\.spans\) == decoded\.version`, `true`},
+	"damaged-records": {"kilntrace/internal/cluster/store",
+		`byteOrder\.Uint32\(data\[4:\]\)\^offset != crc32\.Checksum\(data\[8:\], checksumTable\)`, `false`},
 }
 
 // ListMutants returns the names of the deliberate defects.
@@ -65,7 +68,8 @@ func BuildMutant(ctx context.Context, name, directory string) (testbed.Program, 
 
 // writeOverlay writes the changed files and the overlay that lists them, and returns the overlay's path.
 func (m mutation) writeOverlay(ctx context.Context, directory string) (string, error) {
-	listing, err := exec.CommandContext(ctx, "go", "list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}`, m.packagePath).Output()
+	listing, err := exec.CommandContext(ctx, "go", "list", "-f", `{{range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}`,
+		m.packagePath).Output()
 	if err := errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
 		return "", fmt.Errorf("list the files of %s: %w", m.packagePath, err)
 	}

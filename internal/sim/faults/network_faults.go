@@ -38,7 +38,8 @@ func listBothWays(side, others []*collector) []link {
 // cutLinks drops the packets to port on links while task runs.
 func (i *injection) cutLinks(links []link, port uint16, task func()) (err error) {
 	for _, next := range links {
-		restore, dropErr := i.router.DropPackets(next.source.address.Addr(), netip.AddrPortFrom(next.destination.address.Addr(), port))
+		restore, dropErr := i.router.DropPackets(next.source.address.Addr(),
+			netip.AddrPortFrom(next.destination.address.Addr(), port))
 		if dropErr != nil {
 			return dropErr
 		}

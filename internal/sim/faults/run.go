@@ -32,15 +32,19 @@ const (
 // Run executes the schedule on workload and checks its history. The history and the logs go to
 // directory. The process must have private network and mount namespaces, and can run one schedule only.
 // previous is as in probe.Config.
-func (s *Schedule) Run(ctx context.Context, kilntrace, previous testbed.Program, workload *fixture.Fixture, directory string) (*verify.Report, error) {
+func (s *Schedule) Run(ctx context.Context, kilntrace, previous testbed.Program, workload *fixture.Fixture,
+	directory string) (*verify.Report, error) {
 	recorder, err := history.NewRecorder(directory)
 	if err != nil {
 		return nil, err
 	}
 	site := &site{schedule: s, stateDirectory: filepath.Join(directory, "state"), Config: &probe.Config{
-		Fixture: workload, Recorder: recorder, Kilntrace: kilntrace, Previous: previous, LogDirectory: directory, Environment: []string{processorLimit},
+		Fixture: workload, Recorder: recorder, Kilntrace: kilntrace, Previous: previous, LogDirectory: directory,
+		Environment: []string{processorLimit},
 	}}
-	if err := errors.Join(os.Mkdir(site.stateDirectory, 0o700), unix.Mount("tmpfs", site.stateDirectory, "tmpfs", 0, "")); err != nil {
+	err = errors.Join(os.Mkdir(site.stateDirectory, 0o700),
+		unix.Mount("tmpfs", site.stateDirectory, "tmpfs", 0, ""))
+	if err != nil {
 		return nil, fmt.Errorf("mount a tmpfs at %s: %w", site.stateDirectory, err)
 	}
 	if err := site.createMachines(); err != nil {
@@ -61,7 +65,8 @@ func (s *Schedule) Run(ctx context.Context, kilntrace, previous testbed.Program,
 }
 
 func (s *site) runPhases(ctx context.Context) error {
-	for _, runPhase := range []func(context.Context) error{s.startCluster, s.startCapture, s.runLoad, s.finishUploads, s.runLateFaults, s.finishRun} {
+	for _, runPhase := range []func(context.Context) error{s.startCluster, s.startCapture, s.runLoad, s.finishUploads,
+		s.runLateFaults, s.finishRun} {
 		if err := runPhase(ctx); err != nil {
 			return err
 		}
@@ -122,8 +127,13 @@ func (s *site) getLateHost() *host {
 func (h *host) replayCapture(ctx context.Context) error {
 	span := h.site.user.Span
 	if skew := int64(h.site.schedule.Skew); h == h.site.getLateHost() {
-		if span.Start += skew; skew > stitch.MaxSkew {
-			h.site.Recorder.Record(history.History{Faults: []history.Fault{{Kind: "clock-skew", Interval: span, Hosts: []string{h.Name}, ExceedsSkew: true}}})
+		span.Start += skew
+		if skew > stitch.MaxSkew {
+			h.site.Recorder.Record(history.History{
+				Faults: []history.Fault{{
+					Kind: "clock-skew", Interval: span, Hosts: []string{h.Name}, ExceedsSkew: true,
+				}},
+			})
 		}
 	}
 	return h.Replay(ctx, span.Start)

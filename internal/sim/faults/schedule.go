@@ -62,13 +62,17 @@ func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Durat
 // three schedules add up to two random faults that may overlap the first.
 func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 	random := newRandom(seed, scheduleStream)
-	s := &Schedule{Seed: seed, CollectorCount: []int{3, 3, 3, 4, 5, 6}[random.IntN(6)], ZoneCount: []int{0, 0, 2, 3}[random.IntN(4)], Imports: random.IntN(4) == 0}
+	s := &Schedule{
+		Seed: seed, CollectorCount: []int{3, 3, 3, 4, 5, 6}[random.IntN(6)],
+		ZoneCount: []int{0, 0, 2, 3}[random.IntN(4)], Imports: random.IntN(4) == 0,
+	}
 	kinds, err := findKinds(options.Kinds, ListKinds())
 	if len(options.Kinds) == 0 {
 		kinds = drawKinds(random, faultKinds[seed%uint64(len(faultKinds))])
 	}
 	for _, kind := range kinds {
-		next := step{kind, drawDuration(random, time.Second/2, 3*time.Second), drawDuration(random, time.Second/10, 3*time.Second)}
+		next := step{kind, drawDuration(random, time.Second/2, 3*time.Second),
+			drawDuration(random, time.Second/10, 3*time.Second)}
 		if random.IntN(6) == 0 { // long enough for repair to start and for a voter to be replaced
 			next.duration += 4 * time.Second
 		}
@@ -99,7 +103,8 @@ func (s *Schedule) addLateSteps(options ScheduleOptions) (err error) {
 	switch {
 	case options.LateKind == lateImport.name:
 		if s.hasTrait(needsCapture) {
-			return input.Errorf("%s needs agents that import files, and one of the faults %v needs a live capture", lateImport.name, options.Kinds)
+			return input.Errorf("%s needs agents that import files, and one of the faults %v needs a live capture",
+				lateImport.name, options.Kinds)
 		}
 		kinds, s.Imports = append(kinds, lateImport), true
 	case options.LateKind == derivedDamage.name:
@@ -142,7 +147,8 @@ func (s *Schedule) hasTrait(trait faultTraits) bool {
 func drawKinds(random *rand.Rand, first *faultKind) []*faultKind {
 	kinds, traits := []*faultKind{first}, first.traits
 	for range random.IntN(3) {
-		if kind := faultKinds[random.IntN(len(faultKinds))]; kind.traits&(traits&destroysData|onlyFirst) == 0 && !slices.Contains(kinds, kind) {
+		kind := faultKinds[random.IntN(len(faultKinds))]
+		if kind.traits&(traits&destroysData|onlyFirst) == 0 && !slices.Contains(kinds, kind) {
 			kinds, traits = append(kinds, kind), traits|kind.traits
 		}
 	}
@@ -161,7 +167,8 @@ func findKinds(names, allowedNames []string) (kinds []*faultKind, err error) {
 }
 
 func (s *Schedule) String() string {
-	text := fmt.Sprintf("collectors=%d zones=%d imports=%t skew=%v holds=%t", s.CollectorCount, s.ZoneCount, s.Imports, s.Skew, s.AddsHolds)
+	text := fmt.Sprintf("collectors=%d zones=%d imports=%t skew=%v holds=%t", s.CollectorCount, s.ZoneCount, s.Imports,
+		s.Skew, s.AddsHolds)
 	for _, next := range s.steps {
 		text += fmt.Sprintf(" %s@%v+%v", next.kind.name, next.start, next.duration)
 	}

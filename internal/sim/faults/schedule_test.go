@@ -25,7 +25,8 @@ func TestSchedulesAreSeededAndWithinThePromises(t *testing.T) {
 			}
 			traits |= next.kind.traits
 		}
-		if late := schedule.lateSteps[0].kind; late.traits&traits&destroysData != 0 || late == lateImport && !schedule.Imports {
+		late := schedule.lateSteps[0].kind
+		if late.traits&traits&destroysData != 0 || late == lateImport && !schedule.Imports {
 			t.Errorf("seed %d has an incompatible late fault: %v", seed, schedule)
 		}
 	}

@@ -68,7 +68,9 @@ func (s *site) createMachines() (err error) {
 		if err != nil {
 			return fmt.Errorf("create the network of a collector: %w", err)
 		}
-		c := &collector{site: s, index: index, address: netip.AddrPortFrom(address, collectorPort), namespace: namespace}
+		c := &collector{
+			site: s, index: index, address: netip.AddrPortFrom(address, collectorPort), namespace: namespace,
+		}
 		directory := filepath.Join(s.stateDirectory, c.getName())
 		if c.disk, err = disk.Mount(directory+"-backing", directory); err != nil {
 			return fmt.Errorf("mount the disk of a collector: %w", err)
@@ -92,7 +94,9 @@ func (s *site) startCluster(ctx context.Context) error {
 	if err := first[0].startProcess("--bootstrap"); err != nil {
 		return err
 	}
-	if err := errors.Join(waitAllReady(ctx, first), takeFirstSnapshots(first), startCollectors(ctx, others...), takeFirstSnapshots(others)); err != nil {
+	err := errors.Join(waitAllReady(ctx, first), takeFirstSnapshots(first), startCollectors(ctx, others...),
+		takeFirstSnapshots(others))
+	if err != nil {
 		return err
 	}
 	return s.user.PublishModel(ctx, fixture.FirstModelFile, listAddresses(s.listMembers()))
@@ -139,7 +143,9 @@ func listAddresses(collectors []*collector) (addresses []string) {
 // startCollectors starts all of collectors, and then waits until each is ready.
 func startCollectors(ctx context.Context, collectors ...*collector) error {
 	for _, c := range collectors {
-		if err := c.startProcess("--join=" + strings.Join(c.site.Collectors[:c.site.schedule.CollectorCount], ",")); err != nil {
+		err := c.startProcess("--join=" + strings.Join(c.site.Collectors[:c.site.schedule.CollectorCount],
+			","))
+		if err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,9 @@ const overloadDuration = 1500 * time.Millisecond
 func (i *injection) drawAddress() string { return i.shuffleMembers()[0].address.String() }
 
 func (i *injection) queryWindow(address string, window timeline.Range) {
-	i.user.SendQuery(i.ctx, history.Query{Collector: address, Query: trace.Query{Start: trace.Time(window.Start), End: trace.Time(window.End)}})
+	i.user.SendQuery(i.ctx, history.Query{
+		Collector: address, Query: trace.Query{Start: trace.Time(window.Start), End: trace.Time(window.End)},
+	})
 }
 
 func (i *injection) overloadCollector() error {

@@ -111,7 +111,8 @@ func (c *Cluster) AddCollector(ctx context.Context) (*Collector, error) {
 // PickAddress returns a free port on a random loopback address. Unlike a port of 127.0.0.1, no outgoing
 // connection and no other test takes it while its server restarts.
 func PickAddress() (string, error) {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
+	listener, err := net.Listen("tcp",
+		fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
 	if err != nil {
 		return "", err
 	}
@@ -161,7 +162,8 @@ func (c *Cluster) StartProgram(name string, program Program, args ...string) (*P
 }
 
 func (c *Collector) startProcess(args ...string) error {
-	args = slices.Concat([]string{"collector", "--listen", c.Address, "--data-dir", c.DataDirectory}, c.cluster.CollectorArgs, args)
+	args = slices.Concat([]string{"collector", "--listen", c.Address, "--data-dir", c.DataDirectory},
+		c.cluster.CollectorArgs, args)
 	process, err := c.cluster.StartProgram(filepath.Base(c.DataDirectory), c.cluster.Kilntrace, args...)
 	if err == nil {
 		c.Process = process
@@ -211,7 +213,8 @@ func WaitUntil(ctx context.Context, checkCondition func(context.Context) error) 
 
 // PublishModel publishes the model file at path, for all time.
 func (c *Cluster) PublishModel(ctx context.Context, path string) error {
-	_, err := c.Kilntrace.Run(ctx, "model", "publish", path, "--from", api.AllTime.Format(time.RFC3339), "--server", c.Collectors[0].Address)
+	_, err := c.Kilntrace.Run(ctx, "model", "publish", path, "--from", api.AllTime.Format(time.RFC3339), "--server",
+		c.Collectors[0].Address)
 	return err
 }
 
@@ -223,14 +226,16 @@ func (c *Cluster) GetSpoolDirectory(host string) string {
 // StartAgent starts an agent for host; args must include --read or --interface. Another call for the same
 // host restarts it on the same spool.
 func (c *Cluster) StartAgent(host string, args ...string) (*Process, error) {
-	common := []string{"agent", "--host", host, "--collectors", c.JoinAddresses(), "--spool-dir", c.GetSpoolDirectory(host)}
+	common := []string{"agent", "--host", host, "--collectors", c.JoinAddresses(), "--spool-dir",
+		c.GetSpoolDirectory(host)}
 	return c.StartProgram("agent-"+host, c.Kilntrace, append(common, args...)...)
 }
 
 // CheckAgentLive returns nil if the agent of host has uploaded within the last seconds.
 func (c *Cluster) CheckAgentLive(ctx context.Context, host string) error {
 	status, err := c.Collectors[0].Client.GetStatus(ctx, time.Time{}, time.Time{})
-	if err == nil && !slices.ContainsFunc(status.Hosts, func(h api.HostStatus) bool { return h.Host == host && h.State == api.AgentLive }) {
+	if err == nil && !slices.ContainsFunc(status.Hosts,
+		func(h api.HostStatus) bool { return h.Host == host && h.State == api.AgentLive }) {
 		return fmt.Errorf("the agent of host %s is not live", host)
 	}
 	return err

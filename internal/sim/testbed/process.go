@@ -56,7 +56,8 @@ func StartProcess(command *exec.Cmd, logPath string, prepareThread func() error)
 		if err == nil {
 			err = command.Start()
 		}
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			process.exitErr = command.Wait()
 			close(process.exited)
 		}
@@ -123,7 +124,8 @@ func (p *Process) wrapError(err error) error {
 		return nil
 	}
 	log, _ := os.ReadFile(p.logPath) // the log only adds detail
-	return fmt.Errorf("%s: %w\n%s", strings.Join(p.command.Args, " "), err, bytes.TrimSpace(log[max(0, len(log)-logTailSize):]))
+	return fmt.Errorf("%s: %w\n%s", strings.Join(p.command.Args, " "), err,
+		bytes.TrimSpace(log[max(0, len(log)-logTailSize):]))
 }
 
 // Usage is the resource usage of a process.

@@ -20,7 +20,8 @@ type Program string
 // BuildProgram compiles cmd/name into directory. The working directory must be inside the module.
 func BuildProgram(ctx context.Context, name, directory string, buildFlags ...string) (Program, error) {
 	path := filepath.Join(directory, name)
-	args := slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, buildFlags, []string{"kilntrace/cmd/" + name})
+	args := slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, buildFlags,
+		[]string{"kilntrace/cmd/" + name})
 	if output, err := exec.CommandContext(ctx, "go", args...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build kilntrace/cmd/%s: %w\n%s", name, err, bytes.TrimSpace(output))
 	}
@@ -75,8 +76,8 @@ func (p Program) Measure(ctx context.Context, args ...string) ([]byte, Usage, er
 
 // IgnoreIncomplete returns nil if err only reports that explain printed a partial or a refused answer.
 func IgnoreIncomplete(err error) error {
-	if exit, found := errors.AsType[*exec.ExitError](err); found &&
-		slices.Contains([]cli.ExitStatus{cli.ExitPartial, cli.ExitRefused}, cli.ExitStatus(exit.ExitCode())) {
+	exit, found := errors.AsType[*exec.ExitError](err)
+	if found && slices.Contains([]cli.ExitStatus{cli.ExitPartial, cli.ExitRefused}, cli.ExitStatus(exit.ExitCode())) {
 		return nil
 	}
 	return err

@@ -31,9 +31,11 @@ func (s Service) Decommission(ctx context.Context, request api.DecommissionReque
 	case probeErr != nil && request.Force:
 		command = catalog.Command{Remove: member.ID}
 	case probeErr != nil:
-		return member, input.Errorf("collector %s is down and cannot hand over its segments; --force removes it anyway", member.Address)
+		return member, input.Errorf("collector %s is down and cannot hand over its segments; --force removes it anyway",
+			member.Address)
 	case remainingCount < placement.AcknowledgeCount:
-		return member, input.Errorf("only %d running collector would remain, and an acknowledgement requires %d", remainingCount, placement.AcknowledgeCount)
+		return member, input.Errorf("only %d running collector would remain, and an acknowledgement requires %d",
+			remainingCount, placement.AcknowledgeCount)
 	}
 	_, err = s.Cluster.ProposeCommand(ctx, command)
 	return member, err

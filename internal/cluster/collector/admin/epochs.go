@@ -38,7 +38,9 @@ func listEpochs(state *catalog.State, hosts ...string) []api.EpochInfo {
 			if span.End != api.OpenEnd {
 				info.End = time.Unix(0, span.End).UTC()
 			}
-			if last := len(epochs) - 1; last >= 0 && epochs[last].Host == host && epochs[last].Epoch == info.Epoch && epochs[last].End.Equal(info.Start) {
+			last := len(epochs) - 1
+			if last >= 0 && epochs[last].Host == host && epochs[last].Epoch == info.Epoch &&
+				epochs[last].End.Equal(info.Start) {
 				epochs[last].End = info.End
 			} else {
 				epochs = append(epochs, info)
@@ -55,7 +57,8 @@ func (s Service) RemoveEpoch(r *http.Request) ([]api.EpochInfo, error) {
 	parameters := r.URL.Query()
 	id, err := strconv.ParseUint(parameters.Get("epoch"), 16, 64)
 	if err != nil {
-		return nil, input.Errorf("epoch %q is not a hexadecimal id; see `kilntrace epoch list`", parameters.Get("epoch"))
+		return nil, input.Errorf("epoch %q is not a hexadecimal id; see `kilntrace epoch list`",
+			parameters.Get("epoch"))
 	}
 	removal := catalog.Removal{Host: parameters.Get("host"), Epoch: id}
 	before, err := s.Cluster.SyncState(r.Context())
@@ -66,7 +69,8 @@ func (s Service) RemoveEpoch(r *http.Request) ([]api.EpochInfo, error) {
 		return nil, err
 	}
 	if !before.IsUpgraded() {
-		return nil, api.Errorf(http.StatusConflict, "an epoch can be removed only once every collector runs this release")
+		return nil, api.Errorf(http.StatusConflict,
+			"an epoch can be removed only once every collector runs this release")
 	}
 	after, err := s.Cluster.ProposeCommand(r.Context(), catalog.Command{RemoveEpoch: &removal})
 	if err != nil {
@@ -74,7 +78,8 @@ func (s Service) RemoveEpoch(r *http.Request) ([]api.EpochInfo, error) {
 	}
 	isOther := func(info api.EpochInfo) bool { return info.Epoch != formatEpoch(id) }
 	if len(slices.DeleteFunc(listEpochs(after, removal.Host), isOther)) > 0 {
-		return nil, cmp.Or(after.CheckRemoval(removal), api.Errorf(http.StatusConflict, "an agent is still uploading epoch %s", formatEpoch(id)))
+		return nil, cmp.Or(after.CheckRemoval(removal),
+			api.Errorf(http.StatusConflict, "an agent is still uploading epoch %s", formatEpoch(id)))
 	}
 	s.Cluster.Logger.Info("removed epoch", "host", removal.Host, "epoch", formatEpoch(id))
 	return slices.DeleteFunc(listEpochs(before, removal.Host), isOther), nil

@@ -51,7 +51,8 @@ func (c *Cluster) Add() {
 	index := len(c.Nodes)
 	c.Nodes, c.stops = append(c.Nodes, nil), append(c.stops, nil)
 	c.clients = append(c.clients, nil)
-	c.Addresses, c.Directories = append(c.Addresses, reserveAddress(c.t)), append(c.Directories, filepath.Join(c.t.TempDir(), "data"))
+	c.Addresses, c.Directories = append(c.Addresses, reserveAddress(c.t)),
+		append(c.Directories, filepath.Join(c.t.TempDir(), "data"))
 	c.t.Cleanup(func() { c.Stop(index) })
 	c.start(index, index == 0)
 }
@@ -66,7 +67,9 @@ func (c *Cluster) Restart(indexes ...int) {
 
 func (c *Cluster) start(index int, bootstrap bool) {
 	c.t.Helper()
-	config := collector.Config{Listen: c.Addresses[index], DataDirectory: c.Directories[index], Bootstrap: bootstrap, Join: c.Addresses}
+	config := collector.Config{
+		Listen: c.Addresses[index], DataDirectory: c.Directories[index], Bootstrap: bootstrap, Join: c.Addresses,
+	}
 	if testing.Verbose() {
 		config.Logger = slog.Default().With("test", c.t.Name(), "collector", index)
 	}

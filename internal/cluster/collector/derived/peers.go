@@ -72,9 +72,10 @@ func (s *Store) Fetch(ctx context.Context, host string, span timeline.Range, var
 func (s *Store) fetchRecord(ctx context.Context, holders []api.Member, key store.Key) (data []byte, found bool) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	for result := range hedge.RunAdaptive(ctx, s.hedgePolicy, holders, time.Now(), func(holder api.Member) ([]store.Record, error) {
+	sendRequest := func(holder api.Member) ([]store.Record, error) {
 		return s.reads.Call(ctx, holder, []store.Record{newRecord(key, nil)})
-	}) {
+	}
+	for result := range hedge.RunAdaptive(ctx, s.hedgePolicy, holders, time.Now(), sendRequest) {
 		if result.Err != nil {
 			continue
 		}
@@ -144,7 +145,9 @@ func (s *Store) CopyRecords(ctx context.Context, holder api.Member, segments []s
 			continue
 		}
 		isCopied[slot] = true
-		found, _ := s.Records.ReadSelected(slot.Host, slot.Range, func(entries []store.Entry) ([]store.Entry, error) { return entries, nil })
+		found, _ := s.Records.ReadSelected(slot.Host, slot.Range, func(entries []store.Entry) ([]store.Entry, error) {
+			return entries, nil
+		})
 		records = append(records, found...) // unreadable records are absent
 	}
 	s.sendRecords(ctx, holder, records)

@@ -10,7 +10,8 @@ import (
 )
 
 func FuzzDecodeRecords(f *testing.F) {
-	seed, err := encodeRecords([]store.Record{newRecord(makeKey("host", timeline.Range{Start: 1, End: 2}, 3), []byte("data"))})
+	seed, err := encodeRecords([]store.Record{newRecord(makeKey("host", timeline.Range{Start: 1, End: 2}, 3),
+		[]byte("data"))})
 	testutil.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -1,8 +1,9 @@
 // Package derived stores small records that are computed from segments, beside the copies of those segments.
 //
-// A record is a cache entry that outlasts restarts: any record may be absent, and a damaged one is absent. The store does not
-// know what a record depends on, so its reader validates the content. Records are files of package store, in which a key's epoch
-// is the variant. Memory and start-up time therefore follow the number of partitions, not of records.
+// A record is a cache entry that outlasts restarts: any record may be absent, and a damaged one is absent. The store
+// does not know what a record depends on, so its reader validates the content. Records are files of package store, in
+// which a key's epoch is the variant. Memory and start-up time therefore follow the number of partitions, not of
+// records.
 package derived
 
 import (
@@ -63,26 +64,38 @@ type pendingRecord struct {
 	host string // empty for a copy, which goes only to the local disk
 }
 
-// Open opens the records in directory, of which it keeps at most maxBytes, or with 0 any amount. The caller must call Run.
+// Open opens the records in directory, of which it keeps at most maxBytes, or with 0 any amount. The caller must call
+// Run.
 func Open(cluster *membership.Cluster, directory string, maxBytes int64, metrics promauto.Factory) (*Store, error) {
 	files, err := fileutil.CreateDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	records, err := store.Open(files, store.Options{MaxBytes: maxBytes, Logger: cluster.Logger.With("store", "derived")})
+	records, err := store.Open(files, store.Options{
+		MaxBytes: maxBytes, Logger: cluster.Logger.With("store", "derived"),
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s, which may be deleted: %w", directory, err)
 	}
 	s := &Store{
 		Records: records, cluster: cluster, directory: directory, pending: map[store.Key]pendingRecord{},
-		hedgePolicy:    cluster.Endpoint.NewHedgePolicy(fetchHedgeDelay),
-		writtenBytes:   metrics.NewCounter(prometheus.CounterOpts{Name: "derived_written_bytes_total", Help: "Bytes of derived records written to this collector's disk."}),
-		droppedRecords: metrics.NewCounter(prometheus.CounterOpts{Name: "derived_dropped_records_total", Help: "Copies of derived records that were not stored."}),
-		fetchedRecords: metrics.NewCounter(prometheus.CounterOpts{Name: "derived_fetched_records_total", Help: "Derived records read from other collectors."}),
+		hedgePolicy: cluster.Endpoint.NewHedgePolicy(fetchHedgeDelay),
+		writtenBytes: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "derived_written_bytes_total", Help: "Bytes of derived records written to this collector's disk.",
+		}),
+		droppedRecords: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "derived_dropped_records_total", Help: "Copies of derived records that were not stored.",
+		}),
+		fetchedRecords: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "derived_fetched_records_total", Help: "Derived records read from other collectors.",
+		}),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "derived_bytes", Help: "Size of this collector's files of derived records."},
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "derived_bytes", Help: "Size of this collector's files of derived records.",
+	},
 		func() float64 { return float64(records.GetUsage().StoredBytes) })
-	s.writes = rpc.NewMethod(cluster.Endpoint, "write-derived", recordCodec, rpc.NewJSONCodec[struct{}](), s.acceptCopies)
+	s.writes = rpc.NewMethod(cluster.Endpoint, "write-derived", recordCodec, rpc.NewJSONCodec[struct{}](),
+		s.acceptCopies)
 	s.reads = rpc.NewMethod(cluster.Endpoint, "read-derived", recordCodec, recordCodec, s.readForPeer)
 	return s, nil
 }
@@ -91,9 +104,9 @@ func makeKey(host string, span timeline.Range, variant uint64) store.Key {
 	return store.Key{Host: store.HashHost(host), Epoch: variant, Range: span}
 }
 
-// Put stores data as the record of host, span and variant, in place of any earlier one. It never blocks. The record is visible
-// here at once, and is soon durable on the collectors that hold the segments at the start of span. The caller must not modify
-// data afterwards. Lookups are fastest if span lies within one slot.
+// Put stores data as the record of host, span and variant, in place of any earlier one. It never blocks. The record is
+// visible here at once, and is soon durable on the collectors that hold the segments at the start of span. The caller
+// must not modify data afterwards. Lookups are fastest if span lies within one slot.
 func (s *Store) Put(host string, span timeline.Range, variant uint64, data []byte) {
 	s.addPending(makeKey(host, span, variant), pendingRecord{data, host})
 }
@@ -136,8 +149,8 @@ func (s *Store) findPending(key store.Key) (record pendingRecord, found bool) {
 	return record, found
 }
 
-// List returns the spans of this collector's records of host and variant that overlap span, sorted by start. It reads only
-// indexes, in time linear in the length of span.
+// List returns the spans of this collector's records of host and variant that overlap span, sorted by start. It reads
+// only indexes, in time linear in the length of span.
 func (s *Store) List(host string, span timeline.Range, variant uint64) (spans []timeline.Range) {
 	hostKey := store.HashHost(host)
 	addKey := func(key store.Key) {
@@ -156,7 +169,9 @@ func (s *Store) List(host string, span timeline.Range, variant uint64) (spans []
 	for _, entry := range entries {
 		addKey(entry.Key)
 	}
-	slices.SortFunc(spans, func(a, b timeline.Range) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End)) })
+	slices.SortFunc(spans, func(a, b timeline.Range) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
+	})
 	return slices.Compact(spans)
 }
 
@@ -213,7 +228,9 @@ func (s *Store) appendRecords(records []store.Record) {
 		return
 	}
 	// A query reads neighbouring records of one host, so they should share pages.
-	slices.SortFunc(records, func(a, b store.Record) int { return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Start, b.Start)) })
+	slices.SortFunc(records, func(a, b store.Record) int {
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Start, b.Start))
+	})
 	_, err := fileutil.CreateDirectory(s.directory) // an operator may delete derived data at any time
 	if err == nil {
 		_, err = s.Records.Append(records)

@@ -19,8 +19,8 @@ const (
 	balanceInterval = 4 * time.Second
 	// loadSmoothing is the weight of the latest interval in a host's load.
 	loadSmoothing = 0.25
-	// ownerReplacementDelay is the downtime after which a collector's hosts get new owners in the catalog. Until then they
-	// have their default owners, so that a restart moves nothing permanently.
+	// ownerReplacementDelay is the downtime after which a collector's hosts get new owners in the catalog. Until then
+	// they have their default owners, so that a restart moves nothing permanently.
 	ownerReplacementDelay = 30 * time.Second
 	// segmentLoad is the cost of a segment, in packets. It spreads idle hosts too.
 	segmentLoad = 20
@@ -119,7 +119,8 @@ func (h *loadHistory) addReports(reports []trafficReport) {
 }
 
 // planAssignments returns the assignments that differ from current.
-func (h *loadHistory) planAssignments(candidates []api.Member, current map[string]placement.Assignment) map[string]placement.Assignment {
+func (h *loadHistory) planAssignments(candidates []api.Member,
+	current map[string]placement.Assignment) map[string]placement.Assignment {
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -130,7 +131,8 @@ func (h *loadHistory) planAssignments(candidates []api.Member, current map[strin
 	changes := map[string]placement.Assignment{}
 	for host, owner := range placement.BalanceOwners(candidates, h.loads, current) {
 		previous := current[host]
-		isHeavy := h.loads[host] > startHeavyShare*meanLoad || previous.IsHeavy && h.loads[host] > endHeavyShare*meanLoad
+		isHeavy := h.loads[host] > startHeavyShare*meanLoad ||
+			previous.IsHeavy && h.loads[host] > endHeavyShare*meanLoad
 		if owner != previous.CollectorID || isHeavy != previous.IsHeavy {
 			since := timeline.SlotAt(h.ends[host]).Range().End // the current slot keeps its holders
 			changes[host] = placement.Assignment{CollectorID: owner, Since: since, IsHeavy: isHeavy}

@@ -11,7 +11,8 @@ import (
 	"kilntrace/internal/cluster/placement"
 )
 
-// TestHotHostKeepsTheDisksBalanced counts the bytes that each collector stores in a minute, under the planned assignments.
+// TestHotHostKeepsTheDisksBalanced counts the bytes that each collector stores in a minute, under the planned
+// assignments.
 func TestHotHostKeepsTheDisksBalanced(t *testing.T) {
 	for _, site := range []struct{ collectorCount, hostCount int }{{6, 20}, {12, 60}, {12, 600}} {
 		var members []api.Member
@@ -28,7 +29,8 @@ func TestHotHostKeepsTheDisksBalanced(t *testing.T) {
 		stored, total := map[api.Member]int64{}, int64(0)
 		for host, traffic := range report {
 			for slot := range timeline.Slot(30) {
-				for _, holder := range placement.ListHolders(placement.RankHolders(members, placement.HashHost(host), 1+slot, owners[host])) {
+				for _, holder := range placement.ListHolders(placement.RankHolders(members, placement.HashHost(host),
+					1+slot, owners[host])) {
 					stored[holder] += traffic.Load
 					total += traffic.Load
 				}

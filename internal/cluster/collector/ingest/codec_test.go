@@ -18,7 +18,10 @@ func FuzzDecodeUpload(f *testing.F) {
 	testutil.NoError(f, err)
 	parsed, err := replica.ParseSegment(data, 5)
 	testutil.NoError(f, err)
-	seed, err := encodeUpload(replica.Upload{Report: api.AgentReport{DropCount: 3, Backlog: true}, HostVersion: 9, Segments: []replica.Segment{parsed, parsed}})
+	seed, err := encodeUpload(replica.Upload{
+		Report: api.AgentReport{DropCount: 3, Backlog: true}, HostVersion: 9,
+		Segments: []replica.Segment{parsed, parsed},
+	})
 	testutil.NoError(f, err)
 	f.Add(seed)
 	f.Add(seed[:60])
@@ -51,7 +54,9 @@ func FuzzParseUploadHeader(f *testing.F) {
 	f.Add(`{"epoch":{"host":"h","start":-1}}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		upload, err := parseUploadHeader(text)
-		if epoch := upload.Epoch; err != nil && !input.IsError(err) || err == nil && (epoch.Host == "" || epoch.Start < 0 || epoch.End <= epoch.Start) {
+		epoch := upload.Epoch
+		if err != nil && !input.IsError(err) ||
+			err == nil && (epoch.Host == "" || epoch.Start < 0 || epoch.End <= epoch.Start) {
 			t.Fatalf("upload %+v and error %v", upload, err)
 		}
 	})

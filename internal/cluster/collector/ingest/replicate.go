@@ -67,7 +67,8 @@ func (s *Service) replicateUpload(ctx context.Context, upload replica.Upload) ([
 func (s *Service) newCopySet(upload replica.Upload) *copySet {
 	targets := s.cluster.RankWriteTargets(upload.Segments[0].Header.Host, upload.Segments[0].Start)
 	c := &copySet{
-		Service: s, upload: newCopyRequest(upload), targets: targets[:min(len(targets), placement.CopyCount+spareCount)], initialCount: placement.CopyCount,
+		Service: s, upload: newCopyRequest(upload),
+		targets: targets[:min(len(targets), placement.CopyCount+spareCount)], initialCount: placement.CopyCount,
 		startedAt: time.Now(), outcomes: slices.Repeat([]api.Outcome{api.Stored}, len(upload.Segments)),
 	}
 	if len(targets) >= placement.CopyCount && s.cluster.IsDown(targets[placement.CopyCount-1]) {
@@ -84,9 +85,10 @@ func (c *copySet) writeCopies(ctx context.Context, acknowledged chan<- acknowled
 		ctx = rpc.WithBatching(ctx)
 	}
 	delay := c.latency.GetDelay(minHedgeDelay) + time.Duration(c.Budget.GetUsedBytes())*hedgeDelayPerByte
-	for result := range hedge.Run(ctx, c.targets, c.initialCount, delay, func(target api.Member) ([]api.Outcome, error) {
+	sendRequest := func(target api.Member) ([]api.Outcome, error) {
 		return c.writeCopy(ctx, target)
-	}) {
+	}
+	for result := range hedge.Run(ctx, c.targets, c.initialCount, delay, sendRequest) {
 		if result.Err != nil {
 			c.failures = append(c.failures, fmt.Sprintf("; %s: %v", result.Target.Address, result.Err))
 			continue
@@ -99,7 +101,8 @@ func (c *copySet) writeCopies(ctx context.Context, acknowledged chan<- acknowled
 		}
 	}
 	if copyCount := c.copyCount.Load(); copyCount < placement.AcknowledgeCount {
-		acknowledged <- acknowledgement{err: api.Errorf(http.StatusServiceUnavailable, "an acknowledgement requires %d collectors, but %d of %d stored the segments%s",
+		acknowledged <- acknowledgement{err: api.Errorf(http.StatusServiceUnavailable,
+			"an acknowledgement requires %d collectors, but %d of %d stored the segments%s",
 			placement.AcknowledgeCount, copyCount, len(c.targets), strings.Join(c.failures, ""))}
 	}
 }
@@ -112,7 +115,8 @@ func (c *copySet) addCopy(target api.Member, outcomes []api.Outcome) int32 {
 		}
 	}
 	copyCount := c.copyCount.Add(1)
-	if copyCount <= placement.AcknowledgeCount && !c.cluster.IsSelf(target) && slices.Index(c.targets, target) < c.initialCount {
+	if copyCount <= placement.AcknowledgeCount && !c.cluster.IsSelf(target) &&
+		slices.Index(c.targets, target) < c.initialCount {
 		c.latency.Observe(time.Since(c.startedAt))
 	}
 	return copyCount

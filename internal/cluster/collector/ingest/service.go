@@ -1,5 +1,6 @@
-// Package ingest is the write path. It takes batches of segments from agents, registers their epochs in the catalog, and
-// acknowledges them once two collectors have synced them. It also assigns hosts to owners by their measured traffic.
+// Package ingest is the write path. It takes batches of segments from agents, registers their epochs in the catalog,
+// and acknowledges them once two collectors have synced them. It also assigns hosts to owners by their measured
+// traffic.
 package ingest
 
 import (
@@ -48,12 +49,17 @@ type Service struct {
 func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.Factory) *Service {
 	s := &Service{
 		Endpoint: cluster.NewEndpoint(ReplicationPath), cluster: cluster, replica: local,
-		decodeSlots:      semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
-		uploadedSegments: metrics.NewCounterVec(prometheus.CounterOpts{Name: "uploaded_segments_total", Help: "Segments taken from agents."}, []string{"outcome"}),
-		uploadErrors:     metrics.NewCounterVec(prometheus.CounterOpts{Name: "upload_errors_total", Help: "Refused uploads, by HTTP status."}, []string{"status"}),
-		uploadedPackets:  metrics.NewCounter(prometheus.CounterOpts{Name: "uploaded_packets_total", Help: "Packets in the segments acknowledged to agents."}),
+		decodeSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		uploadedSegments: metrics.NewCounterVec(prometheus.CounterOpts{Name: "uploaded_segments_total",
+			Help: "Segments taken from agents."}, []string{"outcome"}),
+		uploadErrors: metrics.NewCounterVec(prometheus.CounterOpts{Name: "upload_errors_total",
+			Help: "Refused uploads, by HTTP status."}, []string{"status"}),
+		uploadedPackets: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "uploaded_packets_total", Help: "Packets in the segments acknowledged to agents.",
+		}),
 		uploadDuration: metrics.NewHistogram(prometheus.HistogramOpts{
-			Name: "upload_duration_seconds", Help: "Time from the start of an upload to its acknowledgement.", Buckets: replica.DurationBuckets,
+			Name: "upload_duration_seconds", Help: "Time from the start of an upload to its acknowledgement.",
+			Buckets: replica.DurationBuckets,
 		}),
 	}
 	s.replication = rpc.NewMethod(s.Endpoint, "replicate", uploadCodec, outcomeCodec, s.storeCopy)

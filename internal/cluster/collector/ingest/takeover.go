@@ -23,13 +23,15 @@ func (s *Service) ensureClaim(ctx context.Context, epoch api.Epoch, segments []r
 	state := s.cluster.GetState()
 	if epoch.End != api.OpenEnd && isPartlyForeign(state.Hosts[epoch.Host], segments) {
 		var err error
-		if state, err = s.cluster.SyncState(ctx); err != nil { // the other epoch may just have been removed for this import
+		// The other epoch may just have been removed for this import.
+		if state, err = s.cluster.SyncState(ctx); err != nil {
 			return catalog.Host{}, err
 		}
 	}
 	for attempt := 0; s.needsClaim(state, epoch, segments); attempt++ {
 		if attempt == maxClaimAttempts {
-			return catalog.Host{}, api.Errorf(http.StatusServiceUnavailable, "several epochs are claiming host %q at once", epoch.Host)
+			return catalog.Host{},
+				api.Errorf(http.StatusServiceUnavailable, "several epochs are claiming host %q at once", epoch.Host)
 		}
 		// The parallel batches of one agent share a claim, instead of invalidating each other's.
 		_, err, _ := s.claims.Do(fmt.Sprint(epoch), func() (any, error) {
@@ -51,7 +53,9 @@ func (s *Service) ensureClaim(ctx context.Context, epoch api.Epoch, segments []r
 // isPartlyForeign reports whether another epoch owns some time of segments.
 func isPartlyForeign(host catalog.Host, segments []replica.Segment) bool {
 	return slices.ContainsFunc(segments, func(next replica.Segment) bool {
-		return slices.ContainsFunc(host.ClipSpans(next.Range), func(span catalog.Span) bool { return span.Epoch != next.Epoch })
+		return slices.ContainsFunc(host.ClipSpans(next.Range), func(span catalog.Span) bool {
+			return span.Epoch != next.Epoch
+		})
 	})
 }
 
@@ -75,7 +79,8 @@ func (s *Service) planRenewal(state *catalog.State, epoch api.Epoch, segments []
 			renewed = renewed.Hull(segments[i].Range)
 		}
 	}
-	if epoch.End != api.OpenEnd && (!renewed.IsEmpty() || s.replica.NeedsRenewal(host.FindRenewal(epoch.ID).ReceivedAt, now)) {
+	if epoch.End != api.OpenEnd &&
+		(!renewed.IsEmpty() || s.replica.NeedsRenewal(host.FindRenewal(epoch.ID).ReceivedAt, now)) {
 		renewed = epoch.Range()
 	}
 	if renewed.IsEmpty() || !state.IsUpgraded() {
@@ -86,10 +91,13 @@ func (s *Service) planRenewal(state *catalog.State, epoch api.Epoch, segments []
 
 // claimRange proposes a claim for epoch, after a fence if it takes time from another epoch.
 // catalog.Host describes the protocol.
-func (s *Service) claimRange(ctx context.Context, state *catalog.State, epoch api.Epoch, renewal *catalog.Renewal) error {
+func (s *Service) claimRange(ctx context.Context, state *catalog.State, epoch api.Epoch,
+	renewal *catalog.Renewal) error {
 	claim, isTakeover, err := s.prepareClaim(ctx, state, epoch)
 	if err == nil && isTakeover && !state.Hosts[epoch.Host].Fenced {
-		if state, err = s.cluster.ProposeCommand(ctx, catalog.Command{Fence: &catalog.Fence{Host: epoch.Host, Version: claim.Version}}); err != nil {
+		state, err = s.cluster.ProposeCommand(ctx,
+			catalog.Command{Fence: &catalog.Fence{Host: epoch.Host, Version: claim.Version}})
+		if err != nil {
 			return err
 		}
 		if !state.Hosts[epoch.Host].Fenced {
@@ -109,7 +117,8 @@ func (s *Service) claimRange(ctx context.Context, state *catalog.State, epoch ap
 }
 
 // prepareClaim collects the watermarks of the epochs that own part of epoch's range.
-func (s *Service) prepareClaim(ctx context.Context, state *catalog.State, epoch api.Epoch) (claim catalog.Claim, isTakeover bool, err error) {
+func (s *Service) prepareClaim(ctx context.Context, state *catalog.State,
+	epoch api.Epoch) (claim catalog.Claim, isTakeover bool, err error) {
 	host := state.Hosts[epoch.Host]
 	claim = catalog.Claim{Epoch: epoch, Version: host.Version, Watermarks: map[uint64]int64{}}
 	contested := host.ListContested(epoch)
@@ -128,10 +137,12 @@ func (s *Service) prepareClaim(ctx context.Context, state *catalog.State, epoch 
 		}
 		isTakeover = true
 		if progress[i].IsActive() {
-			return claim, true, api.Errorf(http.StatusConflict, "another agent (epoch %016x) is uploading as this host", span.Epoch)
+			return claim, true,
+				api.Errorf(http.StatusConflict, "another agent (epoch %016x) is uploading as this host", span.Epoch)
 		}
 	}
-	if silentCount := len(state.Roster.Members) - responseCount; isTakeover && silentCount >= placement.AcknowledgeCount {
+	silentCount := len(state.Roster.Members) - responseCount
+	if isTakeover && silentCount >= placement.AcknowledgeCount {
 		return claim, true, api.Errorf(http.StatusServiceUnavailable,
 			"%d unreachable collectors may hold later segments of the host's previous epoch", silentCount)
 	}

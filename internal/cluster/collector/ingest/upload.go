@@ -21,7 +21,8 @@ func parseUploadHeader(text string) (upload api.Upload, err error) {
 		return upload, input.Errorf("header %s: %w", api.UploadHeader, err)
 	}
 	if epoch := upload.Epoch; epoch.Host == "" || epoch.Start < 0 || epoch.Range().IsEmpty() {
-		return upload, input.Errorf("header %s: invalid epoch of host %q with range [%d, %d)", api.UploadHeader, epoch.Host, epoch.Start, epoch.End)
+		return upload, input.Errorf("header %s: invalid epoch of host %q with range [%d, %d)", api.UploadHeader,
+			epoch.Host, epoch.Start, epoch.End)
 	}
 	return upload, nil
 }
@@ -35,9 +36,11 @@ func parseSegments(upload api.Upload, frames [][]byte, receivedAt int64) ([]repl
 		case err != nil:
 			return nil, input.Errorf("segment %d of the upload: %w", i, err)
 		case header.Host != epoch.Host || header.Epoch != epoch.ID:
-			return nil, input.Errorf("segment %d is of host %q and epoch %x, but the upload is of host %q and epoch %x", i, header.Host, header.Epoch, epoch.Host, epoch.ID)
+			return nil, input.Errorf("segment %d is of host %q and epoch %x, but the upload is of host %q and epoch %x",
+				i, header.Host, header.Epoch, epoch.Host, epoch.ID)
 		case header.Range.IsEmpty() || header.Range.Intersect(epoch.Range()) != header.Range:
-			return nil, input.Errorf("segment %d has the range %v, which is empty or outside its epoch's %v", i, header.Range, epoch.Range())
+			return nil, input.Errorf("segment %d has the range %v, which is empty or outside its epoch's %v", i,
+				header.Range, epoch.Range())
 		}
 		segments[i] = parsed
 	}
@@ -62,7 +65,8 @@ func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if holder, found := credentials.GetClient(r.TLS); found && holder.Name != upload.Epoch.Host {
-		return api.Errorf(http.StatusForbidden, "the credentials of agent %q may not upload as host %q", holder.Name, upload.Epoch.Host)
+		return api.Errorf(http.StatusForbidden, "the credentials of agent %q may not upload as host %q", holder.Name,
+			upload.Epoch.Host)
 	}
 	return s.Budget.AdmitFrames(w, r, upload.Report.Backlog, func(frames [][]byte) error {
 		segments, err := parseSegments(upload, frames, s.cluster.GetReceiptTime())
@@ -74,7 +78,10 @@ func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
 		}
 		outcomes, err := s.ingestSegments(r.Context(), upload, segments)
 		if err == nil {
-			api.WriteJSON(w, api.UploadResult{Outcomes: outcomes, RosterVersion: s.cluster.GetState().Roster.Version, ClusterTime: s.cluster.GetTime().UnixNano()})
+			api.WriteJSON(w, api.UploadResult{
+				Outcomes: outcomes, RosterVersion: s.cluster.GetState().Roster.Version,
+				ClusterTime: s.cluster.GetTime().UnixNano(),
+			})
 		}
 		return err
 	})
@@ -96,7 +103,8 @@ func (s *Service) checkContent(ctx context.Context, segments []replica.Segment) 
 }
 
 // ingestSegments registers the epoch if necessary and replicates the segments that it owns.
-func (s *Service) ingestSegments(ctx context.Context, upload api.Upload, segments []replica.Segment) ([]api.Outcome, error) {
+func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
+	segments []replica.Segment) ([]api.Outcome, error) {
 	if len(segments) == 0 {
 		return nil, nil
 	}
@@ -118,7 +126,9 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload, segment
 			accepted, acceptedIndexes = append(accepted, next), append(acceptedIndexes, i)
 		}
 	}
-	replicated, err := s.replicateUpload(ctx, replica.Upload{Report: upload.Report, HostVersion: host.Version, Segments: accepted, IsFirst: true})
+	replicated, err := s.replicateUpload(ctx, replica.Upload{
+		Report: upload.Report, HostVersion: host.Version, Segments: accepted, IsFirst: true,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +164,8 @@ func (s *Service) endEpoch(ctx context.Context, epoch api.Epoch, host catalog.Ho
 	if !host.GetOwnership(epoch.ID, remainder).Owned {
 		return nil
 	}
-	_, err := s.cluster.ProposeCommand(ctx, catalog.Command{EndEpoch: &epoch, Repeated: segments[index].Header.GetRepeatedRange()})
+	_, err := s.cluster.ProposeCommand(ctx, catalog.Command{
+		EndEpoch: &epoch, Repeated: segments[index].Header.GetRepeatedRange(),
+	})
 	return err
 }

@@ -32,7 +32,8 @@ func TestCoalescerSharesOnlyCallsThatStartLater(t *testing.T) {
 				}
 			})
 		}
-		if callers.Wait(); callCount.Load() > callerCount/10 {
+		callers.Wait()
+		if callCount.Load() > callerCount/10 {
 			t.Errorf("%d callers caused %d calls", callerCount, callCount.Load())
 		}
 	})

@@ -134,10 +134,12 @@ func (c *Cluster) FetchHeartbeat(ctx context.Context, member api.Member) (report
 func (c *Cluster) ServeHeartbeat(w http.ResponseWriter, r *http.Request) error {
 	api.WriteJSON(w, c.DescribeSelf())
 	controller, encoder := http.NewResponseController(w), json.NewEncoder(w)
-	if !r.URL.Query().Has("follow") || errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})) != nil {
+	if !r.URL.Query().Has("follow") ||
+		errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})) != nil {
 		return nil
 	}
-	for controller.Flush() == nil && wait.SleepUntilTick(r.Context(), heartbeatInterval) && encoder.Encode(c.DescribeSelf()) == nil {
+	for controller.Flush() == nil && wait.SleepUntilTick(r.Context(), heartbeatInterval) &&
+		encoder.Encode(c.DescribeSelf()) == nil {
 	}
 	return nil
 }

@@ -92,19 +92,22 @@ func (c *Cluster) isLive(member api.Member) bool {
 
 // BindToPeer returns a context for a request to member. It ends after timeout, or earlier if member
 // is found to be down, so that a paused collector delays a caller only until it is detected.
-func (c *Cluster) BindToPeer(parent context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc) {
+func (c *Cluster) BindToPeer(parent context.Context, member api.Member,
+	timeout time.Duration) (context.Context, context.CancelFunc) {
 	return bindToCondition(parent, timeout, heartbeatTimeout/2, func() bool { return c.IsDown(member) })
 }
 
 // BindToPromptPeer is BindToPeer for a request that can be repeated later. It ends as soon as member is suspect.
-func (c *Cluster) BindToPromptPeer(parent context.Context, member api.Member, timeout time.Duration) (context.Context, context.CancelFunc) {
+func (c *Cluster) BindToPromptPeer(parent context.Context, member api.Member,
+	timeout time.Duration) (context.Context, context.CancelFunc) {
 	return bindToCondition(parent, timeout, conditionInterval, func() bool { return c.IsSuspect(member) })
 }
 
 const conditionInterval = heartbeatInterval / 8
 
 // bindToCondition returns a context that ends after timeout, or once hasFailed is true after minDuration.
-func bindToCondition(parent context.Context, timeout, minDuration time.Duration, hasFailed func() bool) (context.Context, context.CancelFunc) {
+func bindToCondition(parent context.Context, timeout, minDuration time.Duration,
+	hasFailed func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	timer := time.AfterFunc(minDuration, func() {
 		for !hasFailed() && wait.Sleep(ctx, conditionInterval) {
@@ -120,7 +123,8 @@ func bindToCondition(parent context.Context, timeout, minDuration time.Duration,
 const gatherTimeout = 5 * time.Second
 
 // GatherResponses calls method on every member of the roster, and returns the successful responses.
-func GatherResponses[Request, Response any](ctx context.Context, c *Cluster, state *catalog.State, method *rpc.Method[Request, Response], request Request) (responses []Response) {
+func GatherResponses[Request, Response any](ctx context.Context, c *Cluster, state *catalog.State,
+	method *rpc.Method[Request, Response], request Request) (responses []Response) {
 	for result := range hedge.RunAll(ctx, state.Roster.Members, func(member api.Member) (Response, error) {
 		ctx, cancel := c.BindToPeer(ctx, member, gatherTimeout)
 		defer cancel()

@@ -37,7 +37,8 @@ func (c *Cluster) CheckProtocol(r *http.Request) error {
 		version = 1
 	}
 	if required := c.GetState().Protocol; version < required {
-		return api.Errorf(http.StatusForbidden, "the sender has peer protocol %d, but this cluster requires %d; upgrade that collector", version, required)
+		return api.Errorf(http.StatusForbidden,
+			"the sender has peer protocol %d, but this cluster requires %d; upgrade that collector", version, required)
 	}
 	return nil
 }

@@ -11,13 +11,14 @@ func rankMembers(state *catalog.State, members []api.Member, host string, at int
 	return placement.RankHolders(members, placement.HashHost(host), timeline.SlotAt(at), state.Owners[host])
 }
 
-// RankHolders returns the roster, those most likely to hold the data of host at the given time first, and suspects last.
+// RankHolders returns the roster, those most likely to hold the data of host at the given time first, and suspects
+// last.
 func (c *Cluster) RankHolders(state *catalog.State, host string, at int64) []api.Member {
 	return placement.Defer(rankMembers(state, state.Roster.Members, host, at), c.IsSuspect)
 }
 
-// RankWriteTargets returns the collectors that take the data of host at the given time, in order of preference. Those that
-// shed writes and then those that are down come last.
+// RankWriteTargets returns the collectors that take the data of host at the given time, in order of preference. Those
+// that shed writes and then those that are down come last.
 func (c *Cluster) RankWriteTargets(host string, at int64) []api.Member {
 	state := c.GetState()
 	ranked := rankMembers(state, state.ListStorageMembers(), host, at)

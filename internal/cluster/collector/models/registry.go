@@ -41,7 +41,9 @@ type Loaded struct {
 func Attach[Value any](loaded *Loaded, key any, build func(*model.Model) (Value, error)) (Value, error) {
 	getValue, found := loaded.attachments.Load(key)
 	if !found {
-		getValue, _ = loaded.attachments.LoadOrStore(key, sync.OnceValues(func() (Value, error) { return build(loaded.Model) }))
+		getValue, _ = loaded.attachments.LoadOrStore(key, sync.OnceValues(func() (Value, error) {
+			return build(loaded.Model)
+		}))
 	}
 	return getValue.(func() (Value, error))()
 }
@@ -70,7 +72,8 @@ func (r *Registry) findPublished(state *catalog.State, version string, at int64)
 		}
 	}
 	if version == "" {
-		return catalog.Model{}, input.Errorf("no published model applies at %s; run `kilntrace model publish`", time.Unix(0, at).UTC().Format(time.RFC3339))
+		return catalog.Model{}, input.Errorf("no published model applies at %s; run `kilntrace model publish`",
+			time.Unix(0, at).UTC().Format(time.RFC3339))
 	}
 	for _, published := range slices.Backward(state.Models) {
 		if r.hasCurrentVersion(published, version) {
@@ -94,7 +97,9 @@ func (r *Registry) loadPublished(published catalog.Model) (*Loaded, error) {
 		if load, found := r.loaders.Get(published.Version); found {
 			return load()
 		}
-		r.loaders.ContainsOrAdd(published.Version, sync.OnceValues(func() (*Loaded, error) { return r.parseModel(published) }))
+		r.loaders.ContainsOrAdd(published.Version, sync.OnceValues(func() (*Loaded, error) {
+			return r.parseModel(published)
+		}))
 	}
 }
 

@@ -44,7 +44,9 @@ func (r *Registry) publishModel(ctx context.Context, data []byte, from time.Time
 	if err != nil {
 		return api.ModelInfo{}, err
 	}
-	info := api.ModelInfo{Version: parsed.Version(), From: from, PublishedAt: r.cluster.GetTime().UTC(), Size: len(data)}
+	info := api.ModelInfo{
+		Version: parsed.Version(), From: from, PublishedAt: r.cluster.GetTime().UTC(), Size: len(data),
+	}
 	if from.IsZero() && len(state.Models) > 0 {
 		latest := state.Models[len(state.Models)-1]
 		if latest.Version == info.Version && latest.From.Before(info.PublishedAt) {
@@ -91,8 +93,10 @@ func (r *Registry) ServeModel(w http.ResponseWriter, request *http.Request) erro
 // DescribeHost answers api.HostPath. An agent may ask only about its own host.
 func (r *Registry) DescribeHost(request *http.Request) (description api.HostDescription, err error) {
 	name := request.URL.Query().Get("host")
-	if holder, found := credentials.GetClient(request.TLS); found && holder.Role == credentials.Agent && holder.Name != name {
-		return description, api.Errorf(http.StatusForbidden, "the credentials of agent %q may not ask about host %q", holder.Name, name)
+	holder, found := credentials.GetClient(request.TLS)
+	if found && holder.Role == credentials.Agent && holder.Name != name {
+		return description, api.Errorf(http.StatusForbidden, "the credentials of agent %q may not ask about host %q",
+			holder.Name, name)
 	}
 	at, err := api.ParseTime(request.URL.Query(), "at")
 	if err == nil {

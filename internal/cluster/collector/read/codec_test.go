@@ -26,7 +26,8 @@ func checkRoundTrip[Value any](t *testing.T, codec rpc.Codec[Value], data []byte
 }
 
 func FuzzDecodeSegmentResponse(f *testing.F) {
-	seed, err := segmentCodec.Encode(segmentResponse{[][]byte{{1}, {2, 3}}, []replica.Progress{{Report: &api.AgentReport{DropCount: 2}}}})
+	seed, err := segmentCodec.Encode(segmentResponse{[][]byte{{1}, {2, 3}},
+		[]replica.Progress{{Report: &api.AgentReport{DropCount: 2}}}})
 	testutil.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) { checkRoundTrip(t, segmentCodec, data) })
@@ -45,7 +46,8 @@ func TestOnlyTheSecondHighestWatermarkIsConfirmed(t *testing.T) {
 	respond := func(catalogIndex uint64, end int64) watermarkResponse {
 		return watermarkResponse{catalogIndex, []epochWatermark{{End: end, Silence: time.Duration(end)}}}
 	}
-	merged, confirmedEnd := mergeWatermarks([]watermarkResponse{respond(5, 10), respond(5, 30), respond(6, 40), respond(4, 20)}, 0, 5)
+	merged, confirmedEnd := mergeWatermarks([]watermarkResponse{respond(5, 10), respond(5, 30), respond(6, 40),
+		respond(4, 20)}, 0, 5)
 	if merged != (epochWatermark{End: 40, Silence: 10}) || confirmedEnd != 20 {
 		t.Errorf("merged %+v and confirmed end %d, expected the end 40, the silence 10 and 20", merged, confirmedEnd)
 	}

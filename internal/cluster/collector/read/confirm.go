@@ -31,7 +31,8 @@ func (r *Reader) confirmLocally(_ context.Context, request confirmRequest) (repl
 	return r.replica.ConfirmWatermark(request.Host, request.Epoch), nil
 }
 
-func (r *Reader) fetchConfirmation(ctx context.Context, member api.Member, request confirmRequest) (replica.Confirmation, error) {
+func (r *Reader) fetchConfirmation(ctx context.Context, member api.Member,
+	request confirmRequest) (replica.Confirmation, error) {
 	ctx, cancel := r.cluster.BindToPeer(ctx, member, readTimeout)
 	defer cancel()
 	return r.confirmations.Call(ctx, member, request)
@@ -53,7 +54,8 @@ func (r *Reader) isConfirmed(request confirmRequest) bool {
 
 // prefetchConfirmation starts to confirm the end of builder's window, so that this takes the same round trip
 // as the read of its segments. The returned function waits briefly for the result, if the read has found them.
-func (r *Reader) prefetchConfirmation(ctx context.Context, state *catalog.State, builder *windowBuilder, ranked []api.Member) (finish func()) {
+func (r *Reader) prefetchConfirmation(ctx context.Context, state *catalog.State, builder *windowBuilder,
+	ranked []api.Member) (finish func()) {
 	request, isNeeded := r.newEndConfirmation(builder.host, builder.owners)
 	if !isNeeded {
 		return func() {}
@@ -73,14 +75,16 @@ func (r *Reader) prefetchConfirmation(ctx context.Context, state *catalog.State,
 
 // confirmEnd tries to confirm request.End with the watermarks of holders.
 func (r *Reader) confirmEnd(ctx context.Context, state *catalog.State, request confirmRequest, holders []api.Member) {
-	r.applyConfirmations(state, request, hedge.RunAll(ctx, holders, func(member api.Member) (replica.Confirmation, error) {
+	askMember := func(member api.Member) (replica.Confirmation, error) {
 		return r.fetchConfirmation(ctx, member, request)
-	}))
+	}
+	r.applyConfirmations(state, request, hedge.RunAll(ctx, holders, askMember))
 }
 
 // confirmWindow turns the parts of builder's window that cannot be confirmed into missing ranges.
 // If that may be because state is stale, it returns the later version of the host, and otherwise 0.
-func (r *Reader) confirmWindow(ctx context.Context, state *catalog.State, builder *windowBuilder) (laterVersion uint64) {
+func (r *Reader) confirmWindow(ctx context.Context, state *catalog.State,
+	builder *windowBuilder) (laterVersion uint64) {
 	for i, owner := range builder.owners {
 		if owner.Settled {
 			continue
@@ -93,7 +97,8 @@ func (r *Reader) confirmWindow(ctx context.Context, state *catalog.State, builde
 			if round > 0 {
 				data = builder.window.Segments[last.Segment]
 			}
-			laterVersion = r.confirmPiece(ctx, state, request, r.cluster.RankHolders(state, builder.host, last.Start), data)
+			laterVersion = r.confirmPiece(ctx, state, request, r.cluster.RankHolders(state, builder.host, last.Start),
+				data)
 		}
 		builder.withholdPieces(i, r.replica.Confirmations.GetConfirmedEnd(request.getKey()))
 	}
@@ -102,23 +107,27 @@ func (r *Reader) confirmWindow(ctx context.Context, state *catalog.State, builde
 
 // confirmPiece asks as many of ranked as it takes to confirm the piece that ends at request.End. data, unless
 // nil, is the piece's segment. The result is that of confirmWindow.
-func (r *Reader) confirmPiece(ctx context.Context, state *catalog.State, request confirmRequest, ranked []api.Member, data []byte) (laterVersion uint64) {
-	return r.applyConfirmations(state, request, hedge.Run(ctx, ranked, placement.CopyCount, hedgeDelay, func(member api.Member) (replica.Confirmation, error) {
+func (r *Reader) confirmPiece(ctx context.Context, state *catalog.State, request confirmRequest, ranked []api.Member,
+	data []byte) (laterVersion uint64) {
+	askMember := func(member api.Member) (replica.Confirmation, error) {
 		response, err := r.fetchConfirmation(ctx, member, request)
 		if err != nil || data == nil || response.End >= request.End {
 			return response, err
 		}
-		record := store.Record{Descriptor: store.Descriptor{ReceivedAt: uint32(r.cluster.GetReceiptTime())}, Data: data}
+		record := store.Record{Data: data}
+		record.ReceivedAt = uint32(r.cluster.GetReceiptTime())
 		if err := r.replica.SendCopies(context.WithoutCancel(ctx), member, []store.Record{record}); err != nil {
 			return response, err
 		}
 		return r.fetchConfirmation(ctx, member, request)
-	}))
+	}
+	return r.applyConfirmations(state, request, hedge.Run(ctx, ranked, placement.CopyCount, hedgeDelay, askMember))
 }
 
 // applyConfirmations raises the epoch's confirmed end by results, until it reaches request.End. The result
 // is that of confirmWindow.
-func (r *Reader) applyConfirmations(state *catalog.State, request confirmRequest, results iter.Seq[hedge.Result[api.Member, replica.Confirmation]]) (laterVersion uint64) {
+func (r *Reader) applyConfirmations(state *catalog.State, request confirmRequest,
+	results iter.Seq[hedge.Result[api.Member, replica.Confirmation]]) (laterVersion uint64) {
 	var ends []int64
 	for result := range results {
 		if result.Err != nil {

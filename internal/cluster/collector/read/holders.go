@@ -40,7 +40,8 @@ func (r *Reader) collectSegments(ctx context.Context, state *catalog.State, buil
 	if r.concludeNotFlushed(ctx, builder) {
 		return nil
 	}
-	if err := r.readFromAll(ctx, up, builder, r.cluster.BindToPromptPeer); err != nil || !builder.hasUnavailableRange() {
+	err = r.readFromAll(ctx, up, builder, r.cluster.BindToPromptPeer)
+	if err != nil || !builder.hasUnavailableRange() {
 		return err
 	}
 	return r.readFromAll(ctx, slices.DeleteFunc(peers, func(member api.Member) bool {
@@ -56,10 +57,11 @@ func (r *Reader) readFromHolder(ctx context.Context, holders []api.Member, build
 	defer cancel()
 	// A holder reads a range at least 100 times faster than it was captured.
 	readyAt := time.Now().Add(api.MeasureRange(request.Span) / 100)
-	for result := range hedge.RunAdaptive(limited, r.hedgePolicy, holders, readyAt, func(member api.Member) (segmentResponse, error) {
+	sendRequest := func(member api.Member) (segmentResponse, error) {
 		r.peerReads.Inc()
 		return r.segments.Call(limited, member, request)
-	}) {
+	}
+	for result := range hedge.RunAdaptive(limited, r.hedgePolicy, holders, readyAt, sendRequest) {
 		if err := builder.addResponse(result.Target, result.Value, result.Err); err != nil || result.Err == nil {
 			return err
 		}

@@ -56,7 +56,9 @@ func (r *Reader) readLocalSegments(ctx context.Context, request segmentRequest) 
 		return response, err
 	}
 	// The watermarks are read first, so that they never lie above a segment that arrives meanwhile.
-	if response.progress, err = r.replica.GetProgress(ctx, replica.ProgressRequest{Epochs: request.Epochs}); err != nil {
+	response.progress, err = r.replica.GetProgress(ctx,
+		replica.ProgressRequest{Epochs: request.Epochs})
+	if err != nil {
 		return response, err
 	}
 	records, err := r.replica.ReadSelected(store.HashHost(request.Host), request.Span, request.selectEntries)
@@ -86,7 +88,8 @@ func checkLength(span timeline.Range) error {
 
 func checkSize(size int) error {
 	if size > maxReadBytes {
-		return api.Errorf(http.StatusRequestEntityTooLarge, "the range holds more than %d MiB of segments; read a shorter one", maxReadBytes>>20)
+		return api.Errorf(http.StatusRequestEntityTooLarge,
+			"the range holds more than %d MiB of segments; read a shorter one", maxReadBytes>>20)
 	}
 	return nil
 }

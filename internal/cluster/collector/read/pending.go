@@ -44,9 +44,9 @@ type pollRound struct {
 	pending     []api.PendingRange
 }
 
-// ListPending returns, sorted by host and time, what each epoch owns above its watermark, by a poll that started at most
-// maxAge ago. The list is empty if two collectors did not respond, since those could hold an acknowledged segment. Callers
-// must not modify it.
+// ListPending returns, sorted by host and time, what each epoch owns above its watermark, by a poll that started at
+// most maxAge ago. The list is empty if two collectors did not respond, since those could hold an acknowledged segment.
+// Callers must not modify it.
 func (r *Reader) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
 	round, err := r.waitForRound(ctx, maxAge)
 	if err != nil {
@@ -141,8 +141,8 @@ func (r *Reader) listOpenSpans(state *catalog.State) (spans []openSpan, epochs [
 	return spans, epochs
 }
 
-// fetchWatermarks returns the valid responses of the roster. It does not wait long for the last collector, since the others
-// suffice to show that a range has not been acknowledged.
+// fetchWatermarks returns the valid responses of the roster. It does not wait long for the last collector, since the
+// others suffice to show that a range has not been acknowledged.
 func (r *Reader) fetchWatermarks(state *catalog.State, epochs []store.EpochKey) (responses []watermarkResponse) {
 	if len(epochs) == 0 {
 		return nil
@@ -168,7 +168,8 @@ func (r *Reader) fetchWatermarks(state *catalog.State, epochs []store.EpochKey) 
 
 // mergeWatermarks returns the latest of the watermarks at index, and the end that two collectors confirm. A collector
 // whose catalog is ahead of catalogIndex confirms nothing, since it may know of a takeover.
-func mergeWatermarks(responses []watermarkResponse, index int, catalogIndex uint64) (merged epochWatermark, confirmedEnd int64) {
+func mergeWatermarks(responses []watermarkResponse, index int,
+	catalogIndex uint64) (merged epochWatermark, confirmedEnd int64) {
 	merged.Silence = api.UnknownSilence
 	var highestEnd int64
 	for _, response := range responses {
@@ -182,8 +183,9 @@ func mergeWatermarks(responses []watermarkResponse, index int, catalogIndex uint
 	return merged, confirmedEnd
 }
 
-// concludeNotFlushed reports whether the watermarks show that no collector that is up holds any of what builder lacks. It then
-// gives builder that result in place of responses. Otherwise every read at the live edge would ask every collector.
+// concludeNotFlushed reports whether the watermarks show that no collector that is up holds any of what builder lacks.
+// It then gives builder that result in place of responses. Otherwise every read at the live edge would ask every
+// collector.
 func (r *Reader) concludeNotFlushed(ctx context.Context, builder *windowBuilder) bool {
 	request := builder.getRequest()
 	if len(request.Epochs) != 1 || time.Since(time.Unix(0, request.Span.Start)) > liveEdgeLength ||

@@ -1,5 +1,5 @@
-// Package read is the read path. It assembles any host's packets from the local disk and the other collectors, and gives
-// the reason for each range that it lacks.
+// Package read is the read path. It assembles any host's packets from the local disk and the other collectors, and
+// gives the reason for each range that it lacks.
 package read
 
 import (
@@ -37,10 +37,14 @@ type Reader struct {
 // New returns a Reader whose own segments are in local.
 func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.Factory) *Reader {
 	r := &Reader{
-		cluster: cluster, replica: local, hedgePolicy: cluster.Endpoint.NewHedgePolicy(hedgeDelay), limiter: newLimiter(),
-		peerReads: metrics.NewCounter(prometheus.CounterOpts{Name: "peer_reads_total", Help: "Segment reads sent to other collectors."}),
+		cluster: cluster, replica: local, hedgePolicy: cluster.Endpoint.NewHedgePolicy(hedgeDelay),
+		limiter: newLimiter(),
+		peerReads: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "peer_reads_total", Help: "Segment reads sent to other collectors.",
+		}),
 	}
-	r.segments = rpc.NewMethod(cluster.Endpoint, "read", rpc.NewJSONCodec[segmentRequest](), segmentCodec, r.readForPeer)
+	r.segments = rpc.NewMethod(cluster.Endpoint, "read", rpc.NewJSONCodec[segmentRequest](), segmentCodec,
+		r.readForPeer)
 	r.confirmations = rpc.NewJSONMethod(cluster.Endpoint, "confirm", r.confirmLocally)
 	r.watermarks = rpc.NewMethod(cluster.Endpoint, "watermarks", epochCodec, watermarkCodec, r.getLocalWatermarks)
 	return r
@@ -73,14 +77,16 @@ func (r *Reader) readEncodedWindow(ctx context.Context, host string, span timeli
 			_ = r.cluster.WaitForCatalog(ctx, laterVersion) // after an error, the unconfirmed ranges stay missing
 		}
 		// Otherwise the confirmations may be of a later owner, or retention may have deleted segments meanwhile.
-		if latest := r.cluster.GetState(); latest == state || isCoverageEqual(state, latest, host, span) || ctx.Err() != nil {
+		latest := r.cluster.GetState()
+		if latest == state || isCoverageEqual(state, latest, host, span) || ctx.Err() != nil {
 			return builder.buildWindow(), ctx.Err()
 		}
 	}
 }
 
 func isCoverageEqual(a, b *catalog.State, host string, span timeline.Range) bool {
-	return a.Hosts[host].Version == b.Hosts[host].Version && a.GetCoverageVersion(span, host) == b.GetCoverageVersion(span, host)
+	return a.Hosts[host].Version == b.Hosts[host].Version &&
+		a.GetCoverageVersion(span, host) == b.GetCoverageVersion(span, host)
 }
 
 // ServeWindow serves api.WindowPath.

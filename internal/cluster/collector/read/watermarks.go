@@ -30,8 +30,8 @@ func (r *Reader) getLocalWatermarks(_ context.Context, epochs []store.EpochKey) 
 	return watermarkResponse{r.cluster.GetState().Index, watermarks}, nil
 }
 
-// A request is the host key and the id of each epoch. A response is the catalog index, and then the end and the silence of
-// each epoch. Each is a little-endian integer of 8 bytes.
+// A request is the host key and the id of each epoch. A response is the catalog index, and then the end and the silence
+// of each epoch. Each is a little-endian integer of 8 bytes.
 var (
 	epochCodec     = rpc.Codec[[]store.EpochKey]{Encode: encodeEpochs, Decode: decodeEpochs}
 	watermarkCodec = rpc.Codec[watermarkResponse]{Encode: encodeWatermarks, Decode: decodeWatermarks}
@@ -52,7 +52,8 @@ func decodePairs[Value any](data []byte, convert func(first, second uint64) Valu
 	}
 	values := make([]Value, 0, len(data)/pairSize)
 	for pair := range slices.Chunk(data, pairSize) {
-		values = append(values, convert(binary.LittleEndian.Uint64(pair), binary.LittleEndian.Uint64(pair[integerSize:])))
+		values = append(values,
+			convert(binary.LittleEndian.Uint64(pair), binary.LittleEndian.Uint64(pair[integerSize:])))
 	}
 	return values, nil
 }

@@ -36,7 +36,8 @@ type windowBuilder struct {
 func newWindowBuilder(state *catalog.State, host string, span timeline.Range) *windowBuilder {
 	owners := state.Hosts[host].ListReadable(span)
 	b := &windowBuilder{
-		host: host, owners: owners, progress: make([]replica.Progress, len(owners)), lastPieces: make([]api.Piece, len(owners)),
+		host: host, owners: owners, progress: make([]replica.Progress, len(owners)),
+		lastPieces:  make([]api.Piece, len(owners)),
 		silentCount: len(state.Roster.Members), repeated: state.ListRepeated(host, span),
 		window: api.EncodedWindow{Missing: state.ListUnreadable(host, span)},
 	}
@@ -53,7 +54,8 @@ func (b *windowBuilder) isComplete() bool {
 // getRequest returns a request for what remains. The builder must not be complete.
 func (b *windowBuilder) getRequest() segmentRequest {
 	ranges := slices.Concat(b.remaining...)
-	return segmentRequest{b.host, timeline.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}, replica.ListEpochKeys(b.host, b.owners)}
+	return segmentRequest{b.host, timeline.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End},
+		replica.ListEpochKeys(b.host, b.owners)}
 }
 
 // addResponse takes a response of member. It returns only the errors that no other collector can remedy.
@@ -127,7 +129,9 @@ func (b *windowBuilder) withholdPieces(ownerIndex int, confirmedEnd int64) {
 	b.window.Pieces = slices.DeleteFunc(b.window.Pieces, func(piece api.Piece) bool {
 		isWithheld := piece.End > confirmedEnd && piece.Overlaps(b.owners[ownerIndex].Range)
 		if isWithheld {
-			b.window.Missing = append(b.window.Missing, timeline.Missing{Host: b.host, Range: piece.Range, Reason: timeline.Unavailable})
+			b.window.Missing = append(b.window.Missing, timeline.Missing{
+				Host: b.host, Range: piece.Range, Reason: timeline.Unavailable,
+			})
 		}
 		return isWithheld
 	})
@@ -154,7 +158,9 @@ func (b *windowBuilder) listMissing() []timeline.Missing {
 }
 
 func (b *windowBuilder) hasUnavailableRange() bool {
-	return slices.ContainsFunc(b.listMissing(), func(missing timeline.Missing) bool { return missing.Reason == timeline.Unavailable })
+	return slices.ContainsFunc(b.listMissing(), func(missing timeline.Missing) bool {
+		return missing.Reason == timeline.Unavailable
+	})
 }
 
 func (b *windowBuilder) buildWindow() api.EncodedWindow {

@@ -30,7 +30,8 @@ type copyCensus struct {
 // restoreCopies counts the copies of local segments and sends the missing ones to the best-ranked
 // collectors. Copies anywhere count, so adding a collector moves no data. It reports whether every
 // segment now has enough copies.
-func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys []store.Key) (isComplete bool, err error) {
+func (s *Service) restoreCopies(ctx context.Context, state *catalog.State,
+	keys []store.Key) (isComplete bool, err error) {
 	members := state.ListStorageMembers()
 	requiredCount := min(placement.CopyCount, max(len(members), placement.AcknowledgeCount))
 	members = slices.DeleteFunc(members, s.cluster.IsDown)
@@ -40,13 +41,17 @@ func (s *Service) restoreCopies(ctx context.Context, state *catalog.State, keys 
 		if err := s.countCopies(ctx, members, censuses, ranks[0], ranks[1]); err != nil {
 			return false, err
 		}
-		censuses = slices.DeleteFunc(censuses, func(census *copyCensus) bool { return len(census.holders) >= requiredCount })
+		censuses = slices.DeleteFunc(censuses, func(census *copyCensus) bool {
+			return len(census.holders) >= requiredCount
+		})
 	}
 	isComplete = true
 	transfers := map[api.Member][]store.Key{}
 	for _, census := range censuses {
 		for _, index := range census.ranked {
-			if member := members[index]; len(census.holders) < requiredCount && !slices.Contains(census.holders, index) && !s.cluster.GetPeer(member.ID).RefusesWrites() {
+			member := members[index]
+			if len(census.holders) < requiredCount && !slices.Contains(census.holders, index) &&
+				!s.cluster.GetPeer(member.ID).RefusesWrites() {
 				transfers[member], census.holders = append(transfers[member], census.key), append(census.holders, index)
 			}
 		}
@@ -70,7 +75,8 @@ func (s *Service) newCensuses(state *catalog.State, members []api.Member, keys [
 	for i, key := range keys {
 		group := hostSlot{key.Host, timeline.SlotAt(key.Start)}
 		if rankings[group] == nil {
-			for _, member := range placement.RankHolders(members, uint64(key.Host), group.slot, state.Owners[names[key.Host]]) {
+			for _, member := range placement.RankHolders(members, uint64(key.Host), group.slot,
+				state.Owners[names[key.Host]]) {
 				rankings[group] = append(rankings[group], slices.Index(members, member))
 			}
 		}
@@ -83,7 +89,8 @@ func (s *Service) newCensuses(state *catalog.State, members []api.Member, keys [
 }
 
 // countCopies asks the collectors at the ranks [firstRank, endRank) of each census whether they hold its segment.
-func (s *Service) countCopies(ctx context.Context, members []api.Member, censuses []*copyCensus, firstRank, endRank int) error {
+func (s *Service) countCopies(ctx context.Context, members []api.Member, censuses []*copyCensus, firstRank,
+	endRank int) error {
 	questions, ownIndex := map[int][]*copyCensus{}, slices.Index(members, s.cluster.Self())
 	for _, census := range censuses {
 		for _, index := range census.ranked[firstRank:endRank] {

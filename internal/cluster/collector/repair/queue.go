@@ -59,7 +59,8 @@ func (q *queue) takeRecent() map[store.PartitionID][]store.Descriptor {
 	if len(q.recent) == 0 || time.Since(q.recent[0].storedAt) < recentDelay+recentBatchDelay {
 		return due
 	}
-	for cutoff := time.Now().Add(-recentDelay); len(q.recent) > 0 && q.recent[0].storedAt.Before(cutoff); q.recent = q.recent[1:] {
+	for cutoff := time.Now().Add(-recentDelay); len(q.recent) > 0 &&
+		q.recent[0].storedAt.Before(cutoff); q.recent = q.recent[1:] {
 		due[q.recent[0].partition] = append(due[q.recent[0].partition], q.recent[0].Descriptor)
 	}
 	return due

@@ -42,17 +42,24 @@ type Service struct {
 	scrubbedBytes prometheus.Counter
 }
 
-// New returns the Service of the segments in local, which are kept for retention. It copies their derived records with them.
+// New returns the Service of the segments in local, which are kept for retention. It copies their derived records with
+// them.
 func New(cluster *membership.Cluster, local *replica.Replica, records *derived.Store, retention time.Duration,
 	scheduler *schedule.Scheduler, metrics promauto.Factory) *Service {
 	s := &Service{
 		cluster: cluster, replica: local, derived: records, retention: retention, scheduler: scheduler,
-		queue:         queue{pending: map[store.PartitionID]bool{}, underReplicated: map[store.PartitionID]bool{}},
-		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber."}),
+		queue: queue{pending: map[store.PartitionID]bool{}, underReplicated: map[store.PartitionID]bool{}},
+		scrubbedBytes: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "scrubbed_bytes_total", Help: "Bytes verified by the scrubber.",
+		}),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "repair_backlog_partitions", Help: "Partitions whose copies are unchecked or too few."},
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "repair_backlog_partitions", Help: "Partitions whose copies are unchecked or too few.",
+	},
 		func() float64 { return float64(s.CountBacklog()) })
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "under_replicated_partitions", Help: "Partitions with a missing copy that no collector can take."},
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "under_replicated_partitions", Help: "Partitions with a missing copy that no collector can take.",
+	},
 		func() float64 { return float64(s.CountUnderReplicated()) })
 	local.OnStored(s.queue.addRecent)
 	return s
@@ -151,7 +158,8 @@ func (s *Service) requeueOnError(ctx context.Context, id store.PartitionID, err 
 
 // repairSegments restores the copies of segments in the partition id. It skips those past their
 // retention, which would otherwise be copied back to each collector that deletes them.
-func (s *Service) repairSegments(ctx context.Context, state *catalog.State, id store.PartitionID, descriptors []store.Descriptor) error {
+func (s *Service) repairSegments(ctx context.Context, state *catalog.State, id store.PartitionID,
+	descriptors []store.Descriptor) error {
 	now, _ := membership.FindMedians(s.cluster.ListClocks())
 	cutoff, holds := now.Add(-s.retention).Unix(), replica.CompileHolds(state.Holds)
 	var keys []store.Key
@@ -175,7 +183,8 @@ func (s *Service) repairSegments(ctx context.Context, state *catalog.State, id s
 // retireIfDrained leaves the cluster once other collectors hold every local segment and the vote.
 func (s *Service) retireIfDrained(ctx context.Context) {
 	id := s.cluster.Self().ID
-	if _, isMember := s.cluster.GetState().FindMember(id); !isMember || s.queue.countBacklog() > 0 || s.queue.hasRecent() || s.cluster.IsVoter(id) {
+	_, isMember := s.cluster.GetState().FindMember(id)
+	if !isMember || s.queue.countBacklog() > 0 || s.queue.hasRecent() || s.cluster.IsVoter(id) {
 		return
 	}
 	if _, err := s.cluster.ProposeCommand(ctx, catalog.Command{Retire: id}); err != nil && ctx.Err() == nil {

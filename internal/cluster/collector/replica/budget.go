@@ -43,7 +43,8 @@ func (b *Budget) AdmitRequest(size int64, isBacklog bool) (release func(), err e
 }
 
 // AdmitFrames charges the request and calls handle with its frames.
-func (b *Budget) AdmitFrames(w http.ResponseWriter, r *http.Request, isBacklog bool, handle func(frames [][]byte) error) error {
+func (b *Budget) AdmitFrames(w http.ResponseWriter, r *http.Request, isBacklog bool,
+	handle func(frames [][]byte) error) error {
 	size := r.ContentLength
 	if size < 0 || size > api.MaxUploadSize {
 		size = api.MaxUploadSize

@@ -100,7 +100,8 @@ func (r *Replica) readWatermark(key store.EpochKey, fenceIndex uint64) store.Wat
 	return r.GetWatermark(key)
 }
 
-// GatherProgress returns the merged progress of request.Epochs on the roster of state, and how many collectors responded.
+// GatherProgress returns the merged progress of request.Epochs on the roster of state, and how many collectors
+// responded.
 func (r *Replica) GatherProgress(ctx context.Context, state *catalog.State, request ProgressRequest) ([]Progress, int) {
 	merged := make([]Progress, len(request.Epochs))
 	responses := membership.GatherResponses(ctx, r.cluster, state, r.Progress, request)

@@ -1,5 +1,5 @@
-// Package replica holds one collector's copies of segments. It stores them unless a takeover forbids it, and tells other
-// collectors how far each epoch has come.
+// Package replica holds one collector's copies of segments. It stores them unless a takeover forbids it, and tells
+// other collectors how far each epoch has come.
 package replica
 
 import (
@@ -60,14 +60,19 @@ type Stored struct {
 
 // New returns the Replica in segments. A segment that is sent again after renewalPeriod is stored again, so that it is
 // kept for a whole retention period.
-func New(cluster *membership.Cluster, segments *store.Store, renewalPeriod time.Duration, metrics promauto.Factory) *Replica {
+func New(cluster *membership.Cluster, segments *store.Store, renewalPeriod time.Duration,
+	metrics promauto.Factory) *Replica {
 	r := &Replica{
 		Store: segments, cluster: cluster, renewalPeriod: renewalPeriod,
 		appendDuration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "append_duration_seconds", Help: "Time of a local write and its fsync.", Buckets: DurationBuckets,
 		}),
-		storedPackets: metrics.NewCounter(prometheus.CounterOpts{Name: "stored_packets_total", Help: "Packets in the copies written to this collector's disk."}),
-		copiesSent:    metrics.NewCounter(prometheus.CounterOpts{Name: "repaired_segments_total", Help: "Copies sent to other collectors by repair."}),
+		storedPackets: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "stored_packets_total", Help: "Packets in the copies written to this collector's disk.",
+		}),
+		copiesSent: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "repaired_segments_total", Help: "Copies sent to other collectors by repair.",
+		}),
 	}
 	r.Progress = rpc.NewJSONMethod(cluster.Endpoint, "progress", r.GetProgress)
 	return r
@@ -111,7 +116,8 @@ func (r *Replica) StoreUpload(upload Upload) ([]api.Outcome, error) {
 	defer lock.RUnlock()
 	if host := r.cluster.GetState().Hosts[name]; host.Version > upload.HostVersion {
 		for _, next := range upload.Segments {
-			if ownership := host.GetOwnership(key.Epoch, next.Range); host.Fenced || ownership.Contested || !ownership.Owned {
+			ownership := host.GetOwnership(key.Epoch, next.Range)
+			if host.Fenced || ownership.Contested || !ownership.Owned {
 				return nil, api.Errorf(http.StatusServiceUnavailable, "another epoch is taking over host %q", name)
 			}
 		}

@@ -1,8 +1,8 @@
 // Package retention expires segments and derived records.
 //
-// When a partition has outlived the retention period, its collector first proposes the expiry of the ranges in it, so that
-// no collector or cache serves them any more. It then deletes the records that the catalog no longer needs. Any others, such
-// as held ones, move to a smaller partition of the same age.
+// When a partition has outlived the retention period, its collector first proposes the expiry of the ranges in it, so
+// that no collector or cache serves them any more. It then deletes the records that the catalog no longer needs. Any
+// others, such as held ones, move to a smaller partition of the same age.
 package retention
 
 import (
@@ -62,7 +62,9 @@ type partitionKey struct {
 func New(cluster *membership.Cluster, config Config, metrics promauto.Factory) *Service {
 	return &Service{
 		Config: config, cluster: cluster, heldPartitions: map[partitionKey]bool{},
-		expiredPartitions: metrics.NewCounter(prometheus.CounterOpts{Name: "expired_partitions_total", Help: "Partitions of segments deleted by retention."}),
+		expiredPartitions: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "expired_partitions_total", Help: "Partitions of segments deleted by retention.",
+		}),
 	}
 }
 
@@ -73,7 +75,8 @@ func (s *Service) Run(ctx context.Context) {
 		if step%stepsPerMargin == 0 {
 			err = errors.Join(s.Segments.Seal(), s.Derived.Seal())
 		}
-		err = errors.Join(err, s.DeleteExpired(ctx, s.cluster.ListClocks()), s.Segments.Checkpoint(), s.Derived.Checkpoint())
+		err = errors.Join(err, s.DeleteExpired(ctx, s.cluster.ListClocks()), s.Segments.Checkpoint(),
+			s.Derived.Checkpoint())
 		if err != nil && ctx.Err() == nil {
 			s.cluster.Logger.Warn("retention failed and will be retried", "error", err)
 		}
@@ -86,14 +89,17 @@ func (s *Service) DeleteExpired(ctx context.Context, clocks []time.Time) (failur
 	if len(clocks) < 2 {
 		return nil
 	}
-	if holds := s.cluster.GetState().Holds; !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID }) {
+	holds := s.cluster.GetState().Holds
+	if !slices.EqualFunc(holds, s.heldUnder, func(a, b api.Hold) bool { return a.ID == b.ID }) {
 		s.heldUnder = holds
 		clear(s.heldPartitions)
 	}
 	lower, upper := membership.FindMedians(clocks)
 	cutoff := lower.Add(-s.Period - GetMargin(s.Period))
 	for _, records := range []*store.Store{s.Segments, s.Derived} {
-		ids := slices.DeleteFunc(records.ListExpired(upper, cutoff), func(id store.PartitionID) bool { return s.heldPartitions[partitionKey{records, id}] })
+		ids := slices.DeleteFunc(records.ListExpired(upper, cutoff), func(id store.PartitionID) bool {
+			return s.heldPartitions[partitionKey{records, id}]
+		})
 		for batch := range slices.Chunk(ids, maxPartitionsPerExpiry) {
 			state, err := s.cluster.SyncState(ctx)
 			if err != nil {
@@ -106,7 +112,8 @@ func (s *Service) DeleteExpired(ctx context.Context, clocks []time.Time) (failur
 	return failure
 }
 
-func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, records *store.Store, ids []store.PartitionID, cutoff int64) (failure error) {
+func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, records *store.Store,
+	ids []store.PartitionID, cutoff int64) (failure error) {
 	entries := make([][]store.Entry, len(ids))
 	for i, id := range ids {
 		var err error
@@ -126,8 +133,10 @@ func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, re
 	return failure
 }
 
-// proposeExpiry returns a state in which the ranges of the segments of entries have expired, unless they are held or renewed.
-func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entries []store.Entry, cutoff int64) (*catalog.State, error) {
+// proposeExpiry returns a state in which the ranges of the segments of entries have expired, unless they are held or
+// renewed.
+func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entries []store.Entry,
+	cutoff int64) (*catalog.State, error) {
 	holds, rangesByEpoch := replica.CompileHolds(state.Holds), map[store.EpochKey][]timeline.Range{}
 	for _, entry := range entries {
 		if key := (store.EpochKey{Host: entry.Host, Epoch: entry.Epoch}); !holds.CoversKey(entry.Key) {
@@ -148,8 +157,8 @@ func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entri
 	return s.cluster.ProposeCommand(ctx, catalog.Command{Expire: &expiry})
 }
 
-// shrinkPartition deletes the records of a partition, except those of entries that are held or still readable. During a rolling
-// upgrade the catalog records no expiry, so that only held ones stay.
+// shrinkPartition deletes the records of a partition, except those of entries that are held or still readable. During a
+// rolling upgrade the catalog records no expiry, so that only held ones stay.
 func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, entries []store.Entry) error {
 	holds, names := replica.CompileHolds(state.Holds), replica.IndexHostNames(state)
 	var kept []store.Entry
@@ -176,12 +185,16 @@ func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, 
 	return nil
 }
 
-// isReadable reports whether a reader can still use entry. A derived record is younger than its segments, so it outlasts its
-// partition only if their import was repeated.
+// isReadable reports whether a reader can still use entry. A derived record is younger than its segments, so it
+// outlasts its partition only if their import was repeated.
 func (s *Service) isReadable(host catalog.Host, partition partitionKey, entry store.Entry) bool {
 	if partition.records == s.Derived {
-		isRenewed := slices.ContainsFunc(host.Renewals, func(renewal catalog.Renewal) bool { return renewal.Overlaps(entry.Range) })
+		isRenewed := slices.ContainsFunc(host.Renewals, func(renewal catalog.Renewal) bool {
+			return renewal.Overlaps(entry.Range)
+		})
 		return isRenewed && !host.GetOwnership(0, entry.Range).Expired
 	}
-	return slices.ContainsFunc(host.ListReadable(entry.Range), func(span catalog.Span) bool { return span.Epoch == entry.Epoch })
+	return slices.ContainsFunc(host.ListReadable(entry.Range), func(span catalog.Span) bool {
+		return span.Epoch == entry.Epoch
+	})
 }

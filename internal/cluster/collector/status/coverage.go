@@ -65,7 +65,8 @@ func (r *Reporter) collectInventory(ctx context.Context, state *catalog.State, w
 
 // describeCoverage partitions window by the state of host.
 func (v inventory) describeCoverage(state *catalog.State, host hostProgress, window timeline.Range) []api.Coverage {
-	list, unreadable := coverageList{end: window.Start}, timeline.NormalizeMissing(state.ListUnreadable(host.name, window))
+	list, unreadable := coverageList{end: window.Start},
+		timeline.NormalizeMissing(state.ListUnreadable(host.name, window))
 	addUnreadable := func(end int64) {
 		for ; len(unreadable) > 0 && unreadable[0].End <= end; unreadable = unreadable[1:] {
 			list.extend(unreadable[0].End, string(unreadable[0].Reason), 0)
@@ -90,7 +91,8 @@ func (v inventory) describeSpan(list *coverageList, host string, span catalog.Sp
 		case uncoveredCount > 0:
 			list.extend(edge.time, string(timeline.NotCaptured), 0)
 		default:
-			for _, missing := range read.ExplainAbsence(host, timeline.Range{Start: list.end, End: edge.time}, progress, v.silentCount) {
+			for _, missing := range read.ExplainAbsence(host, timeline.Range{Start: list.end, End: edge.time}, progress,
+				v.silentCount) {
 				list.extend(missing.End, string(missing.Reason), 0)
 			}
 		}
@@ -111,7 +113,8 @@ func (v inventory) listEdges(key store.EpochKey, span timeline.Range) []rangeEdg
 	for isUncovered, change := range map[bool]rangeEdge{false: {copyChange: 1}, true: {uncoveredChange: 1}} {
 		for _, stored := range v.ranges[rangeClass{key, isUncovered}] {
 			if part := stored.Intersect(span); !part.IsEmpty() {
-				edges = append(edges, rangeEdge{part.Start, change.copyChange, change.uncoveredChange}, rangeEdge{part.End, -change.copyChange, -change.uncoveredChange})
+				edges = append(edges, rangeEdge{part.Start, change.copyChange, change.uncoveredChange},
+					rangeEdge{part.End, -change.copyChange, -change.uncoveredChange})
 			}
 		}
 	}
@@ -135,10 +138,14 @@ func (l *coverageList) extend(end int64, state string, copies int) {
 	l.items[len(l.items)-1].End, l.end = time.Unix(0, end).UTC(), end
 }
 
-// ListMissing returns the time in window of which the cluster has no packets of the given hosts, except what running agents
-// are about to deliver. Beyond the limit of a status window it reads no index, and lists only what the catalog shows.
-func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names []string, window timeline.Range) (missing []timeline.Missing) {
-	hasReadableTime := slices.ContainsFunc(names, func(name string) bool { return len(state.Hosts[name].ListReadable(window)) > 0 })
+// ListMissing returns the time in window of which the cluster has no packets of the given hosts, except what running
+// agents are about to deliver. Beyond the limit of a status window it reads no index, and lists only what the catalog
+// shows.
+func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names []string,
+	window timeline.Range) (missing []timeline.Missing) {
+	hasReadableTime := slices.ContainsFunc(names, func(name string) bool {
+		return len(state.Hosts[name].ListReadable(window)) > 0
+	})
 	if !hasReadableTime || api.MeasureRange(window) > getWindowLimit(len(state.Hosts)) {
 		for _, name := range names {
 			missing = append(missing, state.ListUnreadable(name, window)...)
@@ -150,7 +157,8 @@ func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names 
 	for _, host := range hosts {
 		isLive := host.summarize(time.Now()).State == api.AgentLive
 		for _, part := range stored.describeCoverage(state, host, window) {
-			if reason := timeline.Reason(part.State); part.State != api.Covered && !(isLive && reason == timeline.NotFlushed) {
+			reason := timeline.Reason(part.State)
+			if part.State != api.Covered && !(isLive && reason == timeline.NotFlushed) {
 				span := timeline.Range{Start: part.Start.UnixNano(), End: part.End.UnixNano()}
 				missing = append(missing, timeline.Missing{Host: host.name, Range: span, Reason: reason})
 			}

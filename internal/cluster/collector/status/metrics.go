@@ -22,13 +22,18 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 	series.addGauge("stored_segments", "Segments on this collector's disk.", float64(status.SegmentCount))
 	series.addGauge("stored_bytes", "Size of this collector's data files.", float64(status.StoredBytes))
 	series.addGauge("free_bytes", "Bytes that this collector may still store.", float64(status.FreeBytes))
-	series.addGauge("corrupt_records", "Records found corrupt or deleted since the process started.", float64(status.CorruptRecords))
+	series.addGauge("corrupt_records", "Records found corrupt or deleted since the process started.",
+		float64(status.CorruptRecords))
 	series.addGauge("collectors", "Members of the roster.", float64(len(state.Roster.Members)))
-	series.addGauge("live_collectors", "Members that this collector reaches, itself included.", float64(len(r.cluster.LiveMembers())))
+	series.addGauge("live_collectors", "Members that this collector reaches, itself included.",
+		float64(len(r.cluster.LiveMembers())))
 	series.addGauge("catalog_index", "Index of the last applied catalog entry.", float64(state.Index))
-	series.addFlag("catalog_current", "1 if a majority of voters confirmed this collector's catalog at the last check.", r.cluster.IsCurrent())
-	series.addFlag("catalog_disk_error", "1 while this collector cannot write its catalog.", r.cluster.GetDiskError() != nil)
-	series.addSample("peer_suspicions_total", "Times that another collector's heartbeats were late or failed.", prometheus.CounterValue, float64(r.cluster.CountSuspicions()))
+	series.addFlag("catalog_current", "1 if a majority of voters confirmed this collector's catalog at the last check.",
+		r.cluster.IsCurrent())
+	series.addFlag("catalog_disk_error", "1 while this collector cannot write its catalog.",
+		r.cluster.GetDiskError() != nil)
+	series.addSample("peer_suspicions_total", "Times that another collector's heartbeats were late or failed.",
+		prometheus.CounterValue, float64(r.cluster.CountSuspicions()))
 	ownedCount := 0
 	for _, name := range r.models.ListHosts(state) {
 		r.collectHost(seriesWriter{output, prometheus.Labels{"host": escapeLabel(name)}}, name, state.Hosts[name].Spans)
@@ -40,9 +45,13 @@ func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 }
 
 func (r *Reporter) collectHost(series seriesWriter, name string, spans []catalog.Span) {
-	series.addFlag("agent_registered", "1 if the host has an epoch; 0 if only the latest model lists it.", len(spans) > 0)
-	series.addFlag("agent_expected", "1 if the host's last epoch is a live capture.", len(spans) > 0 && spans[len(spans)-1].End == api.OpenEnd)
-	progress, _ := r.replica.GetProgress(context.Background(), replica.ProgressRequest{Epochs: replica.ListEpochKeys(name, spans)}) // cannot fail without a fence
+	series.addFlag("agent_registered", "1 if the host has an epoch; 0 if only the latest model lists it.",
+		len(spans) > 0)
+	series.addFlag("agent_expected", "1 if the host's last epoch is a live capture.", len(spans) > 0 &&
+		spans[len(spans)-1].End == api.OpenEnd)
+	// Cannot fail without a fence.
+	progress, _ := r.replica.GetProgress(context.Background(),
+		replica.ProgressRequest{Epochs: replica.ListEpochKeys(name, spans)})
 	status := hostProgress{name, spans, progress}.summarize(time.Now())
 	if status.LastUpload.IsZero() {
 		return
@@ -51,9 +60,12 @@ func (r *Reporter) collectHost(series seriesWriter, name string, spans []catalog
 	if lastPacket.IsZero() {
 		lastPacket = time.Unix(0, spans[len(spans)-1].Start)
 	}
-	series.addGauge("agent_last_upload_timestamp_seconds", "When this collector last received a segment of the host.", float64(status.LastUpload.UnixMilli())/1000)
-	series.addGauge("agent_idle_seconds", "Time without a packet before the end of the host's latest segment here.", max(0, status.CoveredUntil.Sub(lastPacket).Seconds()))
-	series.addGauge("agent_pending_bytes", "Unacknowledged bytes in the agent's spool, as of the last upload.", float64(status.PendingBytes))
+	series.addGauge("agent_last_upload_timestamp_seconds", "When this collector last received a segment of the host.",
+		float64(status.LastUpload.UnixMilli())/1000)
+	series.addGauge("agent_idle_seconds", "Time without a packet before the end of the host's latest segment here.",
+		max(0, status.CoveredUntil.Sub(lastPacket).Seconds()))
+	series.addGauge("agent_pending_bytes", "Unacknowledged bytes in the agent's spool, as of the last upload.",
+		float64(status.PendingBytes))
 	const dropHelp = "Packets that the kernel or a full spool dropped since the agent started, as of the last upload."
 	series.addGauge("agent_dropped_packets", dropHelp, float64(status.DropCount))
 	series.addSample("agent_dropped_packets_total", dropHelp, prometheus.CounterValue, float64(status.DropCount))

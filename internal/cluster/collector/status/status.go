@@ -120,7 +120,8 @@ func (r *Reporter) ServeStatus(w http.ResponseWriter, request *http.Request) (er
 	hostCount := max(1, len(r.cluster.GetState().Hosts))
 	length, limit := api.MeasureRange(window), getWindowLimit(hostCount)
 	if length > limit {
-		return input.Errorf("a coverage window of %s exceeds the limit of %s for %d hosts", length, limit.Truncate(time.Second), hostCount)
+		return input.Errorf("a coverage window of %s exceeds the limit of %s for %d hosts", length,
+			limit.Truncate(time.Second), hostCount)
 	}
 	api.WriteJSON(w, r.getStatus(request.Context(), window))
 	return nil
@@ -178,7 +179,8 @@ func chooseStatusWindow(hosts []hostProgress, now time.Time) timeline.Range {
 func (r *Reporter) listCollectors(ctx context.Context, state *catalog.State) []api.CollectorStatus {
 	members := state.Roster.Members
 	collectors := make([]api.CollectorStatus, len(members))
-	for result := range hedge.RunAll(ctx, members, func(member api.Member) (membership.Heartbeat, error) { return r.cluster.FetchHeartbeat(ctx, member) }) {
+	for result := range hedge.RunAll(ctx, members,
+		func(member api.Member) (membership.Heartbeat, error) { return r.cluster.FetchHeartbeat(ctx, member) }) {
 		status := result.Value.Status
 		if result.Err != nil {
 			status = api.CollectorStatus{Member: result.Target, State: api.CollectorDown}

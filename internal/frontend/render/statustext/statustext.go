@@ -32,16 +32,19 @@ func WriteStatus(output io.Writer, status api.Status) error {
 	if len(status.Models) > 0 {
 		model = "latest model " + status.Models[len(status.Models)-1].Version
 	}
-	table.addRow(fmt.Sprintf("cluster %s: %s, %s, %s", status.ClusterID, catalog, model, render.FormatCount(len(status.Holds), "hold")))
+	table.addRow(fmt.Sprintf("cluster %s: %s, %s, %s", status.ClusterID, catalog, model,
+		render.FormatCount(len(status.Holds), "hold")))
 	table.addRow()
-	table.addRow("COLLECTOR", "ID", "ZONE", "STATE", "CATALOG", "SEGMENTS", "STORED", "FREE", "REPAIR BACKLOG", "CORRUPT")
+	table.addRow("COLLECTOR", "ID", "ZONE", "STATE", "CATALOG", "SEGMENTS", "STORED", "FREE", "REPAIR BACKLOG",
+		"CORRUPT")
 	for _, collector := range status.Collectors {
 		table.addRow(formatCollector(collector)...)
 	}
 	table.addRow()
 	for _, collector := range status.Collectors {
 		if collector.CatalogError != "" {
-			table.addRow(fmt.Sprintf("collector %s cannot write its catalog: %s", collector.Address, collector.CatalogError))
+			table.addRow(fmt.Sprintf("collector %s cannot write its catalog: %s", collector.Address,
+				collector.CatalogError))
 		}
 	}
 	if len(status.Hosts) == 0 {
@@ -51,7 +54,8 @@ func WriteStatus(output io.Writer, status api.Status) error {
 	table.addRow(fmt.Sprintf("coverage from %s to %s", formatTime(status.Start), formatTime(status.End)))
 	table.addRow("HOST", "AGENT", "COVERED UNTIL", "LAST PACKET", "DROPS", "SPOOL", "COVERAGE")
 	for _, host := range status.Hosts {
-		table.addRow(host.Host, describeAgent(host, status.Time), formatTime(host.CoveredUntil), formatTime(host.LastPacket),
+		table.addRow(host.Host, describeAgent(host, status.Time), formatTime(host.CoveredUntil),
+			formatTime(host.LastPacket),
 			host.DropCount, formatSize(host.PendingBytes), describeCoverage(host.Coverage, len(status.Collectors)))
 	}
 	return table.Flush()
@@ -96,7 +100,8 @@ func describeCoverage(coverage []api.Coverage, collectorCount int) string {
 	}
 	var parts []string
 	for _, state := range slices.Sorted(maps.Keys(durations)) {
-		parts = append(parts, fmt.Sprintf("%s %s", max(time.Millisecond, durations[state].Round(time.Millisecond)), state))
+		parts = append(parts, fmt.Sprintf("%s %s", max(time.Millisecond, durations[state].Round(time.Millisecond)),
+			state))
 	}
 	return cmp.Or(strings.Join(parts, ", "), "complete")
 }
@@ -106,7 +111,8 @@ func WriteModels(output io.Writer, models []api.ModelInfo) error {
 	table := newTable(output)
 	table.addRow("VERSION", "APPLIES FROM", "PUBLISHED", "SIZE")
 	for _, model := range models {
-		table.addRow(model.Version, formatTime(model.From), formatTime(model.PublishedAt), formatSize(int64(model.Size)))
+		table.addRow(model.Version, formatTime(model.From), formatTime(model.PublishedAt),
+			formatSize(int64(model.Size)))
 	}
 	return table.Flush()
 }
@@ -116,7 +122,8 @@ func WriteHolds(output io.Writer, holds []api.Hold) error {
 	table := newTable(output)
 	table.addRow("ID", "START", "END", "HOSTS", "NOTE")
 	for _, hold := range holds {
-		table.addRow(hold.ID, formatTime(hold.Start), formatTime(hold.End), cmp.Or(strings.Join(hold.Hosts, ","), "all"), hold.Note)
+		table.addRow(hold.ID, formatTime(hold.Start), formatTime(hold.End),
+			cmp.Or(strings.Join(hold.Hosts, ","), "all"), hold.Note)
 	}
 	return table.Flush()
 }
@@ -127,10 +134,12 @@ const maxGapRows = 20
 // WriteHoldGaps prints the ranges of a new hold of which the cluster has no packets.
 func WriteHoldGaps(output io.Writer, gaps []trace.Missing) error {
 	table := newTable(output)
-	table.addRow("the hold was created, but the cluster has no packets to keep in " + render.FormatCount(len(gaps), "range") + ":")
+	table.addRow("the hold was created, but the cluster has no packets to keep in " + render.FormatCount(len(gaps),
+		"range") + ":")
 	table.addRow("HOST", "START", "END", "REASON")
 	for _, gap := range gaps[:min(len(gaps), maxGapRows)] {
-		table.addRow(cmp.Or(gap.Host, "all"), formatTime(time.Unix(0, int64(gap.Start))), formatTime(time.Unix(0, int64(gap.End))), gap.Reason)
+		table.addRow(cmp.Or(gap.Host, "all"), formatTime(time.Unix(0, int64(gap.Start))),
+			formatTime(time.Unix(0, int64(gap.End))), gap.Reason)
 	}
 	if len(gaps) > maxGapRows {
 		table.addRow(fmt.Sprintf("and %d more; see `kilntrace status` with the same time flags", len(gaps)-maxGapRows))

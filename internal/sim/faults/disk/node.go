@@ -28,7 +28,8 @@ func (n *node) getBackingPath() (path string, exists bool) {
 	return path, err == nil
 }
 
-func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out *fuse.EntryOut) (child *fs.Inode, handle fs.FileHandle, fuseFlags uint32, errno syscall.Errno) {
+func (n *node) Create(ctx context.Context, name string, flags, mode uint32,
+	out *fuse.EntryOut) (child *fs.Inode, handle fs.FileHandle, fuseFlags uint32, errno syscall.Errno) {
 	errno = n.createChild(func() (*fs.Inode, syscall.Errno) {
 		child, handle, fuseFlags, errno = n.LoopbackNode.Create(ctx, name, flags, mode, out)
 		return child, errno
@@ -36,7 +37,8 @@ func (n *node) Create(ctx context.Context, name string, flags, mode uint32, out 
 	return child, handle, fuseFlags, errno
 }
 
-func (n *node) Mkdir(ctx context.Context, name string, mode uint32, out *fuse.EntryOut) (child *fs.Inode, errno syscall.Errno) {
+func (n *node) Mkdir(ctx context.Context, name string, mode uint32,
+	out *fuse.EntryOut) (child *fs.Inode, errno syscall.Errno) {
 	errno = n.createChild(func() (*fs.Inode, syscall.Errno) {
 		child, errno = n.LoopbackNode.Mkdir(ctx, name, mode, out)
 		return child, errno

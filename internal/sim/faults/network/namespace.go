@@ -43,7 +43,8 @@ func configureNamespace() error {
 		return err
 	}
 	// A namespace inherits arp_ignore, and with 1 a point-to-point address gets no ARP reply.
-	return errors.Join(setParameter("ipv4/conf/all/arp_ignore", "0"), setParameter("ipv4/conf/default/arp_ignore", "0"), netlink.LinkSetUp(loopback))
+	return errors.Join(setParameter("ipv4/conf/all/arp_ignore", "0"), setParameter("ipv4/conf/default/arp_ignore", "0"),
+		netlink.LinkSetUp(loopback))
 }
 
 // setParameter sets a sysctl below net, in the namespace of the calling thread.

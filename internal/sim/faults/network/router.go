@@ -45,7 +45,8 @@ func (r *Router) AddNode() (*Namespace, netip.Addr, error) {
 	return namespace, address, errors.Join(
 		netlink.LinkAdd(pair), configureLink(pair.Name, makeAddress(0), address),
 		namespace.Run(func() error {
-			return errors.Join(configureLink(pair.PeerName, address, makeAddress(0)), netlink.RouteAdd(&netlink.Route{Gw: makeAddress(0).AsSlice()}))
+			return errors.Join(configureLink(pair.PeerName, address, makeAddress(0)),
+				netlink.RouteAdd(&netlink.Route{Gw: makeAddress(0).AsSlice()}))
 		}))
 }
 
@@ -55,7 +56,9 @@ func configureLink(name string, local, peer netip.Addr) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(netlink.LinkSetUp(link), netlink.AddrAdd(link, &netlink.Addr{IPNet: makeHostPrefix(local), Peer: makeHostPrefix(peer)}))
+	return errors.Join(netlink.LinkSetUp(link), netlink.AddrAdd(link, &netlink.Addr{
+		IPNet: makeHostPrefix(local), Peer: makeHostPrefix(peer),
+	}))
 }
 
 // DropPackets drops the packets from source to destination until the returned function is called.

@@ -32,7 +32,8 @@ func (u *User) areCopiesRestored(ctx context.Context, collectors []string, end i
 	for _, host := range u.config.Fixture.Hosts {
 		var audits []history.Audit
 		for _, collector := range collectors {
-			ids, err := identifySegments(u.GetClient(collector).ReadSegments(ctx, host, timeline.Range{Start: u.Span.Start - auditMargin, End: end}))
+			ids, err := identifySegments(u.GetClient(collector).ReadSegments(ctx, host,
+				timeline.Range{Start: u.Span.Start - auditMargin, End: end}))
 			if err != nil {
 				return false
 			}

@@ -49,7 +49,9 @@ func (u *User) SendBadRequests(ctx context.Context, collector string) error {
 
 func listBadRequests(epoch api.Epoch, otherHost string) ([]badRequest, error) {
 	header := segment.Header{Host: epoch.Host, Epoch: epoch.ID, Range: epoch.Range()}
-	frame := capture.Packet{Time: epoch.Start, Data: bytes.Repeat([]byte("payload "), 128), Length: 1024, LinkType: packet.LinkEthernet}
+	frame := capture.Packet{
+		Time: epoch.Start, Data: bytes.Repeat([]byte("payload "), 128), Length: 1024, LinkType: packet.LinkEthernet,
+	}
 	valid, err := segment.Encode(header, []capture.Packet{frame})
 	if err != nil {
 		return nil, err
@@ -67,9 +69,11 @@ func listBadRequests(epoch api.Epoch, otherHost string) ([]badRequest, error) {
 		{"wrong hash", agent, api.SegmentsPath, wrap(append(slices.Clone(valid), 0))},
 		{"truncated body with a right hash", agent, api.SegmentsPath, wrap(rehashSegment(valid[:len(valid)-8]))},
 		{"decompression bomb", agent, api.SegmentsPath, wrap(buildSegmentBomb(valid[:len(empty)]))},
-		{"oversized segment", agent, api.SegmentsPath, wrap(rehashSegment(slices.Concat(valid, make([]byte, segment.MaxSize))))},
+		{"oversized segment", agent, api.SegmentsPath,
+			wrap(rehashSegment(slices.Concat(valid, make([]byte, segment.MaxSize))))},
 		{"oversized upload", agent, api.SegmentsPath, make([]byte, api.MaxUploadSize+1)},
-		{"too many segments", agent, api.SegmentsPath, wrap(slices.Repeat([][]byte{valid}, api.MaxUploadSegments+1)...)},
+		{"too many segments", agent, api.SegmentsPath,
+			wrap(slices.Repeat([][]byte{valid}, api.MaxUploadSegments+1)...)},
 		{"upload for another host", fixture.GetAgentCredentials(otherHost), api.SegmentsPath, wrap(valid)},
 		{"upload by a reader", reader, api.SegmentsPath, wrap(valid)},
 		{"replica from an agent", agent, "/peer/v1/replicate", wrap(valid)},
@@ -78,9 +82,11 @@ func listBadRequests(epoch api.Epoch, otherHost string) ([]badRequest, error) {
 		{"query with another cluster's credentials", fixture.ForeignCredentials, api.ExplainPath, query},
 		{"query by an agent", agent, api.ExplainPath, query},
 		{"truncated query", reader, api.ExplainPath, query[:20]},
-		{"deeply nested query", reader, api.ExplainPath, []byte(`{"fields":` + strings.Repeat("[", api.MaxQuerySize/2))},
+		{"deeply nested query", reader, api.ExplainPath,
+			[]byte(`{"fields":` + strings.Repeat("[", api.MaxQuerySize/2))},
 		{"oversized query", reader, api.ExplainPath, append(bytes.Repeat([]byte(" "), api.MaxQuerySize), query...)},
-		{"query that ends before its start", reader, api.ExplainPath, bytes.Replace(query, []byte("2027"), []byte("2028"), 1)},
+		{"query that ends before its start", reader, api.ExplainPath,
+			bytes.Replace(query, []byte("2027"), []byte("2028"), 1)},
 		{"malformed model", admin, api.ModelsPath, valid},
 		{"decompression bomb as a model", admin, api.ModelsPath, buildZstandardBomb()},
 		{"oversized model", admin, api.ModelsPath, make([]byte, api.MaxModelSize+1)},
@@ -118,7 +124,8 @@ func (u *User) sendBadRequest(ctx context.Context, collector string, bad badRequ
 		return err
 	}
 	defer transport.CloseIdleConnections()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+collector+bad.path, bytes.NewReader(bad.body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+collector+bad.path,
+		bytes.NewReader(bad.body))
 	if err != nil {
 		return err
 	}
@@ -167,6 +174,8 @@ func (u *User) newTransport(entry string) (*http.Transport, error) {
 		certificate = &identity.ClientConfig().Certificates[0]
 	}
 	config := reader.ClientConfig()
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return certificate, nil
+	}
 	return &http.Transport{TLSClientConfig: config, ExpectContinueTimeout: requestTimeout}, nil
 }

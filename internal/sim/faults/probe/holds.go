@@ -22,7 +22,8 @@ const (
 func (u *User) AddHolds(ctx context.Context, collectors []string) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for index := 0; index < int((u.Span.End-u.Span.Start)/int64(holdInterval)) && wait.Sleep(ctx, holdInterval); index++ {
+	for index := 0; index < int((u.Span.End-u.Span.Start)/int64(holdInterval)) &&
+		wait.Sleep(ctx, holdInterval); index++ {
 		requests.Go(func() { u.addHold(ctx, collectors[index%len(collectors)]) })
 	}
 }
@@ -32,7 +33,9 @@ func (u *User) addHold(ctx context.Context, collector string) {
 	defer cancel()
 	note := make([]byte, holdNoteSize)
 	_, _ = rand.Read(note) // never fails
-	hold := api.Hold{Start: time.Unix(0, u.Span.Start), End: time.Unix(0, u.Span.End), Note: base64.StdEncoding.EncodeToString(note)}
+	hold := api.Hold{
+		Start: time.Unix(0, u.Span.Start), End: time.Unix(0, u.Span.End), Note: base64.StdEncoding.EncodeToString(note),
+	}
 	if created, err := u.GetClient(collector).AddHold(ctx, hold); err == nil {
 		u.config.Recorder.Record(history.History{Holds: []string{created.ID}})
 	}

@@ -128,7 +128,8 @@ type Agent struct {
 
 // StartCapture starts an agent on the host's interface.
 func (h *Host) StartCapture(spoolDirectory string, extraArgs ...string) (*Agent, error) {
-	return h.startAgent(spoolDirectory, append(extraArgs, "--interface", tapName, "--flush-timeout", (testbed.WaitTimeout/2).String()))
+	return h.startAgent(spoolDirectory,
+		append(extraArgs, "--interface", tapName, "--flush-timeout", (testbed.WaitTimeout/2).String()))
 }
 
 // StartImport starts an agent that uploads the host's capture file and exits.
@@ -145,7 +146,8 @@ func (h *Host) startAgent(spoolDirectory string, args []string) (*Agent, error) 
 	_, err := agent.recordSpool()
 	if err == nil {
 		agent.Process, err = h.config.StartProcess("agent-"+h.Name, h.namespace, append([]string{
-			"agent", "--host", h.Name, "--collectors", strings.Join(h.config.Collectors, ","), "--spool-dir", spoolDirectory,
+			"agent", "--host", h.Name, "--collectors", strings.Join(h.config.Collectors, ","), "--spool-dir",
+			spoolDirectory,
 			"--credentials", h.config.Fixture.GetPath(fixture.GetAgentCredentials(h.Name)),
 		}, args...)...)
 	}

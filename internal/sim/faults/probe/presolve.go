@@ -61,7 +61,9 @@ func (u *User) repeatAfterPresolving(ctx context.Context, collectors []string, s
 		tileCount = 0
 	}
 	u.waitForTiles(ctx, collectors, tileCount)
-	u.config.Recorder.Record(history.History{Lookups: []history.Lookups{first, u.countLookups(ctx, collectors, sendQueries)}})
+	u.config.Recorder.Record(history.History{
+		Lookups: []history.Lookups{first, u.countLookups(ctx, collectors, sendQueries)},
+	})
 }
 
 func (u *User) countLookups(ctx context.Context, collectors []string, sendQueries func()) history.Lookups {

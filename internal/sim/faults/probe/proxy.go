@@ -93,7 +93,8 @@ func (p *Proxy) relayRequest(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (p *Proxy) forwardRequest(r *http.Request, collector string, body []byte) (*http.Response, []byte, error) {
-	request, err := http.NewRequestWithContext(r.Context(), r.Method, "https://"+collector+r.URL.RequestURI(), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(r.Context(), r.Method, "https://"+collector+r.URL.RequestURI(),
+		bytes.NewReader(body))
 	if err != nil {
 		return nil, nil, err
 	}

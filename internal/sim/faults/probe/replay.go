@@ -87,14 +87,17 @@ func (h *Host) writeFrame(data []byte) (history.Packet, error) {
 	times := []int64{history.Now(), time.Now().UnixNano()}
 	_, err := h.tap.Write(data)
 	times = append(times, time.Now().UnixNano(), history.Now())
-	return history.Packet{Checksum: history.HashPacket(data), Time: slices.Min(times), Duration: slices.Max(times) - slices.Min(times)}, err
+	return history.Packet{
+		Checksum: history.HashPacket(data), Time: slices.Min(times), Duration: slices.Max(times) - slices.Min(times),
+	}, err
 }
 
 // sleepUntil reports whether deadline came before the end of ctx. It ends with nanosleep, because the
 // resolution of the runtime's timers exceeds the causal gaps of the workload.
 func sleepUntil(ctx context.Context, deadline int64) bool {
 	const timerResolution = 20 * time.Millisecond
-	if delay := time.Duration(deadline - history.Now()); delay > timerResolution && !wait.Sleep(ctx, delay-timerResolution) {
+	delay := time.Duration(deadline - history.Now())
+	if delay > timerResolution && !wait.Sleep(ctx, delay-timerResolution) {
 		return false
 	}
 	for delay := deadline - history.Now(); delay > 0; delay = deadline - history.Now() {

@@ -17,10 +17,13 @@ func (u *User) sendSearch(ctx context.Context, collector string, window timeline
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	formatTime := func(instant int64) string { return time.Unix(0, instant).UTC().Format(time.RFC3339Nano) }
-	request := search.Request{Window: timespec.Window{Start: formatTime(window.Start), End: formatTime(window.End)}, Limit: search.MaxLimit}
+	request := search.Request{
+		Window: timespec.Window{Start: formatTime(window.Start), End: formatTime(window.End)}, Limit: search.MaxLimit,
+	}
 	event, start := history.Search{Collector: collector, Parameters: request.Encode(), Final: isFinal}, history.Now()
 	result, err := u.GetClient(collector).Call(ctx, http.MethodGet, api.SearchPath+"?"+event.Parameters, nil)
-	if event.Interval, event.Result = history.Since(start), result; err != nil {
+	event.Interval, event.Result = history.Since(start), result
+	if err != nil {
 		event.Error = err.Error()
 	}
 	u.config.Recorder.Record(history.History{Searches: []history.Search{event}})

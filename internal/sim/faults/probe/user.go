@@ -79,7 +79,9 @@ func (u *User) PublishModel(ctx context.Context, entry string, collectors []stri
 		attemptCount++
 		info, err := u.GetClient(collectors[attemptCount%len(collectors)]).PublishModel(ctx, data, api.AllTime)
 		if err == nil {
-			u.config.Recorder.Record(history.History{Publications: []history.Publication{{Interval: history.Since(start), Version: info.Version}}})
+			u.config.Recorder.Record(history.History{
+				Publications: []history.Publication{{Interval: history.Since(start), Version: info.Version}},
+			})
 		}
 		return err
 	})
@@ -91,7 +93,8 @@ func (u *User) SendQuery(ctx context.Context, event history.Query) {
 	defer cancel()
 	start := history.Now()
 	answer, _, err := u.GetClient(event.Collector).ExplainJSON(ctx, event.Query, "")
-	if event.Interval = history.Since(start); err != nil {
+	event.Interval = history.Since(start)
+	if err != nil {
 		event.Error, event.StatusCode = err.Error(), api.GetStatusCode(err)
 	} else {
 		event.AnswerHash = xxhash.Sum64(answer)
@@ -130,13 +133,15 @@ func (u *User) SendQueries(ctx context.Context, random *rand.Rand, collectors []
 }
 
 // SendQueriesUntil is like SendQueries, with queries about all of Span until isDone is set.
-func (u *User) SendQueriesUntil(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration, isDone *atomic.Bool) {
+func (u *User) SendQueriesUntil(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration,
+	isDone *atomic.Bool) {
 	u.sendQueryStream(ctx, random, collectors, interval, func() (timeline.Range, bool) { return u.Span, isDone.Load() })
 }
 
 // sendQueryStream sends a query at each interval, whether or not earlier ones have been answered, and
 // sometimes a search around it.
-func (u *User) sendQueryStream(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration, getStarts func() (starts timeline.Range, isDone bool)) {
+func (u *User) sendQueryStream(ctx context.Context, random *rand.Rand, collectors []string, interval time.Duration,
+	getStarts func() (starts timeline.Range, isDone bool)) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	for queryCount := 1; wait.Sleep(ctx, interval); queryCount++ {
@@ -166,7 +171,9 @@ func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collecto
 	var events []history.Query
 	stride := (u.Span.End - u.Span.Start) / queryCount
 	for index := range queryCount {
-		query := u.drawQuery(random, timeline.Range{Start: u.Span.Start + index*stride, End: u.Span.Start + (index+1)*stride})
+		query := u.drawQuery(random, timeline.Range{
+			Start: u.Span.Start + index*stride, End: u.Span.Start + (index+1)*stride,
+		})
 		for _, collector := range collectors {
 			events = append(events, history.Query{Collector: collector, Query: query, Final: true})
 		}
@@ -174,7 +181,9 @@ func (u *User) SendFinalQueries(ctx context.Context, random *rand.Rand, collecto
 	share := trace.Time(finalWindowLength) / trace.Time(len(collectors))
 	for index, collector := range collectors {
 		start := trace.Time(u.GetInnerWindow(finalWindowLength).Start) + trace.Time(index)*share
-		events = append(events, history.Query{Collector: collector, Query: trace.Query{Start: start, End: start + share}, Final: true})
+		events = append(events, history.Query{
+			Collector: collector, Query: trace.Query{Start: start, End: start + share}, Final: true,
+		})
 	}
 	u.repeatAfterPresolving(ctx, collectors, func() {
 		u.sendConcurrently(ctx, events)

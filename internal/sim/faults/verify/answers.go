@@ -82,14 +82,15 @@ func (c *checker) checkAnswers(ctx context.Context, files *fixture.Fixture) erro
 
 // findOracle returns the oracle whose model has the given version in any release, or nil.
 func (a *answerChecker) findOracle(version string) *oracle {
-	if index := slices.IndexFunc(a.oracles, func(o *oracle) bool { return slices.Contains(o.versions, version) }); index >= 0 {
+	if index := slices.IndexFunc(a.oracles,
+		func(o *oracle) bool { return slices.Contains(o.versions, version) }); index >= 0 {
 		return a.oracles[index]
 	}
 	return nil
 }
 
-// agentStateDetail matches the text that says whether an agent is late or silent. It depends on the time of the query, and
-// the oracle has no agents.
+// agentStateDetail matches the text that says whether an agent is late or silent. It depends on the time of the query,
+// and the oracle has no agents.
 var agentStateDetail = regexp.MustCompile(`("reason":"not_flushed"),"detail":"[^"]*"`)
 
 // checkDistinctAnswers goes backwards, so that the oracle's caches fill in another order than the cluster's.
@@ -106,7 +107,8 @@ func (a *answerChecker) checkDistinctAnswers(ctx context.Context) error {
 		}
 		encoded, err := decompressor.DecodeAll(first.Answer, nil)
 		if err == nil {
-			err = a.checkAnswer(ctx, agentStateDetail.ReplaceAll(bytes.TrimSpace(encoded), []byte("$1")), byHash[first.AnswerHash])
+			err = a.checkAnswer(ctx, agentStateDetail.ReplaceAll(bytes.TrimSpace(encoded), []byte("$1")),
+				byHash[first.AnswerHash])
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", describeQuery(first), err)
@@ -151,7 +153,8 @@ func (a *answerChecker) checkAnswer(ctx context.Context, encoded []byte, events 
 
 func (c *checker) checkRefusals(events []history.Query, reason string) {
 	for _, event := range events {
-		if event.Final || c.mustAnswer(event.Collector, event.Interval) && getDuration(event.Query.Range()) <= maxOrdinaryWindow {
+		if event.Final || c.mustAnswer(event.Collector, event.Interval) &&
+			getDuration(event.Query.Range()) <= maxOrdinaryWindow {
 			c.report.AddViolation(Availability, "%s was refused: %s", describeQuery(event), reason)
 		}
 	}
@@ -160,9 +163,10 @@ func (c *checker) checkRefusals(events []history.Query, reason string) {
 // checkModelVersion checks that version was the latest published one at some time during the query.
 func (c *checker) checkModelVersion(event history.Query, version string) {
 	if !slices.ContainsFunc(c.Publications, func(used history.Publication) bool {
-		return used.Version == version && used.Interval.Start < event.Interval.End && !slices.ContainsFunc(c.Publications, func(later history.Publication) bool {
-			return used.Interval.End < later.Interval.Start && later.Interval.End < event.Interval.Start
-		})
+		return used.Version == version && used.Interval.Start < event.Interval.End &&
+			!slices.ContainsFunc(c.Publications, func(later history.Publication) bool {
+				return used.Interval.End < later.Interval.Start && later.Interval.End < event.Interval.Start
+			})
 	}) {
 		c.report.AddViolation(StaleModel, "%s used model %s", describeQuery(event), version)
 	}
@@ -192,14 +196,16 @@ func describeDifference(actual, expected []byte) string {
 		offset++
 	}
 	cutExcerpt := func(text []byte) []byte { return text[max(0, offset-60):min(len(text), offset+160)] }
-	return fmt.Sprintf("at byte %d the answer has `%s`, and the oracle `%s`", offset, cutExcerpt(actual), cutExcerpt(expected))
+	return fmt.Sprintf("at byte %d the answer has `%s`, and the oracle `%s`", offset, cutExcerpt(actual),
+		cutExcerpt(expected))
 }
 
 func (a *answerChecker) collectTraceViolations() {
 	for _, version := range slices.Sorted(maps.Keys(a.scorers)) {
 		violations := a.scorers[version].Report.Violations
 		for _, kind := range slices.Sorted(maps.Keys(violations)) {
-			a.report.AddViolation(TraceInvariant, "%s, %d times: %s", kind, violations[kind].Count, violations[kind].Examples[0])
+			a.report.AddViolation(TraceInvariant, "%s, %d times: %s", kind, violations[kind].Count,
+				violations[kind].Examples[0])
 		}
 	}
 }

@@ -75,10 +75,12 @@ func (l *ledger) addUpload(upload history.Upload) error {
 	for index, id := range upload.Segments {
 		e := l.byID[id]
 		if e == nil || index >= len(upload.Outcomes) {
-			return fmt.Errorf("the upload during %s lacks the content or the outcome of segment %s", formatRange(upload.Interval), id)
+			return fmt.Errorf("the upload during %s lacks the content or the outcome of segment %s",
+				formatRange(upload.Interval), id)
 		}
 		outcome := upload.Outcomes[index]
-		e.outcomes, e.isFinished = append(e.outcomes, outcome), e.isFinished || outcome != api.Pending && !upload.Dropped
+		e.outcomes, e.isFinished = append(e.outcomes, outcome), e.isFinished ||
+			outcome != api.Pending && !upload.Dropped
 		if outcome == api.Stored {
 			e.storedAt = min(e.storedAt, upload.Interval.End)
 		}

@@ -26,7 +26,9 @@ func getArrival(packet history.Packet) timeline.Range {
 }
 
 func containsArrival(ranges []timeline.Range, packet history.Packet) bool {
-	return slices.ContainsFunc(ranges, func(span timeline.Range) bool { return span.Intersect(getArrival(packet)) == getArrival(packet) })
+	return slices.ContainsFunc(ranges, func(span timeline.Range) bool {
+		return span.Intersect(getArrival(packet)) == getArrival(packet)
+	})
 }
 
 // checkCapture compares the segments of host with the frames that were written to its interface.
@@ -44,12 +46,16 @@ func (c *checker) checkCapture(host string) {
 	explained := c.listRanges(host, func(e *entry) bool { return !e.Uncovered })
 	for _, fault := range c.Faults {
 		if fault.StopsCapture && slices.Contains(fault.Hosts, host) {
-			explained = append(explained, timeline.Range{Start: fault.Interval.Start - maxUnsealedAge, End: fault.Interval.End})
+			explained = append(explained, timeline.Range{
+				Start: fault.Interval.Start - maxUnsealedAge, End: fault.Interval.End,
+			})
 		}
 	}
 	explained = timeline.MergeRanges(explained)
-	if index := slices.IndexFunc(replayed, func(packet history.Packet) bool { return !containsArrival(explained, packet) }); index >= 0 {
-		c.report.AddViolation(Resend, "no segment of host %s covers %s, although its agent was capturing", host, formatTime(replayed[index].Time))
+	if index := slices.IndexFunc(replayed,
+		func(packet history.Packet) bool { return !containsArrival(explained, packet) }); index >= 0 {
+		c.report.AddViolation(Resend, "no segment of host %s covers %s, although its agent was capturing", host,
+			formatTime(replayed[index].Time))
 	}
 }
 
@@ -73,7 +79,8 @@ func (c *checker) checkEpochPackets(host string, epoch uint64, replayed []histor
 		return !slices.Contains(unmatched[packet.Checksum], packet) || !containsArrival(covered, packet)
 	})
 	if len(lost) > dropCount {
-		c.report.AddViolation(SilentLoss, "epoch %016x of host %s lacks %d packets of its covered ranges, the first at %s, and reports %d drops",
+		c.report.AddViolation(SilentLoss,
+			"epoch %016x of host %s lacks %d packets of its covered ranges, the first at %s, and reports %d drops",
 			epoch, host, len(lost), formatTime(lost[0].Time), dropCount)
 	}
 }
@@ -82,9 +89,12 @@ func (c *checker) checkEpochPackets(host string, epoch uint64, replayed []histor
 func (c *checker) matchPackets(e *entry, unmatched map[uint32][]history.Packet) {
 	for _, frame := range e.packets {
 		checksum := history.HashPacket(frame.Data)
-		index := slices.IndexFunc(unmatched[checksum], func(packet history.Packet) bool { return getArrival(packet).Contains(frame.Time) })
+		index := slices.IndexFunc(unmatched[checksum], func(packet history.Packet) bool {
+			return getArrival(packet).Contains(frame.Time)
+		})
 		if index < 0 {
-			c.report.AddViolation(Duplicate, "%v has a packet at %s that is a duplicate or was never sent", e, formatTime(frame.Time))
+			c.report.AddViolation(Duplicate, "%v has a packet at %s that is a duplicate or was never sent", e,
+				formatTime(frame.Time))
 		} else {
 			unmatched[checksum] = slices.Delete(unmatched[checksum], index, index+1)
 		}

@@ -37,8 +37,8 @@ func groupMissing(list []trace.Missing, excluded ...timeline.Reason) hostRanges 
 	return ranges
 }
 
-// listWatermarkTails returns, for each host of which list names unflushed time, all time from the start of the last such range.
-// A query reads nothing there if that range lies above the watermark that it fixed at its start.
+// listWatermarkTails returns, for each host of which list names unflushed time, all time from the start of the last
+// such range. A query reads nothing there if that range lies above the watermark that it fixed at its start.
 func listWatermarkTails(list []trace.Missing) hostRanges {
 	tails := hostRanges{}
 	for _, missing := range list { // in time order
@@ -50,8 +50,10 @@ func listWatermarkTails(list []trace.Missing) hostRanges {
 }
 
 // checkPartial checks that the partial answer encoded, which names the ranges in missing, names enough.
-func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing, encoded []byte) error {
-	named, unsent := groupMissing(missing, timeline.ClockSkew, timeline.NotUnderstood), hostRanges{} // those ranges are not absent
+func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing,
+	encoded []byte) error {
+	// Those ranges are not absent.
+	named, unsent := groupMissing(missing, timeline.ClockSkew, timeline.NotUnderstood), hostRanges{}
 	for host := range c.byHost {
 		sent := c.listRanges(host, func(e *entry) bool { return e.seenAt <= event.Interval.End })
 		unsent[host] = subtractFrom(timeline.Range{End: never}, sent)
@@ -70,14 +72,18 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 		return nil
 	}
 	omitted := findNeeded(expected, subtractByHost(unsent, named))
-	return c.checkDependenciesNamed(ctx, o, event, omitted, [][]hostRanges{{unsent, named}, {unsent, named, listWatermarkTails(missing)}})
+	return c.checkDependenciesNamed(ctx, o, event, omitted,
+		[][]hostRanges{{unsent, named}, {unsent, named, listWatermarkTails(missing)}})
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
 func (c *checker) checkNamedRanges(event history.Query, list []trace.Missing) {
 	for _, missing := range list {
-		flushed := c.listRanges(missing.Host, func(e *entry) bool { return !e.Uncovered && e.storedAt < event.Interval.Start })
-		if wrong := intersectRanges(getMissingRange(missing), flushed); len(wrong) > 0 && !c.mayNameAcknowledged(event, missing) {
+		flushed := c.listRanges(missing.Host, func(e *entry) bool {
+			return !e.Uncovered && e.storedAt < event.Interval.Start
+		})
+		wrong := intersectRanges(getMissingRange(missing), flushed)
+		if len(wrong) > 0 && !c.mayNameAcknowledged(event, missing) {
 			c.report.AddViolation(WrongMissing, "%s names %s of host %s as %s, but it was acknowledged before",
 				describeQuery(event), formatRange(wrong[0]), missing.Host, missing.Reason)
 		}
@@ -90,7 +96,9 @@ func (c *checker) mayNameAcknowledged(event history.Query, missing trace.Missing
 	case timeline.NotCaptured, timeline.Expired:
 		return false
 	case timeline.ClockSkew, timeline.NotUnderstood: // above the skew limit, a host can seem to lack its peers' traffic
-		nearby := timeline.Range{Start: int64(missing.Start) - maxInjectedSkew, End: int64(missing.End) + maxInjectedSkew}
+		nearby := timeline.Range{
+			Start: int64(missing.Start) - maxInjectedSkew, End: int64(missing.End) + maxInjectedSkew,
+		}
 		return slices.ContainsFunc(c.listFaults(nearby), func(fault history.Fault) bool { return fault.ExceedsSkew })
 	default:
 		return !event.Final && !c.mustReachData(event.Collector, event.Interval)
@@ -102,7 +110,8 @@ func (c *checker) checkWindowNamed(event history.Query, unnamed hostRanges) {
 	for _, host := range slices.Sorted(maps.Keys(unnamed)) {
 		omitted := intersectRanges(event.Query.Range(), unnamed[host])
 		if len(omitted) > 0 && (event.Query.Host == "" || event.Query.Host == host) {
-			c.report.AddViolation(WrongMissing, "%s does not name %s of host %s, which was not sent yet", describeQuery(event), formatRange(omitted[0]), host)
+			c.report.AddViolation(WrongMissing, "%s does not name %s of host %s, which was not sent yet",
+				describeQuery(event), formatRange(omitted[0]), host)
 		}
 	}
 }
@@ -118,10 +127,11 @@ func (c *checker) areEpochsRegistered(deadline int64) bool {
 	return !slices.Contains(slices.Collect(maps.Values(isRegistered)), false)
 }
 
-// checkDependenciesNamed checks that the answer names each unsent range that it needs. The oracle needs omitted if it has
-// all that was sent. The query may have seen less, so a range counts only if the oracle also needs it in each of views,
-// which are the masks that the query may have had.
-func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, omitted hostRanges, views [][]hostRanges) error {
+// checkDependenciesNamed checks that the answer names each unsent range that it needs. The oracle needs omitted if it
+// has all that was sent. The query may have seen less, so a range counts only if the oracle also needs it in each of
+// views, which are the masks that the query may have had.
+func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, omitted hostRanges,
+	views [][]hostRanges) error {
 	c.report.Counts["answers partial and recomputed"]++
 	for _, masks := range views {
 		if len(omitted) == 0 {

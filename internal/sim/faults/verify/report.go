@@ -64,12 +64,15 @@ type Report struct {
 
 // NewReport returns an empty report.
 func NewReport() *Report {
-	return &Report{Violations: map[Rule]int{}, Faults: map[string]int{}, Counts: map[string]int{}, Samples: map[string][]float64{}}
+	return &Report{
+		Violations: map[Rule]int{}, Faults: map[string]int{}, Counts: map[string]int{}, Samples: map[string][]float64{},
+	}
 }
 
 // AddViolation counts a violation of rule.
 func (r *Report) AddViolation(rule Rule, format string, args ...any) {
-	if r.Violations[rule]++; r.Violations[rule] <= maxExampleCount {
+	r.Violations[rule]++
+	if r.Violations[rule] <= maxExampleCount {
 		r.Examples = append(r.Examples, string(rule)+": "+fmt.Sprintf(format, args...))
 	}
 }

@@ -73,7 +73,8 @@ func (c *checker) checkSearchResults(ctx context.Context, o *oracle) error {
 	return nil
 }
 
-func (c *checker) compareSearch(ctx context.Context, service *search.Service, event history.Search, result searchResult) error {
+func (c *checker) compareSearch(ctx context.Context, service *search.Service, event history.Search,
+	result searchResult) error {
 	parameters, queryErr := url.ParseQuery(event.Parameters)
 	request, requestErr := search.ParseRequest(parameters)
 	expected, err := service.Search(ctx, request, nil)
@@ -85,9 +86,11 @@ func (c *checker) compareSearch(ctx context.Context, service *search.Service, ev
 	actualFindings, _ := json.Marshal(result.Findings) // escapes as the next line does
 	expectedFindings, err := json.Marshal(expected.Findings)
 	if result.Status != expected.Status {
-		c.report.AddViolation(WrongSearch, "%s is %s, and the oracle's is %s", describeSearch(event), result.Status, expected.Status)
+		c.report.AddViolation(WrongSearch, "%s is %s, and the oracle's is %s", describeSearch(event), result.Status,
+			expected.Status)
 	} else if !bytes.Equal(actualFindings, expectedFindings) {
-		c.report.AddViolation(WrongSearch, "%s: %s", describeSearch(event), describeDifference(actualFindings, expectedFindings))
+		c.report.AddViolation(WrongSearch, "%s: %s", describeSearch(event),
+			describeDifference(actualFindings, expectedFindings))
 	}
 	return err
 }

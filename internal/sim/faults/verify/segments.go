@@ -20,7 +20,8 @@ func (c *checker) checkDurability(host string) {
 	audits := c.listAudits(host)
 	acknowledged := slices.DeleteFunc(slices.Clone(c.byHost[host]), func(e *entry) bool { return e.storedAt == never })
 	if len(audits) == 0 || len(acknowledged) == 0 {
-		c.report.AddViolation(Incomplete, "host %s has %d audits and %d acknowledged segments", host, len(audits), len(acknowledged))
+		c.report.AddViolation(Incomplete, "host %s has %d audits and %d acknowledged segments", host, len(audits),
+			len(acknowledged))
 		return
 	}
 	for _, audit := range audits {
@@ -33,11 +34,15 @@ func (c *checker) checkDurability(host string) {
 	c.report.Counts["segments acknowledged"] += len(acknowledged)
 	for _, e := range acknowledged {
 		// Where one agent took over from another, a part of the segment may belong to the other.
-		shared := c.listRanges(host, func(other *entry) bool { return other.Epoch != e.Epoch && other.Range.Overlaps(e.Range) })
+		shared := c.listRanges(host, func(other *entry) bool {
+			return other.Epoch != e.Epoch && other.Range.Overlaps(e.Range)
+		})
 		switch {
 		case e.holderCount == 0:
-			c.report.AddViolation(LostSegment, "%v was acknowledged at %s and is on no collector", e, formatTime(e.storedAt))
-		case !e.Uncovered && (len(served[e.id]) == 0 || len(subtractFrom(e.Range, append(shared, served[e.id]...))) > 0):
+			c.report.AddViolation(LostSegment, "%v was acknowledged at %s and is on no collector", e,
+				formatTime(e.storedAt))
+		case !e.Uncovered && (len(served[e.id]) == 0 ||
+			len(subtractFrom(e.Range, append(shared, served[e.id]...))) > 0):
 			c.report.AddViolation(LostSegment, "%v was acknowledged at %s and is not served", e, formatTime(e.storedAt))
 		case e.holderCount < min(history.CopyCount, len(audits)):
 			c.report.AddViolation(CopiesRestored, "%v has %d copies", e, e.holderCount)
@@ -47,16 +52,19 @@ func (c *checker) checkDurability(host string) {
 
 func (c *checker) checkAudit(audit, reference history.Audit) {
 	if !slices.Equal(audit.Pieces, reference.Pieces) {
-		c.report.AddViolation(WrongAnswer, "%s and %s serve different segments for host %s", audit.Collector, reference.Collector, audit.Host)
+		c.report.AddViolation(WrongAnswer, "%s and %s serve different segments for host %s", audit.Collector,
+			reference.Collector, audit.Host)
 	}
 	for _, id := range audit.Copies {
 		if c.byID[id] == nil {
-			c.report.AddViolation(BadInput, "%s stores segment %s of host %s, which its agents never sent", audit.Collector, id, audit.Host)
+			c.report.AddViolation(BadInput, "%s stores segment %s of host %s, which its agents never sent",
+				audit.Collector, id, audit.Host)
 		}
 	}
 	for index, piece := range audit.Pieces {
 		if index > 0 && piece.Start < audit.Pieces[index-1].End {
-			c.report.AddViolation(Duplicate, "%s serves a part of %s of host %s twice", audit.Collector, formatRange(piece.Range), audit.Host)
+			c.report.AddViolation(Duplicate, "%s serves a part of %s of host %s twice", audit.Collector,
+				formatRange(piece.Range), audit.Host)
 		}
 	}
 }
@@ -69,13 +77,15 @@ func (c *checker) checkResends(host string) {
 		if len(e.outcomes) > 1 {
 			c.report.Counts["segments acknowledged again"]++
 		}
-		isRival := func(other *entry) bool { return other.Epoch != e.Epoch && other.Range.End >= e.Range.End }
+		isCompetitor := func(other *entry) bool { return other.Epoch != e.Epoch && other.Range.End >= e.Range.End }
 		switch {
 		case !e.isFinished:
-			c.report.AddViolation(Resend, "%v existed at %s, and its agent never got an acknowledgement", e, formatTime(e.seenAt))
-		case slices.Contains(e.outcomes, api.NotOwned) && !slices.ContainsFunc(entries, isRival):
+			c.report.AddViolation(Resend, "%v existed at %s, and its agent never got an acknowledgement", e,
+				formatTime(e.seenAt))
+		case slices.Contains(e.outcomes, api.NotOwned) && !slices.ContainsFunc(entries, isCompetitor):
 			c.report.AddViolation(Resend, "%v was rejected, although no other epoch reached its time", e)
-		case slices.Contains(e.outcomes, api.Conflict), index > 0 && entries[index-1].Epoch == e.Epoch && entries[index-1].Range.Overlaps(e.Range):
+		case slices.Contains(e.outcomes, api.Conflict), index > 0 && entries[index-1].Epoch == e.Epoch &&
+			entries[index-1].Range.Overlaps(e.Range):
 			c.report.AddViolation(Duplicate, "%v overlaps another segment of its epoch", e)
 		}
 	}
@@ -91,8 +101,10 @@ func (c *checker) checkRecovery() {
 			c.report.addSample(repairDuration, time.Duration(fault.RepairedAt-fault.Interval.Start).Seconds())
 		}
 		if stop, slowest := c.findLongestWait(fault.Interval); slowest != nil {
-			if c.report.addSample(acknowledgementStop, stop.Seconds()); stop > MaxAcknowledgementStop {
-				c.report.AddViolation(RecoveryTime, "%v waited %v after the %s of %s at %s", slowest, stop, fault.Kind, fault.Collectors[0], formatTime(fault.Interval.Start))
+			c.report.addSample(acknowledgementStop, stop.Seconds())
+			if stop > MaxAcknowledgementStop {
+				c.report.AddViolation(RecoveryTime, "%v waited %v after the %s of %s at %s", slowest, stop, fault.Kind,
+					fault.Collectors[0], formatTime(fault.Interval.Start))
 			}
 		}
 	}
@@ -126,7 +138,9 @@ func (c *checker) checkBalance() {
 		size := 0
 		for _, id := range audit.Copies {
 			if e := c.byID[id]; e != nil {
-				size, span = size+e.size, timeline.Range{Start: min(span.Start, e.Range.Start), End: max(span.End, e.Range.End)}
+				size, span = size+e.size, timeline.Range{
+					Start: min(span.Start, e.Range.Start), End: max(span.End, e.Range.End),
+				}
 			}
 		}
 		collectorSizes[audit.Collector] += size
@@ -137,7 +151,8 @@ func (c *checker) checkBalance() {
 	}
 	c.report.addSample(hostSkew, computePeakRatio(hostSizes))
 	ratio := computePeakRatio(collectorSizes)
-	if c.report.addSample(imbalance, ratio); ratio > MaxImbalance {
+	c.report.addSample(imbalance, ratio)
+	if ratio > MaxImbalance {
 		c.report.AddViolation(Balance, "the busiest collector stores %.2f times the mean: %v", ratio, collectorSizes)
 	}
 }

@@ -29,7 +29,9 @@ func (c *checker) buildSource(files capture.Source) *agentSource {
 	for host := range c.byHost {
 		if len(c.listReplayed(host)) > 0 {
 			source.pieces[host] = c.listPieces(host)
-			source.uncaptured[host] = c.listRanges(host, func(e *entry) bool { return e.Uncovered && e.storedAt != never })
+			source.uncaptured[host] = c.listRanges(host, func(e *entry) bool {
+				return e.Uncovered && e.storedAt != never
+			})
 			if stored := c.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
 				source.uncaptured[host] = append(source.uncaptured[host], timeline.Range{End: stored[0].Start})
 			}
@@ -66,7 +68,8 @@ func (c *checker) listPieces(host string) (pieces []piece) {
 
 // ReadWindow implements capture.Source. Time that no segment of a live host describes is not flushed:
 // it follows the last one, or was in a lost spool.
-func (s *agentSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (window capture.Window, err error) {
+func (s *agentSource) ReadWindow(ctx context.Context, host string,
+	span timeline.Range) (window capture.Window, err error) {
 	pieces, isLive := s.pieces[host]
 	if !isLive {
 		return s.files.ReadWindow(ctx, host, span)
@@ -78,17 +81,23 @@ func (s *agentSource) ReadWindow(ctx context.Context, host string, span timeline
 			covered = append(covered, part)
 			frames = appendFrames(frames, next.segment, part)
 			if next.segment.DropCount > 0 {
-				window.Drops = append(window.Drops, capture.Drop{Range: next.segment.Range, Count: next.segment.DropCount})
+				window.Drops = append(window.Drops, capture.Drop{
+					Range: next.segment.Range, Count: next.segment.DropCount,
+				})
 			}
 		}
 	}
 	window.Frames = frames
 	unflushed := subtractFrom(span, slices.Concat(covered, s.uncaptured[host]))
 	for _, absent := range unflushed {
-		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.NotFlushed})
+		window.Missing = append(window.Missing, timeline.Missing{
+			Host: host, Range: absent, Reason: timeline.NotFlushed,
+		})
 	}
 	for _, absent := range subtractFrom(span, slices.Concat(covered, unflushed)) {
-		window.Missing = append(window.Missing, timeline.Missing{Host: host, Range: absent, Reason: timeline.NotCaptured})
+		window.Missing = append(window.Missing, timeline.Missing{
+			Host: host, Range: absent, Reason: timeline.NotCaptured,
+		})
 	}
 	window.Missing = timeline.NormalizeMissing(window.Missing)
 	return window, nil
@@ -121,8 +130,12 @@ func (s maskedSource) ReadWindow(ctx context.Context, host string, span timeline
 		if err != nil {
 			return capture.Window{}, err
 		}
-		window.Frames = slices.DeleteFunc(slices.Clone(packet.Frames(frames)), func(frame capture.Packet) bool { return mask.Contains(frame.Time) })
-		window.Missing = timeline.NormalizeMissing(append(slices.Clone(window.Missing), timeline.Missing{Host: host, Range: mask, Reason: timeline.NotFlushed}))
+		window.Frames = slices.DeleteFunc(slices.Clone(packet.Frames(frames)), func(frame capture.Packet) bool {
+			return mask.Contains(frame.Time)
+		})
+		window.Missing = timeline.NormalizeMissing(append(slices.Clone(window.Missing), timeline.Missing{
+			Host: host, Range: mask, Reason: timeline.NotFlushed,
+		}))
 	}
 	return window, err
 }

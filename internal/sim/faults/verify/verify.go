@@ -67,7 +67,8 @@ func (c *checker) checkSegments(hosts []string) {
 func (c *checker) checkRequests() {
 	for _, query := range c.Queries {
 		duration := getDuration(query.Interval)
-		if c.report.addSample(queryDuration, duration.Seconds()); duration > MaxQueryDuration {
+		c.report.addSample(queryDuration, duration.Seconds())
+		if duration > MaxQueryDuration {
 			c.report.AddViolation(QueryTime, "%s took %v", describeQuery(query), duration)
 		}
 		if query.Error == "" {
@@ -75,7 +76,8 @@ func (c *checker) checkRequests() {
 		}
 		c.report.Counts["queries without a response"]++
 		if query.StatusCode != 0 || query.Final || !slices.Contains(c.listImpaired(query.Interval), query.Collector) {
-			c.report.AddViolation(Availability, "%s failed with status %d: %s", describeQuery(query), query.StatusCode, query.Error)
+			c.report.AddViolation(Availability, "%s failed with status %d: %s", describeQuery(query), query.StatusCode,
+				query.Error)
 		}
 	}
 	for _, event := range c.Searches {
@@ -86,7 +88,8 @@ func (c *checker) checkRequests() {
 	}
 	c.report.Counts["holds acknowledged"] += len(c.Holds)
 	for _, list := range c.HoldLists {
-		if index := slices.IndexFunc(c.Holds, func(id string) bool { return !slices.Contains(list.IDs, id) }); index >= 0 {
+		if index := slices.IndexFunc(c.Holds,
+			func(id string) bool { return !slices.Contains(list.IDs, id) }); index >= 0 {
 			c.report.AddViolation(LostHold, "%s does not list the acknowledged hold %s", list.Collector, c.Holds[index])
 		}
 	}
@@ -95,7 +98,8 @@ func (c *checker) checkRequests() {
 			c.report.addSample(collectorMemory, float64(exit.PeakMemory>>20))
 		}
 		if exit.Error != "" || exit.PeakMemory > MaxCollectorMemory {
-			c.report.AddViolation(Process, "%s, with a peak of %d MiB: %s", exit.Process, exit.PeakMemory>>20, exit.Error)
+			c.report.AddViolation(Process, "%s, with a peak of %d MiB: %s", exit.Process, exit.PeakMemory>>20,
+				exit.Error)
 		}
 	}
 }
@@ -107,7 +111,8 @@ func (c *checker) checkBadRequest(request history.BadRequest) {
 		c.report.AddViolation(BadInput, "%s: %s responded %q", request.Name, request.Collector, request.Response)
 	}
 	if isHealthy {
-		if c.report.addSample(refusalDuration, duration.Seconds()); duration > MaxRefusalDuration {
+		c.report.addSample(refusalDuration, duration.Seconds())
+		if duration > MaxRefusalDuration {
 			c.report.AddViolation(RefusalTime, "%s: %s took %v", request.Name, request.Collector, duration)
 		}
 	}
@@ -115,7 +120,9 @@ func (c *checker) checkBadRequest(request history.BadRequest) {
 
 // listFaults returns the faults that overlap interval, without the mere requests of users.
 func (c *checker) listFaults(interval timeline.Range) []history.Fault {
-	return slices.DeleteFunc(slices.Clone(c.Faults), func(fault history.Fault) bool { return fault.IsUserRequest() || !fault.Interval.Overlaps(interval) })
+	return slices.DeleteFunc(slices.Clone(c.Faults), func(fault history.Fault) bool {
+		return fault.IsUserRequest() || !fault.Interval.Overlaps(interval)
+	})
 }
 
 // listImpaired returns the collectors that a fault impaired at some time in interval.
@@ -136,7 +143,10 @@ func (c *checker) mustReachData(collector string, interval timeline.Range) bool 
 
 // mustAnswer reports whether collector had no reason to refuse a query in interval.
 func (c *checker) mustAnswer(collector string, interval timeline.Range) bool {
-	return c.mustReachData(collector, interval) && !slices.ContainsFunc(c.listFaults(interval), func(fault history.Fault) bool { return fault.Overload })
+	return c.mustReachData(collector, interval) &&
+		!slices.ContainsFunc(c.listFaults(interval), func(fault history.Fault) bool {
+			return fault.Overload
+		})
 }
 
 func getDuration(interval timeline.Range) time.Duration {

@@ -32,20 +32,28 @@ func addSegment(t *testing.T, events *history.History, index int64) {
 	t.Helper()
 	span := makeRange(index, index+1)
 	frame := capture.Packet{Time: span.Start + 5, Data: []byte{byte(index)}, Length: 1, LinkType: packet.LinkEthernet}
-	data, err := segment.Encode(segment.Header{Host: testHost, Epoch: 1, Sequence: uint64(index), Range: span}, []capture.Packet{frame})
+	data, err := segment.Encode(segment.Header{Host: testHost, Epoch: 1, Sequence: uint64(index), Range: span},
+		[]capture.Packet{frame})
 	if err != nil {
 		t.Fatal(err)
 	}
 	header, _ := segment.ParseHeader(data)
 	id := history.GetSegmentID(header)
 	events.Add(history.History{
-		Replays:  []history.Replay{{Host: testHost, Packets: []history.Packet{{Checksum: history.HashPacket(frame.Data), Time: span.Start, Duration: 10}}}},
+		Replays: []history.Replay{{
+			Host: testHost, Packets: []history.Packet{{
+				Checksum: history.HashPacket(frame.Data), Time: span.Start, Duration: 10,
+			}},
+		}},
 		Segments: []history.Segment{{Time: span.End, Data: data}},
-		Uploads:  []history.Upload{{Interval: makeRange(index, index+1), Segments: []history.SegmentID{id}, Outcomes: []api.Outcome{api.Stored}}},
+		Uploads: []history.Upload{{
+			Interval: makeRange(index, index+1), Segments: []history.SegmentID{id}, Outcomes: []api.Outcome{api.Stored},
+		}},
 	})
 	for position := range events.Audits {
 		audit := &events.Audits[position]
-		audit.Copies, audit.Pieces = append(audit.Copies, id), append(audit.Pieces, history.Piece{Range: span, Segment: id})
+		audit.Copies, audit.Pieces = append(audit.Copies, id),
+			append(audit.Pieces, history.Piece{Range: span, Segment: id})
 	}
 }
 
@@ -68,7 +76,8 @@ func expectViolation(t *testing.T, events *history.History, expected Rule, runCh
 		t.Fatal(err)
 	}
 	runChecks(c)
-	if rules := slices.Collect(maps.Keys(c.report.Violations)); !slices.Equal(rules, slices.DeleteFunc([]Rule{expected}, func(rule Rule) bool { return rule == "" })) {
+	rules := slices.Collect(maps.Keys(c.report.Violations))
+	if !slices.Equal(rules, slices.DeleteFunc([]Rule{expected}, func(rule Rule) bool { return rule == "" })) {
 		t.Errorf("violations are %q, expected %q", c.report.Examples, expected)
 	}
 }
@@ -97,32 +106,49 @@ func TestSegmentAndRequestRules(t *testing.T) {
 		"no copy":           {LostSegment, changeAudits(func(a *history.Audit) { a.Copies = a.Copies[1:] })},
 		"stored not served": {LostSegment, changeAudits(func(a *history.Audit) { a.Pieces = a.Pieces[1:] })},
 		"served in part":    {LostSegment, changeAudits(func(a *history.Audit) { a.Pieces[0].End-- })},
-		"served twice":      {Duplicate, changeAudits(func(a *history.Audit) { a.Pieces = append(a.Pieces, a.Pieces[2]) })},
-		"foreign segment":   {BadInput, changeAudits(func(a *history.Audit) { a.Copies = append(a.Copies, "00") })},
-		"two copies":        {CopiesRestored, func(h *history.History) { h.Audits[0].Copies = nil }},
-		"readers disagree":  {WrongAnswer, func(h *history.History) { h.Audits[1].Pieces = nil }},
-		"no audit":          {Incomplete, func(h *history.History) { h.Audits = nil }},
-		"never resent":      {Resend, func(h *history.History) { h.Uploads[1].Dropped = true }},
-		"spool destroyed":   {"", func(h *history.History) { h.Uploads[1].Dropped, h.Discarded = true, h.Uploads[1].Segments }},
-		"rejected":          {Resend, func(h *history.History) { h.Uploads[1].Outcomes[0] = api.NotOwned }},
-		"conflict":          {Duplicate, func(h *history.History) { h.Uploads[1].Outcomes[0] = api.Conflict }},
-		"packet omitted":    {SilentLoss, func(h *history.History) { h.Replays = append(h.Replays, h.Replays[1]) }},
-		"packet invented":   {Duplicate, func(h *history.History) { h.Replays = h.Replays[1:] }},
-		"capture ended":     {Resend, addEvents(history.History{Replays: latePacket})},
+		"served twice": {Duplicate, changeAudits(func(a *history.Audit) {
+			a.Pieces = append(a.Pieces, a.Pieces[2])
+		})},
+		"foreign segment":  {BadInput, changeAudits(func(a *history.Audit) { a.Copies = append(a.Copies, "00") })},
+		"two copies":       {CopiesRestored, func(h *history.History) { h.Audits[0].Copies = nil }},
+		"readers disagree": {WrongAnswer, func(h *history.History) { h.Audits[1].Pieces = nil }},
+		"no audit":         {Incomplete, func(h *history.History) { h.Audits = nil }},
+		"never resent":     {Resend, func(h *history.History) { h.Uploads[1].Dropped = true }},
+		"spool destroyed": {"", func(h *history.History) {
+			h.Uploads[1].Dropped, h.Discarded = true, h.Uploads[1].Segments
+		}},
+		"rejected":        {Resend, func(h *history.History) { h.Uploads[1].Outcomes[0] = api.NotOwned }},
+		"conflict":        {Duplicate, func(h *history.History) { h.Uploads[1].Outcomes[0] = api.Conflict }},
+		"packet omitted":  {SilentLoss, func(h *history.History) { h.Replays = append(h.Replays, h.Replays[1]) }},
+		"packet invented": {Duplicate, func(h *history.History) { h.Replays = h.Replays[1:] }},
+		"capture ended":   {Resend, addEvents(history.History{Replays: latePacket})},
 		"agent was down": {"", addEvents(history.History{
-			Replays: latePacket, Faults: []history.Fault{{Interval: makeRange(4, 6), Hosts: []string{testHost}, StopsCapture: true}},
+			Replays: latePacket, Faults: []history.Fault{{
+				Interval: makeRange(4, 6), Hosts: []string{testHost}, StopsCapture: true,
+			}},
 		})},
 		"slow recovery": {RecoveryTime, func(h *history.History) {
-			h.Faults, h.Uploads[2].Interval = []history.Fault{{Interval: makeRange(2, 9), Collectors: []string{"a"}, Crash: true}}, makeRange(3, 5)
+			h.Faults, h.Uploads[2].Interval = []history.Fault{{Interval: makeRange(2, 9), Collectors: []string{"a"},
+				Crash: true}}, makeRange(3, 5)
 		}},
-		"hold lost":             {LostHold, addEvents(history.History{Holds: []string{"1"}, HoldLists: []history.HoldList{{}}})},
-		"failed search":         {Availability, addEvents(history.History{Searches: []history.Search{{Error: "timeout"}}})},
-		"late answer":           {QueryTime, addEvents(history.History{Queries: []history.Query{{Interval: makeRange(0, 11)}}})},
-		"failed query":          {Availability, addEvents(history.History{Queries: failedQuery})},
-		"query of a dead node":  {"", addEvents(history.History{Queries: failedQuery, Faults: []history.Fault{crash}})},
-		"bad request accepted":  {BadInput, addEvents(history.History{BadRequests: []history.BadRequest{{Accepted: true}}})},
-		"bad request times out": {RefusalTime, addEvents(history.History{BadRequests: []history.BadRequest{{Refused: true, Interval: makeRange(0, 3)}}})},
-		"process exits":         {Process, addEvents(history.History{Exits: []history.Exit{{Error: "panic"}}})},
+		"hold lost": {LostHold, addEvents(history.History{
+			Holds: []string{"1"}, HoldLists: []history.HoldList{{}},
+		})},
+		"failed search": {Availability, addEvents(history.History{
+			Searches: []history.Search{{Error: "timeout"}},
+		})},
+		"late answer": {QueryTime, addEvents(history.History{
+			Queries: []history.Query{{Interval: makeRange(0, 11)}},
+		})},
+		"failed query":         {Availability, addEvents(history.History{Queries: failedQuery})},
+		"query of a dead node": {"", addEvents(history.History{Queries: failedQuery, Faults: []history.Fault{crash}})},
+		"bad request accepted": {BadInput, addEvents(history.History{
+			BadRequests: []history.BadRequest{{Accepted: true}},
+		})},
+		"bad request times out": {RefusalTime, addEvents(history.History{
+			BadRequests: []history.BadRequest{{Refused: true, Interval: makeRange(0, 3)}},
+		})},
+		"process exits": {Process, addEvents(history.History{Exits: []history.Exit{{Error: "panic"}}})},
 	} {
 		t.Run(name, func(t *testing.T) {
 			events := buildHistory(t)
@@ -152,7 +178,10 @@ func TestNamedRangesDependOnFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			events := buildHistory(t)
 			events.Faults = []history.Fault{{Interval: makeRange(0, 9), Collectors: test.impaired}}
-			missing := trace.Missing{Host: testHost, Start: trace.Time(test.missing.Start), End: trace.Time(test.missing.End), Reason: string(test.reason)}
+			missing := trace.Missing{
+				Host: testHost, Start: trace.Time(test.missing.Start), End: trace.Time(test.missing.End),
+				Reason: string(test.reason),
+			}
 			expectViolation(t, events, test.expected, func(c *checker) {
 				c.checkNamedRanges(history.Query{Collector: "a", Interval: makeRange(5, 6)}, []trace.Missing{missing})
 			})
@@ -161,7 +190,10 @@ func TestNamedRangesDependOnFaults(t *testing.T) {
 }
 
 func TestModelVersionFollowsPublications(t *testing.T) {
-	events := &history.History{Publications: []history.Publication{{Interval: makeRange(0, 1), Version: "old"}, {Interval: makeRange(5, 8), Version: "new"}}}
+	events := &history.History{
+		Publications: []history.Publication{{Interval: makeRange(0, 1), Version: "old"},
+			{Interval: makeRange(5, 8), Version: "new"}},
+	}
 	for _, test := range []struct {
 		startSecond int64
 		version     string
