@@ -61,7 +61,9 @@ func TestOneCopyIsNeverAcknowledged(t *testing.T) {
 		t.Error("one of three collectors claimed that its catalog is current")
 	}
 	window, err := f.Nodes[0].ReadWindow(t.Context(), "host", makeRange(2, 3))
-	if err != nil || !slices.Equal(window.Missing, []timeline.Missing{makeMissing(2, 3, timeline.Unavailable)}) {
+	expected := makeMissing(2, 3, timeline.Unavailable)
+	expected.Detail = "two or more collectors did not respond; see kilntrace status"
+	if err != nil || !slices.Equal(window.Missing, []timeline.Missing{expected}) {
 		t.Errorf("with two collectors down, missing = %v, %v", window.Missing, err)
 	}
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/cluster/api"
@@ -238,7 +239,8 @@ func TestDeletedActiveFileIsReplaced(t *testing.T) {
 	requireSuccess(t, os.Remove(filepath.Join(f.Directories[1], "segments/0000000000.data")))
 	f.uploadTiles(epoch, 16, 32)
 	f.waitForCopies(0, 32, 3)
-	if lostCount := f.Nodes[1].GetReplica().GetUsage().CorruptCount; lostCount != 16 {
-		t.Errorf("%d records count as lost, expected 16", lostCount)
+	time.Sleep(time.Second) // until the other holder's copies have arrived too
+	if usage := f.Nodes[1].GetReplica().GetUsage(); usage.CorruptCount != 16 || usage.SegmentCount != 32 {
+		t.Errorf("usage %+v, expected 16 lost records and 32 stored ones", usage)
 	}
 }

@@ -187,15 +187,23 @@ func addRepeated(missing, repeated []timeline.Missing) []timeline.Missing {
 	return timeline.NormalizeMissing(missing)
 }
 
+// The details of timeline.Unavailable.
+const (
+	silentDetail = "two or more collectors did not respond; see kilntrace status"
+	absentDetail = "no collector that responded holds it: its copies are lost, or its import was interrupted and must be repeated"
+)
+
 // ExplainAbsence splits an owned range that no responding collector holds by reason. An acknowledged
 // segment is on two collectors, so with at most one silent, a range above the watermark was not flushed.
 func ExplainAbsence(host string, absent timeline.Range, progress replica.Progress, silentCount int) []timeline.Missing {
 	boundary := min(max(progress.GetPendingStart(), absent.Start), absent.End)
+	detail := absentDetail
 	if silentCount >= placement.AcknowledgeCount {
-		boundary = absent.End
+		boundary, detail = absent.End, silentDetail
 	}
 	return slices.DeleteFunc([]timeline.Missing{
-		{Host: host, Range: timeline.Range{Start: absent.Start, End: boundary}, Reason: timeline.Unavailable},
+		{Host: host, Range: timeline.Range{Start: absent.Start, End: boundary}, Reason: timeline.Unavailable,
+			Detail: detail},
 		{Host: host, Range: timeline.Range{Start: boundary, End: absent.End}, Reason: timeline.NotFlushed},
 	}, timeline.Missing.IsEmpty)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net/http"
+	"sync"
 	"time"
 
 	"kilntrace/internal/base/input"
@@ -40,9 +41,12 @@ func (r *Replica) SendCopies(ctx context.Context, member api.Member, records []s
 func (r *Replica) ServeCopies(w http.ResponseWriter, request *http.Request) error {
 	return r.Budget.AdmitFrames(w, request, true, func(frames [][]byte) error {
 		segments, err := parseCopies(frames)
-		if err == nil {
-			_, err = r.StoreSegments(segments, false)
+		if err != nil {
+			return err
 		}
+		release := r.incoming.acquireKeys(segments)
+		defer release()
+		_, err = r.StoreSegments(segments, false)
 		return err
 	})
 }
@@ -58,4 +62,44 @@ func parseCopies(frames [][]byte) (segments []Segment, err error) {
 		}
 	}
 	return segments, nil
+}
+
+// keyLocks orders the requests that bring the same segment. Both remaining holders notice a lost copy at once, and
+// without it each one's would be appended. Its zero value is ready for concurrent use.
+type keyLocks struct {
+	mutex    sync.Mutex
+	released map[store.Key]chan struct{} // of the request that holds each key
+}
+
+// acquireKeys waits until no other request holds the key of any of segments, and then takes them all.
+func (l *keyLocks) acquireKeys(segments []Segment) (release func()) {
+	released := make(chan struct{})
+	for blocker := l.tryAcquire(segments, released); blocker != nil; blocker = l.tryAcquire(segments, released) {
+		<-blocker
+	}
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for i := range segments {
+			delete(l.released, segments[i].Key)
+		}
+		close(released)
+	}
+}
+
+func (l *keyLocks) tryAcquire(segments []Segment, released chan struct{}) (blocker chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for i := range segments {
+		if blocker = l.released[segments[i].Key]; blocker != nil {
+			return blocker
+		}
+	}
+	if l.released == nil {
+		l.released = map[store.Key]chan struct{}{}
+	}
+	for i := range segments {
+		l.released[segments[i].Key] = released
+	}
+	return nil
 }

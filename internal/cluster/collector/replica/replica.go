@@ -46,6 +46,7 @@ type Replica struct {
 	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no room
 	slowUntil          atomic.Pointer[time.Time]
 	reports            reportTable
+	incoming           keyLocks // of the copies from repair
 
 	appendDuration            prometheus.Histogram
 	storedPackets, copiesSent prometheus.Counter
