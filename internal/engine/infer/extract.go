@@ -164,8 +164,8 @@ func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
 // findBurstOutcome returns how one message of the burst of label ended.
 func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice.Event) wire.TypeIndex {
 	hasReply := event.Partner != assign.None
-	if label.Outcome == program.Timeout && (!hasReply || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
-		return program.Timeout // assumed, since the call outlasts the run's reply
+	if label.Outcome == program.Timeout && (!hasReply || p.window.MayLackReply(event) || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
+		return program.Timeout // the reply was not delivered, or the call outlasts the run's reply
 	}
 	if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil && (hasReply || label.Outcome != wire.UnknownType) {
 		return outcome.Type

@@ -246,12 +246,30 @@ func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (
 	case reply.Time > expiry+slack:
 		outcome = instruction.FindOutcome(program.Timeout)
 	}
-	return outcome, outcome != nil && reply.Source.Origin != wire.Lost && !reply.Source.DeliveryUnknown
+	return outcome, outcome != nil && reply.Source.Origin != wire.Lost && !reply.MayBeUndelivered()
+}
+
+// MayLackReply reports whether the reply to call may be undelivered.
+func (w *Window) MayLackReply(call *Event) bool {
+	return call.Partner != assign.None && w.Events[call.Partner].MayBeUndelivered()
+}
+
+// mayDropReplies reports whether a call of the burst of label can have timed out for lack of its reply.
+func (b *Builder) mayDropReplies(label *Label) bool {
+	if b.Window.Events[label.Event].lastAnswered != assign.None || label.Instruction.Timeout == 0 || label.Instruction.FindOutcome(program.Timeout) == nil {
+		return false
+	}
+	for member := label.Event; member != assign.None; member = b.Window.Events[member].Next {
+		if call := &b.Window.Events[member]; b.Window.MayLackReply(call) && call.Time+label.Instruction.Timeout < b.Window.Horizon {
+			return true
+		}
+	}
+	return false
 }
 
 // consumeBurst takes a state, whose clock is the time of the leader, to the end of all calls of the burst.
-// It reports whether that is possible.
-func (b *Builder) consumeBurst(s *state, label *Label) bool {
+// It reports whether that is possible. With dropsReplies, each call whose reply may be undelivered times out.
+func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 	end, call := s.clock, label.Instruction
 	first, limit := label.Event, assign.None
 	if last := b.Window.Events[first].lastAnswered; last != assign.None {
@@ -259,7 +277,11 @@ func (b *Builder) consumeBurst(s *state, label *Label) bool {
 	}
 	for member := first; member != limit; member = b.Window.Events[member].Next {
 		event := &b.Window.Events[member]
-		switch outcome, _ := b.Window.FindOutcome(event, call); {
+		outcome, _ := b.Window.FindOutcome(event, call)
+		if dropsReplies && b.Window.MayLackReply(event) {
+			outcome, label.Outcome = call.FindOutcome(program.Timeout), program.Timeout
+		}
+		switch {
 		case s.bounded && b.canAssumeTimeout(call, event) && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):
 			b.assumeTimeout(s, call, event)
 			end, label.Outcome = s.clock, program.Timeout

@@ -19,6 +19,12 @@ func (l *Label) FindCall() int32 {
 	return l.Event
 }
 
+// MayBeUndelivered reports whether the network, rather than the host's tap, may have lost a received message. Only
+// its sender's tap holds it then, and no acknowledgement shows its arrival.
+func (e *Event) MayBeUndelivered() bool {
+	return e.Source != nil && e.Source.Origin == wire.Recovered && !e.Source.Outbound && e.Source.ID.Flow.Transport != wire.TCP
+}
+
 // awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
 func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) []state {
 	call, reply := &b.Window.Events[label.FindCall()], &noReply
@@ -38,7 +44,7 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 	call, instruction := &b.Window.Events[label.FindCall()], at.instruction
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
-		mayBeLate := reply.Time >= expiry-slack || reply.Source != nil && reply.Source.DeliveryUnknown
+		mayBeLate := reply.Time >= expiry-slack || reply.MayBeUndelivered()
 		if (mayBeLate || b.isMissedInPause(at.frame, reply, expiry)) && expiry-slack < b.Window.Horizon {
 			expired := *s
 			expired.expireCall(instruction, timeout)

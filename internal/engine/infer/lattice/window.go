@@ -150,7 +150,7 @@ func (w *Window) Add(source *wire.Event, tileIndex int32) {
 	event.Source, event.Time, event.TileIndex, event.messageType = source, time, tileIndex, source.Type
 	event.Partner, event.Stream, event.Next, event.lastAnswered = assign.None, -1, assign.None, assign.None
 	event.Kind, event.IsOutbound = source.Kind, source.Outbound
-	event.isSuccess = !source.Failure && source.Origin != wire.Lost && !source.DeliveryUnknown
+	event.isSuccess = !source.Failure && source.Origin != wire.Lost && !event.MayBeUndelivered()
 	if source.Uncertainty != 0 {
 		event.Uncertainty = delay.FromNanoseconds(source.Uncertainty)
 	}
