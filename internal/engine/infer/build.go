@@ -106,7 +106,6 @@ func (p *problem) buildAll(beams beamPair) {
 	p.assignment.Lattices, p.labels, p.maxConfidences = p.assignment.Lattices[:0], p.labels[:0], p.maxConfidences[:0]
 	p.isCut = p.isCut[:0]
 	p.buildMissing(beams)
-	p.assignment.ResetPrices()
 }
 
 // buildMissing builds the lattices of the last roots, which have none yet.

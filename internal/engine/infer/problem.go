@@ -57,12 +57,12 @@ type problem struct {
 	decisions            decisions
 	encoder              columnCoder
 	// The rest is scratch memory.
-	extractedRuns []int
-	queuedEdges   []queuedEdge
-	queueOrder    []int64
-	certainLabels []*lattice.Label
-	isSuspect     []bool
-	calibration   calibration
+	extractedRuns         []int
+	queuedEdges           []queuedEdge
+	queueOrder            []int64
+	certainLabels         []*lattice.Label
+	isSuspect, isRequired []bool
+	calibration           calibration
 }
 
 // fillWindow indexes the events of a scope.
@@ -82,14 +82,30 @@ func (p *problem) fillWindow(extent *scope) {
 	}
 }
 
-// listRoots resets the problem for its window, and lists the runs that can be active in the contested range.
+// listRoots resets the problem for its window, and lists the runs that have a trigger.
 func (p *problem) listRoots(extent *scope) {
 	p.resetForWindow(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
+	p.addActiveRoots(extent, func(_ int32, event *lattice.Event) bool { return !event.IsOutbound })
+}
+
+// addTimerRoots adds the runs of timers once the other runs have their lattices. Many timers share a stream with
+// other rules, and one cannot have sent a message that such a run requires.
+func (p *problem) addTimerRoots(extent *scope) {
+	if len(p.window.Host.Timers) == 0 {
+		return
+	}
+	p.isRequired = append(p.isRequired[:0], make([]bool, len(p.window.Events))...)
+	p.assignment.MarkRequiredEvents(p.isRequired, p.isCut)
+	p.addActiveRoots(extent, func(index int32, event *lattice.Event) bool { return event.Stream >= 0 && !p.isRequired[index] })
+}
+
+// addActiveRoots adds the runs that start with a selected event and can be active in the contested range.
+func (p *problem) addActiveRoots(extent *scope, isSelected func(int32, *lattice.Event) bool) {
 	firstVisible, _ := p.window.FindRange(extent.visible)
 	firstContested, end := p.window.FindRange(extent.contested)
 	for index := range end {
 		event := &p.window.Events[index]
-		if event.Kind == wire.KindReply || event.IsOutbound && len(p.window.Host.Timers) == 0 {
+		if event.Kind == wire.KindReply || !isSelected(index, event) {
 			continue
 		}
 		if isCause := index < firstContested && len(extent.causes) > 0 && extent.causes[event.Source]; isCause || index >= firstVisible {

@@ -110,6 +110,7 @@ func (s *Solver) parseAgain(host *program.Host, members []move, root *program.Pr
 	}
 	p.conditions.Fill(delay.Congested)
 	p.buildAll(wideBeams)
+	p.assignment.ResetPrices()
 	p.assignEvents()
 	var best partialRun
 	for run := range p.roots {

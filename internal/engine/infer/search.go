@@ -18,8 +18,11 @@ const (
 
 // solveAssignment assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
 // more widely for the runs that are left without a good explanation.
-func (p *problem) solveAssignment() {
+func (p *problem) solveAssignment(extent *scope) {
 	p.buildAll(narrowBeams)
+	p.addTimerRoots(extent)
+	p.buildMissing(narrowBeams)
+	p.assignment.ResetPrices()
 	if p.solver.greedy {
 		p.assignment.Decode()
 		return
@@ -31,6 +34,7 @@ func (p *problem) solveAssignment() {
 			break
 		}
 		p.buildAll(narrowBeams)
+		p.assignment.ResetPrices()
 	}
 	p.calibrateFaults()
 	p.learnAssociations()

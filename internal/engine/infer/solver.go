@@ -78,7 +78,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	if err != nil {
 		return nil, err
 	}
-	p.solveAssignment()
+	p.solveAssignment(extent)
 	unexplained := p.listUnexplained()
 	if len(unexplained) == 0 {
 		return extent, nil
@@ -97,7 +97,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 	} else if len(starts) > 0 {
 		p.fillWindow(extent)
 		p.listRoots(extent)
-		p.solveAssignment()
+		p.solveAssignment(extent)
 	}
 	return extent, err
 }

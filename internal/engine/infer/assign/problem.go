@@ -84,6 +84,7 @@ type Problem struct {
 	queue                      []request
 	candidates                 []int32
 	order                      []uint64
+	lastEdges                  []int32       // by node
 	alternatives               []Alternative // storage of Lattice.Alternatives
 }
 

@@ -42,7 +42,7 @@ func (w *Window) Interrupt() {
 // trackSilences accounts for the next event of the host.
 func (w *Window) trackSilences(source *wire.Event, time delay.Ticks) {
 	if source.Outbound {
-		if source.IsConnectionFailure() {
+		if source.Type < 0 && source.IsConnectionFailure() {
 			return // the kernel sends it
 		}
 		w.endSilence(wholeHost, time)
