@@ -3,24 +3,30 @@ package main
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/frontend/cli"
 	"kilntrace/internal/frontend/drift"
+	"kilntrace/internal/frontend/gctune"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/packets/capture"
 )
 
 // maxCheckSample limits --sample.
 const maxCheckSample = time.Hour
+
+// remoteTasksPerCore keeps the cores busy while tasks wait for a collector.
+const remoteTasksPerCore = 8
 
 type modelCheckFlags struct {
 	source sourceFlags
@@ -97,7 +103,11 @@ func (f *modelCheckFlags) checkCluster(command *cobra.Command) error {
 		return err
 	}
 	defer client.Close()
-	engine, err := query.NewEngine(checked, client, query.Options{})
+	cacheSize := query.ChooseCacheSize(len(checked.Deployment.Hosts))
+	gctune.Tune(gctune.Budget{Minimum: 256 << 20, Maximum: cacheSize * 3 / 2})
+	resources := query.NewResources(cacheSize, query.DefaultMaxSteps)
+	resources.Scheduler = schedule.New(remoteTasksPerCore * runtime.GOMAXPROCS(0))
+	engine, err := query.NewEngine(checked, client, query.Options{Resources: resources})
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ package drift
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -68,7 +67,7 @@ func Check(ctx context.Context, engine *query.Engine, source capture.Source, sam
 		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(engine.Scheduler().CoreCount())
 	for index, sample := range samples {
 		group.Go(func() error {
 			defer onProgress()
