@@ -102,26 +102,34 @@ func TestObservationDoesNotDependOnEarlierReads(t *testing.T) {
 	}
 }
 
-// TestEveryFailedOrUnflushedReadIsReported spoils each read of one observation in turn.
+// TestEveryFailedOrUnflushedReadIsReported spoils each read of several observations in turn. An error must be returned.
+// An unflushed tile must be named, unless the observation is the same without it.
 func TestEveryFailedOrUnflushedReadIsReported(t *testing.T) {
-	w := simulateWorkload(t, "loss")
-	observer, impaired := observe.NewObserver(w.Model), impairFirstHost(w, 0)
-	tile := timeline.TileAt(getCoverage(t, w).Start + int64(3*time.Second))
-	for _, failure := range []error{nil, errors.New("read failed")} {
-		for failingRead, readCount := 1, 1; failingRead <= readCount; failingRead++ {
-			readCount = 0
-			source := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
-				if readCount++; readCount == failingRead {
-					return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, failure
+	s := newSite(t, simulateWorkload(t, "loss"))
+	s.changeFrames(func(frame *packet.Frame) bool {
+		return frame.Time%int64(383*time.Millisecond) >= int64(5*time.Millisecond)
+	}, 0)
+	observer, first := observe.NewObserver(s.model), timeline.TileAt(s.coverage.Start+int64(3*time.Second))
+	for tile := first; tile < first+4; tile++ {
+		expected := requireValue(observer.ReadObservation(observe.NewMemoryStore(t.Context(), observer, s), 0, tile))(t)
+		for _, failure := range []error{nil, errors.New("read failed")} {
+			for failingRead, readCount := 1, 1; failingRead <= readCount; failingRead++ {
+				readCount = 0
+				source := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
+					if readCount++; readCount == failingRead {
+						return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, failure
+					}
+					return s.ReadWindow(t.Context(), host, span)
+				})
+				observation, err := observer.ReadObservation(observe.NewMemoryStore(t.Context(), observer, source), 0, tile)
+				if readCount >= failingRead && !errors.Is(err, failure) {
+					t.Fatalf("read %d was spoiled with error %v, but the result has error %v", failingRead, failure, err)
 				}
-				return impaired.ReadWindow(t.Context(), host, span)
-			})
-			observation, err := observer.ReadObservation(observe.NewMemoryStore(t.Context(), observer, source), 0, tile)
-			if readCount >= failingRead && (!errors.Is(err, failure) || err == nil && len(observation.Missing) == 0) {
-				t.Fatalf("read %d was spoiled with error %v, but the result has error %v and no missing range", failingRead, failure, err)
-			}
-			if err != nil {
-				readCount++
+				if err != nil {
+					readCount++
+				} else if len(observation.Missing) == 0 && !isSameObservation(observation, expected) {
+					t.Fatalf("read %d of tile %d was unflushed, which changes the observation, but it names no missing range", failingRead, tile-first)
+				}
 			}
 		}
 	}
