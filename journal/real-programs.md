@@ -52,6 +52,9 @@ Scores when the scenarios were new (`e3eb22a`, 18 hosts, seed 11), as `stated-ca
 
 What did not work at first:
 
+- When a whole fanout was retried, the truth kept the first failure of a member whose own retry had succeeded, if another member then failed.
+  That is a recovered failure, so recovery is now by callee. The fault was found through five confident "errors" of the product, and the fix
+  raises its score in `retries`; `full` and `storm` retry no fanout.
 - Pauses at random times almost never caught a call between its send and its reply, which is the hard case. Half of them now follow a send.
 - Outages of 60 ms at 0.03% of the calls produced no refusal between hosts in 6 s of 12 hosts. They are 100 ms at 0.05%.
 

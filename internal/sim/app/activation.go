@@ -27,6 +27,17 @@ type failure struct {
 	step    *Step // the call step; nil for a trigger
 }
 
+func (f failure) getCallee() int {
+	switch {
+	case f.message == nil:
+		return anyCallee
+	case f.message.Type.Kind == KindCall:
+		return f.message.To
+	default:
+		return f.message.From
+	}
+}
+
 func (n *Node) newActivation(component int, trigger *Message) *activation {
 	return &activation{
 		node: n, instance: n.findInstance(component), generation: n.generation,
@@ -49,10 +60,14 @@ func (a *activation) storeFields(message *Message, step *Step) {
 	}
 }
 
-// recoverFailures removes the failures of the earlier attempts of a step that has succeeded.
-func (a *activation) recoverFailures(step *Step) {
+// anyCallee stands for all callees in recoverFailures.
+const anyCallee = -1
+
+// recoverFailures removes the failures of callee in the earlier attempts of step.
+func (a *activation) recoverFailures(step *Step, callee int) {
 	a.failures = slices.DeleteFunc(a.failures, func(earlier failure) bool {
-		recovered := earlier.step != nil && earlier.step.Retried && earlier.step.Message == step.Message
+		recovered := earlier.step != nil && earlier.step.Retried && earlier.step.Message == step.Message &&
+			(callee == anyCallee || callee == earlier.getCallee())
 		if recovered && earlier.message != nil {
 			earlier.message.Recovered = true
 		}

@@ -150,6 +150,8 @@ func (n *Node) acceptReply(reply *Message) {
 	group.activation.storeFields(reply, group.step)
 	if reply.Type.Failure {
 		group.noteLastFailure()
+	} else if group.step.Retried {
+		group.activation.recoverFailures(group.step, reply.From) // also if another member of a fanout fails
 	}
 	group.endCall(call.message, reply.Type.Name)
 }
@@ -202,7 +204,7 @@ func (g *callGroup) resumeActivation() {
 	current := ended.activation
 	current.lastCallFailed = ended.firstFailure.message != nil
 	if ended.step.Retried && !current.lastCallFailed {
-		current.recoverFailures(ended.step)
+		current.recoverFailures(ended.step, anyCallee)
 	}
 	if ended.firstCase < len(ended.step.Cases) {
 		current.runSteps(ended.step.Cases[ended.firstCase].Steps, ended.next)

@@ -100,9 +100,15 @@ func TestControlFlow(t *testing.T) {
 			steps{{Operation: app.Parallel, Branches: []steps{{call}, {newRetry(slow)}}}, onFailure, done}, failed,
 			"Ask Ask Failed(3) Done Failed(3)",
 		},
-		"a held lock refuses":   {steps{newLock(1, 2*time.Second), done}, done, "Failed(1)"},
-		"a lock expires":        {steps{newLock(1, time.Millisecond), done}, done, "Done"},
-		"other locks stay free": {steps{newLock(2, 2*time.Second), done}, done, "Done"},
+		"a recovered failure is no cause": {
+			steps{{Operation: app.Call, To: "Slow", Message: "Ask", Timeout: time.Millisecond, Retried: true, Cases: []app.Case{
+				{When: app.TimeoutOutcome, Steps: steps{{Operation: app.Call, To: "Slow", Message: "Ask", Retried: true, Service: time.Second}}},
+			}}, call, onFailure}, failed, "Ask Done Ask Done Ask Failed(6) Failed(6)",
+		},
+		"an aborted call is the cause": {steps{limited, done}, app.Step{Operation: app.Abort}, "Ask Failed(1)"},
+		"a held lock refuses":          {steps{newLock(1, 2*time.Second), done}, done, "Failed(1)"},
+		"a lock expires":               {steps{newLock(1, time.Millisecond), done}, done, "Done"},
+		"other locks stay free":        {steps{newLock(2, 2*time.Second), done}, done, "Done"},
 	} {
 		if actual := runRequests(t, test.front, steps{test.back}); actual != test.expected {
 			t.Errorf("%s: trace %q, expected %q", name, actual, test.expected)
