@@ -33,7 +33,8 @@ var (
 		lattice.Beam{Width: 40, OuterWidth: 8, Margin: 13 * logspace.Bit},
 		lattice.Beam{Width: 10, OuterWidth: 4, Margin: 11 * logspace.Bit},
 	}
-	wideBeams = beamPair{
+	repairBeam = lattice.Beam{Width: 16, OuterWidth: 8, Margin: 22 * logspace.Bit, Exhaustive: true}
+	wideBeams  = beamPair{
 		lattice.Beam{Width: 64, OuterWidth: 16, Margin: 22 * logspace.Bit, Exhaustive: true},
 		lattice.Beam{Width: 10, OuterWidth: 4, Margin: 18 * logspace.Bit, Exhaustive: true},
 	}

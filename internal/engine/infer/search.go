@@ -82,6 +82,9 @@ func (p *problem) widenSearch() {
 	for round := 0; round < maxSuspectRounds && p.rebuildSuspects(); round++ {
 		p.improveAssignment()
 	}
+	if p.repairDeviations() {
+		p.improveAssignment()
+	}
 	p.eventRuns = p.eventRuns[:0]
 }
 

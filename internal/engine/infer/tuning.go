@@ -35,3 +35,6 @@ const (
 
 // truncatedRivalConfidence is the most that is stated for a message that a run with a truncated search may have sent.
 const truncatedRivalConfidence = 0.85
+
+// repairedConfidence is the most that is stated for a run that was given the events which the others left.
+const repairedConfidence = 0.6

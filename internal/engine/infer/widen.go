@@ -135,3 +135,41 @@ func (p *problem) indexEventRuns() {
 		}
 	}
 }
+
+// repairDeviations gives each run that still deviates from its rule a path through the events that no other run has.
+// Long runs with equal messages block each other's few paths, and each then leaves all its events unexplained, so
+// this search has few candidates. It reports whether it replaced any lattice.
+func (p *problem) repairDeviations() (isRepaired bool) {
+	builder, work := &p.builders[0], 0
+	builder.Beam = repairBeam
+	for run := range p.roots {
+		if !p.deviatesFromRule(run) {
+			continue
+		}
+		p.assignment.TakeFreeEvents(run)
+		if !p.deviatesFromRule(run) || work > p.budget {
+			continue
+		}
+		builder.Preference = func(event int32) logspace.Score {
+			switch entry := &p.assignment.Events[event]; {
+			case entry.Owner == int32(run) || entry.Owner == assign.None && entry.Unexplained < 0:
+				return 0
+			case entry.Owner == assign.None:
+				return -reassignmentPenalty
+			}
+			return logspace.Impossible
+		}
+		root := p.roots[run]
+		root.MayFail = true
+		built, labels := builder.Build(root, maxLatticeWork/4)
+		spent, _, _ := builder.GetWork()
+		work += spent
+		if !p.assignment.Replace(run, built) {
+			continue
+		}
+		p.labels[run] = labels
+		p.assignment.TakeFreeEvents(run)
+		p.maxConfidences[run], p.isCut[run], isRepaired = repairedConfidence, true, true
+	}
+	return isRepaired
+}

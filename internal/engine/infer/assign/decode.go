@@ -42,6 +42,15 @@ func (p *Problem) DecodeAdded(first int) {
 	}
 }
 
+// TakeFreeEvents gives a lattice its best path through its own events and those without an owner.
+func (p *Problem) TakeFreeEvents(index int) {
+	lattice := &p.Lattices[index]
+	p.setOwner(lattice, lattice.Path, None)
+	lattice.Path = p.findBestPath(lattice, p.scoreOwnEdges(lattice, None))
+	p.setOwner(lattice, lattice.Path, int32(index))
+	lattice.Alternatives, lattice.Examined = nil, false
+}
+
 func (p *Problem) takeFreeEvents(index int32) {
 	lattice := &p.Lattices[index]
 	p.Budget += exchangeBudget * len(lattice.Edges)
