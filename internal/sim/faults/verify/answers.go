@@ -195,7 +195,7 @@ func describeDifference(actual, expected []byte) string {
 	for offset < min(len(actual), len(expected)) && actual[offset] == expected[offset] {
 		offset++
 	}
-	cutExcerpt := func(text []byte) []byte { return text[max(0, offset-60):min(len(text), offset+160)] }
+	cutExcerpt := func(text []byte) []byte { return text[max(0, offset-60):min(len(text), offset+320)] }
 	return fmt.Sprintf("at byte %d the answer has `%s`, and the oracle `%s`", offset, cutExcerpt(actual),
 		cutExcerpt(expected))
 }
