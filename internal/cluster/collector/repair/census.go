@@ -2,9 +2,7 @@ package repair
 
 import (
 	"context"
-	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,9 +15,6 @@ import (
 	"kilntrace/internal/cluster/placement"
 	"kilntrace/internal/cluster/store"
 )
-
-// FindPath is the route of ServeFind.
-const FindPath = "/peer/v1/find"
 
 // copyCensus records which collectors hold one segment, as indexes into those that are up and not draining.
 type copyCensus struct {
@@ -45,23 +40,42 @@ func (s *Service) restoreCopies(ctx context.Context, state *catalog.State,
 			return len(census.holders) >= requiredCount
 		})
 	}
-	isComplete = true
-	transfers := map[api.Member][]store.Key{}
+	transfers, isComplete := s.planTransfers(members, censuses, requiredCount)
+	var group errgroup.Group
+	for index, planned := range transfers {
+		group.Go(func() error { return s.runTransfer(ctx, members[index], planned) })
+	}
+	return isComplete, group.Wait()
+}
+
+// planTransfers returns the missing copies by the index of their target, and whether every one has a target.
+func (s *Service) planTransfers(members []api.Member, censuses []*copyCensus,
+	requiredCount int) (transfers map[int]transfer, isComplete bool) {
+	transfers, isComplete = map[int]transfer{}, true
+	ownIndex := slices.Index(members, s.cluster.Self())
 	for _, census := range censuses {
+		// The holders agree on one of them, by the slot so that each reads neighbouring records.
+		slices.Sort(census.holders)
+		slot := uint64(census.key.Host) + uint64(timeline.SlotAt(census.key.Start))
+		isSender := len(census.holders) == 0 || census.holders[slot%uint64(len(census.holders))] == ownIndex
 		for _, index := range census.ranked {
-			member := members[index]
-			if len(census.holders) < requiredCount && !slices.Contains(census.holders, index) &&
-				!s.cluster.GetPeer(member.ID).RefusesWrites() {
-				transfers[member], census.holders = append(transfers[member], census.key), append(census.holders, index)
+			isCandidate := !slices.Contains(census.holders, index) &&
+				!s.cluster.GetPeer(members[index].ID).RefusesWrites()
+			if !isCandidate || len(census.holders) >= requiredCount {
+				continue
 			}
+			census.holders = append(census.holders, index)
+			planned := transfers[index]
+			if isSender {
+				planned.own = append(planned.own, census.key)
+			} else {
+				planned.shared = append(planned.shared, census.key)
+			}
+			transfers[index] = planned
 		}
 		isComplete = isComplete && len(census.holders) >= requiredCount
 	}
-	var group errgroup.Group
-	for member, keys := range transfers {
-		group.Go(func() error { return s.sendCopies(ctx, member, keys) })
-	}
-	return isComplete, group.Wait()
+	return transfers, isComplete
 }
 
 // newCensuses returns a census of each key that counts only the local copy. The keys of one slot share a ranking.
@@ -100,7 +114,11 @@ func (s *Service) countCopies(ctx context.Context, members []api.Member, censuse
 		}
 	}
 	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(questions)), func(index int) ([]byte, error) {
-		return s.findOnPeer(ctx, members[index], questions[index])
+		keys := make([]store.Key, len(questions[index]))
+		for i, census := range questions[index] {
+			keys[i] = census.key
+		}
+		return s.findOnPeer(ctx, members[index], keys)
 	}) {
 		if result.Err != nil {
 			return result.Err
@@ -112,66 +130,4 @@ func (s *Service) countCopies(ctx context.Context, members []api.Member, censuse
 		}
 	}
 	return ctx.Err()
-}
-
-// findOnPeer returns one byte per census, which is not 0 if member holds the segment.
-func (s *Service) findOnPeer(ctx context.Context, member api.Member, censuses []*copyCensus) ([]byte, error) {
-	if len(censuses) == 0 {
-		return nil, nil
-	}
-	var body []byte
-	for _, census := range censuses {
-		body = store.AppendKey(body, census.key)
-	}
-	ctx, cancel := s.cluster.BindToPeer(ctx, member, replica.TransferTimeout)
-	defer cancel()
-	found, err := s.cluster.GetBulkClient(member).Call(ctx, http.MethodPost, FindPath, body)
-	if err == nil && len(found) != len(censuses) {
-		err = fmt.Errorf("collector %s returned %d results for %d keys", member.Address, len(found), len(censuses))
-	}
-	return found, err
-}
-
-// ServeFind responds with one byte for each key of the request, which is not 0 if this collector holds the segment.
-func (s *Service) ServeFind(w http.ResponseWriter, r *http.Request) error {
-	body, err := api.ReadBody(w, r, maxCheckedKeys*store.KeySize)
-	if err != nil {
-		return err
-	}
-	keys := make([]store.Key, len(body)/store.KeySize)
-	for i := range keys {
-		keys[i] = store.DecodeKey(body[i*store.KeySize:])
-	}
-	entries, err := s.replica.Find(keys)
-	if err != nil {
-		return err
-	}
-	response := make([]byte, len(keys))
-	for i, key := range keys {
-		if _, found := entries[key]; found {
-			response[i] = 1
-		}
-	}
-	api.WriteBytes(w, response)
-	return nil
-}
-
-func (s *Service) sendCopies(ctx context.Context, member api.Member, keys []store.Key) error {
-	found, err := s.replica.Find(keys)
-	if err != nil {
-		return err
-	}
-	var entries []store.Entry
-	for _, key := range keys {
-		if entry, exists := found[key]; exists {
-			entries = append(entries, entry)
-		}
-	}
-	return s.replica.ReadBatches(entries, func(records []store.Record) error {
-		err := s.replica.SendCopies(ctx, member, records)
-		if err == nil {
-			s.derived.CopyRecords(ctx, member, records)
-		}
-		return err
-	})
 }

@@ -1,0 +1,122 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/collector/replica"
+	"kilntrace/internal/cluster/store"
+)
+
+// FindPath is the route of ServeFind.
+const FindPath = "/peer/v1/find"
+
+// maxBatchesInFlight lets one batch travel while the target syncs another.
+const maxBatchesInFlight = 2
+
+// recheckedKeyCount is how many keys of the other holders are sent after one check.
+const recheckedKeyCount = 512
+
+// transfer is the copies that one collector lacks. Every holder notices that at about the same time, so they split the
+// work: own is this collector's part, and shared that of the others.
+type transfer struct{ own, shared []store.Key }
+
+// runTransfer sends its own part, and then whatever the other holders have not sent meanwhile.
+func (s *Service) runTransfer(ctx context.Context, member api.Member, planned transfer) error {
+	if err := s.sendCopies(ctx, member, planned.own); err != nil {
+		return err
+	}
+	// The last keys come first, so that this collector and the one that owns them send the same ones only briefly.
+	slices.Reverse(planned.shared)
+	for keys := range slices.Chunk(planned.shared, recheckedKeyCount) {
+		found, err := s.findOnPeer(ctx, member, keys)
+		if err != nil {
+			return err
+		}
+		var absent []store.Key
+		for i, key := range keys {
+			if found[i] == 0 {
+				absent = append(absent, key)
+			}
+		}
+		if err := s.sendCopies(ctx, member, absent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findOnPeer returns one byte per key, which is not 0 if member holds the segment.
+func (s *Service) findOnPeer(ctx context.Context, member api.Member, keys []store.Key) ([]byte, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	var body []byte
+	for _, key := range keys {
+		body = store.AppendKey(body, key)
+	}
+	ctx, cancel := s.cluster.BindToPeer(ctx, member, replica.TransferTimeout)
+	defer cancel()
+	found, err := s.cluster.GetBulkClient(member).Call(ctx, http.MethodPost, FindPath, body)
+	if err == nil && len(found) != len(keys) {
+		err = fmt.Errorf("collector %s returned %d results for %d keys", member.Address, len(found), len(keys))
+	}
+	return found, err
+}
+
+// ServeFind responds with one byte for each key of the request, which is not 0 if this collector holds the segment.
+func (s *Service) ServeFind(w http.ResponseWriter, r *http.Request) error {
+	body, err := api.ReadBody(w, r, maxCheckedKeys*store.KeySize)
+	if err != nil {
+		return err
+	}
+	keys := make([]store.Key, len(body)/store.KeySize)
+	for i := range keys {
+		keys[i] = store.DecodeKey(body[i*store.KeySize:])
+	}
+	entries, err := s.replica.Find(keys)
+	if err != nil {
+		return err
+	}
+	response := make([]byte, len(keys))
+	for i, key := range keys {
+		if _, found := entries[key]; found {
+			response[i] = 1
+		}
+	}
+	api.WriteBytes(w, response)
+	return nil
+}
+
+// sendCopies stores the segments of keys, and their derived records, on member.
+func (s *Service) sendCopies(ctx context.Context, member api.Member, keys []store.Key) error {
+	found, err := s.replica.Find(keys)
+	if err != nil {
+		return err
+	}
+	var entries []store.Entry
+	for _, key := range keys {
+		if entry, exists := found[key]; exists {
+			entries = append(entries, entry)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxBatchesInFlight)
+	readErr := s.replica.ReadBatches(entries, func(records []store.Record) error {
+		group.Go(func() error {
+			err := s.replica.SendCopies(ctx, member, records)
+			if err == nil {
+				s.derived.CopyRecords(ctx, member, records)
+			}
+			return err
+		})
+		return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), readErr)
+}
