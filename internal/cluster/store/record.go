@@ -139,7 +139,11 @@ func bindOffset(record []byte, offset uint32) {
 
 // readRecord reads and verifies the record at offset, whose payload has the given size.
 func readRecord(file io.ReaderAt, offset, size uint32) (Record, error) {
-	data := make([]byte, recordHeaderSize+int(size))
+	return readRecordInto(make([]byte, recordHeaderSize+int(size)), file, offset)
+}
+
+// readRecordInto is readRecord with a buffer of the record's encoded size.
+func readRecordInto(data []byte, file io.ReaderAt, offset uint32) (Record, error) {
 	if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 		return Record{}, ErrCorrupt
 	} else if err != nil {

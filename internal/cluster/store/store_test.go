@@ -335,3 +335,16 @@ func TestDeletedActiveFileIsNoticedByAppendsAndReads(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyFindsExactlyTheCorruptRecord(t *testing.T) {
+	files := newMemoryFileSystem()
+	s := openStore(t, files, Options{})
+	appendRecords(t, s, makeRecord(1, 40), makeRecord(1, 1), makeRecord(1, 2))
+	entries, err := s.ListEntries(0)
+	testutil.NoError(t, err)
+	files.names[PartitionID(0).dataName()].data[entries[2].offset-1] ^= 1
+	testutil.NoError(t, s.Verify(entries, false))
+	if remaining, err := s.ListEntries(0); err != nil || !slices.Equal(remaining, slices.Delete(entries, 1, 2)) {
+		t.Errorf("entries %v and error %v, expected all but the second", remaining, err)
+	}
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package fileutil
+
+// EvictFromCache does nothing, since posix_fadvise is not portable.
+func EvictFromCache(File, int64) {}
