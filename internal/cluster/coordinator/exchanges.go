@@ -50,7 +50,7 @@ func (p *peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRe
 		return results
 	}
 	defer schedule.Block(ctx)()
-	ctx = schedule.Detach(ctx)
+	ctx = dispatch.StartRound(schedule.Detach(ctx))
 	_ = schedule.RunAll(ctx, len(batches), len(batches), func(ctx context.Context, index int) error { // no call fails
 		batch := batches[index]
 		response := p.exchanges.RunTask(ctx, batch.targets, codec.Encode(&exchangeCall{p.engine.ModelVersion(), batch.requests}, codeExchangeCall))

@@ -64,48 +64,45 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode
 	})
 }
 
-// fetchExchanges sets the elements of exchanges that other collectors supply.
+func (e *Engine) getExchangeKey(request observe.ExchangeRequest) resultKey {
+	return resultKey{engine: e, Key: observe.Key{Host: request.Host, Tile: request.Tile}, kind: exchangeResult, peer: request.Peer}
+}
+
+// fetchExchanges sets the elements of exchanges that other collectors supply, or have supplied recently.
 func (l tileLoader) fetchExchanges(requests []observe.ExchangeRequest, exchanges []*decode.Packets) {
-	delivered, indexes := make([]observe.ExchangeRequest, 0, len(requests)), make([]int, 0, len(requests))
+	useExchange := func(index int, found *result) {
+		l.recorder.addSpans(found.spans...)
+		exchanges[index] = found.value.(*decode.Packets)
+	}
+	absent, indexes := make([]observe.ExchangeRequest, 0, len(requests)), make([]int, 0, len(requests))
 	for index, request := range requests {
-		if !l.view.overlapsPending(request.Host, request.Tile.Range()) {
-			delivered, indexes = append(delivered, request), append(indexes, index)
+		if l.view.overlapsPending(request.Host, request.Tile.Range()) {
+			continue
+		}
+		if cached := l.findValid(l.engine.getExchangeKey(request)); cached != nil {
+			useExchange(index, cached)
+		} else {
+			absent, indexes = append(absent, request), append(indexes, index)
 		}
 	}
-	for position, data := range l.peers.ReadExchanges(l.ctx, delivered) {
-		if data != nil {
-			exchanges[indexes[position]] = l.decodeExchange(delivered[position], data)
+	for position, data := range l.peers.ReadExchanges(l.ctx, absent) {
+		if accepted := l.acceptExchange(absent[position], data); accepted != nil {
+			useExchange(indexes[position], accepted)
 		}
 	}
 }
 
-// decodeExchange returns nil if data is not a valid result of EncodeExchange.
-func (l tileLoader) decodeExchange(request observe.ExchangeRequest, data []byte) *decode.Packets {
+// acceptExchange caches and returns the exchange in data, if that is a valid result of EncodeExchange. Otherwise it returns nil.
+func (l tileLoader) acceptExchange(request observe.ExchangeRequest, data []byte) *result {
+	if data == nil {
+		return nil
+	}
+	generation, packets := l.engine.getGeneration(), &decode.Packets{}
 	encoded, err := codec.Decode(data, newExchangeCoder(request.Tile))
-	packets := &decode.Packets{}
 	if err != nil || !l.acceptsInputs(&encoded.inputs) || packets.UnmarshalBinary(encoded.packets) != nil {
 		return nil
 	}
-	l.recorder.addSpans(encoded.spans...)
-	return packets
-}
-
-// exchangeCachingStore also caches exchanges. It serves the computations that are not cached themselves.
-type exchangeCachingStore struct{ tileLoader }
-
-func (s exchangeCachingStore) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
-	exchanges := make([]*decode.Packets, len(requests))
-	return exchanges, schedule.ForEach(s.ctx, len(requests), func(ctx context.Context, index int) error {
-		request := requests[index]
-		key := resultKey{engine: s.engine, Key: observe.Key{Host: request.Host, Tile: request.Tile}, kind: exchangeResult, peer: request.Peer}
-		value, err := s.withContext(ctx).loadResult(key, func(inner tileLoader) (sized, error) {
-			loaded, err := inner.ReadExchanges(requests[index : index+1])
-			if err != nil {
-				return nil, err
-			}
-			return loaded[0], nil
-		})
-		exchanges[index], _ = value.(*decode.Packets)
-		return err
-	})
+	accepted, key := newResult(packets, encoded.inputs, generation), l.engine.getExchangeKey(request)
+	l.engine.resources.selectCache(key).Add(key, accepted)
+	return accepted
 }

@@ -22,7 +22,7 @@ type resultKind uint8
 const (
 	stageResult      resultKind = iota // a stage of package observe
 	solutionResult                     // a *solvedTile
-	exchangeResult                     // a *decode.Packets
+	exchangeResult                     // a *decode.Packets from another collector
 	tileRecordResult                   // a *record of one tile
 	slotRecordResult                   // a *record of a whole slot
 )

@@ -75,7 +75,7 @@ func (r *hostReader) explainAbsence(probe stitch.Probe) (stitch.Match, error) {
 	name := r.engine.hostNames[r.host]
 	isUncovered := slices.ContainsFunc(r.missing, func(absent timeline.Missing) bool { return absent.Host == name && absent.Contains(probe.Time) })
 	if !isUncovered {
-		missing, err := r.engine.observer.ExplainAbsence(exchangeCachingStore{r.tileLoader}, r.host, probe.ID.Flow, probe.Outbound, probe.Time)
+		missing, err := r.engine.observer.ExplainAbsence(r.tileLoader, r.host, probe.ID.Flow, probe.Outbound, probe.Time)
 		if err != nil {
 			return stitch.Match{}, err
 		}

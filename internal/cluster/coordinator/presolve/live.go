@@ -10,7 +10,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
-	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/cluster/dispatch"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
@@ -26,6 +26,9 @@ const (
 	restartLag = int64(2 * time.Second)
 	// overdueLag is how far behind the watermark large queries can hold the deltas back.
 	overdueLag = int64(2 * time.Second)
+	// maxBatchedRounds is the number of round trips that a tile usually needs. One that needs more, as under a large skew,
+	// no longer delays its calls, since queries may be waiting for it.
+	maxBatchedRounds = 3
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
@@ -83,7 +86,7 @@ func (p *Presolver) followLiveHosts(ctx context.Context) {
 				if _, isRunning := p.passes.Load(passKey{host, column}); !isRunning {
 					started := &pass{Presolver: p, passKey: passKey{host, column}, tile: getFirstTile(timeline.SlotAt(watermark - restartLag))}
 					p.passes.Store(started.passKey, started)
-					passes.Go(func() { started.run(rpc.WithBatching(ctx)) })
+					passes.Go(func() { started.run(ctx) })
 				}
 			}
 		}
@@ -137,7 +140,7 @@ func (p *pass) tryTile(ctx context.Context, current *snapshot) bool {
 	if p.needed != nil && session.IsAwaited(p.needed) {
 		return false
 	}
-	err = p.deriveTile(ctx, current, session, host)
+	err = p.deriveTile(dispatch.WithBatchedRounds(ctx, maxBatchedRounds), current, session, host)
 	p.needed, _ = errors.AsType[*query.PendingError](err)
 	if err == nil {
 		p.tile++
