@@ -13,11 +13,11 @@ const (
 	// minConcurrency is the number of queries that a queryGate runs at once however slow they are, unless it
 	// starts with fewer.
 	minConcurrency = 2
-	// A queue longer than burstLength is an overload rather than one client's burst. It takes only the
-	// queries that will probably start within targetQueueTime.
-	burstLength     = 8
-	maxQueueLength  = 256
-	targetQueueTime = time.Second
+	// A queue that has not been empty for maxBurstTime is an overload rather than a burst. It would only add to the
+	// wait of every query, so it takes at most overloadedQueueLength.
+	maxBurstTime          = 200 * time.Millisecond
+	maxQueueLength        = 64
+	overloadedQueueLength = 8
 	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
 	maxQueueTime = 4 * time.Second
 )
@@ -34,6 +34,7 @@ type queryGate struct {
 	mutex                  sync.Mutex
 	limit, runningCount    int
 	queue                  []chan struct{} // each is closed when its query may start
+	queuedSince            time.Time       // when queue was last empty
 	meanLatency            time.Duration   // a moving average; 0 before the first result
 	startedAt, decreasedAt time.Time       // of the latest start of a query, and the latest decrease of limit
 }
@@ -65,7 +66,11 @@ func (g *queryGate) admitQuery(ctx context.Context) (release func(), err error) 
 func (g *queryGate) enqueueQuery() (admitted chan struct{}, err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if wait := g.estimateWait(); len(g.queue) >= maxQueueLength || wait > maxQueueTime || len(g.queue) >= burstLength && wait > targetQueueTime {
+	if len(g.queue) == 0 {
+		g.queuedSince = time.Now()
+	}
+	isOverloaded := len(g.queue) >= overloadedQueueLength && time.Since(g.queuedSince) > maxBurstTime
+	if isOverloaded || len(g.queue) >= maxQueueLength || g.estimateWait() > maxQueueTime {
 		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later", len(g.queue))
 	}
 	admitted = make(chan struct{})
