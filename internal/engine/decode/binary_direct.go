@@ -19,7 +19,7 @@ func (h *history) continuesStream(direction Direction, offset int, lowest uint32
 	if len(reverse) > 0 && reverse[len(reverse)-1].Acknowledges(lowest) {
 		return true
 	}
-	_, isContiguous, hasPayload := findLowestSequence(earlier)
+	_, isContiguous, hasPayload := h.getConnection(offset).findLowestSequence(direction)
 	return isContiguous || !hasPayload
 }
 

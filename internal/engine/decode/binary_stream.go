@@ -21,7 +21,7 @@ const (
 
 // decodeStream adds the messages of one direction of a TCP connection.
 func (b *binaryCodec) decodeStream(c *connectionDecoder, direction Direction) {
-	lowest, isContiguous, found := findLowestSequence(c.getSegments(0, direction))
+	lowest, isContiguous, found := c.current.findLowestSequence(direction)
 	if !found {
 		return
 	}

@@ -75,10 +75,17 @@ func (h *history) listIncarnations(connection *Connection) []incarnation {
 	}
 	index := len(h.soleIncarnations)
 	h.soleIncarnations = append(h.soleIncarnations, incarnation{})
-	if h.soleIncarnations[index].summarizeSole(connection) {
-		return h.soleIncarnations[index : index+1]
+	storage := h.soleIncarnations[index : index+1 : index+1]
+	summary := connection.getSummary()
+	if !summary.isPlain {
+		return splitIncarnations(storage[:0], connection)
 	}
-	return splitIncarnations(h.soleIncarnations[index:index:index+1], connection)
+	storage[0].connection, storage[0].streamSummary = connection, summary.streamSummary
+	for direction, segment := range connection.iterateSegments() {
+		storage[0].first, storage[0].firstDirection = *segment, direction
+		break
+	}
+	return storage
 }
 
 // getConnection returns the packets of the tile at offset from the current one.
@@ -248,7 +255,7 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) (f
 			earliestActivity = offset
 		}
 		switch {
-		case hasBytesFrom(segments, sequence):
+		case len(segments) > 0 && !h.getConnection(offset).endsAt(direction, sequence) && hasBytesFrom(segments, sequence):
 			first, earliestCopy = offset, offset
 			hasContext = Subtract(segments[0].GetEnd(), sequence) <= 0
 		case len(segments) > 0:
@@ -296,7 +303,8 @@ func hasBytesFrom(segments []Segment, sequence uint32) bool {
 func (h *history) precedesFirstTransmission(offset int, direction Direction, sequence uint32) bool {
 	earliest, reverse := &h.getSegments(offset, direction)[0], h.getSegments(offset, direction.Reverse())
 	isAcknowledged := false
-	for i := range reverse {
+	mayAcknowledgeLater := !h.getConnection(offset).endsAt(direction, sequence)
+	for i := 0; i < len(reverse) && (mayAcknowledgeLater || !isAcknowledged); i++ {
 		if reverse[i].Acknowledges(sequence + 1) {
 			return false
 		}

@@ -127,6 +127,9 @@ func (h *history) isGapless(direction Direction, maxJump int) bool {
 	if len(previous) == 0 {
 		return false
 	}
+	if h.current.isInOrder(direction) && h.getConnection(-1).endsAt(direction, current[0].Sequence) {
+		return true
+	}
 	last := &previous[len(previous)-1]
 	end := last.GetEnd()
 	for i := range current {

@@ -42,7 +42,7 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 	c := httpConnection{connectionDecoder: decoder, httpExchanges: &decoder.exchanges, protocol: h.Protocol}
 	first, hasPayload := -1, false
 	for direction := range directionCount {
-		if lowest, _, found := findLowestSequence(c.getSegments(0, direction)); found {
+		if lowest, _, found := c.current.findLowestSequence(direction); found {
 			offset, _ := c.findFirstTransmission(direction, lowest)
 			first, hasPayload = min(first, offset), true
 		}

@@ -21,13 +21,11 @@ const (
 // port is reused, or if two VLANs have the same addresses. SYNs and sequence numbers tell them apart, since
 // only those are equal at both taps.
 type incarnation struct {
-	connection *Connection      // holds only the segments of the incarnation
-	spaces     [2]sequenceSpace // by Direction
+	connection *Connection // holds only the segments of the incarnation
+	streamSummary
 	// first is the earliest segment, or stands for the SYN that an ICMP error quotes.
 	first          Segment
 	firstDirection Direction
-	flags          packet.Flags // those of any segment
-	hasPayload     bool
 	isReplaced     bool // a later SYN on its VLAN has opened another incarnation
 }
 
@@ -157,43 +155,6 @@ func (n *incarnation) findSuccessor(incarnations []incarnation) int {
 		}
 	}
 	return best
-}
-
-// summarizeSole sets n to the result of splitIncarnations, and reports success, if connection has no SYN, FIN or
-// RST, one VLAN in each direction and sequence numbers near each other. That is the usual case, and needs
-// no merging of the directions.
-func (n *incarnation) summarizeSole(connection *Connection) bool {
-	*n = incarnation{connection: connection}
-	for direction, segments := range connection.Segments {
-		if len(segments) == 0 {
-			continue
-		}
-		first := &segments[0]
-		var lowest, highest, lowestAcknowledged, highestAcknowledged int32
-		var lengths, networks uint32
-		anyFlags, allFlags := first.Flags, first.Flags
-		for i := range segments {
-			s := &segments[i]
-			start, acknowledged := int32(s.Sequence-first.Sequence), int32(s.Acknowledgement-first.Acknowledgement)
-			lowest, highest = min(lowest, start), max(highest, start, start+int32(s.Length))
-			lowestAcknowledged, highestAcknowledged = min(lowestAcknowledged, acknowledged), max(highestAcknowledged, acknowledged)
-			anyFlags, allFlags = anyFlags|s.Flags, allFlags&s.Flags
-			lengths, networks = lengths|s.Length, networks|(s.sizeAndNetwork^first.sizeAndNetwork)
-		}
-		isNear := int(highest)-int(lowest) <= maxStreamHole && int(highestAcknowledged)-int(lowestAcknowledged) <= maxStreamHole
-		if !isNear || anyFlags&(packet.SYN|packet.FIN|packet.RST) != 0 || allFlags&packet.ACK == 0 || packet.Network(networks) != 0 {
-			return false
-		}
-		own := &n.spaces[direction]
-		own.extendRange(first.Sequence+uint32(lowest), first.Sequence+uint32(highest))
-		own.network, own.hasNetwork = first.getNetwork(), !first.Recovered
-		n.spaces[1-direction].extendRange(first.Acknowledgement+uint32(lowestAcknowledged), first.Acknowledgement+uint32(highestAcknowledged))
-		n.flags, n.hasPayload = n.flags|anyFlags, n.hasPayload || lengths != 0
-		if n.first.Flags == 0 || first.Time < n.first.Time {
-			n.first, n.firstDirection = *first, Direction(direction)
-		}
-	}
-	return n.flags != 0 && n.spaces[0].end-n.spaces[0].start <= maxStreamHole && n.spaces[1].end-n.spaces[1].start <= maxStreamHole
 }
 
 // splitIncarnations returns the incarnations of a TCP connection, in the order of their first segments.

@@ -89,8 +89,9 @@ type Connection struct {
 	SequenceUnit uint32 // see Segment.Sequence
 	IsMulticast  bool   // one address of Flow is that of a group, so each message names its own peer
 
-	payloads    []byte // shared by the connections of a tile
-	payloadSize int    // of its own segments
+	payloads    []byte       // shared by the connections of a tile
+	summary     plainSummary // only for TCP
+	payloadSize int          // of its own segments
 }
 
 // GetPayload returns the captured bytes of segment, which must be one of c's.

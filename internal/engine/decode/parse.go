@@ -92,6 +92,11 @@ func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window
 			w.addRow(&w.connections[target.connection], target, &w.table.Rows[i])
 		}
 	}
+	for i := range w.connections {
+		if connection := &w.connections[i]; connection.Flow.Transport == wire.TCP {
+			connection.summary = connection.getSummary()
+		}
+	}
 	return nil
 }
 

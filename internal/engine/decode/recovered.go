@@ -28,6 +28,7 @@ const (
 func (c *Connection) Clone() Connection {
 	clone := *c
 	clone.Segments = [2][]Segment{slices.Clone(c.Segments[Inbound]), slices.Clone(c.Segments[Outbound])}
+	clone.summary = plainSummary{}
 	clone.compactPayloads()
 	return clone
 }
