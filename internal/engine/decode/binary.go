@@ -15,7 +15,7 @@ const MaxMessageSize = 1 << 24
 type binaryCodec struct {
 	*protocol.Protocol
 	isLittleEndian bool
-	messageByID    idTable[*protocol.Message]
+	messageByID    idTable[*messageLayout]
 
 	lengthField, typeField, sourceField, destinationField, callIDField, sequenceField headerField
 
@@ -25,7 +25,7 @@ type binaryCodec struct {
 	hasLongMagic bool
 }
 
-func newBinaryCodec(p *protocol.Protocol) *binaryCodec {
+func newBinaryCodec(p *protocol.Protocol, types []wire.Type) *binaryCodec {
 	b := &binaryCodec{Protocol: p, isLittleEndian: p.ByteOrder == protocol.LittleEndian}
 	compileField := func(field protocol.HeaderField) headerField { return newHeaderField(field, b.isLittleEndian) }
 	b.lengthField, b.typeField = compileField(p.Header.Length), compileField(p.Header.Type)
@@ -38,7 +38,8 @@ func newBinaryCodec(p *protocol.Protocol) *binaryCodec {
 		b.magicValue, b.hasLongMagic = readInteger(word, b.isLittleEndian), len(p.Magic.Bytes) > wordSize
 	}
 	for i := range p.Messages {
-		b.messageByID.setValue(*p.Messages[i].ID, &p.Messages[i])
+		message := &p.Messages[i]
+		b.messageByID.setValue(*message.ID, newMessageLayout(message, &types[message.Type], b.isLittleEndian))
 	}
 	return b
 }
@@ -72,7 +73,7 @@ func (b *binaryCodec) readSize(data []byte) int {
 
 // binaryHeader is what the header of a message says about it.
 type binaryHeader struct {
-	message  *protocol.Message // nil if the type is not described
+	message  *messageLayout // nil if the type is not described
 	from, to deployment.ComponentIndex
 	// hasComponents is set if from and to are known, on whichever hosts, or if there is no deployment.
 	hasComponents bool
@@ -129,7 +130,7 @@ func (b *binaryCodec) fillEvent(c *connectionDecoder, event *wire.Event, header 
 		event.Type, event.Kind = wire.UnknownType, wire.KindEvent
 		return
 	}
-	c.setType(event, header.message, c.readFixedFields(header.message, data, b.isLittleEndian))
+	c.readMessage(event, header.message, data)
 }
 
 // locateMessages adds the whole messages of described types and known components that follow offset in the
@@ -146,7 +147,7 @@ func (b *binaryCodec) locateMessages(c *connectionDecoder, source int32, index i
 			break
 		}
 		c.addEntry(segment.Time, locatedMessage{source, int32(index), uint32(offset), uint32(size), header})
-		c.valueCount += len(c.types[header.message.Type].Fields)
+		c.valueCount += header.message.valueCount
 		offset += size
 	}
 	return offset

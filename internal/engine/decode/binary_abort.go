@@ -60,7 +60,7 @@ func (b *binaryCodec) listMessages(c *connectionDecoder, direction Direction, ki
 		data := s.getBytes(framed.start)
 		header := b.readHeader(c, data)
 		// A message of a type that is not described may be a reply.
-		if !header.hasComponents || header.message == nil && kind == wire.KindCall || header.message != nil && header.message.Kind != kind {
+		if !header.hasComponents || header.message == nil && kind == wire.KindCall || header.message != nil && header.message.kind != kind {
 			continue
 		}
 		segment := s.pieces[s.findPiece(framed.start)].segment

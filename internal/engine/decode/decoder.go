@@ -67,7 +67,7 @@ func NewDecoder(description *protocol.Description, site *deployment.Deployment) 
 	d := &Decoder{MaxReplyDelay: defaultMaxReplyDelay, description: description, site: site, types: description.Types()}
 	d.workspaces.New = func() any { return &workspace{} }
 	for i := range description.Protocols {
-		d.codecs = append(d.codecs, newCodec(&description.Protocols[i]))
+		d.codecs = append(d.codecs, newCodec(&description.Protocols[i], d.types))
 	}
 	d.componentByID.absent = deployment.UnknownComponent
 	if site != nil {
@@ -79,14 +79,14 @@ func NewDecoder(description *protocol.Description, site *deployment.Deployment) 
 	return d
 }
 
-func newCodec(p *protocol.Protocol) codec {
+func newCodec(p *protocol.Protocol, types []wire.Type) codec {
 	switch p.Codec {
 	case protocol.HTTP1:
 		return httpCodec{p}
 	case protocol.RaSTA:
-		return rastaCodec{p, checkCodes[p.CheckCode]}
+		return newRaSTACodec(p, types)
 	}
-	return newBinaryCodec(p)
+	return newBinaryCodec(p, types)
 }
 
 // PairsByOrder reports whether a protocol has no call ids, so that a message's CallID depends on the

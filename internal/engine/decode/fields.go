@@ -44,44 +44,93 @@ func newHeaderField(field protocol.HeaderField, isLittleEndian bool) headerField
 
 // readValue returns the value of f in header, or 0 if the protocol lacks the field.
 func (f *headerField) readValue(header []byte) uint64 {
-	var word [wordSize]byte
+	var value uint64
 	if len(header) >= wordSize {
-		word = [wordSize]byte(header[f.wordOffset:])
+		value = binary.LittleEndian.Uint64(header[f.wordOffset:])
 	} else {
-		copy(word[:], header)
+		for i, next := range header {
+			value |= uint64(next) << (8 * i)
+		}
 	}
-	value := binary.LittleEndian.Uint64(word[:])
 	if !f.isLittleEndian {
 		value = bits.ReverseBytes64(value)
 	}
 	return value >> (f.shift % 64) & f.mask
 }
 
-// readFixedFields returns the values of fields at fixed offsets in data. One beyond data is absent.
-func (c *connectionDecoder) readFixedFields(message *protocol.Message, data []byte, isLittleEndian bool) []wire.Value {
-	values := c.allocateFields(message)
-	for i := range message.Fields {
-		if field := &message.Fields[i]; *field.Offset+field.Size <= len(data) {
-			values[field.Index] = readFixedField(field, data[*field.Offset:][:field.Size], isLittleEndian)
-		}
-	}
-	return values
+// messageLayout is a protocol.Message with fields at fixed offsets, compiled for decoding.
+type messageLayout struct {
+	typeIndex  wire.TypeIndex
+	kind       wire.Kind
+	isFailure  bool       // whatever its values
+	valueCount int        // of its type
+	failing    *wire.Type // its type, if a value can make it a failure
+	fields     []fixedField
 }
 
-func readFixedField(field *protocol.Field, data []byte, isLittleEndian bool) wire.Value {
+// fixedField is a compiled protocol.Field.
+type fixedField struct {
+	integer    headerField
+	start, end int    // of its bytes
+	index      int    // into wire.Type.Fields
+	signBit    uint64 // 0 if it is unsigned
+	isText     bool
+}
+
+func newMessageLayout(message *protocol.Message, described *wire.Type, isLittleEndian bool) *messageLayout {
+	layout := &messageLayout{typeIndex: message.Type, kind: message.Kind, isFailure: described.Failure, valueCount: len(described.Fields)}
+	for _, field := range message.Fields {
+		if len(field.FailureValues) > 0 {
+			layout.failing = described
+		}
+		layout.fields = append(layout.fields, newFixedField(&field, isLittleEndian))
+	}
+	return layout
+}
+
+func newFixedField(field *protocol.Field, isLittleEndian bool) fixedField {
+	compiled := fixedField{start: *field.Offset, end: *field.Offset + field.Size, index: field.Index, isText: field.String}
 	if field.String {
-		text, _, _ := bytes.Cut(data, []byte{0})
-		return newTextValue(string(bytes.TrimRight(text, " ")))
+		return compiled
 	}
-	number, width := readInteger(data, isLittleEndian), 8*field.Size
+	compiled.integer = newHeaderField(protocol.HeaderField{Offset: *field.Offset, Size: field.Size}, isLittleEndian)
 	if field.Bits != nil {
-		number, width = number>>field.Bits.Offset, field.Bits.Size
+		compiled.integer.shift += uint8(field.Bits.Offset)
+		compiled.integer.mask = 1<<field.Bits.Size - 1
 	}
-	unused := 64 - width
 	if field.Signed {
-		return wire.NewNumberValue(uint64(int64(number<<unused) >> unused))
+		compiled.signBit = compiled.integer.mask>>1 + 1
 	}
-	return wire.NewNumberValue(number << unused >> unused)
+	return compiled
+}
+
+// readMessage gives event the type of layout, and the values of the fields that lie within data. A lost event
+// takes only the kind.
+func (c *connectionDecoder) readMessage(event *wire.Event, layout *messageLayout, data []byte) {
+	event.Kind = layout.kind
+	if event.Origin == wire.Lost {
+		return
+	}
+	event.Type, event.Failure = layout.typeIndex, layout.isFailure
+	if layout.valueCount == 0 {
+		return
+	}
+	values := c.allocateValues(layout.valueCount)
+	for i := range layout.fields {
+		field := &layout.fields[i]
+		switch value := &values[field.index]; {
+		case field.end > len(data):
+		case field.isText:
+			text, _, _ := bytes.Cut(data[field.start:field.end], []byte{0})
+			*value = newTextValue(string(bytes.TrimRight(text, " ")))
+		default:
+			value.Number, value.Present = (field.integer.readValue(data)^field.signBit)-field.signBit, true
+		}
+	}
+	event.Fields = values
+	if layout.failing != nil {
+		event.Failure = layout.failing.IsFailure(values)
+	}
 }
 
 // newTextValue replaces invalid UTF-8, so that the value is the same after a JSON round trip.

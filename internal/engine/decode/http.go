@@ -259,7 +259,10 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 		c.tap.UnknownTypeCount++
 		return
 	}
-	values := c.allocateFields(described)
+	if event.Origin == wire.Lost {
+		return
+	}
+	values := c.allocateValues(len(c.types[described.Type].Fields))
 	for _, text := range texts {
 		values[text.Index] = newTextValue(text.Text)
 	}
@@ -270,5 +273,6 @@ func (c *httpConnection) addMessage(message, request *httpMessage, described *pr
 			}
 		}
 	}
-	c.setType(event, described, values)
+	event.Type, event.Fields = described.Type, values
+	event.Failure = c.types[described.Type].IsFailure(values)
 }

@@ -2,7 +2,6 @@ package decode
 
 import (
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/protocol"
 	"kilntrace/internal/model/wire"
 )
 
@@ -90,10 +89,9 @@ func setArrival(event *wire.Event, direction Direction, when arrival) {
 	}
 }
 
-// allocateFields returns absent values for the fields of message's type.
-func (c *connectionDecoder) allocateFields(message *protocol.Message) []wire.Value {
+// allocateValues returns count absent values.
+func (c *connectionDecoder) allocateValues(count int) []wire.Value {
 	const maxBlockLength = 256
-	count := len(c.types[message.Type].Fields)
 	if count == 0 {
 		return nil
 	}
@@ -103,15 +101,6 @@ func (c *connectionDecoder) allocateFields(message *protocol.Message) []wire.Val
 	fields := c.values[:count:count]
 	c.values = c.values[count:]
 	return fields
-}
-
-// setType gives event the type of message. A lost event takes only the kind.
-func (c *connectionDecoder) setType(event *wire.Event, message *protocol.Message, fields []wire.Value) {
-	event.Kind = message.Kind
-	if event.Origin != wire.Lost {
-		event.Type, event.Fields = message.Type, fields
-		event.Failure = c.types[message.Type].IsFailure(fields)
-	}
 }
 
 // buildEvents returns the collected messages in time order. The result has some spare capacity, so that the

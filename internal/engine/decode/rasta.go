@@ -21,6 +21,15 @@ const rastaHorizon = int64(2 * time.Second)
 type rastaCodec struct {
 	*protocol.Protocol
 	checkCode checkCode
+	layouts   []*messageLayout // parallel to Messages
+}
+
+func newRaSTACodec(p *protocol.Protocol, types []wire.Type) rastaCodec {
+	r := rastaCodec{Protocol: p, checkCode: checkCodes[p.CheckCode]}
+	for i := range p.Messages {
+		r.layouts = append(r.layouts, newMessageLayout(&p.Messages[i], &types[p.Messages[i].Type], true))
+	}
+	return r
 }
 
 func (r rastaCodec) getSequenceBits() int { return 32 }
@@ -96,7 +105,7 @@ type sciMessage struct {
 	confirmed uint32
 	ordinal   uint32
 	// asReply and asRequest are its descriptions as a reply and as a call or an event. Each may be nil.
-	asReply, asRequest *protocol.Message
+	asReply, asRequest *messageLayout
 	command            *sciMessage // the call that it answers, or nil
 }
 
@@ -207,15 +216,15 @@ func (r rastaCodec) appendMessages(messages []sciMessage, pdus []capturedPDU, di
 	return messages
 }
 
-func (r rastaCodec) describeTelegram(t telegram) (asReply, asRequest *protocol.Message) {
+func (r rastaCodec) describeTelegram(t telegram) (asReply, asRequest *messageLayout) {
 	id := readInteger(t[1:3], r.TypeByteOrder == protocol.LittleEndian)
 	for i := range r.Messages {
 		switch message := &r.Messages[i]; {
 		case *message.ID != id || message.SCIProtocol != nil && *message.SCIProtocol != t[0]:
 		case message.Kind == wire.KindReply:
-			asReply = message
+			asReply = r.layouts[i]
 		default:
-			asRequest = message
+			asRequest = r.layouts[i]
 		}
 	}
 	return asReply, asRequest
@@ -231,7 +240,7 @@ func findCommand(status *sciMessage, earlier []sciMessage) (command *sciMessage,
 		if other.hasNames(status.getSenderBytes(), status.getReceiverBytes()) && other.asReply != nil {
 			unpaired = append(unpaired, other)
 		}
-		isCall := other.asRequest != nil && other.asRequest.Kind == wire.KindCall
+		isCall := other.asRequest != nil && other.asRequest.kind == wire.KindCall
 		if isCall && other.hasNames(status.getReceiverBytes(), status.getSenderBytes()) && status.confirmsCommand(other) {
 			index := len(unpaired) - 1
 			for index >= 0 && !unpaired[index].confirmsCommand(other) {
@@ -269,5 +278,5 @@ func (r rastaCodec) addMessage(c *connectionDecoder, message *sciMessage) {
 		c.tap.UnknownTypeCount++
 		return
 	}
-	c.setType(event, described, c.readFixedFields(described, message.telegram, true))
+	c.readMessage(event, described, message.telegram)
 }
