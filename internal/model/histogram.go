@@ -59,7 +59,8 @@ func (h Histogram) Total() int {
 func (h Histogram) Percentile(percent int) int64 {
 	remaining := (h.Total()*percent + 99) / 100
 	for _, bin := range slices.Sorted(maps.Keys(h)) {
-		if remaining -= h[bin]; remaining <= 0 {
+		remaining -= h[bin]
+		if remaining <= 0 {
 			return BinDuration(bin)
 		}
 	}

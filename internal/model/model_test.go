@@ -88,3 +88,14 @@ func TestModelKeepsItsVersionUnderEarlierSolverRevisions(t *testing.T) {
 		t.Errorf("version is %s under revision 1 and %s now, expected %s and another", m.ComputeVersion(1), m.Version(), releasedVersion)
 	}
 }
+
+func TestModelWithRemovedParametersKeepsItsVersion(t *testing.T) {
+	const releasedVersion = "16fd4c81d46ffcc2" // printed by the release with solver revision 2
+	m, err := parseEdited(t, "40000000000", `40000000000, "solver": "greedy", "disabled_evidence": ["order"]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if version := m.ComputeVersion(2); version != releasedVersion {
+		t.Errorf("version is %s under revision 2, expected %s", version, releasedVersion)
+	}
+}

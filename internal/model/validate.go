@@ -43,7 +43,8 @@ func (m *Model) Validate() error {
 	for index := 0; index < len(m.Rules) && v.err == nil; index++ {
 		rule := &m.Rules[index]
 		v.require(index == 0 || CompareRules(m.Rules[index-1], *rule) < 0, "duplicate or out of order")
-		if v.checkRule(rule); v.err != nil {
+		v.checkRule(rule)
+		if v.err != nil {
 			return fmt.Errorf("rule %q: %w", rule.Name(), v.err)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -53,6 +55,9 @@ func parseDocument(text []byte) (root *yaml.Node, err error) {
 		if syntax, found := errors.AsType[*yaml.LoadError](err); found && syntax.Mark.Line > 0 {
 			return nil, convertSyntaxError(syntax)
 		}
+		if offset := bytes.IndexFunc(text, isInvalidCharacter); err != nil && offset >= 0 { // such an error has no line
+			return nil, &lineError{1 + bytes.Count(text[:offset], []byte("\n")), err.Error()}
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -64,6 +69,10 @@ func parseDocument(text []byte) (root *yaml.Node, err error) {
 		}
 		root = document.Content[0]
 	}
+}
+
+func isInvalidCharacter(r rune) bool {
+	return r == utf8.RuneError || unicode.IsControl(r) && !unicode.IsSpace(r)
 }
 
 func convertSyntaxError(syntax *yaml.LoadError) error {

@@ -92,7 +92,7 @@ func TestInvalidDocumentsNameTheirLine(t *testing.T) {
 		{"name: !include other.yaml", `tag "!include"`},
 		{"name: a\nitems: [\n", "invalid YAML"},
 		{"name: a\n\"\\e[2J\": 1", `unknown field "\x1b[2J"`},
-		{"name: a\nitems: [\x1b[2J", "control characters"},
+		{"name: a\nitems: [\x1b[2J", "f.yaml:2: yaml: control characters"},
 		{"items: " + strings.Repeat("[", 200_000) + strings.Repeat("]", 200_000), "depth"},
 		{strings.Repeat("{children: [", 200) + strings.Repeat("]}", 200), "nesting exceeds the limit"},
 		{"&a {children: [*a]}", "nesting exceeds the limit"},

@@ -92,7 +92,8 @@ var controlFlowTests = []struct {
 		f.addReply("Done", 1000)
 	}},
 	{"static handler without a step", "[" + askA + ", {reply: Done}]", "AskA choice[][NoteC] Done", func(f *fixture, random *rand.Rand) {
-		if f.addCall("a1", 100, 500, "Ok"); random.IntN(10) == 0 {
+		f.addCall("a1", 100, 500, "Ok")
+		if random.IntN(10) == 0 {
 			f.addEvent("c1", 600)
 		}
 		f.addReply("Done", 700)

@@ -89,7 +89,8 @@ func (f *fixture) writeInputs(t testing.TB, staticSteps string) learn.Files {
 	writeFile(t, files.Protocol, fixtureProtocol)
 	writeFile(t, files.Deployment, fixtureDeployment)
 	writeFile(t, files.Profiles[0], strings.Join(f.lines, "\n"))
-	if writeFile(t, files.Structure, "handlers: [{class: M, trigger: Start, steps: "+staticSteps+"}]"); staticSteps == "" {
+	writeFile(t, files.Structure, "handlers: [{class: M, trigger: Start, steps: "+staticSteps+"}]")
+	if staticSteps == "" {
 		files.Structure = ""
 	}
 	return files

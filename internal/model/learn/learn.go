@@ -134,7 +134,8 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	forEachRule(result.Rules, func(index int, rule *model.Rule) { setKeyFields(rule, paths[index]) })
 	b.countTransit()
 	result.Resources = resource.Learn(inputs.Structure.Resources, paths)
-	if b.removeUndeployedRules(); len(result.Rules) == 0 {
+	b.removeUndeployedRules()
+	if len(result.Rules) == 0 {
 		return nil, nil, input.Errorf("no class of the deployment receives a profiled message: %s", strings.Join(b.warnings, "; "))
 	}
 	for index := range result.Rules {

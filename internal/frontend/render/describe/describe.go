@@ -72,7 +72,8 @@ func FormatRules(m *model.Model) map[string]string {
 func Summarize(m *model.Model) string {
 	minedCount, activationCount := 0, 0
 	for _, rule := range m.Rules {
-		if activationCount += rule.Count; rule.Mined {
+		activationCount += rule.Count
+		if rule.Mined {
 			minedCount++
 		}
 	}

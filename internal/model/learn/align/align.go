@@ -65,7 +65,8 @@ func (e *Environment) AlignWithJoins(rule *model.Rule, triggers []*profile.Messa
 	result := Result{Paths: make([]Path, 0, len(triggers))}
 	var ambiguous []int
 	for _, trigger := range triggers {
-		if p.parseActivation(trigger); p.parseCount == 0 {
+		p.parseActivation(trigger)
+		if p.parseCount == 0 {
 			result.Unparsed = append(result.Unparsed, trigger)
 			continue
 		}
@@ -77,7 +78,8 @@ func (e *Environment) AlignWithJoins(rule *model.Rule, triggers []*profile.Messa
 	for round := 0; round < refinementRounds && len(ambiguous) > 0; round++ {
 		p.statistics = estimateStatistics(result.Paths)
 		for _, index := range ambiguous {
-			if p.parseActivation(result.Paths[index].Trigger); p.parseCount > 0 {
+			p.parseActivation(result.Paths[index].Trigger)
+			if p.parseCount > 0 {
 				result.Paths[index] = p.best
 			}
 		}

@@ -121,7 +121,8 @@ func findBranchKey(groups []messageGroup) (key branchKey, found bool) {
 	}
 	for _, keyField := range append([]profile.Field{{}}, groups[0].trigger.Fields...) {
 		for _, valueField := range groups[0].messages[0].Fields {
-			if key = (branchKey{keyField.Name, valueField.Name}); key.isSupported(groups) {
+			key = (branchKey{keyField.Name, valueField.Name})
+			if key.isSupported(groups) {
 				return key, true
 			}
 		}

@@ -74,7 +74,8 @@ func (p *parser) pushExecution(execution Execution) { p.executions = append(p.ex
 func (p *parser) popExecution()                     { p.executions = p.executions[:len(p.executions)-1] }
 
 func (p *parser) parseSteps(steps []model.Step, state thread, next func(thread)) {
-	if p.work++; p.work > p.workLimit || state.cost > p.best.Cost+ambiguityMargin {
+	p.work++
+	if p.work > p.workLimit || state.cost > p.best.Cost+ambiguityMargin {
 		return
 	}
 	if len(steps) == 0 || state.stopped {

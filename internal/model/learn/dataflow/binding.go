@@ -53,7 +53,8 @@ func (f *ruleFlow) writeBindings(pooled fieldEvidence) {
 		origins = s.selectIndependent(origins)
 		if key, found := f.findKey(s, origins); found {
 			keys[index] = key
-			if weights[key] += len(origins); !s.isDestination() {
+			weights[key] += len(origins)
+			if !s.isDestination() {
 				bindings[index].Lookup = f.buildLookup(origins, key)
 			}
 		}
@@ -108,7 +109,8 @@ func (s *fieldUse) storeBinding(binding model.Binding, variable model.Variable) 
 		binding.Lookup = nil
 	}
 	if variable != 0 && s.isSent {
-		if binding.Fresh = !s.copies.holds(copyPercent); !binding.Fresh {
+		binding.Fresh = !s.copies.holds(copyPercent)
+		if !binding.Fresh {
 			binding.Matches, binding.Trials = s.copies.matches, s.copies.trials
 		}
 		if len(s.samples) == 0 && s.isTraceWide && s.step.Count > 0 { // the profile lacks the field, not the step

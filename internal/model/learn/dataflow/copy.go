@@ -141,8 +141,10 @@ func (f *ruleFlow) replayCluster(cluster int) []*fieldUse {
 			if member.cluster != cluster {
 				continue
 			}
-			if next.isCopy = isAssigned && !(variable != 0 && f.traces.origins[origin{next.message, variable}]); next.isCopy {
-				if member.copies.trials++; next.value == value {
+			next.isCopy = isAssigned && !(variable != 0 && f.traces.origins[origin{next.message, variable}])
+			if next.isCopy {
+				member.copies.trials++
+				if next.value == value {
 					member.copies.matches++
 				}
 			}

@@ -63,7 +63,8 @@ type tally struct {
 // addTrial records one comparison. frequency is the probability of a match by chance.
 func (t *tally) addTrial(isMatch bool, frequency float64) {
 	ratio := 1 - assumedFidelity
-	if t.trials++; isMatch {
+	t.trials++
+	if isMatch {
 		t.matches++
 		ratio += assumedFidelity / frequency
 	}

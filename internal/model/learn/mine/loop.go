@@ -97,7 +97,8 @@ func (m *miner) findLoopBody(labels labelSet, cursors []*cursor) *loopBody {
 	body := loopBody{order: slices.Sorted(maps.Keys(labels)), concurrent: m.measureConcurrency(prefixes)}
 	body.optimizeOrder(prefixes)
 	nested := body
-	if nested.hasInnerLoops = true; len(labels) > 1 && 4*nested.countPartialIterations(prefixes) < body.countPartialIterations(prefixes) {
+	nested.hasInnerLoops = true
+	if len(labels) > 1 && 4*nested.countPartialIterations(prefixes) < body.countPartialIterations(prefixes) {
 		body = nested
 	}
 	if !body.isSupported(prefixes) {
@@ -138,7 +139,8 @@ func (b *loopBody) isSupported(prefixes [][]action) bool {
 		}
 		for index, iteration := range iterations[1:] {
 			maps.Copy(laterLabels, listLabels(iteration))
-			if repeatCount++; !isBarrier(slices.Concat(iterations[index], iteration), len(iterations[index])) {
+			repeatCount++
+			if !isBarrier(slices.Concat(iterations[index], iteration), len(iterations[index])) {
 				overlapCount++
 			}
 		}
@@ -162,7 +164,8 @@ func (m *miner) mineLoop(b block, cursors []*cursor, s scope) model.Step {
 			iterations = append(iterations, lastIterations[index])
 			counts[index]++
 		}
-		if c.actions = c.actions[len(prefix):]; c.isAtExit() {
+		c.actions = c.actions[len(prefix):]
+		if c.isAtExit() {
 			lastIterations[index].exit = c.exit
 		}
 	}

@@ -234,7 +234,8 @@ func (m *miner) mineCases(cursors []*cursor, outcomes map[*cursor][]string, s sc
 	continuingCounts := map[string]int{}
 	for c, names := range outcomes {
 		for _, name := range names {
-			if continuingCounts[name]++; c.isAtExit() {
+			continuingCounts[name]++
+			if c.isAtExit() {
 				continuingCounts[name]--
 			}
 		}

@@ -32,7 +32,8 @@ func Repair(environment *align.Environment, rule *model.Rule, triggers, unparsed
 			if len(paths) > bestCount || len(paths) == bestCount && cost < bestCost {
 				rule.Steps, bestCount, bestCost = trial.Steps, len(paths), cost
 			}
-			if work += result.Work + len(rule.Steps); work >= maxRepairWork {
+			work += result.Work + len(rule.Steps)
+			if work >= maxRepairWork {
 				break
 			}
 		}
@@ -63,7 +64,8 @@ func (r *repairer) listMessages(triggers []*profile.Message) {
 			key := computeSignature(group[0])
 			r.fanouts[key] = r.fanouts[key] || r.detector.isFanout(group)
 			r.hasOpenCalls[key] = r.hasOpenCalls[key] || slices.ContainsFunc(group, func(call *profile.Message) bool { return !call.IsAnswered() })
-			if counts[key]++; r.maxCounts[key] == 0 {
+			counts[key]++
+			if r.maxCounts[key] == 0 {
 				r.signatures = append(r.signatures, key)
 			}
 			r.maxCounts[key] = max(r.maxCounts[key], counts[key])
@@ -119,7 +121,8 @@ func (r *repairer) listReplacements(step model.Step) iter.Seq[model.Step] {
 			for steps := range r.listEdits(*sequence) {
 				edited := step
 				edited.Cases, edited.Branches = slices.Clone(step.Cases), slices.Clone(step.Branches)
-				if *edited.ListSequences()[index] = steps; !yield(edited) {
+				*edited.ListSequences()[index] = steps
+				if !yield(edited) {
 					return
 				}
 			}
@@ -146,7 +149,8 @@ func (r *repairer) generalizeStep(step model.Step) (variants []model.Step) {
 		}
 	case model.Call, model.Send:
 		corrected := step
-		if corrected.FanoutAll = step.FanoutAll || r.fanouts[key] && step.Sharing == nil; r.timeouts[key] > 0 {
+		corrected.FanoutAll = step.FanoutAll || r.fanouts[key] && step.Sharing == nil
+		if r.timeouts[key] > 0 {
 			corrected.Timeout = r.timeouts[key]
 		}
 		variants = append(variants, corrected, MakeOptional(step))

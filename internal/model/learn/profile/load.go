@@ -115,7 +115,8 @@ func (l *loader) resolveType(message *Message) (*wire.Type, error) {
 // registerMessage checks a message against its type, parses its fields and shares its strings. A field
 // that the protocol does not describe is not on the wire, and is dropped.
 func (l *loader) registerMessage(message *Message, fields map[string]string) error {
-	if l.count++; l.count > MaxMessages {
+	l.count++
+	if l.count > MaxMessages {
 		return fmt.Errorf("the profile exceeds the limit of %d messages", MaxMessages)
 	}
 	messageType, err := l.resolveType(message)

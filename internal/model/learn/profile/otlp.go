@@ -52,7 +52,8 @@ func (r *spanReader) parseBinary(data []byte) error {
 				return fmt.Errorf("byte %d: invalid zstd frame of the Collector's file exporter: %w", frameOffset, err)
 			}
 		}
-		if totalSize += len(frame); totalSize > MaxSpanFileSize {
+		totalSize += len(frame)
+		if totalSize > MaxSpanFileSize {
 			return errFileTooLarge
 		}
 		if err := r.parseFrame(frame); err != nil { // protobuf does not say which signal it holds

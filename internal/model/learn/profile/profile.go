@@ -198,7 +198,8 @@ func attachChild(parent, child *Message) error {
 func (p *Profile) listTraces(messages []*Message) error {
 	var roots []*Message
 	for _, message := range messages {
-		if message.Trace = -1; message.Parent == nil {
+		message.Trace = -1
+		if message.Parent == nil {
 			roots = append(roots, message)
 		}
 	}

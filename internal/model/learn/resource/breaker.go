@@ -49,7 +49,8 @@ func (h history) replayBreaker(breaker *model.Resource) (result breakerReplay) {
 			case e.matchesAny(breaker.Failures, true):
 				states[key] = state{append(current.failureTimes, e.time), e.time}
 			case e.matchesAny(breaker.Conflicts, false) && !e.hasFailedCall:
-				if breaker.ConflictCount++; current.latestTime != 0 && age <= maxBreakerAge {
+				breaker.ConflictCount++
+				if current.latestTime != 0 && age <= maxBreakerAge {
 					breaker.ExplainedCount++
 					breaker.Age.Add(age)
 					result.addOpening(e.time, current.failureTimes)

@@ -32,7 +32,8 @@ func (h history) replayLock(lock *model.Resource) lockReplay {
 			key, _ := e.FindField(lock.KeyField)
 			switch holder := holders[key]; {
 			case e.matchesAny(lock.Conflicts, false) && !e.hasFailedCall:
-				if lock.ConflictCount++; holder != nil {
+				lock.ConflictCount++
+				if holder != nil {
 					lock.ExplainedCount++
 					lock.Age.Add(e.time - holder.time)
 				}
@@ -74,7 +75,8 @@ func (h history) mineLock(conflict model.ResourceUse) (best *model.Resource) {
 			Kind: model.Lock, KeyField: keyField,
 			Conflicts: []model.ResourceUse{conflict}, Acquisitions: []model.ResourceUse{{Message: conflict.Message}},
 		}
-		if h.replayLock(lock); !explainsConflicts(lock) { // releases only reduce what it explains
+		h.replayLock(lock)
+		if !explainsConflicts(lock) { // releases only reduce what it explains
 			continue
 		}
 		h.addReleases(lock, fields)

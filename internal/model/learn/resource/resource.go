@@ -144,7 +144,8 @@ func (h history) listConflicts() (conflicts []model.ResourceUse) {
 			counts[model.ResourceUse{Message: e.Type, Outcome: e.outcome}]++
 			for _, field := range e.Reply.Fields {
 				use := model.ResourceUse{Message: e.Type, Outcome: e.outcome, ReplyField: field.Name, ReplyValue: field.Value}
-				if counts[use]++; counts[use] == 1 {
+				counts[use]++
+				if counts[use] == 1 {
 					use.ReplyValue = 0
 					valueCounts[use]++
 				}

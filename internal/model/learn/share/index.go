@@ -108,17 +108,3 @@ func (x *Index) listCandidates(h hypothesis, period idlePeriod) (candidates []*p
 	}
 	return candidates
 }
-
-// hasSeenKey reports whether the activation received or sent the value of a field of call before the period.
-func (p idlePeriod) hasSeenKey(call *profile.Message, keyField string) bool {
-	key, found := call.FindField(keyField)
-	hasKey := func(message *profile.Message) bool {
-		if value, hasName := message.FindField(keyField); hasName {
-			return value == key
-		}
-		return slices.ContainsFunc(message.Fields, func(field profile.Field) bool { return field.Value == key })
-	}
-	return found && (hasKey(p.trigger) || slices.ContainsFunc(p.trigger.Children, func(message *profile.Message) bool {
-		return message.Shared == nil && message.SendTime <= p.start && (hasKey(message) || message.IsAnswered() && hasKey(message.Reply))
-	}))
-}

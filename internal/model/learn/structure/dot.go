@@ -108,7 +108,8 @@ func (r *dotReader) readVertex(vertex ast.Vertex, depth int) []string {
 }
 
 func (r *dotReader) addEdges(sources, targets []string) {
-	if r.edgeCount += len(sources) * len(targets); r.edgeCount > MaxDOTEdges {
+	r.edgeCount += len(sources) * len(targets)
+	if r.edgeCount > MaxDOTEdges {
 		r.isOversized = true
 		return
 	}

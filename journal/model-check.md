@@ -1,0 +1,35 @@
+# A model check that an operator can trust
+
+Tuned on signalling seeds 1 to 9 and 21, random seeds 1 to 9 and 21 to 24, and `examples/routes` seed 1.
+
+## False findings
+
+`--strict` failed on the project's own clean data, and passed for several mistakes.
+
+| false finding | cause | change |
+|---|---|---|
+| A median 2.9 times the profiled one | Measurable in 59 of thousands of executions, all untypical. | A delay counts if a tenth of its executions are measurable, and only for confident steps. |
+| 8 times, on a real program | 300 µs between the tap and the handler. | Interquartile ranges must be disjoint beyond one transit. |
+| 16% of a flow unexplained | The solver's search was cut short. | Such runs count from 40% if a rule has the flow. This also hides a real change of 16% in a busy stale model, which its other findings still reveal. |
+| Unknown types, a 164 ms delay | Failed connections; the wait for a shared call. | Both are left out. |
+
+One random storm (seed 8) still fails, with 46% of one flow unexplained. Its answers are poor too.
+
+## Speed
+
+The check solved 5 s of every host: 52 to 101 s at 600 hosts. One tile of each holds 394,000 messages, enough for every threshold, so the default sample is now 150 s
+in all: 2.8 s on eight cores, or 4.1 s with proposals on a machine at load 40. On a cluster the same took 15.5 s at 157% processor use, since each task waited for its
+reads; eight tasks a core and the heap budget of capture files gave 3.4 to 5.0 s.
+
+## Proposed fields
+
+Word boundaries are unknown, so bytes are compared, and controls (the neighbour in time, and in the same component) reject clocks, constants and addresses.
+A wrong size is worse than no field:
+
+| sizing | wrong proposals on five workloads | stated-cause of random seed 23 after adoption (86.0 before) |
+|---|---|---|
+| Extend a byte over neighbours that agree on any pair of types | 18 | 77.2 |
+| Extend only where all pairs agree | 0, but 2-byte values were cut to 1 | 64.9 |
+| A described value gives its significant size; all pairs decide only for new values | 0 | 86.0, and exact 50.0 to 64.8 |
+
+docs/model.md has the result on seeds 9001 to 9008.
