@@ -81,7 +81,6 @@ func (t *ticket) classifyCost(cost query.Cost) costClass {
 
 // admitCost is the Admit of query.Limits. A query that turns out larger than expected moves to the gate of its class.
 func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
-	hasSelected := t.class != noClass
 	if class := t.classifyCost(cost); class > t.class {
 		t.release()
 		leaveGate, err := t.gates[class].admitQuery(ctx)
@@ -90,7 +89,7 @@ func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
 		}
 		t.class, t.leaveGate = class, leaveGate
 	}
-	if !hasSelected || cost.SelectedCount <= largeSelectedCount {
+	if !cost.IsSelected || cost.SelectedCount <= largeSelectedCount {
 		return nil
 	}
 	deadline, hasDeadline := ctx.Deadline()

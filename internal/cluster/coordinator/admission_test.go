@@ -16,7 +16,7 @@ func runSelection(t *testing.T, a *admission, selectedCount int, duration time.D
 	defer cancel()
 	admitted := a.newTicket(1)
 	defer admitted.release()
-	for _, cost := range []query.Cost{{TileCount: 1}, {TileCount: 1, SelectedCount: selectedCount}} {
+	for _, cost := range []query.Cost{{TileCount: 1}, {TileCount: 1, SelectedCount: selectedCount, IsSelected: true}} {
 		if err := admitted.admitCost(ctx, cost); err != nil {
 			return err
 		}

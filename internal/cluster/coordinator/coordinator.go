@@ -109,7 +109,9 @@ func (c *Coordinator) Explain(ctx context.Context, request trace.Query, modelVer
 	}(time.Now())
 	limited, cancel := c.limitQuery(ctx)
 	defer cancel()
+	timer := c.metrics.startPhaseTimer()
 	engine, pending, err := c.prepareQuery(limited, request, modelVersion)
+	timer.finishPhase("catalog")
 	if err != nil {
 		return query.ConvertRefusal(modelVersion, err)
 	}

@@ -102,7 +102,17 @@ func (e *execution) runAttempt(ctx context.Context, session *query.Session) (*tr
 	defer ticket.release()
 	demotion := time.AfterFunc(maxUrgentTime, func() { session.SetPriority(schedule.LargeQuery) })
 	defer demotion.Stop()
-	return session.ExecutePlan(ctx, e.plan, query.Limits{MaxTileCount: ticket.maxTileCount, MaxSelectedCount: query.MaxSelected, Admit: ticket.admitCost})
+	timer, phase := e.metrics.startPhaseTimer(), "selection"
+	defer func() { timer.finishPhase(phase) }()
+	admitCost := func(ctx context.Context, cost query.Cost) error {
+		timer.finishPhase(phase)
+		defer timer.finishPhase("admission")
+		if cost.IsSelected {
+			phase = "traces"
+		}
+		return ticket.admitCost(ctx, cost)
+	}
+	return session.ExecutePlan(ctx, e.plan, query.Limits{MaxTileCount: ticket.maxTileCount, MaxSelectedCount: query.MaxSelected, Admit: admitCost})
 }
 
 func (e *execution) convertPending() []query.PendingRange {
@@ -122,6 +132,7 @@ func (e *execution) hasClosedHole(ctx context.Context, session *query.Session) b
 
 // waitForArrival returns a new session once needed has arrived, or is no longer worth waiting for.
 func (e *execution) waitForArrival(ctx context.Context, needed *query.PendingError) (*query.Session, error) {
+	defer e.metrics.startPhaseTimer().finishPhase("agents")
 	for wait.Sleep(ctx, pollInterval) {
 		e.pending = e.listPending(ctx, pollInterval/2)
 		if session := e.newSession(ctx, e.engine, e.convertPending()); !session.IsAwaited(needed) {

@@ -19,6 +19,7 @@ import (
 type metrics struct {
 	durations      *prometheus.HistogramVec
 	steps, defects *prometheus.CounterVec
+	phases         *prometheus.CounterVec
 	restarts       prometheus.Counter
 }
 
@@ -37,6 +38,9 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 		defects: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "defects_total", Help: "Queries that a defect of this program has ended, by kind: violation or panic.",
 		}, []string{"kind"}),
+		phases: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "phase_seconds_total", Help: "Time that queries have spent in each phase: catalog, admission, selection, traces or agents.",
+		}, []string{"phase"}),
 		restarts: factory.NewCounter(prometheus.CounterOpts{Name: "restarts_total", Help: "Attempts at a query that a change of the coverage has discarded."}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "duration_seconds", Help: "Time to answer a query, by status: complete, partial, refused or error.",
@@ -74,6 +78,21 @@ func registerSchedulerMetrics(registerer prometheus.Registerer, scheduler *sched
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "kilntrace_scheduler_waiting_tasks", Help: "Tasks that wait for a core."},
 			func() float64 { return float64(scheduler.GetStatistics(priority).WaitingCount) })
 	}
+}
+
+// phaseTimer attributes the time of one query to its phases.
+type phaseTimer struct {
+	totals *prometheus.CounterVec
+	start  time.Time
+}
+
+func (m *metrics) startPhaseTimer() *phaseTimer { return &phaseTimer{m.phases, time.Now()} }
+
+// finishPhase attributes the time since the previous call to phase.
+func (t *phaseTimer) finishPhase(phase string) {
+	now := time.Now()
+	t.totals.WithLabelValues(phase).Add(now.Sub(t.start).Seconds())
+	t.start = now
 }
 
 // recordDefect counts err if it is a checker violation or a panic.

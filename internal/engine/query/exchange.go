@@ -65,7 +65,7 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode
 }
 
 func (e *Engine) getExchangeKey(request observe.ExchangeRequest) resultKey {
-	return resultKey{engine: e, Key: observe.Key{Host: request.Host, Tile: request.Tile}, kind: exchangeResult, peer: request.Peer}
+	return resultKey{engine: e, tile: request.Tile, host: request.Host, kind: exchangeResult, variant: int32(request.Peer)}
 }
 
 // fetchExchanges sets the elements of exchanges that other collectors supply, or have supplied recently.

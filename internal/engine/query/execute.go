@@ -27,7 +27,8 @@ const typicalMessageInterval = int64(400 * time.Microsecond)
 // Cost is the size of a query, as far as it is known.
 type Cost struct {
 	TileCount     int64 // that the selection scans
-	SelectedCount int   // before the selection, an estimate
+	SelectedCount int   // an estimate, unless IsSelected
+	IsSelected    bool
 }
 
 // IsSmall reports whether a query of cost c usually takes milliseconds.
@@ -67,7 +68,7 @@ func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*
 		return nil, input.Errorf("trace id %q matches no message of host %s at %s; it belongs to other captures or to another deployment",
 			plan.Query.Trace, s.engine.hostNames[plan.locator.Host], trace.Time(plan.locator.Time))
 	}
-	cost.SelectedCount = len(selected.probes)
+	cost.SelectedCount, cost.IsSelected = len(selected.probes), true
 	if err := s.admitCost(ctx, limits, cost); err != nil {
 		return nil, err
 	}

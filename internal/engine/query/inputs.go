@@ -69,6 +69,9 @@ func (r *inputRecorder) addSpans(spans ...tileSpan) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.spans == nil {
+		r.spans = make([]tileSpan, 0, len(spans))
+	}
 	index := 0
 	for _, next := range spans {
 		for index < len(r.spans) && r.spans[index].host < next.host {

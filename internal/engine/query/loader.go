@@ -17,7 +17,7 @@ import (
 // resultOverhead approximates the bytes that the cache needs for one entry, beyond its value and its spans.
 const resultOverhead = 512
 
-type resultKind uint8
+type resultKind int32
 
 const (
 	stageResult      resultKind = iota // a stage of package observe
@@ -27,13 +27,15 @@ const (
 	slotRecordResult                   // a *record of a whole slot
 )
 
-// resultKey identifies a derived result.
+// resultKey identifies a derived result. It has no padding, so a map hashes it in one step.
 type resultKey struct {
 	engine *Engine
-	observe.Key
+	tile   timeline.Tile
+	host   deployment.HostIndex
 	kind   resultKind
-	column Column               // of a record
-	peer   deployment.HostIndex // of an exchangeResult
+	// variant is the observe.Stage of a stage, the Column of a record, or the peer of an exchange.
+	variant int32
+	part    int32 // of an observe.Key
 }
 
 // sized is a value that knows its approximate memory use in bytes.
@@ -74,7 +76,8 @@ func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (c
 }
 
 func (l tileLoader) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
-	value, err := l.loadResult(resultKey{engine: l.engine, Key: key}, func(inner tileLoader) (sized, error) { return compute(inner) })
+	stageKey := resultKey{l.engine, key.Tile, key.Host, stageResult, int32(key.Stage), key.Part}
+	value, err := l.loadResult(stageKey, func(inner tileLoader) (sized, error) { return compute(inner) })
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
-	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model/deployment"
 )
 
@@ -17,12 +16,12 @@ type TileKey struct {
 
 // getTileKey returns the key of the record that holds only the tile of key.
 func (e *Engine) getTileKey(key TileKey) resultKey {
-	return resultKey{engine: e, Key: observe.Key{Host: key.Host, Tile: key.Tile}, kind: tileRecordResult, column: key.Column}
+	return resultKey{engine: e, tile: key.Tile, host: key.Host, kind: tileRecordResult, variant: int32(key.Column)}
 }
 
 // getSlotKey returns the key of the record that holds the whole slot of key.
 func (e *Engine) getSlotKey(key TileKey) resultKey {
-	return resultKey{engine: e, Key: observe.Key{Host: key.Host, Tile: getFirstTile(key.Tile)}, kind: slotRecordResult, column: key.Column}
+	return resultKey{engine: e, tile: getFirstTile(key.Tile), host: key.Host, kind: slotRecordResult, variant: int32(key.Column)}
 }
 
 // ReadDelta implements observe.Store.

@@ -6,7 +6,6 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
-	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/model/wire"
 )
 
@@ -20,7 +19,7 @@ type solvedTile struct {
 func (t *solvedTile) Size() int { return t.Solution.Size() + t.observation.Size() }
 
 func (r *hostReader) getSolutionKey(tile timeline.Tile) resultKey {
-	return resultKey{engine: r.engine, Key: observe.Key{Host: r.host, Tile: tile}, kind: solutionResult}
+	return resultKey{engine: r.engine, tile: tile, host: r.host, kind: solutionResult}
 }
 
 func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,8 @@ type view struct {
 	site    *deployment.Deployment
 	source  capture.Source
 	pending [][]PendingRange // by host; nil if there are none
+	// firstPending is the earliest tile of each element of pending. It lets most checks end without reading that.
+	firstPending []timeline.Tile
 
 	holeCount atomic.Int64 // the length of windows
 	mutex     sync.RWMutex
@@ -72,8 +75,10 @@ func newView(site *deployment.Deployment, source capture.Source, pending []Pendi
 	v := &view{site: site, source: source, holes: map[deployment.HostIndex][]gap{}, windows: map[hostTile]capture.Window{}}
 	if len(pending) > 0 {
 		v.pending = make([][]PendingRange, len(site.Hosts))
+		v.firstPending = slices.Repeat([]timeline.Tile{math.MaxInt64}, len(site.Hosts))
 	}
 	for index, next := range pending {
+		v.firstPending[next.Host] = min(v.firstPending[next.Host], timeline.TileAt(next.Start))
 		if v.pending[next.Host] == nil {
 			v.pending[next.Host] = pending[index : index+1 : index+1]
 		} else {
@@ -199,7 +204,10 @@ func (v *view) listGaps(spans []tileSpan) (gaps []gap) {
 		}
 	}
 	for _, span := range spans {
-		for _, pending := range v.listPending(span.host) {
+		if v.pending == nil || span.last < v.firstPending[span.host] {
+			continue
+		}
+		for _, pending := range v.pending[span.host] {
 			addGap(gap{span.host, pending.Range, timeline.NotFlushed}, span)
 		}
 	}
