@@ -91,6 +91,7 @@ func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
 		codec.CodeDifference(c, &hole.flow, 0)
 		d.codeRange(c, &hole.span)
 		c.CodeBool(&hole.hasCapturedPeer)
+		c.CodeBool(&hole.hasSpareReply)
 	})
 	codec.CodeSlice(c, &value.bursts, d.codeRange)
 	codec.CodeSlice(c, &value.drops, d.codeRange)

@@ -135,25 +135,44 @@ func (r *reader) isAnswered(call *wire.Event, deadline int64) bool {
 // listUnproved returns the messages of a remainder that tile revealed. If the opposite direction of the
 // connection lost messages at the same time, they are calls and their replies.
 func (r *reader) listUnproved(own *remainder, tile timeline.Tile) (events []wire.Event) {
-	pairCount := 0
-	if other, otherTile := r.findOpposite(own, tile); other != nil {
-		if mutual, _ := r.findOpposite(other, otherTile); mutual != nil && mutual.Hole == own.Hole {
-			pairCount = min(own.count, other.count)
-		}
-		for index := range pairCount {
-			if own.traffic.callCount > other.traffic.callCount {
-				call, _ := r.newLostPair(own, other, index)
-				events = append(events, call)
-			} else {
-				_, reply := r.newLostPair(other, own, index)
-				events = append(events, reply)
-			}
+	other, pairCount := r.countLostPairs(own, tile)
+	for index := range pairCount {
+		if own.traffic.callCount > other.traffic.callCount {
+			call, _ := r.newLostPair(own, other, index)
+			events = append(events, call)
+		} else {
+			_, reply := r.newLostPair(other, own, index)
+			events = append(events, reply)
 		}
 	}
 	for index := pairCount; index < own.count && !own.traffic.hasOnlyReplies; index++ {
 		events = append(events, own.newEvent(index, r.narrowSpan(own.Span)))
 	}
 	return events
+}
+
+// countLostPairs returns the number of calls that own, which tile revealed, and the opposite remainder lost with their replies.
+func (r *reader) countLostPairs(own *remainder, tile timeline.Tile) (other *remainder, count int) {
+	other, otherTile := r.findOpposite(own, tile)
+	if other == nil {
+		return nil, 0
+	}
+	if mutual, _ := r.findOpposite(other, otherTile); mutual == nil || mutual.Hole != own.Hole {
+		return nil, 0
+	}
+	return other, min(own.count, other.count)
+}
+
+// hasSpareReply reports whether hole lies on a flow of replies, and holds more of them than the calls near it explain.
+func (r *reader) hasSpareReply(hole decode.Hole) bool {
+	tile := timeline.TileAt(hole.Span.End - 1)
+	remainders := r.readLosses(tile).remainders
+	index := slices.IndexFunc(remainders, func(other remainder) bool { return other.Hole == hole })
+	if index < 0 || !remainders[index].traffic.hasOnlyReplies {
+		return false
+	}
+	_, pairCount := r.countLostPairs(&remainders[index], tile)
+	return remainders[index].count > pairCount
 }
 
 // findOpposite returns the first remainder that can hold the replies to the calls of own or the calls of

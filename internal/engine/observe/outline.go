@@ -27,6 +27,7 @@ type outlineHole struct {
 	flow            flowHash
 	span            timeline.Range
 	hasCapturedPeer bool
+	hasSpareReply   bool // it holds a reply that no nearby call accounts for
 }
 
 type outlineSignal struct {
@@ -53,6 +54,9 @@ func hashFlow(flow wire.Flow) flowHash {
 func (r *reader) outlineLosses(tile timeline.Tile) lossOutline {
 	losses := lossOutline{isUncovered: r.isUncovered(tile), bursts: r.listBursts(tile.Range()), drops: r.readPackets(tile).Drops}
 	losses.holes = r.outlineHoles(tile.Range())
+	for i, hole := range r.listHoles(tile.Range()) {
+		losses.holes[i].hasSpareReply = r.hasSpareReply(hole)
+	}
 	for _, signal := range r.readMessages(tile).Signals {
 		if signal.Kind != decode.Heartbeat {
 			losses.signals = append(losses.signals, outlineSignal{hashFlow(signal.Flow), signal.Time, signal.Kind})
@@ -63,7 +67,7 @@ func (r *reader) outlineLosses(tile timeline.Tile) lossOutline {
 
 func (r *reader) outlineHoles(span timeline.Range) (holes []outlineHole) {
 	for _, hole := range r.listHoles(span) {
-		holes = append(holes, outlineHole{hashFlow(hole.Flow), hole.Span, r.isCaptured(hole.Peer)})
+		holes = append(holes, outlineHole{flow: hashFlow(hole.Flow), span: hole.Span, hasCapturedPeer: r.isCaptured(hole.Peer)})
 	}
 	return holes
 }

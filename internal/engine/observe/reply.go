@@ -165,6 +165,13 @@ func (s *replySearch) searchReply() (*wire.Event, timeline.Range) {
 				searched.End = min(searched.End, max(signal.time, call.Time)+maxClockStep)
 			}
 		}
+		for _, hole := range losses.holes {
+			if lost == nil && hole.hasSpareReply && hole.flow == calleeFlow && hole.span.End > call.Time-burstRadius && s.isUsuallyPrompt() {
+				span := timeline.Range{Start: max(hole.span.Start, call.Time+1), End: max(hole.span.End, call.Time+2)}
+				lost = new(newCounterpart(call, narrowToLosses(span, losses.bursts, losses.drops)))
+				searched.End = min(searched.End, lost.Time+lostReplyLookahead)
+			}
+		}
 		if losses.isUncovered {
 			searched.End = min(searched.End, tile.Range().End)
 		}

@@ -148,7 +148,8 @@ func (r *reader) areAnswered(open callDigest, tile timeline.Tile) bool {
 		if answered == open {
 			return true
 		}
-		canEndSearch = canEndSearch || stored.isUncovered || len(stored.signals) > 0
+		canEndSearch = canEndSearch || stored.isUncovered || len(stored.signals) > 0 ||
+			slices.ContainsFunc(stored.holes, func(hole outlineHole) bool { return hole.hasSpareReply })
 	}
 	return false
 }
