@@ -39,6 +39,8 @@ func groupMissing(list []trace.Missing, excluded ...timeline.Reason) hostRanges 
 
 // listWatermarkTails returns, for each host of which list names unflushed time, all time from the start of the last
 // such range. A query reads nothing there if that range lies above the watermark that it fixed at its start.
+// If the last range is instead a hole below the watermark, the tail covers too much; that is harmless, because a tail
+// only excuses ranges that the other view of the answer also lacks.
 func listWatermarkTails(list []trace.Missing) hostRanges {
 	tails := hostRanges{}
 	for _, missing := range list { // in time order
