@@ -48,3 +48,22 @@ Not tried: building index entries from the tiles that solving at ingest decodes 
 Saturation is processor time. On two cores shared with the agents, the earlier build acknowledged 879,000 packets/s and this one 1,344,000;
 the index, which runs behind, holds the sustained rate to about 750,000. Background indexing was limited to one goroutine
 and a tenth of the cores, close to our estimate of its need at 600 hosts. It may now use a quarter.
+
+## Group commit
+
+On three collectors at 600 hosts, `Store.Append` took 0.95 of a core in all: each append had its own `write`, its own `statfs` and a turn on the
+fsync mutex. One goroutine now writes each group with one call. In the next profile on the same machines it took 0.35. Receiving and
+verifying uploads is then the largest part (0.8, of which the verification is 0.33), followed by the peer streams (0.35).
+
+`BenchmarkLiveIngest` (seed 58, 200 hosts, `-collectors 3 -speed 3`, 2.16 million packets/s, no model) could not resolve that gain on a machine with a
+load average of 25 to 50. Nanoseconds of all three collectors per packet, with TLS and garbage collection:
+
+| build | ns per packet |
+|---|---|
+| 90afa06 | 1,827, 1,467 |
+| before the group commit | 1,771, 1,866, 1,288 |
+| group commit | 1,392, 1,380 |
+| and live uploads encoded once, with no search for duplicates | 1,704, 1,761 |
+
+The target of 500 ns is missed. Direct I/O would cut the cost of writing a megabyte from 0.8 to 0.3 ms, which is 25 ns a packet for three copies, but every
+read of fresh data would then go to the disk. Not built.

@@ -40,3 +40,28 @@ connections per peer instead of 64 showed none at this size either. It is there 
 We expected the decoding of each upload, which keeps unreadable segments from being acknowledged, to dominate. It was 9% of the
 profile before the columnar format. The profile is flat: system calls 25%, allocation 12%. One HTTP request per segment and copy
 is the remaining cost; [ingest.md](ingest.md) continues from here, with another benchmark.
+
+## Reading one record
+
+A query of old data reads one small derived record per host and slot. Each read opened the partition's two files and searched the index with
+a system call per step, which cost more than the record. `BenchmarkFullRetention` at 72 h (233 million derived records, 156 million
+segments), three alternating runs, in milliseconds:
+
+| read | each read opens the files | files and index blocks shared |
+|---|---|---|
+| derived records of 600 hosts, one slot | 37, 37, 41 | 4.3, 3.0, 4.0 |
+| derived records of 50 hosts | 3.9, 4.1, 2.6 | 0.87, 0.59, 0.80 |
+| segments of 50 hosts | 4.9, 2.2, 4.5 | 0.48, 0.62, 0.52 |
+| derived records of 50 hosts, cold page cache | 9.1, 16.6, 13.3 | 10.4, 11.0, 7.7 |
+| segments of 50 hosts, cold page cache | 7.4, 4.9, 7.1 | 3.9, 3.2, 2.6 |
+
+The derived store opens in 10 to 14 ms with 0.6 MB of heap. An interpolation search would save a few cold reads of the index, and was not built.
+
+## Scrubbing and repair
+
+The scrubber read at a fixed 32 MiB/s: a quarter of a core on a young store, and too slow above 8 TB. It also restarted at the oldest
+partition, so a collector that restarted daily never checked its newer data. It now reads the store's size per 72 h, from a random partition.
+
+Both remaining holders of a segment used to send it to its new holder. They now split the segments, and each checks the other's share
+afterwards. Refilling an emptied collector of three with 493 MB, in alternating runs: 48, 47 and 46 MB/s before, and 127, 195 and 122 MB/s after,
+with 4 to 5% sent twice.
