@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
@@ -24,8 +23,6 @@ const (
 	maxRestarts = 2
 	// recheckTimeout limits the reads that test whether a hole has closed.
 	recheckTimeout = 200 * time.Millisecond
-	// maxUrgentTime is how long an attempt keeps the priority of a small query.
-	maxUrgentTime = 500 * time.Millisecond
 	// maxTraceReach is how far from its window a change of the catalog restarts a query.
 	maxTraceReach = int64(3 * time.Minute)
 )
@@ -100,8 +97,6 @@ func (e *execution) canRestart(ctx context.Context, restartCount int) bool {
 func (e *execution) runAttempt(ctx context.Context, session *query.Session) (*trace.Answer, error) {
 	ticket := e.admission.newTicket(len(e.node.LiveMembers()))
 	defer ticket.release()
-	demotion := time.AfterFunc(maxUrgentTime, func() { session.SetPriority(schedule.LargeQuery) })
-	defer demotion.Stop()
 	timer, phase := e.metrics.startPhaseTimer(), "selection"
 	defer func() { timer.finishPhase(phase) }()
 	admitCost := func(ctx context.Context, cost query.Cost) error {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
@@ -110,5 +111,29 @@ func TestInvalidAndOversizedQueries(t *testing.T) {
 	}
 	if answer := workloadtest.Explain(t, engine, w.ReadQueries(t, workload.QueriesFile)[0]); answer.Status != trace.Complete {
 		t.Errorf("after a refusal, a small query is %s: %s", answer.Status, answer.Reason)
+	}
+}
+
+func TestQueryLosesItsUrgencyWithItsSize(t *testing.T) {
+	w := simulateWorkload(t, "full")
+	engine, span := w.NewEngine(t, w.Captures, query.Options{}), getSpan(t, w)
+	for _, test := range []struct {
+		request  trace.Query
+		expected schedule.Priority
+	}{
+		{w.ReadQueries(t, workload.QueriesFile)[0], schedule.SmallQuery},
+		{w.ReadQueries(t, workload.WindowQueriesFile)[0], schedule.LargeQuery},
+		{trace.Query{Start: trace.Time(span.Start - 60e9), End: trace.Time(span.Start), Failures: true}, schedule.SmallQuery},
+	} {
+		session := engine.NewSession(query.SessionOptions{})
+		if _, err := executeQuery(t, session, test.request); err != nil || session.Priority() != test.expected {
+			t.Errorf("%+v ends with priority %s and error %v, expected %s", test.request, session.Priority(), err, test.expected)
+		}
+	}
+	// Without a list of the uncovered time, the same selection computes every empty tile.
+	session := w.NewEngine(t, struct{ capture.Source }{w.Captures}, query.Options{}).NewSession(query.SessionOptions{})
+	_, err := executeQuery(t, session, trace.Query{Start: trace.Time(span.Start - 60e9), End: trace.Time(span.Start), Failures: true})
+	if err != nil || session.Priority() != schedule.LargeQuery {
+		t.Errorf("a long computation ends with priority %s and error %v", session.Priority(), err)
 	}
 }

@@ -21,6 +21,14 @@ const (
 	smallSelectedCount = 100
 )
 
+// Work is counted in computed results, of about 0.2 ms each.
+const (
+	// smallQueryWork is the work after which a query is no longer urgent, whatever its Cost.
+	smallQueryWork = 2500
+	// derivedTileWork is the work of solving a tile, or of deriving it on another collector.
+	derivedTileWork = 20
+)
+
 // typicalMessageInterval is the time between two messages at one tap, in a site at full load.
 const typicalMessageInterval = int64(400 * time.Microsecond)
 
@@ -49,6 +57,7 @@ type Limits struct {
 // with a *Refusal, and one that awaits data with a *PendingError. Any other error that is not an input.Error or one of
 // the source is a defect.
 func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*trace.Answer, error) {
+	s.workBudget.Store(smallQueryWork)
 	scans, err := s.listScans(ctx, plan, limits.MaxTileCount)
 	if err != nil {
 		return nil, err
@@ -83,6 +92,13 @@ func (s *Session) admitCost(ctx context.Context, limits Limits, cost Cost) error
 		return nil
 	}
 	return limits.Admit(ctx, cost)
+}
+
+// chargeWork demotes the query in progress once it has used up its budget.
+func (s *Session) chargeWork(amount int64) {
+	if remaining := s.workBudget.Add(-amount); remaining <= 0 && remaining+amount > 0 {
+		s.SetPriority(schedule.LargeQuery)
+	}
 }
 
 // buildAnswer follows the selected messages to their traces.

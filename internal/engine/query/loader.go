@@ -158,6 +158,7 @@ func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (_ *r
 	if err := context.Cause(l.ctx); err != nil {
 		return nil, err
 	}
+	l.chargeWork(1)
 	generation := l.engine.getGeneration()
 	l.recorder = &inputRecorder{}
 	value, err := compute(l)

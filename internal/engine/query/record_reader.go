@@ -42,6 +42,9 @@ func (l tileLoader) readEncodedTile(key TileKey) ([]byte, error) {
 			return nil, err
 		}
 		found = l.acceptRecord(key, data)
+		if found != nil && len(found.value.(*record).tiles) == 1 {
+			l.chargeWork(derivedTileWork)
+		}
 	}
 	if found == nil {
 		return nil, nil

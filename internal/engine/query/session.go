@@ -38,11 +38,12 @@ type SessionOptions struct {
 // Session reads derived tiles under one fixed view of the coverage. It is safe for concurrent use. Its exported
 // methods run as tasks of the engine's scheduler, or as a part of the caller's task.
 type Session struct {
-	engine   *Engine
-	view     *view
-	peers    Peers
-	owners   Owners
-	priority atomic.Uint32
+	engine     *Engine
+	view       *view
+	peers      Peers
+	owners     Owners
+	priority   atomic.Uint32
+	workBudget atomic.Int64 // of the query in progress; see chargeWork
 
 	// pinned holds the results whose gaps are about to close. A Session with a later view replaces them in the cache.
 	pinned    sync.Map // from resultKey to *result

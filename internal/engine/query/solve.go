@@ -58,6 +58,7 @@ func (r *hostReader) solveTile(tile timeline.Tile) (*solvedTile, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.chargeWork(derivedTileWork)
 	r.countForQuery(&r.engine.resources.SolvedTileCount)
 	return &solvedTile{solution, r.observations[tile], timeline.NormalizeMissing(r.missing), timeline.NormalizeMissing(r.optionalMissing)}, nil
 }
