@@ -102,11 +102,12 @@ type PacketReader func(tile timeline.Tile) *Packets
 type workspace struct {
 	eventList
 	history
-	extents   [2][]extent // of the framed TCP messages of the current connection, by Direction
-	streams   [2]stream
-	exchanges httpExchanges
-	matcher   protocol.RequestMatcher
-	joined    []byte // see joinMessage
+	extents    [2][]extent // of the framed TCP messages of the current connection, by Direction
+	streams    [2]stream
+	exchanges  httpExchanges
+	matcher    protocol.RequestMatcher
+	prefetched byte   // keeps the loads of prefetchPayloads from being optimized away
+	joined     []byte // see joinMessage
 }
 
 // connectionDecoder is the input and output of a codec for one connection in one tile.
@@ -133,6 +134,7 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
 	c.tap.Counters = packets.Counters
+	c.prefetchPayloads(packets)
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
 	}
@@ -158,6 +160,7 @@ func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, pac
 	})
 	defer c.returnToPool()
 	c.isAlone = true
+	c.prefetchPayloads(packets)
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeMessages)
 	}
@@ -168,6 +171,29 @@ func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.
 	c := &connectionDecoder{Decoder: d, workspace: d.workspaces.Get().(*workspace), host: host, span: tile.Range(), tap: &Tap{}}
 	c.resetHistory(tile, read)
 	return c
+}
+
+// prefetchPayloads loads the payloads of packets into the processor's cache. The connections interleave in
+// them, so decoding one at a time would wait for each cache line, while these loads overlap.
+func (w *workspace) prefetchPayloads(packets *Packets) {
+	const cacheLineSize, maxSize = 64, 256 << 10
+	var loaded *byte
+	var sum byte
+	for i := range packets.Connections {
+		connection := &packets.Connections[i]
+		payloads := connection.payloads
+		// With large payloads, most bytes are opaque. A few selected connections need only their own.
+		if len(payloads) == 0 || len(payloads) > maxSize || &payloads[0] == loaded || len(payloads) > 4*len(packets.Connections)*connection.payloadSize {
+			continue
+		}
+		if len(payloads) > connection.payloadSize {
+			loaded = &payloads[0]
+		}
+		for offset := 0; offset < len(payloads); offset += cacheLineSize {
+			sum += payloads[offset]
+		}
+	}
+	w.prefetched = sum
 }
 
 func (c *connectionDecoder) returnToPool() {
