@@ -20,18 +20,19 @@ type Priority uint8
 const (
 	PeerRead   Priority = iota // a short read on which a task of another collector is blocked
 	SmallQuery                 // a user waits, and expects milliseconds
-	Overdue                    // work of priority Delta that has used up its slack
+	LateDelta                  // work of priority Delta that has used up its slack
 	LargeQuery
-	Delta     // observation and indexing of live captures
-	Decisions // solving of live captures
-	Backlog   // backfill, repair and scrubbing; it gets at most half of the cores
+	Delta         // observation of live captures
+	LateDecisions // work of priority Decisions that has used up its slack
+	Decisions     // solving and indexing of live captures
+	Backlog       // backfill, repair and scrubbing; it gets at most half of the cores
 
 	// PriorityCount is the number of priorities.
 	PriorityCount
 )
 
 func (p Priority) String() string {
-	return [...]string{"peer_read", "small_query", "overdue", "large_query", "delta", "decisions", "backlog"}[p]
+	return [...]string{"peer_read", "small_query", "late_delta", "large_query", "delta", "late_decisions", "decisions", "backlog"}[p]
 }
 
 // IsQuery reports whether a user waits for the tasks of p.
@@ -105,9 +106,12 @@ func (s *Scheduler) canStart(priority Priority) bool {
 	switch {
 	case priority == Backlog && s.classes[priority].runningCount >= max(s.coreCount/2, 1):
 		return false
-	case priority >= Delta && s.classes[SmallQuery].startedCount > 0:
-		// The query's next tasks should find idle cores, since they cannot preempt.
+	case priority < Delta || s.classes[SmallQuery].startedCount == 0:
+	// A small query is in progress. Its next tasks should find idle cores, since they cannot preempt.
+	case priority == LateDecisions:
 		return s.runningCount < s.coreCount-s.coreCount/3
+	default:
+		return s.runningCount < (s.coreCount+3)/4
 	}
 	return s.canResume(priority)
 }

@@ -143,7 +143,7 @@ func TestBlockedSmallQueryKeepsCoresFreeOfBackgroundWork(t *testing.T) {
 		for range 6 {
 			go runFor(t, s, Decisions, time.Second, func() {})
 		}
-		for _, expected := range []int{2, 0} {
+		for _, expected := range []int{4, 0} {
 			synctest.Wait()
 			if actual := s.GetStatistics(Decisions).WaitingCount; actual != expected {
 				t.Errorf("%d tasks wait, expected %d", actual, expected)

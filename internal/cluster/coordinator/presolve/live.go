@@ -24,8 +24,8 @@ const (
 	maxPeerLag = 5 * time.Second
 	// restartLag is how far behind the watermark a pass starts, or continues after it has skipped tiles.
 	restartLag = int64(2 * time.Second)
-	// overdueLag is how far behind the watermark large queries can hold the deltas back.
-	overdueLag = int64(2 * time.Second)
+	// passSlack is how long queries can hold a pass back before it gets its late priority.
+	passSlack = int64(time.Second)
 	// maxBatchedRounds is the number of round trips that a tile usually needs. One that needs more, as under a large skew,
 	// no longer delays its calls, since queries may be waiting for it.
 	maxBatchedRounds = 3
@@ -35,15 +35,15 @@ const (
 	handlerDelay = 2
 )
 
-// columnSettings holds, by column, the priority of its passes, how far after a tile they usually read, and how far
+// columnSettings holds, by column, the priorities of its passes, how far after a tile they usually read, and how far
 // behind the watermark they can start a slot. Beyond that the observations have left the memory, so catching up would cost more
 // than keeping up.
 var columnSettings = [query.ColumnCount]struct {
-	priority          schedule.Priority
-	lookahead, maxLag int64
+	priority, latePriority schedule.Priority
+	lookahead, maxLag      int64
 }{
-	query.Deltas:    {schedule.Delta, observe.Lookahead, int64(15 * time.Second)},
-	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength, int64(6 * time.Second)},
+	query.Deltas:    {schedule.Delta, schedule.LateDelta, observe.Lookahead, int64(15 * time.Second)},
+	query.Decisions: {schedule.Decisions, schedule.LateDecisions, observe.Lookahead + timeline.TileLength, int64(6 * time.Second)},
 }
 
 // pass derives one column of a live host in time order. It starts each tile when the watermarks cover what that reads.
@@ -132,9 +132,10 @@ func (p *pass) tryTile(ctx context.Context, current *snapshot) bool {
 		p.tile = getFirstTile(slot + 1)
 		return true
 	}
-	priority := columnSettings[p.column].priority
-	if p.column == query.Deltas && p.lag.Load() > overdueLag {
-		priority = schedule.Overdue
+	settings := columnSettings[p.column]
+	priority := settings.priority
+	if p.lag.Load() > timeline.TileLength+settings.lookahead+passSlack {
+		priority = settings.latePriority
 	}
 	session := current.getSession(engine, priority, maxPeerLag)
 	if p.needed != nil && session.IsAwaited(p.needed) {
