@@ -27,16 +27,19 @@ func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions
 	if err != nil {
 		return nil, err
 	}
+	var run *Run
 	if start != nil {
-		run, err := whole.assembleRun(source, start)
-		if err != nil || run.containsEvent(event) {
-			return run, err
-		}
-		if run.containsEvent(request) {
-			request = event // a second reply to one call
-		}
+		run, err = whole.assembleRun(source, start)
+	} else {
+		run, err = whole.findQuietRun(source.host, request)
 	}
-	run := &Run{Confidence: unknownConfidence, IsSearchTruncated: source.isTruncated}
+	if err != nil || run != nil && run.containsEvent(event) {
+		return run, err
+	}
+	if run != nil && run.containsEvent(request) {
+		request = event // a second reply to one call
+	}
+	run = &Run{Confidence: unknownConfidence, IsSearchTruncated: source.isTruncated}
 	run.addUnmodeled(request, NoStep)
 	if request.Kind == wire.KindCall {
 		reply, err := solutions.FindReply(request)

@@ -41,7 +41,7 @@ func (p *problem) calibrateFaults() {
 				count--
 			}
 			applied := p.window.ScoreFault(label.Instruction)
-			expected := float64(replyCounts[label.Program.Index] * label.Instruction.FaultShare)
+			expected := float64(replyCounts[label.Program.Index] * label.Instruction.Share)
 			fitted := logspace.Log((count + 1) / (expected + (-applied).Exp()))
 			p.assignment.Lattices[run].Edges[edge].Score += min(max(fitted, 0), label.Instruction.MaxFaultScore) - applied
 		}

@@ -110,7 +110,7 @@ func (p *problem) addActiveRoots(extent *scope, isSelected func(int32, *lattice.
 		}
 		if isCause := index < firstContested && len(extent.causes) > 0 && extent.causes[event.Source]; isCause || index >= firstVisible {
 			p.addRoots(index, func(handler *program.Program) bool {
-				return !p.isLeaf(event, handler) && (p.isInCore(index) || p.window.CanSendInFocus(event, handler, isCause))
+				return !p.isLeaf(event, handler) && !p.isQuiet(event, handler) && (p.isInCore(index) || p.window.CanSendInFocus(event, handler, isCause))
 			})
 		}
 	}

@@ -16,7 +16,7 @@ func (a *assembly) reconcileParts() partialRun {
 	if index := slices.IndexFunc(a.parts, a.isComplete); index >= 0 {
 		return a.parts[index].partialRun
 	}
-	parsed := a.solver.parseAgain(a.parts[0].host, a.members, a.parts[0].moves[0].program)
+	parsed := a.solver.parseAgain(a.parts[0].host, a.members, a.parts[0].moves[0].program, wideBeams, delay.Congested)
 	if a.countMembers(&parsed) == len(a.members) && parsed.moves[len(parsed.moves)-1].action != lattice.Deviate {
 		return parsed
 	}
@@ -82,9 +82,9 @@ func (a *assembly) isComplete(candidate part) bool {
 	return count == len(a.members)
 }
 
-// parseAgain finds the best path of root through exactly the given messages, for a run that no single
-// tile saw whole or about which tiles disagree.
-func (s *Solver) parseAgain(host *program.Host, members []move, root *program.Program) partialRun {
+// parseAgain finds the best path of root through exactly the given messages, for a run that is quiet, that no
+// single tile saw whole, or about which tiles disagree.
+func (s *Solver) parseAgain(host *program.Host, members []move, root *program.Program, beams beamPair, condition delay.Condition) partialRun {
 	var events []*wire.Event
 	lowestConfidence := float32(1)
 	for _, member := range members {
@@ -108,8 +108,8 @@ func (s *Solver) parseAgain(host *program.Host, members []move, root *program.Pr
 			p.roots = append(p.roots, lattice.Root{Event: int32(index), Programs: []*program.Program{root}})
 		}
 	}
-	p.conditions.Fill(delay.Congested)
-	p.buildAll(wideBeams)
+	p.conditions.Fill(condition)
+	p.buildAll(beams)
 	p.assignment.ResetPrices()
 	p.assignEvents()
 	var best partialRun

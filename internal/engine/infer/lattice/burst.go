@@ -196,7 +196,7 @@ func (w *Window) findLastAnswered(members []int32, senders []program.Sender) int
 			return assign.None
 		}
 		reply, latest := &w.Events[call.Partner], &w.Events[w.Events[last].Partner]
-		if !reply.isSuccess || reply.messageType != latest.messageType {
+		if !reply.IsSuccess || reply.messageType != latest.messageType {
 			return assign.None
 		}
 		if earliest = min(earliest, call.Time); reply.Time > latest.Time {

@@ -34,8 +34,8 @@ type Event struct {
 	IsFollower bool
 	// isAmbiguous: several streams hold the event, so it is in no burst.
 	isAmbiguous bool
-	// isSuccess: the message is no failure, and is known to have arrived.
-	isSuccess   bool
+	// IsSuccess: the message is no failure, and is known to have arrived.
+	IsSuccess   bool
 	messageType wire.TypeIndex
 	// lastAnswered, on the leader of a burst, is the call that stands for all because they end alike, or assign.None.
 	lastAnswered int32
@@ -87,8 +87,9 @@ type Window struct {
 	Unmatched []*wire.Event
 
 	streams                           []stream
-	failureStreams                    []int      // that hold a failure message
-	activities                        []activity // by activityKey.getIndex
+	usedStreams                       program.StreamSet // those with an event from the focus on
+	failureStreams                    []int             // that hold a failure message
+	activities                        []activity        // by activityKey.getIndex
 	iterations                        map[iterationKey]delay.Ticks
 	faults                            faultCounts
 	FaultScore                        logspace.Score // the log factor by which faults are more frequent than in the profile
@@ -150,7 +151,7 @@ func (w *Window) Add(source *wire.Event, tileIndex int32) {
 	event.Source, event.Time, event.TileIndex, event.messageType = source, time, tileIndex, source.Type
 	event.Partner, event.Stream, event.Next, event.lastAnswered = assign.None, -1, assign.None, assign.None
 	event.Kind, event.IsOutbound = source.Kind, source.Outbound
-	event.isSuccess = !source.Failure && source.Origin != wire.Lost && !event.MayBeUndelivered()
+	event.IsSuccess = !source.Failure && source.Origin != wire.Lost && !event.MayBeUndelivered()
 	if source.Uncertainty != 0 {
 		event.Uncertainty = delay.FromNanoseconds(source.Uncertainty)
 	}
@@ -251,6 +252,7 @@ func (w *Window) FindEvent(reference *wire.Ref) int32 {
 // Finish completes the index. duration is the total time that the events cover.
 func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 	w.FocusStart, w.FocusEnd = w.ToTicks(focus.Start), w.ToTicks(focus.End)
+	w.usedStreams = 0
 	w.hasLossInFocus = slices.ContainsFunc(w.lost, func(index int32) bool {
 		lost := &w.Events[index]
 		return lost.Time+lost.Uncertainty >= w.FocusStart && lost.Time-lost.Uncertainty <= w.FocusEnd
@@ -264,6 +266,9 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 	for index := range w.streams {
 		target := &w.streams[index]
 		target.sortEvents()
+		if count := len(target.candidates); count > 0 && target.candidates[count-1].time >= w.FocusStart {
+			w.usedStreams |= 1 << (index & 63)
+		}
 		if target.lastFailure != never {
 			w.failureStreams = append(w.failureStreams, index)
 		}
@@ -282,7 +287,7 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 					end = w.Events[call.Partner].Time
 				}
 				target.longestCall = max(target.longestCall, end-call.Time)
-				target.hasFailedCall = target.hasFailedCall || call.Partner == assign.None || !w.Events[call.Partner].isSuccess
+				target.hasFailedCall = target.hasFailedCall || call.Partner == assign.None || !w.Events[call.Partner].IsSuccess
 			}
 		}
 		for _, sender := range w.Host.Senders[index] {
@@ -290,6 +295,12 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 		}
 		w.groupBursts(target, w.Host.Senders[index])
 	}
+}
+
+// MayHaveSent reports whether a run of handler in the focus can have sent a message of the window, or can have been paused.
+func (w *Window) MayHaveSent(handler *program.Program) bool {
+	streams := handler.Summary.Streams
+	return streams&w.usedStreams != 0 || streams != 0 && w.hasLossInFocus || w.hasWitnessedPause
 }
 
 // hasFailureAfter reports whether a failure message that one of the programs can send follows time.

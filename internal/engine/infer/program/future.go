@@ -46,7 +46,7 @@ func (p *Program) listStreams(block []Instruction) (streams StreamSet) {
 // ListStreams returns the streams on which runs of the programs can send.
 func ListStreams(programs []*Program) (streams StreamSet) {
 	for _, program := range programs {
-		streams |= program.Summary.streams
+		streams |= program.Summary.Streams
 	}
 	return streams
 }

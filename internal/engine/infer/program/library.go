@@ -145,7 +145,7 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	instruction.Index = len(handler.Messages)
 	handler.Messages = append(handler.Messages, instruction)
 	instruction.IsProfiled = step.Count > 0
-	instruction.FaultShare = max((float64(step.Count)+0.5)/float64(handler.Count+1), minFailureProbability)
+	instruction.Share = max((float64(step.Count)+0.5)/float64(handler.Count+1), minFailureProbability)
 	instruction.MaxFaultScore = max(logspace.Log(float64(handler.Count+1)/float64(3*step.Count+1)), 0)
 	instruction.Name, instruction.Class, instruction.FanoutAll = step.Name, step.To, step.FanoutAll
 	instruction.Type = l.findType(step.Message)

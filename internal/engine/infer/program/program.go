@@ -75,8 +75,8 @@ type Instruction struct {
 	Outcomes    []Outcome
 	// MaxFaultScore is the log factor by which a failure message can become more frequent than in the profile.
 	MaxFaultScore logspace.Score
-	// FaultShare is the share of its handler's activations that send it, in the profile.
-	FaultShare float64
+	// Share is the share of its handler's activations that send it, in the profile.
+	Share float64
 	// Aborts lists how the handler can continue after the connection of a call failed.
 	Aborts []Outcome
 	// AssumedTimeout is set on a call without a known timeout. MayTimeOut: the rule is mined, so it may have one.

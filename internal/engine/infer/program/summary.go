@@ -15,8 +15,11 @@ type Summary struct {
 	// stream, and otherwise 0.
 	StartDelay []delay.Ticks
 	// SendsLate: it can send a call or an event after waiting for a reply, a timeout or a slow hidden step.
-	SendsLate   bool
-	streams     StreamSet
+	SendsLate bool
+	// Streams holds those on which it can send.
+	Streams StreamSet
+	// sendRate is the mean number of calls and events that a profiled run would send on the wire.
+	sendRate    float64
 	canBeSilent bool
 	// hasSlowHiddenStep: a step of the run on this host takes slowDelay or more.
 	hasSlowHiddenStep bool
@@ -93,7 +96,7 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	addSends := func(stream int, count int, startDelay delay.Ticks) {
 		summary.Sends[stream] = min(summary.Sends[stream]+count*at.repeats, maxRepeats)
 		if count > 0 {
-			summary.streams |= 1 << (stream & 63)
+			summary.Streams |= 1 << (stream & 63)
 		}
 		if at.silent && startDelay > 0 && summary.StartDelay[stream] == 0 {
 			summary.StartDelay[stream] = min(at.typical+startDelay, delay.MaxTicks)
@@ -102,11 +105,13 @@ func (a *analysis) walkMessage(program *Program, summary *Summary, instruction *
 	targets := &program.Targets[instruction.Index]
 	if targets.Stream >= 0 {
 		addSends(targets.Stream, 1, 1)
+		summary.sendRate += instruction.Share
 		after.silent = false
 		at.silent = at.silent && !instruction.FanoutAll
 	}
 	for index, receiver := range targets.Hidden {
 		hidden := a.summarizeProgram(receiver)
+		summary.sendRate += float64(instruction.Share * hidden.sendRate)
 		summary.hasSlowHiddenStep = summary.hasSlowHiddenStep || hidden.hasSlowHiddenStep
 		for stream, count := range hidden.Sends {
 			addSends(stream, count, hidden.StartDelay[stream])
@@ -124,8 +129,16 @@ func (p *Program) boundSilence(includeHidden bool) delay.Ticks {
 	case first < 0:
 	case len(p.Targets[first].Hidden) == 0 && len(p.Targets[first].Remote) > 0:
 		return p.Messages[first].Delay.Median
-	case includeHidden && p.Summary.streams != 0 && !p.Summary.hasSlowHiddenStep:
+	case includeHidden && p.Summary.Streams != 0 && !p.Summary.hasSlowHiddenStep:
 		return slices.Max(p.Summary.StartDelay)
 	}
 	return p.duration
+}
+
+// IsQuiet reports whether a run of the program rarely sends a call or an event on the wire.
+func (p *Program) IsQuiet() bool { return p.Summary.sendRate < maxQuietSendRate }
+
+// BoundUsualDuration returns a time to the reply that shows no stall and no timeout.
+func (p *Program) BoundUsualDuration() delay.Ticks {
+	return delay.Ticks(min(3*int64(p.duration)+int64(slowDelay), int64(delay.MaxTicks)))
 }

@@ -43,7 +43,7 @@ func (h *Host) indexTraits() {
 	}
 	h.GetTraits(wire.UnknownType).IsActive = true
 	for _, program := range h.Programs {
-		isActive := program.Summary.streams != 0
+		isActive := program.Summary.Streams != 0
 		trigger := h.GetTraits(program.Trigger)
 		trigger.IsActive = trigger.IsActive || isActive
 		program.Silences = [2]delay.Ticks{program.boundSilence(false), program.boundSilence(true)}

@@ -3,6 +3,8 @@ package program
 import "kilntrace/internal/engine/infer/logspace"
 
 const (
+	// maxQuietSendRate is the mean number of wire messages below which a program counts as quiet.
+	maxQuietSendRate = 0.05
 	// minFailureProbability applies to static branches however long the profile went without a failure: a test
 	// environment lacks many of the faults of production.
 	minFailureProbability = 3e-4

@@ -1,0 +1,53 @@
+package infer
+
+import (
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/wire"
+)
+
+// A quiet run has hidden steps, but its rule sends on the wire only rarely, as after a failure. If it succeeded in
+// about its usual time, and the window has no message that it could have sent, it competes for nothing. Its tile then
+// neither solves nor stores it, and FindRun solves it alone when a query asks for it. Most runs are such runs.
+
+// isQuiet reports whether the tile can leave the run of a trigger to findQuietRun.
+func (p *problem) isQuiet(trigger *lattice.Event, handler *program.Program) bool {
+	if !handler.IsQuiet() || p.hasUnmodeled || p.window.MayHaveSent(handler) || !trigger.IsSuccess {
+		return false
+	}
+	if trigger.Kind != wire.KindCall {
+		return true
+	}
+	if trigger.Partner == assign.None {
+		return false
+	}
+	reply := &p.window.Events[trigger.Partner]
+	return reply.IsSuccess && reply.Time > trigger.Time && reply.Time-trigger.Time <= handler.BoundUsualDuration()
+}
+
+// findQuietRun returns the run of a trigger that the decisions of its tile lack, or nil unless that is quiet.
+func (a *assembly) findQuietRun(host *program.Host, trigger *wire.Event) (*Run, error) {
+	if trigger.Outbound || trigger.Failure || trigger.Kind == wire.KindReply {
+		return nil, nil
+	}
+	handler := host.FindProgram(trigger.To, trigger.Type)
+	if handler == nil || !handler.IsQuiet() {
+		return nil, nil
+	}
+	start := move{event: trigger, confidence: 1}
+	if trigger.Kind == wire.KindCall {
+		var err error
+		if start.reply, err = a.solutions.FindReply(trigger); err != nil || start.reply == nil || start.reply.Failure {
+			return nil, err
+		}
+	}
+	a.members = append(a.members[:0], start)
+	parsed := a.solver.parseAgain(host, a.members, handler, narrowBeams, delay.Condition{})
+	if len(parsed.moves) == 0 || parsed.moves[len(parsed.moves)-1].action == lattice.Deviate {
+		return nil, nil
+	}
+	run := &Run{Steps: a.replayer.replayMoves(parsed.moves), Confidence: float64(parsed.pathConfidence * parsed.eventConfidence)}
+	return run, a.stateOrigins(run, parsed.moves)
+}
