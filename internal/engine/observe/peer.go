@@ -30,8 +30,10 @@ type peerTap struct {
 	shift       timeline.Tile
 	exchanges   map[timeline.Tile]*decode.Packets
 	comparisons map[timeline.Tile]*comparison
-	suspected   []timeline.Range // the ranges for which it was consulted
-	searched    []timeline.Tile  // whose absent segments have been recovered
+	// otherHolders holds the traffic of the peer with the other hosts that list a service address of the host.
+	otherHolders map[ExchangeRequest]*decode.Packets
+	suspected    []timeline.Range // the ranges for which it was consulted
+	searched     []timeline.Tile  // whose absent segments have been recovered
 }
 
 // peerTile names a tile of a peer.
@@ -201,7 +203,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 			segment.Time, uncertainty = clock.convertTime(absent.Time, absent.direction)
 		}
 		segment.PeerTime, segment.Uncertainty = absent.Time, min(uncertainty, timeline.TileLength)
-		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && p.belongsToHost(absent, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time, clock != nil)) {
+		if p.span.Contains(segment.Time) && p.isCovered(segment.Time) && p.belongsToHost(absent, tile, segment.Time) && (absent.direction == decode.Outbound || p.isDelivered(absent, tile, segment.Time, clock != nil)) {
 			p.recovered = append(p.recovered, recoveredSegment{segment, absent, p.peer, tile, tile + p.shift})
 		}
 	}
@@ -217,14 +219,40 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 	}
 }
 
-// belongsToHost reports whether a segment of the peer's tap, at localTime, is the host's. One of a group or a service
+// belongsToHost reports whether a segment of the peer's tile, at localTime, is the host's. One of a group or a service
 // address may be another host's.
-func (p *peerTap) belongsToHost(absent absentSegment, localTime int64) bool {
+func (p *peerTap) belongsToHost(absent absentSegment, tile timeline.Tile, localTime int64) bool {
 	connection := absent.connection
 	if connection.IsMulticast && absent.direction == decode.Inbound {
 		return p.decoder.FindReceiverHost(int(connection.Protocol), connection.GetPayload(absent.Segment)) == p.host
 	}
-	return !p.isServiceAddress(connection.Flow.Destination) || p.heldAddress(connection.Flow.Destination, localTime)
+	if !p.isServiceAddress(connection.Flow.Destination) {
+		return true
+	}
+	return p.heldAddress(connection.Flow.Destination, localTime) && !p.isHeldElsewhere(absent, tile)
+}
+
+// isHeldElsewhere reports whether the tap of another host that lists a service address holds a segment of the peer's
+// tile. A host that has given up the address may still send on it, so its own traffic does not prove the opposite.
+func (p *peerTap) isHeldElsewhere(absent absentSegment, tile timeline.Tile) bool {
+	var requests []ExchangeRequest
+	for _, other := range p.model.Deployment.ListAddressHosts(absent.connection.Flow.Destination.Addr()) {
+		for next := tile - 1; next <= tile+1 && other != p.host && other != p.peer && p.isCaptured(other); next++ {
+			requests = append(requests, ExchangeRequest{Host: other, Peer: p.peer, Tile: next})
+		}
+	}
+	if p.otherHolders == nil {
+		p.otherHolders = map[ExchangeRequest]*decode.Packets{}
+	}
+	unread := slices.DeleteFunc(slices.Clone(requests), func(request ExchangeRequest) bool { return p.otherHolders[request] != nil })
+	for i, exchange := range p.readExchanges(unread) {
+		p.otherHolders[unread[i]] = exchange
+	}
+	key := getSegmentKey(absent.connection, absent.Segment)
+	return p.err == nil && slices.ContainsFunc(requests, func(request ExchangeRequest) bool {
+		other := p.otherHolders[request].FindConnection(absent.connection.Flow.Reverse())
+		return slices.ContainsFunc(other.Segments[absent.direction], func(segment decode.Segment) bool { return getSegmentKey(other, &segment) == key })
+	})
 }
 
 // isSkewed reports whether the host's tap lacks the peer's packets of tile because the clocks differ by more

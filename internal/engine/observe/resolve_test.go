@@ -70,7 +70,22 @@ func (s *site) failOver(instant int64) deployment.HostIndex {
 func TestServiceAddressResolvesToTheHostThatHoldsIt(t *testing.T) {
 	s := newSite(t, simulateWorkload(t, "full"))
 	standby := s.failOver(s.coverage.Start + int64(3100*time.Millisecond))
-	observations := s.requireJoinedEnds()[standby]
+	// The primary still retransmits one old segment, after the standby has taken over.
+	frames := s.frames[s.getName(1)]
+	late := frames[slices.IndexFunc(frames, func(frame packet.Frame) bool {
+		return frame.Data[protocolOffset] == byte(packet.TCP) && readAddress(&frame, sourceOffset) == s.getAddress(1) && len(frame.Data) <= 66
+	})]
+	late.Time = s.coverage.Start + int64(3240*time.Millisecond)
+	s.addFrames(1, late)
+	all := s.requireJoinedEnds()
+	for _, observation := range all[1] {
+		if slices.ContainsFunc(observation.Events, func(event wire.Event) bool {
+			return event.Origin == wire.Recovered && event.Time > s.coverage.Start+int64(3120*time.Millisecond)
+		}) {
+			t.Error("the primary recovers messages of the standby")
+		}
+	}
+	observations := all[standby]
 	if _, differs := wire.FindPlacement(s.model.Deployment, standby, observations[4:7]...); differs {
 		t.Error("the placement of the standby differs from the model before the failover")
 	}
