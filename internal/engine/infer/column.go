@@ -28,13 +28,14 @@ type columnCoder struct {
 	*decisions
 	library *program.Library
 	models  columnModels
-	// requests holds, by message type, the indexes of the calls and events that the host sent.
-	requests [][]int32
+	// requests holds, by message type, the calls and events that the host sent.
+	requests []requestList
 	// triggers holds the indexes of the events that usually start a stored run. nextTrigger follows the latest.
 	triggers    []int32
 	nextTrigger int
 	calls       lattice.CallTable
 	cursor      runCursor
+	scratch     storedMove // the move that is being decoded, or the end of a run
 	err         error
 }
 
@@ -170,7 +171,7 @@ func (c *columnCoder) indexEvents() {
 	c.owners, c.replies = append(c.owners[:0], make([]int32, len(c.events))...), append(c.replies[:0], make([]int32, len(c.events))...)
 	c.requests = slices.Grow(c.requests[:0], len(c.library.Model.Types))[:len(c.library.Model.Types)]
 	for messageType := range c.requests {
-		c.requests[messageType] = c.requests[messageType][:0]
+		c.requests[messageType] = requestList{indexes: c.requests[messageType].indexes[:0]}
 	}
 	c.calls.Reset(len(c.events))
 	c.triggers = c.triggers[:0]
@@ -185,7 +186,7 @@ func (c *columnCoder) indexEvents() {
 		case event.Kind == wire.KindReply || event.Type < 0:
 			continue
 		case event.Outbound:
-			c.requests[event.Type] = append(c.requests[event.Type], index)
+			c.requests[event.Type].indexes = append(c.requests[event.Type].indexes, index)
 		default:
 			if handler := c.host.FindProgram(event.To, event.Type); handler == nil || handler.IsLeaf {
 				continue

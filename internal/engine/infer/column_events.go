@@ -70,22 +70,24 @@ func (c *columnCoder) codeTrigger(trigger eventPosition) eventPosition {
 // codeRequest codes the call or event that a move sends. In this tile it is nearly always the first one of its type
 // that no run has yet, after the end of the run's previous call, or after its previous message if that is concurrent.
 func (c *columnCoder) codeRequest(context *shapeContext, position eventPosition, messageType wire.TypeIndex, isRepeated bool) eventPosition {
-	anchors, list := [2]eventPosition{c.cursor.lastEnd, c.cursor.lastSent}, c.requests[messageType]
+	anchors, requests := [2]eventPosition{c.cursor.lastEnd, c.cursor.lastSent}, &c.requests[messageType]
+	list := requests.indexes
 	var target int
 	isRegular := !c.IsDecoding() && position.offset == 0 && c.owners[position.index] == 0
 	if isRegular {
-		target, isRegular = slices.BinarySearch(list, position.index)
+		target = requests.findFirstAfter(eventPosition{0, position.index - 1})
+		isRegular = target < len(list) && list[target] == position.index
 	}
 	irregular := &c.models.isIrregular[min(max(c.cursor.lastSent.offset, -1), 1)+1]
 	if c.CodeBit(irregular, !isRegular) {
 		return c.codePosition(movePosition, position, c.cursor.lastSent)
 	}
-	start, rank := findFirstAfter(list, anchors[0]), int32(0)
+	start, rank := requests.findFirstAfter(anchors[0]), int32(0)
 	if !c.IsDecoding() {
 		rank = c.countFree(list, start, target)
 	}
 	if anchors[0] != anchors[1] {
-		otherStart, otherRank := findFirstAfter(list, anchors[1]), int32(0)
+		otherStart, otherRank := requests.findFirstAfter(anchors[1]), int32(0)
 		if !c.IsDecoding() {
 			otherRank = c.countFree(list, otherStart, target)
 		}
@@ -120,13 +122,35 @@ func (c *columnCoder) selectRankModel(isRepeated bool) *entropy.Number {
 	return &c.models.rank[2]
 }
 
-// findFirstAfter returns the position in list, which holds indexes of this tile, of the first event after anchor.
-func findFirstAfter(list []int32, anchor eventPosition) int {
+// requestList holds the calls or events of one type that the host sent in the tile.
+type requestList struct {
+	indexes []int32 // ascending
+	latest  int     // the result of the latest search
+}
+
+// maxLinearSteps is the distance from the latest result within which a search of a requestList is linear. Runs
+// are coded in time order, so most are.
+const maxLinearSteps = 4
+
+// findFirstAfter returns the position in l.indexes of the first event after anchor.
+func (l *requestList) findFirstAfter(anchor eventPosition) int {
 	if anchor.offset != 0 {
 		return 0
 	}
-	start, _ := slices.BinarySearch(list, anchor.index+1)
-	return start
+	position := l.latest
+	for range maxLinearSteps {
+		switch {
+		case position < len(l.indexes) && l.indexes[position] <= anchor.index:
+			position++
+		case position > 0 && l.indexes[position-1] > anchor.index:
+			position--
+		default:
+			l.latest = position
+			return position
+		}
+	}
+	l.latest, _ = slices.BinarySearch(l.indexes, anchor.index+1)
+	return l.latest
 }
 
 // countFree returns the rank of list[target] among the events without an owner: from 0 at start on, and from -1

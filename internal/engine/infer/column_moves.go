@@ -51,23 +51,26 @@ func (c *columnCoder) codeMoves(run *storedRun) {
 		run.moves = span{int32(len(c.moves)), int32(len(c.moves))}
 	}
 	for index := run.moves.start; c.err == nil; index++ {
-		var next storedMove
+		// An encoder codes each move in place; a repeated note then refers to its first copy.
+		next := &c.scratch
 		if index < run.moves.end {
-			next = c.moves[index]
+			next = &c.moves[index]
+		} else {
+			*next = storedMove{}
 		}
 		context := c.findContext()
-		next.shape = c.codeShape(context, next.shape)
+		c.codeShape(context, &next.shape)
 		c.checkShape(&next.shape)
 		if next.action == 0 || c.err != nil {
 			return
 		}
-		c.codeEvent(context, &next)
+		c.codeEvent(context, next)
 		if !c.cursor.isPlain {
-			c.codeConfidence(&next)
+			c.codeConfidence(next)
 		}
-		c.advanceCursor(&next)
+		c.advanceCursor(next)
 		if c.IsDecoding() {
-			c.moves = append(c.moves, next)
+			c.moves = append(c.moves, *next)
 			run.moves.end = run.moves.start + c.requireRange("move count", index+1-run.moves.start, 0, maxRunMoves)
 		}
 	}
@@ -90,22 +93,25 @@ func (c *columnCoder) findContext() *shapeContext {
 	return context
 }
 
-func (c *columnCoder) codeShape(context *shapeContext, value shape) shape {
+func (c *columnCoder) codeShape(context *shapeContext, value *shape) {
 	history := min(context.history&3, 2)
 	context.history <<= 1
-	if context.count > 0 && !c.CodeBit(&c.models.isNew[0][history], value != context.recent[0]) {
-		return context.recent[0]
+	if context.count > 0 && !c.CodeBit(&c.models.isNew[0][history], !c.IsDecoding() && *value != context.recent[0]) {
+		if c.IsDecoding() {
+			*value = context.recent[0]
+		}
+		return
 	}
 	if context.count > 0 {
 		context.history |= 1
 	}
-	if context.count > 1 && !c.CodeBit(&c.models.isNew[1][history], value != context.recent[1]) {
-		value = context.recent[1]
+	if context.count > 1 && !c.CodeBit(&c.models.isNew[1][history], *value != context.recent[1]) {
+		*value = context.recent[1]
 	} else {
-		value = c.codeNewShape(value)
+		*value = c.codeNewShape(*value)
 	}
-	context.recent, context.count = [2]shape{value, context.recent[0]}, min(context.count+1, 2)
-	return value
+	context.recent[1] = context.recent[0]
+	context.recent[0], context.count = *value, min(context.count+1, 2)
 }
 
 // codeNewShape codes each field as its difference from what the program text suggests.

@@ -99,7 +99,7 @@ func (p *problem) isDecidedEarlier(run int) bool {
 		return false
 	}
 	for index := range p.iterateEvents(run) {
-		if index >= p.coreEnd || index >= p.coreStart && p.window.Events[index].Source.Kind != wire.KindReply {
+		if index >= p.coreEnd || index >= p.coreStart && p.window.Events[index].Kind != wire.KindReply {
 			return false
 		}
 	}
@@ -131,31 +131,35 @@ func (p *problem) findLink(run int) int32 {
 
 // appendMoves appends the moves of a path of a run.
 func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
+	labels := p.labels[run]
 	for _, edge := range path {
-		label := p.labels[run][edge]
+		label := labels[edge]
 		if label == nil {
 			continue
 		}
-		next := move{
-			program: label.Program, instruction: label.Instruction, to: label.To, outcome: label.Outcome,
-			edge: edge, action: label.Action, depth: label.Depth, iteration: label.Iteration,
-		}
-		if label.Action == lattice.Join && label.Shared != assign.None {
-			next.shared, next.index = p.window.Events[label.Shared].Source, label.Shared
-		}
-		if label.Event == assign.None {
-			moves = append(moves, next)
-		}
-		for index := label.Event; index != assign.None; index = p.window.Events[index].Next {
+		for index := label.Event; ; {
+			moves = append(moves, move{})
+			next := &moves[len(moves)-1]
+			next.program, next.instruction, next.to, next.outcome = label.Program, label.Instruction, label.To, label.Outcome
+			next.edge, next.action, next.depth, next.iteration = edge, label.Action, label.Depth, label.Iteration
+			if label.Action == lattice.Join && label.Shared != assign.None {
+				next.shared, next.index = p.window.Events[label.Shared].Source, label.Shared
+			}
+			if index == assign.None {
+				break
+			}
 			event := &p.window.Events[index]
-			next.event, next.reply, next.index = event.Source, nil, index
-			if event.Partner != assign.None && event.Source.Kind != wire.KindReply {
+			next.event, next.index = event.Source, index
+			if event.Partner != assign.None && event.Kind != wire.KindReply {
 				next.reply = p.window.Events[event.Partner].Source
 			}
 			if event.IsFollower || event.Next != assign.None {
 				next.to, next.outcome = event.Source.To, p.findBurstOutcome(run, label, event)
 			}
-			moves = append(moves, next)
+			index = event.Next
+			if index == assign.None {
+				break
+			}
 		}
 	}
 	return moves
@@ -243,8 +247,9 @@ func (p *problem) storeRun(run int, source *partialRun) {
 		moves: span{start: int32(len(d.moves))}, resumptions: span{start: int32(len(d.resumptions))}, link: p.locateEvent(p.findLink(run)),
 		pathConfidence: roundConfidence(source.pathConfidence), eventConfidence: roundConfidence(source.eventConfidence),
 	}
+	d.moves = append(d.moves, make([]storedMove, len(source.moves))...)
 	for index := range source.moves {
-		d.moves = append(d.moves, p.storeMove(&source.moves[index]))
+		p.storeMove(&source.moves[index], &d.moves[int(stored.moves.start)+index])
 	}
 	d.resumptions = p.appendResumptions(d.resumptions, run)
 	stored.moves.end, stored.resumptions.end = int32(len(d.moves)), int32(len(d.resumptions))
@@ -254,11 +259,11 @@ func (p *problem) storeRun(run int, source *partialRun) {
 	d.runs = append(d.runs, stored)
 }
 
-func (p *problem) storeMove(source *move) storedMove {
-	stored := storedMove{event: noEvent, confidence: roundConfidence(source.confidence), shape: shape{
-		rule: makeRule(source.program, source.instruction), to: int32(source.to), outcome: int32(source.outcome),
-		action: source.action, depth: source.depth, iteration: source.iteration,
-	}}
+// storeMove fills stored, which must be zero.
+func (p *problem) storeMove(source *move, stored *storedMove) {
+	stored.rule, stored.to, stored.outcome = makeRule(source.program, source.instruction), int32(source.to), int32(source.outcome)
+	stored.action, stored.depth, stored.iteration = source.action, source.depth, source.iteration
+	stored.event, stored.confidence = noEvent, roundConfidence(source.confidence)
 	if event := cmp.Or(source.event, source.shared); event != nil {
 		stored.hasEvent = true
 		if event.Kind != wire.KindReply {
@@ -280,7 +285,6 @@ func (p *problem) storeMove(source *move) storedMove {
 		p.decisions.notes = append(p.decisions.notes, p.storeNote(source))
 		stored.note = int32(len(p.decisions.notes))
 	}
-	return stored
 }
 
 func (p *problem) storeNote(source *move) (note moveNote) {

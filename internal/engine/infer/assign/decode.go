@@ -70,11 +70,8 @@ func (p *Problem) takeFreeEvents(index int32) {
 func (p *Problem) collectBids() {
 	p.bids = resizeZeroed(p.bids, len(p.quotes))
 	for _, next := range p.bidders {
-		lattice := &p.Lattices[next.lattice]
-		for edge, posterior := range lattice.Posterior {
-			if event := lattice.Edges[edge].Event; event != None && p.Events[event].quote != 0 {
-				p.bids[p.Events[event].quote].addBid(bid{next.lattice, int32(edge), max(posterior, 1e-30)})
-			}
+		for _, quoted := range p.quoted[next.firstQuoted:next.endQuoted] {
+			p.bids[quoted.quote].addBid(bid{next.lattice, quoted.edge, max(quoted.posterior, 1e-30)})
 		}
 	}
 }

@@ -26,11 +26,12 @@ func (p *Problem) ResetPrices() {
 
 // market is the state of BalancePrices. It covers only the lattices that share an event with another.
 type market struct {
-	// quotes holds the contested events. quotes[0] stands for every other event, and for none.
+	// quotes holds the contested events. quotes[0] stands for every other event.
 	quotes  []quote
 	bidders []bidder
 	bids    []bids // by quote
 	edges   []weightedEdge
+	quoted  []quotedEdge
 }
 
 // quote is the price of a contested event during BalancePrices.
@@ -43,26 +44,37 @@ type quote struct {
 	hasChanged         bool // in the latest iteration
 }
 
-// bidder is a lattice with a contested event. Its edges are those of market.edges from firstEdge on.
-type bidder struct{ lattice, firstEdge int32 }
+// bidder is a lattice with a contested event. It has the elements of market.edges from firstEdge on, and those of
+// market.quoted from firstQuoted to before endQuoted.
+type bidder struct{ lattice, firstEdge, firstQuoted, endQuoted int32 }
 
-// weightedEdge is an edge whose weight, times the factor of its quote, is its weight under the prices.
+// weightedEdge is an edge with its weight under the prices.
 type weightedEdge struct {
-	from, to, quote int32
-	weight          float64
+	from, to int32
+	weight   float64
+}
+
+// quotedEdge is an edge that consumes a contested event. Its weight under the prices is weight times the quote's factor.
+type quotedEdge struct {
+	edge, quote int32
+	weight      float64
+	posterior   float32 // that the quote's usage includes
 }
 
 // BalancePrices adjusts the prices until each event is used once in expectation (Sinkhorn scaling), or
 // for at most iterationLimit iterations. It recomputes only lattices with an event whose price changed.
 func (p *Problem) BalancePrices(iterationLimit int) {
-	p.posteriors = resizeZeroed(p.posteriors, p.quoteContestedEvents())
-	p.bidders, p.edges, p.freePosteriors = p.bidders[:0], p.edges[:0], p.posteriors
+	edgeCount := p.quoteContestedEvents()
+	p.posteriors = slices.Grow(p.posteriors[:0], edgeCount)[:edgeCount]
+	p.bidders, p.edges, p.quoted, p.freePosteriors = p.bidders[:0], p.edges[:0], p.quoted[:0], p.posteriors
 	for index := range p.Lattices {
 		lattice := &p.Lattices[index]
 		lattice.Posterior = nil
 		if lattice.IsContested {
-			p.bidders = append(p.bidders, bidder{int32(index), int32(len(p.edges))})
+			next := bidder{lattice: int32(index), firstEdge: int32(len(p.edges)), firstQuoted: int32(len(p.quoted))}
 			p.computePosterior(lattice)
+			next.endQuoted = int32(len(p.quoted))
+			p.bidders = append(p.bidders, next)
 		}
 	}
 	for range iterationLimit {
@@ -70,9 +82,9 @@ func (p *Problem) BalancePrices(iterationLimit int) {
 			return
 		}
 		for _, next := range p.bidders {
-			lattice := &p.Lattices[next.lattice]
-			if edges := p.edges[next.firstEdge:][:len(lattice.Edges)]; p.hasChangedPrice(edges) {
-				p.updatePosterior(lattice, edges)
+			if quoted := p.quoted[next.firstQuoted:next.endQuoted]; p.hasChangedPrice(quoted) {
+				lattice := &p.Lattices[next.lattice]
+				p.updatePosterior(lattice, p.edges[next.firstEdge:][:len(lattice.Edges)], quoted)
 			}
 		}
 	}
@@ -93,13 +105,19 @@ func (p *Problem) CompletePosteriors() {
 	}
 }
 
-// computePosterior appends the weighted edges of lattice to p.edges, and sets its Posterior.
+// computePosterior appends the weighted edges of lattice to p.edges and p.quoted, and sets its Posterior.
 func (p *Problem) computePosterior(lattice *Lattice) {
 	start, count := len(p.edges), len(lattice.Edges)
 	lattice.Posterior, p.freePosteriors = p.freePosteriors[:count], p.freePosteriors[count:]
 	p.edges = slices.Grow(p.edges, count)[:start+count]
-	p.weighEdges(lattice, p.edges[start:])
-	p.updatePosterior(lattice, p.edges[start:])
+	firstQuoted := len(p.quoted)
+	for index := 0; lattice.IsContested && index < count; index++ {
+		if event := lattice.Edges[index].Event; event != None && p.Events[event].quote != 0 {
+			p.quoted = append(p.quoted, quotedEdge{edge: int32(index), quote: p.Events[event].quote})
+		}
+	}
+	p.weighEdges(lattice, p.edges[start:], p.quoted[firstQuoted:])
+	p.updatePosterior(lattice, p.edges[start:], p.quoted[firstQuoted:])
 }
 
 // quoteContestedEvents creates a quote for each event of several lattices, and gives the others their exact
@@ -135,7 +153,7 @@ func (p *Problem) quoteContestedEvents() (edgeCount int) {
 	return edgeCount
 }
 
-func (p *Problem) hasChangedPrice(edges []weightedEdge) bool {
+func (p *Problem) hasChangedPrice(edges []quotedEdge) bool {
 	for index := range edges {
 		if p.quotes[edges[index].quote].hasChanged {
 			return true
@@ -170,47 +188,52 @@ func (p *Problem) updatePrices() bool {
 	return changed
 }
 
-// weighEdges fills edges from lattice. Weights are relative to
-// the best path to each node under the present prices, so that their products cannot overflow.
-func (p *Problem) weighEdges(lattice *Lattice, edges []weightedEdge) {
+// weighEdges fills the weights of edges and quoted from lattice. They are relative to the best path to each node
+// under the present prices, so that their products cannot overflow.
+func (p *Problem) weighEdges(lattice *Lattice, edges []weightedEdge, quoted []quotedEdge) {
 	scores := p.scoreEdges(lattice, func(event *Event) logspace.Score { return event.Price })
 	best := p.runViterbi(lattice, scores)
 	for index, edge := range lattice.Edges {
-		weighted := weightedEdge{edge.From, edge.To, 0, (best[edge.From].score + scores[index] - best[edge.To].score).Exp()}
-		if edge.Event != None && p.Events[edge.Event].quote != 0 {
-			weighted.quote = p.Events[edge.Event].quote
-			weighted.weight /= p.quotes[weighted.quote].factor
-		}
-		edges[index] = weighted
+		edges[index] = weightedEdge{edge.From, edge.To, (best[edge.From].score + scores[index] - best[edge.To].score).Exp()}
+	}
+	for index := range quoted {
+		next := &quoted[index]
+		next.weight = edges[next.edge].weight / p.quotes[next.quote].factor
 	}
 }
 
-// sumForward returns the total weight of the paths to each node. The result is valid until the next call.
-func (p *Problem) sumForward(nodeCount int32, edges []weightedEdge) []pathSums {
+// sumForward applies the prices, and returns the total weight of the paths to each node. The result is valid until
+// the next call.
+func (p *Problem) sumForward(nodeCount int32, edges []weightedEdge, quoted []quotedEdge) []pathSums {
+	for index := range quoted {
+		next := &quoted[index]
+		edges[next.edge].weight = next.weight * p.quotes[next.quote].factor
+	}
 	p.sums = resizeZeroed(p.sums, int(nodeCount))
-	sums, quotes := p.sums, p.quotes
+	sums := p.sums
 	sums[StartNode].forward = 1
-	for index := range edges {
-		edge := &edges[index]
-		sums[edge.to].forward += float64(sums[edge.from].forward * (edge.weight * quotes[edge.quote].factor))
+	for _, edge := range edges {
+		sums[edge.to].forward += float64(sums[edge.from].forward * edge.weight)
 	}
 	return sums
 }
 
-func (p *Problem) updatePosterior(lattice *Lattice, edges []weightedEdge) {
-	sums, quotes, posteriors := p.sumForward(lattice.NodeCount, edges), p.quotes, lattice.Posterior[:len(edges)]
+func (p *Problem) updatePosterior(lattice *Lattice, edges []weightedEdge, quoted []quotedEdge) {
+	sums, posteriors := p.sumForward(lattice.NodeCount, edges, quoted), lattice.Posterior[:len(edges)]
 	if total := sums[EndNode].forward; !(total > 1e-100 && total < 1e100) {
-		p.weighEdges(lattice, edges)
-		sums = p.sumForward(lattice.NodeCount, edges)
+		p.weighEdges(lattice, edges, quoted)
+		sums = p.sumForward(lattice.NodeCount, edges, quoted)
 	}
 	sums[EndNode].backward = 1 / sums[EndNode].forward
 	for index := len(edges) - 1; index >= 0; index-- {
 		edge := &edges[index]
-		price, from := &quotes[edge.quote], &sums[edge.from]
-		suffix := float64(sums[edge.to].backward * (edge.weight * price.factor))
+		from, suffix := &sums[edge.from], float64(sums[edge.to].backward*edge.weight)
 		from.backward += suffix
-		posterior := float32(suffix * from.forward)
-		price.usage += float64(posterior - posteriors[index])
-		posteriors[index] = posterior
+		posteriors[index] = float32(suffix * from.forward)
+	}
+	for index := len(quoted) - 1; index >= 0; index-- {
+		next := &quoted[index]
+		p.quotes[next.quote].usage += float64(posteriors[next.edge] - next.posterior)
+		next.posterior = posteriors[next.edge]
 	}
 }
