@@ -17,7 +17,8 @@ import (
 const (
 	// visibility is how far on both sides of a tile the solver always reads.
 	visibility = int64(250 * time.Millisecond)
-	// contestedMargin is how far on both sides of a tile every outbound message must be explained.
+	// contestedMargin is how far on both sides of a tile every outbound message must be explained. Half of it
+	// suffices on a host without slow hidden steps before its messages.
 	contestedMargin = int64(30 * time.Millisecond)
 )
 
@@ -93,8 +94,7 @@ func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile 
 	core := tile.Range()
 	s := &scope{
 		observations: observations, core: core,
-		contested: timeline.Range{Start: core.Start - contestedMargin, End: core.End + contestedMargin},
-		visible:   timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
+		visible: timeline.Range{Start: core.Start - visibility, End: core.End + visibility},
 	}
 	var visible []*wire.Observation
 	for _, next := range ListVisibleTiles(tile) {
@@ -107,6 +107,11 @@ func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile 
 	var variant program.Variant
 	variant.Placement, variant.IsMoved = wire.FindPlacement(library.Model.Deployment, host, visible...)
 	s.host = library.LinkVariant(host, variant)
+	margin := contestedMargin
+	if !s.host.HasSlowSend {
+		margin /= 2
+	}
+	s.contested = timeline.Range{Start: core.Start - margin, End: core.End + margin}
 	return s, nil
 }
 

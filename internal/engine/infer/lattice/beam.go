@@ -40,14 +40,29 @@ type ranked struct {
 // applyBeam reduces b.ranking to the best entries of each stratum, at most width, and returns it. It selects
 // by a histogram of scores, keeps the order, and raises b.thresholds to the lowest scores kept.
 func (b *Builder) applyBeam(width int) []ranked {
+	if len(b.ranking) <= 1 {
+		return b.ranking
+	}
 	best := noScores
 	for _, entry := range b.ranking {
 		best[entry.stratum] = max(best[entry.stratum], entry.score)
 	}
-	b.ranking = slices.DeleteFunc(b.ranking, func(entry ranked) bool { return entry.score < best[entry.stratum]-b.Beam.Margin })
-	if len(b.ranking) <= width {
-		return b.ranking
+	count := 0
+	for _, entry := range b.ranking {
+		if entry.score >= best[entry.stratum]-b.Beam.Margin {
+			b.ranking[count] = entry
+			count++
+		}
 	}
+	b.ranking = b.ranking[:count]
+	if count > width {
+		b.cutRanking(width, &best)
+	}
+	return b.ranking
+}
+
+// cutRanking is the part of applyBeam that enforces the width.
+func (b *Builder) cutRanking(width int, best *[stratumCount]logspace.Score) {
 	const binCount, binWidth = 128, logspace.Bit / 4
 	findBin := func(entry ranked) int { return min(int((best[entry.stratum]-entry.score)/binWidth), binCount-1) }
 	var quotas [stratumCount][binCount]int16
@@ -70,7 +85,6 @@ func (b *Builder) applyBeam(width int) []ranked {
 		*quota = max(*quota-1, -1)
 		return *quota < 0
 	})
-	return b.ranking
 }
 
 // mergeStates prunes states to the beam and joins equal configurations at one node. It consumes states.
@@ -82,12 +96,16 @@ func (b *Builder) mergeStates(states []state) []state {
 	for index := range states {
 		b.ranking = append(b.ranking, ranked{states[index].score, int32(index), int32(b.findStratum(&states[index]))})
 	}
-	merged, firstNewNode := b.allocateStates(), b.nodeCount
+	// The ranking keeps the order of states, so they can be compacted in place.
+	count, firstNewNode := 0, b.nodeCount
 	for _, entry := range b.applyBeam(b.Beam.Width) {
 		s := &states[entry.index]
-		equivalent := b.findEquivalentState(merged, s)
+		equivalent := b.findEquivalentState(states[:count], s)
 		if equivalent == nil {
-			merged = append(merged, *s)
+			if count != int(entry.index) {
+				states[count] = *s
+			}
+			count++
 			continue
 		}
 		if equivalent.node < firstNewNode {
@@ -96,8 +114,7 @@ func (b *Builder) mergeStates(states []state) []state {
 		b.addStateEdge(s, equivalent.node, assign.None, noLabel)
 		equivalent.mergePath(s)
 	}
-	b.releaseStates(states)
-	return merged
+	return states[:count]
 }
 
 // findEquivalentState returns the state with the configuration of s, or nil, in which case the caller must append s.

@@ -167,7 +167,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	event := &b.Window.Events[root.Event]
 	b.trigger, b.reply = root.Event, event.Partner
 	b.mayFail = root.MayFail || b.Window.hasFailureAfter(event.Time, root.Programs...)
-	if event.Source.Outbound {
+	if event.IsOutbound {
 		b.trigger, b.reply = assign.None, assign.None
 	}
 	if b.reply != assign.None {

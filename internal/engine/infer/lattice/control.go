@@ -1,8 +1,6 @@
 package lattice
 
 import (
-	"slices"
-
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
@@ -65,25 +63,28 @@ type decision struct {
 	bests       [stratumCount]logspace.Score
 }
 
-func (b *Builder) prepareDecision(instruction *program.Instruction, states []state, iteration int) decision {
-	return decision{instruction, iteration, states, b.findStratumBests(states)}
+// scoreBranch returns the score of a branch for a state, and whether that stays within the beam. bias applies to
+// a state that has not failed, and that the run's reply waits for.
+func (b *Builder) scoreBranch(at *decision, s *state, branch int, bias logspace.Score) (logspace.Score, bool) {
+	threshold := at.bests[b.findStratum(s)] - b.Beam.Margin
+	if b.mayFail {
+		threshold -= failureMargin
+	}
+	if s.bounded && !s.failed {
+		threshold -= bias
+	}
+	score := at.instruction.ScoreBranches(s.failed, s.previous, at.iteration)[branch]
+	return score, s.score+score >= threshold
 }
 
-// enterBranch returns copies of the states that take a branch and stay within the beam. bias applies to
-// those that have not failed, and that the run's reply waits for.
-func (b *Builder) enterBranch(at *decision, branch int, bias logspace.Score) []state {
-	taken, margin := b.allocateStates(), b.Beam.Margin
-	if b.mayFail {
-		margin += failureMargin
-	}
+// enterBranch returns copies of the states that take a branch, or nil if none does.
+func (b *Builder) enterBranch(at *decision, branch int, bias logspace.Score) (taken []state) {
 	for index := range at.states {
-		s := &at.states[index]
-		threshold := at.bests[b.findStratum(s)] - margin
-		if s.bounded && !s.failed {
-			threshold -= bias
-		}
-		if score := at.instruction.ScoreBranches(s.failed, s.previous, at.iteration)[branch]; s.score+score >= threshold {
-			taken = append(taken, *s)
+		if score, isKept := b.scoreBranch(at, &at.states[index], branch, bias); isKept {
+			if taken == nil {
+				taken = b.allocateStates()
+			}
+			taken = append(taken, at.states[index])
 			taken[len(taken)-1].addScore(score)
 		}
 	}
@@ -92,16 +93,25 @@ func (b *Builder) enterBranch(at *decision, branch int, bias logspace.Score) []s
 
 func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, states []state) []state {
 	var result []state
-	choice := b.prepareDecision(instruction, states, 0)
+	choice := decision{instruction, 0, states, b.findStratumBests(states)}
 	for branch, block := range instruction.Branches {
-		if len(result) > 0 && isWireSend(f, block) {
-			// The merge below would drop any match that scores lower.
-			for stratum, best := range b.findStratumBests(result) {
-				b.floors[stratum] = best - b.Beam.Margin
-			}
+		taken := b.enterBranch(&choice, branch, b.predictReplyBias(f, block))
+		if taken == nil {
+			continue
 		}
-		result = b.concatenateStates(result, b.executeBlock(f, block, b.enterBranch(&choice, branch, b.predictReplyBias(f, block))))
+		if len(result) == 0 || !isWireSend(f, block) {
+			result = b.concatenateStates(result, b.executeBlock(f, block, taken))
+			continue
+		}
+		// The merge below would drop any match that scores lower.
+		for stratum, best := range b.findStratumBests(result) {
+			b.floors[stratum] = best - b.Beam.Margin
+		}
+		result = b.concatenateStates(result, b.executeBlock(f, block, taken))
 		b.floors = noScores
+	}
+	if result == nil {
+		return states[:0]
 	}
 	b.releaseStates(states)
 	return b.mergeStates(result)
@@ -135,18 +145,20 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 		if iteration >= instruction.MaxIterations {
 			break
 		}
-		choice := b.prepareDecision(instruction, states, iteration)
-		exiting := b.enterBranch(&choice, 0, 0)
-		for stratum, best := range b.findStratumBests(exiting) {
-			b.loopExits[stratum] = max(b.loopExits[stratum], best)
+		choice := decision{instruction, iteration, states, b.findStratumBests(states)}
+		if exiting := b.enterBranch(&choice, 0, 0); exiting != nil {
+			for index := range exiting {
+				stratum := b.findStratum(&exiting[index])
+				b.loopExits[stratum] = max(b.loopExits[stratum], exiting[index].score)
+			}
+			result = b.concatenateStates(result, exiting)
 		}
-		result = b.concatenateStates(result, exiting)
-		repeating := slices.DeleteFunc(b.enterBranch(&choice, 1, 0), func(s state) bool {
+		states = keepStates(states, func(s *state) bool {
+			score, isKept := b.scoreBranch(&choice, s, 1, 0)
+			s.addScore(score)
 			// After an iteration without a message, repeating only leads to states that the iteration itself has reached.
-			return s.lastLabel < firstLabel || s.score < b.loopExits[b.findStratum(&s)]-b.Beam.Margin
+			return isKept && s.lastLabel >= firstLabel && s.score >= b.loopExits[b.findStratum(s)]-b.Beam.Margin
 		})
-		b.releaseStates(states)
-		states = repeating
 	}
 	f.iteration, b.loopExits = outerIteration, outerExits
 	return b.mergeStates(b.concatenateStates(result, states))

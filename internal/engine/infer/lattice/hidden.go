@@ -27,10 +27,11 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	if instruction.FanoutAll {
 		callee.future |= program.ListStreams(targets.Hidden[slices.Index(targets.Hidden, receiver)+1:])
 	}
-	callee.detached = f.detached || instruction.Operation == program.Send || slices.ContainsFunc(states, func(s state) bool { return s.fork != 0 || s.replied })
+	callee.detached = f.detached || instruction.Operation == program.Send
 	mark, labelIndex := len(b.callers), b.addLabel(&label)
 	for index := range states {
 		s := &states[index]
+		callee.detached = callee.detached || s.fork != 0 || s.replied
 		s.addScore(s.scoreDestination(&instruction.Destination, receiver.Component, len(targets.Remote)+len(targets.Hidden)))
 		s.assignDestination(&instruction.Destination, receiver.Component)
 		b.advanceState(s, assign.None, labelIndex)

@@ -40,7 +40,9 @@ func (b *Builder) findMatches(at *site, states []state) {
 	for index := range states {
 		b.order = append(b.order, int64(-states[index].score)<<32|int64(index))
 	}
-	slices.Sort(b.order)
+	if len(states) > 1 {
+		slices.Sort(b.order)
+	}
 	for _, key := range b.order {
 		if index := int32(key); states[index].awaited != 0 {
 			b.matchAwaited(at, &states[index], index, normalizer)

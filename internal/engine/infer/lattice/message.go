@@ -115,6 +115,9 @@ func (b *Builder) sendToAll(f *frame, instruction *program.Instruction, states [
 }
 
 func (b *Builder) executeCases(f *frame, instruction *program.Instruction, states []state) []state {
+	if len(states) == 1 && states[0].matchedCase == 0 {
+		return states
+	}
 	var result []state
 	for branch, block := range instruction.Branches {
 		var matched []state

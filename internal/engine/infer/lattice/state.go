@@ -104,10 +104,8 @@ func (s *state) hasConfiguration(other *state) bool {
 // computeHash is equal for registers that resemble each other.
 func (r *registers) computeHash() uint32 {
 	hash := uint32(r.clock[0].anchor)*0x9e3779b1 + uint32(r.clock[1].anchor)*0x85ebca6b + uint32(r.fork)<<20 + uint32(r.caller)<<10 + uint32(r.previous)
-	for _, value := range &r.slots {
-		hash += uint32(value) << 4
-	}
-	return hash
+	// The first variables of each scope are the most used.
+	return hash + uint32(r.slots[0]+r.slots[1]+r.slots[program.LocalSlots]+r.slots[program.LocalSlots+1]+r.slots[program.LocalSlots+2])<<4
 }
 
 func (r *registers) isSimilarTo(other *registers) bool {

@@ -43,3 +43,18 @@ func (b *Builder) extractStates(states, extracted []state, predicate func(*state
 	}
 	return states[:count], extracted
 }
+
+// keepStates removes the states that do not satisfy predicate.
+func keepStates(states []state, predicate func(*state) bool) []state {
+	count := 0
+	for index := range states {
+		if !predicate(&states[index]) {
+			continue
+		}
+		if count != index {
+			states[count] = states[index]
+		}
+		count++
+	}
+	return states[:count]
+}

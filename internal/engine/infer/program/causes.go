@@ -143,6 +143,7 @@ func (h *Host) indexCauses(transit *delay.Delay) {
 			h.addCauses(sent, causes)
 			for _, cause := range causes {
 				root.Summary.SendsLate = root.Summary.SendsLate || cause.isReply || cause.Timeout > 0 || cause.Typical >= slowDelay
+				h.HasSlowSend = h.HasSlowSend || cause.Timeout == 0 && cause.Typical >= 2*slowDelay && !h.Senders[index][0].Failure
 				if cause.isReply {
 					h.addActiveReply(cause.endpoint)
 				}

@@ -193,6 +193,8 @@ type Host struct {
 	Variant    Variant
 	Components []deployment.ComponentIndex
 	Programs   []*Program
+	// HasSlowSend: a call or an event, other than a failure, can follow a hidden wait.
+	HasSlowSend bool
 	// Timers lists the programs of timers that can send on the wire.
 	Timers  []*Program
 	Streams []Stream
