@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"math"
 	"net/netip"
 	"strings"
 	"testing"
@@ -91,7 +90,7 @@ func FuzzParsePortRanges(f *testing.F) {
 			t.Fatalf("%v is not an input error", err)
 		}
 		for _, ports := range ranges {
-			if ports.First > ports.Last || ports.Last > math.MaxUint16 {
+			if ports.First > ports.Last {
 				t.Fatalf("%q gives the range %v", text, ports)
 			}
 		}
