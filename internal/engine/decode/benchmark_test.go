@@ -3,7 +3,9 @@ package decode_test
 import (
 	"cmp"
 	"flag"
+	"slices"
 	"testing"
+	"time"
 	"unsafe"
 
 	"kilntrace/internal/base/testutil"
@@ -35,7 +37,8 @@ type sampleTile struct {
 }
 
 func readSampleTiles(b testing.TB, w *workloadtest.Workload, decoder *decode.Decoder) (samples []sampleTile) {
-	hosts, empty := w.Model.Deployment.Hosts, &decode.Packets{}
+	hosts := w.Model.Deployment.Hosts
+	empty := &decode.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: api.OpenEnd}, Reason: timeline.NotCaptured}}}
 	for index := 0; index < len(hosts); index += (len(hosts) + sampleHostCount - 1) / sampleHostCount {
 		recording, err := w.Captures.Recording(hosts[index].Name)
 		testutil.NoError(b, err)
@@ -67,10 +70,13 @@ func BenchmarkStages(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			var packetCount, resultSize int
+			fastest := slices.Repeat([]time.Duration{time.Hour}, len(samples))
 			for b.Loop() {
 				packetCount, resultSize = 0, 0
 				for index := range samples {
+					start := time.Now()
 					size, err := runStage(&samples[index])
+					fastest[index] = min(fastest[index], time.Since(start))
 					if err != nil {
 						b.Fatal(err)
 					}
@@ -79,6 +85,12 @@ func BenchmarkStages(b *testing.B) {
 			}
 			capturetest.ReportPacketRate(b, packetCount)
 			b.ReportMetric(float64(resultSize)/float64(packetCount), "result-B/packet")
+			// The sum of each tile's fastest time varies little on a busy machine, but leaves out garbage collection.
+			var total time.Duration
+			for _, duration := range fastest {
+				total += duration
+			}
+			b.ReportMetric(float64(total)/float64(packetCount), "fastest-ns/packet")
 		})
 	}
 	parseWindow := func(host deployment.HostIndex, window capture.Window, readErr error) (int, error) {
@@ -98,7 +110,7 @@ func BenchmarkStages(b *testing.B) {
 	measureStage("decode-alone", func(s *sampleTile) (int, error) {
 		return wire.MeasureEvents(decoder.DecodeAlone(s.host, s.tile, s.packets)), nil
 	})
-	// The next two stages decode packets that are still in the processor's cache, as the product does.
+	// The next two stages decode packets that are still in the processor's cache.
 	parseSegment := func(s *sampleTile) (*decode.Packets, error) {
 		window, err := s.stored.Decode()
 		packets, parseErr := decoder.ParseWindow(s.host, window)
