@@ -2,7 +2,6 @@ package observe
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -24,9 +23,8 @@ type absentSegment struct {
 type comparison struct {
 	absent  []absentSegment
 	anchors []anchor
-	// minOffset and maxOffset bound the offsets of the first and the last anchor of each flow.
-	minOffset, maxOffset int64
-	clock                *clockMap // see getClock
+	offsets offsetRange // of the first and the last anchor of each flow
+	clock   *clockMap   // see getClock
 }
 
 func (c *comparison) hasAnchors() bool { return len(c.anchors) > 0 }
@@ -41,7 +39,7 @@ func (c *comparison) getClock() *clockMap {
 
 // compareTaps compares the peer's packets of one tile with the host's packets of center and the adjacent tiles.
 func (r *repair) compareTaps(exchange *decode.Packets, center timeline.Tile) *comparison {
-	result := &comparison{anchors: make([]anchor, 0, countSegments(exchange)), minOffset: math.MaxInt64, maxOffset: math.MinInt64}
+	result := &comparison{anchors: make([]anchor, 0, countSegments(exchange)), offsets: noOffsets}
 	for i := range exchange.Connections {
 		connection := &exchange.Connections[i]
 		local := r.readLocalConnections(connection.Flow.Reverse(), center)
@@ -81,8 +79,8 @@ func (r *repair) compareFlow(result *comparison, connection *decode.Connection, 
 		}
 	}
 	if added := result.anchors[earlierAnchorCount:]; len(added) > 0 {
-		first, last := added[0].offset, added[len(added)-1].offset
-		result.minOffset, result.maxOffset = min(result.minOffset, first, last), max(result.maxOffset, first, last)
+		result.offsets.addOffset(added[0].offset)
+		result.offsets.addOffset(added[len(added)-1].offset)
 	}
 }
 

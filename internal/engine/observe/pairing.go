@@ -83,6 +83,9 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		skipCount += earlier.orphanCounts[s.key] - len(open)
 		if distance == 1 {
 			s.idBits = s.getIDBits()
+			if call := s.findRecentCall(skipCount); call != nil {
+				return s.linkCall(call)
+			}
 			if call := s.findLaterCall(); call != nil {
 				return callLink{call: new(call.Ref())}
 			}
@@ -119,6 +122,19 @@ func (s *callSearch) linkCall(call *wire.Event) callLink {
 		return callLink{lossSpan: newRangeAround(call.Time, call.Uncertainty)}
 	}
 	return callLink{call: new(call.Ref())}
+}
+
+// findRecentCall returns the call from the tiles within lostCallLookback if its id is too wide to have wrapped, or nil.
+// That spares most slow calls the search for a loss.
+func (s *callSearch) findRecentCall(skipCount int) *wire.Event {
+	for distance := 2; distance <= timeline.CountTiles(lostCallLookback) && s.idBits >= 32 && skipCount == 0; distance++ {
+		earlier := s.readMessages(s.tile - timeline.Tile(distance))
+		if open := earlier.openCallsByKey[s.key]; len(open) > 0 {
+			return open[len(open)-1]
+		}
+		skipCount = earlier.orphanCounts[s.key]
+	}
+	return nil
 }
 
 // findLaterCall returns a call that an estimated time or a clock step has placed after the reply, or nil.

@@ -32,6 +32,7 @@ type peerTap struct {
 	comparisons map[timeline.Tile]*comparison
 	// otherHolders holds the traffic of the peer with the other hosts that list a service address of the host.
 	otherHolders map[ExchangeRequest]*decode.Packets
+	matched      *offsetRange     // set if the host's tap holds all of the repaired tile
 	suspected    []timeline.Range // the ranges for which it was consulted
 	searched     []timeline.Tile  // whose absent segments have been recovered
 }
@@ -101,8 +102,26 @@ func appendClipped(list, missing []timeline.Missing, span timeline.Range) []time
 	return list
 }
 
+// matchTile returns the result of matchExchange for tile. It keeps that of p.tile, which is needed several times.
+func (p *peerTap) matchTile(tile timeline.Tile) (offsets offsetRange, isMatched bool) {
+	if tile == p.tile && p.matched != nil {
+		return *p.matched, true
+	}
+	if p.comparisons[tile] != nil {
+		return offsets, false
+	}
+	offsets, isMatched = p.matchExchange(p.readExchange(tile), tile+p.shift)
+	if tile == p.tile && isMatched {
+		p.matched = &offsets
+	}
+	return offsets, isMatched
+}
+
 func (p *peerTap) compareTile(tile timeline.Tile) *comparison {
 	if p.comparisons[tile] == nil {
+		if p.comparisons == nil {
+			p.comparisons = map[timeline.Tile]*comparison{}
+		}
 		p.comparisons[tile] = p.compareTaps(p.readExchange(tile), tile+p.shift)
 	}
 	return p.comparisons[tile]
@@ -136,6 +155,12 @@ func (p *peerTap) updateShift(clock *clockMap) bool {
 // listTiles returns the peer's tiles that cover spans, which are on the host's clock.
 func (p *peerTap) listTiles(spans []timeline.Range) []peerTile {
 	p.suspected = append(p.suspected, spans...)
+	if len(p.readExchange(p.tile).Connections) == 0 {
+		return p.coverSpans(spans, -assumedSkew, assumedSkew)
+	}
+	if offsets, isMatched := p.matchTile(p.tile); isMatched {
+		return p.coverSpans(spans, offsets.min-offsetMargin, offsets.max+offsetMargin)
+	}
 	if same := p.compareTile(p.tile); !same.hasAnchors() && len(same.absent) >= minShiftEvidence {
 		p.findShift(p.tile)
 	}
@@ -143,7 +168,7 @@ func (p *peerTap) listTiles(spans []timeline.Range) []peerTile {
 	if !same.hasAnchors() {
 		return p.coverSpans(spans, -assumedSkew, assumedSkew)
 	}
-	return p.coverSpans(spans, same.minOffset-offsetMargin, same.maxOffset+offsetMargin)
+	return p.coverSpans(spans, same.offsets.min-offsetMargin, same.offsets.max+offsetMargin)
 }
 
 // coverSpans returns the peer's tiles that cover spans, if the host's clock is ahead by minOffset to maxOffset.
@@ -184,7 +209,7 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 		return
 	}
 	p.searched = append(p.searched, tile)
-	if len(p.compareTile(tile).absent) == 0 {
+	if _, isMatched := p.matchTile(tile); isMatched || len(p.readExchange(tile).Connections) == 0 || len(p.compareTile(tile).absent) == 0 {
 		return
 	}
 	clock := p.findClock(tile)

@@ -17,7 +17,7 @@ type reader struct {
 	*Observer
 	store   Store
 	host    deployment.HostIndex
-	results map[Key]any
+	results resultTable
 	missing []timeline.Missing
 	// unrecovered holds the ranges of suspected loss for which a peer's tap has no coverage. Unlike missing, each can
 	// change only the messages at its own time.
@@ -26,7 +26,36 @@ type reader struct {
 }
 
 func (o *Observer) newReader(store Store, host deployment.HostIndex) *reader {
-	return &reader{Observer: o, store: store, host: host, results: map[Key]any{}}
+	return &reader{Observer: o, store: store, host: host}
+}
+
+// resultTable holds the results that a reader has read. Most readers have a few, and read the latest ones repeatedly.
+type resultTable struct {
+	keys   [16]Key
+	values [16]any
+	count  int // of the elements in use
+	others map[Key]any
+}
+
+func (t *resultTable) findValue(key Key) any {
+	for i := t.count - 1; i >= 0; i-- {
+		if t.keys[i].Tile == key.Tile && t.keys[i] == key {
+			return t.values[i]
+		}
+	}
+	return t.others[key]
+}
+
+func (t *resultTable) addValue(key Key, value any) {
+	if t.count < len(t.keys) {
+		t.keys[t.count], t.values[t.count] = key, value
+		t.count++
+		return
+	}
+	if t.others == nil {
+		t.others = map[Key]any{}
+	}
+	t.others[key] = value
 }
 
 // checkResult returns value, unless one of the reads of r failed.
@@ -62,7 +91,7 @@ func readStage[T any, P sizedPointer[T]](r *reader, stage Stage, tile timeline.T
 
 // readPart is readStage for any key of the host.
 func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader, timeline.Tile) P) P {
-	if value, found := r.results[key]; found {
+	if value := r.results.findValue(key); value != nil {
 		return value.(P)
 	}
 	if r.err != nil {
@@ -80,7 +109,7 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 		return new(T)
 	}
 	computed := result.(*stageResult)
-	r.results[key] = computed.value
+	r.results.addValue(key, computed.value)
 	r.missing = append(r.missing, computed.missing...)
 	r.unrecovered = append(r.unrecovered, computed.unrecovered...)
 	return computed.value.(P)

@@ -71,7 +71,7 @@ func newRepair(source *reader, tile timeline.Tile) *repair {
 
 func (r *repair) getPeerTap(peer deployment.HostIndex) *peerTap {
 	if r.peers[peer] == nil {
-		r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*decode.Packets{}, comparisons: map[timeline.Tile]*comparison{}}
+		r.peers[peer] = &peerTap{repair: r, peer: peer, exchanges: map[timeline.Tile]*decode.Packets{}}
 	}
 	return r.peers[peer]
 }

@@ -94,7 +94,8 @@ func (x *segmentIndex) findCopies(connection *decode.Connection, segment *decode
 		if other.Acknowledgement != segment.Acknowledgement || (other.Length == 0) != (segment.Length == 0) || (other.Flags^segment.Flags)&^packet.PSH != 0 {
 			continue
 		}
-		if other == segment || haveEqualPrefix(connection.GetPayload(segment), owner.GetPayload(other)) {
+		// The sequence and acknowledgement numbers identify a TCP segment, so its payload need not be loaded.
+		if other == segment || connection.Flow.Transport == wire.TCP || haveEqualPrefix(connection.GetPayload(segment), owner.GetPayload(other)) {
 			match, count = other, count+1
 		}
 	}
