@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/learn/profile"
+	"kilntrace/internal/model/wire"
 )
 
 // maxListedExamples limits the examples in one warning.
@@ -110,4 +112,15 @@ func (b *builder) warnAboutResources() {
 				resource.Name, resource.ExplainedCount, resource.ConflictCount)
 		}
 	}
+}
+
+// warnAboutAddedReplies lists the replies that only the structure names, since one may be misspelt or misjudged.
+func (b *builder) warnAboutAddedReplies() {
+	var examples []string
+	for _, added := range b.Structure.Types {
+		if added.Kind == wire.KindReply {
+			examples = append(examples, fmt.Sprintf("%s (failure: %t)", added.Name, added.Failure))
+		}
+	}
+	b.addListWarning("hidden replies that only the structure names; reply: {message, failure} overrides their reading", examples)
 }

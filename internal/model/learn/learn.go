@@ -67,12 +67,15 @@ func LoadInputs(files Files) (inputs Inputs, err error) {
 }
 
 func listNames(inputs Inputs) structure.Names {
-	names := structure.Names{Classes: listDeployedClasses(inputs.Deployment), Kinds: map[string]wire.Kind{}, Fields: map[string][]wire.Field{}}
+	names := structure.Names{Classes: listDeployedClasses(inputs.Deployment), Types: map[string]wire.Type{}, IsDescribed: map[string]bool{}}
 	for _, message := range inputs.Profile.Messages {
 		names.Classes[message.From.Class], names.Classes[message.To.Class] = true, true
 	}
 	for _, messageType := range inputs.Profile.Types {
-		names.Kinds[messageType.Name], names.Fields[messageType.Name] = messageType.Kind, messageType.Fields
+		names.Types[messageType.Name] = messageType
+	}
+	for _, described := range inputs.Protocol.Types() {
+		names.IsDescribed[described.Name] = true
 	}
 	return names
 }
@@ -124,6 +127,7 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	}
 	b.collectActivations()
 	b.warnAboutCallGraph()
+	b.warnAboutAddedReplies()
 	b.listRules()
 	b.addSharedCalls()
 	b.fitRules()

@@ -102,10 +102,10 @@ func (c *Case) addType(name string, kind wire.Kind, fields ...string) {
 
 func (c *Case) parseRule(t *testing.T, steps string) *model.Rule {
 	names := structure.Names{
-		Classes: map[string]bool{"M": true, "A": true, "B": true, "C": true}, Kinds: map[string]wire.Kind{}, Fields: map[string][]wire.Field{},
+		Classes: map[string]bool{"M": true, "A": true, "B": true, "C": true}, Types: map[string]wire.Type{},
 	}
 	for name, messageType := range c.Types {
-		names.Kinds[name], names.Fields[name] = messageType.Kind, messageType.Fields
+		names.Types[name] = *messageType
 	}
 	loaded, err := structure.Load(inputtest.WriteFile(t, "s.yaml", "handlers: [{class: M, trigger: Start, steps: "+steps+"}]"), names)
 	testutil.NoError(t, err)

@@ -13,12 +13,23 @@ import (
 type reply struct {
 	Message string       `json:"message" input:"required"`
 	Fields  statedFields `json:"fields"`
+	Failure *bool        `json:"failure"`
 }
 
 // SetFromScalar implements input.ScalarShorthand.
 func (r *reply) SetFromScalar(text string) error {
 	r.Message = text
 	return nil
+}
+
+func (c *converter) convertReply(node string, source *reply) model.Step {
+	c.references = append(c.references, reference{node, source.Message, wire.KindReply, true}, reference{node, c.trigger, wire.KindCall, false})
+	c.hiddenReplies[source.Message] = c.hiddenReplies[source.Message] || !c.names.IsDescribed[c.trigger]
+	if known, isKnown := c.names.Types[source.Message]; source.Failure != nil {
+		c.Require(!isKnown || known.Failure == *source.Failure, node, "failure is %t, but %t for %q in the protocol or the profile", *source.Failure, known.Failure, known.Name)
+		c.statedFailures[source.Message] = *source.Failure
+	}
+	return model.Step{Operation: model.Reply, Message: source.Message, Fields: c.convertFields(node+".reply", source.Message, source.Fields)}
 }
 
 // statedFields holds the values that a step can send, by field name.
@@ -48,7 +59,11 @@ func (s *sharing) SetFromScalar(text string) error {
 
 // findField returns a field of a type, or nil after recording a violation at node.
 func (c *converter) findField(node, typeName, fieldName string) *wire.Field {
-	fields := c.names.Fields[typeName]
+	known, isKnown := c.names.Types[typeName]
+	if !isKnown && typeName != "" && model.IsReplyOutcome(typeName) {
+		return c.addField(typeName, fieldName)
+	}
+	fields := known.Fields
 	index := slices.IndexFunc(fields, func(field wire.Field) bool { return field.Name == fieldName })
 	if !c.Require(index >= 0, node, "type %q has no field %q in the protocol or the profile", typeName, fieldName) {
 		return nil
@@ -92,8 +107,8 @@ func (c *converter) convertSharing(node string, source *message) *model.Sharing 
 func (c *converter) checkTraceFields(names []string) []string {
 	c.Require(len(names) <= model.MaxVariables, "$.trace_fields", "trace_fields has %d names; the limit is %d", len(names), model.MaxVariables)
 	isKnown := map[string]bool{}
-	for _, fields := range c.names.Fields {
-		for _, field := range fields {
+	for _, known := range c.names.Types {
+		for _, field := range known.Fields {
 			isKnown[field.Name] = true
 		}
 	}

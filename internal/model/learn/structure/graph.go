@@ -50,8 +50,8 @@ func newNodeResolver(names Names) nodeResolver {
 		r.classes[profile.NormalizeName(class)] = class
 	}
 	for _, prefix := range []string{"handle", "on", ""} {
-		for _, name := range slices.Sorted(maps.Keys(names.Kinds)) {
-			if names.Kinds[name] != wire.KindReply {
+		for _, name := range slices.Sorted(maps.Keys(names.Types)) {
+			if names.Types[name].Kind != wire.KindReply {
 				r.triggers[prefix+profile.NormalizeName(strings.TrimPrefix(name, model.TimerPrefix))] = name
 			}
 		}

@@ -24,9 +24,9 @@ type Structure struct {
 
 // Names holds the classes and types that the other inputs define.
 type Names struct {
-	Classes map[string]bool
-	Kinds   map[string]wire.Kind    // by type name
-	Fields  map[string][]wire.Field // by type name
+	Classes     map[string]bool
+	Types       map[string]wire.Type // by name
+	IsDescribed map[string]bool      // the types of the protocol
 }
 
 type document struct {
@@ -68,8 +68,8 @@ type message struct {
 func (m *message) isFanout() bool { return strings.EqualFold(m.Fanout, "all") }
 
 // Load reads a DOT file (.dot or .gv), or else structure.yaml. There, every class must be in names. So
-// must every type, unless the file both sends and receives it: a message that never leaves its host needs
-// no protocol description.
+// must every type, unless the file both sends and receives it, or it answers a call that the protocol lacks:
+// a message that never leaves its host needs no protocol description.
 func Load(path string, names Names) (*Structure, error) {
 	if isDOTFile(path) {
 		graph, err := loadCallGraph(path, names)
@@ -80,12 +80,13 @@ func Load(path string, names Names) (*Structure, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := converter{names: names}
+	c := converter{names: names, addedFields: map[string][]wire.Field{}, statedFailures: map[string]bool{}, hiddenReplies: map[string]bool{}}
 	c.Require(source.Handlers != nil || source.Resources != nil || source.TraceFields != nil, "$", "the key handlers is absent")
 	result, defined := &Structure{}, map[string]bool{}
 	for index, handler := range source.Handlers {
 		node := fmt.Sprintf("$.handlers[%d]", index)
 		rule := model.Rule{Class: handler.Class, Trigger: handler.Trigger}
+		c.Require(rule.Trigger != "", node, "handler needs the key trigger")
 		c.requireClass(node+".class", rule.Class)
 		c.Require(!defined[rule.Name()], node+".trigger", "handler %q is defined twice", rule.Name())
 		defined[rule.Name()] = true
@@ -97,6 +98,7 @@ func Load(path string, names Names) (*Structure, error) {
 	result.TraceFields = c.checkTraceFields(source.TraceFields)
 	result.Resources = c.convertResources(source.Resources)
 	result.Types = c.resolveTypes()
+	c.completeTypes(result.Types, result.Rules)
 	if err := c.LocateErr(path, text); err != nil {
 		return nil, err
 	}
@@ -108,8 +110,12 @@ type converter struct {
 	input.Validator
 	names      Names
 	references []reference
-	trigger    string // of the current handler
-	stepCount  int    // of the current handler
+	// Of the types that names lacks: their fields, their stated failure key, and the replies to hidden calls.
+	addedFields                   map[string][]wire.Field
+	statedFailures, hiddenReplies map[string]bool
+
+	trigger   string // of the current handler
+	stepCount int    // of the current handler
 }
 
 // reference is one use of a type name. The kind of a trigger is wire.UnknownKind.
@@ -144,8 +150,7 @@ func (c *converter) convertStep(node string, source step, depth int) (steps []mo
 		steps = append(steps, c.convertMessage(node+".send", model.Send, source.Send, depth))
 	}
 	if source.Reply != nil {
-		c.references = append(c.references, reference{node, source.Reply.Message, wire.KindReply, true}, reference{node, c.trigger, wire.KindCall, false})
-		steps = append(steps, model.Step{Operation: model.Reply, Message: source.Reply.Message, Fields: c.convertFields(node+".reply", source.Reply.Message, source.Reply.Fields)})
+		steps = append(steps, c.convertReply(node, source.Reply))
 	}
 	if source.Return != nil {
 		c.Require(*source.Return, node, "return must be true")
@@ -212,13 +217,13 @@ func (c *converter) resolveTypes() (added []wire.Type) {
 		if isTimer {
 			use.kind = wire.KindTimer
 		}
-		if max(c.names.Kinds[use.name], addedKinds[use.name]) == wire.UnknownKind && (isTimer || use.isSent && received[use.name]) {
+		if max(c.names.Types[use.name].Kind, addedKinds[use.name]) == wire.UnknownKind && (isTimer || use.isSent && (received[use.name] || c.hiddenReplies[use.name])) {
 			addedKinds[use.name] = use.kind
 			added = append(added, wire.Type{Name: use.name, Kind: use.kind})
 		}
 	}
 	for _, use := range c.references {
-		kind := max(c.names.Kinds[use.name], addedKinds[use.name])
+		kind := max(c.names.Types[use.name].Kind, addedKinds[use.name])
 		c.Require(kind != wire.UnknownKind, use.node, "message type %q is in neither the protocol nor the profile", use.name)
 		c.Require(kind == use.kind || use.kind == wire.UnknownKind && kind != wire.KindReply, use.node,
 			"%q is %s; expected %s", use.name, kindDescriptions[kind], kindDescriptions[use.kind])

@@ -43,8 +43,9 @@ digraph "calls" {
 
 func loadText(t testing.TB, name, text string) (*Structure, error) {
 	return Load(inputtest.WriteFile(t, name, text), Names{
-		Classes: map[string]bool{"RouteManager": true, "Point": true, "Recorder": true, "Signal": true},
-		Kinds:   map[string]wire.Kind{"SetRoute": wire.KindCall, "MovePoint": wire.KindCall, "RouteSet": wire.KindReply},
+		Classes:     map[string]bool{"RouteManager": true, "Point": true, "Recorder": true, "Signal": true},
+		Types:       map[string]wire.Type{"SetRoute": {Kind: wire.KindCall}, "MovePoint": {Kind: wire.KindCall}, "RouteSet": {Kind: wire.KindReply}},
+		IsDescribed: map[string]bool{"SetRoute": true, "MovePoint": true, "RouteSet": true},
 	})
 }
 
@@ -130,4 +131,34 @@ func FuzzLoad(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestHiddenRepliesThatOnlyTheStructureNames(t *testing.T) {
+	loaded, err := Load(inputtest.WriteFile(t, "s.yaml", `handlers:
+  - class: A
+    trigger: Set
+    steps: [{call: {to: A, message: Reserve, cases: [{when: Held, steps: [{reply: Refused}]}, {when: Queued, steps: []}]}}]
+  - class: A
+    trigger: Reserve
+    steps:
+      - choice:
+          - [{reply: {message: Held, fields: {reason: Locked}}}]
+          - [{reply: Queued}]
+          - [{reply: BreakerOpen}, {return: true}]
+          - [{reply: {message: Cached, failure: false}}, {return: true}]
+          - [{reply: Reserved}]
+`), Names{Classes: map[string]bool{"A": true}, IsDescribed: map[string]bool{"Set": true, "Refused": true}, Types: map[string]wire.Type{
+		"Set": {Kind: wire.KindCall}, "Reserve": {Kind: wire.KindCall}, "Reserved": {Kind: wire.KindReply},
+		"Refused": {Kind: wire.KindReply, Failure: true, Fields: []wire.Field{{Name: "reason", ValueNames: map[uint64]string{3: "Locked"}}}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var actual []string
+	for _, added := range loaded.Types {
+		actual = append(actual, fmt.Sprintf("%s %t %d", added.Name, added.Failure, len(added.Fields)))
+	}
+	if expected := []string{"Held true 1", "Queued false 0", "BreakerOpen true 0", "Cached false 0"}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the added types are %q, expected %q", actual, expected)
+	}
 }
