@@ -31,12 +31,12 @@ type Cache[Key comparable, Value Sized] struct {
 	values     *simplelru.LRU[Key, *entry[Value]]
 	flights    map[flightKey[Key]]*flight[Value]
 	statistics Statistics
-	period     int // the number of calls of RemoveIdle
+	period     int // the number of calls of RemoveOld
 }
 
 type entry[Value any] struct {
-	value  Value
-	usedIn int // the period of the latest use
+	value   Value
+	addedIn int // a period
 }
 
 // Loader supplies the values of one caller of Cache.Load.
@@ -78,12 +78,14 @@ func (c *Cache[Key, Value]) Get(key Key) (value Value, found bool) {
 
 // findValue requires the mutex.
 func (c *Cache[Key, Value]) findValue(key Key) (value Value, found bool) {
-	cached, found := c.values.Get(key)
+	cached, found := c.values.Peek(key)
 	if !found {
 		return value, false
 	}
 	c.statistics.HitCount++
-	cached.usedIn = c.period
+	if cached.addedIn == c.period {
+		c.values.Get(key) // marks it as the most recently used
+	}
 	return cached.value, true
 }
 
@@ -100,13 +102,14 @@ func (c *Cache[Key, Value]) Add(key Key, value Value) {
 	}
 }
 
-// RemoveIdle ends a period, and deletes the values that were not used in the last periodCount.
-func (c *Cache[Key, Value]) RemoveIdle(periodCount int) {
+// RemoveOld ends a period, and deletes the values that were added before the last periodCount. Only a use within the
+// period of its addition counts for the eviction of a value.
+func (c *Cache[Key, Value]) RemoveOld(periodCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.period++
 	for {
-		if _, oldest, found := c.values.GetOldest(); !found || oldest.usedIn >= c.period-periodCount {
+		if _, oldest, found := c.values.GetOldest(); !found || oldest.addedIn >= c.period-periodCount {
 			return
 		}
 		c.values.RemoveOldest()

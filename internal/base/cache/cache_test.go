@@ -99,13 +99,13 @@ func TestLoadDoesNotWaitForAnotherGroup(t *testing.T) {
 	}
 }
 
-func TestRemoveIdleKeepsTheValuesInUse(t *testing.T) {
+func TestRemoveOldKeepsTheLastPeriods(t *testing.T) {
 	c := New[string, block](100)
-	c.Add("idle", 1)
-	c.Add("used", 2)
+	c.Add("old", 1)
 	for period, expectedSize := range []int64{3, 3, 2, 2} {
-		c.Get("used")
-		c.RemoveIdle(2)
+		c.Add("new", 2)
+		c.Get("old")
+		c.RemoveOld(2)
 		if size := c.Statistics().Size; size != expectedSize {
 			t.Errorf("after period %d the size is %d, expected %d", period, size, expectedSize)
 		}

@@ -16,8 +16,8 @@ import (
 const (
 	// maintenanceInterval is how soon after its publication a model is compiled.
 	maintenanceInterval = 250 * time.Millisecond
-	// maxIdleTime is how long an unused tile stays in memory while passes run. They read few tiles that are older.
-	maxIdleTime = 3500 * time.Millisecond
+	// tileLifetime is how long a tile stays in memory while passes run. The handlers of its slot are its last readers.
+	tileLifetime = 3750 * time.Millisecond
 )
 
 // OnSlot registers a handler for each slot that this collector presolves. Call it before Run.
@@ -35,7 +35,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	for wait.Sleep(ctx, maintenanceInterval) {
 		_, _ = c.FindEngine("", time.Now().UnixNano()) // a query returns the same error
 		if c.presolver.HasLiveHosts() {
-			c.resources.ReleaseIdleTiles(int(maxIdleTime / maintenanceInterval))
+			c.resources.ReleaseOldTiles(int(tileLifetime / maintenanceInterval))
 		}
 	}
 }

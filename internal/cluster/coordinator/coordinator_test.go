@@ -21,7 +21,7 @@ import (
 // countTiles empties the caches of decoded tiles, and returns how many tiles queries have solved and decoded so far.
 func countTiles(coordinators []*Coordinator) (solvedCount, decodedCount uint64) {
 	for _, c := range coordinators {
-		c.resources.ReleaseIdleTiles(0)
+		c.resources.ReleaseOldTiles(0)
 		solvedCount += c.resources.SolvedTileCount.Load()
 		decodedCount += c.resources.DecodedTileCount.Load()
 	}

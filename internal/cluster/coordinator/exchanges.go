@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -111,7 +112,11 @@ func (c *Coordinator) serveExchanges(ctx context.Context, data []byte) ([]byte, 
 		}
 		return nil
 	})
-	return codec.Encode(&exchanges, codeByteSlices), err
+	size := binary.MaxVarintLen32
+	for _, exchange := range exchanges {
+		size += binary.MaxVarintLen32 + len(exchange)
+	}
+	return codec.Append(make([]byte, 0, size), &exchanges, codeByteSlices), err
 }
 
 // findExactEngine returns the engine whose answers state modelVersion.

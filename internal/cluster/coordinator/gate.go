@@ -70,7 +70,7 @@ func (g *queryGate) enqueueQuery() (admitted chan struct{}, err error) {
 		g.queuedSince = time.Now()
 	}
 	isOverloaded := len(g.queue) >= overloadedQueueLength && time.Since(g.queuedSince) > maxBurstTime
-	if isOverloaded || len(g.queue) >= maxQueueLength || g.estimateWait() > maxQueueTime {
+	if isOverloaded || len(g.queue) >= maxQueueLength || len(g.queue) >= 2*g.initialLimit && g.estimateWait() > maxQueueTime {
 		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later", len(g.queue))
 	}
 	admitted = make(chan struct{})

@@ -18,7 +18,12 @@ type Coder struct {
 
 // Encode returns the encoding of value.
 func Encode[Value any](value *Value, code func(*Coder, *Value)) []byte {
-	c := Coder{output: make([]byte, 0, 128)}
+	return Append(make([]byte, 0, 128), value, code)
+}
+
+// Append appends the encoding of value to data.
+func Append[Value any](data []byte, value *Value, code func(*Coder, *Value)) []byte {
+	c := Coder{output: data}
 	code(&c, value)
 	return c.output
 }

@@ -19,6 +19,8 @@ const MaxSelected = 200_000
 const (
 	smallTileCount     = 4096
 	smallSelectedCount = 100
+	// estimateTolerance is the factor by which an estimated SelectedCount may exceed that, since most sites are quieter.
+	estimateTolerance = 10
 )
 
 // Work is counted in computed results, of about 0.2 ms each.
@@ -41,6 +43,10 @@ type Cost struct {
 
 // IsSmall reports whether a query of cost c usually takes milliseconds.
 func (c Cost) IsSmall() bool {
+	if !c.IsSelected {
+		c.SelectedCount /= estimateTolerance
+	}
+
 	return c.TileCount <= smallTileCount && c.SelectedCount <= smallSelectedCount
 }
 

@@ -70,7 +70,7 @@ func (r *inputRecorder) addSpans(spans ...tileSpan) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.spans == nil {
-		r.spans = make([]tileSpan, 0, len(spans))
+		r.spans = make([]tileSpan, 0, len(spans)+len(spans)/2)
 	}
 	index := 0
 	for _, next := range spans {

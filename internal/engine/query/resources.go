@@ -15,6 +15,9 @@ const (
 	DefaultMaxScannedTiles = 500_000
 )
 
+// recordLifetimeFactor is how much longer than a tile its record is kept, which a late pass has yet to store.
+const recordLifetimeFactor = 5
+
 // ChooseCacheSize returns the size of a cache that holds what one instant of hostCount hosts derives from.
 func ChooseCacheSize(hostCount int) int64 {
 	return min(max(DefaultCacheSize, int64(hostCount)*(4<<20)), 3*DefaultCacheSize)
@@ -50,11 +53,12 @@ func NewResources(cacheSize, maxSteps int64) *Resources {
 	}
 }
 
-// ReleaseIdleTiles ends a period, and drops the decoded and solved tiles that were not used in the last periodCount.
+// ReleaseOldTiles ends a period, and drops the decoded and solved tiles that were added before the last periodCount.
 // Where records make them cheap to restore, marking them in each garbage collection costs more.
-func (r *Resources) ReleaseIdleTiles(periodCount int) {
-	r.stages.RemoveIdle(periodCount)
-	r.solutions.RemoveIdle(periodCount)
+func (r *Resources) ReleaseOldTiles(periodCount int) {
+	r.stages.RemoveOld(periodCount)
+	r.solutions.RemoveOld(periodCount)
+	r.records.RemoveOld(recordLifetimeFactor * periodCount)
 }
 
 // CacheStatistics describes the cache of derived tiles.
