@@ -1,5 +1,7 @@
 # Solving at ingest
 
+Replaced by [derived-records.md](derived-records.md). The run cache is in `90afa06`.
+
 ## Problem
 
 At 600 hosts a failure query cost 7 CPU s and thousands of requests, and 20 queries a second collapsed the cluster

@@ -1,0 +1,35 @@
+# One scheduler
+
+## Problem
+
+Sixteen unfiltered windows on four collectors of two cores stalled the cluster. Each selected message and each call had a goroutine, five separate budgets
+allowed 3.5 times the cores, and heartbeats and the deadline's timer waited behind them.
+
+One run of each, with 60 hosts replayed live and five small queries a second, on a shared machine:
+
+| | `90afa06` | with the scheduler, before deltas |
+|---|---|---|
+| Large queries | all refused after 10.1 to 13.4 s | 4 complete in 4.9 to 5.8 s, 12 refused after 4.1 s |
+| Small queries | p50 3.7 s, longest 12.4 s, 25 of 50 refused | p50 73 ms, longest 2.4 s, none refused |
+| Most goroutines on a collector | 119,255 | 334 |
+| "collector is down" | 18 | 0 |
+
+The batched lookups, the scheduler and the move of lookups to the coordinator ([derived-records.md](derived-records.md)) came in one commit, and were not measured apart.
+
+## Design
+
+A task holds a core, and lends it while it waits. Holding it through a wait deadlocks two collectors that wait for each other's packets, and a limit on the tasks
+*in progress* does the same, so callers bound their own concurrency. Tasks that resume precede new ones, since a small query may be waiting for their result.
+
+## Wrong guesses
+
+| Guess | What happened | Now |
+|---|---|---|
+| Large queries belong below decisions | On three saturated collectors at 600 hosts they got 1 s of core time in a minute. All 31 windows and 49 of 602 failures, which had been demoted, were refused after 9 s. | Queries precede the passes, and deltas take over once they are 1 s late. With the next row: no refusal, and a failure's median fell from 262 to 78 ms, while other changes saved 1 of 19 cores. |
+| Resumed tasks may overbook the cores twice, to save a context switch | 400 passes resume in bursts, so the run queues were never empty. | No overbooking. |
+| Demote a query after 0.5 s | Under a flood of small queries, one that had only waited was demoted, and starved for 8 s. | Demote by counted work. |
+| A queue may hold what starts within 1 s | At 300 queries a second the admitted ones waited 3 s, and 17 a second were answered within 1 s (four collectors). | A standing queue holds 8: 259 a second (three collectors of three cores). |
+| Background calls can always wait 10 ms for a batch | Under 2.5 s of skew a tile makes dozens of serial calls, and queries waited for it until they were refused. | Only a tile's first three rounds are batched, and exchanges are cached: the longest query of fault seed 31 fell from 7.4 to 4.6 s. |
+| Lagging decisions should catch up for 15 s | Their observations had left the memory, so catching up cost more than keeping up. | They skip after 6 s. Not measured alone. |
+
+Leaving three quarters of the cores to a small query while the passes have slack was not measured alone either.
