@@ -44,3 +44,7 @@ name of the call: 47% and 60%.
 
 1,000 optional calls took over 40 s in data flow, and take 0.5 s with pre-order positions and member lists. The previous YAML library needed 4.6 GB for 200 KB of
 brackets and 11.9 s for 65,000 enumeration values; the node tree of `go.yaml.in/yaml/v4` takes 0.06 s to refuse the first, and the whole build with the second 1.4 s.
+
+On the real application without structure and without profiled failures, stated-cause is 6% (65 of 1,014), none of it confident: 73% of the origins are hidden
+failure types that no input names. Rejected: guessing among eight replies instead of four gave 79, and an invented failure reply for each hidden call then 200, but
+confident wrong steps rose from 1 to 151 and 244. A structure that names the hidden replies gives 97%.

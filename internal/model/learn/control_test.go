@@ -103,6 +103,11 @@ var controlFlowTests = []struct {
 		f.addCall("a1", 100, end, "Ok")
 		f.addReply("Done", min(end, 5100)+100)
 	}},
+	{"static handler with too short a timeout", "[{call: {to: A, message: Ask, timeout_ms: 2, cases: [{when: timeout, steps: [{reply: Refused}, {return: true}]}]}}, {reply: Done}]",
+		"AskA16{timeout: Refused return} Done", func(f *fixture, _ *rand.Rand) {
+			f.addCall("a1", 100, 8100, "Ok")
+			f.addReply("Done", 8200)
+		}},
 	{"obsolete static handler", "[{reply: Done}]", "AskA AskB Done", func(f *fixture, _ *rand.Rand) {
 		f.addCall("a1", 100, 500, "Ok")
 		f.addCall("b1", 600, 900, "Ok")

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"kilntrace/internal/model"
+	"kilntrace/internal/model/learn/align"
 	"kilntrace/internal/model/learn/mine"
 	"kilntrace/internal/model/learn/profile"
 	"kilntrace/internal/model/wire"
@@ -79,6 +81,9 @@ func (b *builder) fitRules() {
 // a static handler misses most activations, and an alternative branch mined from the rest.
 func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	triggers := b.activations[getHandler(rule)]
+	if !rule.Mined {
+		warnings = b.extendTimeouts(rule, triggers)
+	}
 	timeouts := mine.InferTimeouts(triggers, rule.Steps)
 	if rule.Mined {
 		rule.Steps = mine.DiscoverSteps(b.environment, triggers, timeouts)
@@ -87,7 +92,7 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	}
 	unparsed := b.environment.Align(rule, triggers).Unparsed
 	if len(unparsed) == 0 {
-		return nil
+		return warnings
 	}
 	addWarning := func(consequence string) {
 		warnings = append(warnings, fmt.Sprintf("%q: %d of %d activations %s, such as the one that starts at %v",
@@ -113,6 +118,41 @@ func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	}
 	if len(unparsed) > 0 {
 		addWarning("fit no control flow and are ignored")
+	}
+	return warnings
+}
+
+// A stated timeout is wrong if minLateReplies, and lateReplyPercent, of its calls awaited a reply well beyond it.
+const (
+	minLateReplies   = 3
+	lateReplyPercent = 1
+)
+
+// extendTimeouts replaces each stated timeout that the profile refutes by the one that it shows, or else by twice
+// the longest wait.
+func (b *builder) extendTimeouts(rule *model.Rule, triggers []*profile.Message) (warnings []string) {
+	callCounts, lateTrips := map[*model.Step]int{}, map[*model.Step][]int64{}
+	for _, path := range b.environment.Align(rule, triggers).Paths {
+		for _, execution := range path.Executions {
+			step := execution.Step
+			callCounts[step]++
+			if step.Timeout > 0 && execution.Timeout != align.NoTimeout && execution.Timeout > step.Timeout+step.Timeout/4 {
+				lateTrips[step] = append(lateTrips[step], execution.Timeout)
+			}
+		}
+	}
+	for step := range model.WalkSteps(rule.Steps) {
+		trips := lateTrips[step]
+		if len(trips) < minLateReplies || len(trips)*100 < callCounts[step]*lateReplyPercent {
+			continue
+		}
+		stated := step.Timeout
+		step.Timeout = mine.InferTimeouts(triggers, nil).FindTimeout(step)
+		if step.Timeout <= stated {
+			step.Timeout = min(2*slices.Max(trips), int64(model.MaxActivationLimit))
+		}
+		warnings = append(warnings, fmt.Sprintf("%q: %d of %d calls of %q awaited their reply beyond the stated timeout of %v, which becomes %v",
+			rule.Name(), len(trips), callCounts[step], step.Message, time.Duration(stated), time.Duration(step.Timeout)))
 	}
 	return warnings
 }

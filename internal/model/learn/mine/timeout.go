@@ -22,6 +22,9 @@ const (
 // Timeouts holds the timeout of each call signature of a handler, in nanoseconds.
 type Timeouts map[signature]int64
 
+// FindTimeout returns the timeout of a call step, or 0.
+func (t Timeouts) FindTimeout(step *model.Step) int64 { return t[computeStepSignature(step)] }
+
 // computeLatestReaction returns the longest time from a send to the first message after its timeout.
 func computeLatestReaction(timeout int64) int64 { return timeout + timeout/10 + 2*timeoutResolution }
 
