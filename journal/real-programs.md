@@ -67,6 +67,9 @@ name and wire id, and only the choice of a receiver depends on time. The live ho
 ARP. A SYN that is sent while nobody has the address is lost, so one shared connection then stalls for TCP's retransmission time: in one run 94
 queried failures were timeouts within 2 s of the switch. The simulation does not have this effect.
 
+The first live truth attached a tap's sighting to the receiver's own log entry. A message that reached the tap of a dead process therefore
+counted as missed, and the scorer reported `loss_not_reported` at random. The log now answers for such messages from its packets alone.
+
 The opposing-route lock of `full` expires and has no field that both requests share, so it cannot be declared, and `lock-holder` is 0%
 there. Giving it such a field would have made `full` easier. `locks` has the lock that a request releases.
 

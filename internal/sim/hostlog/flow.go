@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"kilntrace/internal/packets/packet"
+	"kilntrace/internal/sim/simulate"
 )
 
 // flowLog holds the messages of one directed flow, and the packets of it that the tap passed on.
@@ -25,6 +26,13 @@ type tappedPacket struct {
 type Sighting struct {
 	First, Last int64 // raw times of the packets
 	Whole       bool
+}
+
+func (s Sighting) convert() simulate.Sighting {
+	if s == (Sighting{}) {
+		return simulate.Sighting{}
+	}
+	return simulate.NewSighting(s.First, s.Last, s.Whole)
 }
 
 // AddPacket logs a packet that was offered to the tap. For a datagram, offered.Sequence must be the
@@ -79,14 +87,14 @@ func (f *flowLog) findSighting(message *entry) Sighting {
 	return sighting
 }
 
-// findEntry returns the entry of the message at key, or 0. If absolute is set, key.Position is a
-// sequence number as on the wire.
-func (l *Log) findEntry(key Key, absolute bool) Index {
+// findEntry returns the entry of the message at key. If it has none but the tap knows its flow, it returns 0
+// and a record of the tap. If absolute is set, key.Position is a sequence number as on the wire.
+func (l *Log) findEntry(key SizedKey, absolute bool) (Index, *Record) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	flowIndex := l.flowIndexes[key.Flow]
 	if flowIndex == 0 {
-		return 0
+		return 0, nil
 	}
 	flow := l.flows[flowIndex-1]
 	if absolute {
@@ -94,7 +102,8 @@ func (l *Log) findEntry(key Key, absolute bool) Index {
 	}
 	i := sort.Search(len(flow.messages), func(i int) bool { return l.getEntry(flow.messages[i]).position >= key.Position })
 	if i == len(flow.messages) || l.getEntry(flow.messages[i]).position != key.Position {
-		return 0
+		sighting := flow.findSighting(&entry{position: key.Position, size: uint16(key.Size)})
+		return 0, &Record{Key: &key.Key, Size: key.Size, Sequence: flow.firstSequence + key.Position, Sighting: sighting}
 	}
-	return flow.messages[i]
+	return flow.messages[i], nil
 }

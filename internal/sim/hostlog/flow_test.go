@@ -31,9 +31,19 @@ func TestSightingOfAMessageInAStream(t *testing.T) {
 		for i, sent := range test.segments {
 			log.AddPacket(&packet.Packet{Flow: flow, Sequence: initialSequence + 1 + sent.position, Payload: make([]byte, sent.size)}, int64(i+1), sent.dropped)
 		}
-		records := log.ListFragments(FragmentRequest{AbsoluteKeys: []Key{{flow, initialSequence + 21}}, Keys: []Key{{flow, 19}}})
+		records := log.ListFragments(FragmentRequest{AbsoluteKeys: []Key{{flow, initialSequence + 21}}})
 		if len(records) != 1 || records[0].Sighting != test.expected || records[0].Sequence != initialSequence+21 {
 			t.Errorf("%s: expected one record with %+v, got %+v", name, test.expected, records)
 		}
+	}
+}
+
+func TestTapHoldsAMessageThatTheProcessNeverRead(t *testing.T) {
+	log, flow := NewLog(&app.System{}, 0), packet.Flow{Protocol: packet.TCP}
+	log.AddPacket(&packet.Packet{Flow: flow, Sequence: 99, Flags: packet.SYN}, 1, false)
+	log.AddPacket(&packet.Packet{Flow: flow, Sequence: 100, Payload: make([]byte, 40)}, 2, false)
+	records := log.ListFragments(FragmentRequest{Keys: []SizedKey{{Key{flow, 20}, 20}}})
+	if len(records) != 1 || records[0].Index != 0 || records[0].Sighting != (Sighting{2, 2, true}) || records[0].Sequence != 120 {
+		t.Errorf("expected one record of the tap, got %+v", records)
 	}
 }

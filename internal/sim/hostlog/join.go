@@ -95,6 +95,10 @@ func (j *joiner) fetchClosure(ctx context.Context) error {
 }
 
 func (j *joiner) addRecord(host int, record *Record) {
+	if record.Index == 0 {
+		j.addUnreadMessage(host, record)
+		return
+	}
 	id := entryID{host, record.Index}
 	if j.entrySteps[id] != nil {
 		return
@@ -105,7 +109,7 @@ func (j *joiner) addRecord(host int, record *Record) {
 		step = j.wireSteps[*key]
 	} else if key != nil {
 		peer := &j.requests[sender+receiver-host]
-		j.wireSteps[*key], peer.Keys = step, append(peer.Keys, *key)
+		j.wireSteps[*key], peer.Keys = step, append(peer.Keys, SizedKey{*key, record.Size})
 	}
 	j.entrySteps[id] = step
 	record.fillStep(step, j.system, host, j.types[record.Type])
@@ -114,6 +118,24 @@ func (j *joiner) addRecord(host int, record *Record) {
 	}
 	if host == sender {
 		j.sends = append(j.sends, send{step, entryID{host, record.Parent}, entryID{host, record.Cause}})
+	}
+}
+
+// addUnreadMessage takes what the tap of host knows of a message that the host's process never read. If an
+// answer named the message, its size is not known yet, and its sender is asked first.
+func (j *joiner) addUnreadMessage(host int, record *Record) {
+	step := j.wireSteps[*record.Key]
+	if step != nil && record.Size > 0 && step.Flow.Hosts[simulate.Receiver] == host {
+		if j.system.Hosts[host].Captured {
+			step.Sequence = record.Sequence
+		}
+		step.Sightings[simulate.Receiver] = record.Sighting.convert()
+		return
+	}
+	for sender := range j.system.Hosts {
+		if step == nil && sender != host && !j.system.Hosts[sender].Captured && j.system.Hosts[sender].Address == record.Key.Flow.Source.Addr() {
+			j.requests[sender].Keys = append(j.requests[sender].Keys, SizedKey{Key: *record.Key})
+		}
 	}
 }
 

@@ -13,7 +13,8 @@ import (
 // maxTapDelay bounds the difference between the time of an entry and the raw time of its packets.
 const maxTapDelay = int64(5 * time.Second)
 
-// Record is an entry in the form in which it leaves its host.
+// Record is an entry in the form in which it leaves its host. With Index 0 it is what the tap knows of a
+// message that the process never read, because it died or closed the connection first.
 type Record struct {
 	Index, Parent, Cause Index
 	Time                 int64
@@ -21,15 +22,22 @@ type Record struct {
 	From, To             int
 	Values               *app.Values // of a failure message
 	Key                  *Key        // nil within a host
+	Size                 uint32      // in positions
 	Sequence             uint32      // as on the wire; valid on a captured host
 	Sighting             Sighting
 	Link                 Link // its Kind is empty if there is none
 }
 
+// SizedKey is a Key with the number of positions that its message takes.
+type SizedKey struct {
+	Key
+	Size uint32
+}
+
 // FragmentRequest names messages. The response holds the records of their fragments.
 type FragmentRequest struct {
 	Entries      []Index
-	Keys         []Key
+	Keys         []SizedKey
 	AbsoluteKeys []Key // with the sequence number on the wire for Position
 	// Queries either have no filter, or select only failure messages.
 	Queries []*workload.Query
@@ -49,7 +57,7 @@ func (l *Log) getRecord(index Index) Record {
 	if source.flow != 0 {
 		flow := l.flows[source.flow-1]
 		record.Key, record.Sequence = &Key{flow.Flow, source.position}, flow.firstSequence+source.position
-		record.Sighting = flow.findSighting(source)
+		record.Size, record.Sighting = uint32(source.size), flow.findSighting(source)
 	}
 	return record
 }
@@ -71,11 +79,18 @@ func (l *Log) ListRefusals(skipCount int, endTime int64) (records []Record) {
 // ListFragments returns each record of the requested fragments once.
 func (l *Log) ListFragments(request FragmentRequest) (records []Record) {
 	members := slices.Clone(request.Entries)
+	addKey := func(key SizedKey, absolute bool) {
+		index, unread := l.findEntry(key, absolute)
+		members = append(members, index)
+		if unread != nil {
+			records = append(records, *unread)
+		}
+	}
 	for _, key := range request.Keys {
-		members = append(members, l.findEntry(key, false))
+		addKey(key, false)
 	}
 	for _, key := range request.AbsoluteKeys {
-		members = append(members, l.findEntry(key, true))
+		addKey(SizedKey{Key: key}, true)
 	}
 	for _, query := range request.Queries {
 		members = append(members, l.selectEntries(query)...)
@@ -138,7 +153,5 @@ func (r *Record) fillStep(step *simulate.Step, system *app.System, host int, mes
 	if host == hosts[simulate.Sender] {
 		step.SendTime, side = r.Time, simulate.Sender
 	}
-	if r.Sighting != (Sighting{}) {
-		step.Sightings[side] = simulate.NewSighting(r.Sighting.First, r.Sighting.Last, r.Sighting.Whole)
-	}
+	step.Sightings[side] = r.Sighting.convert()
 }
