@@ -67,6 +67,9 @@ func (n *Node) LoadModel(version string, at int64) (*models.Loaded, error) {
 	return n.models.LoadModel(version, at)
 }
 
+// FindModelVersion is models.Registry.FindVersion.
+func (n *Node) FindModelVersion(at int64) string { return n.models.FindVersion(at) }
+
 // FindModel is LoadModel for a caller that attaches nothing to the model.
 func (n *Node) FindModel(version string, at int64) (*model.Model, error) {
 	loaded, err := n.LoadModel(version, at)

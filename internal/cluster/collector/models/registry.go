@@ -65,6 +65,13 @@ func (r *Registry) LoadModel(version string, at int64) (*Loaded, error) {
 	return r.loadPublished(published)
 }
 
+// FindVersion returns the published version that applies at a time, or "" if none does. It loads no model. An answer
+// states another version if the model was published under an earlier solver revision.
+func (r *Registry) FindVersion(at int64) string {
+	published, _ := r.findPublished(r.cluster.GetState(), "", at) // the zero value after an error
+	return published.Version
+}
+
 func (r *Registry) findPublished(state *catalog.State, version string, at int64) (catalog.Model, error) {
 	for _, published := range slices.Backward(state.Models) {
 		if published.Version == version || version == "" && !published.From.After(time.Unix(0, at)) {
