@@ -43,6 +43,8 @@ type calibration struct {
 	selected  []delay.Sample
 	baselines []delay.Condition // by component
 	classes   []classCondition
+	// hasCongestion: isUnforeseen holds for some interval.
+	hasCongestion bool
 }
 
 // classCondition is the condition of a class with sampleCount samples.
@@ -99,7 +101,7 @@ func (c *calibration) fitSelected(start delay.Condition, isSelected func(*sample
 // longer than assumed that the lattices lack candidates.
 func (p *problem) calibrateDelays() bool {
 	c := &p.calibration
-	c.samples = p.drawSamples(c.samples[:0])
+	c.samples, c.hasCongestion = p.drawSamples(c.samples[:0]), false
 	if len(c.samples) < minCalibrationSamples {
 		return false
 	}
@@ -136,8 +138,41 @@ func (c *calibration) fitCongestedIntervals(component int32, conditions *lattice
 	for interval := range int32(lattice.IntervalCount) {
 		if longCounts[interval] >= max(minCongestedSamples, counts[interval]/3) {
 			conditions[interval] = c.fitSelected(baseline, func(s *sample) bool { return s.interval == interval && s.component == component })
+			c.hasCongestion = c.hasCongestion || isUnforeseen(conditions[interval], baseline)
 		}
 	}
+}
+
+// isUnforeseen reports whether the delays of an interval are longer than the lattices allowed for.
+func isUnforeseen(interval, baseline delay.Condition) bool {
+	return interval.Exceeds(baseline) && interval.Exceeds(delay.Condition{})
+}
+
+// rebuildCongested builds again the lattices with a delay in an unforeseen interval. They lack candidates, and a
+// lattice that lacks the true event looks certain. It reports whether there were any.
+func (p *problem) rebuildCongested() bool {
+	c := &p.calibration
+	if !c.hasCongestion {
+		return false
+	}
+	p.jobs = p.jobs[:0]
+	isCongested := func(component, interval int) bool {
+		return isUnforeseen(p.conditions[component][interval], c.baselines[component])
+	}
+	for run, root := range p.roots {
+		if isCongested(root.Programs[0].ComponentPosition, lattice.FindInterval(p.window.Events[root.Event].Time)) ||
+			slices.ContainsFunc(p.labels[run], func(label *lattice.Label) bool {
+				return label != nil && label.Timing.Chain() != nil && isCongested(label.Program.ComponentPosition, p.findInterval(label))
+			}) {
+			p.jobs = append(p.jobs, job{run: run})
+		}
+	}
+	p.buildLattices(narrowBeams, p.budget)
+	for _, done := range p.jobs {
+		p.assignment.Lattices[done.run], p.labels[done.run] = done.lattice, done.labels
+		p.maxConfidences[done.run], p.isCut[done.run] = done.maxConfidence, done.isCut
+	}
+	return len(p.jobs) > 0
 }
 
 func (c *calibration) findClass(class delayClass) int {

@@ -8,8 +8,6 @@ import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
-	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 )
 
 const (
@@ -40,6 +38,9 @@ func (p *problem) estimateConfidence(run int) estimate {
 	chosen := &p.assignment.Lattices[run]
 	for _, alternative := range chosen.Alternatives {
 		result.totalOdds += alternative.Odds
+	}
+	if p.overlapsBlockedRun(run) {
+		result.maxConfidence = min(result.maxConfidence, blockedNeighborConfidence)
 	}
 	if !chosen.Examined || p.deviatesFromRule(run) {
 		result.maxConfidence = unknownConfidence
@@ -168,33 +169,4 @@ func (e *estimate) describeOtherPath(probability float32) alternative {
 		}
 	}
 	return result
-}
-
-// estimateOmissionProbabilities returns, for the runs of the tile, the probability that they lack an unexplained message.
-// If a rule can send the message, it probably belongs to a run that was active just before it. Otherwise
-// the model is stale, and any run through the sender may have sent it.
-func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
-	omissionProbabilities, unmodeledCounts := map[int]float32{}, map[deployment.ComponentIndex]int{}
-	for index := range p.window.Events {
-		switch event := &p.window.Events[index]; {
-		case p.assignment.Events[index].Owner != assign.None || p.assignment.Events[index].Unexplained == 0 || !p.isInCore(int32(index)):
-		case event.Stream >= 0:
-			for rank, run := range p.listSuspects(event) {
-				omissionProbabilities[run] = max(omissionProbabilities[run], 0.4/float32(1+4*rank))
-			}
-		case event.Source.Kind != wire.UnknownKind:
-			unmodeledCounts[event.Source.From]++
-		}
-	}
-	for sender, count := range unmodeledCounts {
-		suspects := slices.DeleteFunc(slices.Clone(runs), func(run int) bool {
-			return !slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
-				return p.labels[run][edge] != nil && p.labels[run][edge].To == sender
-			})
-		})
-		for _, run := range suspects {
-			omissionProbabilities[run] = max(omissionProbabilities[run], min(float32(count)/float32(len(suspects)), unknownConfidence))
-		}
-	}
-	return omissionProbabilities
 }

@@ -1,6 +1,8 @@
 package infer
 
 import (
+	"slices"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
@@ -92,10 +94,16 @@ func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
 	return run, nil
 }
 
-// lacksRule reports whether event is a sent call or event of a type that no rule of its host sends.
+// isSentRequest reports whether event is a sent call or event whose content is known.
+func isSentRequest(event *wire.Event) bool {
+	return event.Outbound && event.Kind != wire.KindReply && event.Origin != wire.Lost && !event.IsConnectionAttempt()
+}
+
+// lacksRule reports whether event is a sent call or event of a type that no rule of its sender sends.
 func lacksRule(host *program.Host, event *wire.Event) bool {
-	return event.Outbound && event.Kind != wire.KindReply && event.Origin != wire.Lost && !event.IsConnectionAttempt() &&
-		(event.Type < 0 || len(host.GetTraits(event.Type).Streams) == 0)
+	return isSentRequest(event) && (event.Type < 0 || !slices.ContainsFunc(host.GetTraits(event.Type).Streams, func(stream int32) bool {
+		return host.Streams[stream].From == event.From
+	}))
 }
 
 // isLeaf reports whether findLeafRun finds the run of a trigger, which then needs no partial run.

@@ -40,7 +40,7 @@ type problem struct {
 	widened map[int32]bool
 	// eventRuns holds the run of each event. listSuspects fills it if it is empty.
 	eventRuns []int32
-	// hasUnmodeled: lacksRule holds for an event of the core, or the host differs from the deployment.
+	// hasUnmodeled: no stream holds a call or an event of the core, or the host differs from the deployment.
 	hasUnmodeled bool
 	// maxConfidences holds the highest confidence that the search for each run justifies.
 	maxConfidences []float32
@@ -48,7 +48,9 @@ type problem struct {
 	isCut []bool
 	// deviatingRuns holds the runs without a path through their rule. hasUnexplained: a rule could have sent a
 	// message that no run has.
-	deviatingRuns  []int
+	deviatingRuns []int
+	// blockedRuns holds those whose cut search found no path through free events.
+	blockedRuns    []int
 	hasUnexplained bool
 	// budget is the work of one round, and wideningWork what widening has used of it.
 	budget, wideningWork int
@@ -122,7 +124,7 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset(len(p.window.Events))
 	p.eventRuns, p.deviatingRuns = p.eventRuns[:0], p.deviatingRuns[:0]
-	p.hasUnexplained = false
+	p.hasUnexplained, p.blockedRuns = false, p.blockedRuns[:0]
 	p.coreStart, p.coreEnd = p.window.FindRange(core)
 	start, end := p.window.FindRange(contested)
 	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, !p.window.Host.Variant.IsZero()
@@ -130,7 +132,7 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 		event, entry := &p.window.Events[index], &p.assignment.Events[index]
 		if event.IsOutbound && event.Kind != wire.KindReply && !event.IsFollower {
 			entry.Unexplained = unmodeledScore
-			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && lacksRule(p.window.Host, event.Source)
+			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && isSentRequest(event.Source)
 			if event.Kind == wire.UnknownKind {
 				entry.Unexplained = unknownLossScore
 			}

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
@@ -25,6 +26,24 @@ func (p *problem) isQuiet(trigger *lattice.Event, handler *program.Program) bool
 	}
 	reply := &p.window.Events[trigger.Partner]
 	return reply.IsSuccess && reply.Time > trigger.Time && reply.Time-trigger.Time <= handler.BoundUsualDuration()
+}
+
+// addQuietRuns adds to a solved problem the quiet runs that start shortly before an unexplained message. A stale rule
+// may have sent it, so their confidence must fall.
+func (p *problem) addQuietRuns(unexplained []*wire.Event) {
+	oldCount, next := len(p.roots), p.coreStart
+	for _, message := range unexplained {
+		start, end := p.window.FindRange(timeline.Range{Start: message.Time - staleStepDelay.Nanoseconds(), End: message.Time})
+		for next = max(next, start); next < end; next++ {
+			if event := &p.window.Events[next]; !event.IsOutbound && event.Source.Origin != wire.Lost {
+				p.addRoots(next, func(handler *program.Program) bool { return !p.isLeaf(event, handler) && p.isQuiet(event, handler) })
+			}
+		}
+	}
+	p.buildMissing(narrowBeams)
+	p.assignment.DecodeAdded(oldCount)
+	p.assignment.Improve()
+	p.eventRuns = p.eventRuns[:0]
 }
 
 // findQuietRun returns the run of a trigger that the decisions of its tile lack, or nil unless that is quiet.

@@ -36,6 +36,10 @@ func (p *problem) solveAssignment(extent *scope) {
 		p.buildAll(narrowBeams)
 		p.assignment.ResetPrices()
 	}
+	if p.rebuildCongested() {
+		p.assignment.BalancePrices(priceIterations / 2)
+		p.assignment.CompletePosteriors()
+	}
 	p.calibrateFaults()
 	p.learnAssociations()
 	p.addOrderEvidence()

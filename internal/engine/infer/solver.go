@@ -99,6 +99,7 @@ func (p *problem) solveTile(host deployment.HostIndex, tile timeline.Tile, obser
 		p.listRoots(extent)
 		p.solveAssignment(extent)
 	}
+	p.addQuietRuns(p.listUnexplained())
 	return extent, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 )
@@ -12,16 +13,38 @@ import (
 // the path that would take it elsewhere was dropped. Its confidence is bounded if such a rival actually exists:
 // a run without a path that could send it, or an equal message nearby that is unexplained or in another cut lattice.
 
-// findTruncations sets p.deviatingRuns and p.hasUnexplained.
+// findTruncations sets p.deviatingRuns, p.blockedRuns and p.hasUnexplained.
 func (p *problem) findTruncations() {
 	for run := range p.roots {
-		if p.deviatesFromRule(run) {
+		deviates := p.deviatesFromRule(run)
+		if deviates {
 			p.deviatingRuns = append(p.deviatingRuns, run)
+		}
+		if deviates && p.isCut[run] || p.maxConfidences[run] == repairedConfidence {
+			p.blockedRuns = append(p.blockedRuns, run)
 		}
 	}
 	for event := range int32(len(p.window.Events)) {
 		p.hasUnexplained = p.hasUnexplained || p.isUnexplained(event)
 	}
+}
+
+// overlapsBlockedRun reports whether a run with a cut search is open together with one of p.blockedRuns, and both can send on one stream.
+func (p *problem) overlapsBlockedRun(run int) bool {
+	if len(p.blockedRuns) == 0 || !p.isCut[run] {
+		return false
+	}
+	findEnd := func(start *lattice.Event) delay.Ticks {
+		if start.Partner == assign.None {
+			return start.Time + staleStepDelay
+		}
+		return p.window.Events[start.Partner].Time
+	}
+	start, streams := &p.window.Events[p.roots[run].Event], program.ListStreams(p.roots[run].Programs)
+	return slices.ContainsFunc(p.blockedRuns, func(blocked int) bool {
+		other := &p.window.Events[p.roots[blocked].Event]
+		return program.ListStreams(p.roots[blocked].Programs)&streams != 0 && other.Time <= findEnd(start) && start.Time <= findEnd(other)
+	})
 }
 
 // boundByTruncation returns the highest confidence of a step that truncated searches justify.

@@ -1,6 +1,10 @@
 package infer
 
-import "time"
+import (
+	"time"
+
+	"kilntrace/internal/engine/infer/delay"
+)
 
 // The weights of the possible causes of a failure.
 const (
@@ -38,3 +42,13 @@ const truncatedRivalConfidence = 0.85
 
 // repairedConfidence is the most that is stated for a run that was given the events which the others left.
 const repairedConfidence = 0.6
+
+const (
+	// suspectOmissionProbability is the probability that the latest run that can send an unexplained message lacks it.
+	// staleOmissionProbability is that of the latest run through its sender within staleStepDelay.
+	suspectOmissionProbability = 0.4
+	staleOmissionProbability   = 0.2
+	staleStepDelay             = 10 * delay.Millisecond
+	// blockedNeighborConfidence is the most for a run with a cut search that overlaps one which found no free path.
+	blockedNeighborConfidence = 0.95
+)

@@ -2,9 +2,10 @@ package infer
 
 import (
 	"slices"
-	"sort"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
 )
@@ -107,19 +108,23 @@ func (p *problem) hasTimingBelow(run int, limit logspace.Score) bool {
 
 // listSuspects returns the runs that can send an unexplained message, those with the latest event before it first.
 func (p *problem) listSuspects(unexplained *lattice.Event) []int {
+	return p.listPrecedingRuns(unexplained, -delay.MaxTicks, func(run int) bool {
+		return p.roots[run].Programs[0].Summary.Sends[unexplained.Stream] > 0
+	})
+}
+
+// listPrecedingRuns returns the selected runs with an event from earliest up to a message, the latest first.
+func (p *problem) listPrecedingRuns(message *lattice.Event, earliest delay.Ticks, isSelected func(run int) bool) (runs []int) {
 	if len(p.eventRuns) == 0 {
 		p.indexEventRuns()
 	}
-	var suspects []int
-	latest := unexplained.Source.EffectiveTime + unexplained.Source.Uncertainty
-	end := sort.Search(len(p.eventRuns), func(index int) bool { return p.window.Events[index].Source.Time > latest })
-	for index := end - 1; index >= max(end-maxSuspectScan, 0) && len(suspects) < maxSuspects; index-- {
-		run := int(p.eventRuns[index])
-		if run >= 0 && p.roots[run].Programs[0].Summary.Sends[unexplained.Stream] > 0 && !slices.Contains(suspects, run) {
-			suspects = append(suspects, run)
+	_, end := p.window.FindRange(timeline.Range{End: message.Source.EffectiveTime + message.Source.Uncertainty + 1})
+	for index := end - 1; index >= max(end-maxSuspectScan, 0) && len(runs) < maxSuspects && p.window.Events[index].Time >= earliest; index-- {
+		if run := int(p.eventRuns[index]); run >= 0 && !slices.Contains(runs, run) && isSelected(run) {
+			runs = append(runs, run)
 		}
 	}
-	return suspects
+	return runs
 }
 
 func (p *problem) indexEventRuns() {
@@ -169,7 +174,10 @@ func (p *problem) repairDeviations() (isRepaired bool) {
 		}
 		p.labels[run] = labels
 		p.assignment.TakeFreeEvents(run)
-		p.maxConfidences[run], p.isCut[run], isRepaired = repairedConfidence, true, true
+		if !p.deviatesFromRule(run) {
+			p.maxConfidences[run], p.isCut[run] = repairedConfidence, true
+		}
+		isRepaired = true
 	}
 	return isRepaired
 }

@@ -1,6 +1,8 @@
 package lattice
 
 import (
+	"slices"
+
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/logspace"
@@ -72,24 +74,34 @@ func (b *Builder) joinWireCall(at *site, s *state, result []state) []state {
 	return result
 }
 
-// joinHiddenCall joins a call that no capture shows, which ends at any time within the callee's duration.
+// joinHiddenCall joins a call that no capture shows. That either ends at any time within the callee's usual duration,
+// or has just begun, and then takes as long as an own call would.
 func (b *Builder) joinHiddenCall(at *site, s *state, result []state) []state {
-	sharing := at.instruction.Sharing
-	radius := at.instruction.CalleeDuration
-	if sharing.EarlyScore > sharing.OpenScore {
-		radius += sharing.MaxWait / 4
+	call, callee := at.instruction, at.targets.Hidden[0]
+	radius := call.CalleeDuration
+	if call.Sharing.EarlyScore > call.Sharing.OpenScore {
+		radius += call.Sharing.MaxWait / 4
 	}
 	// Sharing.OpenScore may assume a call with the same key, which is not known to exist here.
-	score := logspace.Log(max(1-sharing.SendScore.Exp(), 1e-3))
-	for index := range at.instruction.Outcomes {
-		outcome := &at.instruction.Outcomes[index]
-		joined, label := *s, at.newLabel(Join, at.instruction, at.targets.Hidden[0].Component)
-		joined.clock = clock{{b.Trie.AfterInbound, min(s.clock.estimateTime()+radius, delay.MaxTicks), s.clock[0].uncertainty + radius}}
-		joined.addScore(score + outcome.Score)
-		joined.applyOutcome(outcome, outcome.Failure, joined.clock[0].anchor)
-		joined.hasHiddenFailure = joined.hasHiddenFailure || outcome.Failure
-		label.Outcome = outcome.Type
-		result = b.addSuccessor(result, &joined, assign.None, &label)
+	score := logspace.Log(max(1-call.Sharing.SendScore.Exp(), minHiddenJoinProbability)) - logspace.Bit
+	for _, reply := range callee.Messages {
+		outcome := call.FindOutcome(reply.Type)
+		if outcome == nil || slices.ContainsFunc(callee.Messages[:reply.Index], func(other *program.Instruction) bool { return other.Type == reply.Type }) {
+			continue
+		}
+		within, whole := clock{{b.Trie.AfterInbound, min(s.clock.estimateTime()+radius, delay.MaxTicks), s.clock[0].uncertainty + radius}}, s.clock
+		whole.addDelay(call.Delay)
+		whole.addDelay(reply.Delay)
+		for _, end := range [...]clock{within, whole} {
+			joined, label := *s, at.newLabel(Join, call, callee.Component)
+			joined.clock, label.Outcome = end, outcome.Type
+			joined.addScore(score + outcome.Score)
+			if joined.applyOutcome(outcome, outcome.Failure, end.estimateTime()) {
+				passFields(new(registers), reply.Bindings, &joined.registers, outcome.Bindings)
+			}
+			joined.hasHiddenFailure = joined.hasHiddenFailure || outcome.Failure
+			result = b.addSuccessor(result, &joined, assign.None, &label)
+		}
 	}
 	return result
 }

@@ -31,3 +31,6 @@ const rivalOriginMargin = 5 * logspace.Bit
 // repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
 // a component that has gone down refuses the retry too.
 const repeatedAbortScore = -3 * logspace.Bit
+
+// minHiddenJoinProbability is the least probability that an activation joins a hidden call that can be shared.
+const minHiddenJoinProbability = 1e-3

@@ -1,0 +1,52 @@
+package infer
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// estimateOmissionProbabilities returns, for the runs of the tile, the probability that they lack an unexplained message.
+// If a rule can send the message, it probably belongs to a run that was active just before it, or else to
+// one whose rule is stale. If none can, any run through the sender may have sent it.
+func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
+	omissionProbabilities, unmodeledCounts := map[int]float32{}, map[deployment.ComponentIndex]int{}
+	addSuspects := func(suspects []int, probability float32) {
+		for rank, run := range suspects {
+			omissionProbabilities[run] = max(omissionProbabilities[run], probability/float32(1+4*rank))
+		}
+	}
+	for index := p.coreStart; index < p.coreEnd; index++ {
+		switch event := &p.window.Events[index]; {
+		case p.assignment.Events[index].Owner != assign.None || p.assignment.Events[index].Unexplained == 0:
+		case event.Stream >= 0:
+			addSuspects(p.listSuspects(event), suspectOmissionProbability)
+			addSuspects(p.listRecentRuns(event), staleOmissionProbability)
+		case event.Source.Origin != wire.Lost:
+			addSuspects(p.listRecentRuns(event), staleOmissionProbability)
+			unmodeledCounts[event.Source.From]++
+		}
+	}
+	for sender, count := range unmodeledCounts {
+		suspects := slices.DeleteFunc(slices.Clone(runs), func(run int) bool { return !p.involvesComponent(run, sender) })
+		for _, run := range suspects {
+			omissionProbabilities[run] = max(omissionProbabilities[run], min(float32(count)/float32(len(suspects)), unknownConfidence))
+		}
+	}
+	return omissionProbabilities
+}
+
+// involvesComponent reports whether the chosen path of a run has an activation of component, which may be unknown.
+func (p *problem) involvesComponent(run int, component deployment.ComponentIndex) bool {
+	return component == deployment.UnknownComponent || slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		return p.labels[run][edge] != nil && p.labels[run][edge].To == component
+	})
+}
+
+// listRecentRuns returns the runs through the sender of a message that have an event shortly before it, the latest first.
+func (p *problem) listRecentRuns(message *lattice.Event) []int {
+	return p.listPrecedingRuns(message, message.Time-staleStepDelay, func(run int) bool { return p.involvesComponent(run, message.Source.From) })
+}
