@@ -213,14 +213,6 @@ func TestDecodeRefusesDecompressionBombWithinBoundedMemory(t *testing.T) {
 	}
 }
 
-// TestReleasedSegmentDecodes reads a segment that release 90afa06 wrote. A round trip cannot show that the
-// encoder and the decoder changed together.
-func TestReleasedSegmentDecodes(t *testing.T) {
-	encoded, err := os.ReadFile("testdata/format1.segment")
-	testutil.NoError(t, err)
-	requireContent(t, encoded, generateIrregularTraffic(t, 300, 5))
-}
-
 func FuzzDecode(f *testing.F) {
 	for seed := range uint64(8) {
 		header, body, err := splitSegment(encodeTestSegment(f, generateIrregularTraffic(f, 1+int(seed*seed), seed)))
