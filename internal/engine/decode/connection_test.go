@@ -251,6 +251,19 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"408 on an unused connection", "", newDialogue("", "", "", "HTTP/1.1 408 Request Timeout\r\n\r\n")},
 		{"408 on an idle connection", one, newDialogue(get, ok, "", "HTTP/1.1 408 Request Timeout\r\n\r\n")},
 		{"400 to a scanner", "", newDialogue("\x16\x03\x01\x00\x05hello", "HTTP/1.1 400 Bad Request\r\n\r\n")},
+		{"cut body", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\nabc")},
+		{"cut chunks", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n")},
+		{"cut header", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Le")},
+		{"cut body of an error", one, newDialogue(get, "HTTP/1.1 500 Error\r\nContent-Length: 900\r\n\r\nabc")},
+		{"slow body", one, newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na", "", "b")},
+		{"close after HEAD", one, newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\n")},
+		{"tap misses the end of the body", one, func(s *session) {
+			s.openConnection()
+			s.sendPayload(toServer, get)
+			s.sendPayload(toClient, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na")
+			s.next[toClient]++
+			s.closeConnection(toClient)
+		}},
 		{"close on accept", "attempt:aborted", newDialogue()},
 	})
 }

@@ -58,14 +58,14 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 		c.assembleMessages(first, last)
 		if c.needsEarlierTiles(first) {
 			first = max(2*first, -timeline.CountTiles(max(c.MaxReplyDelay, maxAbortDelay)))
-		} else if c.needsLaterTile(last) {
+		} else if c.needsLaterTile(last) || c.mayBeCutLater(last) {
 			last++
 		} else {
 			break
 		}
 	}
 	c.addRequests()
-	c.addResponses()
+	c.addResponses(last)
 	c.isSelfContained = !c.hasReadOtherSegments()
 	if c.site != nil && !c.isAlone {
 		c.addAborts(first, last)
@@ -185,14 +185,21 @@ func (c *httpConnection) addRequests() {
 	c.countUndecoded(c.toServer)
 }
 
-func (c *httpConnection) addResponses() {
+// addResponses adds those of the current tile. The streams reach to the tile at offset last.
+func (c *httpConnection) addResponses(last int) {
 	for i := range c.responses {
 		response := &c.responses[i]
-		if when, isCurrent := c.describeHead(c.responseStream, response); isCurrent {
-			c.tap.countUnit("HTTP responses")
-			if request := c.slots[c.slotOfResponse[i]].request; !response.isInterim() && (request != nil || c.mayAnswerLostRequest(response)) {
-				c.addMessage(response, request, c.protocol.MatchStatus(response.status), nil, when)
-			}
+		when, isCurrent := c.describeHead(c.responseStream, response)
+		if !isCurrent {
+			continue
+		}
+		c.tap.countUnit("HTTP responses")
+		request := c.slots[c.slotOfResponse[i]].request
+		if response.isInterim() || request == nil && !c.mayAnswerLostRequest(response) {
+			continue
+		}
+		if i+1 < len(c.responses) || !c.addCutResponse(when, last) {
+			c.addMessage(response, request, c.protocol.MatchStatus(response.status), nil, when)
 		}
 	}
 	c.countUndecoded(c.toServer.Reverse())
@@ -210,30 +217,6 @@ func (c *httpConnection) mayAnswerLostRequest(response *httpMessage) bool {
 	start := Subtract(c.opening.Sequence, c.requestStream.base)
 	// The acknowledgement may include a FIN.
 	return c.responseStream.getAcknowledged(response.start, c.requestStream) > start+len(c.requestStream.getBytes(start))+1
-}
-
-// addAborts adds a connection failure for each request that is open when the server closes the connection.
-// The streams hold the tiles at the offsets first to last.
-func (c *httpConnection) addAborts(first, last int) {
-	open := c.listOpenRequests()
-	c.isIdle = len(open) == 0 && (len(c.requests) > 0 || c.isOpened && len(c.requestStream.pieces) == 0)
-	if len(open) == 0 || c.callee == deployment.UnknownComponent {
-		return
-	}
-	closing, found := c.findFirstClose(c.toServer.Reverse(), first, last)
-	for i := 0; i < len(open) && found; i++ {
-		// The response may be among bytes that the tap lacks.
-		accounted := c.requestStream.getAcknowledged(open[i].start, c.responseStream)
-		if len(c.responses) > 0 {
-			accounted = max(accounted, c.responses[len(c.responses)-1].end)
-		}
-		if closing.follows(c.responseStream.getSequence(accounted)) {
-			call := wire.Message{From: c.caller, To: c.callee, CallID: c.getCallID(&open[i])}
-			call.ID.Sequence = uint64(c.requestStream.getSequence(open[i].start))
-			when, _ := c.describeHead(c.requestStream, &open[i])
-			c.addConnectionFailure(call, when.first, c.toServer, wire.ConnectionAborted, closing.getArrival())
-		}
-	}
 }
 
 func (c *httpConnection) getCallID(request *httpMessage) uint64 {

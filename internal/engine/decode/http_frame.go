@@ -28,6 +28,7 @@ type httpMessage struct {
 	// headEnd is the position after the empty line that ends the header, or after its last captured line.
 	headEnd       int
 	hasEnd        bool // the message is known to end at extent.end
+	isUnfinished  bool // its header or its chunks lack their end
 	isUnsolicited bool // the server sent the response to close an idle connection
 }
 
@@ -144,7 +145,7 @@ func (m *httpMessage) parseHead(s *stream, position int, isRequest bool) (header
 		line, size := cutLine(data[headSize:])
 		headSize += size
 		if len(line) == 0 {
-			m.hasEnd = size > 0
+			m.hasEnd, m.isUnfinished = size > 0, size == 0
 			break
 		}
 		headers.addLine(line)
@@ -171,6 +172,7 @@ func (m *httpMessage) skipBody(s *stream, headers *bodyHeaders, hasHeadRequest b
 	switch coding := headers.coding; {
 	case bytes.EqualFold(coding, []byte("chunked")):
 		m.hasEnd = m.skipChunks(s)
+		m.isUnfinished = !m.hasEnd
 	case headers.hasLength && (coding == nil || m.status == 0 || bytes.EqualFold(coding, []byte("identity"))):
 		length, err := strconv.ParseUint(string(bytes.TrimSpace(headers.length)), 10, 48)
 		m.hasEnd = err == nil
@@ -192,6 +194,16 @@ func (m *httpMessage) omitsBody(s *stream, headers *bodyHeaders, hasHeadRequest 
 	}
 	own, next := s.pieces[s.findPiece(m.start)].segment, s.pieces[s.findPiece(m.end)].segment
 	return hasHeadRequest || next.Acknowledgement != own.Acknowledgement
+}
+
+// exceedsStream reports whether m, the last message of s, is known to need more bytes than s holds.
+func (m *httpMessage) exceedsStream(s *stream) bool {
+	end := s.pieces[len(s.pieces)-1].end
+	if !m.isUnfinished {
+		return m.hasEnd && m.end > end
+	}
+	// Its end may be among bytes that the tap lacks, or follow a malformed line.
+	return m.start+len(s.getBytes(m.start)) == end && !bytes.ContainsRune(s.getBytes(m.end), '\n')
 }
 
 // skipChunks extends m over its chunks and trailer, and reports whether it reached their end.

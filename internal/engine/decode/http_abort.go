@@ -1,0 +1,82 @@
+package decode
+
+import (
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// addAborts adds a connection failure for each request that is open when the server closes the connection.
+// The streams hold the tiles at the offsets first to last.
+func (c *httpConnection) addAborts(first, last int) {
+	open := c.listOpenRequests()
+	c.isIdle = len(open) == 0 && (len(c.requests) > 0 || c.isOpened && len(c.requestStream.pieces) == 0)
+	if len(open) == 0 || c.callee == deployment.UnknownComponent {
+		return
+	}
+	closing, found := c.findFirstClose(c.toServer.Reverse(), first, last)
+	for i := 0; i < len(open) && found; i++ {
+		// The response may be among bytes that the tap lacks.
+		accounted := c.requestStream.getAcknowledged(open[i].start, c.responseStream)
+		if len(c.responses) > 0 {
+			accounted = max(accounted, c.responses[len(c.responses)-1].end)
+		}
+		if closing.follows(c.responseStream.getSequence(accounted)) {
+			c.abortRequest(&open[i], closing.getArrival())
+		}
+	}
+}
+
+func (c *httpConnection) abortRequest(request *httpMessage, when arrival) {
+	call := wire.Message{From: c.caller, To: c.callee, CallID: c.getCallID(request)}
+	call.ID.Sequence = uint64(c.requestStream.getSequence(request.start))
+	sent, _ := c.describeHead(c.requestStream, request)
+	c.addConnectionFailure(call, sent.first, c.toServer, wire.ConnectionAborted, when)
+}
+
+// findIncompleteExchange returns the request of the last response if that reports success, starts in the
+// current tile and needs more bytes than its stream holds. Otherwise it returns nil.
+func (c *httpConnection) findIncompleteExchange() (request *httpMessage) {
+	const firstErrorStatus = 400
+	if len(c.responses) == 0 || c.callee == deployment.UnknownComponent || c.isAlone {
+		return nil
+	}
+	index := len(c.responses) - 1
+	response, request := &c.responses[index], c.slots[c.slotOfResponse[index]].request
+	if request == nil || string(request.method) == "HEAD" || response.isInterim() || response.status >= firstErrorStatus {
+		return nil
+	}
+	if _, isCurrent := c.describeHead(c.responseStream, response); !isCurrent || !response.exceedsStream(c.responseStream) {
+		return nil
+	}
+	return request
+}
+
+// mayBeCutLater reports whether the server can close the connection within a response of the current tile,
+// in the tile after offset last.
+func (c *httpConnection) mayBeCutLater(last int) bool {
+	if last >= timeline.CountTiles(maxLookahead) || c.findIncompleteExchange() == nil {
+		return false
+	}
+	_, isClosed := c.findSegment(c.toServer.Reverse(), 0, last, (*Segment).isClosing)
+	return !isClosed
+}
+
+// addCutResponse adds a connection failure in place of the last response, whose header has the arrival when, if
+// the server closed the connection within it. The streams reach to the tile at offset last.
+func (c *httpConnection) addCutResponse(when arrival, last int) (isCut bool) {
+	request := c.findIncompleteExchange()
+	if request == nil {
+		return false
+	}
+	s := c.responseStream
+	closing, isClosed := c.findFirstClose(c.toServer.Reverse(), 0, last)
+	if !isClosed || closing.Time-when.first > maxLookahead || Subtract(closing.GetEnd(), s.base) > s.pieces[len(s.pieces)-1].end {
+		return false
+	}
+	if closing.offset == 0 { // the event must lie in this tile
+		when = closing.getArrival()
+	}
+	c.abortRequest(request, when)
+	return true
+}
