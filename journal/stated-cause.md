@@ -71,3 +71,23 @@ to 53 ms twice, which is 0.26 cores at 600 hosts.
 Most of the wrong causes of one random application under loss (seed 6) were timeouts whose datagram reply the network had dropped. Recovery took
 the reply from the sender's tap, and the solver then had to explain the long wait otherwise. Letting any recovered datagram reply be undelivered, in a
 fanout too, raised `stated-cause` there from 86.1% to 94.4%, and changed nothing on four other workloads.
+
+## Bounds for a stale model, a dead controller and wrong model inputs
+
+Tuned on `stale-model` and `controller-death` (signalling and random, seeds 21 and 22), and on a recorded run of the real
+application with changed inputs. Counts are wrong causes among those stated at 0.99 or more.
+
+| Bound | Before | After |
+|---|---|---|
+| An abort to which the rule has no reaction may go unnoticed until the call's timeout | 5 of 131 | 0 |
+| An unprofiled failure after a silence of five times the handler's duration: 0.9 | 5 of 32 | 0 |
+| A leaf run weighs a code that its step never had, as other runs do | 4 of 58 | 1 |
+| A hidden, unprofiled failure whose type the profile has only with another cause: 0.9 (outdated path in the protocol) | 93 of 925 | 0 |
+| A timeout whose failure reply preceded the caller's next packet: 0.5 (timeout of 15 ms in the model, 100 ms in the program) | 10 of 862 | 0 |
+| An undescribed reply is only presumed to be an origin, also when it is the failure asked about | 5 of 806 | 0 |
+
+Ordering such an abort at its timeout was tried, and lost 1 to 2 points of `stated-cause`; it keeps its time.
+
+The bound for an equal message in another truncated search no longer applies to an outermost step that carries a variable.
+In the signalling storms of seeds 4 and 5, that raised the confident causes from 76% and 79% to 84%, with none wrong.
+Without the bound altogether, 1.3% of the confident causes of the storms were wrong, against 0.3%.

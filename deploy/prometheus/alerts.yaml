@@ -51,11 +51,27 @@ groups:
 
       - alert: KilntraceUnmodeledTraffic
         expr: >
-          sum(increase(kilntrace_query_steps_total{kind="unmodeled"}[1h]))
-          / (sum(increase(kilntrace_query_steps_total{kind=~"observed|unmodeled"}[1h])) > 1000) > 0.01
+          sum(increase(kilntrace_presolve_unexplained_messages_total[1h]))
+          / (sum(increase(kilntrace_presolve_checked_messages_total[1h])) > 1000) > 0.01
         labels: {severity: warning}
         annotations:
-          summary: The model does not explain more than 1% of the observed steps; run kilntrace model check.
+          summary: The model does not explain more than 1% of the captured calls and events; run kilntrace model check.
+
+      # A pass that falls far behind skips tiles, which resets its lag.
+      - alert: KilntracePresolveLag
+        expr: >
+          max by (instance) (kilntrace_presolve_lag_seconds) > 5
+          or max by (instance) (rate(kilntrace_presolve_skipped_tiles_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Collector {{ $labels.instance }} solves more slowly than its agents capture, so queries take longer."
+
+      - alert: KilntraceDefect
+        expr: increase(kilntrace_query_defects_total[1h]) > 0 or increase(kilntrace_presolve_defects_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A defect of kilntrace has ended a query or a background solve on {{ $labels.instance }}; its log has the details."
 
       - alert: KilntraceUnderReplicated
         expr: sum(kilntrace_under_replicated_partitions) > 0

@@ -23,12 +23,15 @@ tests:
       - {series: kilntrace_catalog_disk_error, values: 0+0x20 1+0x20}
       - {series: 'kilntrace_query_steps_total{kind="observed"}', values: 0+1000x41}
       - {series: 'kilntrace_query_steps_total{kind="gap"}', values: 0+10x20 200+200x20}
-      - {series: 'kilntrace_query_steps_total{kind="unmodeled"}', values: 0+1x20 20+100x20}
+      - {series: kilntrace_presolve_checked_messages_total, values: 0+1000x41}
+      - {series: kilntrace_presolve_unexplained_messages_total, values: 0+1x20 20+100x20}
+      - {series: 'kilntrace_presolve_lag_seconds{column="decisions"}', values: 1+0x20 30+0x20}
+      - {series: 'kilntrace_query_defects_total{kind="panic"}', values: 0+0x20 1+0x20}
       - {series: kilntrace_under_replicated_partitions, values: 0+0x20 3+0x20}
       - {series: 'up{job="kilntrace"}', values: 1+0x20 0+0x20}
       - {series: kilntrace_free_bytes, values: 500+0x20 5+0x20}
       - {series: kilntrace_stored_bytes, values: 500+0x20 995+0x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 14}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 40m, exp_samples: [{value: 16}]}
       - {expr: 'count(ALERTS{alertname="KilntraceAgentStopped"})', eval_time: 8h, exp_samples: [{value: 1}]}

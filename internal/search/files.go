@@ -66,6 +66,9 @@ func (n *FileNode) NewSession(context.Context, *model.Model) (*query.Session, er
 	return n.Engine.NewSession(query.SessionOptions{}), nil
 }
 
+// ListExpired implements Node. Files do not expire.
+func (n *FileNode) ListExpired(context.Context, string, timeline.Range) []timeline.Range { return nil }
+
 // GetExtents implements Node.
 func (n *FileNode) GetExtents(context.Context) map[string]timeline.Range { return n.Extents }
 

@@ -12,6 +12,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/model"
 	"kilntrace/internal/search/index"
 )
 
@@ -60,7 +61,7 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	if ctx.Err() == context.Canceled {
 		return nil, ctx.Err()
 	}
-	return builder.buildResult(s.listUncaptured(ctx, scan.Span, blocks, extents)), nil
+	return builder.buildResult(s.listUncaptured(ctx, latest.Model, scan.Span, blocks, extents)), nil
 }
 
 // limitBuildTime returns a context that ends after wait, unless that is 0, or after two thirds of the time of ctx.
@@ -74,13 +75,21 @@ func limitBuildTime(ctx context.Context, wait time.Duration) (context.Context, c
 }
 
 // listUncaptured returns the parts of span outside blocks, in which no host has a capture.
-func (s *Service) listUncaptured(ctx context.Context, span timeline.Range, blocks []index.Block, extents map[string]timeline.Range) []timeline.Missing {
+func (s *Service) listUncaptured(ctx context.Context, m *model.Model, span timeline.Range, blocks []index.Block, extents map[string]timeline.Range) []timeline.Missing {
 	var captured []timeline.Range
 	for _, block := range blocks {
 		captured = append(captured, block.Range())
 	}
+	var expired []timeline.Range
+	for _, host := range m.Deployment.Hosts {
+		expired = append(expired, s.node.ListExpired(ctx, host.Name, span)...)
+	}
+	expired = timeline.SubtractRanges(timeline.MergeRanges(expired), captured)
 	var missing []timeline.Missing
-	for _, uncaptured := range timeline.SubtractRanges([]timeline.Range{span}, captured) {
+	for _, deleted := range expired {
+		missing = append(missing, timeline.Missing{Host: AllHosts, Range: deleted, Reason: timeline.Expired})
+	}
+	for _, uncaptured := range timeline.SubtractRanges([]timeline.Range{span}, append(captured, expired...)) {
 		reason := timeline.NotCaptured
 		if hosts := slices.Sorted(maps.Keys(extents)); len(hosts) > 0 {
 			latestHost := slices.MaxFunc(hosts, func(a, b string) int { return cmp.Compare(extents[a].End, extents[b].End) })

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
@@ -109,6 +110,36 @@ func TestUnbuiltBlockIsMissingRatherThanEmpty(t *testing.T) {
 	expected := []trace.Missing{{Host: AllHosts, Start: result.Start, End: result.End, Reason: string(NotIndexed)}}
 	if result.Status != trace.Partial || !slices.Equal(result.Missing, expected) {
 		t.Errorf("status is %s with missing %v, expected %v", result.Status, result.Missing, expected)
+	}
+}
+
+// expiredNode has deleted all of its captures, which covered expired.
+type expiredNode struct {
+	*FileNode
+	expired timeline.Range
+}
+
+func (n expiredNode) GetExtents(context.Context) map[string]timeline.Range { return nil }
+
+func (n expiredNode) ListExpired(_ context.Context, _ string, span timeline.Range) []timeline.Range {
+	return []timeline.Range{n.expired.Intersect(span)}
+}
+
+func TestExpiredTimeIsToldFromUncapturedTime(t *testing.T) {
+	_, node, _ := openScenario(t, "full")
+	start := time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
+	expired := timeline.Range{Start: start.UnixNano(), End: start.Add(time.Minute).UnixNano()}
+	service := NewService(t.Context(), expiredNode{node, expired}, Options{Directory: t.TempDir()})
+	t.Cleanup(service.Close)
+	var request Request
+	request.Start, request.End = "2026-03-01T12:00:00Z", "2026-03-01T12:05:00Z"
+	result := searchAllPages(t, service, request)
+	expected := []trace.Missing{
+		{Host: AllHosts, Start: result.Start, End: trace.Time(expired.End), Reason: string(timeline.Expired)},
+		{Host: AllHosts, Start: trace.Time(expired.End), End: result.End, Reason: string(timeline.NotCaptured)},
+	}
+	if !slices.Equal(result.Missing, expected) {
+		t.Errorf("missing is %v, expected %v", result.Missing, expected)
 	}
 }
 

@@ -36,6 +36,8 @@ type Node interface {
 	NewSession(ctx context.Context, m *model.Model) (*query.Session, error)
 	// GetExtents returns, by host, the range from its first capture to its last.
 	GetExtents(ctx context.Context) map[string]timeline.Range
+	// ListExpired returns the time in span whose captures of host were deleted after the retention period.
+	ListExpired(ctx context.Context, host string, span timeline.Range) []timeline.Range
 	// GetCoverageVersion changes whenever captures in span are replaced, imported or expired.
 	GetCoverageVersion(span timeline.Range, hosts ...string) uint64
 }

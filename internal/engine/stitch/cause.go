@@ -11,7 +11,7 @@ import (
 
 const (
 	maxCandidates = 3
-	// presumedConfidence is the probability that an undescribed reply causes the failure that follows it.
+	// presumedConfidence is the probability that an undescribed reply is the origin of the failure that follows it.
 	presumedConfidence = 0.8
 	// minProbability is the least that roundDown does not turn into 0.
 	minProbability = 1e-4
@@ -95,7 +95,7 @@ func (t *tree) estimateChainConfidence(chain []*node, includesPaths bool) float6
 	if t.mayHideCause(origin) {
 		confidence *= conflictConfidence
 	}
-	if origin.isPresumedFailure && len(chain) > 1 {
+	if origin.isPresumedFailure {
 		confidence *= presumedConfidence
 	}
 	return confidence

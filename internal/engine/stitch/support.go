@@ -24,6 +24,8 @@ func (t *tree) estimateSupport(chain []*node) float64 {
 	case sender == nil:
 	case sender.Failure && sender.Stall > 0 && sender.SharedCause == nil && sender.vertex.hasCallBefore(sender.index):
 		return stalledConfidence
+	case sender.TimedOut && waitsForFailureReply(chain):
+		return stalledConfidence
 	case sender.TimedOut && origin.isHidden() && !t.hasLateDescendant(origin):
 		return unsupportedConfidence
 	}
@@ -50,6 +52,21 @@ func (t *tree) estimateOwnCalls(origin *node) float64 {
 // hasCallBefore reports whether the run made a call before the step at index, whose timeout could explain a wait.
 func (v *vertex) hasCallBefore(index int) bool {
 	return index > 1 && slices.ContainsFunc(v.ends[1:index], func(earlier end) bool { return earlier.Kind == wire.KindCall })
+}
+
+// waitsForFailureReply reports whether the timed-out call at the end of chain got a failure reply before its run sent
+// the first captured failure of chain. The model's timeout may then be shorter than the program's.
+func waitsForFailureReply(chain []*node) bool {
+	call := chain[len(chain)-1]
+	if call.reply == nil || !call.reply.isObserved() || !call.reply.primary.Failure {
+		return false
+	}
+	for _, n := range slices.Backward(chain[:len(chain)-1]) {
+		if n.isObserved() {
+			return n.times.Send > call.reply.times.Receive
+		}
+	}
+	return false
 }
 
 // hasLateDescendant reports whether a packet shows that the callee of call was still at work after its timeout.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/collector/derived"
 	"kilntrace/internal/cluster/coordinator"
@@ -51,6 +52,16 @@ func (n searchNode) NewSession(ctx context.Context, m *model.Model) (*query.Sess
 		return nil, err
 	}
 	return n.queries.NewSession(ctx, engine), nil
+}
+
+func (n searchNode) ListExpired(ctx context.Context, host string, span timeline.Range) (expired []timeline.Range) {
+	uncovered, _ := n.ListUncovered(ctx, host, span) // it reads only the local catalog, which cannot fail
+	for _, missing := range uncovered {
+		if missing.Reason == timeline.Expired {
+			expired = append(expired, missing.Range)
+		}
+	}
+	return expired
 }
 
 // derivedEntries is a search.EntryStore whose entries are replicated and expired with their segments.

@@ -96,19 +96,44 @@ func (p *printer) printMissing(missing []trace.Missing) {
 	if len(missing) == 0 {
 		return
 	}
-	p.printLine("%s the result depends on %s that it did not have:",
+	p.printLine("%s the result depends on %s that it did not have or could not read:",
 		p.applyStyle(styleWarning, "PARTIAL:"), FormatCount(len(missing), "capture range"))
-	for _, entry := range missing[:min(len(missing), maxListedRanges)] {
-		reason := Escape(entry.Reason)
-		if description := cmp.Or(entry.Detail, reasonDescriptions[timeline.Reason(entry.Reason)]); description != "" {
+	groups := groupMissing(missing)
+	for _, group := range groups[:min(len(groups), maxListedRanges)] {
+		reason := Escape(group.Reason)
+		if description := cmp.Or(group.Detail, reasonDescriptions[timeline.Reason(group.Reason)]); description != "" {
 			reason += " (" + Escape(description) + ")"
 		}
-		p.printLine("  %s  %s  %s", Escape(entry.Host), p.formatRange(entry.Start, entry.End), reason)
+		if group.rangeCount > 1 {
+			reason += ", in " + FormatCount(group.rangeCount, "range")
+		}
+		p.printLine("  %s  %s  %s", Escape(group.Host), p.formatRange(group.Start, group.End), reason)
 	}
-	if len(missing) > maxListedRanges {
-		p.printLine("  and %d more; --format json lists all of them", len(missing)-maxListedRanges)
+	if len(groups) > maxListedRanges {
+		p.printLine("  and more; --format json lists all of them")
 	}
 	p.printLine("")
+}
+
+// missingGroup extends from the first to the last of the ranges that share a host, a reason and a detail.
+type missingGroup struct {
+	trace.Missing
+	rangeCount int
+}
+
+// groupMissing returns the groups in the order of their first ranges.
+func groupMissing(missing []trace.Missing) (groups []missingGroup) {
+	indexes := map[trace.Missing]int{}
+	for _, entry := range missing {
+		key := trace.Missing{Host: entry.Host, Reason: entry.Reason, Detail: entry.Detail}
+		if _, found := indexes[key]; !found {
+			indexes[key], groups = len(groups), append(groups, missingGroup{Missing: entry})
+		}
+		group := &groups[indexes[key]]
+		group.Start, group.End = min(group.Start, entry.Start), max(group.End, entry.End)
+		group.rangeCount++
+	}
+	return groups
 }
 
 func (p *printer) formatRange(start, end trace.Time) string {

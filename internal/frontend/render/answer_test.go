@@ -107,3 +107,15 @@ func TestCauseIsThatOfTheSelectedFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingRangesWithOneReasonShareALine(t *testing.T) {
+	var missing []trace.Missing
+	for start := range trace.Time(3) {
+		missing = append(missing, trace.Missing{Host: "a", Start: start * 1e9, End: start*1e9 + 5e8, Reason: "not_understood", Detail: "TLS"})
+	}
+	text := formatAnswer(t, &trace.Answer{Status: trace.Partial, Missing: missing}, Options{Location: time.UTC})
+	expected := "  a  1970-01-01T00:00:00.000000Z to 1970-01-01T00:00:02.500000Z  not_understood (TLS), in 3 ranges\n"
+	if !strings.Contains(text, expected) {
+		t.Errorf("text is %q, expected the line %q", text, expected)
+	}
+}

@@ -23,7 +23,7 @@ const maxListedCauses = 10
 
 var durationLabels = map[string]string{
 	index.Timeout.String():    "reply after",
-	index.Unanswered.String(): "no reply in",
+	index.Unanswered.String(): "no reply for at least",
 	index.Stopped.String():    "period",
 }
 

@@ -22,7 +22,7 @@ func TestWriteResult(t *testing.T) {
 	}
 	var text strings.Builder
 	testutil.NoError(t, WriteResult(&text, result, render.Options{}))
-	for _, expected := range []string{" failure ", " unanswered ", " reset ", "(no reply in 2s)", "By component: route-01 3"} {
+	for _, expected := range []string{" failure ", " unanswered ", " reset ", "(no reply for at least 2s)", "By component: route-01 3"} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("the text form lacks %q:\n%s", expected, &text)
 		}

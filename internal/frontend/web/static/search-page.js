@@ -23,7 +23,7 @@ const kindLabels = {
 };
 
 /** @type {Record<string, string>} */
-const durationLabels = { timeout: "reply after", unanswered: "no reply in", stopped: "period" };
+const durationLabels = { timeout: "reply after", unanswered: "no reply for at least", stopped: "period" };
 
 /** @param {AbortSignal} signal */
 export async function loadSearchPage(signal) {
