@@ -93,7 +93,7 @@ func (r *repair) diagnoseAbsentTraffic() string {
 			continue
 		}
 		tested = append(tested, kinds[i])
-		if r.isAlwaysAbsent(kinds[i]) {
+		if r.isAlwaysAbsent(kinds[i], r.isRepeatedlyMissed) {
 			return r.describeAbsentKind(kinds[i])
 		}
 		if cause := r.diagnoseMovedAddress(segment); cause != "" {
@@ -101,6 +101,62 @@ func (r *repair) diagnoseAbsentTraffic() string {
 		}
 	}
 	return ""
+}
+
+// diagnoseOneWayTraffic returns the cause if the host's tap lacks a whole kind of TCP traffic that the acknowledgements
+// of the opposite direction show, or "". That needs no peer, whose tap may have the same filter.
+func (r *repair) diagnoseOneWayTraffic() string {
+	connections := r.readPackets(r.tile).Connections
+	var tested []trafficKind
+	for i := range connections {
+		connection := &connections[i]
+		for _, direction := range directions {
+			if len(connection.Segments[direction]) > 0 || connection.Flow.Transport != wire.TCP || len(connection.Segments[direction.Reverse()]) == 0 {
+				continue
+			}
+			kind := r.getTrafficKind(connection.Peer, connection, direction)
+			if slices.Contains(tested, kind) || r.hasTrafficKindNear(kind, r.tile) {
+				continue
+			}
+			if tested = append(tested, kind); r.isAlwaysAbsent(kind, r.isRepeatedlyAcknowledged) {
+				return r.describeAbsentKind(kind)
+			}
+		}
+	}
+	return ""
+}
+
+// isRepeatedlyAcknowledged reports whether, since the host's tap last captured a packet of kind, the opposite direction
+// has acknowledged new bytes of it in minSeparateLosses bursts.
+func (r *repair) isRepeatedlyAcknowledged(kind trafficKind) bool {
+	later := map[wire.Flow]*decode.Segment{}
+	var times []int64
+	for tile := r.tile + 1; tile >= r.tile-timeline.Tile(timeline.CountTiles(absenceLookback)) && !r.hasTrafficKind(kind, tile); tile-- {
+		connections := r.readPackets(tile).Connections
+		for i := range connections {
+			connection := &connections[i]
+			if connection.Peer != kind.peer || r.getTrafficKind(kind.peer, connection, kind.direction) != kind {
+				continue
+			}
+			for j := range slices.Backward(connection.Segments[kind.direction.Reverse()]) {
+				segment := &connection.Segments[kind.direction.Reverse()][j]
+				if segment.Flags&(packet.ACK|packet.RST) != packet.ACK {
+					continue
+				}
+				if next := later[connection.Flow]; next != nil && decode.Subtract(next.Acknowledgement, segment.Acknowledgement) > 1 {
+					times = append(times, next.Time)
+				}
+				later[connection.Flow] = segment
+			}
+		}
+		if countSeparateLosses(times) >= minSeparateLosses {
+			return true
+		}
+		if tile < r.tile && r.isUncovered(tile) {
+			break
+		}
+	}
+	return false
 }
 
 // diagnoseAbsentFlow returns the cause if the host's tap lacks, around tile, the whole kind of one direction of the
@@ -115,22 +171,22 @@ func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, flow wire.Flow, i
 	}
 	kind, search := r.getTrafficKind(peer, &connection, direction), newRepair(r, tile)
 	defer search.getPeerTap(peer).recordMissing()
-	if r.hasTrafficKindNear(kind, tile) || !search.isAlwaysAbsent(kind) {
+	if r.hasTrafficKindNear(kind, tile) || !search.isAlwaysAbsent(kind, search.isRepeatedlyMissed) {
 		return ""
 	}
 	return search.describeAbsentKind(kind)
 }
 
-// isAlwaysAbsent reports whether the host's tap has missed packets of kind in minSeparateLosses bursts since it last
-// captured one, and holds none that clock skew could make their copies.
-func (r *repair) isAlwaysAbsent(kind trafficKind) bool {
+// isAlwaysAbsent reports whether the host's tap has missed packets of kind by isMissed, and holds none that clock skew
+// could make their copies.
+func (r *repair) isAlwaysAbsent(kind trafficKind, isMissed func(trafficKind) bool) bool {
 	const radius = maxSkewTiles + 2
 	for tile := r.tile - 2; tile >= r.tile-radius; tile-- {
 		if r.hasTrafficKind(kind, tile) {
 			return false
 		}
 	}
-	if !r.isRepeatedlyMissed(kind) {
+	if !isMissed(kind) {
 		return false
 	}
 	isAbsent, coveredCount := r.isAbsentWithin(kind, radius) // only this waits for coverage
@@ -154,6 +210,8 @@ func (r *repair) isAbsentWithin(kind trafficKind, radius timeline.Tile) (isAbsen
 	return true, coveredCount
 }
 
+// isRepeatedlyMissed reports whether the peer's tap shows packets of kind in minSeparateLosses bursts since the host's
+// tap last captured one.
 func (r *repair) isRepeatedlyMissed(kind trafficKind) bool {
 	tap := r.getPeerTap(kind.peer)
 	var missedTimes []int64

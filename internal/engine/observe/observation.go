@@ -67,6 +67,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 		cause := r.diagnoseSilence(tile)
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
 	}
+	r.missing = append(r.missing, r.listOutages(tile)...)
 	observation.Resets = listResets(r.readMessages(tile).Signals)
 	r.missing = append(r.missing, r.selectRelevant(tile, events)...)
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))

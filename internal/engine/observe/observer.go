@@ -38,6 +38,8 @@ const (
 	neighbourStage
 	offsetStage
 	skewStage
+	auditStage
+	outageStage
 	repairStage
 	boundaryStage
 	messageStage

@@ -98,7 +98,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	r.discardTimeShifted(bursts)
 	r.discardUnconfirmedControls(bursts)
 	r.markUnknownDelivery(bursts)
-	cause := r.diagnoseAbsentTraffic()
+	cause := cmp.Or(r.diagnoseAbsentTraffic(), r.diagnoseOneWayTraffic())
 	r.missing = append(r.missing, r.convertCauses(r.host, tile, cause)...)
 	for _, tap := range r.peers {
 		tap.recordMissing()
@@ -106,11 +106,17 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	return r.mergeRecovered(own)
 }
 
-// findSuspectedLosses returns the ranges of holes, and those before an ACK that is the first sign of its connection.
+// findSuspectedLosses returns the ranges of holes, those before an ACK that is the first sign of its connection, and the
+// whole tile for the peers that the audit has not matched.
 func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
 	found := suspectedLosses{}
 	for _, hole := range holes {
 		found[hole.Peer] = append(found[hole.Peer], hole.Span)
+	}
+	if !r.isQuiet() {
+		for _, peer := range r.listUnmatchedPeers(r.tile) {
+			found[peer] = append(found[peer], r.tile.Range())
+		}
 	}
 	for tile := r.tile; tile <= r.tile+1; tile++ {
 		connections := r.readPackets(tile).Connections

@@ -1,6 +1,7 @@
 package observe_test
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"strings"
@@ -65,6 +66,18 @@ var mistakes = []struct {
 	}},
 	{"one direction", "both directions", func(s *site) {
 		s.changeFrames(func(frame *packet.Frame) bool { return readAddress(frame, destinationOffset) == s.getAddress(0) }, 0)
+	}},
+	{"only requests on every host", "filter", func(s *site) {
+		s.changeFrames(func(frame *packet.Frame) bool {
+			return frame.Data[protocolOffset] != byte(packet.TCP) || binary.BigEndian.Uint16(frame.Data[portsOffset+2:]) < 10000
+		}, s.listCapturedHosts()...)
+	}},
+	{"a port absent on one host", "port 7001", func(s *site) {
+		s.changeFrames(func(frame *packet.Frame) bool { return !hasPort(frame, 7001) }, 0)
+	}},
+	{"every capture interrupted", "interrupted", func(s *site) {
+		interrupted := s.coverage.Widen(-int64(900 * time.Millisecond))
+		s.changeFrames(func(frame *packet.Frame) bool { return !interrupted.Contains(frame.Time) }, s.listCapturedHosts()...)
 	}},
 	{"wrong interface", "check the interface", func(s *site) {
 		s.changeFrames(func(frame *packet.Frame) bool { return hasPort(frame, 514) }, 0)
