@@ -74,3 +74,7 @@ The opposing-route lock of `full` expires and has no field that both requests sh
 there. Giving it such a field would have made `full` easier. `locks` has the lock that a request releases.
 
 Seeds used here: 1, 2, 11, 12, and 101 to 103 in the CI gates; recordings 1 and 101.
+
+In a later live failover (6 hosts, 373 selected failures), every query after the first 2 s but two had the right cause, and none in the first second.
+144 of the 159 wrong causes were calls that the application had written to that stalled connection: they timed out after 20 ms, and reached the
+wire a second later. They lie beyond the half second that `stated-cause-outside-switch` excludes, which was 60%.
