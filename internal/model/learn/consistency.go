@@ -16,26 +16,30 @@ import (
 const maxListedExamples = 5
 
 // checkClassNames returns an error for a deployed class that no other input knows, and that is nearly the
-// name of one that they know. Such a component would get no rules, and its callers would be blamed for it.
+// name of one that receives messages in them. Such a component would get no rules, and its callers would be blamed for it.
 func checkClassNames(inputs Inputs) error {
-	known := map[string]bool{}
+	known, hasRules := map[string]bool{}, map[string]bool{}
 	for _, message := range inputs.Profile.Messages {
 		known[message.From.Class], known[message.To.Class] = true, true
-	}
-	for _, rule := range inputs.Structure.Rules {
-		known[rule.Class] = true
-		for step := range model.WalkSteps(rule.Steps) {
-			known[step.To] = true
+		if message.Kind != wire.KindReply {
+			hasRules[message.To.Class] = true
 		}
 	}
+	for _, rule := range inputs.Structure.Rules {
+		hasRules[rule.Class] = true
+		for step := range model.WalkSteps(rule.Steps) {
+			hasRules[step.To] = true
+		}
+	}
+	maps.Copy(known, hasRules)
 	deployed := listDeployedClasses(inputs.Deployment)
 	for _, component := range inputs.Deployment.Components {
 		if known[component.Class] {
 			continue
 		}
-		for _, class := range slices.Sorted(maps.Keys(known)) {
+		for _, class := range slices.Sorted(maps.Keys(hasRules)) {
 			name, other := profile.NormalizeName(component.Class), profile.NormalizeName(class)
-			if name == other || !deployed[class] && differByOneEdit(name, other) {
+			if class != "" && name == other || !deployed[class] && differByOneEdit(name, other) {
 				return input.Errorf("component %q of the deployment has class %q, which is in neither the profile nor the structure; they have %q",
 					component.Name, component.Class, class)
 			}

@@ -21,6 +21,7 @@ func TestBuildReportsInputsThatDisagree(t *testing.T) {
 		{"class: M,", "class: M, peers: [],", "", "", "m1 has no peer of class A"},
 		{"class: M,", "class: M, peers: [a1, b1],", "", "", "get no rules (1): B"},
 		{"class: A,", "class: a,", "", `class "a", which is in neither the profile nor the structure; they have "A"`, ""},
+		{"class: C,", "class: x,", "", "", ""}, // X only sends, so it needs no rules
 		{"id: 2,", "id: 70000,", "", "id 70000", ""},
 		{"", "", "digraph { M -> handle }", "", "constrains nothing: its nodes name 1 of the 2"},
 		{"", "", "digraph { {M A} -> dispatch -> {M A} }", "", "constrains nothing: each of its 2 classes"},
