@@ -47,9 +47,9 @@ func newAdmission() *admission {
 	coreCount := runtime.GOMAXPROCS(0)
 	largeCount := max(coreCount/4, 1)
 	return &admission{gates: [...]*queryGate{
-		smallClass:  newQueryGate(max(8, 2*coreCount), max(8, 4*coreCount), time.Second),
-		mediumClass: newQueryGate(max(2, coreCount/2), max(2, coreCount), 2*time.Second),
-		largeClass:  newQueryGate(largeCount, largeCount, 4*time.Second),
+		smallClass:  newQueryGate(8, max(8, 2*coreCount), max(8, 4*coreCount), time.Second),
+		mediumClass: newQueryGate(2, max(2, coreCount/2), max(2, coreCount), 2*time.Second),
+		largeClass:  newQueryGate(1, largeCount, largeCount, 4*time.Second),
 	}}
 }
 

@@ -47,6 +47,7 @@ type Node interface {
 	dispatch.Cluster
 	SyncCatalog(ctx context.Context) error
 	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
+	FindModelVersion(at int64) string
 	LoadModel(version string, at int64) (*models.Loaded, error)
 	RankOwners(host string, at int64) []api.Member
 	GetOwner(host string) api.Member

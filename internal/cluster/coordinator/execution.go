@@ -64,6 +64,10 @@ func (e *execution) runAttempts(ctx context.Context) (*trace.Answer, error) {
 		_, isViolation := errors.AsType[*check.Violation](err)
 		switch {
 		case isPending:
+			if session.HasClosingGaps() {
+				// Each upload would discard this work again, so the next attempt is the last.
+				wait.Sleep(ctx, min(time.Until(e.flushTimeout), time.Duration(e.getHorizon()-needed.End+timeline.TileLength)))
+			}
 			if session, err = e.waitForArrival(ctx, needed); err != nil {
 				return nil, err
 			}
@@ -111,8 +115,10 @@ func (e *execution) runAttempt(ctx context.Context, session *query.Session) (*tr
 }
 
 func (e *execution) convertPending() []query.PendingRange {
-	return convertPending(e.engine, e.pending, awaitLimits{time.Until(e.flushTimeout), e.plan.Window().End + int64(maxFlushWait)})
+	return convertPending(e.engine, e.pending, awaitLimits{time.Until(e.flushTimeout), e.getHorizon()})
 }
+
+func (e *execution) getHorizon() int64 { return e.plan.Window().End + int64(maxFlushWait) }
 
 func (e *execution) getCoverageVersion() uint64 {
 	window := e.plan.Window()

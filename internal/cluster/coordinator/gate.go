@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// minConcurrency is the number of queries that a queryGate runs at once however slow they are, unless it
-	// starts with fewer.
-	minConcurrency = 2
 	// A queue that has not been empty for maxBurstTime is an overload rather than a burst. It would only add to the
 	// wait of every query, so it takes at most overloadedQueueLength.
 	maxBurstTime          = 200 * time.Millisecond
@@ -28,8 +25,8 @@ const (
 // until all reach queryTimeout. It grows while queries are fast and others wait. An idle gate forgets what it
 // has measured, so an overload has no effect once it is over.
 type queryGate struct {
-	initialLimit, maxLimit int
-	targetLatency          time.Duration
+	minLimit, initialLimit, maxLimit int
+	targetLatency                    time.Duration
 
 	mutex                  sync.Mutex
 	limit, runningCount    int
@@ -39,8 +36,8 @@ type queryGate struct {
 	startedAt, decreasedAt time.Time       // of the latest start of a query, and the latest decrease of limit
 }
 
-func newQueryGate(initialLimit, maxLimit int, targetLatency time.Duration) *queryGate {
-	return &queryGate{initialLimit: initialLimit, maxLimit: maxLimit, targetLatency: targetLatency, limit: initialLimit}
+func newQueryGate(minLimit, initialLimit, maxLimit int, targetLatency time.Duration) *queryGate {
+	return &queryGate{minLimit: minLimit, initialLimit: initialLimit, maxLimit: maxLimit, targetLatency: targetLatency, limit: initialLimit}
 }
 
 // admitQuery waits until a query may start, or returns a query.Refusal or the cause of ctx.
@@ -116,7 +113,7 @@ func (g *queryGate) finishQuery(start time.Time) {
 	g.meanLatency += (latency - g.meanLatency) / 4
 	switch {
 	case latency > g.targetLatency && !start.Before(g.decreasedAt): // earlier queries ran under the previous limit
-		g.limit, g.decreasedAt = max(g.limit/2, min(minConcurrency, g.initialLimit)), time.Now()
+		g.limit, g.decreasedAt = max(g.limit/2, g.minLimit), time.Now()
 	case latency < g.targetLatency/2 && g.limit < g.initialLimit, latency < g.targetLatency/4 && len(g.queue) > 0 && g.limit < g.maxLimit:
 		g.limit++
 	}

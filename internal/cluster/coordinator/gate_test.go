@@ -15,7 +15,7 @@ import (
 
 func TestGateQueuesThenRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := newQueryGate(minConcurrency, minConcurrency, time.Second)
+		gate := newQueryGate(2, 2, 2, time.Second)
 		expectRefusal := func(expectedWait time.Duration) {
 			start := time.Now()
 			_, err := gate.admitQuery(t.Context())
@@ -25,7 +25,7 @@ func TestGateQueuesThenRefuses(t *testing.T) {
 		}
 		var release func()
 		var err error
-		for range minConcurrency {
+		for range gate.limit {
 			if release, err = gate.admitQuery(t.Context()); err != nil {
 				t.Fatal(err)
 			}
@@ -57,7 +57,7 @@ func runThrashingQuery(cost time.Duration, runningCount *atomic.Int64) {
 func TestGoodputStaysNearCapacityUnderTenfoldOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cost, queryCount = 400 * time.Millisecond, 3000
-		gate := newQueryGate(16, 32, 2*time.Second)
+		gate := newQueryGate(2, 16, 32, 2*time.Second)
 		var runningCount, answeredCount, slowRefusalCount atomic.Int64
 		var queries sync.WaitGroup
 		for range queryCount {

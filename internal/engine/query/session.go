@@ -91,6 +91,9 @@ func (s *Session) IsAwaited(needed *PendingError) bool {
 	return s.view.checkArrival(needed.Host, timeline.Range{Start: needed.End - 1, End: needed.End}) != nil
 }
 
+// HasClosingGaps reports whether s has computed results that the next uploads of a running agent will outdate.
+func (s *Session) HasClosingGaps() bool { return s.hasPinned.Load() }
+
 // CountHoles returns the number of tiles in which the session's reads have found a transient gap that is not pending.
 // Work that ran while the number grew has seen two states of the coverage.
 func (s *Session) CountHoles() int { return int(s.view.holeCount.Load()) }

@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
 )
@@ -43,19 +44,28 @@ func (p *Presolver) runBackfill(ctx context.Context) {
 		start := time.Now()
 		list.updateBlocks(ctx, engine, pending)
 		pause = max(listInterval, idleFactor*time.Since(start))
-		due := slices.DeleteFunc(slices.Clone(list.blocks), func(next *block) bool { return next.isDone || !next.isSettled || start.Before(next.retryAt) })
-		for index, next := range due {
-			p.backlogCount.Store(int64(len(due) - index))
-			if time.Since(start) > maxRoundTime {
-				pause = 0
-				break
-			}
-			p.visitBlock(ctx, p.newSnapshot(pending), next)
-		}
-		if pause > 0 {
-			p.backlogCount.Store(0)
+		if !p.visitDueBlocks(ctx, list, pending) {
+			pause = 0
 		}
 	}
+}
+
+// visitDueBlocks reports whether it has visited all within maxRoundTime. The trusted blocks come last, since they
+// usually need nothing.
+func (p *Presolver) visitDueBlocks(ctx context.Context, list *blockList, pending []api.PendingRange) bool {
+	start := time.Now()
+	changed, trusted := list.listDue(start)
+	p.backlogCount.Store(int64(len(changed)))
+	for _, next := range slices.Concat(changed, trusted) {
+		if time.Since(start) > maxRoundTime || ctx.Err() != nil {
+			return false
+		}
+		p.visitBlock(ctx, p.newSnapshot(pending), next)
+		if !next.isTrusted {
+			p.backlogCount.Add(-1)
+		}
+	}
+	return true
 }
 
 // visit is one attempt at a block.
@@ -78,7 +88,7 @@ func (p *Presolver) visitBlock(ctx context.Context, current *snapshot, next *blo
 	next.isDone = !v.isUnfinished.Load()
 	next.retryDelay = min(max(minRetryDelay, 4*next.retryDelay), maxRetryDelay)
 	next.retryAt = time.Now().Add(next.retryDelay)
-	if !v.hasDerived.Load() && next.isTrusted {
+	if !v.hasDerived.Load() {
 		wait.Sleep(ctx, min(idleFactor*time.Since(start), time.Second))
 	}
 }
@@ -111,17 +121,50 @@ func (v *visit) visitHost(ctx context.Context, session *query.Session, host depl
 	}
 	for _, covered := range v.listCovered(ctx, name) {
 		for slot := timeline.SlotAt(covered.Start); slot.Range().Start < covered.End; slot++ {
-			for column := range query.ColumnCount {
-				if slices.Contains(stored[column], slot.Range()) || !v.isResponsible(engine, name, slot) {
-					continue
-				}
-				err := v.ensureSlot(ctx, session, host, slot, column)
-				if err != nil && !v.reportDefect(name, getFirstTile(slot), err) {
+			absent := v.listAbsentColumns(ctx, session, host, slot, stored)
+			if len(absent) == 0 {
+				continue
+			}
+			if holeEnd := v.findHoleEnd(ctx, name, slot, covered.End); holeEnd >= min(slot.Range().End, covered.End) {
+				v.isUnfinished.Store(true)
+				slot = max(slot, timeline.SlotAt(holeEnd)-1)
+				continue
+			}
+			for _, column := range absent {
+				if err := v.deriveSlot(ctx, session, host, slot, column); err != nil && !v.reportDefect(name, getFirstTile(slot), err) {
 					v.isUnfinished.Store(true)
 				}
 			}
 		}
 	}
+}
+
+// listAbsentColumns returns the columns of slot that this collector should derive. The records in trusted are not read.
+func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot,
+	trusted [query.ColumnCount][]timeline.Range) (absent []query.Column) {
+	engine := session.Engine()
+	for column := range query.ColumnCount {
+		if slices.Contains(trusted[column], slot.Range()) || !v.isResponsible(engine, engine.Model().Deployment.Hosts[host].Name, slot) {
+			continue
+		}
+		if found, _ := session.HasSlot(ctx, host, slot, column); !found { // deriveSlot returns the same error
+			absent = append(absent, column)
+		}
+	}
+	return absent
+}
+
+// findHoleEnd returns the end of the time from the start of slot, up to limit, of which no collector serves any segment yet.
+func (v *visit) findHoleEnd(ctx context.Context, host string, slot timeline.Slot, limit int64) int64 {
+	span := timeline.Range{Start: slot.Range().Start, End: slot.Range().Start + 1}
+	for ; span.Start < limit; span = (timeline.Range{Start: span.End, End: limit}) {
+		window, err := v.cluster.ReadWindow(ctx, host, span)
+		if err != nil || len(window.Missing) == 0 || window.Missing[0].Start > span.Start || !window.Missing[0].IsTransient() {
+			break
+		}
+		span.End = window.Missing[0].End
+	}
+	return span.Start
 }
 
 // listCovered returns the time in the block that host has delivered.
@@ -144,11 +187,8 @@ func (v *visit) isResponsible(engine *query.Engine, host string, slot timeline.S
 	return applicable == engine && v.cluster.OwnsSlot(host, slot)
 }
 
-// ensureSlot stores a column of slot, unless it has a valid record. Each tile is a task of its own.
-func (v *visit) ensureSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, column query.Column) error {
-	if found, err := session.HasSlot(ctx, host, slot, column); found || err != nil {
-		return err
-	}
+// deriveSlot stores a column of slot. Each tile is a task of its own.
+func (v *visit) deriveSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, column query.Column) error {
 	v.hasDerived.Store(true)
 	for tile := getFirstTile(slot); tile < getFirstTile(slot+1); tile++ {
 		if err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: tile, Column: column}); err != nil {

@@ -68,6 +68,20 @@ func (l *blockList) updateBlocks(ctx context.Context, engine *query.Engine, pend
 	}
 }
 
+// listDue returns the blocks that need a visit at now, the newest first.
+func (l *blockList) listDue(now time.Time) (changed, trusted []*block) {
+	for _, next := range l.blocks {
+		switch {
+		case next.isDone || !next.isSettled || now.Before(next.retryAt):
+		case next.isTrusted:
+			trusted = append(trusted, next)
+		default:
+			changed = append(changed, next)
+		}
+	}
+	return changed, trusted
+}
+
 // listCovered returns the time that some host has delivered, widened to whole blocks.
 func (l *blockList) listCovered(ctx context.Context, engine *query.Engine, pending []api.PendingRange) []timeline.Range {
 	absent := map[string][]timeline.Range{}
@@ -106,9 +120,7 @@ func (l *blockList) updateSignature(current *block, pending []api.PendingRange) 
 		}
 	}
 	for _, instant := range []int64{current.span.Start, current.span.End - 1} {
-		if engine, err := l.cluster.FindEngine("", instant); err == nil {
-			signature += engine.GetVariant(query.Decisions)
-		}
+		signature += xxhash.Sum64String(l.cluster.FindModelVersion(instant))
 	}
 	current.isSettled = signature == current.signature
 	if !current.isSettled {

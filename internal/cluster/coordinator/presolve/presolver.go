@@ -16,13 +16,16 @@ import (
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/packets/capture"
 )
 
 // Cluster is what a Presolver needs from its collector.
 type Cluster interface {
+	capture.Source
 	query.History
 	query.CoverageLister
 	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
+	FindModelVersion(at int64) string
 	FindEngine(modelVersion string, at int64) (*query.Engine, error)
 	// NewPresolveSession returns a Session that waits for the running agents that are at most timeout behind its reads.
 	NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration) *query.Session
@@ -50,7 +53,7 @@ type Presolver struct {
 	storedCounts [query.ColumnCount]atomic.Uint64 // of tiles
 	skippedCount atomic.Uint64                    // of the live tiles that a pass has left to the backfill
 	failureCount atomic.Uint64                    // of the slots that a defect has ended
-	backlogCount atomic.Int64                     // of the blocks that the backfill has yet to visit
+	backlogCount atomic.Int64                     // of the changed blocks that the backfill has yet to visit
 	passes       sync.Map                         // the set of the running *pass
 }
 

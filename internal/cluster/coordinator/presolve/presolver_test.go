@@ -39,6 +39,7 @@ type liveCluster struct {
 	mutex      sync.Mutex
 	stoppedAt  map[string]int64 // the watermarks of the silent agents
 	records    map[recordKey][]byte
+	isLost     bool // every range is a hole
 	putCount   int
 	readCounts map[recordKey]int
 }
@@ -57,7 +58,11 @@ func newLiveCluster(t *testing.T, w *workloadtest.Workload, resources *query.Res
 func (c *liveCluster) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
 	c.mutex.Lock()
 	c.readCounts[recordKey{host: host, span: span}]++
+	isLost := c.isLost
 	c.mutex.Unlock()
+	if isLost {
+		return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, nil
+	}
 	return c.Directory.ReadWindow(ctx, host, span)
 }
 
@@ -116,6 +121,7 @@ func (c *liveCluster) NewPresolveSession(engine *query.Engine, pending []api.Pen
 }
 
 func (c *liveCluster) FindEngine(string, int64) (*query.Engine, error)     { return c.engine, nil }
+func (c *liveCluster) FindModelVersion(int64) string                       { return c.engine.ModelVersion() }
 func (c *liveCluster) CoverageGeneration() uint64                          { return 0 }
 func (c *liveCluster) GetCoverageVersion(timeline.Range, ...string) uint64 { return 0 }
 func (c *liveCluster) OwnsLiveHost(string) bool                            { return true }
@@ -236,6 +242,23 @@ func TestBackfillAfterARestartDerivesOnlyWhatIsAbsent(t *testing.T) {
 		if c.putCount != 1 || len(c.records) != recordCount {
 			t.Errorf("%d writes restored %d of %d records, expected one write", c.putCount, len(c.records), recordCount)
 		}
+		c.expectStoredAnswers(t, w)
+	})
+}
+
+func TestBackfillDerivesNothingForAHoleUntilItCloses(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(time.Hour)
+		c.isLost = true
+		startPresolver(t, c)
+		c.sleepUntil(time.Hour + 4*time.Second)
+		c.mutex.Lock()
+		if c.putCount > 0 || len(c.readCounts) > 8*len(c.Hosts()) {
+			t.Errorf("%d writes and %d distinct reads for time without segments", c.putCount, len(c.readCounts))
+		}
+		c.isLost = false
+		c.mutex.Unlock()
+		c.sleepUntil(2 * time.Hour)
 		c.expectStoredAnswers(t, w)
 	})
 }
