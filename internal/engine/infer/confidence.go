@@ -30,6 +30,8 @@ type estimate struct {
 	path          float32   // probability of the chosen path, given the run's events
 	totalOdds     float32   // of the chosen solution and all alternatives
 	maxConfidence float32
+	// hasGuess: the path has a step that the learner added to a mined rule without a profiled case.
+	hasGuess bool
 }
 
 func (p *problem) estimateConfidence(run int) estimate {
@@ -38,6 +40,13 @@ func (p *problem) estimateConfidence(run int) estimate {
 	chosen := &p.assignment.Lattices[run]
 	for _, alternative := range chosen.Alternatives {
 		result.totalOdds += alternative.Odds
+	}
+	result.hasGuess = slices.ContainsFunc(chosen.Path, func(edge int32) bool {
+		label := p.labels[run][edge]
+		return label != nil && label.Action == lattice.Transmit && !label.Instruction.IsProfiled && label.Program.Mined
+	})
+	if result.hasGuess {
+		result.path = min(result.path, approximateConfidence)
 	}
 	if p.overlapsBlockedRun(run) {
 		result.maxConfidence = min(result.maxConfidence, blockedNeighborConfidence)
@@ -110,6 +119,9 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 	}
 	confidence := e.maxConfidence * float32(min(probability, 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
 	confidence = min(confidence, e.boundByTruncation(step))
+	if e.hasGuess && step.Event == assign.None {
+		confidence = min(confidence, approximateConfidence) // the true path may have hidden steps that the model lacks
+	}
 	if len(alternatives) == 0 {
 		return confidence, nil
 	}

@@ -7,7 +7,6 @@ import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -17,11 +16,6 @@ import (
 // unmodeledRadius is the number of events after a trigger, and before its reply, among which a message without a
 // rule lowers the confidence of a leaf run.
 const unmodeledRadius = 16
-
-// StartsLeafRun reports whether FindRun usually needs no solution for a message that component receives.
-func (s *Solver) StartsLeafRun(host deployment.HostIndex, component deployment.ComponentIndex, messageType wire.TypeIndex) bool {
-	return findLeafProgram(s.library.Host(host), &wire.Event{Message: wire.Message{To: component, Type: messageType}}) != nil
-}
 
 // findLeafProgram returns the program that event triggers if its runs are leaves, and otherwise nil.
 func findLeafProgram(host *program.Host, event *wire.Event) *program.Program {

@@ -21,6 +21,8 @@ func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
 	}
 	for index := p.coreStart; index < p.coreEnd; index++ {
 		switch event := &p.window.Events[index]; {
+		case event.Kind == wire.KindEvent && event.IsOutbound && event.Source.Failure && p.assignment.Events[index].Owner != assign.None:
+			addSuspects(slices.DeleteFunc(p.listRecentRuns(event), func(run int) bool { return !p.ignoresFailure(run) }), staleOmissionProbability)
 		case p.assignment.Events[index].Owner != assign.None || p.assignment.Events[index].Unexplained == 0:
 		case event.Stream >= 0:
 			addSuspects(p.listSuspects(event), suspectOmissionProbability)
@@ -37,6 +39,16 @@ func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
 		}
 	}
 	return omissionProbabilities
+}
+
+// ignoresFailure reports whether the last wire message of a run is a failure that it received. If its component
+// then sends a failure, the rule probably lacks that step, even where another run can explain it.
+func (p *problem) ignoresFailure(run int) bool {
+	last := assign.None
+	for event := range p.iterateEvents(run) {
+		last = max(last, event)
+	}
+	return last != assign.None && p.window.Events[last].Kind == wire.KindReply && !p.window.Events[last].IsOutbound && p.window.Events[last].Source.Failure
 }
 
 // involvesComponent reports whether the chosen path of a run has an activation of component, which may be unknown.
