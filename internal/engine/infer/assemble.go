@@ -9,9 +9,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// maxRunTiles bounds the tiles over which one run is followed.
-const maxRunTiles = 512
-
 // FindRun returns the run that holds event. Every event of a run yields an equal run.
 func (s *Solver) FindRun(host deployment.HostIndex, event *wire.Event, solutions Solutions) (*Run, error) {
 	whole := s.assemblies.Get().(*assembly)

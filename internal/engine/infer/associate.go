@@ -5,9 +5,6 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 )
 
-// associationPrior is the weight, in messages, of the hypothesis that a key says nothing about a value.
-const associationPrior = 0.15
-
 // learnAssociations learns from the probable edges which receiver or field value each key maps to, where the
 // model knows only that it is a function, and adds that evidence to the edges. The function is particular
 // to the site, so the profile cannot supply it. An event's own assignment is left out of its evidence.

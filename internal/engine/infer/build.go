@@ -9,22 +9,6 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 )
 
-const (
-	// baseBudget and budgetPerEvent give the work of one round of building lattices, in executed states, after
-	// which the beam narrows. All rounds of widening share one such budget.
-	baseBudget     = 500_000
-	budgetPerEvent = 100
-	// maxOverrun is the multiple of the budget after which each further lattice gets only budgetPerEvent.
-	maxOverrun = 2
-	// maxLatticeWork bounds the work of one lattice.
-	maxLatticeWork = 400_000
-	// batchCount is the number of batches that share the budget. It is fixed, so that results do not depend
-	// on the number of goroutines.
-	batchCount = 8
-	// minParallelWork is the work within the first batch at which the others get goroutines of their own.
-	minParallelWork = 1000
-)
-
 // beamPair is the beam of a round, and the one that takes over when its budget is spent.
 type beamPair struct{ full, reduced lattice.Beam }
 

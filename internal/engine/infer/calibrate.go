@@ -9,19 +9,6 @@ import (
 	"kilntrace/internal/engine/infer/program"
 )
 
-const (
-	// minCalibrationSamples is the number of delays below which a host's condition stays unknown.
-	minCalibrationSamples = 24
-	// minClassSamples is the number of delays from which a class gets a condition of its own.
-	minClassSamples = 64
-	// maxCalibrationSamples bounds the delays to which one condition is fitted.
-	maxCalibrationSamples = 96
-	// maxDelayClasses bounds the classes whose samples are counted.
-	maxDelayClasses = 32
-	// minCongestedSamples is the least number of long delays that shows a congested interval.
-	minCongestedSamples = 3
-)
-
 // initialCondition is that of a lightly loaded host, from which the fit starts.
 var initialCondition = delay.Condition{Noise: 3, Overhead: 36 * delay.Microsecond}
 

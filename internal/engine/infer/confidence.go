@@ -10,17 +10,6 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 )
 
-const (
-	// unknownConfidence is the most that is stated where the alternatives were not weighed: the work budget
-	// ran out, the run deviates from its rule, or tiles disagree.
-	unknownConfidence = 0.5
-	// approximateConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
-	approximateConfidence = 0.9
-	// minAlternativeProbability and maxAlternatives select the alternatives that a step lists.
-	minAlternativeProbability = 0.005
-	maxAlternatives           = 3
-)
-
 // estimate holds what is needed to state the confidence of one run and its steps. Two things can be wrong:
 // which events the run has, and the hidden path through them.
 type estimate struct {

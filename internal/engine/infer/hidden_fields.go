@@ -36,9 +36,6 @@ func (f *fieldCells) addFields(event *wire.Event, fieldCount int) []cell {
 	return f.cells[len(f.cells)-fieldCount:]
 }
 
-// minShownMatchProbability is how reliable a copy must be for its value to be shown on a hidden message.
-const minShownMatchProbability = 0.98
-
 // bindSent returns the cell of a sent field.
 func (f *fieldCells) bindSent(slot *cell, own cell, binding *program.Binding) cell {
 	switch {

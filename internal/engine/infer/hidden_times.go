@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 )
 
 // bound is the earliest wire event that waits for a step.
@@ -58,9 +57,6 @@ func (r *replayer) estimateTimes() {
 		step.ReceiveTime = step.SendTime + max(int64(min(scale, 1)*float64(transit)), 1)
 	}
 }
-
-// minStall is the shortest excess over all plausible delays that counts as a stall of the process.
-const minStall = int64(20 * time.Millisecond)
 
 // measureStalls sets Step.Stall.
 func (r *replayer) measureStalls() {

@@ -13,10 +13,6 @@ import (
 // A leaf run consists of a trigger and at most its reply, because its rule sends nothing else. It has one
 // explanation and competes for no event, so it is found without solving a tile.
 
-// unmodeledRadius is the number of events after a trigger, and before its reply, among which a message without a
-// rule lowers the confidence of a leaf run.
-const unmodeledRadius = 16
-
 // findLeafProgram returns the program that event triggers if its runs are leaves, and otherwise nil.
 func findLeafProgram(host *program.Host, event *wire.Event) *program.Program {
 	if event.Outbound || event.Kind == wire.KindReply || event.Origin == wire.Lost || event.DeliveryUnknown {

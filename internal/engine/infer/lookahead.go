@@ -3,19 +3,11 @@ package infer
 import (
 	"slices"
 	"sort"
-	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/model/wire"
-)
-
-const (
-	// MaxLookahead bounds how far after a tile the solver reads. A complete answer waits for that much coverage.
-	MaxLookahead = int64(750 * time.Millisecond)
-	// competingCallDistance is the time between two equal calls within which their runs can exchange messages.
-	competingCallDistance = int64(5 * time.Millisecond)
 )
 
 // readAhead extends the visible range while two competing calls are both open at its end. Often only their replies

@@ -8,17 +8,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-const (
-	// maxLookback bounds the search for the start of a long run.
-	maxLookback = int64(120 * time.Second)
-	// maxTiles bounds the tiles that this search reads, and maxScans the events that it examines.
-	maxTiles = 48
-	maxScans = 500_000
-	// It follows minCauses possible causes of a message, and up to maxCauses within the typical delay.
-	minCauses = 2
-	maxCauses = 16
-)
-
 // addCauses follows events backward, from a reply to its call and from a sent message to the received
 // ones that can have caused it, and adds what it reaches to the scope. It returns the events that it added to s.causes.
 func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire.Event, err error) {

@@ -12,17 +12,6 @@ import (
 // Components mostly serve requests in the order of arrival, so one slow step delays all that follow it.
 // Independent delays cannot express that: they prefer one request that many others overtake.
 
-const (
-	// maxDisplacement is the distance from first-in first-out order, in positions, at which its cost saturates.
-	maxDisplacement = 3
-	// maxQueuedStep is the median delay above which a step is taken to wait without occupying its component.
-	maxQueuedStep = 2 * delay.Millisecond
-	// orderResolution is the jitter of a quiet tap. Times that are closer have no order.
-	orderResolution = 3 * delay.Microsecond
-	// minOrderUncertainty is the least distance of a posterior from 0 and 1 at which order can still matter.
-	minOrderUncertainty = 0.02
-)
-
 // queuedEdge is an edge seen as a passage through a queue.
 type queuedEdge struct {
 	class     delayClass

@@ -9,19 +9,6 @@ import (
 // How far order counts depends on the component: with one thread no step overtakes another, and with a pool of
 // threads about a quarter of the overlapping steps do. The steps that are already certain show which it is.
 
-const (
-	// independentOvertakeShare is the share of overlapping steps that end in reverse order if none waits for another.
-	independentOvertakeShare = 0.25
-	// priorOvertakeShare is assumed for a host, and the host's share for each of its components, with the weight
-	// of priorPairCount pairs.
-	priorOvertakeShare = 0.06
-	priorPairCount     = 10
-	// minOvertakeDistance is the least time between two messages at which tap jitter rarely explains their order.
-	minOvertakeDistance = 20 * delay.Microsecond
-	minDisplacementCost = logspace.Bit / 2
-	maxDisplacementCost = logspace.Bit * 7 / 4
-)
-
 // overlapCounts counts the pairs of steps that were in progress at once, and those that ended in reverse order.
 type overlapCounts struct{ pairs, overtakes int }
 

@@ -7,17 +7,9 @@ import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
-)
-
-const (
-	// unmodeledScore is the log share of a stream's messages that no rule is expected to explain.
-	unmodeledScore = -16 * logspace.Bit
-	// unknownLossScore is the same for a lost message of unknown kind, which may be a reply.
-	unknownLossScore = -6 * logspace.Bit
 )
 
 // problem is the joint assignment problem of one tile. roots, labels and assignment.Lattices are parallel,

@@ -1,5 +1,3 @@
-// Package infer reconstructs what happened inside one host from the messages that it sent and received.
-// Results are pure functions of the model and the observations.
 package infer
 
 import (

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/assign"
@@ -12,14 +11,6 @@ import (
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
-)
-
-const (
-	// visibility is how far on both sides of a tile the solver always reads.
-	visibility = int64(250 * time.Millisecond)
-	// contestedMargin is how far on both sides of a tile every outbound message must be explained. Half of it
-	// suffices on a host without slow hidden steps before its messages.
-	contestedMargin = int64(30 * time.Millisecond)
 )
 
 // scope is the part of a host's timeline that the problem of one tile covers.

@@ -9,13 +9,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-const (
-	// maxCalibrations bounds how often the lattices are rebuilt because delays are longer than assumed.
-	maxCalibrations  = 3
-	priceIterations  = 16
-	maxSuspectRounds = 2
-)
-
 // solveAssignment assigns the events with narrow lattices, adapts the delays to what it finds, and then searches
 // more widely for the runs that are left without a good explanation.
 func (p *problem) solveAssignment(extent *scope) {

@@ -20,9 +20,6 @@ type Options struct {
 	DisabledEvidence []string
 }
 
-// maxTrieSize is the size in bytes at which the cache of delay tables is replaced by an empty one.
-const maxTrieSize = 256 << 20
-
 // Solver reconstructs runs under one model. It is safe for concurrent use.
 type Solver struct {
 	library              *program.Library

@@ -4,10 +4,110 @@ import (
 	"time"
 
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
 )
 
-// The weights of the possible causes of a failure.
+// This file holds the package's constants, grouped by their source. Changing one changes answers.
+
+// Limits on work and memory. Source: the costs and gains in journal/solver-speed.md and solver-ingest-cost.md.
 const (
+	// maxRunTiles bounds the tiles over which one run is followed.
+	maxRunTiles = 512
+	// baseBudget and budgetPerEvent give the work of one round of building lattices, in executed states, after
+	// which the beam narrows. All rounds of widening share one such budget.
+	baseBudget     = 500_000
+	budgetPerEvent = 100
+	// maxOverrun is the multiple of the budget after which each further lattice gets only budgetPerEvent.
+	maxOverrun = 2
+	// maxLatticeWork bounds the work of one lattice.
+	maxLatticeWork = 400_000
+	// batchCount is the number of batches that share the budget. It is fixed, so that results do not depend
+	// on the number of goroutines.
+	batchCount = 8
+	// minParallelWork is the work within the first batch at which the others get goroutines of their own.
+	minParallelWork = 1000
+	// maxCalibrationSamples bounds the delays to which one condition is fitted.
+	maxCalibrationSamples = 96
+	// maxDelayClasses bounds the classes whose samples are counted.
+	maxDelayClasses = 32
+	// maxLookback bounds the search for the start of a long run.
+	maxLookback = int64(120 * time.Second)
+	// maxTiles bounds the tiles that this search reads, and maxScans the events that it examines.
+	maxTiles = 48
+	maxScans = 500_000
+	// It follows minCauses possible causes of a message, and up to maxCauses within the typical delay.
+	minCauses = 2
+	maxCauses = 16
+	// maxCalibrations bounds how often the lattices are rebuilt because delays are longer than assumed.
+	maxCalibrations = 3
+	// priceIterations bounds the corrections of the prices.
+	priceIterations = 16
+	// maxSuspectRounds bounds how often runs near unexplained messages are searched again.
+	maxSuspectRounds = 2
+	// maxTrieSize is the size in bytes at which the cache of delay tables is replaced by an empty one.
+	maxTrieSize = 256 << 20
+	// maxSuspects is the number of runs that are searched again for one unexplained message.
+	maxSuspects = 4
+	// maxSuspectScan bounds the earlier events among which they are sought.
+	maxSuspectScan = 4096
+)
+
+// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and origin-
+// confidence.md.
+const (
+	// associationPrior is the weight, in messages, of the hypothesis that a key says nothing about a value.
+	associationPrior = 0.15
+	// minCalibrationSamples is the number of delays below which a host's condition stays unknown.
+	minCalibrationSamples = 24
+	// minClassSamples is the number of delays from which a class gets a condition of its own.
+	minClassSamples = 64
+	// minCongestedSamples is the least number of long delays that shows a congested interval.
+	minCongestedSamples = 3
+	// competingCallDistance is the time between two equal calls within which their runs can exchange messages.
+	competingCallDistance = int64(5 * time.Millisecond)
+	// maxDisplacement is the distance from first-in first-out order, in positions, at which its cost saturates.
+	maxDisplacement = 3
+	// maxQueuedStep is the median delay above which a step is taken to wait without occupying its component.
+	maxQueuedStep = 2 * delay.Millisecond
+	// minOrderUncertainty is the least distance of a posterior from 0 and 1 at which order can still matter.
+	minOrderUncertainty = 0.02
+	// independentOvertakeShare is the share of overlapping steps that end in reverse order if none waits for another.
+	independentOvertakeShare = 0.25
+	// priorOvertakeShare is assumed for a host, and the host's share for each of its components, with the weight
+	// of priorPairCount pairs.
+	priorOvertakeShare = 0.06
+	priorPairCount     = 10
+	// minDisplacementCost and maxDisplacementCost bound the cost of one position out of order.
+	minDisplacementCost = logspace.Bit / 2
+	maxDisplacementCost = logspace.Bit * 7 / 4
+	// contestedMargin is how far on both sides of a tile every outbound message must be explained. Half of it
+	// suffices on a host without slow hidden steps before its messages.
+	contestedMargin = int64(30 * time.Millisecond)
+	// originOddsExponent and guessOddsExponent, in percent, temper the odds of a rival origin. The second applies if
+	// the profile lacks either origin.
+	originOddsExponent = 85
+	guessOddsExponent  = 55
+	// blockedNeighborConfidence is the most for a run with a cut search that overlaps one which found no free path.
+	blockedNeighborConfidence = 0.95
+	// truncatedRivalConfidence is the most that is stated for a message that a run with a truncated search may have sent.
+	truncatedRivalConfidence = 0.85
+	// repairedConfidence is the most that is stated for a run that was given the events which the others left.
+	repairedConfidence = 0.6
+	// reassignmentPenalty makes a wide search prefer the run's own events and unexplained ones.
+	reassignmentPenalty = 6 * logspace.Bit
+	// extremeTimingScore is the log density per tick of an extreme delay: once in 10,000 per millisecond.
+	extremeTimingScore = -25 * logspace.Bit
+)
+
+// Priors. Source: judgement. They weigh events that no profile counts, and only their order of magnitude matters.
+const (
+	// unmodeledRadius is the number of events after a trigger, and before its reply, among which a message without a
+	// rule lowers the confidence of a leaf run.
+	unmodeledRadius = 16
+	// unmodeledScore is the log share of a stream's messages that no rule is expected to explain.
+	unmodeledScore = -16 * logspace.Bit
+	// unknownLossScore is the same for a lost message of unknown kind, which may be a reply.
+	unknownLossScore = -6 * logspace.Bit
 	// laterFailureOdds are the odds that an activation propagates a failure that it took in after another one.
 	laterFailureOdds = 0.002
 	// toleratedFailureOdds applies to a failure if the propagating step is in the case of another call.
@@ -18,37 +118,48 @@ const (
 	mismatchLikelihood     = 0.003
 	// maxCodeUnseenShare is the probability of a new value below which a field counts as a code with few values.
 	maxCodeUnseenShare = 0.1
-	// intakeJitter is the error of the time at which an activation takes in a captured message.
-	intakeJitter = int64(10 * time.Microsecond)
-)
-
-const (
-	// minedGuessConfidence and staticGuessConfidence are the most that is stated for an origin that neither a packet
-	// nor the profile shows, in a mined rule and in one from the static structure.
-	minedGuessConfidence  = 0.5
-	staticGuessConfidence = 0.995
-	// originOddsExponent and guessOddsExponent, in percent, temper the odds of a rival origin. The second applies if
-	// the profile lacks either origin.
-	originOddsExponent = 85
-	guessOddsExponent  = 55
-	// minRivalProbability selects the rival origins that a failure lists, if its confidence is below
-	// maxConfidenceWithRivals.
-	minRivalProbability     = 0.003
-	maxConfidenceWithRivals = 0.997
-)
-
-// truncatedRivalConfidence is the most that is stated for a message that a run with a truncated search may have sent.
-const truncatedRivalConfidence = 0.85
-
-// repairedConfidence is the most that is stated for a run that was given the events which the others left.
-const repairedConfidence = 0.6
-
-const (
 	// suspectOmissionProbability is the probability that the latest run that can send an unexplained message lacks it.
 	// staleOmissionProbability is that of the latest run through its sender within staleStepDelay.
 	suspectOmissionProbability = 0.4
 	staleOmissionProbability   = 0.2
 	staleStepDelay             = 10 * delay.Millisecond
-	// blockedNeighborConfidence is the most for a run with a cut search that overlaps one which found no free path.
-	blockedNeighborConfidence = 0.95
+)
+
+// Properties of hosts and taps. Source: simulated, sample and live captures (journal/solver.md). Several lie near the
+// simulator's own values.
+const (
+	// orderResolution is the jitter of a quiet tap. Times that are closer have no order.
+	orderResolution = 3 * delay.Microsecond
+	// minOvertakeDistance is the least time between two messages at which tap jitter rarely explains their order.
+	minOvertakeDistance = 20 * delay.Microsecond
+	// intakeJitter is the error of the time at which an activation takes in a captured message.
+	intakeJitter = int64(10 * time.Microsecond)
+)
+
+// What answers state and how long they wait. Source: choices of the product; docs/accuracy.md explains them.
+const (
+	// unknownConfidence is the most that is stated where the alternatives were not weighed: the work budget
+	// ran out, the run deviates from its rule, or tiles disagree.
+	unknownConfidence = 0.5
+	// approximateConfidence is the most for a run with an extreme delay, whose density is mostly assumed.
+	approximateConfidence = 0.9
+	// minAlternativeProbability and maxAlternatives select the alternatives that a step lists.
+	minAlternativeProbability = 0.005
+	maxAlternatives           = 3
+	// minShownMatchProbability is how reliable a copy must be for its value to be shown on a hidden message.
+	minShownMatchProbability = 0.98
+	// minStall is the shortest excess over all plausible delays that counts as a stall of the process.
+	minStall = int64(20 * time.Millisecond)
+	// MaxLookahead bounds how far after a tile the solver reads. A complete answer waits for that much coverage.
+	MaxLookahead = int64(750 * time.Millisecond)
+	// visibility is how far on both sides of a tile the solver always reads.
+	visibility = int64(250 * time.Millisecond)
+	// minedGuessConfidence and staticGuessConfidence are the most that is stated for an origin that neither a packet
+	// nor the profile shows, in a mined rule and in one from the static structure.
+	minedGuessConfidence  = 0.5
+	staticGuessConfidence = 0.995
+	// minRivalProbability selects the rival origins that a failure lists, if its confidence is below
+	// maxConfidenceWithRivals.
+	minRivalProbability     = 0.003
+	maxConfidenceWithRivals = 0.997
 )

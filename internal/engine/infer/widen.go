@@ -10,17 +10,6 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 )
 
-const (
-	// reassignmentPenalty makes a wide search prefer the run's own events and unexplained ones.
-	reassignmentPenalty = 6 * logspace.Bit
-	// maxSuspects is the number of runs that are searched again for one unexplained message.
-	maxSuspects = 4
-	// maxSuspectScan bounds the earlier events among which they are sought.
-	maxSuspectScan = 4096
-	// extremeTimingScore is the log density per tick of an extreme delay: once in 10,000 per millisecond.
-	extremeTimingScore = -25 * logspace.Bit
-)
-
 // rebuildImplausible widens the lattices of the runs without a plausible path. It reports whether it replaced any.
 func (p *problem) rebuildImplausible() bool {
 	p.isSuspect = append(p.isSuspect[:0], make([]bool, len(p.roots))...)

@@ -9,21 +9,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-const (
-	// deviationScore is the prior of a run that stops following its rule: the model is stale, or the
-	// component has died.
-	deviationScore = -20 * logspace.Bit
-	// failureDeviationScore is added if that leaves a failure reply unexplained, which is rare on any path.
-	failureDeviationScore = -10 * logspace.Bit
-	// startResolution and maxStartTimes divide the range in which a lost trigger can lie.
-	startResolution = 250 * delay.Microsecond
-	maxStartTimes   = 32
-	// uncertainTriggerScore is the log odds that a message of unknown kind or delivery starts an activation.
-	uncertainTriggerScore = 2 * logspace.Bit
-	// stillOpenScore is the log odds that a call with a lost reply is in fact still open.
-	stillOpenScore = -5 * logspace.Bit
-)
-
 // Action is what an edge stands for.
 type Action uint8
 

@@ -15,12 +15,6 @@ import (
 // known. Only the message to the first peer, the leader, then takes part in the assignment: the followers
 // go wherever it goes. Messages that do not form a whole burst are assigned one by one.
 
-// maxBurstSpread is the median spread of a fanout up to which it is taken to be atomic.
-const maxBurstSpread = 30 * delay.Microsecond
-
-// maxBurstStall is the longest time for which a process is taken to be suspended in the middle of a fanout.
-const maxBurstStall = 30 * delay.Millisecond
-
 // listFanoutPeers returns the remote receivers of a fanout. Where the deployment does not list them, they are
 // the instances that receive any message of the stream.
 func (w *Window) listFanoutPeers(targets *program.Targets) []deployment.ComponentIndex {
@@ -75,9 +69,6 @@ func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius d
 	}
 	w.removeFollowers(target)
 }
-
-// minCoreSize is the number of simultaneous messages to distinct peers that separate sends hardly produce.
-const minCoreSize = 3
 
 // groupNearest is groupInOrder for a stream that also holds single messages. It groups the messages that are
 // nearest to a leader if most of them left together.
@@ -170,9 +161,6 @@ func (w *Window) removeFollowers(target *stream) {
 	}
 	target.sortEvents()
 }
-
-// minSharedMatchProbability is how reliable a copy must be for all messages of a burst to have its value.
-const minSharedMatchProbability = 0.99
 
 func (w *Window) shareFields(bindings []program.Binding, a, b int32) bool {
 	left, right := w.Events[a].Source.Fields, w.Events[b].Source.Fields

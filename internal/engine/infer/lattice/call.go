@@ -3,13 +3,9 @@ package lattice
 import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
-
-// unknownReplyScore is the least log probability that a reply of an unexpected type is handled like a given outcome.
-const unknownReplyScore = -3 * logspace.Bit
 
 // FindCall returns the wire message that the edge sends or joins, or assign.None.
 func (l *Label) FindCall() int32 {

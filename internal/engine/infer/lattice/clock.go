@@ -5,13 +5,6 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 )
 
-// reorderLimit is how much earlier than its predecessor a sent message usually can reach the tap, and
-// maxReorder is the limit of an exhaustive search.
-const (
-	reorderLimit = 600 * delay.Microsecond
-	maxReorder   = 3 * delay.Millisecond
-)
-
 // front is an uncertain time: a known instant plus unobserved delays.
 type front struct {
 	chain               *delay.Chain

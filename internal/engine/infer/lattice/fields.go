@@ -18,8 +18,6 @@ const (
 	anyToken token = math.MinInt32
 	// directLimit is the value from which tokens are hashes.
 	directLimit = 1 << 30
-	// echoMatchProbability is the probability that a reply agrees with a trace-wide variable.
-	echoMatchProbability = 0.995
 )
 
 func makeToken(value wire.Value) token {
@@ -74,9 +72,6 @@ func (b *Builder) scoreFields(r *registers, bindings []program.Binding, event *w
 	}
 	return logspace.Log(ratio)
 }
-
-// lookupMatchProbability is the probability that a profiled lookup table holds in production.
-const lookupMatchProbability = 0.8
 
 // predictField returns what is known about a field that is about to be sent.
 func (r *registers) predictField(binding *program.Binding) (expected token, matchProbability float32) {

@@ -10,10 +10,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// recoveryBias anticipates that a hidden failure rarely stays without an observed one. It takes most such
-// states out of the beam before they are expanded.
-const recoveryBias = -5 * logspace.Bit
-
 // sendHidden sends a message within the host and executes the receiver's activation in full.
 func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receiver *program.Program, states []state) []state {
 	if f.depth >= program.MaxDepth {

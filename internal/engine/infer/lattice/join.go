@@ -13,9 +13,6 @@ import (
 // An activation can share the call of another one: it joins a call that is open (single flight), or waits for the
 // next (a batch). It then consumes no event, and continues after that call's reply.
 
-// maxJoinCandidates bounds the calls that one state can join.
-const maxJoinCandidates = 4
-
 // joinCall returns the successors of the states that share a call, and charges the states for sending it themselves.
 func (b *Builder) joinCall(f *frame, instruction *program.Instruction, states []state) []state {
 	at := &site{f, instruction, &f.program.Targets[instruction.Index], deployment.UnknownComponent}

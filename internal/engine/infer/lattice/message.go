@@ -161,6 +161,3 @@ func (r *registers) expireCall(call *program.Instruction, outcome *program.Outco
 	}
 	r.applyOutcome(outcome, true, r.clock.estimateTime())
 }
-
-// timerUncertainty is the least error with which a timeout fires.
-const timerUncertainty = 40 * delay.Microsecond

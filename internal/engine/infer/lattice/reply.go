@@ -2,14 +2,9 @@ package lattice
 
 import (
 	"kilntrace/internal/engine/infer/assign"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/wire"
 )
-
-// replyBonus makes the density of a run's own reply comparable with a deviation, after which the reply
-// is unexplained and spread over about 15 ms.
-const replyBonus = (16 + 8) * logspace.Bit
 
 // replyOnWire sends the reply to the run's trigger. Pairing has identified it, so it only constrains the run.
 func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states []state) []state {

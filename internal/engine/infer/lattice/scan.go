@@ -10,15 +10,6 @@ import (
 	"kilntrace/internal/model/deployment"
 )
 
-// maxScan bounds the events that one state examines at one instruction.
-const maxScan = 256
-
-// maxFieldScore is about the most that equal fields add to a match.
-const maxFieldScore = 12 * logspace.Bit
-
-// plausibleScore is the score of a match that makes a search of the far tail unnecessary.
-const plausibleScore = -4 * logspace.Bit
-
 // scan holds, in Builder.scanned from start to before end, the events that a state can send at the current site.
 type scan struct {
 	state      *state

@@ -11,9 +11,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// undetectedLossScore is the prior of a message that every tap missed without a sign of it.
-const undetectedLossScore = -16 * logspace.Bit
-
 // sendOnWire sends a call or event to a receiver on another host.
 func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to deployment.ComponentIndex, states []state) []state {
 	at := &site{f, instruction, &f.program.Targets[instruction.Index], to}

@@ -115,9 +115,6 @@ func (r *registers) isSimilarTo(other *registers) bool {
 // stratumCount is the number of groups of states that the beam prunes separately.
 const stratumCount = 9
 
-// failureMargin is added to the beam's margin where a rare branch may lead to an observed failure.
-const failureMargin = 12 * logspace.Bit
-
 var noScores = [stratumCount]logspace.Score(slices.Repeat([]logspace.Score{logspace.Impossible}, stratumCount))
 
 // saveCaller returns the index of saved among the callers from mark on, appending it if it is absent.

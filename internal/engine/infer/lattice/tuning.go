@@ -5,10 +5,63 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 )
 
-// Pauses.
+// This file holds the package's constants, grouped by their source. Changing one changes answers.
+
+// Limits on work and memory. Source: the costs and gains in journal/solver-speed.md and solver-ingest-cost.md.
 const (
-	// minPause is the shortest silence that is taken for a stopped process. Shorter ones count as queueing.
-	minPause = 20 * delay.Millisecond
+	// startResolution and maxStartTimes divide the range in which a lost trigger can lie.
+	startResolution = 250 * delay.Microsecond
+	maxStartTimes   = 32
+	// maxJoinCandidates bounds the calls that one state can join.
+	maxJoinCandidates = 4
+	// maxScan bounds the events that one state examines at one instruction.
+	maxScan = 256
+	// maxFieldScore is about the most that equal fields add to a match.
+	maxFieldScore = 12 * logspace.Bit
+	// plausibleScore is the score of a match that makes a search of the far tail unnecessary.
+	plausibleScore = -4 * logspace.Bit
+)
+
+// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and origin-
+// confidence.md.
+const (
+	// deviationScore is the prior of a run that stops following its rule: the model is stale, or the
+	// component has died.
+	deviationScore = -20 * logspace.Bit
+	// failureDeviationScore is added if that leaves a failure reply unexplained, which is rare on any path.
+	failureDeviationScore = -10 * logspace.Bit
+	// minCoreSize is the number of simultaneous messages to distinct peers that separate sends hardly produce.
+	minCoreSize = 3
+	// minSharedMatchProbability is how reliable a copy must be for all messages of a burst to have its value.
+	minSharedMatchProbability = 0.99
+	// recoveryBias anticipates that a hidden failure rarely stays without an observed one. It takes most such
+	// states out of the beam before they are expanded.
+	recoveryBias = -5 * logspace.Bit
+	// replyBonus makes the density of a run's own reply comparable with a deviation, after which the reply
+	// is unexplained and spread over about 15 ms.
+	replyBonus = (16 + 8) * logspace.Bit
+	// failureMargin is added to the beam's margin where a rare branch may lead to an observed failure.
+	failureMargin = 12 * logspace.Bit
+	// maxFaultFactor bounds by how much a window's fault rate is taken to exceed the profile's.
+	maxFaultFactor = 32
+	// rivalOriginMargin widens the lattice of a run that may have failed, since the odds of its origins are tempered.
+	rivalOriginMargin = 5 * logspace.Bit
+)
+
+// Priors. Source: judgement. They weigh events that no profile counts, and only their order of magnitude matters.
+const (
+	// uncertainTriggerScore is the log odds that a message of unknown kind or delivery starts an activation.
+	uncertainTriggerScore = 2 * logspace.Bit
+	// stillOpenScore is the log odds that a call with a lost reply is in fact still open.
+	stillOpenScore = -5 * logspace.Bit
+	// unknownReplyScore is the least log probability that a reply of an unexpected type is handled like a given outcome.
+	unknownReplyScore = -3 * logspace.Bit
+	// echoMatchProbability is the probability that a reply agrees with a trace-wide variable.
+	echoMatchProbability = 0.995
+	// lookupMatchProbability is the probability that a profiled lookup table holds in production.
+	lookupMatchProbability = 0.8
+	// undetectedLossScore is the prior of a message that every tap missed without a sign of it.
+	undetectedLossScore = -16 * logspace.Bit
 	// unwitnessedPauseScore is the log probability of a pause without evidence, and pauseWitnessScore what each call
 	// that it left unserved adds.
 	unwitnessedPauseScore = -11 * logspace.Bit
@@ -16,21 +69,30 @@ const (
 	// maxPauseWitnesses bounds those calls. One whose handler is usually silent for maxWitnessSilence is none.
 	maxPauseWitnesses = 3
 	maxWitnessSilence = 500 * delay.Millisecond
+	// repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
+	// a component that has gone down refuses the retry too.
+	repeatedAbortScore = -3 * logspace.Bit
+	// minHiddenJoinProbability is the least probability that an activation joins a hidden call that can be shared.
+	minHiddenJoinProbability = 1e-3
+)
+
+// Properties of hosts and taps. Source: simulated, sample and live captures (journal/solver.md). Several lie near the
+// simulator's own values.
+const (
+	// maxBurstSpread is the median spread of a fanout up to which it is taken to be atomic.
+	maxBurstSpread = 30 * delay.Microsecond
+	// maxBurstStall is the longest time for which a process is taken to be suspended in the middle of a fanout.
+	maxBurstStall = 30 * delay.Millisecond
+	// reorderLimit is how much earlier than its predecessor a sent message usually can reach the tap, and
+	// maxReorder is the limit of an exhaustive search.
+	reorderLimit = 600 * delay.Microsecond
+	maxReorder   = 3 * delay.Millisecond
+	// timerUncertainty is the least error with which a timeout fires.
+	timerUncertainty = 40 * delay.Microsecond
+	// minPause is the shortest silence that is taken for a stopped process. Shorter ones count as queueing.
+	minPause = 20 * delay.Millisecond
 	// minBacklog and backlogPerMessage give the time in which a process catches up.
 	minBacklog        = delay.Millisecond
 	backlogPerMessage = 100 * delay.Microsecond
 	maxBacklogCount   = 500
 )
-
-// maxFaultFactor bounds by how much a window's fault rate is taken to exceed the profile's.
-const maxFaultFactor = 32
-
-// rivalOriginMargin widens the lattice of a run that may have failed, since the odds of its origins are tempered.
-const rivalOriginMargin = 5 * logspace.Bit
-
-// repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
-// a component that has gone down refuses the retry too.
-const repeatedAbortScore = -3 * logspace.Bit
-
-// minHiddenJoinProbability is the least probability that an activation joins a hidden call that can be shared.
-const minHiddenJoinProbability = 1e-3

@@ -9,9 +9,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// slowDelay is the typical delay from which a hidden step counts as a wait.
-const slowDelay = 2 * delay.Millisecond
-
 // endpoint is a message type at the component of this host that sends or receives it.
 type endpoint struct {
 	component   deployment.ComponentIndex

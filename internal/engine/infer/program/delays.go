@@ -5,9 +5,6 @@ import (
 	"kilntrace/internal/model"
 )
 
-// fewSamples is the count below which a step's delay also draws on similar steps.
-const fewSamples = 30
-
 func (l *Library) compileSharedDelays() {
 	transit := smoothShortDelay(l.Model.LocalTransit)
 	if len(l.Model.LocalTransit) == 0 && len(l.Model.RemoteTransit) > 0 {

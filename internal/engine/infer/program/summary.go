@@ -36,9 +36,6 @@ func summarizePrograms(host *Host) {
 	}
 }
 
-// maxRepeats is where counts of sends saturate.
-const maxRepeats = 1000
-
 type analysis struct {
 	streamCount int
 	visited     map[*Program]bool

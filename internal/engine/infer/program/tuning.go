@@ -1,23 +1,46 @@
 package program
 
-import "kilntrace/internal/engine/infer/logspace"
+import (
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
+)
 
+// This file holds the package's constants, grouped by their source. Changing one changes answers.
+
+// Limits on work and memory. Source: the costs and gains in journal/solver-speed.md and solver-ingest-cost.md.
 const (
+	// maxRepeats is where counts of sends saturate.
+	maxRepeats = 1000
 	// maxQuietSendRate is the mean number of wire messages below which a program counts as quiet.
 	maxQuietSendRate = 0.05
+	// negligibleLoopScore is the log probability at which a number of iterations no longer bounds a run's duration.
+	// unusualLoopScore does so at first; a message that stays unexplained then starts a wider search.
+	negligibleLoopScore = -13 * logspace.Bit
+	unusualLoopScore    = -7 * logspace.Bit
+	// maxCachedVariants bounds the variants that a library keeps linked.
+	maxCachedVariants = 1024
+)
+
+// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and origin-
+// confidence.md.
+const (
+	// slowDelay is the typical delay from which a hidden step counts as a wait.
+	slowDelay = 2 * delay.Millisecond
+	// fewSamples is the count below which a step's delay also draws on similar steps.
+	fewSamples = 30
 	// minFailureProbability applies to static branches however long the profile went without a failure: a test
 	// environment lacks many of the faults of production.
 	minFailureProbability = 3e-4
 	// unconditionalExitShare is the probability that a branch which seems to propagate failures can also originate one.
 	unconditionalExitShare = 0.02
+)
+
+// Priors. Source: judgement. They weigh events that no profile counts, and only their order of magnitude matters.
+const (
 	// assumedTimeoutScore spreads an unknown timeout over three decades instead of the one range that the run allows.
 	assumedTimeoutScore = -3 * logspace.Bit
 	// keyedJoinScore is the log probability of joining an open call with the same key.
 	keyedJoinScore = -1 * logspace.Bit
 	// unstatedValueProbability is the probability of a value other than those that the structure states.
 	unstatedValueProbability = 1e-4
-	// negligibleLoopScore is the log probability at which a number of iterations no longer bounds a run's duration.
-	// unusualLoopScore does so at first; a message that stays unexplained then starts a wider search.
-	negligibleLoopScore = -13 * logspace.Bit
-	unusualLoopScore    = -7 * logspace.Bit
 )

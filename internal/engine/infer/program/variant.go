@@ -8,9 +8,6 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// maxCachedVariants bounds the variants that a library keeps linked.
-const maxCachedVariants = 1024
-
 // Variant is how the packets of a host differ from the deployment for some time. The zero value is no difference.
 type Variant struct {
 	// IsMoved: Placement replaces the components that the deployment gives the host.
