@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"sort"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -26,10 +27,11 @@ type streamKey struct {
 	typeIndex wire.TypeIndex
 }
 
-// tileEvents is the events of one tile, with the reply to each call that has been found so far.
-type tileEvents struct {
-	events  []wire.Event
-	replies []*wire.Event // parallel to events
+// capturedCall is a call of the slot. It repeats the call's time, so that pairing reads few events.
+type capturedCall struct {
+	time        int64
+	call, reply *wire.Event // reply is nil until it is found
+	isTimely    bool        // reply makes no finding
 }
 
 // entryBuilder accumulates the events of one host and slot, in time order.
@@ -39,29 +41,28 @@ type entryBuilder struct {
 	observer   Observer
 	host       deployment.HostIndex
 	entry      Entry
-	firstTile  timeline.Tile
-	tiles      []tileEvents
+	calls      []capturedCall    // in time order
 	activities map[streamKey]int // index of the stream's latest element of entry.Activities
 }
 
 // BuildEntry returns the findings that the tap of host captured in slot. The caller sets CoverageVersion.
 func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, slot timeline.Slot) (*Entry, error) {
-	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, firstTile: timeline.TileAt(slot.Range().Start), activities: map[streamKey]int{}}
-	for tile := b.firstTile; tile.Range().Start < slot.Range().End; tile++ {
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}}
+	nextTile := timeline.TileAt(slot.Range().End)
+	for tile := timeline.TileAt(slot.Range().Start); tile < nextTile; tile++ {
 		if err := b.addTile(tile); err != nil {
 			return nil, err
 		}
 	}
-	if err := b.pairLaterReplies(b.firstTile + timeline.Tile(len(b.tiles))); err != nil {
+	if err := b.pairLaterReplies(nextTile); err != nil {
 		return nil, err
 	}
-	for _, tile := range b.tiles {
-		for index := range tile.events {
-			if call := &tile.events[index]; call.Kind == wire.KindCall && call.Origin == wire.Captured {
-				if err := b.addCall(call, tile.replies[index]); err != nil {
-					return nil, err
-				}
-			}
+	for _, captured := range b.calls {
+		if captured.isTimely {
+			continue
+		}
+		if err := b.addCall(captured.call, captured.reply); err != nil {
+			return nil, err
 		}
 	}
 	b.entry.Missing = timeline.NormalizeMissing(b.entry.Missing)
@@ -74,7 +75,9 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 		return err
 	}
 	b.entry.Missing = append(b.entry.Missing, observation.Missing...)
-	b.tiles = append(b.tiles, tileEvents{observation.Events, make([]*wire.Event, len(observation.Events))})
+	if b.calls == nil { // about every second event is a call
+		b.calls = make([]capturedCall, 0, len(observation.Events)*int(timeline.SlotLength/timeline.TileLength)/2)
+	}
 	for index := range observation.Events {
 		if err := b.addEvent(&observation.Events[index]); err != nil {
 			return err
@@ -98,6 +101,9 @@ func (b *entryBuilder) addEvent(event *wire.Event) error {
 			return b.addFailure(event)
 		}
 		return nil
+	}
+	if event.Kind == wire.KindCall {
+		b.calls = append(b.calls, capturedCall{time: event.Time, call: event})
 	}
 	if event.ConnectionError != wire.NoConnectionError {
 		return nil // addCall reports it
@@ -135,10 +141,11 @@ func (b *entryBuilder) pairReply(reply *wire.Event) {
 	if reply.Call == nil {
 		return
 	}
-	if offset := int(timeline.TileAt(reply.Call.Time) - b.firstTile); offset >= 0 && offset < len(b.tiles) {
-		tile := &b.tiles[offset]
-		if index := infer.FindEventIndex(tile.events, *reply.Call); index >= 0 && tile.replies[index] == nil {
-			tile.replies[index] = reply
+	index := sort.Search(len(b.calls), func(index int) bool { return b.calls[index].time >= reply.Call.Time })
+	for ; index < len(b.calls) && b.calls[index].time == reply.Call.Time; index++ {
+		if captured := &b.calls[index]; captured.reply == nil && captured.call.ID == reply.Call.ID {
+			captured.reply = reply
+			captured.isTimely = !reply.IsConnectionFailure() && !b.rules.exceedsTimeout(captured.call, reply.Time-captured.time)
 		}
 	}
 }
