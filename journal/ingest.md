@@ -64,6 +64,10 @@ load average of 25 to 50. Nanoseconds of all three collectors per packet, with T
 | before the group commit | 1,771, 1,866, 1,288 |
 | group commit | 1,392, 1,380 |
 | and live uploads encoded once, with no search for duplicates | 1,704, 1,761 |
+| a later series: 90afa06; the final build | 1,203, 1,065; 1,350, 1,427, 1,039 |
+
+Those runs last 3 s, and a sixth of their profile is the first touch of a growing heap. Over 12 s (100 hosts, `-speed 2`, 730,000 packets/s),
+90afa06 took 2,214, 2,433 and 2,400 ns, and the final build 1,786, 2,235 and 2,060. The p99 of an acknowledgement fell from 51 to 58 ms to 46 or 47.
 
 The target of 500 ns is missed. Direct I/O would cut the cost of writing a megabyte from 0.8 to 0.3 ms, which is 25 ns a packet for three copies, but every
 read of fresh data would then go to the disk. Not built.

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -94,9 +95,13 @@ func BenchmarkFullRetention(b *testing.B) {
 		Start: span.Start - int64(72*time.Hour)*int64(*collectorCount)/siteCollectorCount, End: span.Start,
 	}
 	for _, host := range hosts {
-		agent := prepareAgent(b, cluster, host, history.Start, span)
-		_, err := agent.uploader.Upload(b.Context(), agent.epoch, agent.segments, api.AgentReport{Backlog: true})
-		testutil.NoError(b, err)
+		// A linked block is valid where the coverage around it equals that around its source.
+		agent := prepareAgent(b, cluster, host, history.Start-warmUpLength,
+			timeline.Range{Start: span.Start, End: span.End + warmUpLength})
+		for segments := range slices.Chunk(agent.segments, api.MaxUploadSegments) {
+			_, err := agent.uploader.Upload(b.Context(), agent.epoch, segments, api.AgentReport{Backlog: true})
+			testutil.NoError(b, err)
+		}
 	}
 	measureCommand := func(name string, args ...string) {
 		measureTime(name, func(ctx context.Context) error {

@@ -55,7 +55,8 @@ func (s *State) ListRepeated(name string, r timeline.Range) (missing []timeline.
 
 // GetCoverageVersion returns a hash of what the catalog says about the given hosts in r, or about every host if none is
 // given: which epoch owns each instant, and which time is expired or repeated. It does not depend on the order of
-// hosts, nor on any change outside r. An absent host and one without an owner in r are equal.
+// hosts, nor on any change outside r. An absent host and one without an owner in r are equal. Times count from
+// r.Start, so compare only versions of the same r.
 func (s *State) GetCoverageVersion(r timeline.Range, hosts ...string) (version uint64) {
 	for _, name := range hosts {
 		host := s.Hosts[name]
@@ -83,19 +84,19 @@ func (h *Host) hashCoverage(name string, r timeline.Range) uint64 {
 			spans[0].Epoch == span.Epoch; spans = spans[1:] {
 			span.End = spans[0].End
 		}
-		hash = hashRange(hash, span.Epoch, span.Intersect(r))
+		hash = hashRange(hash, span.Epoch, span.Intersect(r), r.Start)
 	}
 	for kind, ranges := range [...][]timeline.Range{h.Expired, h.Repeated} {
 		hash = placement.MixBits(hash + 1) // ends the previous list
 		for _, part := range clipRanges(ranges, r) {
-			hash = hashRange(hash, uint64(kind), part)
+			hash = hashRange(hash, uint64(kind), part, r.Start)
 		}
 	}
 	return hash
 }
 
-func hashRange(hash, label uint64, r timeline.Range) uint64 {
-	for _, value := range [...]uint64{label, uint64(r.Start), uint64(r.End)} {
+func hashRange(hash, label uint64, r timeline.Range, origin int64) uint64 {
+	for _, value := range [...]uint64{label, uint64(r.Start - origin), uint64(r.End - origin)} {
 		hash = placement.MixBits(hash ^ value)
 	}
 	return hash
