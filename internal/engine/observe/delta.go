@@ -65,7 +65,8 @@ func (o *Observer) Fingerprint() uint64 {
 	requirements := slices.Concat(o.getRequirements()...)
 	hash := xxhash.New()
 	_ = json.NewEncoder(hash).Encode([]any{ // cannot fail
-		deltaRevision, model.SolverRevision, o.model.Protocol, o.model.Deployment, o.model.Parameters.MaxActivation, o.getNeighbours(), requirements,
+		deltaRevision, model.SolverRevision, o.model.Protocol, o.model.Deployment, o.model.Parameters.MaxActivation,
+		o.getNeighbours(), o.getExpectedLinks(), requirements,
 	})
 	return hash.Sum64()
 }

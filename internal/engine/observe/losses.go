@@ -67,8 +67,10 @@ func (r *reader) readLosses(tile timeline.Tile) *losses {
 func explainHoles(r *reader, tile timeline.Tile) *losses {
 	result := &losses{}
 	claimed := map[*wire.Event]bool{}
-	for _, hole := range r.readMessages(tile).Holes {
-		traffic := r.summarizeFlow(hole, tile)
+	holes := r.readMessages(tile).Holes
+	eventsByPeer := r.groupEventsByPeer(holes, tile)
+	for _, hole := range holes {
+		traffic := r.summarizeFlow(hole, eventsByPeer[hole.Peer])
 		proved := r.findLostCalls(hole, tile)
 		// The latest calls come first: an older one without a reply is more probably still running.
 		for _, call := range slices.Backward(r.listUnansweredCalls(hole, &traffic, tile)) {

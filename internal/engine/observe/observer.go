@@ -92,7 +92,8 @@ type Observer struct {
 	hasSecondaryAddresses, hasRaSTA bool
 	protocolsOfType                 map[wire.TypeIndex][]int32
 	// getRequirements returns, by component, the messages without which it does not succeed.
-	getRequirements func() [][]requirement
+	getRequirements  func() [][]requirement
+	getExpectedLinks func() [][]expectedLink // by host
 	// getNeighbours returns, by host, the captured hosts with which the model lets it exchange messages.
 	getNeighbours func() [][]deployment.HostIndex
 }
@@ -113,6 +114,7 @@ func NewObserver(m *model.Model) *Observer {
 		hasRaSTA:              slices.ContainsFunc(m.Protocol.Protocols, func(p protocol.Protocol) bool { return p.Codec == protocol.RaSTA }),
 		protocolsOfType:       listProtocolsOfTypes(m.Protocol),
 		getRequirements:       sync.OnceValue(func() [][]requirement { return findRequirements(m) }),
+		getExpectedLinks:      sync.OnceValue(func() [][]expectedLink { return findExpectedLinks(m) }),
 		getNeighbours:         sync.OnceValue(func() [][]deployment.HostIndex { return findNeighbours(m) }),
 	}
 }

@@ -59,7 +59,7 @@ func (f requirementFinder) listMessages(component deployment.ComponentIndex, rul
 	}
 	for _, step := range f.listRequiredSteps(rule.Steps) {
 		messageType, _ := f.FindType(step.Message)
-		local, remote := f.splitReceivers(component, step.To)
+		local, remote := splitReceivers(f.Deployment, component, step.To)
 		switch {
 		case len(local) == 1 && len(remote) == 0 && step.Operation == model.Call:
 			messages = append(messages, f.listMessages(local[0], f.rules[[2]string{step.To, step.Message}], depth+1)...)
@@ -75,8 +75,7 @@ func (f requirementFinder) listMessages(component deployment.ComponentIndex, rul
 }
 
 // splitReceivers returns the peers of sender that have class, by whether they may run on its primary host.
-func (f requirementFinder) splitReceivers(sender deployment.ComponentIndex, class string) (local, remote []deployment.ComponentIndex) {
-	site := f.Deployment
+func splitReceivers(site *deployment.Deployment, sender deployment.ComponentIndex, class string) (local, remote []deployment.ComponentIndex) {
 	for _, receiver := range listReceivers(site, &site.Components[sender], []string{class}) {
 		switch {
 		case site.Components[receiver].Class != class:

@@ -32,31 +32,42 @@ type flowTraffic struct {
 
 type componentPair struct{ from, to deployment.ComponentIndex }
 
-// summarizeFlow reads tile, which revealed hole, and the tile before it.
-func (r *reader) summarizeFlow(hole decode.Hole, tile timeline.Tile) (traffic flowTraffic) {
+// groupEventsByPeer returns the messages with the peers of holes, in tile, which revealed them, and the tile before it.
+func (r *reader) groupEventsByPeer(holes []decode.Hole, tile timeline.Tile) map[deployment.HostIndex][]*wire.Event {
+	groups, hasHole := map[deployment.HostIndex][]*wire.Event{}, make([]bool, len(r.model.Deployment.Hosts))
+	for _, hole := range holes {
+		hasHole[hole.Peer] = true
+	}
+	for next := tile - 1; next <= tile && len(holes) > 0; next++ {
+		events := r.readMessages(next).Events
+		for i := range events {
+			if event := &events[i]; hasHole[event.Peer] && event.ConnectionError == wire.NoConnectionError {
+				groups[event.Peer] = append(groups[event.Peer], event)
+			}
+		}
+	}
+	return groups
+}
+
+// summarizeFlow summarizes those of events that belong to the connection of hole.
+func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic flowTraffic) {
 	var senders, receivers []deployment.ComponentIndex
 	var sizes, oppositeSizes []uint32
 	opposite := hole.Flow.Reverse()
-	for next := tile - 1; next <= tile; next++ {
-		events := r.readMessages(next).Events
-		for i := range events {
-			event := &events[i]
-			if event.Peer != hole.Peer || event.ConnectionError != wire.NoConnectionError {
-				continue
-			}
-			pair, kind := componentPair{event.From, event.To}, event.Kind
-			switch {
-			case event.ID.Flow == hole.Flow:
-				sizes = append(sizes, event.Size)
-			case event.ID.Flow == opposite && kind != wire.KindEvent:
-				oppositeSizes = append(oppositeSizes, event.Size)
-				pair, kind = componentPair{event.To, event.From}, wire.KindCall+wire.KindReply-kind
-			default:
-				continue
-			}
-			if traffic.countMessage(pair, kind); kind != wire.KindReply {
-				senders, receivers = append(senders, pair.from), append(receivers, pair.to)
-			}
+	for _, event := range events {
+		pair, kind := componentPair{event.From, event.To}, event.Kind
+		switch {
+		case event.ID.Flow == hole.Flow:
+			sizes = append(sizes, event.Size)
+		case event.ID.Flow == opposite && kind != wire.KindEvent:
+			oppositeSizes = append(oppositeSizes, event.Size)
+			pair, kind = componentPair{event.To, event.From}, wire.KindCall+wire.KindReply-kind
+		default:
+			continue
+		}
+		traffic.countMessage(pair, kind)
+		if kind != wire.KindReply {
+			senders, receivers = append(senders, pair.from), append(receivers, pair.to)
 		}
 	}
 	if len(sizes) == 0 {
