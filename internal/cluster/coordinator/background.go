@@ -46,6 +46,10 @@ type presolveCluster struct {
 	*Coordinator
 }
 
+func (c presolveCluster) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
+	return c.pollPending(ctx, maxAge)
+}
+
 func (c presolveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration) *query.Session {
 	converted := convertPending(engine, pending, awaitLimits{timeout, math.MaxInt64})
 	return engine.NewSession(query.SessionOptions{Pending: converted, Peers: c.newPeers(engine)})

@@ -5,11 +5,11 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -77,6 +77,8 @@ type Coordinator struct {
 	presolver *presolve.Presolver
 	admission *admission
 	metrics   *metrics
+	// latestPending is the latest result of Node.ListPending.
+	latestPending atomic.Pointer[pendingList]
 }
 
 // Attach registers the routes of a new Coordinator on node.
@@ -110,17 +112,25 @@ func (c *Coordinator) Explain(ctx context.Context, request trace.Query, modelVer
 	}(time.Now())
 	limited, cancel := c.limitQuery(ctx)
 	defer cancel()
-	timer := c.metrics.startPhaseTimer()
-	engine, pending, err := c.prepareQuery(limited, request, modelVersion)
-	timer.finishPhase("catalog")
+	start, err := findStart(request)
 	if err != nil {
-		return query.ConvertRefusal(modelVersion, err)
+		return nil, err
 	}
-	answer, err = runUntilDone(limited, func() (*trace.Answer, error) { return c.runQuery(limited, engine, request, pending) })
+	e := &execution{Coordinator: c, request: request, modelVersion: modelVersion, start: start, flushTimeout: time.Now().Add(maxFlushWait)}
+	answer, err = runUntilDone(limited, func() (*trace.Answer, error) { return e.answerQuery(limited) })
 	if err != nil {
-		return query.ConvertRefusal(engine.ModelVersion(), cmp.Or(context.Cause(limited), err))
+		return query.ConvertRefusal(e.getModelVersion(), cmp.Or(context.Cause(limited), err))
 	}
 	return answer, nil
+}
+
+// findStart returns the time whose model answers request.
+func findStart(request trace.Query) (int64, error) {
+	if err := request.Validate(); err != nil || request.Trace == "" {
+		return int64(request.Start), err
+	}
+	locator, err := stitch.ParseLocator(request.Trace)
+	return locator.Time, err
 }
 
 var (
@@ -156,36 +166,6 @@ func runUntilDone(ctx context.Context, run func() (*trace.Answer, error)) (*trac
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-}
-
-// prepareQuery returns the engine of the model that answers request, by a catalog that is provably current, and the
-// ranges that no agent had delivered when it was called.
-func (c *Coordinator) prepareQuery(ctx context.Context, request trace.Query, modelVersion string) (*query.Engine, []api.PendingRange, error) {
-	if err := request.Validate(); err != nil {
-		return nil, nil, err
-	}
-	start := int64(request.Start)
-	if request.Trace != "" {
-		locator, err := stitch.ParseLocator(request.Trace)
-		if err != nil {
-			return nil, nil, err
-		}
-		start = locator.Time
-	}
-	generation, listed := c.node.CoverageGeneration(), make(chan []api.PendingRange, 1)
-	go func() { listed <- c.listPending(ctx, 0) }()
-	if err := c.node.SyncCatalog(ctx); err != nil {
-		if _, isRefusal := errors.AsType[*query.Refusal](err); isRefusal {
-			return nil, nil, err
-		}
-		return nil, nil, query.Refusef("this collector cannot confirm that its catalog is current: %v", err)
-	}
-	pending := <-listed
-	if c.node.CoverageGeneration() != generation {
-		pending = c.listPending(ctx, 0)
-	}
-	engine, err := c.FindEngine(modelVersion, start)
-	return engine, pending, err
 }
 
 // FindEngine returns the engine of a model version, or if that is empty, of the model that applies at a time.

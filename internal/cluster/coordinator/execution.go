@@ -3,7 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"net/http"
+	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -33,62 +33,81 @@ var errUnstableCoverage = query.Refusef("the coverage changed during each of %d 
 // coverage change. Each attempt reuses the cached tiles that are still valid.
 type execution struct {
 	*Coordinator
-	engine       *query.Engine
-	plan         *query.Plan
-	pending      []api.PendingRange
+	request      trace.Query
+	modelVersion string // as requested
+	start        int64  // the time whose model applies
 	flushTimeout time.Time
+
+	engine  *query.Engine
+	plan    *query.Plan
+	pending []api.PendingRange
+	// selectedEngine is engine, for a caller that has stopped waiting.
+	selectedEngine atomic.Pointer[query.Engine]
 }
 
-func (c *Coordinator) runQuery(ctx context.Context, engine *query.Engine, request trace.Query, pending []api.PendingRange) (*trace.Answer, error) {
-	plan, err := engine.PlanQuery(request)
-	if err != nil {
-		return nil, err
-	}
-	e := &execution{c, engine, plan, pending, time.Now().Add(maxFlushWait)}
-	answer, err := e.runAttempts(ctx)
-	if api.GetStatusCode(err) == http.StatusServiceUnavailable {
-		return nil, query.Refusef("this collector cannot answer now: %v", err)
-	} else if err != nil {
-		return nil, err
-	}
-	describeAgents(answer.Missing, e.pending)
-	return answer, nil
+// attempt is the outcome of one execution of the plan.
+type attempt struct {
+	session *query.Session
+	// The coverage version and the number of the session's holes, at the start.
+	version   uint64
+	holeCount int
+
+	answer *trace.Answer
+	err    error
 }
 
-func (e *execution) runAttempts(ctx context.Context) (*trace.Answer, error) {
-	session := e.newSession(ctx, e.engine, e.convertPending())
+// selectEngine sets engine and plan by the local catalog.
+func (e *execution) selectEngine() error {
+	engine, err := e.FindEngine(e.modelVersion, e.start)
+	if err != nil || engine == e.engine {
+		return err
+	}
+	plan, err := engine.PlanQuery(e.request)
+	if err == nil {
+		e.engine, e.plan = engine, plan
+		e.selectedEngine.Store(engine)
+	}
+	return err
+}
+
+// getModelVersion returns the version that a refusal states.
+func (e *execution) getModelVersion() string {
+	if engine := e.selectedEngine.Load(); engine != nil {
+		return engine.ModelVersion()
+	}
+	return e.modelVersion
+}
+
+// repeatAttempts returns the outcome of latest, or that of a later attempt if the coverage has changed.
+func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.Answer, error) {
 	for restartCount := 0; ; {
-		version, holeCount := e.getCoverageVersion(), session.CountHoles()
-		answer, err := e.runAttempt(ctx, session)
-		needed, isPending := errors.AsType[*query.PendingError](err)
-		_, isViolation := errors.AsType[*check.Violation](err)
+		session := latest.session
+		needed, isPending := errors.AsType[*query.PendingError](latest.err)
+		_, isViolation := errors.AsType[*check.Violation](latest.err)
 		switch {
 		case isPending:
-			if session.HasClosingGaps() {
-				// Each upload would discard this work again, so the next attempt is the last.
-				wait.Sleep(ctx, min(time.Until(e.flushTimeout), time.Duration(e.getHorizon()-needed.End+timeline.TileLength)))
-			}
-			if session, err = e.waitForArrival(ctx, needed); err != nil {
+			next, err := e.waitForArrival(ctx, session, needed)
+			if err != nil {
 				return nil, err
 			}
+			latest = e.runAttempt(ctx, next)
 			continue
-		case err != nil && !isViolation:
-			return nil, err
-		case e.getCoverageVersion() != version || e.hasClosedHole(ctx, session):
-			if err == nil && !e.canRestart(ctx, restartCount) && e.getCoverageVersion() == version {
-				return answer, nil
-			}
+		case latest.err != nil && !isViolation:
+			return nil, latest.err
+		case e.getCoverageVersion() != latest.version,
+			(isViolation || e.canRestart(ctx, restartCount)) && e.hasClosedHole(ctx, session):
 			e.pending = e.listPending(ctx, 0)
 			session = e.newSession(ctx, e.engine, e.convertPending())
-		case isViolation && session.CountHoles() != holeCount: // the session now lacks those holes from the start
+		case isViolation && session.CountHoles() != latest.holeCount: // the session now lacks those holes from the start
 		default:
-			return answer, err
+			return latest.answer, latest.err
 		}
 		if restartCount == maxRestarts {
 			return nil, errUnstableCoverage
 		}
 		restartCount++
 		e.metrics.restarts.Inc()
+		latest = e.runAttempt(ctx, session)
 	}
 }
 
@@ -98,7 +117,13 @@ func (e *execution) canRestart(ctx context.Context, restartCount int) bool {
 	return restartCount < maxRestarts && time.Until(deadline) > queryTimeout/2
 }
 
-func (e *execution) runAttempt(ctx context.Context, session *query.Session) (*trace.Answer, error) {
+func (e *execution) runAttempt(ctx context.Context, session *query.Session) attempt {
+	started := attempt{session: session, version: e.getCoverageVersion(), holeCount: session.CountHoles()}
+	started.answer, started.err = e.executePlan(ctx, session)
+	return started
+}
+
+func (e *execution) executePlan(ctx context.Context, session *query.Session) (*trace.Answer, error) {
 	ticket := e.admission.newTicket(len(e.node.LiveMembers()))
 	defer ticket.release()
 	timer, phase := e.metrics.startPhaseTimer(), "selection"
@@ -132,8 +157,12 @@ func (e *execution) hasClosedHole(ctx context.Context, session *query.Session) b
 }
 
 // waitForArrival returns a new session once needed has arrived, or is no longer worth waiting for.
-func (e *execution) waitForArrival(ctx context.Context, needed *query.PendingError) (*query.Session, error) {
+func (e *execution) waitForArrival(ctx context.Context, previous *query.Session, needed *query.PendingError) (*query.Session, error) {
 	defer e.metrics.startPhaseTimer().finishPhase("agents")
+	if previous.HasClosingGaps() {
+		// Each upload would discard that work again, so the next attempt is the last.
+		wait.Sleep(ctx, min(time.Until(e.flushTimeout), time.Duration(e.getHorizon()-needed.End+timeline.TileLength)))
+	}
 	for wait.Sleep(ctx, pollInterval) {
 		e.pending = e.listPending(ctx, pollInterval/2)
 		if session := e.newSession(ctx, e.engine, e.convertPending()); !session.IsAwaited(needed) {

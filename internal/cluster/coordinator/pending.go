@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -28,8 +29,39 @@ const (
 func (c *Coordinator) listPending(ctx context.Context, maxAge time.Duration) []api.PendingRange {
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
 	defer cancel()
-	pending, _ := c.node.ListPending(ctx, maxAge)
+	pending, _ := c.pollPending(ctx, maxAge)
 	return pending
+}
+
+type pendingList struct {
+	ranges   []api.PendingRange
+	listedAt time.Time
+}
+
+// pollPending is Node.ListPending, and keeps the result.
+func (c *Coordinator) pollPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
+	pending, err := c.node.ListPending(ctx, maxAge)
+	if err == nil {
+		c.latestPending.Store(&pendingList{pending, time.Now()})
+	}
+	return pending, err
+}
+
+// haveEqualWatermarks reports whether a and b agree on every host of which missing names unflushed time.
+func haveEqualWatermarks(missing []trace.Missing, a, b []api.PendingRange) bool {
+	isNamed := map[string]bool{}
+	for _, absent := range missing {
+		isNamed[absent.Host] = isNamed[absent.Host] || absent.Reason == string(timeline.NotFlushed)
+	}
+	listNamed := func(pending []api.PendingRange) (named []timeline.Missing) {
+		for _, next := range pending {
+			if isNamed[next.Host] {
+				named = append(named, next.Missing)
+			}
+		}
+		return named
+	}
+	return len(missing) == 0 || slices.Equal(listNamed(a), listNamed(b))
 }
 
 // awaitLimits says which pending time is worth waiting for. With the zero value none is.

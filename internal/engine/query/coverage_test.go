@@ -13,9 +13,11 @@ import (
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
@@ -238,5 +240,18 @@ func TestCostFollowsTheDataAndNotTheWindow(t *testing.T) {
 	}
 	if longReadCount > shortReadCount*11/10 {
 		t.Errorf("72 hours take %d reads, and 20 s take %d", longReadCount, shortReadCount)
+	}
+}
+
+func TestComputationThatIgnoresAFailedReadHasNoResult(t *testing.T) {
+	w := simulateWorkload(t, "full")
+	awaited := query.PendingRange{Range: timeline.Range{End: math.MaxInt64}, AwaitEnd: math.MaxInt64}
+	session := w.NewEngine(t, w.Captures, query.Options{}).NewSession(query.SessionOptions{Pending: []query.PendingRange{awaited}})
+	_, err := session.NewStore(t.Context()).Memoize(observe.Key{}, func(inner observe.Store) (observe.Result, error) {
+		_, _ = inner.ReadWindow(0, 1)
+		return &wire.Observation{}, nil
+	})
+	if _, isPending := errors.AsType[*query.PendingError](err); !isPending {
+		t.Errorf("error %v, expected that of the read", err)
 	}
 }

@@ -44,7 +44,7 @@ func (s *Session) EncodeExchange(ctx context.Context, request observe.ExchangeRe
 func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode.Packets, error) {
 	for _, request := range requests {
 		if err := l.view.checkArrival(request.Host, request.Tile.Range()); err != nil {
-			return nil, err
+			return nil, l.recorder.recordError(err)
 		}
 	}
 	exchanges := make([]*decode.Packets, len(requests))
@@ -57,11 +57,12 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode
 			remaining = append(remaining, index)
 		}
 	}
-	return exchanges, schedule.ForEach(l.ctx, len(remaining), func(ctx context.Context, position int) (err error) {
+	err := schedule.ForEach(l.ctx, len(remaining), func(ctx context.Context, position int) (err error) {
 		index := remaining[position]
 		exchanges[index], err = l.engine.observer.ReadExchange(l.withContext(ctx), requests[index])
 		return err
 	})
+	return exchanges, l.recorder.recordError(err)
 }
 
 func (e *Engine) getExchangeKey(request observe.ExchangeRequest) resultKey {

@@ -60,6 +60,17 @@ func (e *Engine) computeVersion(spans []tileSpan) (version uint64) {
 type inputRecorder struct {
 	mutex sync.Mutex
 	spans []tileSpan
+	err   error // of the first read that failed
+}
+
+// recordError returns err. A computation of which one read has failed has no result, even if it goes on.
+func (r *inputRecorder) recordError(err error) error {
+	if r != nil && err != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.err = cmp.Or(r.err, err)
+	}
+	return err
 }
 
 // addSpans records spans, which are sorted by host.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -72,7 +73,8 @@ func (l tileLoader) withContext(ctx context.Context) tileLoader {
 
 func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (capture.Window, error) {
 	l.recorder.addSpans(tileSpan{host, tile, tile})
-	return l.view.readWindow(l.ctx, host, tile)
+	window, err := l.view.readWindow(l.ctx, host, tile)
+	return window, l.recorder.recordError(err)
 }
 
 func (l tileLoader) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
@@ -146,7 +148,7 @@ func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, er
 func (l tileLoader) loadResult(key resultKey, compute func(tileLoader) (sized, error)) (sized, error) {
 	loaded, err := l.loadValid(key, compute)
 	if err != nil {
-		return nil, err
+		return nil, l.recorder.recordError(err)
 	}
 	l.recorder.addSpans(loaded.spans...)
 	return loaded.value, nil
@@ -162,7 +164,7 @@ func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (_ *r
 	generation := l.engine.getGeneration()
 	l.recorder = &inputRecorder{}
 	value, err := compute(l)
-	if err != nil {
+	if err = cmp.Or(err, l.recorder.err); err != nil {
 		return nil, err
 	}
 	spans := l.recorder.spans

@@ -39,7 +39,7 @@ func (l tileLoader) readEncodedTile(key TileKey) ([]byte, error) {
 	if found == nil && l.owners != nil {
 		data, err := l.owners.ReadTile(l.ctx, l.Session, key)
 		if err != nil {
-			return nil, err
+			return nil, l.recorder.recordError(err)
 		}
 		found = l.acceptRecord(key, data)
 		if found != nil && len(found.value.(*record).tiles) == 1 {

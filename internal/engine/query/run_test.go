@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -42,7 +43,17 @@ func listProbes(t *testing.T, session *query.Session, host deployment.HostIndex,
 func TestEveryEventOfRunReportsSameMissingCoverage(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 1500, Seed: 7, ProfileMessages: 10_000})
 	engine := w.NewEngine(t, w.Captures, query.Options{})
-	session, partialCount := engine.NewSession(query.SessionOptions{}), 0
+	for name, pendingHostCount := range map[string]int{"whole captures": 0, "one late host": 1, "live edge": len(w.Captures.Hosts())} {
+		var options query.SessionOptions
+		for host := range deployment.HostIndex(pendingHostCount) {
+			options.Pending = append(options.Pending, query.PendingRange{Host: host, Range: timeline.Range{Start: getSpan(t, w).Start + 4e9, End: math.MaxInt64}})
+		}
+		t.Run(name, func(t *testing.T) { compareMissingWithinRuns(t, w, engine.NewSession(options)) })
+	}
+}
+
+func compareMissingWithinRuns(t *testing.T, w *workloadtest.Workload, session *query.Session) {
+	partialCount := 0
 	for _, name := range w.Captures.Hosts() {
 		host, _ := w.Model.Deployment.FindHost(name)
 		missingByRun := map[wire.Ref][]timeline.Missing{}
@@ -53,7 +64,7 @@ func TestEveryEventOfRunReportsSameMissingCoverage(t *testing.T) {
 			}
 			first := match.Run.Steps[slices.IndexFunc(match.Run.Steps, func(step infer.Step) bool { return step.Event != nil })].Event.Ref()
 			if expected, found := missingByRun[first]; found && !slices.Equal(match.Missing, expected) {
-				t.Fatalf("probe %+v reports %v as missing, and another event of its run %v", probe, match.Missing, expected)
+				t.Errorf("probe %+v reports %v as missing, and another event of its run %v", probe, match.Missing, expected)
 			} else if len(expected) > 0 {
 				partialCount++
 			}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -50,7 +51,8 @@ func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList,
 func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stitch.Probe, err error) {
 	if plan.locator == nil {
 		isPossible, tapMissing, err := r.engine.observer.ScreenTile(r.tileLoader, r.host, plan.window.Intersect(tile.Range()), plan.filter.screen)
-		if err != nil || !isPossible {
+		// Screening looks at the replies to all calls of the tile, which the window may not need to await.
+		if _, isPending := errors.AsType[*PendingError](err); !isPending && (err != nil || !isPossible) {
 			r.addTapMissing(tapMissing, plan)
 			return nil, err
 		}
