@@ -76,9 +76,9 @@ func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
 	}
 	run := &Run{Steps: a.replayer.replayMoves(a.moves), Confidence: 1}
 	if reply := &run.Steps[len(run.Steps)-1]; len(run.Steps) > 1 && reply.Failure {
-		reply.CauseConfidence = 1
+		reply.CauseConfidence = a.replayer.details[len(run.Steps)-1].probability
 		if handler.Mined && !a.moves[1].instruction.IsProfiled {
-			reply.CauseConfidence = minedGuessConfidence
+			reply.CauseConfidence = min(reply.CauseConfidence, minedGuessConfidence)
 		}
 	}
 	return run, nil

@@ -67,9 +67,15 @@ func (e *estimate) boundByTruncation(step *lattice.Label) float32 {
 	}
 	for twin := range e.window.IterateTwins(step) {
 		owner := e.assignment.Events[twin].Owner
-		if e.isUnexplained(twin) || owner != assign.None && owner != int32(e.run) && e.isCut[e.run] && e.isCut[owner] {
+		if e.isUnexplained(twin) || owner != assign.None && owner != int32(e.run) && e.isCut[e.run] && e.isCut[owner] && !isPinnedByVariable(step) {
 			return truncatedRivalConfidence
 		}
 	}
 	return 1
+}
+
+// isPinnedByVariable reports whether a step of a run's outermost activation carries one of its variables, so that
+// a dropped path seldom could exchange it.
+func isPinnedByVariable(step *lattice.Label) bool {
+	return step.Depth <= 1 && slices.ContainsFunc(step.Instruction.Bindings, func(binding program.Binding) bool { return binding.Slot != program.NoSlot })
 }

@@ -108,6 +108,14 @@ const (
 	unmodeledScore = -16 * logspace.Bit
 	// unknownLossScore is the same for a lost message of unknown kind, which may be a reply.
 	unknownLossScore = -6 * logspace.Bit
+	// missedAbortOdds are the odds that an activation propagates a concurrent call that failed between an abort, to
+	// which its rule has no reaction, and the timeout of the aborted call.
+	missedAbortOdds = 0.5
+	// doubtfulGuessConfidence is the most that is stated for an unprofiled origin whose type the profile has only with
+	// another cause, or that was sent after a silence of silenceFactor times the typical duration of its handler.
+	doubtfulGuessConfidence = 0.9
+	silenceFactor           = 5
+	minSilence              = int64(time.Millisecond) // shorter delays are usual for a scheduler
 	// laterFailureOdds are the odds that an activation propagates a failure that it took in after another one.
 	laterFailureOdds = 0.002
 	// toleratedFailureOdds applies to a failure if the propagating step is in the case of another call.

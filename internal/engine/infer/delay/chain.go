@@ -14,6 +14,8 @@ type Chain struct {
 	Typical Ticks
 	// LongestStep is the largest of those medians.
 	LongestStep Ticks
+	// Lead is how far before its start the chain can end.
+	Lead Ticks
 
 	parent *Chain
 	link   link
@@ -35,12 +37,17 @@ type link struct {
 // Delay is the duration of one step.
 type Delay struct {
 	Median, Longest Ticks // Longest is exceeded with probability 0.002
-	distribution    *Distribution
+	// Spread is the interquartile range, and Lead how far below 0 the delay can be.
+	Spread, Lead Ticks
+	distribution *Distribution
 }
 
 // NewDelay wraps distribution.
 func NewDelay(distribution *Distribution) *Delay {
-	return &Delay{distribution.Quantile(0.5), distribution.Quantile(0.998), distribution}
+	return &Delay{
+		Median: distribution.Quantile(0.5), Longest: distribution.Quantile(0.998), distribution: distribution,
+		Spread: distribution.Quantile(0.75) - distribution.Quantile(0.25), Lead: max(-distribution.Quantile(0.002), 0),
+	}
 }
 
 // Trie holds the empty chains.
@@ -126,8 +133,10 @@ func (c *Chain) appendLink(next link) *Chain {
 		return child
 	}
 	child = &Chain{parent: c, link: next, depth: c.depth + 1, overheadMask: c.overheadMask, trie: c.trie}
+	child.Lead = c.Lead
 	if next.delay != nil {
-		child.Typical = min(c.Typical+next.delay.Median, MaxTicks)
+		child.Lead += next.delay.Lead
+		child.Typical = min(c.Typical+max(next.delay.Median, 0), MaxTicks)
 		child.LongestStep = max(c.LongestStep, next.delay.Median)
 	} else {
 		child.Typical = min(c.Typical+max(next.left.Typical, next.right.Typical), MaxTicks)

@@ -110,3 +110,12 @@ func (d *Distribution) Quantile(share float32) Ticks {
 	}
 	return binEdges[0]
 }
+
+// SmoothSigned is Smooth for a difference of two times, of which there must be samples.
+func SmoothSigned(histogram model.SignedHistogram) *Distribution {
+	positive, negative := float32(histogram.Positive.Total()), float32(histogram.Negative.Total())
+	result := new(Distribution)
+	result.addScaled(Smooth(histogram.Positive), 1, 0, (positive+0.5)/(positive+negative+1))
+	result.addScaled(Smooth(histogram.Negative), -1, 0, (negative+0.5)/(positive+negative+1))
+	return result
+}

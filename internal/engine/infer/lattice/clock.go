@@ -50,7 +50,7 @@ func (c *clock) findEarliest(reorder delay.Ticks) delay.Ticks {
 	if c[0].chain.IsAfterInbound() {
 		return c[0].anchor - 2*c[0].uncertainty
 	}
-	return c[0].anchor - 2*c[0].uncertainty - reorder
+	return c[0].anchor - 2*c[0].uncertainty - reorder - c[0].chain.Lead
 }
 
 // findLimits returns the times that correspond to delay.Curve.Limits.

@@ -211,6 +211,9 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 			s.clock, s.status, s.failed, s.previous = progress.start, running, progress.failedBefore, progress.previous
 			continue
 		}
+		if !isFanout {
+			s.lead = 0
+		}
 		s.clock, s.status, s.failed, s.fork = progress.end, progress.status, progress.failed, progress.parent
 		if !isFanout || s.forkFailure != program.NoMessage {
 			s.previous = s.forkFailure

@@ -34,8 +34,26 @@ func (b *Builder) beginMessage(f *frame, instruction *program.Instruction, state
 		}
 	}
 	states = b.resumeAfterPause(f, instruction, states)
-	waitAll(states, instruction.Delay)
+	if instruction.StartGap == nil {
+		waitAll(states, instruction.Delay)
+		return states
+	}
+	for index := range states {
+		b.startBranch(&states[index], instruction)
+	}
 	return states
+}
+
+// startBranch adds the delay before the first message of a parallel branch. Branches share what precedes their fork,
+// and often their start delay too. The previous branch's message then predicts this one better than the fork does.
+func (b *Builder) startBranch(s *state, instruction *program.Instruction) {
+	independentSpread := instruction.Delay.Spread + s.clock[0].chain.Typical/2 + s.clock[0].uncertainty
+	if s.lead != 0 && instruction.StartGap.Spread < independentSpread {
+		s.clock = clock{{b.Trie.AfterOutbound.Append(instruction.StartGap), b.Window.Events[s.lead-1].Time, 0}}
+	} else {
+		s.clock.addDelay(instruction.Delay)
+	}
+	s.lead = 0
 }
 
 // executeMessage executes a call with its cases, or a send. A step without receivers does nothing.

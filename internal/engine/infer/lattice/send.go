@@ -80,6 +80,9 @@ func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, r
 		label.Timing = s.clock.measureTiming(event)
 	}
 	label.Association = s.findAssociation(at, event.Source)
+	if instruction.LeadsBranch && s.lead == 0 && event.Uncertainty == 0 {
+		s.lead = found.event + 1
+	}
 	s.awaited = 0
 	s.addScore(found.score)
 	s.assignFields(instruction.Bindings, event.Source)

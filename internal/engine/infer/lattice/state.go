@@ -31,6 +31,8 @@ type variables struct {
 	// forkFailure is the earliest failure outcome within the outermost fork, or program.NoMessage.
 	forkFailure     wire.TypeIndex
 	forkFailureTime delay.Ticks
+	// lead is 1 + the first message of the previous parallel branch, if that was captured; 0 is none.
+	lead            int32
 	caller, fork    int32 // indexes into Builder.callers and Builder.forks; 0 is none
 	status          status
 	failed, replied bool

@@ -56,3 +56,20 @@ func findTypicalReplyDelay(rule *model.Rule) (typical model.Histogram) {
 	}
 	return typical
 }
+
+// compileStartGaps links the successive branches of a parallel step that both begin with a call or a send.
+func compileStartGaps(step *model.Step, parallel *Instruction) {
+	beginsWithRequest := func(branch []Instruction) bool { return len(branch) > 0 && branch[0].Operation < Reply }
+	for index := 1; index < len(step.StartGaps); index++ {
+		gap, previous, branch := step.StartGaps[index], parallel.Branches[index-1], parallel.Branches[index]
+		if beginsWithRequest(previous) && beginsWithRequest(branch) && gap.Positive.Total()+gap.Negative.Total() >= fewSamples {
+			previous[0].LeadsBranch, branch[0].StartGap = true, smoothStartGap(gap, step.Branches[index][0].Delay)
+		}
+	}
+}
+
+// smoothStartGap mixes the profiled gap with one as wide as the branch's own delay: under load, branches start less
+// closely together than in the profile.
+func smoothStartGap(gap model.SignedHistogram, own model.Histogram) *delay.Delay {
+	return delay.NewDelay(delay.SmoothSigned(gap).Mix(delay.SmoothSigned(model.SignedHistogram{Positive: own, Negative: own}), independentStartShare))
+}

@@ -128,6 +128,7 @@ func (l *Library) compileBlock(handler *Handler, steps []model.Step) []Instructi
 				}
 			}
 		}
+		compileStartGaps(step, instruction)
 		instruction.Replies = instruction.Operation == Reply || slices.ContainsFunc(instruction.Branches, func(branch []Instruction) bool {
 			return slices.ContainsFunc(branch, func(inner Instruction) bool { return inner.Replies })
 		})

@@ -159,7 +159,7 @@ func (l *Library) estimateDuration(handler *Handler, durations map[*Handler]dela
 		return elapsed
 	}
 	walkBlock(handler.Body, 0)
-	durations[handler], handler.duration = latestReply, latestReply
+	durations[handler], handler.Duration = latestReply, latestReply
 	return latestReply
 }
 

@@ -47,12 +47,12 @@ type Handler struct {
 	Body     []Instruction
 	// Messages lists the Call, Send and Reply instructions by Instruction.Index.
 	Messages []*Instruction
+	// Duration is the typical time to its latest profiled reply.
+	Duration delay.Ticks
 
 	typicalReplyDelay model.Histogram
 	// hasUnhandledFailure, during compilation: a call has a failure without a case, and no choice has reacted to it.
 	hasUnhandledFailure bool
-	// duration is the typical time to its latest profiled reply.
-	duration delay.Ticks
 }
 
 // Instruction is a compiled model.Step.
@@ -67,8 +67,12 @@ type Instruction struct {
 	Type       wire.TypeIndex
 	Class      string
 	Delay      *delay.Delay
-	Spread     *delay.Delay
-	Bindings   []Binding
+	// StartGap, on the first message of a parallel branch, runs from the first message of the branch before, which has
+	// LeadsBranch set.
+	StartGap    *delay.Delay
+	LeadsBranch bool
+	Spread      *delay.Delay
+	Bindings    []Binding
 	// Destination binds the receiving component; its Slot and KeySlot may be NoSlot.
 	Destination Binding
 	Timeout     delay.Ticks
@@ -168,8 +172,8 @@ type Targets struct {
 	Stream int
 	// IsAssumed: the deployment lists no peers, so these are all instances of the class.
 	IsAssumed bool
-	// IsOptional: the peers list has no component of the class, so the step may send nothing. Hidden then
-	// holds those on the same host, in case that the list is incomplete.
+	// IsOptional: the peers list has no component of the class, but the host has. Hidden then holds those, in case
+	// that the list is incomplete, and the step may send nothing.
 	IsOptional bool
 	// Future holds the streams of the later instructions of the program, in program order.
 	Future StreamSet

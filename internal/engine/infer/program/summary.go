@@ -129,7 +129,7 @@ func (p *Program) boundSilence(includeHidden bool) delay.Ticks {
 	case includeHidden && p.Summary.Streams != 0 && !p.Summary.hasSlowHiddenStep:
 		return slices.Max(p.Summary.StartDelay)
 	}
-	return p.duration
+	return p.Duration
 }
 
 // IsQuiet reports whether a run of the program rarely sends a call or an event on the wire.
@@ -137,5 +137,5 @@ func (p *Program) IsQuiet() bool { return p.Summary.sendRate < maxQuietSendRate 
 
 // BoundUsualDuration returns a time to the reply that shows no stall and no timeout.
 func (p *Program) BoundUsualDuration() delay.Ticks {
-	return delay.Ticks(min(3*int64(p.duration)+int64(slowDelay), int64(delay.MaxTicks)))
+	return delay.Ticks(min(3*int64(p.Duration)+int64(slowDelay), int64(delay.MaxTicks)))
 }

@@ -24,6 +24,8 @@ const (
 // Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and origin-
 // confidence.md.
 const (
+	// independentStartShare is the probability that a parallel branch starts independently of the previous one.
+	independentStartShare = 0.2
 	// slowDelay is the typical delay from which a hidden step counts as a wait.
 	slowDelay = 2 * delay.Millisecond
 	// fewSamples is the count below which a step's delay also draws on similar steps.
