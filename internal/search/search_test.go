@@ -210,3 +210,28 @@ func TestRebuiltBlockIsCountedOnce(t *testing.T) {
 		t.Errorf("%d findings are counted, expected %d", counted, expected)
 	}
 }
+
+func TestTimelineHasTheStepsOfTheWholeTraces(t *testing.T) {
+	w, node, service := openScenario(t, "full")
+	components := w.Model.Deployment.Components
+	lock := components[slices.IndexFunc(components, func(c deployment.Component) bool { return c.Class == "LockTable" })].Name
+	var selection Request
+	selection.Component = lock
+	result, err := service.BuildTimeline(t.Context(), selection, node.Explain)
+	if err != nil || len(result.Requests) < 10 {
+		t.Fatalf("the timeline is %+v with error %v, expected at least 10 requests", result, err)
+	}
+	for _, request := range result.Requests {
+		answer, err := node.Explain(t.Context(), trace.Query{Trace: request.Trace}, "")
+		if err != nil || len(answer.Traces) != 1 {
+			t.Fatalf("trace %s does not open: %v", request.Trace, err)
+		}
+		for _, step := range request.Steps {
+			if !slices.ContainsFunc(answer.Traces[0].Steps, func(other trace.Step) bool {
+				return other.Type == step.Type && other.From == step.From && other.To == step.To && other.Label == step.Label && other.Failure == step.Failure
+			}) {
+				t.Errorf("trace %s lacks the step %s from %s to %s", request.Trace, step.Type, step.From, step.To)
+			}
+		}
+	}
+}

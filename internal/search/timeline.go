@@ -33,14 +33,15 @@ type Timeline struct {
 	Requests     []RelatedRequest `json:"requests"` // earliest first
 }
 
-// RelatedRequest is the steps of one trace that the component sent or received.
+// RelatedRequest is the steps that the component sent or received during one visit of a trace to its host. Their ids,
+// causes and confidences refer to that visit alone.
 type RelatedRequest struct {
-	Trace string       `json:"trace"`
+	Trace string       `json:"trace"` // opens the whole trace
 	Steps []trace.Step `json:"steps"`
 }
 
 // BuildTimeline uses the window, the component, the fields and the type of request. It selects on the
-// component's host, because the component itself may receive only hidden messages.
+// component's host, because the component itself may receive only hidden messages, and follows no message to another host.
 func (s *Service) BuildTimeline(ctx context.Context, request Request, explain api.ExplainFunc) (*Timeline, error) {
 	if request.Component == "" {
 		return nil, input.Errorf("a timeline needs a component")
@@ -64,7 +65,7 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 	if !found {
 		return nil, input.Errorf("component %q is not in the deployment", request.Component)
 	}
-	query := trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Host: m.Deployment.Components[component].Host, Type: request.Type}
+	query := trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Host: m.Deployment.Components[component].Host, Type: request.Type, IsLocal: true}
 	if query.Fields, err = trace.ParseFields(request.Fields); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ const connectionType = "connection"
 type Site struct {
 	deployment *deployment.Deployment
 	types      []wire.Type
+	onlyTap    deployment.HostIndex // see RestrictToTap; deployment.UnknownHost for every tap
 	transit    clock.Transit
 	resources  *resource.Catalog
 	timeouts   map[string]int64 // of calls, by rule
@@ -46,7 +47,7 @@ func NewSite(source *model.Model) *Site {
 		Uncertainty: cmp.Or(source.RemoteTransit.Percentile(99), defaultTransit),
 	}
 	site := &Site{
-		deployment: source.Deployment, types: source.Types, transit: transit, resources: resource.NewCatalog(source),
+		deployment: source.Deployment, types: source.Types, onlyTap: deployment.UnknownHost, transit: transit, resources: resource.NewCatalog(source),
 		timeouts: map[string]int64{}, joinShares: map[string]float64{}, propagators: map[classMessage]bool{}, continuations: map[classMessage]bool{},
 	}
 	for index := range source.Rules {
@@ -97,7 +98,17 @@ func (s *Site) canContinue(n *node) bool {
 	return n.primary.Kind != wire.KindReply && (continues || !found || n.primary.Kind == wire.KindCall && n.reply == nil)
 }
 
+// RestrictToTap returns a Site in which only host is captured, so that traces end where they leave it.
+func (s *Site) RestrictToTap(host deployment.HostIndex) *Site {
+	restricted := *s
+	restricted.onlyTap = host
+	return &restricted
+}
+
 func (s *Site) hasTap(host deployment.HostIndex) bool {
+	if s.onlyTap != deployment.UnknownHost {
+		return host == s.onlyTap
+	}
 	return host != deployment.UnknownHost && s.deployment.Hosts[host].IsCaptured()
 }
 

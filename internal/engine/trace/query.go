@@ -20,6 +20,8 @@ type Query struct {
 	Fields    FieldFilters `json:"fields,omitempty"`
 	Failures  bool         `json:"failures,omitempty"` // failure messages and calls that were never answered
 	Trace     string       `json:"trace,omitempty"`    // a trace id, or the id of any of its observed messages
+	// IsLocal, with Host, ends each trace where it leaves that host. Only a timeline sets it.
+	IsLocal bool `json:"-"`
 }
 
 // Range returns the query's window.

@@ -39,7 +39,7 @@ func WriteTimeline(output io.Writer, result *search.Timeline, options render.Opt
 		fmt.Fprintln(table, current.text)
 	}
 	fmt.Fprintf(table, "\n%s through %s (● observed, ○ inferred).\nRelated, not causal: no message links one to another.\n",
-		render.FormatCount(len(result.Requests), "trace"), render.Escape(result.Component))
+		render.FormatCount(len(result.Requests), "request"), render.Escape(result.Component))
 	return table.Flush()
 }
 

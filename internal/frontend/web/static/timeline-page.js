@@ -26,7 +26,7 @@ export async function loadTimelinePage(signal) {
 /** @param {Timeline} timeline */
 function createTimeline({ requests, model_version }) {
   const cards = requests.map(({ trace, steps }) => {
-    const href = buildLink("trace", { id: trace, step: steps[0].id, model_version }, []);
+    const href = buildLink("trace", { id: trace, model_version }, []);
     const failure = steps.findLast((step) => step.failure);
     const summary = createElement(
       "summary",
