@@ -287,7 +287,7 @@ func (r *repair) describeAbsentKind(kind trafficKind) string {
 // tap of a host that can stand in for it holds traffic that is not understood, or else "".
 func (r *repair) diagnoseMovedAddress(segment *recoveredSegment) string {
 	atPeer := segment.source.connection
-	if !slices.ContainsFunc(atPeer.Segments[decode.Inbound], func(s decode.Segment) bool { return s.Flags&packet.SYN != 0 }) &&
+	if !slices.ContainsFunc(atPeer.Segments[decode.Inbound], isOpening) &&
 		findFirstSegment(r.peers[segment.peer].readExchange(segment.peerTile-1).FindConnection(atPeer.Flow)) == nil && atPeer.Flow.Transport == wire.TCP {
 		return ""
 	}

@@ -1,11 +1,13 @@
 package observe
 
 import (
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
 )
 
 // A capture that stops for seconds, as on a paused mirror port, looks like an idle host until its connections resume
@@ -82,11 +84,14 @@ func (r *reader) findFrames(tile, step timeline.Tile) (nearest timeline.Tile, fo
 	return tile, false
 }
 
+func isOpening(segment decode.Segment) bool { return segment.Flags&packet.SYN != 0 }
+func isClosing(segment decode.Segment) bool { return segment.Flags&(packet.FIN|packet.RST) != 0 }
+
 // hasSequenceJump reports whether the host sent bytes between two parts of a TCP connection that neither holds. After
 // a network outage, in contrast, the connection resumes with a retransmission.
 func hasSequenceJump(earlier, later *decode.Connection) bool {
 	sent, resumed := earlier.Segments[decode.Outbound], later.Segments[decode.Outbound]
-	if len(sent) == 0 || len(resumed) == 0 {
+	if len(sent) == 0 || len(resumed) == 0 || slices.ContainsFunc(resumed, isOpening) || slices.ContainsFunc(sent, isClosing) {
 		return false
 	}
 	bounds, next := measureSequences(sent), measureSequences(resumed)
