@@ -143,6 +143,10 @@ func (m *move) getGuessConfidence() float32 {
 	if m.program.Mined || m.outcome == program.Timeout {
 		return minedGuessConfidence
 	}
+	isProfiledTwin := func(other *program.Instruction) bool { return other.IsProfiled && other.Type == m.instruction.Type }
+	if m.event == nil && m.instruction != nil && slices.ContainsFunc(m.program.Messages, isProfiledTwin) {
+		return doubtfulGuessConfidence // the profile has this hidden failure only with another cause
+	}
 	return staticGuessConfidence
 }
 

@@ -76,3 +76,18 @@ func TestAbortedCallIsTheCause(t *testing.T) {
 		t.Errorf("the refusal has the cause %d with confidence %v in %+v, expected the aborted call", refusal.Cause, refusal.CauseConfidence, run.Steps)
 	}
 }
+
+func TestUnprofiledOriginAfterALongSilenceIsUncertain(t *testing.T) {
+	for delay, isConfident := range map[int64]bool{100: true, 30_000: false} {
+		h := newOriginHost(t, func(front, _ *model.Rule) {
+			refuse := []model.Step{{Operation: model.Reply, Name: "Own", Message: "Refused"}, {Operation: model.Return}}
+			own := model.Step{Operation: model.Choice, Branches: [][]model.Step{refuse, {}}, Decisions: []model.Decision{{Counts: []int{0, 1000}}}}
+			front.Steps = []model.Step{own, front.Steps[2]}
+		})
+		trigger := h.addEvent(0, request, nil, 7)
+		run := h.expectRun(t, "Request Refused", trigger, h.addEvent(delay, refused, trigger))
+		if confidence := run.Steps[1].CauseConfidence; confidence >= 0.99 != isConfident {
+			t.Errorf("after %d µs the confidence is %v; expected at least 0.99: %v", delay, confidence, isConfident)
+		}
+	}
+}

@@ -27,7 +27,9 @@ type intake struct {
 	sender int   // the step of the activation that led to it, or NoStep for a shared call
 	shared *move // the join, for a shared call
 	time   int64
-	weight float64
+	// latestTime, unless 0, is the timeout of an aborted call, until which the activation may have waited.
+	latestTime int64
+	weight     float64
 }
 
 // HasFailed reports whether the step is a failure message, or a call that timed out or was aborted.
@@ -112,6 +114,11 @@ func (r *replayer) listIntakes(index int) (intakes []intake) {
 		case more.reply != NoStep:
 			next.time = r.steps[more.reply].ReceiveTime
 		}
+		// Without a known reaction to an abort, an activation that outlasted the call's timeout may have missed it.
+		if expiry := step.SendTime + more.instruction.Timeout.Nanoseconds(); step.Aborted && more.instruction.Timeout > 0 &&
+			more.instruction.FindOutcome(program.Aborted) == nil && expiry <= r.steps[index].SendTime {
+			next.latestTime = expiry
+		}
 		intakes = append(intakes, next)
 	}
 	for _, joined := range r.joins {
@@ -135,6 +142,9 @@ func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
 	}
 	intakes := r.listIntakes(index)
 	if len(intakes) == 0 {
+		if r.followsUnexplainedSilence(index) {
+			link.probability = doubtfulGuessConfidence
+		}
 		return r.weighOwnFields(index, fields)
 	}
 	r.weighOrder(index, intakes)
@@ -161,6 +171,17 @@ func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
 		link.probability = min(link.probability, unknownConfidence) // the fields name a failure that the run lacks
 	}
 	return likelihood
+}
+
+// followsUnexplainedSilence reports whether an unprofiled failure was captured so long after the previous step of its
+// activation that a hidden call, which the rule lacks, may have failed in between.
+func (r *replayer) followsUnexplainedSilence(index int) bool {
+	step := &r.steps[index]
+	handler := r.details[step.Parent].receiver
+	if step.Event == nil || handler == nil || r.details[index].instruction.IsProfiled {
+		return false
+	}
+	return step.SendTime-r.steps[index-1].ReceiveTime > max(silenceFactor*handler.Duration.Nanoseconds(), minSilence)
 }
 
 // hasWireOrigin reports whether the chain of causes from a step ends at a received message.
@@ -195,6 +216,9 @@ func (r *replayer) weighOrder(index int, intakes []intake) {
 func (r *replayer) estimateOvertakeOdds(first, later *intake) float64 {
 	if first.shared != nil || later.shared != nil || !r.details[first.sender].isConcurrentWith(&r.details[later.sender]) {
 		return laterFailureOdds
+	}
+	if first.latestTime != 0 && later.time <= first.latestTime {
+		return missedAbortOdds
 	}
 	spread := float64(r.estimateTimeError(first) + r.estimateTimeError(later))
 	distance := float64(later.time-first.time) / spread
