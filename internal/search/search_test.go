@@ -217,9 +217,12 @@ func TestTimelineHasTheStepsOfTheWholeTraces(t *testing.T) {
 	lock := components[slices.IndexFunc(components, func(c deployment.Component) bool { return c.Class == "LockTable" })].Name
 	var selection Request
 	selection.Component = lock
+	// The window lies well inside the captures, so the checker holds the answer to the rules of a complete one.
+	selection.Around = time.Unix(0, node.Extents[components[0].Host].Start).Add(3 * time.Second).UTC().Format(time.RFC3339Nano)
+	selection.Radius = "1s"
 	result, err := service.BuildTimeline(t.Context(), selection, node.Explain)
-	if err != nil || len(result.Requests) < 10 {
-		t.Fatalf("the timeline is %+v with error %v, expected at least 10 requests", result, err)
+	if err != nil || len(result.Requests) < 10 || result.Status != trace.Complete {
+		t.Fatalf("the timeline is %+v with error %v, expected a complete one with at least 10 requests", result, err)
 	}
 	for _, request := range result.Requests {
 		answer, err := node.Explain(t.Context(), trace.Query{Trace: request.Trace}, "")

@@ -80,6 +80,13 @@ func NewChecker(site *deployment.Deployment) *Checker {
 	return checker
 }
 
+// RestrictToTap returns a Checker for a site in which only host is captured.
+func (c *Checker) RestrictToTap(host string) *Checker {
+	restricted := *c
+	restricted.capturedHosts = map[string]bool{host: true}
+	return &restricted
+}
+
 // CheckAnswer returns the first *Violation of answer, or nil.
 func (c *Checker) CheckAnswer(answer *trace.Answer) error {
 	if violation := checkStatus(answer); violation != nil {
