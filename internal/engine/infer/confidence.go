@@ -37,6 +37,7 @@ func (p *problem) estimateConfidence(run int) estimate {
 	if result.hasGuess {
 		result.path = min(result.path, approximateConfidence)
 	}
+	result.maxConfidence = min(result.maxConfidence, p.boundByUnexplainedFailures(run))
 	if p.overlapsBlockedRun(run) {
 		result.maxConfidence = min(result.maxConfidence, blockedNeighborConfidence)
 	}

@@ -90,8 +90,9 @@ func newTestModel(moveTimeout time.Duration) *model.Model {
 
 // testHost holds the events of host 0. It solves a tile anew on each read, as after an eviction.
 type testHost struct {
-	solver *Solver
-	events []wire.Event
+	solver   *Solver
+	events   []wire.Event
+	hasMoves bool
 }
 
 func newTestHost(t testing.TB, moveTimeout time.Duration) *testHost {
@@ -138,7 +139,7 @@ func (h *testHost) markLost(event *wire.Event) {
 func (h *testHost) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observation, error) {
 	events := slices.DeleteFunc(slices.Clone(h.events), func(event wire.Event) bool { return timeline.TileAt(event.Time) != tile })
 	slices.SortStableFunc(events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) })
-	return &wire.Observation{Events: events}, nil
+	return &wire.Observation{Events: events, HasMoves: h.hasMoves}, nil
 }
 
 func (h *testHost) ReadSolution(tile timeline.Tile) (*Solution, error) {

@@ -62,3 +62,38 @@ func (p *problem) involvesComponent(run int, component deployment.ComponentIndex
 func (p *problem) listRecentRuns(message *lattice.Event) []int {
 	return p.listPrecedingRuns(message, message.Time-staleStepDelay, func(run int) bool { return p.involvesComponent(run, message.Source.From) })
 }
+
+func (p *problem) isUnexplainedFailedCall(index int32) bool {
+	call, entry := &p.window.Events[index], &p.assignment.Events[index]
+	if call.Kind != wire.KindCall || !call.IsOutbound || call.IsFollower || entry.Owner != assign.None || call.Partner == assign.None {
+		return false
+	}
+	return (entry.Unexplained < 0 || call.Stream < 0) && p.window.Events[call.Partner].Source.Failure
+}
+
+// boundByUnexplainedFailures returns the highest confidence of a run in which a failure originates on this host. If
+// a failed call that no run has lies within the run, the failure may well propagate that one.
+func (p *problem) boundByUnexplainedFailures(run int) float32 {
+	if len(p.unexplainedFailures) == 0 || !slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
+		label := p.labels[run][edge]
+		return label != nil && (label.IsFault || label.Action == lattice.Expire || label.Action == lattice.Abort)
+	}) {
+		return 1
+	}
+	first, last := p.roots[run].Event, assign.None
+	for event := range p.iterateEvents(run) {
+		last = max(last, event)
+	}
+	bound := float32(1)
+	for _, index := range p.unexplainedFailures {
+		call := &p.window.Events[index]
+		if index < first || call.Partner > last || !p.involvesComponent(run, call.Source.From) {
+			continue
+		}
+		if p.window.Events[last].Time-p.window.Events[call.Partner].Time <= staleStepDelay {
+			return unknownConfidence
+		}
+		bound = approximateConfidence
+	}
+	return bound
+}

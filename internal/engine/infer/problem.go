@@ -42,8 +42,10 @@ type problem struct {
 	// message that no run has.
 	deviatingRuns []int
 	// blockedRuns holds those whose cut search found no path through free events.
-	blockedRuns    []int
-	hasUnexplained bool
+	blockedRuns []int
+	// unexplainedFailures holds the sent calls with a failure reply that no run has.
+	unexplainedFailures []int32
+	hasUnexplained      bool
 	// budget is the work of one round, and wideningWork what widening has used of it.
 	budget, wideningWork int
 	moves                []move // scratch
@@ -116,7 +118,7 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset(len(p.window.Events))
 	p.eventRuns, p.deviatingRuns = p.eventRuns[:0], p.deviatingRuns[:0]
-	p.hasUnexplained, p.blockedRuns = false, p.blockedRuns[:0]
+	p.hasUnexplained, p.blockedRuns, p.unexplainedFailures = false, p.blockedRuns[:0], p.unexplainedFailures[:0]
 	p.coreStart, p.coreEnd = p.window.FindRange(core)
 	start, end := p.window.FindRange(contested)
 	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, !p.window.Host.Variant.IsZero()

@@ -13,7 +13,7 @@ import (
 // the path that would take it elsewhere was dropped. Its confidence is bounded if such a rival actually exists:
 // a run without a path that could send it, or an equal message nearby that is unexplained or in another cut lattice.
 
-// findTruncations sets p.deviatingRuns, p.blockedRuns and p.hasUnexplained.
+// findTruncations sets the fields of p that describe what the search left undone.
 func (p *problem) findTruncations() {
 	for run := range p.roots {
 		deviates := p.deviatesFromRule(run)
@@ -26,6 +26,9 @@ func (p *problem) findTruncations() {
 	}
 	for event := range int32(len(p.window.Events)) {
 		p.hasUnexplained = p.hasUnexplained || p.isUnexplained(event)
+		if p.isUnexplainedFailedCall(event) {
+			p.unexplainedFailures = append(p.unexplainedFailures, event)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -102,6 +103,12 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 	outcomes, isAborted := call.Outcomes, reply.Source.IsConnectionFailure()
 	if isAborted {
 		outcomes = call.Aborts
+		if b.mayRetry {
+			retrying := *s
+			retrying.isRetrying, label.Outcome = true, program.Aborted
+			retrying.addScore(silentRetryScore)
+			result = b.addSuccessor(result, &retrying, label.Event, label)
+		}
 	}
 	for index := range outcomes {
 		if outcome := &outcomes[index]; outcome.Type >= 0 || isAborted {
@@ -125,3 +132,30 @@ func (b *Builder) consumeKnownReply(s *state, outcome *program.Outcome, call, re
 		s.assignFields(outcome.Bindings, reply.Source)
 	}
 }
+
+// sendToOneRemote sends a message to any remote receiver. HTTP clients and proxies repeat a call whose connection
+// failed without telling the handler, so no rule has that step.
+func (b *Builder) sendToOneRemote(f *frame, instruction *program.Instruction, states []state) []state {
+	b.mayRetry = b.Window.faults.hasConnectionFailure
+	states = b.sendOnWire(f, instruction, deployment.UnknownComponent, states)
+	if !b.mayRetry {
+		return states
+	}
+	b.mayRetry = false
+	states, retrying := b.extractStates(states, nil, func(s *state) bool { return s.isRetrying })
+	if retrying == nil {
+		return states
+	}
+	for index := range retrying {
+		retrying[index].isRetrying = false
+	}
+	waitAll(retrying, instruction.Delay)
+	iteration := f.iteration
+	f.iteration = retryIteration - iteration
+	retrying = b.sendOnWire(f, instruction, deployment.UnknownComponent, retrying)
+	f.iteration = iteration
+	return b.concatenateStates(states, retrying)
+}
+
+// retryIteration gives a repeated call another Label.Iteration than the first.
+const retryIteration = 255

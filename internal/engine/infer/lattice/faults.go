@@ -10,12 +10,14 @@ import (
 
 // faultCounts compares the failure replies of a window with the number that the profile predicts.
 type faultCounts struct {
-	observed int
-	expected float32
+	observed             int
+	expected             float32
+	hasConnectionFailure bool
 }
 
 func (w *Window) countReply(call, reply *Event) {
 	if call.messageType < 0 || reply.messageType < 0 {
+		w.faults.hasConnectionFailure = w.faults.hasConnectionFailure || reply.Source.IsConnectionFailure()
 		return
 	}
 	w.faults.expected += w.Library.FailureShares[call.messageType]

@@ -4,7 +4,6 @@ import (
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
-	"kilntrace/internal/model/deployment"
 )
 
 func waitAll(states []state, duration *delay.Delay) {
@@ -78,7 +77,7 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	case instruction.FanoutAll && peerCount > 1:
 		states = b.sendToAll(f, instruction, states)
 	case len(targets.Hidden) == 0:
-		states = b.sendOnWire(f, instruction, deployment.UnknownComponent, states)
+		states = b.sendToOneRemote(f, instruction, states)
 	case peerCount == 1:
 		states = b.sendHidden(f, instruction, targets.Hidden[0], states)
 	default:
@@ -96,7 +95,7 @@ func (b *Builder) sendToOne(f *frame, instruction *program.Instruction, states [
 	share := -logspace.Log(float64(len(targets.Remote) + len(targets.Hidden)))
 	var result []state
 	if len(targets.Remote) > 0 {
-		result = b.sendOnWire(f, instruction, deployment.UnknownComponent, b.copyStates(states, share+logspace.Log(float64(len(targets.Remote)))))
+		result = b.sendToOneRemote(f, instruction, b.copyStates(states, share+logspace.Log(float64(len(targets.Remote)))))
 	}
 	for _, receiver := range targets.Hidden {
 		result = b.concatenateStates(result, b.sendHidden(f, instruction, receiver, b.copyStates(states, share)))

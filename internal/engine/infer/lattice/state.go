@@ -39,7 +39,9 @@ type variables struct {
 	// bounded: the run's own reply is visible and must follow whatever this thread does next.
 	bounded bool
 	// sentBurst: one edge has sent the current fanout to all its remote peers.
-	sentBurst   bool
+	sentBurst bool
+	// isRetrying: the connection of the current call failed, and the client library sends it again.
+	isRetrying  bool
 	matchedCase int32 // 1 + the first case that the outcomes of the current call match; 0 is none
 }
 

@@ -69,6 +69,8 @@ const (
 	// maxPauseWitnesses bounds those calls. One whose handler is usually silent for maxWitnessSilence is none.
 	maxPauseWitnesses = 3
 	maxWitnessSilence = 500 * delay.Millisecond
+	// silentRetryScore is the log probability that a client library repeats a call whose connection failed.
+	silentRetryScore = -3 * logspace.Bit
 	// repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
 	// a component that has gone down refuses the retry too.
 	repeatedAbortScore = -3 * logspace.Bit
