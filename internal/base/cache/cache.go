@@ -3,10 +3,7 @@ package cache
 
 import (
 	"context"
-	"math"
 	"sync"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"kilntrace/internal/base/schedule"
 )
@@ -23,20 +20,35 @@ type Statistics struct {
 	HitCount, MissCount uint64
 }
 
-// Cache evicts the least recently used values. It is safe for concurrent use.
+// Cache evicts the oldest values, but gives one that was used since it was queued a second pass through the queue.
+// Unlike an LRU list, a hit then touches only its own entry; a large cache rarely has any in the processor's cache.
+// It is safe for concurrent use.
 type Cache[Key comparable, Value Sized] struct {
 	capacity int64
 
 	mutex      sync.Mutex
-	values     *simplelru.LRU[Key, *entry[Value]]
+	entries    map[Key]*entry[Key, Value]
+	queue      entry[Key, Value] // the sentinel of a ring, whose next entry is the oldest
 	flights    map[flightKey[Key]]*flight[Value]
 	statistics Statistics
 	period     int // the number of calls of RemoveOld
 }
 
-type entry[Value any] struct {
-	value   Value
-	addedIn int // a period
+type entry[Key comparable, Value any] struct {
+	value          Value
+	isUsed         bool
+	size           int64
+	addedIn        int // a period
+	previous, next *entry[Key, Value]
+	key            Key
+}
+
+func (e *entry[Key, Value]) unlink() { e.previous.next, e.next.previous = e.next, e.previous }
+
+// linkBefore inserts e into the ring of next.
+func (e *entry[Key, Value]) linkBefore(next *entry[Key, Value]) {
+	e.previous, e.next = next.previous, next
+	e.previous.next, next.previous = e, e
 }
 
 // Loader supplies the values of one caller of Cache.Load.
@@ -56,16 +68,15 @@ type flightKey[Key comparable] struct {
 
 // flight is a computation in progress. Its other fields may be read once done is closed.
 type flight[Value any] struct {
-	done                   chan struct{}
+	done                   chan struct{} // made by the first caller that waits, under the mutex
 	value                  Value
 	hasSucceeded, isShared bool
 }
 
 // New returns a Cache that holds at most capacity bytes.
 func New[Key comparable, Value Sized](capacity int64) *Cache[Key, Value] {
-	c := &Cache[Key, Value]{capacity: capacity, flights: map[flightKey[Key]]*flight[Value]{}}
-	// NewLRU fails only for a count below 1.
-	c.values, _ = simplelru.NewLRU(math.MaxInt, func(_ Key, evicted *entry[Value]) { c.statistics.Size -= int64(evicted.value.Size()) })
+	c := &Cache[Key, Value]{capacity: capacity, entries: map[Key]*entry[Key, Value]{}, flights: map[flightKey[Key]]*flight[Value]{}}
+	c.queue.previous, c.queue.next = &c.queue, &c.queue
 	return c
 }
 
@@ -78,28 +89,54 @@ func (c *Cache[Key, Value]) Get(key Key) (value Value, found bool) {
 
 // findValue requires the mutex.
 func (c *Cache[Key, Value]) findValue(key Key) (value Value, found bool) {
-	cached, found := c.values.Peek(key)
-	if !found {
+	cached := c.entries[key]
+	if cached == nil {
 		return value, false
 	}
 	c.statistics.HitCount++
-	if cached.addedIn == c.period {
-		c.values.Get(key) // marks it as the most recently used
-	}
+	cached.isUsed = true
 	return cached.value, true
 }
 
 // Add stores value under key.
 func (c *Cache[Key, Value]) Add(key Key, value Value) {
+	added := &entry[Key, Value]{key: key, value: value, size: int64(value.Size())}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.statistics.MissCount++
-	c.values.Remove(key)
-	c.values.Add(key, &entry[Value]{value, c.period})
-	c.statistics.Size += int64(value.Size())
-	for c.statistics.Size > c.capacity {
-		c.values.RemoveOldest()
+	if replaced := c.entries[key]; replaced != nil {
+		c.removeEntry(replaced)
 	}
+	if added.size > c.capacity {
+		return
+	}
+	c.statistics.Size += added.size
+	for c.statistics.Size > c.capacity {
+		c.evictOldest()
+	}
+	added.addedIn = c.period
+	added.linkBefore(&c.queue)
+	c.entries[key] = added
+}
+
+// evictOldest removes the oldest entry, or queues it again. Only an entry of the current period is queued again, so
+// the queue stays sorted by period. It requires the mutex.
+func (c *Cache[Key, Value]) evictOldest() {
+	oldest := c.queue.next
+	if !oldest.isUsed || oldest.addedIn != c.period {
+		c.removeEntry(oldest)
+		return
+	}
+	oldest.isUsed = false
+	oldest.unlink()
+	oldest.linkBefore(&c.queue)
+}
+
+// removeEntry requires the mutex.
+func (c *Cache[Key, Value]) removeEntry(removed *entry[Key, Value]) {
+	removed.unlink()
+	delete(c.entries, removed.key)
+	c.statistics.Size -= removed.size
 }
 
 // RemoveOld ends a period, and deletes the values that were added before the last periodCount. Only a use within the
@@ -108,11 +145,8 @@ func (c *Cache[Key, Value]) RemoveOld(periodCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.period++
-	for {
-		if _, oldest, found := c.values.GetOldest(); !found || oldest.addedIn >= c.period-periodCount {
-			return
-		}
-		c.values.RemoveOldest()
+	for oldest := c.queue.next; oldest != &c.queue && oldest.addedIn < c.period-periodCount; oldest = c.queue.next {
+		c.removeEntry(oldest)
 	}
 }
 
@@ -153,12 +187,16 @@ func (c *Cache[Key, Value]) findOrStart(id flightKey[Key], rejected *Value) (val
 	if cached, found := c.findValue(id.key); found && (rejected == nil || cached != *rejected) {
 		return cached, nil, false
 	}
-	if current = c.flights[id]; current != nil {
-		return value, current, false
+	current = c.flights[id]
+	if current == nil {
+		current = &flight[Value]{}
+		c.flights[id] = current
+		return value, current, true
 	}
-	current = &flight[Value]{done: make(chan struct{})}
-	c.flights[id] = current
-	return value, current, true
+	if current.done == nil {
+		current.done = make(chan struct{})
+	}
+	return value, current, false
 }
 
 func (c *Cache[Key, Value]) computeValue(key Key, loader Loader[Value], current *flight[Value]) (Value, error) {
@@ -176,7 +214,9 @@ func (c *Cache[Key, Value]) finishFlight(id flightKey[Key], current *flight[Valu
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.flights, id)
-	close(current.done)
+	if current.done != nil {
+		close(current.done)
+	}
 }
 
 func (f *flight[Value]) waitUntilDone(ctx context.Context) error {

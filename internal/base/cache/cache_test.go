@@ -26,7 +26,7 @@ func loadBlock(t *testing.T, c *Cache[string, block], key string, computed block
 	return value
 }
 
-func TestEvictsLeastRecentlyUsedBytes(t *testing.T) {
+func TestEvictsOldestUnusedBytes(t *testing.T) {
 	c := New[string, block](100)
 	for index, step := range []struct {
 		key                string
@@ -108,6 +108,19 @@ func TestRemoveOldKeepsTheLastPeriods(t *testing.T) {
 		c.RemoveOld(2)
 		if size := c.Statistics().Size; size != expectedSize {
 			t.Errorf("after period %d the size is %d, expected %d", period, size, expectedSize)
+		}
+	}
+}
+
+// BenchmarkLoad has the pattern of a collector: each new key is followed by three uses of recent ones.
+func BenchmarkLoad(b *testing.B) {
+	type key struct{ engine, tile, host, stage int64 }
+	const entryCount, recentCount = 200_000, 20_000
+	c, loader := New[key, block](entryCount), newLoader(acceptAll, func() (block, bool, error) { return 1, true, nil })
+	b.ReportAllocs()
+	for next := int64(0); b.Loop(); next++ {
+		for use := range int64(4) {
+			c.Load(b.Context(), key{tile: next - next*use*7919%recentCount}, loader)
 		}
 	}
 }

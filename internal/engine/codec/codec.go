@@ -4,6 +4,7 @@ package codec
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"kilntrace/internal/base/varint"
 )
@@ -16,9 +17,20 @@ type Coder struct {
 	isDecoding bool
 }
 
-// Encode returns the encoding of value.
+// maxPooledSize is the capacity above which a buffer of Encode is left to the garbage collector.
+const maxPooledSize = 1 << 20
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Encode returns the encoding of value, in one allocation of its size.
 func Encode[Value any](value *Value, code func(*Coder, *Value)) []byte {
-	return Append(make([]byte, 0, 128), value, code)
+	buffer := buffers.Get().(*[]byte)
+	*buffer = Append((*buffer)[:0], value, code)
+	if cap(*buffer) > maxPooledSize {
+		return *buffer
+	}
+	defer buffers.Put(buffer)
+	return append([]byte{}, *buffer...)
 }
 
 // Append appends the encoding of value to data.

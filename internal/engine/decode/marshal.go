@@ -17,7 +17,7 @@ import (
 // MarshalBinary encodes the captured connections and the coverage of p, for transfer between collectors.
 // Integers are unsigned varints, and byte strings and lists start with their length.
 func (p *Packets) MarshalBinary() ([]byte, error) {
-	data := appendIntegers(make([]byte, 0, p.Size()), int64(len(p.Missing)))
+	data := appendIntegers(make([]byte, 0, p.estimateEncodedSize()), int64(len(p.Missing)))
 	for _, missing := range p.Missing {
 		data = appendByteString(appendByteString(data, []byte(missing.Host)), []byte(missing.Reason))
 		data = appendByteString(data, []byte(missing.Detail))
@@ -42,6 +42,16 @@ func (p *Packets) MarshalBinary() ([]byte, error) {
 		}
 	}
 	return data, nil
+}
+
+// estimateEncodedSize returns a little more than the usual length of the result of MarshalBinary.
+func (p *Packets) estimateEncodedSize() (size int) {
+	const connectionSize, segmentSize = 48, 12
+	for i := range p.Connections {
+		connection := &p.Connections[i]
+		size += connectionSize + connection.payloadSize + segmentSize*(len(connection.Segments[Inbound])+len(connection.Segments[Outbound]))
+	}
+	return size
 }
 
 // appendSegments encodes the fields of each segment as their differences from those of the one before.

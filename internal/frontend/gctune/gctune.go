@@ -20,6 +20,13 @@ const (
 // a live heap that outgrows it, so garbage collection never runs continuously.
 type Budget struct{ Minimum, Maximum int64 }
 
+// The bytes between two samples of the heap profile. A sample unwinds a deep stack, which at the default rate
+// costs a collector 1% of its processor time.
+const (
+	defaultProfileRate = 512 << 10
+	profileRate        = 8 << 20
+)
+
 var tuneOnce sync.Once
 
 // Tune applies budget to this process, unless the environment sets GOGC or GOMEMLIMIT. Only the first call
@@ -29,6 +36,9 @@ func Tune(budget Budget) {
 		return
 	}
 	tuneOnce.Do(func() {
+		if runtime.MemProfileRate == defaultProfileRate {
+			runtime.MemProfileRate = profileRate
+		}
 		adviseHugePages(budget.Maximum)
 		adjustAfterEachCycle(budget)
 	})
