@@ -111,7 +111,11 @@ func (s *Session) chargeWork(amount int64) {
 func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selection) (*trace.Answer, error) {
 	steps := reservation{resources: s.engine.resources}
 	defer steps.release()
-	stitcher := stitch.New(ctx, s.engine.site, s, func(count int) error {
+	site, checker := s.engine.site, s.engine.checker
+	if plan.Query.IsLocal && len(plan.hosts) == 1 {
+		site, checker = site.RestrictToTap(plan.hosts[0]), checker.RestrictToTap(plan.Query.Host)
+	}
+	stitcher := stitch.New(ctx, site, s, func(count int) error {
 		if steps.stepCount > smallQuerySteps {
 			s.SetPriority(schedule.LargeQuery)
 		}
@@ -136,7 +140,7 @@ func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selectio
 	if len(missing) > 0 {
 		answer.Status = trace.Partial
 	}
-	if err := s.runTask(ctx, func(context.Context) error { return s.engine.checker.CheckAnswer(answer) }); err != nil {
+	if err := s.runTask(ctx, func(context.Context) error { return checker.CheckAnswer(answer) }); err != nil {
 		return nil, err
 	}
 	return answer, nil
