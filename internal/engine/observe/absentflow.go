@@ -22,40 +22,6 @@ const (
 	maxSubstituteCount = 8
 )
 
-// trafficKind is what a capture filter or the choice of an interface can tell apart.
-type trafficKind struct {
-	peer      deployment.HostIndex
-	direction decode.Direction // relative to the host
-	transport wire.Transport
-	port      uint16 // the one that the protocol lists
-}
-
-func (r *reader) getTrafficKind(peer deployment.HostIndex, connection *decode.Connection, direction decode.Direction) trafficKind {
-	flow := connection.Flow
-	kind := trafficKind{peer, direction, flow.Transport, min(flow.Source.Port(), flow.Destination.Port())}
-	if flow.Transport == wire.RedundantUDP {
-		kind.port = 0
-	} else if !r.model.Protocol.Protocols[connection.Protocol].PortRanges.Contains(kind.port) {
-		kind.port = max(flow.Source.Port(), flow.Destination.Port())
-	}
-	return kind
-}
-
-// hasTrafficKind reports whether the host's tap holds a packet of kind in tile.
-func (r *reader) hasTrafficKind(kind trafficKind, tile timeline.Tile) bool {
-	connections := r.readPackets(tile).Connections
-	for i := range connections {
-		if c := &connections[i]; c.Peer == kind.peer && len(c.Segments[kind.direction]) > 0 && r.getTrafficKind(c.Peer, c, kind.direction) == kind {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *reader) hasTrafficKindNear(kind trafficKind, tile timeline.Tile) bool {
-	return r.hasTrafficKind(kind, tile) || r.hasTrafficKind(kind, tile-1) || r.hasTrafficKind(kind, tile+1)
-}
-
 // hasPassedHost reports whether a segment of the peer's connection, with direction at the host, certainly passed the
 // host's interface: the peer received it, or it was acknowledged.
 func hasPassedHost(connection *decode.Connection, segment *decode.Segment, direction decode.Direction) bool {
@@ -159,24 +125,6 @@ func (r *repair) isRepeatedlyAcknowledged(kind trafficKind) bool {
 	return false
 }
 
-// diagnoseAbsentFlow returns the cause if the host's tap lacks, around tile, the whole kind of one direction of the
-// connection whose outbound flow is given, or else "". A busy host without a sign of loss has not consulted peer.
-func (r *reader) diagnoseAbsentFlow(peer deployment.HostIndex, flow wire.Flow, isOutbound bool, tile timeline.Tile) string {
-	connection, direction := decode.Connection{Flow: flow, Protocol: int32(r.model.Protocol.FindProtocol(flow))}, decode.Inbound
-	if isOutbound {
-		direction = decode.Outbound
-	}
-	if connection.Protocol < 0 && flow.Transport != wire.RedundantUDP {
-		return ""
-	}
-	kind, search := r.getTrafficKind(peer, &connection, direction), newRepair(r, tile)
-	defer search.getPeerTap(peer).recordMissing()
-	if r.hasTrafficKindNear(kind, tile) || !search.isAlwaysAbsent(kind, search.isRepeatedlyMissed) {
-		return ""
-	}
-	return search.describeAbsentKind(kind)
-}
-
 // isAlwaysAbsent reports whether the host's tap has missed packets of kind by isMissed, and holds none that clock skew
 // could make their copies.
 func (r *repair) isAlwaysAbsent(kind trafficKind, isMissed func(trafficKind) bool) bool {
@@ -257,30 +205,6 @@ func (r *reader) appendPassedTimes(times []int64, exchange *decode.Packets, kind
 		}
 	}
 	return times
-}
-
-// describeAbsentKind names the widest set of packets around kind of which the host's tap holds none near the tile.
-func (r *repair) describeAbsentKind(kind trafficKind) string {
-	var hasAny, hasDirection, hasTransport, hasPeer bool
-	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
-		for _, connection := range r.readPackets(tile).Connections {
-			hasAny, hasPeer = true, hasPeer || connection.Peer == kind.peer
-			hasDirection = hasDirection || len(connection.Segments[kind.direction]) > 0
-			hasTransport = hasTransport || connection.Flow.Transport == kind.transport
-		}
-	}
-	const prefix = "its capture lacks all "
-	switch peer := r.model.Deployment.Hosts[kind.peer].Name; {
-	case !hasAny:
-		return prefix + "the application traffic that its peers' captures show; check the interface, the capture filter and the clock, and that the capture is this host's"
-	case !hasDirection:
-		return prefix + [...]string{"the packets that it receives", "the packets that it sends"}[kind.direction] + "; capture both directions"
-	case !hasTransport || kind.port == 0:
-		return fmt.Sprintf(prefix+"the %s traffic that its peers' captures show; check the capture filter and the interface", kind.transport)
-	case !hasPeer:
-		return fmt.Sprintf(prefix+"the traffic with %s that the capture of that host shows; check the interface, the capture filter and the addresses in deployment.yaml", peer)
-	}
-	return fmt.Sprintf(prefix+"packets of one or both directions on %s port %d that its peers' captures show; check the capture filter and the interface", kind.transport, kind.port)
 }
 
 // diagnoseMovedAddress returns the cause if the host's tap lacks the connection of segment from its SYN on, and the

@@ -76,23 +76,6 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	return observation
 }
 
-// selectRelevant returns the ranges of suspected loss that can change events, the observation of tile. Those of other
-// tiles can only if an event with their host, or the call of one, is lost.
-func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timeline.Missing {
-	unrecovered := r.unrecovered
-	if len(unrecovered) == 0 {
-		return nil
-	}
-	isAffected := map[string]bool{}
-	hosts := r.model.Deployment.Hosts
-	for i := range events {
-		if event := &events[i]; event.Origin == wire.Lost || event.Kind == wire.KindReply && (event.Call == nil || isDerived(event.Call.ID)) {
-			isAffected[hosts[event.Peer].Name] = true
-		}
-	}
-	return slices.DeleteFunc(unrecovered, func(m timeline.Missing) bool { return !isAffected[m.Host] && !m.Overlaps(tile.Range()) })
-}
-
 func listResets(signals []decode.Signal) (resets []wire.Message) {
 	for _, signal := range signals {
 		if signal.Kind == decode.Reset || signal.Kind == decode.Disconnect {
@@ -107,16 +90,6 @@ func newReset(signal decode.Signal) wire.Message {
 		ID: wire.ID{Flow: signal.Flow}, Time: signal.Time, Peer: signal.Peer, Outbound: signal.Outbound,
 		Type: wire.UnknownType, From: deployment.UnknownComponent, To: deployment.UnknownComponent,
 	}
-}
-
-// selectOwnMissing returns the host's own entries of missing, clipped to span.
-func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Range) []timeline.Missing {
-	name := r.model.Deployment.Hosts[r.host].Name
-	own := slices.DeleteFunc(appendClipped(nil, missing, span), func(entry timeline.Missing) bool { return entry.Host != name })
-	if len(own) == 0 {
-		return nil
-	}
-	return own
 }
 
 // hasMoves reports whether one of events shows a component on a host other than its primary one.

@@ -6,12 +6,18 @@
 //	resolution   the same, with the peers of service addresses and without address translation
 //	tap holes    the sequence numbers that those lack
 //	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
+//	offset, skew whether a peer's clock is too far from the host's to compare their taps
+//	audit        for a busy host, the peers that have traffic with it of a kind that its tap lacks
+//	outage       whether a tile without frames lies in an interruption of the capture
 //	repair       the own packets plus those that only a peer's tap holds, placed on the host's clock
 //	boundary     the holes in those that cross the start of the tile
 //	messages     decoded from the repaired packets, with the calls and replies of one tile paired
 //	pairing      for every other reply, its call or the loss that explains its absence
 //	losses       the lost calls and replies that each remaining hole holds
 //	observation  the messages and the lost messages together
+//
+// A stored delta replaces every stage: with the packets of its own tile it gives the same observation. Traffic that a
+// stage cannot read, or that the tap evidently lacks, makes its tile timeline.NotUnderstood.
 package observe
 
 import (

@@ -8,7 +8,6 @@ import (
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
-	"kilntrace/internal/packets/packet"
 )
 
 const (
@@ -90,16 +89,6 @@ func (p *peerTap) recordMissing() {
 	for _, span := range p.suspected {
 		p.unrecovered = appendClipped(p.unrecovered, missing, span.Widen(assumedSkew))
 	}
-}
-
-// appendClipped appends the parts of missing that lie in span to list.
-func appendClipped(list, missing []timeline.Missing, span timeline.Range) []timeline.Missing {
-	for _, entry := range missing {
-		if entry.Range = entry.Intersect(span); !entry.IsEmpty() {
-			list = append(list, entry)
-		}
-	}
-	return list
 }
 
 // matchTile returns the result of matchExchange for tile. It keeps that of p.tile, which is needed several times.
@@ -244,42 +233,6 @@ func (p *peerTap) recoverTile(tile timeline.Tile) {
 	}
 }
 
-// belongsToHost reports whether a segment of the peer's tile, at localTime, is the host's. One of a group or a service
-// address may be another host's.
-func (p *peerTap) belongsToHost(absent absentSegment, tile timeline.Tile, localTime int64) bool {
-	connection := absent.connection
-	if connection.IsMulticast && absent.direction == decode.Inbound {
-		return p.decoder.FindReceiverHost(int(connection.Protocol), connection.GetPayload(absent.Segment)) == p.host
-	}
-	if !p.isServiceAddress(connection.Flow.Destination) {
-		return true
-	}
-	return p.heldAddress(connection.Flow.Destination, localTime) && !p.isHeldElsewhere(absent, tile)
-}
-
-// isHeldElsewhere reports whether the tap of another host that lists a service address holds a segment of the peer's
-// tile. A host that has given up the address may still send on it, so its own traffic does not prove the opposite.
-func (p *peerTap) isHeldElsewhere(absent absentSegment, tile timeline.Tile) bool {
-	var requests []ExchangeRequest
-	for _, other := range p.model.Deployment.ListAddressHosts(absent.connection.Flow.Destination.Addr()) {
-		for next := tile - 1; next <= tile+1 && other != p.host && other != p.peer && p.isCaptured(other); next++ {
-			requests = append(requests, ExchangeRequest{Host: other, Peer: p.peer, Tile: next})
-		}
-	}
-	if p.otherHolders == nil {
-		p.otherHolders = map[ExchangeRequest]*decode.Packets{}
-	}
-	unread := slices.DeleteFunc(slices.Clone(requests), func(request ExchangeRequest) bool { return p.otherHolders[request] != nil })
-	for i, exchange := range p.readExchanges(unread) {
-		p.otherHolders[unread[i]] = exchange
-	}
-	key := getSegmentKey(absent.connection, absent.Segment)
-	return p.err == nil && slices.ContainsFunc(requests, func(request ExchangeRequest) bool {
-		other := p.otherHolders[request].FindConnection(absent.connection.Flow.Reverse())
-		return slices.ContainsFunc(other.Segments[absent.direction], func(segment decode.Segment) bool { return getSegmentKey(other, &segment) == key })
-	})
-}
-
 // isSkewed reports whether the host's tap lacks the peer's packets of tile because the clocks differ by more
 // than wire.MaxSkew. clock is the result of findClock.
 func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
@@ -290,59 +243,4 @@ func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
 	verdict, missing := p.testSkew(p.peer, compared.absent[0].Time)
 	p.missing = append(p.missing, missing...)
 	return verdict >= skewUnproved
-}
-
-// isDelivered reports whether a segment that the peer sent in tile, and that would have reached the
-// host at localTime, can have done so. Without a clock, localTime is a guess, so TCP needs an acknowledgement.
-func (p *peerTap) isDelivered(sent absentSegment, tile timeline.Tile, localTime int64, hasClock bool) bool {
-	if sent.connection.Flow.Transport != wire.TCP {
-		return !slices.ContainsFunc(sent.connection.Rejections, func(rejection decode.Rejection) bool {
-			return rejection.Direction == decode.Outbound && rejection.Time >= sent.Time && rejection.Time < sent.Time+burstRadius
-		})
-	}
-	if sent.Length == 0 {
-		return p.isControlDelivered(sent, localTime)
-	}
-	if isAcknowledged, isDecided := findOutcome(sent.Segment, sent.connection); isDecided {
-		return isAcknowledged
-	}
-	isRefused := false
-	for _, local := range p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime)) {
-		for i := range local.Segments[decode.Outbound] {
-			answer := &local.Segments[decode.Outbound][i]
-			if answer.Acknowledges(sent.GetEnd()) && answer.Time-localTime < tile.Range().End-sent.Time {
-				return true
-			}
-			isRefused = isRefused || answer.Flags&packet.RST != 0
-		}
-	}
-	isAcknowledged, isDecided := findOutcome(sent.Segment, p.readExchange(tile+1).FindConnection(sent.connection.Flow))
-	return isAcknowledged || !isDecided && !isRefused && hasClock
-}
-
-// isControlDelivered is isDelivered for a SYN, FIN or RST without a payload. Nothing acknowledges an RST, but a host
-// that has not received it goes on sending.
-func (p *peerTap) isControlDelivered(sent absentSegment, localTime int64) bool {
-	if sent.Flags&packet.RST != 0 {
-		local := p.readLocalConnections(sent.connection.Flow.Reverse(), timeline.TileAt(localTime))
-		return !slices.ContainsFunc(local[:], func(c *decode.Connection) bool {
-			return countSegmentsBefore(c.Segments[decode.Outbound], localTime+burstRadius) < len(c.Segments[decode.Outbound])
-		})
-	}
-	end := sent.GetEnd()
-	if sent.Flags&packet.FIN != 0 {
-		end++
-	}
-	answers := decode.SelectSegments(sent.connection.Segments[decode.Inbound], timeline.Range{Start: sent.Time, End: sent.Time + maxAcknowledgementDelay})
-	return slices.ContainsFunc(answers, func(answer decode.Segment) bool { return answer.Acknowledges(end) })
-}
-
-// findOutcome reports whether the sender's connection shows that sent was acknowledged or retransmitted,
-// and whether the acknowledgement came first.
-func findOutcome(sent *decode.Segment, connection *decode.Connection) (isAcknowledged, isDecided bool) {
-	received, transmitted := connection.Segments[decode.Inbound], connection.Segments[decode.Outbound]
-	acknowledgement := slices.IndexFunc(received, func(s decode.Segment) bool { return s.Acknowledges(sent.GetEnd()) })
-	retransmission := slices.IndexFunc(transmitted, func(s decode.Segment) bool { return s.Time > sent.Time && sent.Sequence-s.Sequence < s.Length })
-	isAcknowledged = acknowledgement >= 0 && (retransmission < 0 || received[acknowledgement].Time < transmitted[retransmission].Time)
-	return isAcknowledged, isAcknowledged || retransmission >= 0
 }

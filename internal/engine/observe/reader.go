@@ -179,33 +179,6 @@ func (o *Observer) findProtocol(flow wire.Flow) *protocol.Protocol {
 	return &protocol.Protocol{}
 }
 
-// convertCauses returns tile of host as not understood, once for each of causes that is not empty.
-func (o *Observer) convertCauses(host deployment.HostIndex, tile timeline.Tile, causes ...string) (missing []timeline.Missing) {
-	for _, cause := range causes {
-		if cause != "" {
-			missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.NotUnderstood, Detail: cause})
-		}
-	}
-	return missing
-}
-
-// splitMissing returns the absent coverage that makes a result partial, and the rest: the final ranges outside
-// neighbourhood.
-func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (required, optional []timeline.Missing) {
-	for _, missing := range timeline.NormalizeMissing(slices.Clone(all)) {
-		if !missing.IsTransient() {
-			for _, outside := range timeline.SubtractRanges([]timeline.Range{missing.Range}, []timeline.Range{neighbourhood}) {
-				optional = append(optional, timeline.Missing{Host: missing.Host, Range: outside, Reason: missing.Reason, Detail: missing.Detail})
-			}
-			missing.Range = missing.Intersect(neighbourhood)
-		}
-		if !missing.IsEmpty() {
-			required = append(required, missing)
-		}
-	}
-	return required, optional
-}
-
 // newRangeAround returns the range of the instants at most radius from time.
 func newRangeAround(time, radius int64) timeline.Range {
 	return timeline.Range{Start: time - radius, End: time + radius + 1}

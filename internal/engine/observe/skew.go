@@ -26,10 +26,6 @@ const (
 	maxReferenceCount = 4
 )
 
-// offsetSearches holds the growing ranges around an instant in which a packet of both taps is searched. Only the
-// last one waits for coverage.
-var offsetSearches = [...]struct{ before, after time.Duration }{{8 * time.Second, 0}, {32 * time.Second, 0}, {32 * time.Second, 10 * time.Second}}
-
 // skewVerdict is the result of a test of two clocks.
 type skewVerdict uint8
 
@@ -39,44 +35,6 @@ const (
 	skewUnproved // the taps share no packet, but absent coverage may hold the copies
 	skewBeyondLimit
 )
-
-// ExplainAbsence returns the coverage that keeps the absence of a message of flow from the tap of host, at about
-// instant, from proving loss. outbound is its direction at host.
-func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow wire.Flow, outbound bool, instant int64) (missing []timeline.Missing, err error) {
-	r, tile := o.newReader(store, host), timeline.TileAt(instant)
-	flow = getOutboundFlow(flow, outbound)
-	for _, peer := range r.listCandidatePeers(flow) {
-		if !o.isCaptured(peer) {
-			continue
-		}
-		if r.isTranslated(peer, flow, tile) {
-			missing = append(missing, o.convertCauses(host, tile, translationCause)...)
-			continue
-		}
-		verdict, absent := r.testSkew(peer, instant)
-		missing = append(missing, absent...)
-		if verdict == skewBeyondLimit {
-			missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.ClockSkew})
-		} else {
-			missing = append(missing, o.convertCauses(host, tile, r.diagnoseAbsentFlow(peer, flow, outbound, tile))...)
-		}
-	}
-	return append(missing, selectTransient(r.missing)...), r.err
-}
-
-const translationCause = "its capture shows a peer's connection with other ports or addresses, so they are translated on the way; capture on the same side of the translation"
-
-// isTranslated reports whether the host's tap holds, under another flow, the connection that the tap of peer holds
-// in tile as the reverse of flow.
-func (r *reader) isTranslated(peer deployment.HostIndex, flow wire.Flow, tile timeline.Tile) bool {
-	for _, exchange := range r.readExchanges([]ExchangeRequest{{Host: peer, Peer: r.host, Tile: tile}}) {
-		if atPeer := exchange.FindConnection(flow.Reverse()); atPeer.Flow == flow.Reverse() {
-			_, found := r.findTranslatedFlow(atPeer, tile)
-			return found
-		}
-	}
-	return false
-}
 
 // testSkew tests whether the clocks of the host and peer differ by more than wire.MaxSkew at instant, so that a packet
 // which only one of their taps holds is no sign of loss. missing lists the absent coverage on which the verdict depends.
@@ -266,59 +224,6 @@ func (t *skewTest) compareLogs(taps [2]*exchangeLog) (sides [2]skewSide) {
 		}
 	}
 	return sides
-}
-
-// searchOffset returns the verdict of the packet nearest to t.instant that the taps of a and b both hold. The search
-// is long, so the instants of one slot share it.
-func (t *skewTest) searchOffset(a, b deployment.HostIndex) skewVerdict {
-	r, start := t.newReader(t.store, min(a, b)), timeline.SlotAt(max(t.instant, 0)).Range().Start
-	r.err = t.err
-	key := Key{Tile: timeline.TileAt(start), Host: r.host, Stage: offsetStage, Part: int32(max(a, b))}
-	result := readPart(r, key, func(r *reader, _ timeline.Tile) *skewResult {
-		search := &skewTest{Observer: r.Observer, store: r.store, instant: start}
-		verdict := search.findNearestCopy(min(a, b), max(a, b))
-		r.err = search.err
-		return &skewResult{verdict, timeline.NormalizeMissing(search.missing)}
-	})
-	t.missing, t.err = append(t.missing, result.missing...), r.err
-	return result.verdict
-}
-
-func (t *skewTest) findNearestCopy(a, b deployment.HostIndex) skewVerdict {
-	for _, search := range offsetSearches {
-		taps := t.readTaps(a, b, timeline.TileAt(t.instant-int64(search.before)), timeline.TileAt(t.instant+int64(search.after))+1)
-		verdict, nearest := skewUnknown, int64(0)
-		for index, receiver := range taps {
-			for _, received := range receiver.received {
-				sendTimes, distance := taps[1-index].sendTimes[received.packetKey], measureDistance(received.time, t.instant)
-				if len(sendTimes) == 0 || verdict != skewUnknown && distance >= nearest {
-					continue
-				}
-				verdict, nearest = skewBeyondLimit, distance
-				if slices.ContainsFunc(sendTimes, newRangeAround(received.time, maxAgreedDistance).Contains) {
-					verdict = skewWithinLimit
-				}
-			}
-		}
-		if verdict != skewUnknown {
-			return verdict
-		}
-	}
-	return skewUnknown
-}
-
-// searchReferences is searchOffset for host and the first of its neighbours, other than peer, that shares a packet with it.
-func (t *skewTest) searchReferences(host, peer deployment.HostIndex) skewVerdict {
-	neighbours := t.getNeighbours()[host]
-	for _, neighbour := range neighbours[:min(len(neighbours), maxReferenceCount)] {
-		if neighbour == peer {
-			continue
-		}
-		if verdict := t.searchOffset(host, neighbour); verdict != skewUnknown {
-			return verdict
-		}
-	}
-	return skewUnknown
 }
 
 // readTaps returns the logs of a and of b, from one batch of reads.

@@ -1,0 +1,122 @@
+package observe
+
+import (
+	"cmp"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// endSearch searches the peers' taps for the other ends of the connections of one tile.
+type endSearch struct {
+	*reader
+	tile      timeline.Tile
+	exchanges map[ExchangeRequest]*decode.Packets
+}
+
+// fetchTiles reads the tiles of peers within radius of s.tile that it has not read, in one batch.
+func (s *endSearch) fetchTiles(peers []deployment.HostIndex, radius timeline.Tile) {
+	var requests []ExchangeRequest
+	for _, peer := range peers {
+		for tile := s.tile - radius; tile <= s.tile+radius && s.isCaptured(peer); tile++ {
+			if request := (ExchangeRequest{Host: peer, Peer: s.host, Tile: tile}); s.exchanges[request] == nil {
+				requests, s.exchanges[request] = append(requests, request), noPackets
+			}
+		}
+	}
+	for i, exchange := range s.readExchanges(requests) {
+		s.exchanges[requests[i]] = exchange
+	}
+}
+
+// otherEnd is what the tap of one candidate holds of a connection of the host.
+type otherEnd struct {
+	peer        deployment.HostIndex
+	flow        wire.Flow // outbound at the host, as the candidate's tap names it
+	first, last int64     // the host's times of the first and the last segment that it holds
+}
+
+// resolveConnection widens the search until the candidates hold the first and the last segment of connection. Only
+// if they do not can the absent coverage of a candidate change the result.
+func (s *endSearch) resolveConnection(connection *decode.Connection) resolution {
+	resolved := resolution{flow: connection.Flow, peer: connection.Peer}
+	candidates, span := s.listCandidatePeers(connection.Flow), measureConnection(connection)
+	var ends []otherEnd
+	var missing []timeline.Missing
+	for _, radius := range [...]timeline.Tile{0, 1, maxSkewTiles + 1} {
+		s.fetchTiles(candidates, radius)
+		ends, missing = s.findEnds(connection, candidates, radius)
+		if len(ends) > 0 && (len(candidates) == 1 || ends[0].first == span.Start && ends[0].last == span.End-1) {
+			ends, missing = ends[:1], nil
+			break
+		}
+		if len(ends) > 0 && radius > 0 {
+			break
+		}
+	}
+	s.missing = append(s.missing, missing...)
+	if len(ends) == 0 {
+		resolved.peer = s.choosePeer(connection.Flow, candidates)
+		return resolved
+	}
+	resolved.peer = ends[0].peer
+	if s.rankFlow(ends[0].flow, resolved.peer) < s.rankFlow(connection.Flow, resolved.peer) {
+		resolved.flow = ends[0].flow
+	}
+	if latest := ends[len(ends)-1]; latest.last > ends[0].last {
+		resolved.nextPeer, resolved.handoverTime = latest.peer, latest.first
+	}
+	return resolved
+}
+
+// findEnds returns what the candidates hold of connection within radius of s.tile, earliest first, and the transient
+// absent coverage there.
+func (s *endSearch) findEnds(connection *decode.Connection, candidates []deployment.HostIndex, radius timeline.Tile) (ends []otherEnd, missing []timeline.Missing) {
+	for _, peer := range candidates {
+		var held timeline.Range
+		var flow wire.Flow
+		for tile := s.tile - radius; tile <= s.tile+radius && s.isCaptured(peer); tile++ {
+			exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: tile}]
+			missing = append(missing, selectTransient(exchange.Missing)...)
+			if other := findOtherEnd(connection, exchange); other != nil {
+				if common := measureCommonSegments(connection, other); !common.IsEmpty() {
+					held, flow = held.Hull(common), other.Flow.Reverse()
+				}
+			}
+		}
+		if !held.IsEmpty() {
+			ends = append(ends, otherEnd{peer, flow, held.Start, held.End - 1})
+		}
+	}
+	slices.SortStableFunc(ends, func(a, b otherEnd) int { return cmp.Compare(a.first, b.first) })
+	return ends, missing
+}
+
+// choosePeer returns the peer of an outbound flow that no tap of candidates holds: one whose tap cannot show it, or
+// else one that has other traffic on the address.
+func (s *endSearch) choosePeer(flow wire.Flow, candidates []deployment.HostIndex) deployment.HostIndex {
+	holder := candidates[0]
+	for _, peer := range slices.Backward(candidates) {
+		if !s.isCaptured(peer) {
+			return peer
+		}
+		if usesAddress(s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: s.tile}], flow.Destination) {
+			holder = peer
+		}
+	}
+	for _, peer := range candidates {
+		exchange := s.exchanges[ExchangeRequest{Host: peer, Peer: s.host, Tile: s.tile}]
+		if len(exchange.Missing) > 0 {
+			return peer
+		}
+	}
+	return holder
+}
+
+// usesAddress reports whether the host of packets has a connection on the address of endpoint.
+func usesAddress(packets *decode.Packets, endpoint wire.Endpoint) bool {
+	return slices.ContainsFunc(packets.Connections, func(c decode.Connection) bool { return c.Flow.Source.Addr() == endpoint.Addr() })
+}

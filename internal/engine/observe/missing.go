@@ -1,0 +1,83 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// selectTransient returns the transient entries of missing.
+func selectTransient(missing []timeline.Missing) (transient []timeline.Missing) {
+	for _, entry := range missing {
+		if entry.IsTransient() {
+			transient = append(transient, entry)
+		}
+	}
+	return transient
+}
+
+// convertCauses returns tile of host as not understood, once for each of causes that is not empty.
+func (o *Observer) convertCauses(host deployment.HostIndex, tile timeline.Tile, causes ...string) (missing []timeline.Missing) {
+	for _, cause := range causes {
+		if cause != "" {
+			missing = append(missing, timeline.Missing{Host: o.model.Deployment.Hosts[host].Name, Range: tile.Range(), Reason: timeline.NotUnderstood, Detail: cause})
+		}
+	}
+	return missing
+}
+
+// splitMissing returns the absent coverage that makes a result partial, and the rest: the final ranges outside
+// neighbourhood.
+func splitMissing(all []timeline.Missing, neighbourhood timeline.Range) (required, optional []timeline.Missing) {
+	for _, missing := range timeline.NormalizeMissing(slices.Clone(all)) {
+		if !missing.IsTransient() {
+			for _, outside := range timeline.SubtractRanges([]timeline.Range{missing.Range}, []timeline.Range{neighbourhood}) {
+				optional = append(optional, timeline.Missing{Host: missing.Host, Range: outside, Reason: missing.Reason, Detail: missing.Detail})
+			}
+			missing.Range = missing.Intersect(neighbourhood)
+		}
+		if !missing.IsEmpty() {
+			required = append(required, missing)
+		}
+	}
+	return required, optional
+}
+
+// appendClipped appends the parts of missing that lie in span to list.
+func appendClipped(list, missing []timeline.Missing, span timeline.Range) []timeline.Missing {
+	for _, entry := range missing {
+		if entry.Range = entry.Intersect(span); !entry.IsEmpty() {
+			list = append(list, entry)
+		}
+	}
+	return list
+}
+
+// selectOwnMissing returns the host's own entries of missing, clipped to span.
+func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Range) []timeline.Missing {
+	name := r.model.Deployment.Hosts[r.host].Name
+	own := slices.DeleteFunc(appendClipped(nil, missing, span), func(entry timeline.Missing) bool { return entry.Host != name })
+	if len(own) == 0 {
+		return nil
+	}
+	return own
+}
+
+// selectRelevant returns the ranges of suspected loss that can change events, the observation of tile. Those of other
+// tiles can only if an event with their host, or the call of one, is lost.
+func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timeline.Missing {
+	unrecovered := r.unrecovered
+	if len(unrecovered) == 0 {
+		return nil
+	}
+	isAffected := map[string]bool{}
+	hosts := r.model.Deployment.Hosts
+	for i := range events {
+		if event := &events[i]; event.Origin == wire.Lost || event.Kind == wire.KindReply && (event.Call == nil || isDerived(event.Call.ID)) {
+			isAffected[hosts[event.Peer].Name] = true
+		}
+	}
+	return slices.DeleteFunc(unrecovered, func(m timeline.Missing) bool { return !isAffected[m.Host] && !m.Overlaps(tile.Range()) })
+}

@@ -1,0 +1,63 @@
+# Covered must mean understood
+
+## Problem
+
+On `90afa06`, twelve ordinary mistakes (snapshot length, byte order, ports, addresses, filters, one direction, wrong interface, swapped and merged
+files) gave `complete` answers that were empty or wrong. The decoder counted what it could not read, but no answer used the counts. Messages of a
+component on another host than the model's were dropped.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A threshold on the existing counters | Not built. They count scanners and syslog too, and are zero for a wrong port, filter or interface. |
+| Recognize application traffic by its content wherever it was not routed (chosen) | Finds snapshot length, ports, byte order, addresses, foreign files and encapsulations from one tile of the host's own tap. |
+| Compare kinds of traffic (peer, direction, transport, port) with the peers' taps (chosen) | Finds the interface and filters on one host. |
+| Test the messages that a rule requires (chosen) | The only sign of a filter on every host. |
+| "Effect without a cause": a component sends, but receives no trigger | Rejected unbuilt: a worker pool that drains its queue looks the same. |
+| Many undescribed requests to one component, and no described one | Built and removed. It missed the case that prompted it, and users may describe only some endpoints. |
+| No SYN, RST or empty ACK in a capture | Rejected unbuilt: exported and synthetic captures look like that, and their answers are mostly right. |
+
+Selection used to screen a host by the packets of the window alone. That cannot see a wrong interface, and would have made the status depend on
+whether a delta is stored, so the screen was deleted; `7923255` has its last form. A cold selection now computes the observation.
+
+## Measured
+
+`kilnsim simulate --hosts 24`, 67 queries. With the own-tap signs and the comparison of kinds, the filter for TCP alone still gave 67 complete answers:
+only events use UDP there. Required events and frequent timers brought that to 0. For the filter that lacks port 7002 on every host, required calls made
+61 partial; two others were complete and empty until a query by component scanned every host. In the other rows, every complete answer that was compared
+equals the clean one. Fifteen scenarios of both applications name no range as not understood.
+
+## Wrong guesses
+
+- Absence was first judged over 750 ms. A host whose clock is 1.9 s ahead was then said to lack its peers' traffic (fault seeds 329, 507).
+  It must hold over the skew limit on both sides, and over 16 s where coverage is absent nearby.
+- A busy host consults peers only after a sign of loss, and a filter leaves none: on the real application, 455 of 504 answers stayed complete, with 93
+  confident wrong causes. Auditing every neighbour once in 2 s would add about three exchanges a tile, and as many parsed tiles to a cold query as it has neighbours.
+  Auditing only those of which the model expects messages that the tile lacks adds 0.03 exchanges a tile, and leaves 7 complete answers and no confident wrong cause.
+- A filter for requests on every host needs no peer: the acknowledgements advance.
+- A reused port after a pause looked like an interrupted capture, until a SYN or FIN ruled that out.
+
+## Addresses and failover
+
+| Option | Result |
+|---|---|
+| Replace every address by the first of its host | Rejected: two networks with equal ports would share one sequence space, and `wire` would be wrong. |
+| Resolve each connection by the tap that holds its segments (chosen) | No cost for a site with one address a host. Otherwise one exchange for each candidate and tile. |
+
+A host first recovered a service address's packets whenever it had used the address before and after them. A dead primary that retransmitted once then
+took 197 of the standby's messages for its own lost ones. It now also checks that no other holder's tap has the segment.
+
+On seeds 9001 to 9008 (`kilnsim accuracy --applications signalling,random --scenarios failover --hosts 18 --queries 100`), `stated-cause` outside the
+switch was 99.7% for signalling and 92.3% for random applications, against a target of 99%. Of the confident causes, 0% and 0.12% were wrong.
+
+## Clocks
+
+- One reply was two steps at 2.5 s of skew because recovery reaches 2.5 s, and a join 2.1 s. Nothing is now recovered beyond the limit: 33 and 40 messages before, 0 after.
+- `clock_skew` was named at 1.9 s because absent coverage was tested at the packet's time, not over the range in which its copy can lie.
+- For idle hosts, the nearest common packet decides. One or two messages were still recovered at 5 s of skew in about half of the seeds. Testing each host against
+  its neighbours did not help; the cause was an unacknowledged segment that counted as delivered. Since then 0 of 12 seeds fail.
+- After a clock step, 4 of 192 cases duplicated a message that lay in a real burst by chance. Trusting only short bursts left 3; trusting none below 400 packets a
+  second left 0 of 192, five of whose eight seeds were new. Never trusting one would delay most fresh answers by 2 s.
+
+Tuned on: seeds 1 (24 hosts), 2 to 26 and 101 to 118 of the unit workloads, 11 and 21 to 25 of `failover`, 31 of every scenario, and the real application's second run.
