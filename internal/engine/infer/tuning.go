@@ -19,6 +19,8 @@ const (
 	budgetPerEvent = 100
 	// maxOverrun is the multiple of the budget after which each further lattice gets only budgetPerEvent.
 	maxOverrun = 2
+	// stormWideningFactor multiplies the budget of widening in a fault storm, whose tiles are the ones that users ask about.
+	stormWideningFactor = 4
 	// maxLatticeWork bounds the work of one lattice.
 	maxLatticeWork = 400_000
 	// batchCount is the number of batches that share the budget. It is fixed, so that results do not depend

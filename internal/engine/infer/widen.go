@@ -47,7 +47,11 @@ func (p *problem) rebuildLattices(isSuspect []bool) bool {
 	if len(p.jobs) == 0 {
 		return false
 	}
-	p.wideningWork += p.buildLattices(wideBeams, (p.budget-p.wideningWork)/maxOverrun)
+	budget := p.budget
+	if p.window.IsInFaultStorm() {
+		budget *= stormWideningFactor
+	}
+	p.wideningWork += p.buildLattices(wideBeams, (budget-p.wideningWork)/maxOverrun)
 	rebuilt := false
 	for _, done := range p.jobs {
 		if done.maxConfidence == unknownConfidence {

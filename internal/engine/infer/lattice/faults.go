@@ -37,3 +37,7 @@ func (c faultCounts) scoreFaultRate() logspace.Score {
 func (w *Window) ScoreFault(reply *program.Instruction) logspace.Score {
 	return min(w.FaultScore, reply.MaxFaultScore)
 }
+
+// IsInFaultStorm reports whether the window has several times the profile's failures. Many equal requests then
+// compete, and the profile's gaps between parallel branches mislead more than they help.
+func (w *Window) IsInFaultStorm() bool { return w.FaultScore >= stormFaultScore }

@@ -80,7 +80,7 @@ func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, r
 		label.Timing = s.clock.measureTiming(event)
 	}
 	label.Association = s.findAssociation(at, event.Source)
-	if instruction.LeadsBranch && s.lead == 0 && event.Uncertainty == 0 {
+	if instruction.LeadsBranch && s.lead == 0 && event.Uncertainty == 0 && !b.Window.IsInFaultStorm() {
 		s.lead = found.event + 1
 	}
 	s.awaited = 0

@@ -42,6 +42,8 @@ const (
 	replyBonus = (16 + 8) * logspace.Bit
 	// failureMargin is added to the beam's margin where a rare branch may lead to an observed failure.
 	failureMargin = 12 * logspace.Bit
+	// stormFaultScore is the log factor of the fault rate from which a window counts as a storm.
+	stormFaultScore = 2 * logspace.Bit
 	// maxFaultFactor bounds by how much a window's fault rate is taken to exceed the profile's.
 	maxFaultFactor = 32
 	// rivalOriginMargin widens the lattice of a run that may have failed, since the odds of its origins are tempered.
