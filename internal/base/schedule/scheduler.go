@@ -32,7 +32,9 @@ const (
 )
 
 func (p Priority) String() string {
-	return [...]string{"peer_read", "small_query", "late_delta", "large_query", "delta", "late_decisions", "decisions", "backlog"}[p]
+	return [...]string{
+		"peer_read", "small_query", "late_delta", "large_query", "delta", "late_decisions", "decisions", "backlog",
+	}[p]
 }
 
 // IsQuery reports whether a user waits for the tasks of p.
@@ -133,7 +135,8 @@ func (s *Scheduler) grantCores() {
 }
 
 func (c *class) isStarved() bool {
-	return c.runningCount == 0 && time.Since(c.startedAt) >= maxStarvation && time.Since(c.queue.Front().Value.(*task).changedAt) >= maxStarvation
+	return c.runningCount == 0 && time.Since(c.startedAt) >= maxStarvation &&
+		time.Since(c.queue.Front().Value.(*task).changedAt) >= maxStarvation
 }
 
 // Statistics describes one priority.

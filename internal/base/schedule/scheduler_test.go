@@ -34,7 +34,8 @@ func TestTasksStartInOrderOfPriority(t *testing.T) {
 		}
 		group.Wait()
 		actual := []Priority{<-order, <-order, <-order, <-order, <-order, <-order}
-		if expected := []Priority{LargeQuery, SmallQuery, LargeQuery, Delta, Decisions, Backlog}; !slices.Equal(actual, expected) {
+		if expected := []Priority{LargeQuery, SmallQuery, LargeQuery, Delta, Decisions, Backlog}; !slices.Equal(actual,
+			expected) {
 			t.Errorf("order %v, expected %v", actual, expected)
 		}
 	})
@@ -74,7 +75,8 @@ func TestBlockedTasksLendTheirCoresAndResumeWithinTheLimit(t *testing.T) {
 					}
 					time.Sleep(time.Millisecond)
 					runningCount.Add(-1)
-					return s.Run(ctx, LargeQuery, func(context.Context) error { return nil }) // must not need a second core
+					return s.Run(ctx, LargeQuery,
+						func(context.Context) error { return nil }) // must not need a second core
 				})
 			})
 		}
@@ -113,7 +115,8 @@ func TestForEachUsesIdleCoresOnlyForQueries(t *testing.T) {
 				})
 			})
 			if err != nil || sum.Load() != 255 || time.Since(start) != expected || s.runningCount != 0 {
-				t.Errorf("%s: error %v, indexes %b and %d cores in use after %s", priority, err, sum.Load(), s.runningCount, time.Since(start))
+				t.Errorf("%s: error %v, indexes %b and %d cores in use after %s", priority, err, sum.Load(),
+					s.runningCount, time.Since(start))
 			}
 		})
 	}

@@ -59,7 +59,8 @@ func NormalizeMissing(missing []Missing) []Missing {
 		}
 	}
 	slices.SortFunc(normalized, func(a, b Missing) int {
-		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Detail, b.Detail))
+		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Start, b.Start), cmp.Compare(a.Reason, b.Reason),
+			cmp.Compare(a.Detail, b.Detail))
 	})
 	return normalized
 }

@@ -30,7 +30,8 @@ func TestSubtractRangesMatchesPointwiseDefinition(t *testing.T) {
 			}
 		}
 		for instant := range int64(55) {
-			if containsInstant(result, instant) != (containsInstant(ranges, instant) && !containsInstant(removed, instant)) {
+			if containsInstant(result, instant) != (containsInstant(ranges, instant) &&
+				!containsInstant(removed, instant)) {
 				t.Fatalf("SubtractRanges(%v, %v) = %v, wrong at %d", ranges, removed, result, instant)
 			}
 		}
@@ -45,7 +46,8 @@ func TestNormalizeMissingMergesPerHostAndReason(t *testing.T) {
 		{"a", Range{0, 3}, NotCaptured, ""},
 		{"c", Range{4, 4}, Unavailable, ""},
 	})
-	expected := []Missing{{"a", Range{0, 5}, NotCaptured, ""}, {"a", Range{5, 9}, NotFlushed, ""}, {"b", Range{0, 5}, NotCaptured, ""}}
+	expected := []Missing{{"a", Range{0, 5}, NotCaptured, ""}, {"a", Range{5, 9}, NotFlushed, ""},
+		{"b", Range{0, 5}, NotCaptured, ""}}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("NormalizeMissing = %v, expected %v", actual, expected)
 	}

@@ -66,7 +66,8 @@ type ticket struct {
 
 // newTicket assumes that each of collectorCount collectors has this one's core count.
 func (a *admission) newTicket(collectorCount int) *ticket {
-	return &ticket{admission: a, maxTileCount: int64(collectorCount * runtime.GOMAXPROCS(0) * maxTilesPerCore), leaveGate: func() {}}
+	return &ticket{admission: a, maxTileCount: int64(collectorCount * runtime.GOMAXPROCS(0) * maxTilesPerCore),
+		leaveGate: func() {}}
 }
 
 func (t *ticket) classifyCost(cost query.Cost) costClass {

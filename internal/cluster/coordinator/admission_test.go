@@ -32,7 +32,8 @@ func TestQueryThatCannotFinishIsRefusedBeforeItsTraces(t *testing.T) {
 			t.Fatal(err)
 		}
 		start := time.Now()
-		if _, isRefused := errors.AsType[*query.Refusal](runSelection(t, a, 150_000, time.Hour)); !isRefused || time.Since(start) > 0 {
+		if _, isRefused := errors.AsType[*query.Refusal](runSelection(t, a, 150_000, time.Hour)); !isRefused ||
+			time.Since(start) > 0 {
 			t.Errorf("a query of three times the size ended after %s; refused: %t", time.Since(start), isRefused)
 		}
 		time.Sleep(paceLifetime)

@@ -50,7 +50,8 @@ func (c presolveCluster) ListPending(ctx context.Context, maxAge time.Duration) 
 	return c.pollPending(ctx, maxAge)
 }
 
-func (c presolveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration) *query.Session {
+func (c presolveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange,
+	timeout time.Duration) *query.Session {
 	converted := convertPending(engine, pending, awaitLimits{timeout, math.MaxInt64})
 	return engine.NewSession(query.SessionOptions{Pending: converted, Peers: c.newPeers(engine)})
 }

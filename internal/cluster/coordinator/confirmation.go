@@ -42,8 +42,8 @@ func (c *Coordinator) startConfirmation(ctx context.Context, onFailure func(erro
 	return started
 }
 
-// answerQuery answers by a catalog and by watermarks that are provably current. The proof takes a round trip to the other
-// collectors and nearly always changes nothing, so the first attempt runs meanwhile.
+// answerQuery answers by a catalog and by watermarks that are provably current. The proof takes a round trip to the
+// other collectors and nearly always changes nothing, so the first attempt runs meanwhile.
 func (e *execution) answerQuery(ctx context.Context) (*trace.Answer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -103,7 +103,8 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 }
 
 // Explain answers request within queryTimeout, or refuses it. It is an api.ExplainFunc.
-func (c *Coordinator) Explain(ctx context.Context, request trace.Query, modelVersion string) (answer *trace.Answer, err error) {
+func (c *Coordinator) Explain(ctx context.Context, request trace.Query,
+	modelVersion string) (answer *trace.Answer, err error) {
 	defer func(start time.Time) {
 		c.metrics.recordQuery(answer, err, time.Since(start))
 		if err != nil && !input.IsError(err) && ctx.Err() == nil {
@@ -116,7 +117,8 @@ func (c *Coordinator) Explain(ctx context.Context, request trace.Query, modelVer
 	if err != nil {
 		return nil, err
 	}
-	e := &execution{Coordinator: c, request: request, modelVersion: modelVersion, start: start, flushTimeout: time.Now().Add(maxFlushWait)}
+	e := &execution{Coordinator: c, request: request, modelVersion: modelVersion, start: start,
+		flushTimeout: time.Now().Add(maxFlushWait)}
 	answer, err = runUntilDone(limited, func() (*trace.Answer, error) { return e.answerQuery(limited) })
 	if err != nil {
 		return query.ConvertRefusal(e.getModelVersion(), cmp.Or(context.Cause(limited), err))
@@ -134,8 +136,9 @@ func findStart(request trace.Query) (int64, error) {
 }
 
 var (
-	errQueryTimeout = query.Refusef("the query did not finish within %s; narrow the window or add a filter", queryTimeout)
-	errShutdown     = query.Refusef("the collector is shutting down; send the query to another")
+	errQueryTimeout = query.Refusef("the query did not finish within %s; narrow the window or add a filter",
+		queryTimeout)
+	errShutdown = query.Refusef("the collector is shutting down; send the query to another")
 )
 
 // limitQuery returns a context that ends with a query.Refusal after queryTimeout, or when the collector stops.
@@ -175,7 +178,8 @@ func (c *Coordinator) FindEngine(modelVersion string, at int64) (*query.Engine, 
 		return nil, err
 	}
 	return models.Attach(loaded, c, func(found *model.Model) (*query.Engine, error) {
-		return query.NewEngine(found, blockingSource{c.node}, query.Options{Resources: c.resources, History: c.node, Records: c.node.Derived()})
+		return query.NewEngine(found, blockingSource{c.node},
+			query.Options{Resources: c.resources, History: c.node, Records: c.node.Derived()})
 	})
 }
 
@@ -185,9 +189,11 @@ func (c *Coordinator) NewSession(ctx context.Context, engine *query.Engine) *que
 	return c.newSession(ctx, engine, convertPending(engine, c.listPending(ctx, 0), awaitLimits{}))
 }
 
-func (c *Coordinator) newSession(ctx context.Context, engine *query.Engine, pending []query.PendingRange) *query.Session {
+func (c *Coordinator) newSession(ctx context.Context, engine *query.Engine,
+	pending []query.PendingRange) *query.Session {
 	exchanges := c.newPeers(engine)
-	return engine.NewSession(query.SessionOptions{Pending: pending, Peers: exchanges, Owners: c.newOwners(ctx, engine, pending, exchanges)})
+	return engine.NewSession(query.SessionOptions{Pending: pending, Peers: exchanges,
+		Owners: c.newOwners(ctx, engine, pending, exchanges)})
 }
 
 // blockingSource lends the core of its task while it reads.

@@ -31,28 +31,32 @@ func countTiles(coordinators []*Coordinator) (solvedCount, decodedCount uint64) 
 // TestClusterLifecycle follows one cluster from empty, through a late import and a stopped collector, to
 // the loss of its catalog majority.
 func TestClusterLifecycle(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 400, Seed: 3, QueryCount: 10, ProfileMessages: 10_000})
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 400, Seed: 3,
+		QueryCount: 10, ProfileMessages: 10_000})
 	window := w.ReadQueries(t, workload.WindowQueriesFile)[0]
 	beyondEnd := trace.Query{Start: window.End, End: window.End + trace.Time(10*time.Second), Failures: true}
 	queries := append(w.ReadQueries(t, workload.QueriesFile), window, beyondEnd)
 	offline := w.NewEngine(t, w.Captures, query.Options{})
 	var coordinators []*Coordinator
-	cluster := collectortest.Start(t, 4, collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
-		attached, err := Attach(node, Options{CacheSize: 64 << 20, Presolves: true})
-		if err == nil {
-			coordinators = append(coordinators, attached)
-			go attached.Run(ctx)
-		}
-		return err
-	}})
+	cluster := collectortest.Start(t, 4,
+		collectortest.Options{Attach: func(ctx context.Context, node *collector.Node) error {
+			attached, err := Attach(node, Options{CacheSize: 64 << 20, Presolves: true})
+			if err == nil {
+				coordinators = append(coordinators, attached)
+				go attached.Run(ctx)
+			}
+			return err
+		}})
 	client, hosts := cluster.Client(0), w.Captures.Hosts()
 	expectOfflineAnswers := func(collectorIndexes ...int) {
 		t.Helper()
 		for _, request := range queries {
 			expected := append(workloadtest.Explain(t, offline, request).AppendJSON(nil), '\n')
 			for _, index := range collectorIndexes {
-				if actual, _, err := cluster.Client(index).ExplainJSON(t.Context(), request, ""); !bytes.Equal(actual, expected) {
-					t.Fatalf("collector %d, query %+v: error %v, answer %.500s\nexpected %.500s", index, request, err, actual, expected)
+				if actual, _, err := cluster.Client(index).ExplainJSON(t.Context(), request, ""); !bytes.Equal(actual,
+					expected) {
+					t.Fatalf("collector %d, query %+v: error %v, answer %.500s\nexpected %.500s", index, request, err,
+						actual, expected)
 				}
 			}
 		}
@@ -74,7 +78,9 @@ func TestClusterLifecycle(t *testing.T) {
 
 	w.ImportHosts(t, cluster.Addresses, hosts[1:])
 	answer, err := client.Explain(t.Context(), window, w.Model.Version())
-	if err != nil || !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == hosts[0] }) {
+	if err != nil || !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool {
+		return missing.Host == hosts[0]
+	}) {
 		t.Fatalf("the answer does not name %s as missing; error %v", hosts[0], err)
 	}
 	w.ImportHosts(t, cluster.Addresses, hosts[:1])
@@ -90,7 +96,8 @@ func TestClusterLifecycle(t *testing.T) {
 	expectOfflineAnswers(0)
 
 	cluster.Stop(1, 2)
-	if answer, err := client.Explain(t.Context(), queries[0], ""); err != nil || answer.Status != trace.Refused || !strings.Contains(answer.Reason, "catalog") {
+	if answer, err := client.Explain(t.Context(), queries[0], ""); err != nil || answer.Status != trace.Refused ||
+		!strings.Contains(answer.Reason, "catalog") {
 		t.Errorf("without a catalog majority: answer %+v, error %v", answer, err)
 	}
 }

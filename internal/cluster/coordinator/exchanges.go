@@ -54,8 +54,9 @@ func (p *peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRe
 	ctx = dispatch.StartRound(schedule.Detach(ctx))
 	_ = schedule.RunAll(ctx, len(batches), len(batches), func(ctx context.Context, index int) error { // no call fails
 		batch := batches[index]
-		response := p.exchanges.RunTask(ctx, batch.targets, codec.Encode(&exchangeCall{p.engine.ModelVersion(), batch.requests}, codeExchangeCall))
-		if exchanges, err := codec.Decode(response, codeByteSlices); err == nil && len(exchanges) == len(batch.indexes) {
+		request := codec.Encode(&exchangeCall{p.engine.ModelVersion(), batch.requests}, codeExchangeCall)
+		exchanges, err := codec.Decode(p.exchanges.RunTask(ctx, batch.targets, request), codeByteSlices)
+		if err == nil && len(exchanges) == len(batch.indexes) {
 			for position, exchange := range exchanges {
 				results[batch.indexes[position]] = exchange
 			}
@@ -76,7 +77,8 @@ func (p *peers) groupExchanges(requests []observe.ExchangeRequest) (batches []*e
 			return batch.targets[0].ID == targets[0].ID && len(batch.requests) < maxExchangeBatch
 		})
 		if position < 0 {
-			// If the owner fails, this collector reads the segments itself: another would have to read most of them too.
+			// If the owner fails, this collector reads the segments itself: another would have to read most of them
+			// too.
 			position, batches = len(batches), append(batches, &exchangeBatch{targets: targets[:1]})
 		}
 		batch := batches[position]

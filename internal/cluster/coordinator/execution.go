@@ -98,7 +98,8 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 			(isViolation || e.canRestart(ctx, restartCount)) && e.hasClosedHole(ctx, session):
 			e.pending = e.listPending(ctx, 0)
 			session = e.newSession(ctx, e.engine, e.convertPending())
-		case isViolation && session.CountHoles() != latest.holeCount: // the session now lacks those holes from the start
+		case isViolation && session.CountHoles() != latest.holeCount:
+			// The session now lacks those holes from the start.
 		default:
 			return latest.answer, latest.err
 		}
@@ -136,7 +137,8 @@ func (e *execution) executePlan(ctx context.Context, session *query.Session) (*t
 		}
 		return ticket.admitCost(ctx, cost)
 	}
-	return session.ExecutePlan(ctx, e.plan, query.Limits{MaxTileCount: ticket.maxTileCount, MaxSelectedCount: query.MaxSelected, Admit: admitCost})
+	return session.ExecutePlan(ctx, e.plan,
+		query.Limits{MaxTileCount: ticket.maxTileCount, MaxSelectedCount: query.MaxSelected, Admit: admitCost})
 }
 
 func (e *execution) convertPending() []query.PendingRange {
@@ -147,7 +149,9 @@ func (e *execution) getHorizon() int64 { return e.plan.Window().End + int64(maxF
 
 func (e *execution) getCoverageVersion() uint64 {
 	window := e.plan.Window()
-	return e.node.GetCoverageVersion(timeline.Range{Start: window.Start - maxTraceReach, End: max(window.End, window.End+maxTraceReach)})
+	reach := window.Widen(maxTraceReach)
+	reach.End = max(reach.End, window.End) // after an overflow
+	return e.node.GetCoverageVersion(reach)
 }
 
 func (e *execution) hasClosedHole(ctx context.Context, session *query.Session) bool {
@@ -157,7 +161,8 @@ func (e *execution) hasClosedHole(ctx context.Context, session *query.Session) b
 }
 
 // waitForArrival returns a new session once needed has arrived, or is no longer worth waiting for.
-func (e *execution) waitForArrival(ctx context.Context, previous *query.Session, needed *query.PendingError) (*query.Session, error) {
+func (e *execution) waitForArrival(ctx context.Context, previous *query.Session,
+	needed *query.PendingError) (*query.Session, error) {
 	defer e.metrics.startPhaseTimer().finishPhase("agents")
 	if previous.HasClosingGaps() {
 		// Each upload would discard that work again, so the next attempt is the last.

@@ -37,7 +37,8 @@ type queryGate struct {
 }
 
 func newQueryGate(minLimit, initialLimit, maxLimit int, targetLatency time.Duration) *queryGate {
-	return &queryGate{minLimit: minLimit, initialLimit: initialLimit, maxLimit: maxLimit, targetLatency: targetLatency, limit: initialLimit}
+	return &queryGate{minLimit: minLimit, initialLimit: initialLimit, maxLimit: maxLimit, targetLatency: targetLatency,
+		limit: initialLimit}
 }
 
 // admitQuery waits until a query may start, or returns a query.Refusal or the cause of ctx.
@@ -67,8 +68,10 @@ func (g *queryGate) enqueueQuery() (admitted chan struct{}, err error) {
 		g.queuedSince = time.Now()
 	}
 	isOverloaded := len(g.queue) >= overloadedQueueLength && time.Since(g.queuedSince) > maxBurstTime
-	if isOverloaded || len(g.queue) >= maxQueueLength || len(g.queue) >= 2*g.initialLimit && g.estimateWait() > maxQueueTime {
-		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later", len(g.queue))
+	if isOverloaded || len(g.queue) >= maxQueueLength ||
+		len(g.queue) >= 2*g.initialLimit && g.estimateWait() > maxQueueTime {
+		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later",
+			len(g.queue))
 	}
 	admitted = make(chan struct{})
 	g.queue = append(g.queue, admitted)
@@ -114,11 +117,13 @@ func (g *queryGate) finishQuery(start time.Time) {
 	switch {
 	case latency > g.targetLatency && !start.Before(g.decreasedAt): // earlier queries ran under the previous limit
 		g.limit, g.decreasedAt = max(g.limit/2, g.minLimit), time.Now()
-	case latency < g.targetLatency/2 && g.limit < g.initialLimit, latency < g.targetLatency/4 && len(g.queue) > 0 && g.limit < g.maxLimit:
+	case latency < g.targetLatency/2 && g.limit < g.initialLimit,
+		latency < g.targetLatency/4 && len(g.queue) > 0 && g.limit < g.maxLimit:
 		g.limit++
 	}
 	g.runningCount--
-	if g.startQueries(); g.runningCount == 0 {
+	g.startQueries()
+	if g.runningCount == 0 {
 		g.limit, g.meanLatency = g.initialLimit, 0
 	}
 }

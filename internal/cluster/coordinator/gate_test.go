@@ -76,7 +76,8 @@ func TestGoodputStaysNearCapacityUnderTenfoldOverload(t *testing.T) {
 		}
 		queries.Wait()
 		if answeredCount.Load() < queryCount/10*3/4 || slowRefusalCount.Load() > queryCount/20 {
-			t.Errorf("%d answers with a capacity of %d, and %d refusals that were not immediate", answeredCount.Load(), queryCount/10, slowRefusalCount.Load())
+			t.Errorf("%d answers with a capacity of %d, and %d refusals that were not immediate", answeredCount.Load(),
+				queryCount/10, slowRefusalCount.Load())
 		}
 		if gate.limit != gate.initialLimit {
 			t.Errorf("the idle gate has limit %d, expected %d", gate.limit, gate.initialLimit)

@@ -26,10 +26,16 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *metrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("kilntrace_query_", registerer))
 	addCounter := func(name, help string, read func() uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 {
+			return float64(read())
+		})
 	}
-	addCounter("cache_hits_total", "Derived tiles served from the cache.", func() uint64 { return resources.CacheStatistics().HitCount })
-	addCounter("cache_misses_total", "Derived tiles computed.", func() uint64 { return resources.CacheStatistics().MissCount })
+	addCounter("cache_hits_total", "Derived tiles served from the cache.", func() uint64 {
+		return resources.CacheStatistics().HitCount
+	})
+	addCounter("cache_misses_total", "Derived tiles computed.", func() uint64 {
+		return resources.CacheStatistics().MissCount
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cache_bytes", Help: "Size of the cached derived tiles."},
 		func() float64 { return float64(resources.CacheStatistics().Size) })
 	registerPresolveMetrics(registerer, resources)
@@ -41,7 +47,8 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 		phases: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "phase_seconds_total", Help: "Time that queries have spent in each phase: catalog, admission, selection, traces or agents.",
 		}, []string{"phase"}),
-		restarts: factory.NewCounter(prometheus.CounterOpts{Name: "restarts_total", Help: "Attempts at a query that a change of the coverage has discarded."}),
+		restarts: factory.NewCounter(prometheus.CounterOpts{Name: "restarts_total",
+			Help: "Attempts at a query that a change of the coverage has discarded."}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "duration_seconds", Help: "Time to answer a query, by status: complete, partial, refused or error.",
 		}, []string{"status"}),
@@ -62,20 +69,26 @@ const (
 func registerPresolveMetrics(registerer prometheus.Registerer, resources *query.Resources) {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("kilntrace_presolve_", registerer))
 	addCounter := func(name, help string, counter *atomic.Uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(counter.Load()) })
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 {
+			return float64(counter.Load())
+		})
 	}
 	addCounter("hits_total", "Solutions that queries have taken from decisions.", &resources.DecodedTileCount)
 	addCounter("misses_total", "Tiles that were solved for queries.", &resources.SolvedTileCount)
-	addCounter("checked_messages_total", "Captured calls and events of the solved tiles.", &resources.CheckedMessageCount)
+	addCounter("checked_messages_total", "Captured calls and events of the solved tiles.",
+		&resources.CheckedMessageCount)
 	addCounter("unexplained_messages_total", "Checked messages that no rule of the model explains; kilntrace model check names them.", &resources.UnexplainedMessageCount)
 }
 
 func registerSchedulerMetrics(registerer prometheus.Registerer, scheduler *schedule.Scheduler) {
 	for priority := range schedule.PriorityCount {
-		factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"priority": priority.String()}, registerer))
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: "kilntrace_scheduler_busy_seconds_total", Help: "Time for which tasks have held a core."},
+		factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"priority": priority.String()},
+			registerer))
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "kilntrace_scheduler_busy_seconds_total",
+			Help: "Time for which tasks have held a core."},
 			func() float64 { return scheduler.GetStatistics(priority).BusyTime.Seconds() })
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "kilntrace_scheduler_waiting_tasks", Help: "Tasks that wait for a core."},
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "kilntrace_scheduler_waiting_tasks",
+			Help: "Tasks that wait for a core."},
 			func() float64 { return float64(scheduler.GetStatistics(priority).WaitingCount) })
 	}
 }

@@ -13,7 +13,8 @@ import (
 )
 
 func newPendingRange(host string, watermark, silence time.Duration) api.PendingRange {
-	return api.PendingRange{Missing: timeline.Missing{Host: host, Range: timeline.Range{Start: int64(watermark), End: api.OpenEnd}}, Silence: silence}
+	return api.PendingRange{Missing: timeline.Missing{Host: host,
+		Range: timeline.Range{Start: int64(watermark), End: api.OpenEnd}}, Silence: silence}
 }
 
 func TestQueryWaitsOnlyForAnImminentUpload(t *testing.T) {
@@ -33,8 +34,10 @@ func TestQueryWaitsOnlyForAnImminentUpload(t *testing.T) {
 		"wait is over":       {0, time.Second, 0, -time.Millisecond, false},
 		"arrived":            {time.Second, time.Second, 0, maxFlushWait, false},
 	} {
-		pending := []api.PendingRange{newPendingRange(loaded.Deployment.Hosts[0].Name, windowEnd+test.watermark, test.silence)}
-		session := engine.NewSession(query.SessionOptions{Pending: convertPending(engine, pending, awaitLimits{test.timeout, int64(windowEnd + maxFlushWait)})})
+		pending := []api.PendingRange{newPendingRange(loaded.Deployment.Hosts[0].Name, windowEnd+test.watermark,
+			test.silence)}
+		session := engine.NewSession(query.SessionOptions{Pending: convertPending(engine, pending,
+			awaitLimits{test.timeout, int64(windowEnd + maxFlushWait)})})
 		if actual := session.IsAwaited(&query.PendingError{End: int64(windowEnd + test.neededEnd)}); actual != test.isAwaited {
 			t.Errorf("%s: awaited is %t", name, actual)
 		}
@@ -43,8 +46,10 @@ func TestQueryWaitsOnlyForAnImminentUpload(t *testing.T) {
 
 func TestAnswerSaysWhetherAnAgentIsLateOrSilent(t *testing.T) {
 	notFlushed := string(timeline.NotFlushed)
-	missing := []trace.Missing{{Host: "late", Reason: notFlushed}, {Host: "silent", Reason: notFlushed}, {Host: "late", Reason: string(timeline.Unavailable)}}
-	describeAgents(missing, []api.PendingRange{newPendingRange("late", 0, time.Second), newPendingRange("silent", 0, time.Minute)})
+	missing := []trace.Missing{{Host: "late", Reason: notFlushed}, {Host: "silent", Reason: notFlushed},
+		{Host: "late", Reason: string(timeline.Unavailable)}}
+	describeAgents(missing,
+		[]api.PendingRange{newPendingRange("late", 0, time.Second), newPendingRange("silent", 0, time.Minute)})
 	for index, expected := range []string{lateAgentDetail, silentAgentDetail, ""} {
 		if missing[index].Detail != expected {
 			t.Errorf("range %+v, expected the detail %q", missing[index], expected)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/cluster/dispatch"
@@ -40,7 +39,8 @@ type owners struct {
 	tiles *dispatch.Router
 }
 
-func (c *Coordinator) newOwners(ctx context.Context, engine *query.Engine, pending []query.PendingRange, exchanges *peers) *owners {
+func (c *Coordinator) newOwners(ctx context.Context, engine *query.Engine, pending []query.PendingRange,
+	exchanges *peers) *owners {
 	return &owners{exchanges, c.tiles.NewRouter(ctx, func() []byte {
 		return codec.Encode(&tileHeader{engine.ModelVersion(), pending}, codeTileHeader)
 	})}
@@ -68,15 +68,18 @@ func (c *Coordinator) serveTiles(ctx context.Context, encodedHeader []byte) (rpc
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(header.pending, func(pending query.PendingRange) bool { return !isValidTile(engine, pending.Host, 0) }); index >= 0 {
-		return nil, fmt.Errorf("pending range %+v has a host out of bounds", header.pending[index])
+	for _, pending := range header.pending {
+		if !isValidTile(engine, pending.Host, 0) {
+			return nil, fmt.Errorf("pending range %+v has a host out of bounds", pending)
+		}
 	}
 	session := engine.NewSession(query.SessionOptions{Pending: header.pending, Peers: c.newPeers(engine)})
 	return func(data []byte) ([]byte, error) {
 		request, err := codec.Decode(data, codeTileRequest)
 		if err != nil {
 			return nil, err
-		} else if !isValidTile(engine, request.Host, request.Tile) || request.Column >= query.ColumnCount || request.priority >= schedule.PriorityCount {
+		} else if !isValidTile(engine, request.Host, request.Tile) || request.Column >= query.ColumnCount ||
+			request.priority >= schedule.PriorityCount {
 			return nil, fmt.Errorf("tile request %+v is out of bounds", request)
 		}
 		session.SetPriority(request.priority)

@@ -40,7 +40,8 @@ func returnSuccess(context.Context) error { return nil }
 
 // expectResult runs a task. "" is the result of one that is left to the caller.
 func expectResult(t testing.TB, router *Router, owners []api.Member, expected string) {
-	if actual := router.RunTask(context.Background(), router.ListTargets(owners), []byte("task")); string(actual) != expected {
+	if actual := router.RunTask(context.Background(), router.ListTargets(owners),
+		[]byte("task")); string(actual) != expected {
 		t.Errorf("result %q, expected %q", actual, expected)
 	}
 }
@@ -67,7 +68,8 @@ func TestFailover(t *testing.T) {
 }
 
 func TestSlowTaskIsLeftToTheCaller(t *testing.T) {
-	router, owners := newTestRouter(t, newOwner(t, "first", func(ctx context.Context) error { <-ctx.Done(); return nil }))
+	router, owners := newTestRouter(t,
+		newOwner(t, "first", func(ctx context.Context) error { <-ctx.Done(); return nil }))
 	router.policy = router.cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
 	expectResult(t, router, owners, "")
 }

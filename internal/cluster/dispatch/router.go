@@ -6,6 +6,7 @@ package dispatch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/schedule"
@@ -70,12 +71,13 @@ func (r *Router) RunTask(ctx context.Context, targets []api.Member, request []by
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	self := r.cluster.Self()
-	for result := range hedge.RunAdaptive(ctx, r.policy, append(targets[:len(targets):len(targets)], self), time.Time{}, func(target api.Member) ([]byte, error) {
+	callTarget := func(target api.Member) ([]byte, error) {
 		if target.ID == self.ID {
 			return nil, nil
 		}
 		return r.session.Call(ctx, target, request)
-	}) {
+	}
+	for result := range hedge.RunAdaptive(ctx, r.policy, append(slices.Clip(targets), self), time.Time{}, callTarget) {
 		if result.Err == nil {
 			return result.Value
 		}

@@ -37,7 +37,8 @@ type batch struct {
 // WriteAnswers answers queries, concurrency of them at a time, and writes the answers in order. It starts
 // them in the order of their windows, so that queries which share tiles find them still cached. It returns
 // the statuses that occurred, and stops at the first error.
-func WriteAnswers(ctx context.Context, output io.Writer, queries []trace.Query, concurrency int, answer AnswerFunc) (map[trace.Status]bool, error) {
+func WriteAnswers(ctx context.Context, output io.Writer, queries []trace.Query, concurrency int,
+	answer AnswerFunc) (map[trace.Status]bool, error) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -45,7 +46,8 @@ func WriteAnswers(ctx context.Context, output io.Writer, queries []trace.Query, 
 	if min(len(queries), concurrency) > 1 {
 		answer = retryExclusively(answer)
 	}
-	b, results, startedCount := newBatch(queries), make(chan batchResult, concurrency), 0
+	b, results := newBatch(queries), make(chan batchResult, concurrency)
+	startedCount := 0
 	for finishedCount := range queries {
 		for ; startedCount < min(len(queries), finishedCount+concurrency); startedCount++ {
 			index := b.takeNext()
@@ -66,7 +68,9 @@ func newBatch(queries []trace.Query) *batch {
 	for index := range queries {
 		b.byIndex = append(b.byIndex, index)
 	}
-	b.byTime = slices.SortedStableFunc(slices.Values(b.byIndex), func(i, j int) int { return cmp.Compare(queries[i].Start, queries[j].Start) })
+	b.byTime = slices.SortedStableFunc(slices.Values(b.byIndex), func(i, j int) int {
+		return cmp.Compare(queries[i].Start, queries[j].Start)
+	})
 	return b
 }
 
@@ -89,7 +93,8 @@ func (b *batch) addResult(output io.Writer, result batchResult) error {
 		return result.err
 	}
 	b.buffered[result.index], b.statuses[result.status] = result, true
-	for b.bufferedSize += len(result.text); ; b.writtenCount++ {
+	b.bufferedSize += len(result.text)
+	for ; ; b.writtenCount++ {
 		next, found := b.buffered[b.writtenCount]
 		if !found {
 			return nil

@@ -11,7 +11,8 @@ import (
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
-var workloadDirectory = flag.String("workload", "", "directory from kilnsim simulate for the benchmarks (default: 60 simulated hosts)")
+var workloadDirectory = flag.String("workload", "",
+	"directory from kilnsim simulate for the benchmarks (default: 60 simulated hosts)")
 
 func openBenchmarkWorkload(b *testing.B) *workloadtest.Workload {
 	w := workloadtest.OpenOrSimulate(b, *workloadDirectory, scenario.Options{HostCount: 60, Seed: 1})
@@ -32,7 +33,10 @@ func BenchmarkExplain(b *testing.B) {
 	for _, fileName := range []string{workload.QueriesFile, workload.WindowQueriesFile} {
 		queries := w.ReadQueries(b, fileName)
 		queries = queries[:min(len(queries), 20)]
-		explain := func(index int) { workloadtest.Explain(b, engine, queries[index%len(queries)]).WriteJSON(io.Discard) }
+		explain := func(index int) {
+			workloadtest.Explain(b, engine,
+				queries[index%len(queries)]).WriteJSON(io.Discard)
+		}
 		b.Run(fileName+"/cold", func(b *testing.B) {
 			var cachedSize int64
 			for index := 0; b.Loop(); index++ {

@@ -64,7 +64,8 @@ func newMaskedEngine(t *testing.T, w *workloadtest.Workload, masked timeline.Mis
 func executeQuery(t *testing.T, session *query.Session, request trace.Query) (*trace.Answer, error) {
 	plan, err := session.Engine().PlanQuery(request)
 	testutil.NoError(t, err)
-	return session.ExecutePlan(t.Context(), plan, query.Limits{MaxTileCount: query.DefaultMaxScannedTiles, MaxSelectedCount: query.MaxSelected})
+	return session.ExecutePlan(t.Context(), plan,
+		query.Limits{MaxTileCount: query.DefaultMaxScannedTiles, MaxSelectedCount: query.MaxSelected})
 }
 
 // TestMissingTileIsReportedOrIrrelevant hides each tile near a query in turn. The answer must either name
@@ -73,16 +74,20 @@ func TestMissingTileIsReportedOrIrrelevant(t *testing.T) {
 	w := simulateWorkload(t, "full")
 	request := w.ReadQueries(t, workload.QueriesFile)[0]
 	expected := workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), request)
-	reasons, center := []timeline.Reason{timeline.NotFlushed, timeline.NotCaptured, timeline.Unavailable}, timeline.TileAt(int64(request.Start))
+	reasons, center := []timeline.Reason{timeline.NotFlushed, timeline.NotCaptured,
+		timeline.Unavailable}, timeline.TileAt(int64(request.Start))
 	statuses := map[trace.Status]int{}
 	for hostIndex, host := range w.Captures.Hosts()[:3] {
 		for tile := center - 5; tile <= center+5; tile++ {
-			masked := timeline.Missing{Host: host, Range: tile.Range(), Reason: reasons[(int64(hostIndex)+int64(tile))%3]}
+			masked := timeline.Missing{
+				Host: host, Range: tile.Range(), Reason: reasons[(int64(hostIndex)+int64(tile))%3],
+			}
 			engine, source := newMaskedEngine(t, w, masked)
 			answer := workloadtest.Explain(t, engine, request)
 			statuses[answer.Status]++
 			isNamed := slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool {
-				return missing.Host == host && missing.Reason == string(masked.Reason) && masked.Contains(int64(missing.Start))
+				return missing.Host == host && missing.Reason == string(masked.Reason) &&
+					masked.Contains(int64(missing.Start))
 			})
 			if !isNamed && !reflect.DeepEqual(answer, expected) {
 				t.Errorf("without %+v the answer changes, and its missing ranges are %+v", masked, answer.Missing)
@@ -101,7 +106,8 @@ func TestMissingTileIsReportedOrIrrelevant(t *testing.T) {
 func TestPartialAnswerHoldsWhatThePeersSaw(t *testing.T) {
 	w := simulateWorkload(t, "full")
 	host := w.Captures.Hosts()[1]
-	engine, _ := newMaskedEngine(t, w, timeline.Missing{Host: host, Range: timeline.Range{End: 1 << 62}, Reason: timeline.NotFlushed})
+	engine, _ := newMaskedEngine(t, w,
+		timeline.Missing{Host: host, Range: timeline.Range{End: 1 << 62}, Reason: timeline.NotFlushed})
 	answer := workloadtest.Explain(t, engine, w.ReadQueries(t, workload.WindowQueriesFile)[0])
 	replyCount := 0
 	for _, answered := range answer.Traces {
@@ -113,7 +119,8 @@ func TestPartialAnswerHoldsWhatThePeersSaw(t *testing.T) {
 			}
 		}
 	}
-	if !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == host }) || replyCount == 0 {
+	if !slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Host == host }) ||
+		replyCount == 0 {
 		t.Errorf("missing ranges %+v, and %d replies from %s", answer.Missing, replyCount, host)
 	}
 }
@@ -121,7 +128,8 @@ func TestPartialAnswerHoldsWhatThePeersSaw(t *testing.T) {
 func TestSessionKeepsItsVersionOfATileAcrossAFlush(t *testing.T) {
 	w := simulateWorkload(t, "full")
 	name, tile := w.Captures.Hosts()[0], timeline.TileAt(int64(w.ReadQueries(t, workload.QueriesFile)[0].Start))
-	engine, source := newMaskedEngine(t, w, timeline.Missing{Host: name, Range: tile.Range(), Reason: timeline.NotFlushed})
+	engine, source := newMaskedEngine(t, w,
+		timeline.Missing{Host: name, Range: tile.Range(), Reason: timeline.NotFlushed})
 	host, _ := engine.Model().Deployment.FindHost(name)
 	early, late := engine.NewSession(query.SessionOptions{}), engine.NewSession(query.SessionOptions{})
 	_, err := early.NewStore(t.Context()).ReadWindow(host, tile)
@@ -134,7 +142,8 @@ func TestSessionKeepsItsVersionOfATileAcrossAFlush(t *testing.T) {
 		t.Errorf("a session that saw the tile unflushed uses a later version of it (error %v)", err)
 	}
 	if !early.HasClosedHole(t.Context()) || late.CountHoles() != 0 {
-		t.Errorf("the sessions have %d and %d holes; expected a closed one and none", early.CountHoles(), late.CountHoles())
+		t.Errorf("the sessions have %d and %d holes; expected a closed one and none", early.CountHoles(),
+			late.CountHoles())
 	}
 }
 
@@ -148,7 +157,8 @@ func TestAnswerDependsOnlyOnTheWatermarks(t *testing.T) {
 		for _, host := range random.Perm(len(w.Captures.Hosts()))[:round%4] {
 			watermark := int64(request.Start) + random.Int64N(int64(3*time.Second)) - int64(time.Second)
 			options.Pending = append(options.Pending, query.PendingRange{
-				Host: deployment.HostIndex(host), Range: timeline.Range{Start: watermark, End: math.MaxInt64}, IsSilent: random.IntN(2) == 0,
+				Host: deployment.HostIndex(host), Range: timeline.Range{Start: watermark,
+					End: math.MaxInt64}, IsSilent: random.IntN(2) == 0,
 			})
 		}
 		expected, err := executeQuery(t, w.NewEngine(t, w.Captures, query.Options{}).NewSession(options), request)
@@ -166,14 +176,18 @@ func TestAnswerDependsOnlyOnTheWatermarks(t *testing.T) {
 func TestAwaitedRangeEndsTheAttemptUntilItArrives(t *testing.T) {
 	w := simulateWorkload(t, "full")
 	engine, request := w.NewEngine(t, w.Captures, query.Options{}), w.ReadQueries(t, workload.WindowQueriesFile)[0]
-	pending := query.PendingRange{Range: timeline.Range{Start: int64(request.Start), End: math.MaxInt64}, AwaitEnd: math.MaxInt64}
+	pending := query.PendingRange{
+		Range: timeline.Range{Start: int64(request.Start), End: math.MaxInt64}, AwaitEnd: math.MaxInt64,
+	}
 	for {
-		answer, err := executeQuery(t, engine.NewSession(query.SessionOptions{Pending: []query.PendingRange{pending}}), request)
+		answer, err := executeQuery(t, engine.NewSession(query.SessionOptions{Pending: []query.PendingRange{pending}}),
+			request)
 		needed, isPending := errors.AsType[*query.PendingError](err)
 		if !isPending {
 			expected := workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), request)
 			if !reflect.DeepEqual(answer, expected) || pending.Start == int64(request.Start) {
-				t.Errorf("at the watermark %d the answer differs from that of the whole capture; error %v", pending.Start, err)
+				t.Errorf("at the watermark %d the answer differs from that of the whole capture; error %v",
+					pending.Start, err)
 			}
 			return
 		}
@@ -187,7 +201,9 @@ func TestAwaitedRangeEndsTheAttemptUntilItArrives(t *testing.T) {
 func TestSilentHostAndDistantImportInvalidateNothing(t *testing.T) {
 	w := simulateWorkload(t, "loss")
 	engine, source := newMaskedEngine(t, w, timeline.Missing{})
-	options := query.SessionOptions{Pending: []query.PendingRange{{Host: 1, Range: timeline.Range{End: math.MaxInt64}, IsSilent: true}}}
+	options := query.SessionOptions{
+		Pending: []query.PendingRange{{Host: 1, Range: timeline.Range{End: math.MaxInt64}, IsSilent: true}},
+	}
 	request := w.ReadQueries(t, workload.WindowQueriesFile)[0]
 	for round := range 2 {
 		source.readCount.Store(0)
@@ -195,7 +211,8 @@ func TestSilentHostAndDistantImportInvalidateNothing(t *testing.T) {
 		if testutil.NoError(t, err); answer.Status != trace.Partial || (source.readCount.Load() == 0) != (round == 1) {
 			t.Errorf("round %d: status %s after %d reads", round, answer.Status, source.readCount.Load())
 		}
-		source.setMask(timeline.Missing{Host: w.Captures.Hosts()[0], Range: timeline.Range{End: 1}, Reason: timeline.NotCaptured})
+		source.setMask(timeline.Missing{Host: w.Captures.Hosts()[0], Range: timeline.Range{End: 1},
+			Reason: timeline.NotCaptured})
 	}
 }
 
@@ -207,10 +224,12 @@ func TestExpiredRangeIsNotServedFromTheCache(t *testing.T) {
 	if answer := workloadtest.Explain(t, engine, request); len(answer.Traces) == 0 {
 		t.Fatal("the query selects nothing")
 	}
-	source.setMask(timeline.Missing{Host: request.Host, Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.Expired})
+	source.setMask(timeline.Missing{Host: request.Host, Range: timeline.Range{End: math.MaxInt64},
+		Reason: timeline.Expired})
 	answer := workloadtest.Explain(t, engine, request)
 	if len(answer.Traces) > 0 || len(answer.Missing) != 1 || answer.Missing[0].Reason != string(timeline.Expired) {
-		t.Errorf("%d traces and the missing ranges %+v, expected only an expired range", len(answer.Traces), answer.Missing)
+		t.Errorf("%d traces and the missing ranges %+v, expected only an expired range", len(answer.Traces),
+			answer.Missing)
 	}
 }
 
@@ -229,14 +248,17 @@ func TestCostFollowsTheDataAndNotTheWindow(t *testing.T) {
 			source = listingSource{counter, w.Captures}
 		}
 		end := trace.Time(getSpan(t, w).End)
-		answer := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}), trace.Query{Start: end - trace.Time(length), End: end, Failures: true})
+		answer := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{}),
+			trace.Query{Start: end - trace.Time(length), End: end, Failures: true})
 		return answer, counter.readCount.Load()
 	}
 	expected, _ := explainSince(20*time.Second, false)
 	short, shortReadCount := explainSince(20*time.Second, true)
 	long, longReadCount := explainSince(72*time.Hour, true)
-	if !reflect.DeepEqual(short, expected) || !reflect.DeepEqual(long.Traces, expected.Traces) || len(long.Traces) == 0 {
-		t.Errorf("skipping the uncovered time changes the answer: missing %+v, expected %+v", short.Missing, expected.Missing)
+	if !reflect.DeepEqual(short, expected) || !reflect.DeepEqual(long.Traces, expected.Traces) ||
+		len(long.Traces) == 0 {
+		t.Errorf("skipping the uncovered time changes the answer: missing %+v, expected %+v", short.Missing,
+			expected.Missing)
 	}
 	if longReadCount > shortReadCount*11/10 {
 		t.Errorf("72 hours take %d reads, and 20 s take %d", longReadCount, shortReadCount)
@@ -246,7 +268,8 @@ func TestCostFollowsTheDataAndNotTheWindow(t *testing.T) {
 func TestComputationThatIgnoresAFailedReadHasNoResult(t *testing.T) {
 	w := simulateWorkload(t, "full")
 	awaited := query.PendingRange{Range: timeline.Range{End: math.MaxInt64}, AwaitEnd: math.MaxInt64}
-	session := w.NewEngine(t, w.Captures, query.Options{}).NewSession(query.SessionOptions{Pending: []query.PendingRange{awaited}})
+	session := w.NewEngine(t, w.Captures,
+		query.Options{}).NewSession(query.SessionOptions{Pending: []query.PendingRange{awaited}})
 	_, err := session.NewStore(t.Context()).Memoize(observe.Key{}, func(inner observe.Store) (observe.Result, error) {
 		_, _ = inner.ReadWindow(0, 1)
 		return &wire.Observation{}, nil

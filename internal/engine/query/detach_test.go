@@ -32,7 +32,8 @@ func TestDetachedRunSharesNoEventWithItsTile(t *testing.T) {
 	detachRun(&run)
 	visitEvents(reflect.ValueOf(&run).Elem(), func(pointer reflect.Value) {
 		copied := pointer.Interface().(*wire.Event)
-		if !reflect.DeepEqual(copied, original) || copied.Call == original.Call || &copied.Fields[0] == &original.Fields[0] {
+		if !reflect.DeepEqual(copied, original) || copied.Call == original.Call ||
+			&copied.Fields[0] == &original.Fields[0] {
 			t.Errorf("event %+v is not a deep copy; list each new field of infer.Step in detachRun", copied)
 		}
 	})

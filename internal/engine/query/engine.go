@@ -85,7 +85,8 @@ func (e *Engine) Explain(ctx context.Context, query trace.Query) (*trace.Answer,
 	if err != nil {
 		return nil, err
 	}
-	answer, err := e.NewSession(SessionOptions{}).ExecutePlan(ctx, plan, Limits{MaxTileCount: DefaultMaxScannedTiles, MaxSelectedCount: MaxSelected})
+	answer, err := e.NewSession(SessionOptions{}).ExecutePlan(ctx, plan,
+		Limits{MaxTileCount: DefaultMaxScannedTiles, MaxSelectedCount: MaxSelected})
 	if err != nil {
 		return ConvertRefusal(e.version, err)
 	}

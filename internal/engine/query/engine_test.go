@@ -20,7 +20,8 @@ import (
 )
 
 func simulateWorkload(t *testing.T, scenarioName string) *workloadtest.Workload {
-	return workloadtest.Simulate(t, scenario.Options{Scenario: scenarioName, HostCount: 8, HostRate: 400, Seed: 5, QueryCount: 20, ProfileMessages: 10_000})
+	return workloadtest.Simulate(t, scenario.Options{Scenario: scenarioName, HostCount: 8, HostRate: 400, Seed: 5,
+		QueryCount: 20, ProfileMessages: 10_000})
 }
 
 func TestAnswersAreCompleteAndHaveNoViolation(t *testing.T) {
@@ -33,9 +34,11 @@ func TestAnswersAreCompleteAndHaveNoViolation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := open(t)
 			engine := w.NewEngine(t, w.Captures, query.Options{})
-			for fileName, metric := range map[string]string{workload.QueriesFile: score.RootCause, workload.WindowQueriesFile: score.ParentLink} {
+			for fileName, metric := range map[string]string{workload.QueriesFile: score.RootCause,
+				workload.WindowQueriesFile: score.ParentLink} {
 				report := w.ScoreQueries(t, engine, fileName)
-				if report.ViolationCount > 0 || report.Metrics[score.Complete].Share() < 1 || report.Metrics[metric].Share() < 0.9 {
+				if report.ViolationCount > 0 || report.Metrics[score.Complete].Share() < 1 ||
+					report.Metrics[metric].Share() < 0.9 {
 					t.Errorf("%s:\n%s", fileName, report)
 				}
 			}
@@ -55,7 +58,8 @@ func TestAnswersDoNotDependOnCacheOrQueryOrder(t *testing.T) {
 	resources := query.NewResources(cacheSize, query.DefaultMaxSteps)
 	small := w.NewEngine(t, w.Captures, query.Options{Resources: resources})
 	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(queries)) {
-		if actual := workloadtest.Explain(t, small, queries[index]).AppendJSON(nil); !bytes.Equal(actual, expected[index]) {
+		if actual := workloadtest.Explain(t, small, queries[index]).AppendJSON(nil); !bytes.Equal(actual,
+			expected[index]) {
 			t.Fatalf("query %d has another answer with a small cache", index)
 		}
 	}
@@ -72,7 +76,8 @@ func TestTraceIDOpensTheSameTrace(t *testing.T) {
 		t.Fatalf("the window holds only %d traces", len(traces))
 	}
 	for index, expected := range traces {
-		if actual := workloadtest.Explain(t, other, trace.Query{Trace: expected.ID}).Traces; !reflect.DeepEqual(actual, traces[index:index+1]) {
+		if actual := workloadtest.Explain(t, other, trace.Query{Trace: expected.ID}).Traces; !reflect.DeepEqual(actual,
+			traces[index:index+1]) {
 			t.Fatalf("id %s opens %+v\nexpected %+v", expected.ID, actual, expected)
 		}
 	}
@@ -97,7 +102,8 @@ func TestInvalidAndOversizedQueries(t *testing.T) {
 		"matches no message":   {Trace: stitch.Locator{Time: int64(window.Start), Hash: 1}.String()},
 		"does not belong":      {Trace: "0000000000000000fff0000000000000"},
 	} {
-		if _, err := engine.Explain(t.Context(), request); !input.IsError(err) || !strings.Contains(err.Error(), expected) {
+		if _, err := engine.Explain(t.Context(), request); !input.IsError(err) ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("%+v: error %v, expected an input error with %q", request, err, expected)
 		}
 	}
@@ -109,7 +115,8 @@ func TestInvalidAndOversizedQueries(t *testing.T) {
 			t.Errorf("status %s and reason %q, expected a refusal with %q", answer.Status, answer.Reason, expected)
 		}
 	}
-	if answer := workloadtest.Explain(t, engine, w.ReadQueries(t, workload.QueriesFile)[0]); answer.Status != trace.Complete {
+	if answer := workloadtest.Explain(t, engine,
+		w.ReadQueries(t, workload.QueriesFile)[0]); answer.Status != trace.Complete {
 		t.Errorf("after a refusal, a small query is %s: %s", answer.Status, answer.Reason)
 	}
 }
@@ -123,16 +130,19 @@ func TestQueryLosesItsUrgencyWithItsSize(t *testing.T) {
 	}{
 		{w.ReadQueries(t, workload.QueriesFile)[0], schedule.SmallQuery},
 		{w.ReadQueries(t, workload.WindowQueriesFile)[0], schedule.LargeQuery},
-		{trace.Query{Start: trace.Time(span.Start - 60e9), End: trace.Time(span.Start), Failures: true}, schedule.SmallQuery},
+		{trace.Query{Start: trace.Time(span.Start - 60e9), End: trace.Time(span.Start), Failures: true},
+			schedule.SmallQuery},
 	} {
 		session := engine.NewSession(query.SessionOptions{})
 		if _, err := executeQuery(t, session, test.request); err != nil || session.Priority() != test.expected {
-			t.Errorf("%+v ends with priority %s and error %v, expected %s", test.request, session.Priority(), err, test.expected)
+			t.Errorf("%+v ends with priority %s and error %v, expected %s", test.request, session.Priority(), err,
+				test.expected)
 		}
 	}
 	// Without a list of the uncovered time, the same selection computes every empty tile.
 	session := w.NewEngine(t, struct{ capture.Source }{w.Captures}, query.Options{}).NewSession(query.SessionOptions{})
-	_, err := executeQuery(t, session, trace.Query{Start: trace.Time(span.Start - 60e9), End: trace.Time(span.Start), Failures: true})
+	_, err := executeQuery(t, session,
+		trace.Query{Start: trace.Time(span.Start - 60e9), End: trace.Time(span.Start), Failures: true})
 	if err != nil || session.Priority() != schedule.LargeQuery {
 		t.Errorf("a long computation ends with priority %s and error %v", session.Priority(), err)
 	}

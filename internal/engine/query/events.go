@@ -25,7 +25,8 @@ func (r *hostReader) findEvent(probe stitch.Probe, optional bool) (*wire.Event, 
 		if min(backward, forward) > probe.Radius {
 			return nearest, nil
 		}
-		if tile = last + 1; backward < forward {
+		tile = last + 1
+		if backward < forward {
 			tile = first - 1
 		}
 		first, last = min(first, tile), max(last, tile)
@@ -38,7 +39,8 @@ func findNearestEvent(events []wire.Event, probe *stitch.Probe) *wire.Event {
 	after := sliceEvents(events, timeline.Range{Start: probe.Time, End: probe.Time + probe.Radius + 1})
 	for len(before)+len(after) > 0 {
 		var event *wire.Event
-		if last := len(before) - 1; last < 0 || len(after) > 0 && after[0].Time-probe.Time <= probe.Time-before[last].Time {
+		if last := len(before) - 1; last < 0 ||
+			len(after) > 0 && after[0].Time-probe.Time <= probe.Time-before[last].Time {
 			event, after = &after[0], after[1:]
 		} else {
 			event, before = &before[last], before[:last]

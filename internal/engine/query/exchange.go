@@ -66,7 +66,9 @@ func (l tileLoader) ReadExchanges(requests []observe.ExchangeRequest) ([]*decode
 }
 
 func (e *Engine) getExchangeKey(request observe.ExchangeRequest) resultKey {
-	return resultKey{engine: e, tile: request.Tile, host: request.Host, kind: exchangeResult, variant: int32(request.Peer)}
+	return resultKey{
+		engine: e, tile: request.Tile, host: request.Host, kind: exchangeResult, variant: int32(request.Peer),
+	}
 }
 
 // fetchExchanges sets the elements of exchanges that other collectors supply, or have supplied recently.
@@ -93,7 +95,8 @@ func (l tileLoader) fetchExchanges(requests []observe.ExchangeRequest, exchanges
 	}
 }
 
-// acceptExchange caches and returns the exchange in data, if that is a valid result of EncodeExchange. Otherwise it returns nil.
+// acceptExchange caches and returns the exchange in data, if that is a valid result of EncodeExchange. Otherwise it
+// returns nil.
 func (l tileLoader) acceptExchange(request observe.ExchangeRequest, data []byte) *result {
 	if data == nil {
 		return nil

@@ -19,7 +19,8 @@ const MaxSelected = 200_000
 const (
 	smallTileCount     = 4096
 	smallSelectedCount = 100
-	// estimateTolerance is the factor by which an estimated SelectedCount may exceed that, since most sites are quieter.
+	// estimateTolerance is the factor by which an estimated SelectedCount may exceed that, since most sites are
+	// quieter.
 	estimateTolerance = 10
 )
 
@@ -54,8 +55,8 @@ func (c Cost) IsSmall() bool {
 type Limits struct {
 	MaxTileCount     int64
 	MaxSelectedCount int
-	// Admit, if set, is called before the selection and again before the traces are followed. It may wait, and its error
-	// ends the query.
+	// Admit, if set, is called before the selection and again before the traces are followed. It may wait, and its
+	// error ends the query.
 	Admit func(ctx context.Context, cost Cost) error
 }
 

@@ -30,7 +30,8 @@ func ReadQueries(path string, times timespec.Parser) (queries []trace.Query, lin
 			continue
 		}
 		if len(queries) == MaxQueryCount {
-			return nil, nil, input.Errorf("%s:%d: the file exceeds the limit of %d queries", path, lineNumber, MaxQueryCount)
+			return nil, nil, input.Errorf("%s:%d: the file exceeds the limit of %d queries", path, lineNumber,
+				MaxQueryCount)
 		}
 		query, err := parseQuery(lines.Bytes(), times)
 		if err != nil {
@@ -39,7 +40,8 @@ func ReadQueries(path string, times timespec.Parser) (queries []trace.Query, lin
 		queries, lineNumbers = append(queries, query), append(lineNumbers, lineNumber)
 	}
 	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return nil, nil, input.Errorf("%s:%d: the line exceeds the limit of %d bytes", path, lineNumber, bufio.MaxScanTokenSize)
+		return nil, nil, input.Errorf("%s:%d: the line exceeds the limit of %d bytes", path, lineNumber,
+			bufio.MaxScanTokenSize)
 	} else if err != nil {
 		return nil, nil, input.Errorf("%s:%d: %w", path, lineNumber, err)
 	}

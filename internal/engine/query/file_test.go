@@ -24,7 +24,8 @@ func readQueryText(t *testing.T, text string) ([]trace.Query, error) {
 
 func TestReadQueriesAcceptsVariants(t *testing.T) {
 	expected := []trace.Query{{
-		Start: 1799366401e9, End: 1799366402.5e9, Fields: trace.FieldFilters{"train": "18446744073709551615", "reason": "Locked"}, Failures: true,
+		Start: 1799366401e9, End: 1799366402.5e9, Fields: trace.FieldFilters{"train": "18446744073709551615",
+			"reason": "Locked"}, Failures: true,
 	}}
 	for _, text := range []string{
 		validLine,
@@ -49,7 +50,8 @@ func TestReadQueriesNamesTheLine(t *testing.T) {
 		strings.Repeat(" ", 1<<16):            "exceeds the limit",
 	} {
 		_, err := readQueryText(t, validLine+"\n\n"+line+"\n")
-		if !input.IsError(err) || !strings.Contains(err.Error(), "queries.jsonl:3: ") || !strings.Contains(err.Error(), expected) {
+		if !input.IsError(err) || !strings.Contains(err.Error(), "queries.jsonl:3: ") ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("%.80q: error %v, expected line 3 and %q", line, err, expected)
 		}
 	}

@@ -40,7 +40,8 @@ func NewFilter(source *model.Model, query trace.Query) (*Filter, error) {
 	if filter.host, found = filter.site.FindHost(query.Host); !found && query.Host != "" {
 		return nil, input.Errorf("host %q is not in the model's deployment", query.Host)
 	} else if found && !filter.site.Hosts[filter.host].IsCaptured() {
-		return nil, input.Errorf("host %q has no tap (captured: false); filter by one of its components instead", query.Host)
+		return nil, input.Errorf("host %q has no tap (captured: false); filter by one of its components instead",
+			query.Host)
 	}
 	if filter.component, found = filter.site.FindComponent(query.Component); !found && query.Component != "" {
 		return nil, input.Errorf("component %q is not in the model's deployment", query.Component)
@@ -56,7 +57,9 @@ func NewFilter(source *model.Model, query trace.Query) (*Filter, error) {
 		filter.fields = append(filter.fields, conditions)
 	}
 	isFailureType := filter.messageType != wire.UnknownType && source.Types[filter.messageType].Failure
-	filter.screen = observe.Screen{Type: filter.messageType, Component: filter.component, Failures: filter.failures || isFailureType}
+	filter.screen = observe.Screen{
+		Type: filter.messageType, Component: filter.component, Failures: filter.failures || isFailureType,
+	}
 	return filter, nil
 }
 
@@ -107,7 +110,8 @@ func (f *Filter) canMatchContent(message *wire.Message) bool {
 
 // acceptsAll reports whether every message matches.
 func (f *Filter) acceptsAll() bool {
-	return f.component == deployment.UnknownComponent && f.messageType == wire.UnknownType && len(f.fields) == 0 && !f.failures
+	return f.component == deployment.UnknownComponent && f.messageType == wire.UnknownType && len(f.fields) == 0 &&
+		!f.failures
 }
 
 func (f *Filter) matchHeader(message *wire.Message) bool {
@@ -143,13 +147,15 @@ func (f *Filter) Hosts() []deployment.HostIndex {
 // run the filter's component nor one of its peers has a message of it only if the deployment is stale. The tap at the
 // other end then selects that message, and its trace names the host.
 func (f *Filter) canHideMatch(absent timeline.Missing) bool {
-	if f.component == deployment.UnknownComponent || f.host != deployment.UnknownHost || absent.Reason == timeline.NotUnderstood {
+	if f.component == deployment.UnknownComponent || f.host != deployment.UnknownHost ||
+		absent.Reason == timeline.NotUnderstood {
 		return true
 	}
 	host, _ := f.site.FindHost(absent.Host)
-	return slices.ContainsFunc(slices.Concat(f.site.ListHostComponents(host), f.site.ListStandbyComponents(host)), func(other deployment.ComponentIndex) bool {
-		return other == f.component || f.site.HasPeer(other, f.component) || f.site.HasPeer(f.component, other)
-	})
+	return slices.ContainsFunc(slices.Concat(f.site.ListHostComponents(host), f.site.ListStandbyComponents(host)),
+		func(other deployment.ComponentIndex) bool {
+			return other == f.component || f.site.HasPeer(other, f.component) || f.site.HasPeer(f.component, other)
+		})
 }
 
 // widenComponent returns message with the filter's component in place of an unknown sender or receiver that it can be.

@@ -33,7 +33,9 @@ func newTestFilter(t *testing.T, query trace.Query) *Filter {
 }
 
 func TestFilterMatchContent(t *testing.T) {
-	call := &wire.Message{Type: 0, From: 0, To: 1, Fields: []wire.Value{wire.NewNumberValue(12), wire.NewNumberValue(7)}}
+	call := &wire.Message{
+		Type: 0, From: 0, To: 1, Fields: []wire.Value{wire.NewNumberValue(12), wire.NewNumberValue(7)},
+	}
 	reply := &wire.Message{Type: 1, From: 1, To: 0, Fields: []wire.Value{wire.NewNumberValue(3)}, Failure: true}
 	for _, test := range []struct {
 		query                     trace.Query
@@ -48,7 +50,8 @@ func TestFilterMatchContent(t *testing.T) {
 		{trace.Query{Fields: trace.FieldFilters{"route": "12", "reason": "locked"}}, false, true},
 		{trace.Query{Fields: trace.FieldFilters{"route": "13", "reason": "3"}}, false, false},
 	} {
-		if filter := newTestFilter(t, test.query); filter.MatchContent(call, nil) != test.matchesCall || filter.MatchContent(reply, call) != test.matchesReply {
+		if filter := newTestFilter(t, test.query); filter.MatchContent(call, nil) != test.matchesCall ||
+			filter.MatchContent(reply, call) != test.matchesReply {
 			t.Errorf("%+v: call %t, reply %t", test, filter.MatchContent(call, nil), filter.MatchContent(reply, call))
 		}
 	}

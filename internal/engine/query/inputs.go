@@ -51,7 +51,8 @@ func (e *Engine) computeVersion(spans []tileSpan) (version uint64) {
 		return 0
 	}
 	for _, span := range spans {
-		version = bits.RotateLeft64(version, 5) ^ e.history.GetCoverageVersion(span.getRange(), e.hostNames[span.host:span.host+1]...)
+		name := e.hostNames[span.host : span.host+1] // a slice, so that the call allocates none
+		version = bits.RotateLeft64(version, 5) ^ e.history.GetCoverageVersion(span.getRange(), name...)
 	}
 	return version
 }
@@ -121,7 +122,8 @@ func codeRange(c *codec.Coder, value *timeline.Range, base timeline.Tile) {
 	codec.CodeDifference(c, &value.End, value.Start)
 }
 
-// isWellFormed reports whether decoded inputs satisfy the invariants of their type under a deployment of hostCount hosts.
+// isWellFormed reports whether decoded inputs satisfy the invariants of their type under a deployment of hostCount
+// hosts.
 func (i *inputs) isWellFormed(hostCount int) bool {
 	previousHost := deployment.HostIndex(-1)
 	for _, span := range i.spans {
@@ -131,7 +133,8 @@ func (i *inputs) isWellFormed(hostCount int) bool {
 		previousHost = span.host
 	}
 	return !slices.ContainsFunc(i.gaps, func(absent gap) bool {
-		index, found := slices.BinarySearchFunc(i.spans, absent.host, func(span tileSpan, host deployment.HostIndex) int { return cmp.Compare(span.host, host) })
+		index, found := slices.BinarySearchFunc(i.spans, absent.host,
+			func(span tileSpan, host deployment.HostIndex) int { return cmp.Compare(span.host, host) })
 		return !found || absent.IsEmpty() || absent.Intersect(i.spans[index].getRange()) != absent.Range
 	})
 }

@@ -77,7 +77,8 @@ func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (c
 	return window, l.recorder.recordError(err)
 }
 
-func (l tileLoader) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
+func (l tileLoader) Memoize(key observe.Key,
+	compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
 	stageKey := resultKey{l.engine, key.Tile, key.Host, stageResult, int32(key.Stage), key.Part}
 	value, err := l.loadResult(stageKey, func(inner tileLoader) (sized, error) { return compute(inner) })
 	if err != nil {
@@ -174,7 +175,8 @@ func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (_ *r
 }
 
 func newResult(value sized, from inputs, generation uint64) *result {
-	created := &result{value: value, size: value.Size() + resultOverhead + cap(from.spans)*int(unsafe.Sizeof(tileSpan{})), inputs: from}
+	created := &result{value: value,
+		size: value.Size() + resultOverhead + cap(from.spans)*int(unsafe.Sizeof(tileSpan{})), inputs: from}
 	created.generation.Store(generation)
 	return created
 }

@@ -37,7 +37,8 @@ func (e *Engine) PlanQuery(query trace.Query) (*Plan, error) {
 		return nil, input.Errorf("trace id %q does not belong to the deployment of model %s", query.Trace, e.version)
 	}
 	window := timeline.Range{Start: locator.Time, End: locator.Time + 1}
-	return &Plan{Query: query, filter: filter, locator: &locator, window: window, hosts: []deployment.HostIndex{locator.Host}}, nil
+	return &Plan{Query: query, filter: filter, locator: &locator, window: window,
+		hosts: []deployment.HostIndex{locator.Host}}, nil
 }
 
 // Window returns the range in which the plan selects messages.

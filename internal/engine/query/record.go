@@ -88,7 +88,8 @@ func encodeRecord(source *result) []byte {
 // computeVariants returns the key under which the engine stores each column.
 func (e *Engine) computeVariants() [ColumnCount]uint64 {
 	deltaKey := binary.LittleEndian.AppendUint64(fmt.Append(nil, Deltas, recordFormat), e.observer.Fingerprint())
-	return [...]uint64{Deltas: xxhash.Sum64(deltaKey), Decisions: xxhash.Sum64(fmt.Append(deltaKey, Decisions, e.version))}
+	return [...]uint64{Deltas: xxhash.Sum64(deltaKey),
+		Decisions: xxhash.Sum64(fmt.Append(deltaKey, Decisions, e.version))}
 }
 
 // GetVariant returns the key under which the engine stores column.

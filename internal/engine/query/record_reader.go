@@ -21,7 +21,9 @@ func (e *Engine) getTileKey(key TileKey) resultKey {
 
 // getSlotKey returns the key of the record that holds the whole slot of key.
 func (e *Engine) getSlotKey(key TileKey) resultKey {
-	return resultKey{engine: e, tile: getFirstTile(key.Tile), host: key.Host, kind: slotRecordResult, variant: int32(key.Column)}
+	return resultKey{
+		engine: e, tile: getFirstTile(key.Tile), host: key.Host, kind: slotRecordResult, variant: int32(key.Column),
+	}
 }
 
 // ReadDelta implements observe.Store.
@@ -68,6 +70,9 @@ func (l tileLoader) findRecord(key TileKey) *result {
 func (l tileLoader) readStoredRecord(key TileKey) *result {
 	start := getFirstTile(key.Tile).Range().Start
 	span := timeline.Range{Start: start, End: start + timeline.SlotLength}
+	if l.view.isArriving(key.Host, span.End) {
+		return nil // the host is still uploading the slot
+	}
 	variant := l.engine.GetVariant(key.Column)
 	resume := schedule.Block(l.ctx)
 	data, _ := l.engine.records.Get(l.engine.hostNames[key.Host], span, variant)

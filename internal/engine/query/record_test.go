@@ -72,7 +72,8 @@ func storeSpan(t testing.TB, session *query.Session, span timeline.Range) {
 }
 
 // presolveWorkload returns the records of w under source and options.
-func presolveWorkload(t *testing.T, w *workloadtest.Workload, source *maskedSource, options query.SessionOptions) *memoryRecords {
+func presolveWorkload(t *testing.T, w *workloadtest.Workload, source *maskedSource,
+	options query.SessionOptions) *memoryRecords {
 	records := &memoryRecords{records: map[recordKey][]byte{}}
 	engine := w.NewEngine(t, source, query.Options{History: source, Records: records})
 	storeSpan(t, engine.NewSession(options), getSpan(t, w).Widen(timeline.SlotLength))
@@ -88,7 +89,8 @@ func listTestQueries(t *testing.T, w *workloadtest.Workload) []trace.Query {
 	return queries
 }
 
-func explainAll(t *testing.T, engine *query.Engine, options query.SessionOptions, queries []trace.Query) (answers [][]byte) {
+func explainAll(t *testing.T, engine *query.Engine, options query.SessionOptions,
+	queries []trace.Query) (answers [][]byte) {
 	t.Helper()
 	for _, request := range queries {
 		answer, err := executeQuery(t, engine.NewSession(options), request)
@@ -102,7 +104,8 @@ func expectEqualAnswers(t *testing.T, condition string, queries []trace.Query, a
 	t.Helper()
 	for index, request := range queries {
 		if !bytes.Equal(actual[index], expected[index]) {
-			t.Fatalf("%s, the answer to %+v is %.600s\nexpected %.600s", condition, request, actual[index], expected[index])
+			t.Fatalf("%s, the answer to %+v is %.600s\nexpected %.600s", condition, request, actual[index],
+				expected[index])
 		}
 	}
 }
@@ -119,14 +122,18 @@ func TestDeletingOrDamagingRecordsChangesNoAnswer(t *testing.T) {
 			for _, key := range keys {
 				// The store's checksum turns altered bytes into an absent record.
 				if data := damaged.records[key]; random.Float64() < damagedShare {
-					damaged.records[key] = [][]byte{nil, data[:random.IntN(len(data))], append(slices.Clone(data), 0)}[random.IntN(3)]
+					damaged.records[key] = [][]byte{nil, data[:random.IntN(len(data))],
+						append(slices.Clone(data), 0)}[random.IntN(3)]
 				}
 			}
 			resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
-			actual := explainAll(t, w.NewEngine(t, source, query.Options{Resources: resources, History: source, Records: damaged}), query.SessionOptions{}, queries)
+			actual := explainAll(t, w.NewEngine(t, source, query.Options{Resources: resources, History: source,
+				Records: damaged}), query.SessionOptions{}, queries)
 			expectEqualAnswers(t, scenarioName, queries, actual, expected)
-			if solvedCount := resources.SolvedTileCount.Load(); (solvedCount == 0) != (damagedShare == 0) || resources.DecodedTileCount.Load() == 0 {
-				t.Errorf("with %g of the records damaged, %d tiles were solved and %d decoded", damagedShare, solvedCount, resources.DecodedTileCount.Load())
+			if solvedCount := resources.SolvedTileCount.Load(); (solvedCount == 0) != (damagedShare == 0) ||
+				resources.DecodedTileCount.Load() == 0 {
+				t.Errorf("with %g of the records damaged, %d tiles were solved and %d decoded", damagedShare,
+					solvedCount, resources.DecodedTileCount.Load())
 			}
 		}
 	}
@@ -146,13 +153,15 @@ func TestRecordsFollowTheCoverage(t *testing.T) {
 	}{
 		"silent agent": {pending: []query.PendingRange{{Host: hostIndex, Range: absent, IsSilent: true}}},
 		"late import":  {masked: timeline.Missing{Host: host, Range: absent, Reason: timeline.NotCaptured}},
-		"backlog":      {masked: timeline.Missing{Host: host, Range: timeline.Range{Start: absent.Start, End: absent.Start + 1e9}, Reason: timeline.NotFlushed}},
+		"backlog": {masked: timeline.Missing{Host: host,
+			Range: timeline.Range{Start: absent.Start, End: absent.Start + 1e9}, Reason: timeline.NotFlushed}},
 	} {
 		source, options := &maskedSource{Source: w.Captures}, query.SessionOptions{Pending: test.pending}
 		source.setMask(test.masked)
 		partial := explainAll(t, w.NewEngine(t, source, query.Options{}), options, queries)
 		resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
-		engine := w.NewEngine(t, source, query.Options{Resources: resources, History: source, Records: presolveWorkload(t, w, source, options)})
+		engine := w.NewEngine(t, source,
+			query.Options{Resources: resources, History: source, Records: presolveWorkload(t, w, source, options)})
 		expectEqualAnswers(t, name+", absent", queries, explainAll(t, engine, options, queries), partial)
 		if solvedCount := resources.SolvedTileCount.Load(); solvedCount > 0 {
 			t.Errorf("%s: %d tiles were solved although the range is still absent", name, solvedCount)
@@ -166,12 +175,17 @@ func TestUnavailableSegmentUnderValidRecordsGivesNoWrongAnswer(t *testing.T) {
 	w := simulateWorkload(t, "loss")
 	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
 	whole := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
-	records, random, partialCount := presolveWorkload(t, w, source, query.SessionOptions{}), rand.New(rand.NewPCG(1, 1)), 0
+	records, random, partialCount := presolveWorkload(t, w, source,
+		query.SessionOptions{}), rand.New(rand.NewPCG(1, 1)), 0
 	for index, request := range queries {
 		tile := timeline.TileAt(int64(request.Start)) + timeline.Tile(random.IntN(3)-1)
-		source.setMask(timeline.Missing{Host: w.Captures.Hosts()[random.IntN(3)], Range: tile.Range(), Reason: timeline.Unavailable})
-		answer := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{History: source, Records: records}), request)
-		if slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Reason == string(timeline.Unavailable) }) {
+		source.setMask(timeline.Missing{Host: w.Captures.Hosts()[random.IntN(3)], Range: tile.Range(),
+			Reason: timeline.Unavailable})
+		answer := workloadtest.Explain(t, w.NewEngine(t, source, query.Options{History: source, Records: records}),
+			request)
+		if slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool {
+			return missing.Reason == string(timeline.Unavailable)
+		}) {
 			partialCount++
 		} else if !bytes.Equal(answer.AppendJSON(nil), whole[index]) {
 			t.Errorf("without %+v the answer to %+v changes and does not name it", source.masked, request)
@@ -192,13 +206,15 @@ func TestNewModelReusesTheDeltas(t *testing.T) {
 	testutil.NoError(t, err)
 	w.Model.RemoteTransit = w.Model.LocalTransit
 	engine := w.NewEngine(t, source, query.Options{History: source, Records: records})
-	if engine.GetVariant(query.Deltas) != previous.GetVariant(query.Deltas) || engine.GetVariant(query.Decisions) == previous.GetVariant(query.Decisions) {
+	if engine.GetVariant(query.Deltas) != previous.GetVariant(query.Deltas) ||
+		engine.GetVariant(query.Decisions) == previous.GetVariant(query.Decisions) {
 		t.Error("expected the same key for the deltas, and another for the decisions")
 	}
 	source.readCount.Store(0)
 	expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries[:1])
 	coldReadCount := source.readCount.Swap(0)
-	expectEqualAnswers(t, "under a new model", queries[:1], explainAll(t, engine, query.SessionOptions{}, queries[:1]), expected)
+	expectEqualAnswers(t, "under a new model", queries[:1], explainAll(t, engine, query.SessionOptions{}, queries[:1]),
+		expected)
 	if readCount := source.readCount.Load(); readCount >= coldReadCount {
 		t.Errorf("the query reads %d tiles with deltas, and %d without", readCount, coldReadCount)
 	}

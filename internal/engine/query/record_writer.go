@@ -38,7 +38,8 @@ func (s *Session) EncodeTile(ctx context.Context, key TileKey) (data []byte, err
 }
 
 // HasSlot reports whether the RecordStore holds a valid record of slot.
-func (s *Session) HasSlot(ctx context.Context, host deployment.HostIndex, slot timeline.Slot, column Column) (found bool, err error) {
+func (s *Session) HasSlot(ctx context.Context, host deployment.HostIndex, slot timeline.Slot,
+	column Column) (found bool, err error) {
 	err = s.runTask(ctx, func(ctx context.Context) error {
 		found = s.newLoader(ctx).readStoredRecord(TileKey{host, timeline.TileAt(slot.Range().Start), column}) != nil
 		return nil
@@ -46,8 +47,8 @@ func (s *Session) HasSlot(ctx context.Context, host deployment.HostIndex, slot t
 	return found, err
 }
 
-// StoreSlot writes one column of slot to the RecordStore. It computes the tiles that DeriveTile has not, or whose inputs
-// have changed since.
+// StoreSlot writes one column of slot to the RecordStore. It computes the tiles that DeriveTile has not, or whose
+// inputs have changed since.
 func (s *Session) StoreSlot(ctx context.Context, host deployment.HostIndex, slot timeline.Slot, column Column) error {
 	key := TileKey{host, timeline.TileAt(slot.Range().Start), column}
 	return s.runTask(ctx, func(ctx context.Context) error {
@@ -128,6 +129,7 @@ func (l tileLoader) encodeDecisions(host deployment.HostIndex, tile timeline.Til
 		l.engine.resources.CheckedMessageCount.Add(uint64(checkedCount))
 		l.engine.resources.UnexplainedMessageCount.Add(uint64(unexplainedCount))
 	}
-	decisions := encodedDecisions{solved.missing, solved.optionalMissing, l.engine.solver.EncodeSolution(solved.Solution)}
+	decisions := encodedDecisions{solved.missing, solved.optionalMissing,
+		l.engine.solver.EncodeSolution(solved.Solution)}
 	return codec.Encode(&decisions, newDecisionsCoder(tile)), nil
 }

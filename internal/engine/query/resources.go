@@ -93,14 +93,17 @@ func (r *reservation) addSteps(count int) error {
 		return r.refusal
 	}
 	r.stepCount += int64(count)
-	if r.resources.stepCount.Add(int64(count)) > r.resources.maxSteps && r.stepCount > min(smallQuerySteps, r.resources.maxSteps) {
+	if r.resources.stepCount.Add(int64(count)) > r.resources.maxSteps &&
+		r.stepCount > min(smallQuerySteps, r.resources.maxSteps) {
 		r.release() // at once, so that one refusal makes room for the other queries
-		r.refusal = Refusef("the traces in progress exceed the limit of %d steps; narrow the window or add a filter", r.resources.maxSteps)
+		r.refusal = Refusef("the traces in progress exceed the limit of %d steps; narrow the window or add a filter",
+			r.resources.maxSteps)
 	}
 	return r.refusal
 }
 
-// smallQuerySteps is the size up to which a query keeps its priority, and is never refused because of other queries' steps.
+// smallQuerySteps is the size up to which a query keeps its priority, and is never refused because of other queries'
+// steps.
 const smallQuerySteps = 5000
 
 func (r *reservation) release() {

@@ -61,7 +61,9 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	} else {
 		// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage
 		// that can still bring a nearer event.
-		r.missing = slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool { return !absent.IsTransient() || probe.AcceptsOnly(event) })
+		r.missing = slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool {
+			return !absent.IsTransient() || probe.AcceptsOnly(event)
+		})
 		r.optionalMissing = nil
 		match, err = r.matchEvent(event)
 	}
@@ -73,9 +75,12 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 // the message's other host, the absence proves nothing, and the probe's tile counts as missing.
 func (r *hostReader) explainAbsence(probe stitch.Probe) (stitch.Match, error) {
 	name := r.engine.hostNames[r.host]
-	isUncovered := slices.ContainsFunc(r.missing, func(absent timeline.Missing) bool { return absent.Host == name && absent.Contains(probe.Time) })
+	isUncovered := slices.ContainsFunc(r.missing, func(absent timeline.Missing) bool {
+		return absent.Host == name && absent.Contains(probe.Time)
+	})
 	if !isUncovered {
-		missing, err := r.engine.observer.ExplainAbsence(r.tileLoader, r.host, probe.ID.Flow, probe.Outbound, probe.Time)
+		missing, err := r.engine.observer.ExplainAbsence(r.tileLoader, r.host, probe.ID.Flow, probe.Outbound,
+			probe.Time)
 		if err != nil {
 			return stitch.Match{}, err
 		}
@@ -105,7 +110,8 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 		case open < 0:
 		case len(r.openCalls[open].missing) == 0:
 			match.Unanswered = append(match.Unanswered, index)
-		case member.Origin == wire.Recovered && !member.Outbound && member.ID.Flow.Transport == wire.UDP: // it may never have arrived
+		case member.Origin == wire.Recovered && !member.Outbound && member.ID.Flow.Transport == wire.UDP:
+			// It may never have arrived.
 		case !run.Steps[index].TimedOut: // otherwise the run went on, and the callee's run shows whether it is cut off
 			r.missing = append(r.missing, r.openCalls[open].missing...)
 		}

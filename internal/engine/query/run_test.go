@@ -26,7 +26,8 @@ func getSpan(t testing.TB, w *workloadtest.Workload) timeline.Range {
 }
 
 // listProbes returns a probe for each message that the tap of host captured in the tiles of span.
-func listProbes(t *testing.T, session *query.Session, host deployment.HostIndex, span timeline.Range) (probes []stitch.Probe) {
+func listProbes(t *testing.T, session *query.Session, host deployment.HostIndex,
+	span timeline.Range) (probes []stitch.Probe) {
 	for tile := timeline.TileAt(span.Start); tile.Range().Start < span.End; tile++ {
 		observation, err := session.ReadObservation(t.Context(), host, tile)
 		testutil.NoError(t, err)
@@ -41,12 +42,15 @@ func listProbes(t *testing.T, session *query.Session, host deployment.HostIndex,
 
 // A query reaches a run through whichever of its events it meets first, so the choice must not show.
 func TestEveryEventOfRunReportsSameMissingCoverage(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 1500, Seed: 7, ProfileMessages: 10_000})
+	w := workloadtest.Simulate(t,
+		scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 1500, Seed: 7, ProfileMessages: 10_000})
 	engine := w.NewEngine(t, w.Captures, query.Options{})
-	for name, pendingHostCount := range map[string]int{"whole captures": 0, "one late host": 1, "live edge": len(w.Captures.Hosts())} {
+	for name, pendingHostCount := range map[string]int{"whole captures": 0, "one late host": 1,
+		"live edge": len(w.Captures.Hosts())} {
 		var options query.SessionOptions
 		for host := range deployment.HostIndex(pendingHostCount) {
-			options.Pending = append(options.Pending, query.PendingRange{Host: host, Range: timeline.Range{Start: getSpan(t, w).Start + 4e9, End: math.MaxInt64}})
+			options.Pending = append(options.Pending, query.PendingRange{Host: host,
+				Range: timeline.Range{Start: getSpan(t, w).Start + 4e9, End: math.MaxInt64}})
 		}
 		t.Run(name, func(t *testing.T) { compareMissingWithinRuns(t, w, engine.NewSession(options)) })
 	}
@@ -62,9 +66,11 @@ func compareMissingWithinRuns(t *testing.T, w *workloadtest.Workload, session *q
 			if err != nil {
 				t.Fatal(err)
 			}
-			first := match.Run.Steps[slices.IndexFunc(match.Run.Steps, func(step infer.Step) bool { return step.Event != nil })].Event.Ref()
+			first := match.Run.Steps[slices.IndexFunc(match.Run.Steps,
+				func(step infer.Step) bool { return step.Event != nil })].Event.Ref()
 			if expected, found := missingByRun[first]; found && !slices.Equal(match.Missing, expected) {
-				t.Errorf("probe %+v reports %v as missing, and another event of its run %v", probe, match.Missing, expected)
+				t.Errorf("probe %+v reports %v as missing, and another event of its run %v", probe, match.Missing,
+					expected)
 			} else if len(expected) > 0 {
 				partialCount++
 			}

@@ -68,7 +68,8 @@ func (s *Session) listScans(ctx context.Context, plan *Plan, maxTileCount int64)
 }
 
 // listUncoveredTiles returns the parts of window that lie in tiles of which host has no capture at all.
-func (s *Session) listUncoveredTiles(ctx context.Context, host deployment.HostIndex, window timeline.Range) (uncovered []timeline.Missing, err error) {
+func (s *Session) listUncoveredTiles(ctx context.Context, host deployment.HostIndex,
+	window timeline.Range) (uncovered []timeline.Missing, err error) {
 	name := s.engine.hostNames[host]
 	var absent []timeline.Missing
 	if lister, canList := s.engine.source.(CoverageLister); canList {
@@ -81,10 +82,13 @@ func (s *Session) listUncoveredTiles(ctx context.Context, host deployment.HostIn
 	})
 	for _, pending := range s.view.listPending(host) {
 		span := timeline.Range{Start: max(pending.Start, pending.AwaitEnd), End: pending.End}
-		absent = append(absent, timeline.Missing{Host: name, Range: span.Intersect(window.Widen(timeline.TileLength)), Reason: timeline.NotFlushed})
+		absent = append(absent, timeline.Missing{Host: name, Range: span.Intersect(window.Widen(timeline.TileLength)),
+			Reason: timeline.NotFlushed})
 	}
 	for _, missing := range absent {
-		tiles := timeline.Range{Start: timeline.TileAt(missing.Start - 1).Range().End, End: timeline.TileAt(missing.End).Range().Start}
+		tiles := timeline.Range{
+			Start: timeline.TileAt(missing.Start - 1).Range().End, End: timeline.TileAt(missing.End).Range().Start,
+		}
 		if part := tiles.Intersect(window); !missing.IsEmpty() && !part.IsEmpty() {
 			missing.Range = part
 			uncovered = append(uncovered, missing)
@@ -100,6 +104,8 @@ func splitScans(covered []scan) (scans []scan) {
 			scans = append(scans, scan{whole.host, slot.Range().Intersect(whole.span)})
 		}
 	}
-	slices.SortStableFunc(scans, func(a, b scan) int { return cmp.Compare(timeline.SlotAt(a.span.Start), timeline.SlotAt(b.span.Start)) })
+	slices.SortStableFunc(scans, func(a, b scan) int {
+		return cmp.Compare(timeline.SlotAt(a.span.Start), timeline.SlotAt(b.span.Start))
+	})
 	return scans
 }

@@ -37,7 +37,8 @@ func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList,
 		parts[index].missing = reader.missing
 		return nil
 	})
-	whole := selection{missing: slices.DeleteFunc(list.skipped, func(absent timeline.Missing) bool { return !plan.filter.canHideMatch(absent) })}
+	whole := selection{missing: slices.DeleteFunc(list.skipped,
+		func(absent timeline.Missing) bool { return !plan.filter.canHideMatch(absent) })}
 	if err != nil {
 		return whole, err
 	}
@@ -50,7 +51,8 @@ func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList,
 
 func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stitch.Probe, err error) {
 	if plan.locator == nil {
-		isPossible, tapMissing, err := r.engine.observer.ScreenTile(r.tileLoader, r.host, plan.window.Intersect(tile.Range()), plan.filter.screen)
+		isPossible, tapMissing, err := r.engine.observer.ScreenTile(r.tileLoader, r.host,
+			plan.window.Intersect(tile.Range()), plan.filter.screen)
 		// Screening looks at the replies to all calls of the tile, which the window may not need to await.
 		if _, isPending := errors.AsType[*PendingError](err); !isPending && (err != nil || !isPossible) {
 			r.addTapMissing(tapMissing, plan)

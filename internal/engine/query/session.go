@@ -52,7 +52,8 @@ type Session struct {
 
 // NewSession returns a Session of e with the priority schedule.SmallQuery.
 func (e *Engine) NewSession(options SessionOptions) *Session {
-	s := &Session{engine: e, view: newView(e.model.Deployment, e.source, options.Pending), peers: options.Peers, owners: options.Owners}
+	s := &Session{engine: e, view: newView(e.model.Deployment, e.source, options.Pending), peers: options.Peers,
+		owners: options.Owners}
 	s.SetPriority(schedule.SmallQuery)
 	return s
 }
@@ -80,7 +81,8 @@ func (s *Session) runTask(ctx context.Context, work func(ctx context.Context) er
 }
 
 // runTasks calls work with each index below count, each in a task, and at most maxConcurrency of them at once.
-func (s *Session) runTasks(ctx context.Context, count, maxConcurrency int, work func(ctx context.Context, index int) error) error {
+func (s *Session) runTasks(ctx context.Context, count, maxConcurrency int,
+	work func(ctx context.Context, index int) error) error {
 	return schedule.RunAll(ctx, count, maxConcurrency, func(ctx context.Context, index int) error {
 		return s.runTask(ctx, func(ctx context.Context) error { return work(ctx, index) })
 	})
@@ -102,7 +104,8 @@ func (s *Session) CountHoles() int { return int(s.view.holeCount.Load()) }
 func (s *Session) HasClosedHole(ctx context.Context) bool { return s.view.hasClosedHole(ctx) }
 
 // ReadObservation returns the events of host in tile.
-func (s *Session) ReadObservation(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (observation *wire.Observation, err error) {
+func (s *Session) ReadObservation(ctx context.Context, host deployment.HostIndex,
+	tile timeline.Tile) (observation *wire.Observation, err error) {
 	err = s.runTask(ctx, func(ctx context.Context) (err error) {
 		observation, err = s.newReader(ctx, host).loadObservation(tile)
 		return err
@@ -111,7 +114,8 @@ func (s *Session) ReadObservation(ctx context.Context, host deployment.HostIndex
 }
 
 // FindReply is observe.ReplyFinder.FindReply for a call of host.
-func (s *Session) FindReply(ctx context.Context, host deployment.HostIndex, call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
+func (s *Session) FindReply(ctx context.Context, host deployment.HostIndex,
+	call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
 	err = s.runTask(ctx, func(ctx context.Context) (err error) {
 		reply, missing, err = s.newReader(ctx, host).getReplyFinder().FindReply(call)
 		return err

@@ -45,7 +45,8 @@ func (s skewedSource) ReadWindow(ctx context.Context, host string, span timeline
 // TestSkewInventsNoGap shifts the clocks of one host and of three. Up to 2 s every answer must be complete.
 // Beyond that, a message that both taps captured either has both as evidence, or the answer names the skew.
 func TestSkewInventsNoGap(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{HostCount: 8, HostRate: 100, Duration: 24 * time.Second, Seed: 5, ProfileMessages: 10_000})
+	w := workloadtest.Simulate(t,
+		scenario.Options{HostCount: 8, HostRate: 100, Duration: 24 * time.Second, Seed: 5, ProfileMessages: 10_000})
 	hosts := w.Captures.Hosts()
 	recording, err := w.Captures.Recording(hosts[0])
 	if err != nil {
@@ -53,29 +54,38 @@ func TestSkewInventsNoGap(t *testing.T) {
 	}
 	start := trace.Time(recording.Coverage()[0].Start + 12e9)
 	capturedByBoth := map[trace.Wire]bool{}
-	for _, unskewed := range workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), trace.Query{Start: start - 6e9, End: start + 4e9}).Traces {
+	for _, unskewed := range workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}),
+		trace.Query{Start: start - 6e9, End: start + 4e9}).Traces {
 		for _, step := range unskewed.Steps {
 			if len(step.Evidence) == 2 {
 				capturedByBoth[*step.Wire] = true
 			}
 		}
 	}
-	for _, skew := range []time.Duration{140 * time.Millisecond, -1900 * time.Millisecond, 2 * time.Second, 2100 * time.Millisecond, -2400 * time.Millisecond, 5 * time.Second} {
+	for _, skew := range []time.Duration{140 * time.Millisecond, -1900 * time.Millisecond, 2 * time.Second,
+		2100 * time.Millisecond, -2400 * time.Millisecond, 5 * time.Second} {
 		for _, skewedHosts := range [][]string{hosts[1:2], hosts[4:7]} {
 			t.Run(fmt.Sprint(skew, skewedHosts), func(t *testing.T) {
-				engine, partialCount := w.NewEngine(t, skewedSource{w.Captures, skewedHosts, int64(skew)}, query.Options{}), 0
-				for _, listed := range workloadtest.Explain(t, engine, trace.Query{Start: start, End: start + 5e8}).Traces {
+				engine, partialCount := w.NewEngine(t, skewedSource{w.Captures, skewedHosts, int64(skew)},
+					query.Options{}), 0
+				for _, listed := range workloadtest.Explain(t, engine,
+					trace.Query{Start: start, End: start + 5e8}).Traces {
 					answer := workloadtest.Explain(t, engine, trace.Query{Trace: listed.ID})
-					if slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool { return missing.Reason == string(timeline.ClockSkew) }) {
+					if slices.ContainsFunc(answer.Missing, func(missing trace.Missing) bool {
+						return missing.Reason == string(timeline.ClockSkew)
+					}) {
 						partialCount++
 					} else if answer.Status != trace.Complete {
 						t.Errorf("trace %s lacks %+v", listed.ID, answer.Missing)
 					}
 					// The checker has verified that in a complete answer each absent evidence has a gap.
 					for _, step := range listed.Steps {
-						hasGap := slices.ContainsFunc(listed.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID })
+						hasGap := slices.ContainsFunc(listed.Gaps, func(gap trace.Gap) bool {
+							return gap.Step != nil && *gap.Step == step.ID
+						})
 						if hasGap && capturedByBoth[*step.Wire] {
-							t.Errorf("trace %s (%s) has a gap for %+v, which both taps captured", listed.ID, answer.Status, *step.Wire)
+							t.Errorf("trace %s (%s) has a gap for %+v, which both taps captured", listed.ID,
+								answer.Status, *step.Wire)
 						}
 					}
 				}

@@ -41,7 +41,8 @@ func (s *segmentSource) ReadWindow(ctx context.Context, host string, span timeli
 		return window, err
 	}
 	data, err := segment.Encode(segment.Header{Host: host, Range: span}, frames)
-	s.windows.Store(key, api.EncodedWindow{Segments: [][]byte{data}, Pieces: []api.Piece{{Range: span}}, Missing: window.Missing})
+	s.windows.Store(key,
+		api.EncodedWindow{Segments: [][]byte{data}, Pieces: []api.Piece{{Range: span}}, Missing: window.Missing})
 	return window, err
 }
 

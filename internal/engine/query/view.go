@@ -72,7 +72,9 @@ type view struct {
 }
 
 func newView(site *deployment.Deployment, source capture.Source, pending []PendingRange) *view {
-	v := &view{site: site, source: source, holes: map[deployment.HostIndex][]gap{}, windows: map[hostTile]capture.Window{}}
+	v := &view{
+		site: site, source: source, holes: map[deployment.HostIndex][]gap{}, windows: map[hostTile]capture.Window{},
+	}
 	if len(pending) > 0 {
 		v.pending = make([][]PendingRange, len(site.Hosts))
 		v.firstPending = slices.Repeat([]timeline.Tile{math.MaxInt64}, len(site.Hosts))
@@ -112,9 +114,11 @@ func (v *view) checkArrival(host deployment.HostIndex, span timeline.Range) erro
 
 // isInFlight reports whether absent lies so near below an awaited watermark that its upload has merely been overtaken.
 func (v *view) isInFlight(host deployment.HostIndex, absent timeline.Missing) bool {
-	return absent.Reason == timeline.NotFlushed && slices.ContainsFunc(v.listPending(host), func(pending PendingRange) bool {
-		return pending.AwaitEnd > pending.Start && absent.End <= pending.Start && absent.End > pending.Start-maxUploadReordering
-	})
+	return absent.Reason == timeline.NotFlushed &&
+		slices.ContainsFunc(v.listPending(host), func(pending PendingRange) bool {
+			return pending.AwaitEnd > pending.Start && absent.End <= pending.Start &&
+				absent.End > pending.Start-maxUploadReordering
+		})
 }
 
 // readWindow returns what the tap of host captured in tile.
@@ -131,7 +135,8 @@ func (v *view) readWindow(ctx context.Context, host deployment.HostIndex, tile t
 	for _, pending := range v.listPending(host) {
 		// A range that ends within the tile is followed by another agent's data, and is left to the source.
 		if pending.Overlaps(span) && pending.End >= span.End {
-			masked = append(masked, timeline.Missing{Host: name, Range: pending.Intersect(span), Reason: timeline.NotFlushed})
+			masked = append(masked,
+				timeline.Missing{Host: name, Range: pending.Intersect(span), Reason: timeline.NotFlushed})
 			span.End = max(span.Start, pending.Start)
 		}
 	}
@@ -191,7 +196,8 @@ func (v *view) hasClosedHole(ctx context.Context) bool {
 	}
 	v.mutex.RUnlock()
 	return slices.ContainsFunc(first, func(hole gap) bool {
-		window, err := v.source.ReadWindow(ctx, v.site.Hosts[hole.host].Name, timeline.Range{Start: hole.Start, End: hole.Start + 1})
+		window, err := v.source.ReadWindow(ctx, v.site.Hosts[hole.host].Name,
+			timeline.Range{Start: hole.Start, End: hole.Start + 1})
 		return err == nil && !timeline.HasTransient(window.Missing)
 	})
 }
@@ -199,7 +205,8 @@ func (v *view) hasClosedHole(ctx context.Context) bool {
 // listGaps returns the gaps in spans of which v knows, in the form of mergeGaps.
 func (v *view) listGaps(spans []tileSpan) (gaps []gap) {
 	addGap := func(known gap, span tileSpan) {
-		if known.Range = known.Intersect(span.getRange()); !known.IsEmpty() {
+		known.Range = known.Intersect(span.getRange())
+		if !known.IsEmpty() {
 			gaps = append(gaps, known)
 		}
 	}
@@ -236,7 +243,8 @@ func (v *view) hasGaps(ctx context.Context, spans []tileSpan, gaps []gap) bool {
 	}
 	for _, expected := range gaps {
 		for tile := timeline.TileAt(expected.Start); tile.Range().Start < expected.End; tile++ {
-			if window, err := v.readWindow(ctx, expected.host, tile); err != nil || !timeline.HasTransient(window.Missing) {
+			window, err := v.readWindow(ctx, expected.host, tile)
+			if err != nil || !timeline.HasTransient(window.Missing) {
 				return false
 			}
 		}
@@ -244,10 +252,12 @@ func (v *view) hasGaps(ctx context.Context, spans []tileSpan, gaps []gap) bool {
 	return slices.Equal(v.listGaps(spans), gaps)
 }
 
-// isClosing reports whether absent lies shortly after the watermark of a running agent.
-func (v *view) isClosing(absent gap) bool {
-	return slices.ContainsFunc(v.listPending(absent.host), func(pending PendingRange) bool {
-		return !pending.IsSilent && pending.Contains(absent.Start) && absent.Start-pending.Start < closingLength
+func (v *view) isClosing(absent gap) bool { return v.isArriving(absent.host, absent.Start) }
+
+// isArriving reports whether instant lies shortly after the watermark of a running agent of host.
+func (v *view) isArriving(host deployment.HostIndex, instant int64) bool {
+	return slices.ContainsFunc(v.listPending(host), func(pending PendingRange) bool {
+		return !pending.IsSilent && pending.Contains(instant) && instant-pending.Start < closingLength
 	})
 }
 
@@ -261,7 +271,8 @@ func mergeGaps(gaps []gap) []gap {
 	})
 	merged := gaps[:1]
 	for _, next := range gaps[1:] {
-		if last := &merged[len(merged)-1]; last.host == next.host && last.reason == next.reason && next.Start <= last.End {
+		last := &merged[len(merged)-1]
+		if last.host == next.host && last.reason == next.reason && next.Start <= last.End {
 			last.End = max(last.End, next.End)
 		} else {
 			merged = append(merged, next)

@@ -28,7 +28,9 @@ func BenchmarkWindowAnswer(b *testing.B) {
 	engine := w.NewEngine(b, w.Captures, query.Options{})
 	request := w.ReadQueries(b, workload.WindowQueriesFile)[0]
 	answer := workloadtest.Explain(b, engine, request)
-	handler := api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) { return answer, nil })
+	handler := api.NewExplainHandler(func(context.Context, trace.Query, string) (*trace.Answer, error) {
+		return answer, nil
+	})
 	var encoding atomic.Value // a client on loopback requests no compression itself
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.Header.Set("Accept-Encoding", encoding.Load().(string))
@@ -57,7 +59,8 @@ func BenchmarkWindowAnswer(b *testing.B) {
 	runStage("encode", func() error { return answer.WriteJSON(io.Discard) })
 	for _, name := range []string{"identity", "zstd"} {
 		encoding.Store(name)
-		runStage("transfer-"+name, func() error { _, _, err := client.ExplainJSON(b.Context(), request, ""); return err })
+		runStage("transfer-"+name,
+			func() error { _, _, err := client.ExplainJSON(b.Context(), request, ""); return err })
 	}
 	runStage("transfer-and-decode", func() error { _, err := client.Explain(b.Context(), request, ""); return err })
 	runStage("render", func() error { return render.WriteAnswer(io.Discard, answer, render.Options{}) })

@@ -153,7 +153,8 @@ func (p *Probe) AcceptsOnly(event *wire.Event) bool {
 // call, which nearly always joins it too.
 func (v *vertex) appendLookups(unresolved []*end) []*end {
 	for index := range v.ends {
-		if current := &v.ends[index]; current.needsLookup() && (current.Kind != wire.KindReply || !current.counterpart.needsLookup()) {
+		if current := &v.ends[index]; current.needsLookup() &&
+			(current.Kind != wire.KindReply || !current.counterpart.needsLookup()) {
 			unresolved = append(unresolved, current)
 		}
 	}

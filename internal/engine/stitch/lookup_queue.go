@@ -46,7 +46,8 @@ type lookupQueue struct {
 	isClosed               bool // only the batches in progress can add lookups
 }
 
-func newLookupQueue(ctx context.Context, runBatch func(context.Context, deployment.HostIndex, []lookup) error) *lookupQueue {
+func newLookupQueue(ctx context.Context,
+	runBatch func(context.Context, deployment.HostIndex, []lookup) error) *lookupQueue {
 	q := &lookupQueue{runBatch: runBatch, lookups: map[batchKey][]lookup{}}
 	q.ctx, q.cancel = context.WithCancelCause(ctx)
 	q.changed.L = &q.mutex

@@ -34,7 +34,8 @@ func NewProbe(host deployment.HostIndex, event *wire.Event) Probe {
 
 // Accepts reports whether event has the probe's ID and flags.
 func (p *Probe) Accepts(event *wire.Event) bool {
-	return event.ID.Sequence == p.ID.Sequence && event.ID == p.ID && event.Outbound == p.Outbound && (event.Origin == wire.Lost) == p.Lost
+	return event.ID.Sequence == p.ID.Sequence && event.ID == p.ID && event.Outbound == p.Outbound &&
+		(event.Origin == wire.Lost) == p.Lost
 }
 
 func (p *Probe) getDistance(event *wire.Event) int64 {

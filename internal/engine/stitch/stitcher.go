@@ -15,8 +15,8 @@ type Stitcher struct {
 	// LooksUpEveryEnd keeps the lookups that an earlier match has made unnecessary, so that the set of lookups
 	// does not depend on their order. It must be set before the first call of Select.
 	LooksUpEveryEnd bool
-	// Component, unless it is deployment.UnknownComponent, discards the selected messages that their traces attribute to
-	// other components. It must be set before Finish.
+	// Component, unless it is deployment.UnknownComponent, discards the selected messages that their traces attribute
+	// to other components. It must be set before Finish.
 	Component deployment.ComponentIndex
 
 	ctx          context.Context
@@ -41,7 +41,8 @@ func New(ctx context.Context, site *Site, source Source, reserveSteps func(count
 	if !isExecutor {
 		executor = directExecutor{source}
 	}
-	s := &Stitcher{Component: deployment.UnknownComponent, ctx: ctx, site: site, source: source, executor: executor, reserveSteps: reserveSteps, versions: map[runKey]*vertex{}}
+	s := &Stitcher{Component: deployment.UnknownComponent, ctx: ctx, site: site, source: source, executor: executor,
+		reserveSteps: reserveSteps, versions: map[runKey]*vertex{}}
 	s.lookups = newLookupQueue(ctx, s.runBatch)
 	return s
 }
@@ -67,7 +68,8 @@ func (s *Stitcher) Finish() ([]trace.Trace, []timeline.Missing, error) {
 	}
 	roots := s.listRoots()
 	traces, missing := make([]trace.Trace, len(roots)), make([][]timeline.Missing, len(roots))
-	if err := s.runInChunks(len(roots), 8, func(index int) { traces[index], missing[index] = buildTrace(s.site, roots[index]) }); err != nil {
+	buildRoot := func(index int) { traces[index], missing[index] = buildTrace(s.site, roots[index]) }
+	if err := s.runInChunks(len(roots), 8, buildRoot); err != nil {
 		return nil, nil, err
 	}
 	if s.Component != deployment.UnknownComponent {

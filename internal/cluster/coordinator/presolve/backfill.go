@@ -19,7 +19,8 @@ const (
 	listInterval = 500 * time.Millisecond
 	// maxRoundTime is how long blocks are visited before they are listed again, with the newest first.
 	maxRoundTime = 5 * time.Second
-	// recheckedLength is the time before a collector's start whose records it reads. Their gaps may have closed meanwhile.
+	// recheckedLength is the time before a collector's start whose records it reads. Their gaps may have closed
+	// meanwhile.
 	recheckedLength = 15 * time.Minute
 	// A block that is not done is visited again after minRetryDelay, which then quadruples.
 	minRetryDelay = 5 * time.Second
@@ -95,15 +96,17 @@ func (p *Presolver) visitBlock(ctx context.Context, current *snapshot, next *blo
 
 func (v *visit) visitHosts(ctx context.Context, engine *query.Engine) {
 	session, site := v.snapshot.getSession(engine, schedule.Backlog, 0), engine.Model().Deployment
-	err := schedule.RunAll(ctx, len(site.Hosts), engine.Scheduler().CoreCount(), func(ctx context.Context, index int) error {
-		if v.cluster.CoverageGeneration() != v.generation && v.cluster.GetCoverageVersion(v.span.Widen(blockMargin)) != v.version {
-			return context.Canceled // an import is in progress
-		}
-		if site.Hosts[index].IsCaptured() {
-			v.visitHost(ctx, session, deployment.HostIndex(index))
-		}
-		return context.Cause(ctx)
-	})
+	err := schedule.RunAll(ctx, len(site.Hosts), engine.Scheduler().CoreCount(),
+		func(ctx context.Context, index int) error {
+			if v.cluster.CoverageGeneration() != v.generation &&
+				v.cluster.GetCoverageVersion(v.span.Widen(blockMargin)) != v.version {
+				return context.Canceled // an import is in progress
+			}
+			if site.Hosts[index].IsCaptured() {
+				v.visitHost(ctx, session, deployment.HostIndex(index))
+			}
+			return context.Cause(ctx)
+		})
 	// A hole can close without a change of the signature.
 	if err != nil || session.CountHoles() > 0 {
 		v.isUnfinished.Store(true)
@@ -131,7 +134,8 @@ func (v *visit) visitHost(ctx context.Context, session *query.Session, host depl
 				continue
 			}
 			for _, column := range absent {
-				if err := v.deriveSlot(ctx, session, host, slot, column); err != nil && !v.reportDefect(name, getFirstTile(slot), err) {
+				err := v.deriveSlot(ctx, session, host, slot, column)
+				if err != nil && !v.reportDefect(name, getFirstTile(slot), err) {
 					v.isUnfinished.Store(true)
 				}
 			}
@@ -140,11 +144,12 @@ func (v *visit) visitHost(ctx context.Context, session *query.Session, host depl
 }
 
 // listAbsentColumns returns the columns of slot that this collector should derive. The records in trusted are not read.
-func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot,
-	trusted [query.ColumnCount][]timeline.Range) (absent []query.Column) {
+func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, host deployment.HostIndex,
+	slot timeline.Slot, trusted [query.ColumnCount][]timeline.Range) (absent []query.Column) {
 	engine := session.Engine()
 	for column := range query.ColumnCount {
-		if slices.Contains(trusted[column], slot.Range()) || !v.isResponsible(engine, engine.Model().Deployment.Hosts[host].Name, slot) {
+		if slices.Contains(trusted[column], slot.Range()) ||
+			!v.isResponsible(engine, engine.Model().Deployment.Hosts[host].Name, slot) {
 			continue
 		}
 		if found, _ := session.HasSlot(ctx, host, slot, column); !found { // deriveSlot returns the same error
@@ -154,12 +159,14 @@ func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, h
 	return absent
 }
 
-// findHoleEnd returns the end of the time from the start of slot, up to limit, of which no collector serves any segment yet.
+// findHoleEnd returns the end of the time from the start of slot, up to limit, of which no collector serves any segment
+// yet.
 func (v *visit) findHoleEnd(ctx context.Context, host string, slot timeline.Slot, limit int64) int64 {
 	span := timeline.Range{Start: slot.Range().Start, End: slot.Range().Start + 1}
 	for ; span.Start < limit; span = (timeline.Range{Start: span.End, End: limit}) {
 		window, err := v.cluster.ReadWindow(ctx, host, span)
-		if err != nil || len(window.Missing) == 0 || window.Missing[0].Start > span.Start || !window.Missing[0].IsTransient() {
+		if err != nil || len(window.Missing) == 0 || window.Missing[0].Start > span.Start ||
+			!window.Missing[0].IsTransient() {
 			break
 		}
 		span.End = window.Missing[0].End
@@ -188,7 +195,8 @@ func (v *visit) isResponsible(engine *query.Engine, host string, slot timeline.S
 }
 
 // deriveSlot stores a column of slot. Each tile is a task of its own.
-func (v *visit) deriveSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, column query.Column) error {
+func (v *visit) deriveSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot,
+	column query.Column) error {
 	v.hasDerived.Store(true)
 	for tile := getFirstTile(slot); tile < getFirstTile(slot+1); tile++ {
 		if err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: tile, Column: column}); err != nil {

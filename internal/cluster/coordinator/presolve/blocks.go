@@ -25,7 +25,8 @@ const (
 // block is the backfill's state of blockLength of all hosts.
 type block struct {
 	span timeline.Range
-	// signature changes with everything on which the block's records depend: its coverage, the watermarks in it and its model.
+	// signature changes with everything on which the block's records depend: its coverage, the watermarks in it and its
+	// model.
 	signature uint64
 	isSettled bool // signature was the same at the previous listing
 	// isTrusted says that a record which exists is probably valid, so that it need not be read.
@@ -51,13 +52,17 @@ func (l *blockList) updateBlocks(ctx context.Context, engine *query.Engine, pend
 	for _, known := range l.blocks {
 		previous[known.span.Start] = known
 	}
-	byStart := slices.SortedFunc(slices.Values(pending), func(a, b api.PendingRange) int { return cmp.Compare(a.Start, b.Start) })
+	byStart := slices.SortedFunc(slices.Values(pending), func(a, b api.PendingRange) int {
+		return cmp.Compare(a.Start, b.Start)
+	})
 	l.blocks = nil
 	for _, covered := range slices.Backward(l.listCovered(ctx, engine, pending)) {
-		for start := covered.End - blockLength; start >= covered.Start && len(l.blocks) < maxBlockCount; start -= blockLength {
+		first := max(covered.Start, covered.End-int64(maxBlockCount-len(l.blocks))*blockLength)
+		for start := covered.End - blockLength; start >= first; start -= blockLength {
 			current := previous[start]
 			if current == nil {
-				current = &block{span: timeline.Range{Start: start, End: start + blockLength}, isTrusted: start < l.trustedEnd}
+				current = &block{span: timeline.Range{Start: start, End: start + blockLength},
+					isTrusted: start < l.trustedEnd}
 			}
 			l.updateSignature(current, byStart)
 			l.blocks = append(l.blocks, current)
@@ -83,7 +88,8 @@ func (l *blockList) listDue(now time.Time) (changed, trusted []*block) {
 }
 
 // listCovered returns the time that some host has delivered, widened to whole blocks.
-func (l *blockList) listCovered(ctx context.Context, engine *query.Engine, pending []api.PendingRange) []timeline.Range {
+func (l *blockList) listCovered(ctx context.Context, engine *query.Engine,
+	pending []api.PendingRange) []timeline.Range {
 	absent := map[string][]timeline.Range{}
 	for _, next := range pending {
 		absent[next.Host] = append(absent[next.Host], next.Range)
@@ -97,7 +103,8 @@ func (l *blockList) listCovered(ctx context.Context, engine *query.Engine, pendi
 		}
 		for _, span := range timeline.SubtractRanges([]timeline.Range{everything}, absent[host.Name]) {
 			if err == nil && span.End < api.OpenEnd-blockLength { // otherwise the watermark is unknown
-				covered = append(covered, timeline.Range{Start: span.Start / blockLength * blockLength, End: ((span.End-1)/blockLength + 1) * blockLength})
+				covered = append(covered, timeline.Range{Start: span.Start / blockLength * blockLength,
+					End: ((span.End-1)/blockLength + 1) * blockLength})
 			}
 		}
 	}

@@ -20,14 +20,15 @@ const (
 	// The watermarks are polled often while some agent is running, and otherwise rarely.
 	activePollInterval = 60 * time.Millisecond
 	idlePollInterval   = 500 * time.Millisecond
-	// maxPeerLag is how far behind a tile a running agent can be for a pass to wait for it. It exceeds the greatest skew.
+	// maxPeerLag is how far behind a tile a running agent can be for a pass to wait for it. It exceeds the greatest
+	// skew.
 	maxPeerLag = 5 * time.Second
 	// restartLag is how far behind the watermark a pass starts, or continues after it has skipped tiles.
 	restartLag = int64(2 * time.Second)
 	// passSlack is how long queries can hold a pass back before it gets its late priority.
 	passSlack = int64(time.Second)
-	// maxBatchedRounds is the number of round trips that a tile usually needs. One that needs more, as under a large skew,
-	// no longer delays its calls, since queries may be waiting for it.
+	// maxBatchedRounds is the number of round trips that a tile usually needs. One that needs more, as under a large
+	// skew, no longer delays its calls, since queries may be waiting for it.
 	maxBatchedRounds = 3
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
@@ -36,14 +37,14 @@ const (
 )
 
 // columnSettings holds, by column, the priorities of its passes, how far after a tile they usually read, and how far
-// behind the watermark they can start a slot. Beyond that the observations have left the memory, so catching up would cost more
-// than keeping up.
+// behind the watermark they can start a slot. Beyond that the observations have left the memory, so catching up would
+// cost more than keeping up.
 var columnSettings = [query.ColumnCount]struct {
 	priority, latePriority schedule.Priority
-	lookahead, maxLag      int64
+	lookahead, maxLag      int64 // in nanoseconds
 }{
-	query.Deltas:    {schedule.Delta, schedule.LateDelta, observe.Lookahead, int64(15 * time.Second)},
-	query.Decisions: {schedule.Decisions, schedule.LateDecisions, observe.Lookahead + timeline.TileLength, int64(6 * time.Second)},
+	query.Deltas:    {schedule.Delta, schedule.LateDelta, observe.Lookahead, 15e9},
+	query.Decisions: {schedule.Decisions, schedule.LateDecisions, observe.Lookahead + timeline.TileLength, 6e9},
 }
 
 // pass derives one column of a live host in time order. It starts each tile when the watermarks cover what that reads.
@@ -84,7 +85,8 @@ func (p *Presolver) followLiveHosts(ctx context.Context) {
 			interval = activePollInterval
 			for column := range query.ColumnCount {
 				if _, isRunning := p.passes.Load(passKey{host, column}); !isRunning {
-					started := &pass{Presolver: p, passKey: passKey{host, column}, tile: getFirstTile(timeline.SlotAt(watermark - restartLag))}
+					started := &pass{Presolver: p, passKey: passKey{host, column},
+						tile: getFirstTile(timeline.SlotAt(watermark - restartLag))}
 					p.passes.Store(started.passKey, started)
 					passes.Go(func() { started.run(ctx) })
 				}
@@ -105,7 +107,8 @@ func (p *pass) run(ctx context.Context) {
 			return
 		}
 		p.lag.Store(watermark - p.tile.Range().Start)
-		if p.lag.Load() > columnSettings[p.column].maxLag && p.tile == getFirstTile(timeline.SlotAt(p.tile.Range().Start)) {
+		if p.lag.Load() > columnSettings[p.column].maxLag &&
+			p.tile == getFirstTile(timeline.SlotAt(p.tile.Range().Start)) {
 			p.skipTo(timeline.SlotAt(watermark - restartLag))
 		}
 		if watermark < p.tile.Range().End+columnSettings[p.column].lookahead || !p.tryTile(ctx, current) {
@@ -154,7 +157,8 @@ func (p *pass) tryTile(ctx context.Context, current *snapshot) bool {
 	return err == nil
 }
 
-func (p *pass) deriveTile(ctx context.Context, current *snapshot, session *query.Session, host deployment.HostIndex) error {
+func (p *pass) deriveTile(ctx context.Context, current *snapshot, session *query.Session,
+	host deployment.HostIndex) error {
 	if err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: p.tile, Column: p.column}); err != nil {
 		return err
 	}

@@ -75,7 +75,8 @@ func (p *Presolver) Run(ctx context.Context) {
 // HasLiveHosts reports whether any pass is running.
 func (p *Presolver) HasLiveHosts() bool { return len(p.latest.Load().watermarks) > 0 }
 
-func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, column query.Column) error {
+func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host deployment.HostIndex,
+	slot timeline.Slot, column query.Column) error {
 	err := session.StoreSlot(ctx, host, slot, column)
 	if err == nil {
 		p.storedCounts[column].Add(uint64(timeline.SlotLength / timeline.TileLength))
@@ -83,7 +84,8 @@ func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host 
 	return err
 }
 
-func (p *Presolver) callHandlers(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
+func (p *Presolver) callHandlers(ctx context.Context, session *query.Session, host deployment.HostIndex,
+	slot timeline.Slot) {
 	for _, handle := range p.Handlers {
 		handle(ctx, session, host, slot)
 	}
@@ -94,7 +96,8 @@ func (p *Presolver) reportDefect(host string, tile timeline.Tile, err error) boo
 	_, isPanic := errors.AsType[*panics.Error](err)
 	if isPanic {
 		p.failureCount.Add(1)
-		p.cluster.Logger().Error("cannot presolve a tile", "host", host, "start", time.Unix(0, tile.Range().Start).UTC(), "error", err)
+		p.cluster.Logger().Error("cannot presolve a tile", "host", host, "start",
+			time.Unix(0, tile.Range().Start).UTC(), "error", err)
 	}
 	return isPanic
 }

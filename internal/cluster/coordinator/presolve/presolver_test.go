@@ -96,7 +96,8 @@ func (c *liveCluster) ListPending(context.Context, time.Duration) (pending []api
 	defer c.mutex.Unlock()
 	now := time.Now().UnixNano()
 	for _, host := range c.Hosts() {
-		next := api.PendingRange{Missing: timeline.Missing{Host: host, Range: timeline.Range{Start: timeline.TileAt(now).Range().Start, End: api.OpenEnd}}}
+		next := api.PendingRange{Missing: timeline.Missing{Host: host,
+			Range: timeline.Range{Start: timeline.TileAt(now).Range().Start, End: api.OpenEnd}}}
 		if watermark, isSilent := c.stoppedAt[host]; isSilent && watermark < now {
 			next.Start, next.Silence = watermark, time.Duration(now-watermark)
 		}
@@ -107,7 +108,8 @@ func (c *liveCluster) ListPending(context.Context, time.Duration) (pending []api
 	return pending, nil
 }
 
-func (c *liveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange, timeout time.Duration) *query.Session {
+func (c *liveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange,
+	timeout time.Duration) *query.Session {
 	var options query.SessionOptions
 	for _, next := range pending {
 		host, _ := engine.Model().Deployment.FindHost(next.Host)
@@ -146,7 +148,8 @@ func (c *liveCluster) countValidSlots(t *testing.T, offset time.Duration) (count
 	pending, _ := c.ListPending(t.Context(), 0)
 	session := c.NewPresolveSession(c.engine, pending, 0)
 	for host := range deployment.HostIndex(len(c.Hosts())) {
-		found, err := session.HasSlot(t.Context(), host, timeline.SlotAt(c.captured.Start+int64(offset)), query.Decisions)
+		found, err := session.HasSlot(t.Context(), host, timeline.SlotAt(c.captured.Start+int64(offset)),
+			query.Decisions)
 		if testutil.NoError(t, err); found {
 			count++
 		}
@@ -157,9 +160,11 @@ func (c *liveCluster) countValidSlots(t *testing.T, offset time.Duration) (count
 // expectStoredAnswers requires the answers of the capture files from the records alone.
 func (c *liveCluster) expectStoredAnswers(t *testing.T, w *workloadtest.Workload) {
 	resources := query.NewResources(query.DefaultCacheSize, query.DefaultMaxSteps)
-	stored, offline := w.NewEngine(t, w.Captures, query.Options{Resources: resources, Records: c}), w.NewEngine(t, w.Captures, query.Options{})
+	stored, offline := w.NewEngine(t, w.Captures, query.Options{Resources: resources, Records: c}), w.NewEngine(t,
+		w.Captures, query.Options{})
 	for _, request := range w.ReadQueries(t, workload.QueriesFile) {
-		if !bytes.Equal(workloadtest.Explain(t, stored, request).AppendJSON(nil), workloadtest.Explain(t, offline, request).AppendJSON(nil)) {
+		if !bytes.Equal(workloadtest.Explain(t, stored, request).AppendJSON(nil),
+			workloadtest.Explain(t, offline, request).AppendJSON(nil)) {
 			t.Errorf("the records change the answer to %+v", request)
 		}
 	}
@@ -169,7 +174,8 @@ func (c *liveCluster) expectStoredAnswers(t *testing.T, w *workloadtest.Workload
 }
 
 func runWithCluster(t *testing.T, test func(t *testing.T, w *workloadtest.Workload, c *liveCluster)) {
-	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 200, Duration: captureLength, Seed: 5, QueryCount: 10, ProfileMessages: 10_000})
+	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 200,
+		Duration: captureLength, Seed: 5, QueryCount: 10, ProfileMessages: 10_000})
 	for _, host := range w.Captures.Hosts() {
 		_, err := w.Captures.Recording(host)
 		testutil.NoError(t, err)
@@ -184,16 +190,20 @@ func runWithCluster(t *testing.T, test func(t *testing.T, w *workloadtest.Worklo
 func TestPassesReadEachTileOnceAndKeepUp(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
 		var handled sync.Map
-		p := startPresolver(t, c, func(_ context.Context, _ *query.Session, host deployment.HostIndex, slot timeline.Slot) {
-			handled.Store([2]int64{int64(host), slot.Range().Start - c.captured.Start}, nil)
-		})
+		p := startPresolver(t, c,
+			func(_ context.Context, _ *query.Session, host deployment.HostIndex, slot timeline.Slot) {
+				handled.Store([2]int64{int64(host), slot.Range().Start - c.captured.Start}, nil)
+			})
 		c.sleepUntil(11 * time.Second)
-		if _, found := handled.Load([2]int64{0, int64(4 * time.Second)}); !found || c.countValidSlots(t, 6*time.Second) != len(c.Hosts()) {
-			t.Errorf("3 s after a slot, %d hosts have its decisions; handler called: %t", c.countValidSlots(t, 6*time.Second), found)
+		if _, found := handled.Load([2]int64{0, int64(4 * time.Second)}); !found ||
+			c.countValidSlots(t, 6*time.Second) != len(c.Hosts()) {
+			t.Errorf("3 s after a slot, %d hosts have its decisions; handler called: %t",
+				c.countValidSlots(t, 6*time.Second), found)
 		}
 		c.sleepUntil(time.Minute)
 		if len(c.records) != c.putCount || p.skippedCount.Load() > 0 {
-			t.Errorf("%d writes for %d records, and %d skipped tiles", c.putCount, len(c.records), p.skippedCount.Load())
+			t.Errorf("%d writes for %d records, and %d skipped tiles", c.putCount, len(c.records),
+				p.skippedCount.Load())
 		}
 		readCount := 0
 		for _, count := range c.readCounts {
@@ -236,7 +246,8 @@ func TestBackfillAfterARestartDerivesOnlyWhatIsAbsent(t *testing.T) {
 		}
 		runUntil(time.Hour + time.Minute)
 		recordCount := len(c.records)
-		delete(c.records, recordKey{c.Hosts()[1], timeline.SlotAt(c.captured.Start + 5e9).Range(), c.engine.GetVariant(query.Decisions)})
+		delete(c.records, recordKey{c.Hosts()[1], timeline.SlotAt(c.captured.Start + 5e9).Range(),
+			c.engine.GetVariant(query.Decisions)})
 		c.putCount, c.engine = 0, w.NewEngine(t, c, query.Options{Records: c})
 		runUntil(time.Hour + 2*time.Minute)
 		if c.putCount != 1 || len(c.records) != recordCount {
