@@ -17,6 +17,10 @@ cache: a hit hashed the key twice and relinked three list nodes.
 
 The cache replaces the LRU of `golang-lru` with a second-chance queue, which that library does not offer.
 
+The gain on the cluster was small. In one run before and one after, which also differ in other commits and in six absent agents,
+the cache went from 0.53 to 0.49 cores, allocation from 1.04 to 0.92 and garbage collection from 0.99 to 0.83. The total did not
+fall. We had expected the cache to halve; what remains is the lookup in its map, which misses the processor's cache either way.
+
 ## Not built
 
 | idea | reason |
