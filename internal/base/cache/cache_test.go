@@ -114,13 +114,13 @@ func TestRemoveOldKeepsTheLastPeriods(t *testing.T) {
 
 // BenchmarkLoad has the pattern of a collector: each new key is followed by three uses of recent ones.
 func BenchmarkLoad(b *testing.B) {
-	type key struct{ engine, tile, host, stage int64 }
+	type key [4]int64
 	const entryCount, recentCount = 200_000, 20_000
 	c, loader := New[key, block](entryCount), newLoader(acceptAll, func() (block, bool, error) { return 1, true, nil })
 	b.ReportAllocs()
 	for next := int64(0); b.Loop(); next++ {
 		for use := range int64(4) {
-			c.Load(b.Context(), key{tile: next - next*use*7919%recentCount}, loader)
+			c.Load(b.Context(), key{next - next*use*7919%recentCount}, loader)
 		}
 	}
 }
