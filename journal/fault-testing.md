@@ -140,3 +140,22 @@ lists the open failures. Eleven of the 17 need the skew that the harness did not
 - In seed 89 the next leader first acted 4 s after the partition. Neither that delay nor seed 317 was traced further.
 - Seeds 329, 483, 1023 and 2086 may be false alarms of the same kind as seed 273. The rule was not weakened again.
 - `damaged-runs` is seldom caught, probably because a flipped bit usually fails decompression, which also counts as a miss.
+
+# Fixed watermarks and derived records
+
+A query now fixes every host's watermark at its start, so the end of a `not_flushed` range is checked again. The oracle gets a third view, in which
+each host lacks everything from its last such range on.
+
+| seeds | failure | outcome |
+|---|---|---|
+| 89, 317 | Refusals during an election. | A catalog read now waits up to 6 s for the next leader. Each passed twice. |
+| 319, 329, 507, 1023, 2086 | Wrong missing ranges under skew. | Passed. |
+| 1, 31, 286, 346, 483, 3054 | Refusals with a host 2.5 s off. | Queries repeated their attempts under skew, and small windows were queued as medium ones. Fixed in the coordinator. |
+| 1073 | A `complete`, empty answer just before the traffic of a host 2.5 s off, where the oracle's was partial. | Seen once. The history and the seed pass on later builds. |
+| 3014 | A false `not_understood`. | Fixed in the observer. |
+| 3053, 3088 | A partial answer names one tile after a watermark, and the oracle two. | Both had a cut-off collector and a query of over 2 s. |
+
+Seeds 3001 to 3100 were used while fixing: 96 passed at their first run. Eight upgrades from 90afa06 passed (seeds 11 to 18).
+
+The mutants of the derived records ran on seeds 1 and 2. `damaged-records`, `stale-records` and `unversioned-records` were caught by both,
+`other-model-records` and `drop-missing` by one. The same late faults pass without a mutant.
