@@ -153,7 +153,8 @@ each host lacks everything from its last such range on.
 | 1, 31, 286, 346, 483, 3054 | Refusals with a host 2.5 s off. | Queries repeated their attempts under skew, and small windows were queued as medium ones. Fixed in the coordinator. |
 | 1073 | A `complete`, empty answer just before the traffic of a host 2.5 s off, where the oracle's was partial. | Seen once. The history and the seed pass on later builds. |
 | 3014 | A false `not_understood`. | Fixed in the observer. |
-| 3053, 3088 | A partial answer names one tile after a watermark, and the oracle two. | Both had a cut-off collector and a query of over 2 s. |
+| 3053 | A partial answer names one tile after a watermark, and the oracle two. | Not explained; the seed passes on later builds. |
+| 3088 | The same. | A false alarm: the host was named only around lost messages, so its watermark preceded its first range. The oracle got that view too. |
 
 Seeds 3001 to 3100 were used while fixing: 96 passed at their first run. Eight upgrades from 90afa06 passed (seeds 11 to 18).
 

@@ -37,18 +37,22 @@ func groupMissing(list []trace.Missing, excluded ...timeline.Reason) hostRanges 
 	return ranges
 }
 
-// listWatermarkTails returns, for each host of which list names unflushed time, all time from the start of the last
-// such range. A query reads nothing there if that range lies above the watermark that it fixed at its start.
-// If the last range is instead a hole below the watermark, the tail covers too much; that is harmless, because a tail
-// only excuses ranges that the other view of the answer also lacks.
-func listWatermarkTails(list []trace.Missing) hostRanges {
-	tails := hostRanges{}
+// listWatermarkTails returns, for each host of which list names unflushed time, all time from the tile of the first such
+// range, and all time from the last. A query reads nothing above the watermark that it fixed at its start. That
+// watermark precedes the first range, unless holes below it are named too.
+func listWatermarkTails(list []trace.Missing) (fromFirst, fromLast hostRanges) {
+	fromFirst, fromLast = hostRanges{}, hostRanges{}
 	for _, missing := range list { // in time order
-		if missing.Reason == string(timeline.NotFlushed) {
-			tails[missing.Host] = []timeline.Range{{Start: int64(missing.Start), End: never}}
+		if missing.Reason != string(timeline.NotFlushed) {
+			continue
 		}
+		start := int64(missing.Start)
+		if fromFirst[missing.Host] == nil {
+			fromFirst[missing.Host] = []timeline.Range{{Start: timeline.TileAt(start).Range().Start, End: never}}
+		}
+		fromLast[missing.Host] = []timeline.Range{{Start: start, End: never}}
 	}
-	return tails
+	return fromFirst, fromLast
 }
 
 // checkPartial checks that the partial answer encoded, which names the ranges in missing, names enough.
@@ -74,8 +78,9 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 		return nil
 	}
 	omitted := findNeeded(expected, subtractByHost(unsent, named))
+	fromFirst, fromLast := listWatermarkTails(missing)
 	return c.checkDependenciesNamed(ctx, o, event, omitted,
-		[][]hostRanges{{unsent, named}, {unsent, named, listWatermarkTails(missing)}})
+		[][]hostRanges{{unsent, named}, {unsent, named, fromFirst}, {unsent, named, fromLast}})
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
