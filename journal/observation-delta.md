@@ -48,6 +48,17 @@ flows carry the faults and alarms. On three collectors, encoding and decoding ex
 No answer that became complete differed from the one with all hosts. The guess that speculative consultations cause the taint was wrong: uncaptured peers, which count
 only for real holes, gave nearly the same numbers. That draw leaves almost no room for the target of half, since 49 traces do touch an absent host.
 
+## Look-ahead
+
+A query without a host waits for the slowest observation of 600. Tiles read ahead by 840 observations (60 hosts, seed 41):
+
+| | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|
+| Every later tile is repaired and decoded | 642 | 158 | 36 | 4 |
+| The next tile is repaired only for a hole at the boundary, and later ones only if their own packets hold a candidate reply | 717 | 115 | 6 | 2 |
+
+The price was one more lost reply among 746, for a slow call whose reply only the peer's tap held; the reply search still prefers the real one. The `loss` scenario (seed 42) had the same counts.
+
 ## A reply that every tap lost
 
 One that was lost more than 500 ms after its call kept the search open for 40 s, and 3 of 6 recent windows were partial. Ending the search at any later hole would

@@ -91,6 +91,9 @@ func explainHoles(r *reader, tile timeline.Tile) *losses {
 // findLostCalls returns the calls in hole, which tile revealed, that a reply proves.
 func (r *reader) findLostCalls(hole decode.Hole, tile timeline.Tile) (calls []wire.Event) {
 	for next := tile - 1; next <= timeline.TileAt(hole.Span.End+pairingHorizon); next++ {
+		if next > tile && !r.hasReplyToAbsentCall(hole, tile, next) {
+			continue
+		}
 		for i, reply := range r.readMessages(next).orphans {
 			if reply.Peer != hole.Peer || reply.Outbound == hole.Outbound || reply.Time < hole.Span.Start {
 				continue
@@ -109,7 +112,7 @@ func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, til
 	for next := timeline.TileAt(hole.Span.Start - pairingHorizon); next <= tile; next++ {
 		earlier := r.readMessages(next)
 		for _, call := range earlier.openCalls {
-			if call.Time < hole.Span.End && !call.DeliveryUnknown && traffic.canCarryReply(hole, call) && !r.isAnswered(call, hole.Span.End+pairingHorizon) {
+			if call.Time < hole.Span.End && !call.DeliveryUnknown && traffic.canCarryReply(hole, call) && !r.isAnswered(call, hole.Span.End+pairingHorizon, tile) {
 				calls = append(calls, call)
 			}
 		}
@@ -122,10 +125,15 @@ func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, til
 	return calls
 }
 
-// isAnswered reports whether a tap captured, by deadline, the reply to one of messages.openCalls.
-func (r *reader) isAnswered(call *wire.Event, deadline int64) bool {
+// isAnswered reports whether a tap captured, by deadline, the reply to one of messages.openCalls. After lastDecoded
+// it may overlook a reply that the host's own tap lacks.
+func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeline.Tile) bool {
 	key, reference := getCallKey(call), call.Ref()
+	hasKey := func(event wire.Event) bool { return event.Kind == wire.KindReply && getCallKey(&event) == key }
 	for tile := timeline.TileAt(call.Time - maxClockStep); tile <= timeline.TileAt(deadline); tile++ {
+		if tile > lastDecoded && !r.decoder.PairsByOrder() && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
+			continue
+		}
 		if r.readMessages(tile).orphanCounts[key] > 0 &&
 			slices.ContainsFunc(r.readPairing(tile).links, func(link callLink) bool { return link.call != nil && *link.call == reference }) {
 			return true

@@ -36,6 +36,9 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 			if (other < tile-1 || other > tile+1) && !r.decoder.PairsByOrder() {
 				return r.readPackets(other) // searched only for retransmissions, which is not worth a repair
 			}
+			if other == tile+1 && !r.decoder.PairsByOrder() && !r.hasLossAtEnd(tile) {
+				return r.readPackets(other) // its repair would wait for one more tile
+			}
 			return r.readRepairedPackets(other)
 		})
 		result := &messages{Tap: *tap}
@@ -46,6 +49,12 @@ func (r *reader) readMessages(tile timeline.Tile) *messages {
 		r.missing = append(r.missing, r.convertCauses(r.host, tile, r.diagnoseRequirements(tile, result.Events, pairs.callIndexes))...)
 		return result
 	})
+}
+
+// hasLossAtEnd reports whether the host's tap has a hole that a packet recovered into the next tile may fill.
+func (r *reader) hasLossAtEnd(tile timeline.Tile) bool {
+	end := newRangeAround(tile.Range().End, burstRadius)
+	return len(selectHoles(r.readTapHoles(tile), end)) > 0 || len(selectHoles(r.readTapHoles(tile+1), tile.Range())) > 0
 }
 
 // tilePairs is the result of pairEvents. Its lists hold indexes into the events.
@@ -112,17 +121,21 @@ func countReplies(events []wire.Event) (count int) {
 	return count
 }
 
-// linkOrphans returns the events of m with calls, which is parallel to m.orphans, as their Call. The first
-// result shares m.Events. A later one is a copy, since other coverage can give other calls.
-func (m *messages) linkOrphans(calls []*wire.Ref) (events []wire.Event) {
-	setCalls := func(target []wire.Event) {
+// linkOrphans returns the events of m with calls, which is parallel to m.orphans, as their Call. The first result
+// shares m.Events, and so does a later one with equal calls. Other coverage can give other calls, and then a copy.
+func (m *messages) linkOrphans(calls []*wire.Ref) []wire.Event {
+	setCalls := func(events []wire.Event) []wire.Event {
 		for i, index := range m.orphanIndexes {
-			target[index].Call = calls[i]
+			events[index].Call = calls[i]
 		}
-		events = slices.Clip(target)
+		return events
 	}
-	if m.shareEvents.Do(func() { setCalls(m.Events) }); events == nil {
-		setCalls(slices.Clone(m.Events))
+	m.shareEvents.Do(func() { setCalls(m.Events) })
+	isEqual := func(orphan *wire.Event, call *wire.Ref) bool {
+		return orphan.Call == call || orphan.Call != nil && call != nil && *orphan.Call == *call
 	}
-	return events
+	if slices.EqualFunc(m.orphans, calls, isEqual) {
+		return slices.Clip(m.Events)
+	}
+	return slices.Clip(setCalls(slices.Clone(m.Events)))
 }

@@ -132,6 +132,9 @@ func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event)
 			calls[i], lostCalls = new(call.Ref()), append(lostCalls, call)
 		}
 	}
+	if r.err != nil {
+		return nil, nil
+	}
 	return decoded.linkOrphans(calls), lostCalls
 }
 
@@ -144,7 +147,7 @@ func (r *reader) resolveDelivery(tile timeline.Tile, events []wire.Event) []wire
 	resolved := make([]wire.Event, 0, len(events))
 	for _, event := range events {
 		if event.Kind == wire.KindCall && event.DeliveryUnknown {
-			if !r.isAnswered(&event, event.Time+pairingHorizon) {
+			if !r.isAnswered(&event, event.Time+pairingHorizon, timeline.TileAt(event.Time+pairingHorizon)) {
 				continue
 			}
 			event.DeliveryUnknown = false

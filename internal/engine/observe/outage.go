@@ -53,7 +53,8 @@ func findOutage(r *reader, tile timeline.Tile) *outage {
 	if !found {
 		return &outage{}
 	}
-	span, hasJump := timeline.Range{Start: before.Range().Start, End: after.Range().End}, false
+	span := timeline.Range{Start: before.Range().Start, End: after.Range().End}
+	var jumpCount, continuedCount int
 	for _, connection := range r.readPackets(before).Connections {
 		span.Start = max(span.Start, measureConnection(&connection).End)
 	}
@@ -64,10 +65,17 @@ func findOutage(r *reader, tile timeline.Tile) *outage {
 			}
 			earlier := r.readPackets(before).FindConnection(resumed.Flow)
 			isFirst := next == after || !hasConnection(r.readPackets(after), resumed.Flow)
-			hasJump = hasJump || isFirst && resumed.Flow.Transport == wire.TCP && hasSequenceJump(earlier, &resumed)
+			switch jump, found := measureSequenceJump(earlier, &resumed); {
+			case !found || !isFirst:
+			case jump > 1 && jump < maxOutageJump: // one sequence number alone is a FIN
+				jumpCount++
+			default:
+				continuedCount++
+			}
 		}
 	}
-	if !hasJump {
+	// A loss burst next to a pause or a clock step leaves a jump on a few connections.
+	if jumpCount == 0 || jumpCount < continuedCount {
 		return &outage{}
 	}
 	return &outage{span}
@@ -87,14 +95,13 @@ func (r *reader) findFrames(tile, step timeline.Tile) (nearest timeline.Tile, fo
 func isOpening(segment decode.Segment) bool { return segment.Flags&packet.SYN != 0 }
 func isClosing(segment decode.Segment) bool { return segment.Flags&(packet.FIN|packet.RST) != 0 }
 
-// hasSequenceJump reports whether the host sent bytes between two parts of a TCP connection that neither holds. After
-// a network outage, in contrast, the connection resumes with a retransmission.
-func hasSequenceJump(earlier, later *decode.Connection) bool {
+// measureSequenceJump returns the number of bytes that the host sent between two parts of a TCP connection and that
+// neither holds. After a network outage the connection resumes with a retransmission, so it is not positive.
+func measureSequenceJump(earlier, later *decode.Connection) (jump int, found bool) {
 	sent, resumed := earlier.Segments[decode.Outbound], later.Segments[decode.Outbound]
-	if len(sent) == 0 || len(resumed) == 0 || slices.ContainsFunc(resumed, isOpening) || slices.ContainsFunc(sent, isClosing) {
-		return false
+	if later.Flow.Transport != wire.TCP || len(sent) == 0 || len(resumed) == 0 || slices.ContainsFunc(resumed, isOpening) || slices.ContainsFunc(sent, isClosing) {
+		return 0, false
 	}
 	bounds, next := measureSequences(sent), measureSequences(resumed)
-	jump := decode.Subtract(next.base+uint32(next.low), bounds.base+uint32(bounds.high))
-	return jump > 1 && jump < maxOutageJump // one sequence number alone is a FIN
+	return decode.Subtract(next.base+uint32(next.low), bounds.base+uint32(bounds.high)), bounds.high > bounds.low
 }

@@ -213,6 +213,15 @@ var accidents = map[string]func(s *site){
 	},
 	"a clock 1.9 s ahead":  func(s *site) { s.shiftClock(0, 1900*time.Millisecond) },
 	"a clock 1.9 s behind": func(s *site) { s.shiftClock(0, -1900*time.Millisecond) },
+	"a forward clock step after a burst": func(s *site) {
+		step := s.coverage.Start + int64(2*time.Second)
+		s.changeFrames(func(frame *packet.Frame) bool {
+			if frame.Time >= step {
+				frame.Time += int64(600 * time.Millisecond)
+			}
+			return frame.Time < step-int64(8*time.Millisecond) || frame.Time >= step
+		}, 0)
+	},
 	"an idle site": func(s *site) {
 		s.changeFrames(func(frame *packet.Frame) bool { return hasPort(frame, 514) }, s.listCapturedHosts()...)
 	},

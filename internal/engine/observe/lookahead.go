@@ -1,0 +1,62 @@
+package observe
+
+import (
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Decoding a later tile with its repair waits for two more tiles. The host's own packets of that tile nearly always show
+// that it holds nothing of interest. A reply that only the peer's tap holds is then overlooked here, and its own tile
+// accounts for it.
+
+// decodePeerAlone returns the messages with peer that the host's packets of tile alone give.
+func (r *reader) decodePeerAlone(peer deployment.HostIndex, tile timeline.Tile) []wire.Event {
+	key := peerTileKey{peer, tile}
+	events, found := r.aloneEvents[key]
+	if !found {
+		events = r.decoder.DecodeAlone(r.host, tile, r.readPackets(tile).SelectPeer(peer))
+		if r.aloneEvents == nil {
+			r.aloneEvents = map[peerTileKey][]wire.Event{}
+		}
+		r.aloneEvents[key] = events
+	}
+	return events
+}
+
+type peerTileKey struct {
+	peer deployment.HostIndex
+	tile timeline.Tile
+}
+
+// hasReplyToAbsentCall reports whether later can hold a reply to a call in hole, which tile revealed: one whose call
+// is neither in the host's packets since tile nor open shortly before.
+func (r *reader) hasReplyToAbsentCall(hole decode.Hole, tile, later timeline.Tile) bool {
+	if r.decoder.PairsByOrder() {
+		return true
+	}
+	hasCall := map[callKey]bool{}
+	for next := tile + 1; next <= later; next++ {
+		events := r.decodePeerAlone(hole.Peer, next)
+		for i := range events {
+			event, key := &events[i], getCallKey(&events[i])
+			if event.Kind == wire.KindCall {
+				hasCall[key] = true
+			} else if event.Kind == wire.KindReply && next == later && event.Outbound != hole.Outbound && !hasCall[key] && !r.isOpenBefore(key, tile) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isOpenBefore reports whether tile or one of the two before it has an open call with key.
+func (r *reader) isOpenBefore(key callKey, tile timeline.Tile) bool {
+	for earlier := tile; earlier >= tile-2; earlier-- {
+		if len(r.readMessages(earlier).openCallsByKey[key]) > 0 {
+			return true
+		}
+	}
+	return false
+}
