@@ -36,7 +36,7 @@ equals the clean one. Fifteen scenarios of both applications name no range as no
   confident wrong causes. Auditing every neighbour once in 2 s would add about three exchanges a tile, and as many parsed tiles to a cold query as it has neighbours.
   Auditing only those of which the model expects messages that the tile lacks adds 0.03 exchanges a tile, and leaves 7 complete answers and no confident wrong cause.
 - A filter for requests on every host needs no peer: the acknowledgements advance.
-- A reused port after a pause looked like an interrupted capture, until a SYN or FIN ruled that out. A loss burst beside a pause can too, so half of the connections must jump.
+- A reused port after a pause looked like an interrupted capture, until a SYN or FIN ruled that out. A loss burst beside a pause can too, so the skipped bytes must reach those of half a tile; a vote of the connections failed on small sites.
 
 ## Addresses and failover
 

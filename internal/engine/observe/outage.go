@@ -54,7 +54,7 @@ func findOutage(r *reader, tile timeline.Tile) *outage {
 		return &outage{}
 	}
 	span := timeline.Range{Start: before.Range().Start, End: after.Range().End}
-	var jumpCount, continuedCount int
+	var skippedSize, sentSize int // by the connections that resume: in the silence, and in the two tiles before it
 	for _, connection := range r.readPackets(before).Connections {
 		span.Start = max(span.Start, measureConnection(&connection).End)
 	}
@@ -65,17 +65,14 @@ func findOutage(r *reader, tile timeline.Tile) *outage {
 			}
 			earlier := r.readPackets(before).FindConnection(resumed.Flow)
 			isFirst := next == after || !hasConnection(r.readPackets(after), resumed.Flow)
-			switch jump, found := measureSequenceJump(earlier, &resumed); {
-			case !found || !isFirst:
-			case jump > 1 && jump < maxOutageJump: // one sequence number alone is a FIN
-				jumpCount++
-			default:
-				continuedCount++
+			if jump, found := measureSequenceJump(earlier, &resumed); found && isFirst && jump < maxOutageJump {
+				skippedSize += max(jump-1, 0) // one sequence number alone is a FIN
+				sentSize += countSentBytes(earlier) + countSentBytes(r.readPackets(before-1).FindConnection(resumed.Flow))
 			}
 		}
 	}
-	// A loss burst next to a pause or a clock step leaves a jump on a few connections.
-	if jumpCount == 0 || jumpCount < continuedCount {
+	// A loss burst next to a pause or a clock step skips far fewer bytes than half a tile has.
+	if skippedSize == 0 || 4*skippedSize < sentSize {
 		return &outage{}
 	}
 	return &outage{span}
@@ -92,6 +89,13 @@ func (r *reader) findFrames(tile, step timeline.Tile) (nearest timeline.Tile, fo
 	return tile, false
 }
 
+func countSentBytes(connection *decode.Connection) (size int) {
+	for _, segment := range connection.Segments[decode.Outbound] {
+		size += int(segment.Length)
+	}
+	return size
+}
+
 func isOpening(segment decode.Segment) bool { return segment.Flags&packet.SYN != 0 }
 func isClosing(segment decode.Segment) bool { return segment.Flags&(packet.FIN|packet.RST) != 0 }
 
@@ -103,5 +107,5 @@ func measureSequenceJump(earlier, later *decode.Connection) (jump int, found boo
 		return 0, false
 	}
 	bounds, next := measureSequences(sent), measureSequences(resumed)
-	return decode.Subtract(next.base+uint32(next.low), bounds.base+uint32(bounds.high)), bounds.high > bounds.low
+	return decode.Subtract(next.base+uint32(next.low), bounds.base+uint32(bounds.high)), true
 }
