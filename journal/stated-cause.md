@@ -91,3 +91,16 @@ Ordering such an abort at its timeout was tried, and lost 1 to 2 points of `stat
 The bound for an equal message in another truncated search no longer applies to an outermost step that carries a variable.
 In the signalling storms of seeds 4 and 5, that raised the confident causes from 76% and 79% to 84%, with none wrong.
 Without the bound altogether, 1.3% of the confident causes of the storms were wrong, against 0.3%.
+
+## The call ahead of a stalled one
+
+Requiring equal fields finds the blocker behind a mutex for each key (43 of 43 in the real application), but not behind a
+mutex for a whole handler (1%). Tuned on `mutexes` and `pauses`, 18 hosts, seeds 23 and 24, and the real application's runs 1 and 2:
+
+| Rule | `mutexes` signalling / random | Real application | Links in `pauses`, all wrong |
+|---|---|---|---|
+| Any call of the type, equal fields first | 88% / 48% | not measured | 14 |
+| An earlier call wins if it was answered within an eighth of the wait before; kept at half the confidence if the callee is silent | 95% / 71% | 39 of 43 | 83 |
+| Within a 32nd; a silent callee needs equal fields (chosen) | 95% / 71% | 43 of 43 | 14 |
+
+None of these links is stated at more than 0.9.

@@ -264,3 +264,8 @@ func (f *fixture) RunLookups(_ context.Context, host deployment.HostIndex, work 
 func (f *fixture) RunAll(ctx context.Context, count int, work func(index int)) error {
 	return directExecutor{}.RunAll(ctx, count, work)
 }
+
+// ReadObservation implements infer.Observations with an empty history.
+func (sourceFunc) ReadObservation(timeline.Tile, bool) (*wire.Observation, error) {
+	return &wire.Observation{}, nil
+}

@@ -127,20 +127,33 @@ func TestOpenBreakerLeadsToTheFailuresThatOpenedIt(t *testing.T) {
 }
 
 func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
-	for blockerKey, expected := range map[uint64]string{7: "queued_behind owner 1 from desk, 2ms earlier, 0.90, 0 holes", 8: ""} {
+	for _, test := range []struct {
+		blockerKey uint64
+		isPaused   bool // the callee sends nothing during the wait
+		expected   string
+	}{
+		{7, false, "queued_behind owner 1 from desk, 2ms earlier, 0.90, 0 holes"},
+		{7, true, "queued_behind owner 1 from desk, 2ms earlier, 0.45, 0 holes"},
+		{8, false, "queued_behind owner 1 from desk, 2ms earlier, 0.70, 0 holes"},
+		{8, true, ""},
+	} {
 		f := newFixture()
 		f.model.Rules = []model.Rule{{Steps: []model.Step{{Operation: model.Call, Name: "rule", Timeout: 50e6}}}}
-		blocker := f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, blockerKey, 1))
+		blocker := f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, test.blockerKey, 1))
 		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
 		call := f.newKeyedMessage(alpha, beta, requestType, 7, 1)
-		f.count += 100
+		f.count += 50
+		if !test.isPaused {
+			f.startRun(beta, f.newMessage(desk, beta, requestType)).addStep(0, f.newMessage(beta, desk, doneType))
+		}
+		f.count += 50
 		blocker.addStep(0, f.newMessage(beta, desk, doneType))
 		reply := f.newMessage(beta, alpha, doneType)
 		caller.addStep(0, call).TimedOut = true
 		caller.addStep(1, reply)
 		f.startRun(beta, call).addStep(0, reply)
-		if actual := f.describeLinks(t, caller); actual != expected {
-			t.Errorf("with the key %d, links %q, expected %q", blockerKey, actual, expected)
+		if actual := f.describeLinks(t, caller); actual != test.expected {
+			t.Errorf("%+v: links %q", test, actual)
 		}
 	}
 }
