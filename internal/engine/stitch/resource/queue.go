@@ -23,7 +23,8 @@ const (
 
 // FindBlocker returns the request behind which the received call stalled waited from its arrival to end, or nothing.
 // That is the earliest call of the same type that the component received earlier and answered in the second half of
-// the wait, preferably one with the same field values; without those, the component must have been active. isOwn recognizes the messages of the same request.
+// the wait, preferably one with the same field values; without those, the component must have been active.
+// isOwn recognizes the messages of the same request.
 func FindBlocker(history History, stalled *wire.Event, end int64, isOwn func(*wire.Event) bool) ([]Reason, error) {
 	hasKey := slices.ContainsFunc(stalled.Fields, func(value wire.Value) bool { return value.Present })
 	var blocker Reason
