@@ -55,19 +55,19 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	if err != nil {
 		return stitch.Match{}, err
 	}
-	var match stitch.Match
 	if event == nil {
-		match, err = r.explainAbsence(probe)
-	} else {
-		// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage
-		// that can still bring a nearer event.
-		r.missing = slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool {
-			return !absent.IsTransient() || probe.AcceptsOnly(event)
-		})
-		r.optionalMissing = nil
-		match, err = r.matchEvent(event)
+		match, err := r.explainAbsence(probe)
+		match.Missing = timeline.NormalizeMissing(r.missing)
+		return match, err
 	}
-	match.Missing = timeline.NormalizeMissing(r.missing)
+	// Which of a run's events a query probes depends on timing, so the search adds only the absent coverage that can
+	// still bring a nearer event, and adds none to the run.
+	searchMissing := slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool {
+		return !absent.IsTransient() || probe.AcceptsOnly(event)
+	})
+	r.dependencies = dependencies{}
+	match, err := r.matchEvent(event)
+	match.Missing, match.SearchMissing = timeline.NormalizeMissing(r.missing), timeline.NormalizeMissing(searchMissing)
 	return match, err
 }
 

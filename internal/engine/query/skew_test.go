@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
@@ -94,5 +97,30 @@ func TestSkewInventsNoGap(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Under a large skew the search for a message's other end reads seconds of that host. What it lacks there belongs to
+// the lookup and not to the run, which other lookups reach first or not.
+func TestRunReportsSameMissingCoverageFromAnyDistance(t *testing.T) {
+	w := simulateWorkload(t, "full")
+	span := getSpan(t, w)
+	pending := query.PendingRange{Range: timeline.Range{Start: span.Start + 5e9, End: math.MaxInt64}}
+	session := w.NewEngine(t, w.Captures, query.Options{}).NewSession(query.SessionOptions{Pending: []query.PendingRange{pending}})
+	searchCount := 0
+	for _, exact := range listProbes(t, session, 0, timeline.TileAt(span.Start+2e9).Range()) {
+		distant := exact
+		distant.Time, distant.Radius = exact.Time+int64(1900*time.Millisecond), stitch.MaxSkew
+		expected, err := session.FindRun(t.Context(), exact)
+		testutil.NoError(t, err)
+		actual, err := session.FindRun(t.Context(), distant)
+		testutil.NoError(t, err)
+		if !slices.Equal(actual.Missing, expected.Missing) {
+			t.Fatalf("from 1.9 s away the run lacks %v, and otherwise %v", actual.Missing, expected.Missing)
+		}
+		searchCount += len(actual.SearchMissing)
+	}
+	if searchCount == 0 {
+		t.Error("no search reaches the pending range")
 	}
 }

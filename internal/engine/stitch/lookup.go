@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kilntrace/internal/model/deployment"
@@ -62,15 +63,16 @@ func (s *Stitcher) isResolved(origin *end) bool {
 // recordMatch adds a match to the graph, and appends the ends that now need a lookup to unresolved. found is the
 // matched end in a new vertex, which the caller has built without the mutex, or nil.
 func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *end) ([]*end, error) {
+	missing := slices.Concat(match.Missing, match.SearchMissing)
 	if origin != nil {
-		origin.missing, origin.peerHasLoss = match.Missing, len(match.PossibleLoss) > 0
+		origin.missing, origin.peerHasLoss = missing, len(match.PossibleLoss) > 0
 	}
 	pairs := s.listUniquePairs(origin, found)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.lacksCoverage = s.lacksCoverage || len(match.Missing) > 0
+	s.lacksCoverage = s.lacksCoverage || len(missing) > 0
 	if origin == nil {
-		s.missing = append(s.missing, match.Missing...)
+		s.missing = append(s.missing, missing...)
 	}
 	if found == nil {
 		return origin.appendReplyLookup(unresolved), nil

@@ -48,7 +48,10 @@ type Match struct {
 	Step         int        // index of the event in Run.Steps
 	Unanswered   []int      // the steps that are calls and provably have no reply
 	PossibleLoss []timeline.Range
-	Missing      []timeline.Missing // the absent coverage on which the result depends
+	// Missing is the absent coverage on which Run depends, whichever probe found it, or else that which may hide the event.
+	Missing []timeline.Missing
+	// SearchMissing is the absent coverage that may hold an event nearer to the probe than the one that was found.
+	SearchMissing []timeline.Missing
 }
 
 // Source finds runs. It is called concurrently.
