@@ -155,6 +155,8 @@ each host lacks everything from its last such range on.
 | 3014 | A false `not_understood`. | Fixed in the observer. |
 | 3053 | A partial answer names one tile after a watermark, and the oracle two. | Not explained; the seed passes on later builds. |
 | 3088 | The same. | A false alarm: the host was named only around lost messages, so its watermark preceded its first range. The oracle got that view too. |
+| 329, in a later run | The same, for a host that the answer does not name. | A false alarm: an earlier watermark of that host gives exactly the answer's bytes, which now excuses it. No view masks what was acknowledged before the query. |
+| 9008 | Partial answers on unchanging data differed by factors of 0.9 in confidence. | A run's missing ranges included those of the first lookup that reached it, and the discount for missing coverage read them. Fixed in the engine; the seed no longer counts as a fresh one. |
 
 Seeds 3001 to 3100 were used while fixing: 96 passed at their first run. Eight upgrades from 90afa06 passed (seeds 11 to 18).
 

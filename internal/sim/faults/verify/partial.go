@@ -37,24 +37,6 @@ func groupMissing(list []trace.Missing, excluded ...timeline.Reason) hostRanges 
 	return ranges
 }
 
-// listWatermarkTails returns, for each host of which list names unflushed time, all time from the tile of the first such
-// range, and all time from the last. A query reads nothing above the watermark that it fixed at its start. That
-// watermark precedes the first range, unless holes below it are named too.
-func listWatermarkTails(list []trace.Missing) (fromFirst, fromLast hostRanges) {
-	fromFirst, fromLast = hostRanges{}, hostRanges{}
-	for _, missing := range list { // in time order
-		if missing.Reason != string(timeline.NotFlushed) {
-			continue
-		}
-		start := int64(missing.Start)
-		if fromFirst[missing.Host] == nil {
-			fromFirst[missing.Host] = []timeline.Range{{Start: timeline.TileAt(start).Range().Start, End: never}}
-		}
-		fromLast[missing.Host] = []timeline.Range{{Start: start, End: never}}
-	}
-	return fromFirst, fromLast
-}
-
 // checkPartial checks that the partial answer encoded, which names the ranges in missing, names enough.
 func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Query, missing []trace.Missing,
 	encoded []byte) error {
@@ -78,9 +60,7 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 		return nil
 	}
 	omitted := findNeeded(expected, subtractByHost(unsent, named))
-	fromFirst, fromLast := listWatermarkTails(missing)
-	return c.checkDependenciesNamed(ctx, o, event, omitted,
-		[][]hostRanges{{unsent, named}, {unsent, named, fromFirst}, {unsent, named, fromLast}})
+	return c.checkDependenciesNamed(ctx, o, partialAnswer{event, missing, encoded, unsent, named}, omitted)
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
@@ -132,30 +112,6 @@ func (c *checker) areEpochsRegistered(deadline int64) bool {
 		}
 	}
 	return !slices.Contains(slices.Collect(maps.Values(isRegistered)), false)
-}
-
-// checkDependenciesNamed checks that the answer names each unsent range that it needs. The oracle needs omitted if it
-// has all that was sent. The query may have seen less, so a range counts only if the oracle also needs it in each of
-// views, which are the masks that the query may have had.
-func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, event history.Query, omitted hostRanges,
-	views [][]hostRanges) error {
-	c.report.Counts["answers partial and recomputed"]++
-	for _, masks := range views {
-		if len(omitted) == 0 {
-			return nil
-		}
-		recomputed, err := o.explainWithout(ctx, event.Query, masks...)
-		if err != nil {
-			return err
-		}
-		omitted = findNeeded(recomputed, omitted)
-	}
-	if len(omitted) > 0 {
-		host := slices.Min(slices.Collect(maps.Keys(omitted)))
-		c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
-			describeQuery(event), formatRange(omitted[host][0]), host)
-	}
-	return nil
 }
 
 // explainWithout answers request while the ranges of masks are not flushed.

@@ -1,0 +1,94 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/sim/faults/history"
+)
+
+// partialAnswer is an answer whose missing ranges differ from those that the oracle has with all that was sent.
+type partialAnswer struct {
+	event         history.Query
+	missing       []trace.Missing
+	encoded       []byte
+	unsent, named hostRanges
+}
+
+// checkDependenciesNamed checks that answer names each unsent range that it needs. The oracle needs omitted if it has
+// all that was sent. The query may have seen less, so a range counts only if the oracle also needs it in each view that
+// the query may have had.
+func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, answer partialAnswer,
+	omitted hostRanges) error {
+	c.report.Counts["answers partial and recomputed"]++
+	fromFirst, fromLast := c.listWatermarkTails(answer)
+	for _, tails := range []hostRanges{nil, fromFirst, fromLast} {
+		if len(omitted) == 0 {
+			return nil
+		}
+		recomputed, err := o.explainWithout(ctx, answer.event.Query, answer.unsent, answer.named, tails)
+		if err != nil {
+			return err
+		}
+		omitted = findNeeded(recomputed, omitted)
+	}
+	if len(omitted) == 0 {
+		return nil
+	}
+	isExplained, err := c.findEarlierWatermark(ctx, o, answer, fromFirst)
+	if err == nil && !isExplained {
+		host := slices.Min(slices.Collect(maps.Keys(omitted)))
+		c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
+			describeQuery(answer.event), formatRange(omitted[host][0]), host)
+	}
+	return err
+}
+
+// listWatermarkTails returns, for each host of which answer names unflushed time, all time from the tile of the first
+// such range, and all time from the last. A query reads nothing above the watermark that it fixed at its start. That
+// watermark precedes the first range, unless holes below it are named too. No tail covers what was acknowledged before.
+func (c *checker) listWatermarkTails(answer partialAnswer) (fromFirst, fromLast hostRanges) {
+	fromFirst, fromLast = hostRanges{}, hostRanges{}
+	for _, missing := range answer.missing { // in time order
+		if missing.Reason != string(timeline.NotFlushed) {
+			continue
+		}
+		storedEnd := int64(0)
+		for _, e := range c.byHost[missing.Host] {
+			if e.storedAt < answer.event.Interval.Start {
+				storedEnd = max(storedEnd, e.Range.End)
+			}
+		}
+		start := int64(missing.Start)
+		if fromFirst[missing.Host] == nil {
+			fromFirst[missing.Host] = makeTail(max(storedEnd, timeline.TileAt(start).Range().Start))
+		}
+		fromLast[missing.Host] = makeTail(max(storedEnd, start))
+	}
+	return fromFirst, fromLast
+}
+
+func makeTail(start int64) []timeline.Range { return []timeline.Range{{Start: start, End: never}} }
+
+// findEarlierWatermark reports whether the oracle gives exactly the bytes of answer if one host's watermark lies before
+// one of the segments that it had sent. An answer does not state the watermark of a host that it does not name.
+func (c *checker) findEarlierWatermark(ctx context.Context, o *oracle, answer partialAnswer,
+	tails hostRanges) (bool, error) {
+	for host, entries := range c.byHost {
+		for _, e := range entries {
+			if e.seenAt > answer.event.Interval.End || e.Range.End <= int64(answer.event.Query.Start) {
+				continue
+			}
+			recomputed, err := o.explainWithout(ctx, answer.event.Query, answer.unsent, answer.named, tails,
+				hostRanges{host: makeTail(e.Range.Start)})
+			if err != nil || bytes.Equal(answer.encoded, recomputed.AppendJSON(nil)) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
