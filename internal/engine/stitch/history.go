@@ -140,7 +140,7 @@ func (h *history) FindRun(event *wire.Event) (*infer.Run, error) {
 
 func (h *history) findMatch(probe Probe) (Match, error) {
 	match, err := h.stitcher.source.FindRun(h.ctx, probe)
-	h.addMissing(match.Missing)
+	h.addMissing(slices.Concat(match.Missing, match.SearchMissing))
 	return match, err
 }
 
