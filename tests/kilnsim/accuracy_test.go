@@ -1,0 +1,115 @@
+package kilnsim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/sim/score"
+)
+
+// limits holds a share for each metric.
+type limits map[string]float64
+
+// calibrationCeilings holds the highest accepted share of wrong statements among the confident ones.
+var calibrationCeilings = limits{
+	score.ConfidentCausesWrong: 0.005, score.ConfidentStepsWrong: 0.005, score.ConfidentTracesWrong: 0.01, score.ConfidentLinksWrong: 0.01,
+}
+
+// minGatedFailures keeps a floor from passing on a workload that has lost its failures.
+const minGatedFailures = 50
+
+type accuracyRow struct {
+	Name     string
+	Accuracy struct{ Metrics map[string]score.Ratio }
+}
+
+// measureAccuracy fails on any violation.
+func measureAccuracy(t *testing.T, args ...string) (rows []accuracyRow) {
+	t.Helper()
+	command := kilnsim.NewCommand(slices.Concat([]string{"accuracy", "--format", "json"}, args)...)
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("kilnsim accuracy %v: %v\n%s", args, err, output)
+	}
+	testutil.NoError(t, json.Unmarshal(output, &rows))
+	return rows
+}
+
+// checkLimits accepts allowedErrors wrong confident statements even where that exceeds their ceiling, since
+// one error in a small sample does.
+func (r accuracyRow) checkLimits(t *testing.T, floors, raisedCeilings limits, allowedErrors int) {
+	t.Helper()
+	metrics := r.Accuracy.Metrics
+	if count := metrics[score.StatedCause].Total; count < minGatedFailures {
+		t.Errorf("%s has only %d failures", r.Name, count)
+	}
+	for metric, floor := range floors {
+		t.Logf("%s: %s %v", r.Name, metric, metrics[metric])
+		if metrics[metric].Share() < floor {
+			t.Errorf("%s: %s is %v, below the floor of %g", r.Name, metric, metrics[metric], floor)
+		}
+	}
+	for metric, ceiling := range calibrationCeilings {
+		ceiling = max(ceiling, raisedCeilings[metric])
+		t.Logf("%s: %s %v", r.Name, metric, metrics[metric])
+		if ratio := metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
+			t.Errorf("%s: %s is %v, above the ceiling of %g", r.Name, metric, ratio, ceiling)
+		}
+	}
+}
+
+// The workloads are seeded and the answers deterministic, so a result changes only with the code.
+func TestAccuracyOfSimulatedApplications(t *testing.T) {
+	for _, test := range []struct {
+		application, scenario, seeds string
+		floors                       limits
+		// raisedCeilings records where the product misses calibrationCeilings, so that it gets no worse.
+		raisedCeilings limits
+	}{
+		{"signalling", "full", "101,102", limits{score.StatedCause: 0.975, score.ConfidentCauses: 0.84, score.Exact: 0.74}, nil},
+		{"signalling", "storm", "101", limits{score.StatedCause: 0.96, score.ConfidentCauses: 0.1, score.Exact: 0.27}, nil},
+		{"signalling", "stale-model", "101,102", limits{score.StatedCause: 0.84}, nil},
+		{"signalling", "controller-death", "101,102", limits{score.StatedCause: 0.88}, limits{score.ConfidentCausesWrong: 0.03}},
+		{
+			"signalling", "real-program", "101", limits{score.StatedCause: 0.93, score.LockHolder: 0.95, score.BreakerOpener: 0.97},
+			limits{score.ConfidentTracesWrong: 0.03},
+		},
+		{"signalling", "failover", "101", limits{score.StatedCauseOutsideSwitch: 0.97}, nil},
+		{"random", "full", "101,102,103", limits{score.StatedCause: 0.9, score.ConfidentCauses: 0.75, score.Exact: 0.6}, nil},
+		{"random", "storm", "101,102,103", limits{score.StatedCause: 0.83, score.ConfidentCauses: 0.24}, nil},
+		{"random", "real-program", "101", limits{score.StatedCause: 0.61}, limits{score.ConfidentStepsWrong: 0.008}},
+	} {
+		t.Run(test.application+"/"+test.scenario, func(t *testing.T) {
+			t.Parallel()
+			rows := measureAccuracy(t, "--applications", test.application, "--scenarios", test.scenario, "--seeds", test.seeds,
+				"--hosts", "12", "--queries", "80", "--jobs", "1")
+			rows[0].checkLimits(t, test.floors, test.raisedCeilings, 1)
+		})
+	}
+}
+
+// The application runs in real time, so its floors leave room for a loaded machine.
+func TestAccuracyOfRealApplication(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("network namespaces with tcpdump need root")
+	}
+	directory := t.TempDir()
+	script := filepath.Join("..", "..", "examples", "routes", "record.sh")
+	if output, err := exec.CommandContext(t.Context(), script, directory, "101", "20").CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", script, err, output)
+	}
+	runKilnsim(t, "truth", directory)
+	rows := measureAccuracy(t, directory)
+	if len(rows) != 2 {
+		t.Fatalf("got %d rows, expected one for profile.jsonl and one for the spans", len(rows))
+	}
+	for _, row := range rows {
+		row.checkLimits(t, limits{score.StatedCause: 0.93, score.ConfidentCauses: 0.65, score.Exact: 0.85, score.LockHolder: 0.9}, nil, 20)
+	}
+}
