@@ -16,6 +16,7 @@ func addHistoryQueryFlags(command *cobra.Command, config *load.HistoryConfig) {
 	flags := command.Flags()
 	flags.DurationVar(&config.Duration, "query-duration", load.DefaultHistorySchedule.Duration,
 		"length of the phase of failure queries; the other three phases take half as long")
+	flags.IntVar(&config.StoppedCount, "stop-agents", 0, "number of agents that the replay leaves out")
 	flags.BoolVar(&config.FailuresOnly, "failures-only", false, "omit the window, freshness and idle phases")
 	flags.DurationVar(&config.OversizedInterval, "oversized-interval", 0, "time between unfiltered windows beside the failure queries; 0 sends none")
 	flags.DurationVar(&config.OversizedLength, "oversized-length", 500*time.Millisecond, "length of those windows")
@@ -101,6 +102,5 @@ func newBenchReplayCommand() *cobra.Command {
 	flags.IntVar(&config.CollectorCount, "collector-count", 3, "number of collectors")
 	flags.StringArrayVar(&config.CollectorArgs, "collector-flag", nil, "`FLAG` for every collector, such as --cache-size=2GiB; repeatable")
 	flags.DurationVar(&config.History, "history", 2*time.Minute, "time for which the cluster ingests before the restart")
-	flags.IntVar(&config.StoppedCount, "stop-agents", 0, "number of agents that never start")
 	return command
 }

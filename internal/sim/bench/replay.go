@@ -35,7 +35,6 @@ type ReplayConfig struct {
 	CollectorCount int
 	CollectorArgs  []string
 	History        time.Duration      // ingested before the restart
-	StoppedCount   int                // agents that never start
 	Queries        load.HistoryConfig // RunReplay sets the cluster, the workload, the history and the seed
 	Progress       io.Writer
 }
@@ -61,7 +60,7 @@ func RunReplay(ctx context.Context, workspace *testbed.Workspace, config ReplayC
 	}
 	start := time.Now().Add(replayStartDelay)
 	replay, err := cluster.StartProgram("replay", testbed.Program(kilnsim), "replay", b.directory,
-		"--start", start.Format(time.RFC3339Nano), "--duration", maxReplayTime.String(), "--stop-agents", strconv.Itoa(config.StoppedCount),
+		"--start", start.Format(time.RFC3339Nano), "--duration", maxReplayTime.String(), "--stop-agents", strconv.Itoa(config.Queries.StoppedCount),
 		"--collectors", cluster.JoinAddresses(), "--agent-credentials", filepath.Join(credentialsDirectory, "agents"))
 	if err != nil {
 		return nil, err
@@ -82,9 +81,6 @@ func RunReplay(ctx context.Context, workspace *testbed.Workspace, config ReplayC
 	queries := config.Queries
 	queries.Config = load.Config{Collectors: cluster.ListClients(), Directory: workspace.Directory, Progress: config.Progress}
 	queries.Workload, queries.ReplayStart, queries.To, queries.Seed = b.directory, start, config.History, config.Options.Seed
-	if config.StoppedCount > 0 {
-		queries.FreshnessInterval = 0 // some answers never become complete
-	}
 	report, err := load.RunHistory(ctx, queries)
 	if err := errors.Join(err, replay.CheckRunning()); err != nil {
 		return nil, err

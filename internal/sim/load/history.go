@@ -30,6 +30,8 @@ type HistoryConfig struct {
 	// for minAge before the first query.
 	From, To time.Duration
 	Seed     uint64
+	// StoppedCount is that of the replay. The Freshness phase is then omitted, since some answers never become complete.
+	StoppedCount int
 	// FailuresOnly omits the other phases, and does not round Duration.
 	FailuresOnly bool
 	// If OversizedInterval is not 0, a window of OversizedLength is queried that often in the Failure phase.
@@ -63,6 +65,11 @@ func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.StoppedCount < 0 || config.StoppedCount > len(manifest.Hosts) {
+		return nil, input.Errorf("cannot have stopped %d agents of %d", config.StoppedCount, len(manifest.Hosts))
+	} else if config.StoppedCount > 0 {
+		config.FreshnessInterval = 0
+	}
 	age := time.Since(config.ReplayStart)
 	if config.To == 0 {
 		config.To = age - minAge
@@ -80,6 +87,7 @@ func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 		return nil, err
 	}
 	defer r.recorder.answers.Close()
+	r.absentHosts = manifest.SelectHosts(config.StoppedCount)
 	usage := r.runPhases(ctx, config, failures, windows)
 	if err := errors.Join(ctx.Err(), r.recorder.checkAnyAnswered()); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/loop"
+	"kilntrace/internal/sim/score"
 )
 
 // newHistory returns a loop of 10 s with a query every 100 ms.
@@ -55,5 +56,17 @@ func TestIntervalsFollowTheWallClock(t *testing.T) {
 	intervals := splitIntoIntervals(samples, 10*time.Second)
 	if len(intervals) != 2 || intervals[0].Start.Unix() != 10 || intervals[0].Count != 2 || intervals[0].TimelyCount != 1 || intervals[1].Start.Unix() != 30 {
 		t.Errorf("unexpected intervals:\n%s", formatIntervals(intervals))
+	}
+}
+
+func TestAnswerMayLackOnlyAbsentHosts(t *testing.T) {
+	for text, expected := range map[string]bool{
+		`{"status":"complete"}`: true, `{"status":"refused"}`: false,
+		`{"status":"partial","missing":[{"host":"a"}]}`:              true,
+		`{"status":"partial","missing":[{"host":"a"},{"host":"b"}]}`: false,
+	} {
+		if answer, err := score.ParseAnswer([]byte(text)); err != nil || lacksOnly(answer, []string{"a"}) != expected {
+			t.Errorf("%s: expected %t; error %v", text, expected, err)
+		}
 	}
 }

@@ -51,9 +51,10 @@ type Config struct {
 // runner sends queries and records their samples.
 type runner struct {
 	Config
-	balancer *balancer
-	recorder *recorder
-	queries  sync.WaitGroup
+	balancer    *balancer
+	recorder    *recorder
+	queries     sync.WaitGroup
+	absentHosts []string // whose agents are stopped
 }
 
 func newRunner(config Config) (*runner, error) {

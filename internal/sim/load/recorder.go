@@ -48,6 +48,9 @@ type Sample struct {
 	RightCause         bool `json:"right_cause"` // stated for every selected failure, in a complete answer
 	Exact              bool `json:"exact"`
 	CrossesBusiestHost bool `json:"crosses_busiest_host"`
+	// RightCauseOfPresentHosts is RightCause, but the answer may lack ranges of hosts without an agent.
+	RightCauseOfPresentHosts bool `json:"right_cause_of_present_hosts"`
+	TouchesAbsentHost        bool `json:"touches_absent_host,omitempty"`
 
 	timeShift time.Duration   // what a replay adds to the times of the truth
 	trueQuery *workload.Query // in a live run: Query in the form that selects from the hosts' logs

@@ -32,9 +32,10 @@ type Report struct {
 	// RepeatedCount is the number of queries that were sent before, because the history has too few.
 	RepeatedCount int `json:"repeated_count,omitempty"`
 	// Identical counts the compared answers that equal those from capture files in every byte.
-	Identical      score.Ratio `json:"identical,omitzero"`
-	Oversized      Summary     `json:"oversized,omitzero"`
-	ViolationCount int         `json:"violation_count"`
+	Identical      score.Ratio    `json:"identical,omitzero"`
+	Absence        *AbsenceReport `json:"absence,omitempty"`
+	Oversized      Summary        `json:"oversized,omitzero"`
+	ViolationCount int            `json:"violation_count"`
 	// MaxSendDelay and ResentCount bound the load generator's own part in the waits.
 	MaxSendDelay time.Duration `json:"max_send_delay_ns"`
 	ResentCount  int           `json:"resent_count"`
@@ -160,6 +161,9 @@ func (r *Report) String() string {
 	}
 	if r.Identical.Total > 0 {
 		fmt.Fprintln(&summary, "identical to the answers from capture files:", r.Identical)
+	}
+	if r.Absence != nil {
+		fmt.Fprint(&summary, r.Absence)
 	}
 	if r.Cluster != nil {
 		fmt.Fprint(&summary, r.Cluster)

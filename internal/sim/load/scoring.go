@@ -19,6 +19,7 @@ import (
 // sampleScorer scores answers, and records each outcome in its sample. It is safe for concurrent use.
 type sampleScorer struct {
 	busiestHost string
+	absentHosts []string
 
 	mutex   sync.Mutex
 	details io.Writer
@@ -35,7 +36,10 @@ func (r *runner) buildReport(busiestHost string, scoreSamples func(*sampleScorer
 	}
 	defer file.Close()
 	details := bufio.NewWriter(file)
-	scorer := &sampleScorer{busiestHost: busiestHost, details: details, scorers: map[int]*score.Scorer{}, reports: map[string]score.Report{}}
+	scorer := &sampleScorer{
+		busiestHost: busiestHost, absentHosts: r.absentHosts,
+		details: details, scorers: map[int]*score.Scorer{}, reports: map[string]score.Report{},
+	}
 	if err := errors.Join(scoreSamples(scorer), details.Flush(), r.recorder.writeSamples()); err != nil {
 		return nil, err
 	}
@@ -46,13 +50,17 @@ func (r *runner) buildReport(busiestHost string, scoreSamples func(*sampleScorer
 	for _, kind := range kinds {
 		report.addKind(kind, selectKind(r.recorder.samples, kind), scorer.reports[kind])
 	}
+	if len(r.absentHosts) > 0 {
+		report.Absence = summarizeAbsence(report.ListSamples(Failure))
+	}
 	return report, nil
 }
 
 // indexedTruth is a truth file prepared for scoring.
 type indexedTruth struct {
-	oracle *score.Oracle
-	traces map[int]*truth.Trace
+	oracle         *score.Oracle
+	traces         map[int]*truth.Trace
+	componentHosts map[string]string
 }
 
 func indexTruth(file *truth.File) (indexedTruth, error) {
@@ -61,7 +69,7 @@ func indexTruth(file *truth.File) (indexedTruth, error) {
 		traces[file.Traces[i].ID] = &file.Traces[i]
 	}
 	oracle, err := score.NewOracle(file)
-	return indexedTruth{oracle, traces}, err
+	return indexedTruth{oracle, traces, file.Header.ComponentHosts}, err
 }
 
 // scoreAnswers takes, for each sample, its query in the truth and its answer.
@@ -77,6 +85,8 @@ func (s *sampleScorer) scoreAnswers(indexed indexedTruth, queries []truth.Query,
 		s.reports[sample.Kind] = scorer.Report
 		sample.SelectedCount, sample.Exact = len(queries[i].Selected), outcome.Exact
 		sample.RightCause = sample.Status == trace.Complete && outcome.StatedCause.Share() == 1
+		sample.RightCauseOfPresentHosts = lacksOnly(answers[i], s.absentHosts) && outcome.StatedCause.Share() == 1
+		sample.TouchesAbsentHost = indexed.touchesAny(queries[i].Selected, s.absentHosts)
 		s.recordEvidence(sample, queries[i].Selected, indexed.traces)
 	}
 }

@@ -7,6 +7,7 @@ package loop
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -61,6 +62,14 @@ func (m *Manifest) GetMessageRate() float64 { return float64(m.MessageCount) / m
 // ComputeTimeShift returns what a replay that starts at start adds to the times of an iteration.
 func (m *Manifest) ComputeTimeShift(start time.Time, iteration int) time.Duration {
 	return start.Sub(time.Unix(0, m.Start)) + time.Duration(iteration)*m.Period
+}
+
+// SelectHosts returns count hosts, which must not exceed their number. Every process selects the same ones.
+func (m *Manifest) SelectHosts(count int) (hosts []string) {
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(m.Hosts))[:count] {
+		hosts = append(hosts, m.Hosts[index])
+	}
+	return hosts
 }
 
 // LocateFile returns the path of the packets of host.

@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,7 +67,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return report, err
 	}
-	durations, err := config.listDurations(manifest.Hosts)
+	durations, err := config.listDurations(manifest)
 	if err != nil {
 		return report, err
 	}
@@ -103,7 +102,8 @@ func Run(ctx context.Context, config Config) (Report, error) {
 }
 
 // listDurations returns the time for which each agent of the shard runs.
-func (c *Config) listDurations(hosts []string) (map[string]time.Duration, error) {
+func (c *Config) listDurations(manifest *loop.Manifest) (map[string]time.Duration, error) {
+	hosts := manifest.Hosts
 	switch {
 	case c.ShardIndex < 0 || c.ShardIndex >= c.ShardCount:
 		return nil, input.Errorf("shard index %d is outside the range 0 to %d", c.ShardIndex, c.ShardCount-1)
@@ -112,10 +112,10 @@ func (c *Config) listDurations(hosts []string) (map[string]time.Duration, error)
 	case c.Duration <= 0 || c.StopAfter < 0:
 		return nil, input.Errorf("duration %v must be positive, and stop time %v must not be negative", c.Duration, c.StopAfter)
 	}
-	stopped := rand.New(rand.NewPCG(1, 1)).Perm(len(hosts))[:c.StoppedCount]
+	stopped := manifest.SelectHosts(c.StoppedCount)
 	durations := map[string]time.Duration{}
 	for index := c.ShardIndex; index < len(hosts); index += c.ShardCount {
-		if !slices.Contains(stopped, index) {
+		if !slices.Contains(stopped, hosts[index]) {
 			durations[hosts[index]] = c.Duration
 		} else if c.StopAfter > 0 {
 			durations[hosts[index]] = min(c.StopAfter, c.Duration)
