@@ -43,10 +43,27 @@ func (p *problem) estimateConfidence(run int) estimate {
 	}
 	if !chosen.Examined || p.deviatesFromRule(run) {
 		result.maxConfidence = unknownConfidence
-	} else if p.hasTimingBelow(run, extremeTimingScore-5*logspace.Bit) {
+	} else if p.hasTimingBelow(run, extremeTimingScore-5*logspace.Bit) || p.hasLateRareFault(run) {
 		result.maxConfidence = min(result.maxConfidence, approximateConfidence)
 	}
 	return result
+}
+
+// hasLateRareFault reports whether the chosen path has a fault that the profile hardly showed, and the next wire message
+// is much later than that fault explains. The run then probably did something in between that its lattice lacks.
+func (p *problem) hasLateRareFault(run int) bool {
+	hasFault := false
+	for _, edge := range p.assignment.Lattices[run].Path {
+		label := p.labels[run][edge]
+		if label == nil {
+			continue
+		}
+		hasFault = hasFault || label.IsFault && label.Instruction.Share*float64(label.Program.Count) < rareFaultCount
+		if chain := label.Timing.Chain(); hasFault && chain != nil {
+			return (label.Timing.Delay()-staleStepDelay)/silenceFactor > chain.Typical
+		}
+	}
+	return false
 }
 
 // computeEventConfidence returns the probability that the run has the right events in this tile, given

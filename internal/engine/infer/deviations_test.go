@@ -135,3 +135,29 @@ func TestParallelBranchesThatStartTogetherStayTogether(t *testing.T) {
 		t.Errorf("run with confidence %v lacks the event that left 10 µs after its call", run.Confidence)
 	}
 }
+
+func TestFailureCanFollowASharedCallThatTheProfileLacks(t *testing.T) {
+	h := newEditedHost(t, func(_ *model.Model, steps []model.Step) []model.Step {
+		move := &steps[1]
+		move.Outcomes = append(move.Outcomes, model.Outcome{Reply: "Blocked", Count: 20})
+		move.Cases = append(move.Cases, model.Case{When: "Blocked", Steps: move.Cases[0].Steps})
+		return steps
+	})
+	h.addGrant(500, 600, 3000, 8)
+	leader, call, follower := h.addEvent(1000, request, nil, 7), h.addEvent(1600, movePoint, nil, 7), h.addEvent(3000, request, nil, 7)
+	h.addEvent(9000, blocked, call)
+	h.addEvent(9200, refused, leader)
+	run := h.expectRun(t, "Request (Check) (Free) Refused", follower, h.addEvent(9250, refused, follower))
+	if !isSameEvent(run.Steps[3].SharedCause, call) {
+		t.Errorf("shared cause %+v, expected the leader's call", run.Steps[3].SharedCause)
+	}
+}
+
+func TestRareFaultThatCannotExplainALateFailureIsUncertain(t *testing.T) {
+	h := newTestHost(t, time.Second)
+	trigger := h.addEvent(1000, request, nil, 7)
+	run := h.expectRun(t, "Request (Check) (Blocked) Refused:cause=2", trigger, h.addEvent(16_000, refused, trigger))
+	if confidence := run.Steps[3].CauseConfidence; confidence > approximateConfidence+0.01 {
+		t.Errorf("cause confidence %v for a refusal after 15 ms instead of 0.6 ms", confidence)
+	}
+}

@@ -118,6 +118,8 @@ const (
 	doubtfulGuessConfidence = 0.9
 	silenceFactor           = 5
 	minSilence              = int64(time.Millisecond) // shorter delays are usual for a scheduler
+	// rareFaultCount is the number of profiled cases below which the delay and the fields of a fault are mostly assumed.
+	rareFaultCount = 5
 	// laterFailureOdds are the odds that an activation propagates a failure that it took in after another one.
 	laterFailureOdds = 0.002
 	// toleratedFailureOdds applies to a failure if the propagating step is in the case of another call.

@@ -30,6 +30,39 @@ func (b *Builder) joinCall(f *frame, instruction *program.Instruction, states []
 	return b.mergeStates(result)
 }
 
+// joinFailedCall is joinCall for a call that the model does not know to be shared. A profile at low load rarely shows
+// single flight, so a run that fails may have joined an open call with the same key that failed.
+func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, states []state) (result []state) {
+	at := &site{f, instruction, &f.program.Targets[instruction.Index], deployment.UnknownComponent}
+	candidates := b.Window.streams[at.targets.Stream].candidates
+	for index := range states {
+		s := &states[index]
+		if s.awaited != 0 || s.failed || !s.bounded || s.fork != 0 {
+			continue
+		}
+		earliest, first := s.clock.findEarliest(0), findFirstCandidate(candidates, s.clock.estimateTime())
+		for _, entry := range candidates[max(first-maxUnknownJoinScan, 0):first] {
+			call := &b.Window.Events[entry.event]
+			if call.Partner == assign.None || call.Next != assign.None {
+				continue
+			}
+			reply := &b.Window.Events[call.Partner]
+			if reply.IsSuccess || reply.Time < earliest || reply.Time > b.deadline || !reply.Source.Failure ||
+				b.scoreFields(&s.registers, instruction.Bindings, call.Source) <= 0 {
+				continue
+			}
+			if result == nil {
+				result = b.allocateStates()
+			}
+			joined, label := *s, at.newLabel(Join, instruction, entry.to)
+			label.Shared = entry.event
+			joined.addScore(unknownJoinScore)
+			result = b.awaitReply(at, &joined, &label, result)
+		}
+	}
+	return result
+}
+
 func (b *Builder) joinWireCall(at *site, s *state, result []state) []state {
 	candidates, sharing := b.Window.streams[at.targets.Stream].candidates, at.instruction.Sharing
 	earliest, typical := s.clock.findEarliest(0), s.clock.estimateTime()

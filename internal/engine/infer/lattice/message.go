@@ -71,6 +71,8 @@ func (b *Builder) executeMessage(f *frame, instruction *program.Instruction, sta
 	}
 	if instruction.Sharing != nil {
 		joined = b.joinCall(f, instruction, states)
+	} else if b.mayFail && instruction.Operation == program.Call && !instruction.FanoutAll && targets.Stream >= 0 {
+		joined = b.joinFailedCall(f, instruction, states)
 	}
 	states = b.beginMessage(f, instruction, states)
 	switch {

@@ -12,6 +12,8 @@ const (
 	// startResolution and maxStartTimes divide the range in which a lost trigger can lie.
 	startResolution = 250 * delay.Microsecond
 	maxStartTimes   = 32
+	// maxUnknownJoinScan bounds the earlier calls among which a state seeks one that the model does not know to be shared.
+	maxUnknownJoinScan = 16
 	// maxJoinCandidates bounds the calls that one state can join.
 	maxJoinCandidates = 4
 	// maxScan bounds the events that one state examines at one instruction.
@@ -71,6 +73,8 @@ const (
 	// maxPauseWitnesses bounds those calls. One whose handler is usually silent for maxWitnessSilence is none.
 	maxPauseWitnesses = 3
 	maxWitnessSilence = 500 * delay.Millisecond
+	// unknownJoinScore is the log probability of joining an open call with the same key, if the model shows no sharing.
+	unknownJoinScore = -9 * logspace.Bit
 	// silentRetryScore is the log probability that a client library repeats a call whose connection failed.
 	silentRetryScore = -3 * logspace.Bit
 	// repeatedAbortScore is the log probability that a hidden call is aborted in an activation that has failed before:
