@@ -56,8 +56,10 @@ A query without a host waits for the slowest observation of 600. Tiles read ahea
 |---|--:|--:|--:|--:|
 | Every later tile is repaired and decoded | 642 | 158 | 36 | 4 |
 | The next tile is repaired only for a hole at the boundary, and later ones only if their own packets hold a candidate reply | 717 | 115 | 6 | 2 |
+| The same, but always the tile after a hole, and any with a hole of that peer (chosen) | 708 | 118 | 12 | 2 |
 
-The price was one more lost reply among 746, for a slow call whose reply only the peer's tap held; the reply search still prefers the real one. The `loss` scenario (seed 42) had the same counts.
+The second row overlooked replies that only the peer's tap held. A hole then claimed the wrong call, and one answer of `loss` (random, seed 31) became partial.
+With the third, the counts of lost messages and of errors against the truth equal those of the first on three workloads.
 
 ## A reply that every tap lost
 

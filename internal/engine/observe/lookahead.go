@@ -1,6 +1,8 @@
 package observe
 
 import (
+	"slices"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/deployment"
@@ -8,8 +10,13 @@ import (
 )
 
 // Decoding a later tile with its repair waits for two more tiles. The host's own packets of that tile nearly always show
-// that it holds nothing of interest. A reply that only the peer's tap holds is then overlooked here, and its own tile
-// accounts for it.
+// that it holds nothing of interest. That test is used from the second tile after a hole on. It overlooks a slow
+// reply only if the tap missed it too, without a hole in its tile; that tile then accounts for it.
+
+// isSelfSufficient reports whether the host's own packets of tile show no loss with peer, and have their own call ids.
+func (r *reader) isSelfSufficient(peer deployment.HostIndex, tile timeline.Tile) bool {
+	return !r.decoder.PairsByOrder() && !slices.ContainsFunc(r.readTapHoles(tile), func(hole decode.Hole) bool { return hole.Peer == peer })
+}
 
 // decodePeerAlone returns the messages with peer that the host's packets of tile alone give.
 func (r *reader) decodePeerAlone(peer deployment.HostIndex, tile timeline.Tile) []wire.Event {
@@ -33,9 +40,6 @@ type peerTileKey struct {
 // hasReplyToAbsentCall reports whether later can hold a reply to a call in hole, which tile revealed: one whose call
 // is neither in the host's packets since tile nor open shortly before.
 func (r *reader) hasReplyToAbsentCall(hole decode.Hole, tile, later timeline.Tile) bool {
-	if r.decoder.PairsByOrder() {
-		return true
-	}
 	hasCall := map[callKey]bool{}
 	for next := tile + 1; next <= later; next++ {
 		events := r.decodePeerAlone(hole.Peer, next)

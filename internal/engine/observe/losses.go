@@ -91,7 +91,7 @@ func explainHoles(r *reader, tile timeline.Tile) *losses {
 // findLostCalls returns the calls in hole, which tile revealed, that a reply proves.
 func (r *reader) findLostCalls(hole decode.Hole, tile timeline.Tile) (calls []wire.Event) {
 	for next := tile - 1; next <= timeline.TileAt(hole.Span.End+pairingHorizon); next++ {
-		if next > tile && !r.hasReplyToAbsentCall(hole, tile, next) {
+		if next > tile+1 && r.isSelfSufficient(hole.Peer, next) && !r.hasReplyToAbsentCall(hole, tile, next) {
 			continue
 		}
 		for i, reply := range r.readMessages(next).orphans {
@@ -112,7 +112,7 @@ func (r *reader) listUnansweredCalls(hole decode.Hole, traffic *flowTraffic, til
 	for next := timeline.TileAt(hole.Span.Start - pairingHorizon); next <= tile; next++ {
 		earlier := r.readMessages(next)
 		for _, call := range earlier.openCalls {
-			if call.Time < hole.Span.End && !call.DeliveryUnknown && traffic.canCarryReply(hole, call) && !r.isAnswered(call, hole.Span.End+pairingHorizon, tile) {
+			if call.Time < hole.Span.End && !call.DeliveryUnknown && traffic.canCarryReply(hole, call) && !r.isAnswered(call, hole.Span.End+pairingHorizon, tile+1) {
 				calls = append(calls, call)
 			}
 		}
@@ -131,7 +131,7 @@ func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeli
 	key, reference := getCallKey(call), call.Ref()
 	hasKey := func(event wire.Event) bool { return event.Kind == wire.KindReply && getCallKey(&event) == key }
 	for tile := timeline.TileAt(call.Time - maxClockStep); tile <= timeline.TileAt(deadline); tile++ {
-		if tile > lastDecoded && !r.decoder.PairsByOrder() && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
+		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
 			continue
 		}
 		if r.readMessages(tile).orphanCounts[key] > 0 &&
