@@ -96,6 +96,9 @@ func isSameStep(a, b *lattice.Label) bool {
 	if b == nil || a.Event != b.Event || a.Action != b.Action {
 		return false
 	}
+	if a.IsFault && b.IsFault && a.Instruction == b.Instruction && a.Program == b.Program && a.Depth == b.Depth {
+		return true // in whichever iteration of a loop
+	}
 	return a.Signature == b.Signature || a.Event != assign.None && a.Depth == 0 && b.Depth == 0
 }
 
