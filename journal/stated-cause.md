@@ -104,3 +104,22 @@ mutex for a whole handler (1%). Tuned on `mutexes` and `pauses`, 18 hosts, seeds
 | Within a 32nd; a silent callee needs equal fields (chosen) | 95% / 71% | 43 of 43 | 14 |
 
 None of these links is stated at more than 0.9.
+
+## Held-out seeds, at 58129c6
+
+`kilnsim accuracy --scenarios NAME --seeds SEEDS`, 60 hosts. The last column has the worst seed in brackets.
+
+| Scenario | Seeds | `stated-cause` | `confident-causes` | `confident-causes-wrong` |
+|---|---|---|---|---|
+| full, signalling | 9001-9008 | 99.88% | 77% | 0% |
+| full, random | 9001-9008 | 93.25% | 68% | 0.25% (1.5%) |
+| storm, signalling | 9001-9008 | 97.19% | 60% | 0.39% (1.3%) |
+| storm, random | 9001-9008 | 77.68% | 31% | 0.35% (1.4%) |
+| stale-model, signalling | 9001-9003 | 95.42% | 71% | 0.46% (1.7%) |
+| stale-model, random | 9001-9003 | 74.23% | 40% | 1.29% (3.1%) |
+| controller-death, signalling | 9001-9003 | 99.63% | 75% | 0% |
+| controller-death, random | 9001-9003 | 90.12% | 40% | 0% |
+
+The limit of 0.5% is missed for the random application under a stale model, for `refusals` in it (1.38%; 18 hosts, seeds 9001
+and 9002), and for single seeds elsewhere. A follower of a hidden shared call is not linked to its leader, so `single-flight`
+states 29% and 41% of its causes.
