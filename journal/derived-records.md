@@ -77,5 +77,5 @@ target of one half. With 6 of 600 hosts silent, in two draws:
 A query by component now counts only the hosts that can run it or its peers. A query by type alone stays partial, since the silent tap may hold a match.
 
 Ignoring a silent peer's range outside the time of the run itself lowered the partial share of 100 queries by trace id from 77% to 65%, and none of 74 answers that became
-complete differed from the one with all hosts. We did not take it: a message that only the silent peer saw can change the assignment and the calibration of the whole tile, so
+complete differed from the one with all hosts. We took it only for time that was never captured, which only an import can change. For a silent agent we did not: a message that only the silent peer saw can change the assignment and the calibration of the whole tile, so
 a complete answer could change when the agent returns.

@@ -55,7 +55,7 @@ func (p *peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRe
 	_ = schedule.RunAll(ctx, len(batches), len(batches), func(ctx context.Context, index int) error { // no call fails
 		batch := batches[index]
 		request := codec.Encode(&exchangeCall{p.engine.ModelVersion(), batch.requests}, codeExchangeCall)
-		exchanges, err := codec.Decode(p.exchanges.RunTask(ctx, batch.targets, request), codeByteSlices)
+		exchanges, err := codec.Decode(p.exchanges.RunTask(ctx, batch.targets, request, 0), codeByteSlices)
 		if err == nil && len(exchanges) == len(batch.indexes) {
 			for position, exchange := range exchanges {
 				results[batch.indexes[position]] = exchange

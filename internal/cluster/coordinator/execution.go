@@ -9,7 +9,6 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/engine/check"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 )
@@ -83,7 +82,8 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 	for restartCount := 0; ; {
 		session := latest.session
 		needed, isPending := errors.AsType[*query.PendingError](latest.err)
-		_, isViolation := errors.AsType[*check.Violation](latest.err)
+		isDefect := classifyDefect(latest.err) != ""
+		mayRestart := isDefect || e.canRestart(ctx, restartCount)
 		switch {
 		case isPending:
 			next, err := e.waitForArrival(ctx, session, needed)
@@ -92,13 +92,13 @@ func (e *execution) repeatAttempts(ctx context.Context, latest attempt) (*trace.
 			}
 			latest = e.runAttempt(ctx, next)
 			continue
-		case latest.err != nil && !isViolation:
+		case latest.err != nil && !isDefect:
 			return nil, latest.err
 		case e.getCoverageVersion() != latest.version,
-			(isViolation || e.canRestart(ctx, restartCount)) && e.hasClosedHole(ctx, session):
+			mayRestart && e.hasClosedHole(ctx, session):
 			e.pending = e.listPending(ctx, 0)
 			session = e.newSession(ctx, e.engine, e.convertPending())
-		case isViolation && session.CountHoles() != latest.holeCount:
+		case mayRestart && session.CountHoles() != latest.holeCount:
 			// The session now lacks those holes from the start.
 		default:
 			return latest.answer, latest.err

@@ -108,19 +108,22 @@ func (t *phaseTimer) finishPhase(phase string) {
 	t.start = now
 }
 
-// recordDefect counts err if it is a checker violation or a panic.
-func (m *metrics) recordDefect(err error) {
+// classifyDefect returns violationDefect or panicDefect if err is one, and otherwise "".
+func classifyDefect(err error) string {
 	if _, isViolation := errors.AsType[*check.Violation](err); isViolation {
-		m.defects.WithLabelValues(violationDefect).Inc()
+		return violationDefect
 	} else if _, isPanic := errors.AsType[*panics.Error](err); isPanic {
-		m.defects.WithLabelValues(panicDefect).Inc()
+		return panicDefect
 	}
+	return ""
 }
 
 // recordQuery counts a finished query. answer is nil after an error.
 func (m *metrics) recordQuery(answer *trace.Answer, err error, duration time.Duration) {
 	if answer == nil {
-		m.recordDefect(err)
+		if kind := classifyDefect(err); kind != "" {
+			m.defects.WithLabelValues(kind).Inc()
+		}
 		m.durations.WithLabelValues("error").Observe(duration.Seconds())
 		return
 	}

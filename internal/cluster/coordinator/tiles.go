@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/cluster/dispatch"
@@ -15,6 +16,13 @@ import (
 
 // tileService changes with its encoding, so that collectors of two releases never misread each other.
 const tileService = "tiles-v3"
+
+// A tile of up to liveTileAge probably has no record yet, and only its owner has the inputs in memory. Asking another
+// collector within liveTileTime would repeat that work.
+const (
+	liveTileAge  = 10 * time.Second
+	liveTileTime = time.Second
+)
 
 // tileHeader is what the calls of one query.Session share.
 type tileHeader struct {
@@ -48,7 +56,11 @@ func (c *Coordinator) newOwners(ctx context.Context, engine *query.Engine, pendi
 
 func (o *owners) ReadTile(ctx context.Context, session *query.Session, key query.TileKey) ([]byte, error) {
 	targets := o.tiles.ListTargets(o.rankOwners(key.Host, key.Tile))
-	data := o.tiles.RunTask(ctx, targets, codec.Encode(&tileRequest{key, session.Priority()}, codeTileRequest))
+	var expectedTime time.Duration
+	if time.Since(time.Unix(0, key.Tile.Range().End)) < liveTileAge {
+		expectedTime = liveTileTime
+	}
+	data := o.tiles.RunTask(ctx, targets, codec.Encode(&tileRequest{key, session.Priority()}, codeTileRequest), expectedTime)
 	response, err := codec.Decode(data, codeTileResponse)
 	if err != nil {
 		return nil, nil

@@ -41,7 +41,7 @@ func returnSuccess(context.Context) error { return nil }
 // expectResult runs a task. "" is the result of one that is left to the caller.
 func expectResult(t testing.TB, router *Router, owners []api.Member, expected string) {
 	if actual := router.RunTask(context.Background(), router.ListTargets(owners),
-		[]byte("task")); string(actual) != expected {
+		[]byte("task"), 0); string(actual) != expected {
 		t.Errorf("result %q, expected %q", actual, expected)
 	}
 }

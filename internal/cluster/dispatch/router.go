@@ -62,8 +62,9 @@ func (d *Dispatcher) NewRouter(ctx context.Context, encodeHeader func() []byte) 
 	return &Router{d, d.cluster.Endpoint().NewSession(ctx, d.service, encodeHeader)}
 }
 
-// RunTask returns the first result of request from targets, or nil if the caller should run the task itself.
-func (r *Router) RunTask(ctx context.Context, targets []api.Member, request []byte) []byte {
+// RunTask returns the first result of request from targets, or nil if the caller should run the task itself. A target
+// does not count as slow during expectedTime.
+func (r *Router) RunTask(ctx context.Context, targets []api.Member, request []byte, expectedTime time.Duration) []byte {
 	if len(targets) == 0 {
 		return nil
 	}
@@ -77,7 +78,8 @@ func (r *Router) RunTask(ctx context.Context, targets []api.Member, request []by
 		}
 		return r.session.Call(ctx, target, request)
 	}
-	for result := range hedge.RunAdaptive(ctx, r.policy, append(slices.Clip(targets), self), time.Time{}, callTarget) {
+	readyAt := time.Now().Add(expectedTime)
+	for result := range hedge.RunAdaptive(ctx, r.policy, append(slices.Clip(targets), self), readyAt, callTarget) {
 		if result.Err == nil {
 			return result.Value
 		}

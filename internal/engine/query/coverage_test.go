@@ -278,3 +278,31 @@ func TestComputationThatIgnoresAFailedReadHasNoResult(t *testing.T) {
 		t.Errorf("error %v, expected that of the read", err)
 	}
 }
+
+// The cache holds some stages that were derived from a tile, when a session finds that tile unavailable.
+func TestHoleGivesTheSameObservationWhateverIsCached(t *testing.T) {
+	w := simulateWorkload(t, "loss")
+	center := timeline.TileAt(getSpan(t, w).Start + 3e9)
+	for tile := center - 2; tile <= center+2; tile++ {
+		hole := timeline.Missing{Host: w.Captures.Hosts()[0], Range: tile.Range(), Reason: timeline.Unavailable}
+		cold, _ := newMaskedEngine(t, w, hole)
+		session := cold.NewSession(query.SessionOptions{})
+		expected, err := session.ReadObservation(t.Context(), 0, center)
+		testutil.NoError(t, err)
+
+		// The outer computation first uses a result of the whole tile, and then finds the hole.
+		warm, source := newMaskedEngine(t, w, timeline.Missing{})
+		_, err = warm.NewSession(query.SessionOptions{}).ReadObservation(t.Context(), 0, center)
+		testutil.NoError(t, err)
+		source.setMask(hole)
+		store, observer := warm.NewSession(query.SessionOptions{}).NewStore(t.Context()), observe.NewObserver(w.Model)
+		actual, err := store.Memoize(observe.Key{Part: -1}, func(inner observe.Store) (observe.Result, error) {
+			observation, err := observer.ReadObservation(inner, 0, center)
+			_, _ = inner.ReadWindow(0, tile) // Memoize returns its error
+			return observation, err
+		})
+		if testutil.NoError(t, err); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("with a hole %d tiles away, the observation depends on the cache", tile-center)
+		}
+	}
+}

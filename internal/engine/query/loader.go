@@ -156,22 +156,34 @@ func (l tileLoader) loadResult(key resultKey, compute func(tileLoader) (sized, e
 }
 
 // computeResult returns the value of compute with its inputs.
-func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (_ *result, err error) {
+func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (*result, error) {
+	for {
+		if err := context.Cause(l.ctx); err != nil {
+			return nil, err
+		}
+		l.chargeWork(1)
+		generation, holeCount := l.engine.getGeneration(), l.CountHoles()
+		l.recorder = &inputRecorder{}
+		value, err := l.callGuarded(compute)
+		spans := l.recorder.spans
+		from := inputs{spans, l.view.listGaps(spans), l.engine.computeVersion(spans)}
+		// Inputs that were loaded before a hole was found can have been derived from its packets, and so disagree with
+		// later ones. They are invalid now.
+		if l.view.hasLaterHole(spans, holeCount) {
+			continue
+		}
+		if err = cmp.Or(err, l.recorder.err); err != nil {
+			return nil, err
+		}
+		computed := newResult(value, from, generation)
+		computed.isUnversioned = l.engine.getGeneration() != generation
+		return computed, nil
+	}
+}
+
+func (l tileLoader) callGuarded(compute func(tileLoader) (sized, error)) (_ sized, err error) {
 	defer panics.Recover(&err)
-	if err := context.Cause(l.ctx); err != nil {
-		return nil, err
-	}
-	l.chargeWork(1)
-	generation := l.engine.getGeneration()
-	l.recorder = &inputRecorder{}
-	value, err := compute(l)
-	if err = cmp.Or(err, l.recorder.err); err != nil {
-		return nil, err
-	}
-	spans := l.recorder.spans
-	computed := newResult(value, inputs{spans, l.view.listGaps(spans), l.engine.computeVersion(spans)}, generation)
-	computed.isUnversioned = l.engine.getGeneration() != generation
-	return computed, nil
+	return compute(l)
 }
 
 func newResult(value sized, from inputs, generation uint64) *result {

@@ -52,7 +52,9 @@ func (s *Session) HasSlot(ctx context.Context, host deployment.HostIndex, slot t
 func (s *Session) StoreSlot(ctx context.Context, host deployment.HostIndex, slot timeline.Slot, column Column) error {
 	key := TileKey{host, timeline.TileAt(slot.Range().Start), column}
 	return s.runTask(ctx, func(ctx context.Context) error {
-		whole, err := s.newLoader(ctx).computeSlot(key)
+		whole, err := s.newLoader(ctx).computeResult(func(inner tileLoader) (sized, error) {
+			return inner.joinTiles(key)
+		})
 		switch {
 		case err != nil:
 			return err
@@ -66,18 +68,7 @@ func (s *Session) StoreSlot(ctx context.Context, host deployment.HostIndex, slot
 	})
 }
 
-// computeSlot returns the record of the slot that starts with key.
-func (l tileLoader) computeSlot(key TileKey) (*result, error) {
-	for {
-		holeCount := l.CountHoles()
-		whole, err := l.computeResult(func(inner tileLoader) (sized, error) { return inner.joinTiles(key) })
-		// Otherwise the first tiles may have been derived from a range that the last ones lack.
-		if err != nil || len(whole.gaps) == 0 || l.CountHoles() == holeCount {
-			return whole, err
-		}
-	}
-}
-
+// joinTiles returns the record of the slot that starts with key.
 func (l tileLoader) joinTiles(key TileKey) (*record, error) {
 	whole := &record{first: key.Tile}
 	for ; key.Tile < whole.first+tilesPerSlot; key.Tile++ {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -119,7 +120,24 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 	r.requireStart(run)
 	r.requireSolutions(run, timeline.TileAt(slices.Max(times)))
 	match.PossibleLoss, err = r.listPossibleLoss(times)
+	r.discardDistantPeers(run, times)
 	return match, err
+}
+
+// discardDistantPeers removes the uncaptured ranges of peers at other times than those of run. Such a range is clipped to
+// the loss that it could repair, so it adds no message to run. It could still shift a confidence, so a range that can
+// arrive without an import stays.
+func (r *hostReader) discardDistantPeers(run *infer.Run, times []int64) {
+	span := timeline.Range{Start: slices.Min(times), End: slices.Max(times) + 1}.Widen(lossRadius)
+	if startsWithOrphan(run) {
+		span.Start = math.MinInt64
+	}
+	if len(r.openCalls) > 0 {
+		span.End = math.MaxInt64
+	}
+	r.missing = slices.DeleteFunc(r.missing, func(absent timeline.Missing) bool {
+		return absent.Reason == timeline.NotCaptured && absent.Host != r.engine.hostNames[r.host] && !absent.Overlaps(span)
+	})
 }
 
 // requireSolutions makes the absent coverage of the solutions that hold run count as missing. Those after

@@ -6,17 +6,21 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 	"kilntrace/internal/sim/scenario"
+	"kilntrace/internal/sim/workload"
 	"kilntrace/internal/sim/workload/workloadtest"
 )
 
@@ -122,5 +126,33 @@ func TestRunReportsSameMissingCoverageFromAnyDistance(t *testing.T) {
 	}
 	if searchCount == 0 {
 		t.Error("no search reaches the pending range")
+	}
+}
+
+// countingPeers serves every exchange from another engine, and counts the round trips.
+type countingPeers struct {
+	remote     *query.Session
+	roundCount atomic.Int64
+}
+
+func (p *countingPeers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRequest) [][]byte {
+	results := make([][]byte, len(requests))
+	for index, request := range requests {
+		results[index], _ = p.remote.EncodeExchange(schedule.Detach(ctx), request) // the caller returns the same error
+	}
+	p.roundCount.Add(int64(min(len(requests), 1)))
+	return results
+}
+
+func TestExchangesOfPeersChangeNoAnswerUnderSkew(t *testing.T) {
+	w := simulateWorkload(t, "loss")
+	source := skewedSource{w.Captures, w.Captures.Hosts()[:1], int64(2500 * time.Millisecond)}
+	queries := w.ReadQueries(t, workload.WindowQueriesFile)[:1]
+	peers := &countingPeers{remote: w.NewEngine(t, source, query.Options{}).NewSession(query.SessionOptions{})}
+	expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
+	actual := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{Peers: peers}, queries)
+	expectEqualAnswers(t, "with remote exchanges", queries, actual, expected)
+	if peers.roundCount.Load() == 0 {
+		t.Error("the query asked no peer")
 	}
 }

@@ -69,6 +69,8 @@ type view struct {
 	mutex     sync.RWMutex
 	holes     map[deployment.HostIndex][]gap // the gaps that reads have found outside pending
 	windows   map[hostTile]capture.Window    // of the tiles with a hole
+	holeOrder []hostTile                     // the keys of windows, in the order of their discovery
+	covered   sync.Map                       // the set of the hostTile that hasGaps has found without a gap
 }
 
 func newView(site *deployment.Deployment, source capture.Source, pending []PendingRange) *view {
@@ -178,6 +180,7 @@ func (v *view) recordHoles(key hostTile, window capture.Window, missing []timeli
 		return earlier
 	}
 	v.windows[key] = window
+	v.holeOrder = append(v.holeOrder, key)
 	for _, absent := range missing {
 		if absent.IsTransient() {
 			v.holes[key.host] = append(v.holes[key.host], gap{key.host, absent.Range, absent.Reason})
@@ -186,6 +189,20 @@ func (v *view) recordHoles(key hostTile, window capture.Window, missing []timeli
 	v.holes[key.host] = mergeGaps(v.holes[key.host])
 	v.holeCount.Add(1)
 	return window
+}
+
+// hasLaterHole reports whether spans hold a hole that was found after the first holeCount.
+func (v *view) hasLaterHole(spans []tileSpan, holeCount int) bool {
+	if int(v.holeCount.Load()) == holeCount {
+		return false
+	}
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return slices.ContainsFunc(v.holeOrder[holeCount:], func(hole hostTile) bool {
+		return slices.ContainsFunc(spans, func(span tileSpan) bool {
+			return span.host == hole.host && span.first <= hole.tile && hole.tile <= span.last
+		})
+	})
 }
 
 func (v *view) hasClosedHole(ctx context.Context) bool {
@@ -242,14 +259,31 @@ func (v *view) hasGaps(ctx context.Context, spans []tileSpan, gaps []gap) bool {
 		return true
 	}
 	for _, expected := range gaps {
+		// Most outdated results lack the start of a range that was pending. Reading that would only confirm it.
+		start := timeline.Range{Start: expected.Start, End: expected.Start + 1}
+		if v.overlapsPending(expected.host, expected.Range) && !v.overlapsPending(expected.host, start) {
+			return false
+		}
 		for tile := timeline.TileAt(expected.Start); tile.Range().Start < expected.End; tile++ {
-			window, err := v.readWindow(ctx, expected.host, tile)
-			if err != nil || !timeline.HasTransient(window.Missing) {
+			if !v.probeGap(ctx, hostTile{expected.host, tile}) {
 				return false
 			}
 		}
 	}
 	return slices.Equal(v.listGaps(spans), gaps)
+}
+
+// probeGap reports whether key has a transient gap. It reads each tile at most once.
+func (v *view) probeGap(ctx context.Context, key hostTile) bool {
+	if _, isCovered := v.covered.Load(key); isCovered {
+		return false
+	}
+	window, err := v.readWindow(ctx, key.host, key.tile)
+	hasGap := timeline.HasTransient(window.Missing)
+	if err == nil && !hasGap {
+		v.covered.Store(key, nil)
+	}
+	return hasGap
 }
 
 func (v *view) isClosing(absent gap) bool { return v.isArriving(absent.host, absent.Start) }
