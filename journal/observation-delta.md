@@ -45,7 +45,9 @@ flows carry the faults and alarms. On three collectors, encoding and decoding ex
 | Clip it to the loss, and pass it to other tiles only with a lost event | 77 | 74 |
 | Also require that it overlaps the run | 65 | 61 |
 
-No answer that became complete differed from the one with all hosts. The guess that speculative consultations cause the taint was wrong: uncaptured peers, which count
+No answer that became complete differed from the one with all hosts. That is no proof: a message recovered elsewhere in a tile can shift a confidence. A complete answer
+must never change, so the third rule is allowed only for uncaptured ranges. For a silent agent, the second rule was made stricter afterwards: any lost event of the tile
+counts, and a reply search keeps other hosts' ranges near the call. The guess that speculative consultations cause the taint was wrong: uncaptured peers, which count
 only for real holes, gave nearly the same numbers. That draw leaves almost no room for the target of half, since 49 traces do touch an absent host.
 
 ## Look-ahead

@@ -94,12 +94,16 @@ func (r *reader) findLostCalls(hole decode.Hole, tile timeline.Tile) (calls []wi
 		if next > tile+1 && r.isSelfSufficient(hole.Peer, next) && !r.hasReplyToAbsentCall(hole, tile, next) {
 			continue
 		}
-		for i, reply := range r.readMessages(next).orphans {
-			if reply.Peer != hole.Peer || reply.Outbound == hole.Outbound || reply.Time < hole.Span.Start {
-				continue
-			}
-			if links := r.readPairing(next).links; r.err == nil && links[i].hole == hole {
-				calls = append(calls, newCounterpart(reply, r.narrowSpan(links[i].lossSpan)))
+		isCandidate := func(reply *wire.Event) bool {
+			return reply.Peer == hole.Peer && reply.Outbound != hole.Outbound && reply.Time >= hole.Span.Start
+		}
+		if !slices.ContainsFunc(r.readMessages(next).orphans, isCandidate) {
+			continue
+		}
+		paired := r.readPairing(next)
+		for i, link := range paired.links {
+			if reply := paired.decoded.orphans[i]; link.hole == hole && isCandidate(reply) {
+				calls = append(calls, newCounterpart(reply, r.narrowSpan(link.lossSpan)))
 			}
 		}
 	}

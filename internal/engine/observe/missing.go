@@ -55,10 +55,11 @@ func appendClipped(list, missing []timeline.Missing, span timeline.Range) []time
 	return list
 }
 
-// selectOwnMissing returns the host's own entries of missing, clipped to span.
+// selectOwnMissing returns the host's own entries of missing, clipped to span. Clock skew hides no packet
+// of the host's tap, and is left out.
 func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Range) []timeline.Missing {
 	name := r.model.Deployment.Hosts[r.host].Name
-	own := slices.DeleteFunc(appendClipped(nil, missing, span), func(entry timeline.Missing) bool { return entry.Host != name })
+	own := slices.DeleteFunc(appendClipped(nil, missing, span), func(entry timeline.Missing) bool { return entry.Host != name || entry.Reason == timeline.ClockSkew })
 	if len(own) == 0 {
 		return nil
 	}
@@ -66,7 +67,8 @@ func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Rang
 }
 
 // selectRelevant returns the ranges of suspected loss that can change events, the observation of tile. Those of other
-// tiles can only if an event with their host, or the call of one, is lost.
+// tiles can only if an event with their host, or the call of one, is lost. A range that can still arrive counts
+// for any lost event, since a recovered packet may narrow its time.
 func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timeline.Missing {
 	unrecovered := r.unrecovered
 	if len(unrecovered) == 0 {
@@ -79,5 +81,7 @@ func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timel
 			isAffected[hosts[event.Peer].Name] = true
 		}
 	}
-	return slices.DeleteFunc(unrecovered, func(m timeline.Missing) bool { return !isAffected[m.Host] && !m.Overlaps(tile.Range()) })
+	return slices.DeleteFunc(unrecovered, func(m timeline.Missing) bool {
+		return !isAffected[m.Host] && !(m.IsTransient() && len(isAffected) > 0) && !m.Overlaps(tile.Range())
+	})
 }

@@ -121,7 +121,11 @@ func (r *reader) listLostEvents(tile timeline.Tile, span timeline.Range) []wire.
 // linkEvents returns the messages of tile, in which every reply refers to its call, and the lost calls that
 // it had to create for that. events is immutable, and has no spare capacity.
 func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event) {
-	decoded, links := r.readMessages(tile), r.readPairing(tile).links
+	paired := r.readPairing(tile)
+	if r.err != nil {
+		return nil, nil
+	}
+	decoded, links := paired.decoded, paired.links
 	calls := make([]*wire.Ref, len(decoded.orphans))
 	for i := 0; i < len(calls) && r.err == nil; i++ {
 		reply, link := decoded.orphans[i], &links[i]

@@ -29,8 +29,12 @@ type callLink struct {
 	hole     decode.Hole
 }
 
-// pairing holds a link for each of messages.orphans.
-type pairing struct{ links []callLink }
+// pairing holds a link for each of decoded.orphans. If the coverage changes during a computation, another read of the
+// message stage may have other orphans, so the two are kept together.
+type pairing struct {
+	decoded *messages
+	links   []callLink
+}
 
 func (p *pairing) Size() int {
 	return len(p.links) * int(unsafe.Sizeof(callLink{})+unsafe.Sizeof(wire.Ref{}))
@@ -38,8 +42,9 @@ func (p *pairing) Size() int {
 
 func (r *reader) readPairing(tile timeline.Tile) *pairing {
 	return readStage(r, pairingStage, tile, func(r *reader, tile timeline.Tile) *pairing {
-		orphans := r.readMessages(tile).orphans
-		result := &pairing{links: make([]callLink, len(orphans))}
+		decoded := r.readMessages(tile)
+		orphans := decoded.orphans
+		result := &pairing{decoded: decoded, links: make([]callLink, len(orphans))}
 		earlierCounts := map[callKey]int{}
 		for i, reply := range orphans {
 			search := callSearch{reader: r, reply: reply, key: getCallKey(reply), tile: tile}

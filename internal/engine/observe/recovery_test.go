@@ -1,6 +1,7 @@
 package observe_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -154,6 +155,46 @@ func TestUncapturedTimeThatIsNotNamedChangesNothing(t *testing.T) {
 		}
 		if comparedCount == 0 {
 			t.Error("no observation is complete")
+		}
+	}
+}
+
+// stageFromOtherCoverage serves the result of one stage from other packets, as a cache does if coverage changes
+// during a computation.
+type stageFromOtherCoverage struct {
+	*observe.MemoryStore
+	other *observe.MemoryStore
+	stage observe.Stage
+}
+
+func (s stageFromOtherCoverage) Memoize(key observe.Key, compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
+	if key.Stage == s.stage {
+		return s.other.Memoize(key, compute)
+	}
+	return s.MemoryStore.Memoize(key, func(observe.Store) (observe.Result, error) { return compute(s) })
+}
+
+// The query detects such a change and repeats itself, so the observation only has to be sorted, without a panic.
+func TestStagesOfDifferentCoverageGiveAnObservation(t *testing.T) {
+	s := newSite(t, simulateWorkload(t, "loss"))
+	observer, span := observe.NewObserver(s.model), s.coverage.Widen(-int64(2*time.Second))
+	unavailable := sourceFunc(func(host string, span timeline.Range) (capture.Window, error) {
+		if timeline.TileAt(span.Start)%3 == 0 {
+			return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.Unavailable}}}, nil
+		}
+		return s.ReadWindow(t.Context(), host, span)
+	})
+	const stageCount = 15
+	for stage := range observe.Stage(stageCount) {
+		for _, sources := range [][2]capture.Source{{s, unavailable}, {unavailable, s}} {
+			store := stageFromOtherCoverage{observe.NewMemoryStore(t.Context(), observer, sources[0]), observe.NewMemoryStore(t.Context(), observer, sources[1]), stage}
+			for tile := timeline.TileAt(span.Start); tile < timeline.TileAt(span.End); tile++ {
+				events := requireValue(observer.ReadObservation(store, 0, tile))(t).Events
+				if !slices.IsSortedFunc(events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) }) {
+					t.Errorf("with stage %d from other coverage, the events of tile %d are not sorted", stage, tile)
+				}
+				requireValue(observer.EncodeDelta(store, 0, tile))(t)
+			}
 		}
 	}
 }

@@ -31,8 +31,8 @@ func (o *Observer) NewReplyFinder(store Store, host deployment.HostIndex) *Reply
 // model's MaxActivation, before the callee closed the connection, or before the coverage ends. It passes over a tile
 // with a stored delta without reading its packets.
 //
-// missing is empty if a tap captured the reply. Otherwise it lists the absent coverage of the two hosts that may hold
-// it, with final ranges only if they ended an unsuccessful search. A Lost reply that lies in a hole far from its call,
+// missing is empty if a tap captured the reply. Otherwise it lists the absent coverage that may hold it or
+// explain its lack, with final ranges only if they ended an unsuccessful search. A Lost reply that lies in a hole far from its call,
 // or on a flow that was idle, is in no Observation.
 func (f *ReplyFinder) FindReply(call *wire.Event) (reply *wire.Event, missing []timeline.Missing, err error) {
 	search := replySearch{ReplyFinder: f, call: call}
@@ -126,7 +126,9 @@ func (s *replySearch) listMissing(searched timeline.Range) []timeline.Missing {
 	missing, _ := splitMissing(s.missing, searched)
 	return slices.DeleteFunc(missing, func(m timeline.Missing) bool {
 		isDistant := m.Reason != timeline.NotCaptured && !m.IsTransient() && m.Start > s.call.Time+pairingHorizon // a cause that hides replies is persistent
-		return isDistant || m.Host != hosts[s.host].Name && (!m.IsTransient() || m.Host != hosts[s.call.Peer].Name)
+		// Another host's packets can only reveal a burst that masks the reply.
+		isThirdHost := m.Host != hosts[s.call.Peer].Name && !m.Overlaps(timeline.Range{Start: s.call.Time, End: s.call.Time + pairingHorizon})
+		return isDistant || m.Host != hosts[s.host].Name && (!m.IsTransient() || isThirdHost)
 	})
 }
 
