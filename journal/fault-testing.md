@@ -161,4 +161,5 @@ each host lacks everything from its last such range on.
 Seeds 3001 to 3100 were used while fixing: 96 passed at their first run. Eight upgrades from 90afa06 passed (seeds 11 to 18).
 
 The mutants of the derived records ran on seeds 1 and 2. `damaged-records`, `stale-records` and `unversioned-records` were caught by both,
-`other-model-records` and `drop-missing` by one. The same late faults pass without a mutant.
+`other-model-records` and `drop-missing` by one. The same late faults pass without a mutant. `short-missing`, the first mutant for
+`wrong-missing`, was caught by seeds 6001 to 6003.

@@ -30,6 +30,10 @@ var mutations = map[string]mutation{
 		"kilntrace/internal/cluster/collector/read", `window\.Missing = addRepeated\(.*\)`,
 		`$0; window.Missing = window.Missing[:max(0, len(window.Missing)-1)]`,
 	},
+	"short-missing": {
+		"kilntrace/internal/cluster/coordinator", `absent\.Detail = lateAgentDetail`,
+		`$0; absent.End = min(absent.End, absent.Start+trace.Time(timeline.TileLength))`,
+	},
 	"map-order": {
 		"kilntrace/internal/cluster/api", `w\.Header\(\)\.Set\(StatusHeader, string\(answer\.Status\)\)`,
 		`$0

@@ -5,11 +5,15 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/sim/faults/history"
 )
+
+// maxWatermarkAge is how long before its start a query's watermarks can have been read.
+const maxWatermarkAge = int64(time.Second)
 
 // partialAnswer is an answer whose missing ranges differ from those that the oracle has with all that was sent.
 type partialAnswer struct {
@@ -80,7 +84,7 @@ func (c *checker) findEarlierWatermark(ctx context.Context, o *oracle, answer pa
 	tails hostRanges) (bool, error) {
 	for host, entries := range c.byHost {
 		for _, e := range entries {
-			if e.seenAt > answer.event.Interval.End || e.Range.End <= int64(answer.event.Query.Start) {
+			if e.seenAt > answer.event.Interval.End || e.storedAt < answer.event.Interval.Start-maxWatermarkAge {
 				continue
 			}
 			recomputed, err := o.explainWithout(ctx, answer.event.Query, answer.unsent, answer.named, tails,
