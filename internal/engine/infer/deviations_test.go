@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -159,5 +160,34 @@ func TestRareFaultThatCannotExplainALateFailureIsUncertain(t *testing.T) {
 	run := h.expectRun(t, "Request (Check) (Blocked) Refused:cause=2", trigger, h.addEvent(16_000, refused, trigger))
 	if confidence := run.Steps[3].CauseConfidence; confidence > approximateConfidence+0.01 {
 		t.Errorf("cause confidence %v for a refusal after 15 ms instead of 0.6 ms", confidence)
+	}
+}
+
+func TestRunsThatOutlastTheirLostReplyDoNotDependOnEarlierWork(t *testing.T) {
+	newHost := func() *testHost {
+		h := newTestHost(t, time.Second)
+		trigger := h.addEvent(10_000, request, nil, 1)
+		h.markLost(h.addEvent(20_000, granted, trigger))
+		// Each call can be the run's. Only the first ends before the loss.
+		for index := range int64(30) {
+			h.addEvent(15_000+min(index, 1)*(40_000+100*index), moved, h.addEvent(10_500+5*index, movePoint, nil, 1))
+		}
+		return h
+	}
+	fresh, used := newHost(), newHost()
+	tile := timeline.TileAt(fresh.events[0].Time)
+	if _, err := used.solver.SolveTile(0, tile, newFloodedHost(t, 20), 1); err != nil {
+		t.Fatal(err)
+	}
+	var encodings [2][]byte
+	for index, h := range []*testHost{fresh, used} {
+		solution, err := h.ReadSolution(tile)
+		if err != nil {
+			t.Fatal(err)
+		}
+		encodings[index] = solution.data
+	}
+	if !bytes.Equal(encodings[0], encodings[1]) {
+		t.Error("a fresh and a used solver decide differently")
 	}
 }

@@ -21,7 +21,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	label := f.newLabel(Transmit, instruction, reply.Source.To)
 	label.Event = b.reply
 	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
-	result := b.allocateStates()
+	result, unreplied := b.allocateStates(), b.allocateStates()
 	for index := range states {
 		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
 			timing := s.clock.measureTiming(reply)
@@ -29,7 +29,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply.Source)
 			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
 		} else if reply.Source.Origin == wire.Lost {
-			result = append(result, *s) // a later loss holds the reply
+			unreplied = append(unreplied, *s) // a later loss holds the reply
 		}
 	}
 	excess := b.findExcess(states)
@@ -49,5 +49,5 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		result = b.addSuccessor(result, s, assign.None, &label)
 	}
 	b.releaseStates(states)
-	return result
+	return b.concatenateStates(unreplied, result)
 }

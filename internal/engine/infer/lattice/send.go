@@ -120,6 +120,7 @@ func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, r
 }
 
 // addSuccessor adds the edge that consumes event, to the node of an equal state if result has one.
+// Every state of result must come from addSuccessor, which keeps b.hashes parallel to it.
 func (b *Builder) addSuccessor(result []state, s *state, event int32, label *Label) []state {
 	if equivalent := b.findEquivalentState(result, s); equivalent != nil {
 		b.addStateEdge(s, equivalent.node, event, b.addLabel(label))
