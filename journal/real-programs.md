@@ -27,7 +27,8 @@ Each trait is a function that rewrites any application, so random applications g
 They are not in `full` and `storm`, which the targets and the earlier figures refer to.
 
 **What changed in `full` and `storm`:** a failure whose retry succeeded is no longer the true cause of a later one, and no longer supplies
-the `reason` on the wire. The old truth shared the product's mistake, and rewarded it. Nothing else changed in behaviour.
+the `reason` on the wire. The old truth shared the product's mistake, and rewarded it. Nothing else changed in behaviour: the measured properties of
+signalling (seed 1) and of twelve random applications are the same as before.
 A follower's `stated-cause` now also needs its link to the shared call, but these scenarios have no follower.
 
 Scores when the scenarios were new (`e3eb22a`, 18 hosts, seed 11), as `stated-cause` and wrong causes among the confident ones:
