@@ -79,3 +79,24 @@ A query by component now counts only the hosts that can run it or its peers. A q
 Ignoring a silent peer's range outside the time of the run itself lowered the partial share of 100 queries by trace id from 77% to 65%, and none of 74 answers that became
 complete differed from the one with all hosts. We took it only for time that was never captured, which only an import can change. For a silent agent we did not: a message that only the silent peer saw can change the assignment and the calibration of the whole tile, so
 a complete answer could change when the agent returns.
+
+## Queries on files
+
+Files have no records, so they show the cost of the new engine alone. These are the queries of [queries.md](../docs/queries.md#speed) at 600 hosts
+(seed 9401, medians of three runs that alternate between the builds, load average 50 to 61).
+
+| | `90afa06` | `1d1f5b9` |
+|---|--:|--:|
+| One failure, with `--host` | 0.37 s, 1.6 CPU s | 0.38 s, 0.9 CPU s |
+| 200 failures | 4.6 s, 33 CPU s | 4.3 s, 29 CPU s |
+| Two windows | 4.1 s, 29 CPU s | 2.2 s, 15 CPU s |
+
+One query without `--host` became slower, from 0.2 s to between 0.5 and 0.7 s on a tuning seed, because every host's tile is now observed before it is screened.
+
+## Waits
+
+| Observation | Outcome |
+|---|---|
+| Confirming the catalog before the first attempt took 14.6 of 54 ms on separate machines. | The two now overlap, and the answer waits for both. |
+| Under 2 s of clock skew, the search for an offset reads peers' exchanges in sequence. | Reading ahead left the number of round trips unchanged (159 and 161). Dropped. |
+| A hole that was found during a computation made the result depend on the cache (fault seed 5014). | The computation is repeated if a new hole is inside its spans. |
