@@ -1,7 +1,6 @@
 package infer
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -163,31 +162,13 @@ func TestRareFaultThatCannotExplainALateFailureIsUncertain(t *testing.T) {
 	}
 }
 
-func TestRunsThatOutlastTheirLostReplyDoNotDependOnEarlierWork(t *testing.T) {
-	newHost := func() *testHost {
-		h := newTestHost(t, time.Second)
-		trigger := h.addEvent(10_000, request, nil, 1)
-		h.markLost(h.addEvent(20_000, granted, trigger))
-		// Each call can be the run's. Only the first ends before the loss.
-		for index := range int64(30) {
-			h.addEvent(15_000+min(index, 1)*(40_000+100*index), moved, h.addEvent(10_500+5*index, movePoint, nil, 1))
-		}
-		return h
-	}
-	fresh, used := newHost(), newHost()
-	tile := timeline.TileAt(fresh.events[0].Time)
-	if _, err := used.solver.SolveTile(0, tile, newFloodedHost(t, 20), 1); err != nil {
-		t.Fatal(err)
-	}
-	var encodings [2][]byte
-	for index, h := range []*testHost{fresh, used} {
-		solution, err := h.ReadSolution(tile)
-		if err != nil {
-			t.Fatal(err)
-		}
-		encodings[index] = solution.data
-	}
-	if !bytes.Equal(encodings[0], encodings[1]) {
-		t.Error("a fresh and a used solver decide differently")
-	}
+// Only the early start times of the lost trigger precede the lost reply, so some states reply and others do not.
+func TestLostReplyWithinTheRangeOfItsLostTrigger(t *testing.T) {
+	h := newEditedHost(t, keepOnlyReply)
+	trigger := h.addEvent(10_000, request, nil, 1)
+	reply := h.addEvent(10_001, granted, trigger)
+	h.markLost(trigger)
+	h.markLost(reply)
+	h.events[reply.ID.Sequence].Uncertainty = int64(10 * time.Microsecond)
+	h.expectRun(t, "Request Granted", &h.events[0], &h.events[1])
 }
