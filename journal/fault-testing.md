@@ -163,3 +163,6 @@ Seeds 3001 to 3100 were used while fixing: 96 passed at their first run. Eight u
 The mutants of the derived records ran on seeds 1 and 2. `damaged-records`, `stale-records` and `unversioned-records` were caught by both,
 `other-model-records` and `drop-missing` by one. The same late faults pass without a mutant. `short-missing`, the first mutant for
 `wrong-missing`, was caught by seeds 6001 to 6003.
+
+Of the fresh seeds 9001 to 9060, 58 passed on 7878798. Besides 9008, seed 9054 named a range 10 ms short while two collectors were cut off, which is not
+explained. Seeds 9101 to 9140 all passed on fdb923b, and so did four rolling upgrades from 90afa06 (9201 to 9204) on e8c4510.
