@@ -14,6 +14,7 @@ import (
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/search/index"
 )
 
@@ -46,12 +47,16 @@ func newMemoryEntries() memoryEntries {
 
 func (m memoryEntries) Put(key EntryKey, data []byte) { m.Add(key, data) }
 
-// IndexSlot stores the entry of a slot whose observations session has just computed.
+// IndexSlot stores the entry of a slot whose observations session has just computed, and schedules the blocks
+// that read it.
 func (s *Service) IndexSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
 	t := task{s, s.getStore(session.Engine().Model()), true}
 	if _, err := t.computeEntry(ctx, session, host, slot, t.getCoverageVersion(slot.Range())); err != nil && ctx.Err() == nil {
 		s.Logger.Warn("cannot build a search index entry", "host", t.getHostName(host), "start", time.Unix(0, slot.Range().Start), "error", err)
 	}
+	reach := slot.Range().Widen(wire.MaxSkew)
+	s.queue.scheduleBlock(index.BlockAt(reach.Start), settleDelay)
+	s.queue.scheduleBlock(index.BlockAt(reach.End-1), settleDelay)
 }
 
 type entriesRequest struct {
@@ -105,9 +110,10 @@ func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedE
 	entries := encodedEntries{}
 	var absent []deployment.HostIndex
 	for _, host := range request.Hosts {
-		if data, found := t.loadEntry(ctx, host, request.Slot, version); found {
+		data, entry := t.loadEntry(host, request.Slot, version)
+		if entry != nil && t.isCurrent(ctx, entry.Dependencies, version) {
 			entries[host] = data
-		} else if request.IsOptional {
+		} else if request.IsOptional || entry == nil && t.isBackground && t.IsPresolving {
 			missing := []timeline.Missing{{Host: t.getHostName(host), Range: request.Slot.Range(), Reason: NotIndexed}}
 			entries[host] = index.EncodeEntry(&index.Entry{Dependencies: index.Dependencies{Missing: missing}}, request.Slot)
 		} else {
@@ -136,13 +142,17 @@ func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedE
 	return entries, err
 }
 
-func (t task) loadEntry(ctx context.Context, host deployment.HostIndex, slot timeline.Slot, coverageVersion uint64) ([]byte, bool) {
+// loadEntry returns both forms of the entry that is stored for coverageVersion, or nil.
+func (t task) loadEntry(host deployment.HostIndex, slot timeline.Slot, coverageVersion uint64) ([]byte, *index.Entry) {
 	data, found := t.Entries.Get(t.getEntryKey(host, slot))
 	if !found {
-		return nil, false
+		return nil, nil
 	}
 	entry, err := t.store.DecodeEntry(data, slot)
-	return data, err == nil && t.isCurrent(ctx, entry.Dependencies, coverageVersion)
+	if err != nil || entry.CoverageVersion != coverageVersion {
+		return nil, nil
+	}
+	return data, entry
 }
 
 func (t task) computeEntry(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, coverageVersion uint64) ([]byte, error) {

@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -236,5 +237,21 @@ func TestTimelineHasTheStepsOfTheWholeTraces(t *testing.T) {
 				t.Errorf("trace %s lacks the step %s from %s to %s", request.Trace, step.Type, step.From, step.To)
 			}
 		}
+	}
+}
+
+func TestBackgroundBuildLeavesAbsentEntriesToThePresolver(t *testing.T) {
+	_, node, eager := openScenario(t, "full")
+	expected := searchAllPages(t, eager, Request{})
+	service := NewService(t.Context(), node, Options{Directory: t.TempDir(), IsPresolving: true})
+	defer service.Close()
+	block := index.BlockAt(int64(expected.Start))
+	service.indexBlock(t.Context(), block)
+	dependencies, err := service.getStore(node.Engine.Model()).ReadDependencies(block)
+	if err != nil || !timeline.HasReason(dependencies.Missing, NotIndexed) {
+		t.Fatalf("the block lacks %v, expected ranges that are not indexed: %v", dependencies.Missing, err)
+	}
+	if actual := searchAllPages(t, service, Request{}); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("a search gives %d findings with status %s, expected %d with %s", actual.Total, actual.Status, expected.Total, expected.Status)
 	}
 }

@@ -48,6 +48,8 @@ type Options struct {
 	Entries   EntryStore // nil: the recent ones stay in memory
 	Cluster   Cluster    // nil for capture files
 	Logger    *slog.Logger
+	// IsPresolving says that IndexSlot will be called for every slot, so background builds compute no absent entry.
+	IsPresolving bool
 	// CountFindings, if set, receives the findings that this node adds to the index of the last minutes.
 	CountFindings func(cause Cause, count int64)
 }

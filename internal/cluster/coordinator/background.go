@@ -25,6 +25,9 @@ func (c *Coordinator) OnSlot(handle presolve.SlotHandler) {
 	c.presolver.Handlers = append(c.presolver.Handlers, handle)
 }
 
+// IsPresolving reports whether the handlers of OnSlot are called.
+func (c *Coordinator) IsPresolving() bool { return c.options.Presolves }
+
 // Run compiles the current model before a query needs it, and presolves tiles, until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
 	var presolving sync.WaitGroup

@@ -27,6 +27,7 @@ func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coor
 	node.Metrics().MustRegister(findings)
 	service := search.NewService(ctx, source, search.Options{
 		Directory: filepath.Join(node.DerivedDirectory(), "search"), Entries: derivedEntries{node.Derived()}, Cluster: node, Logger: node.Logger(),
+		IsPresolving: queries.IsPresolving(),
 		CountFindings: func(cause search.Cause, count int64) {
 			findings.WithLabelValues(cause.Type, cause.Component, cause.Outcome).Add(float64(count))
 		},
