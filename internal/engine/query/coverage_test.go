@@ -306,3 +306,23 @@ func TestHoleGivesTheSameObservationWhateverIsCached(t *testing.T) {
 		}
 	}
 }
+
+// A computation that reads a tile before and after its expiry has inputs that contradict each other.
+func TestComputationThatFailsDuringAnExpiryIsRepeated(t *testing.T) {
+	w := simulateWorkload(t, "loss")
+	tile := timeline.TileAt(getSpan(t, w).Start + 3e9)
+	engine, source := newMaskedEngine(t, w, timeline.Missing{})
+	expired := timeline.Missing{Host: w.Captures.Hosts()[0], Range: tile.Range(), Reason: timeline.Expired}
+	store, observer := engine.NewSession(query.SessionOptions{}).NewStore(t.Context()), observe.NewObserver(w.Model)
+	_, err := store.Memoize(observe.Key{Part: -1}, func(inner observe.Store) (observe.Result, error) {
+		before, _ := inner.ReadWindow(0, tile) // Memoize returns its error
+		if source.masked != expired {
+			source.setMask(expired)
+		}
+		if after, _ := inner.ReadWindow(0, tile); !reflect.DeepEqual(before, after) {
+			panic("two reads of one tile differ")
+		}
+		return observer.ReadObservation(inner, 0, tile)
+	})
+	testutil.NoError(t, err)
+}

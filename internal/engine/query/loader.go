@@ -172,11 +172,14 @@ func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (*res
 		if l.view.hasLaterHole(spans, holeCount) {
 			continue
 		}
-		if err = cmp.Or(err, l.recorder.err); err != nil {
+		isUnversioned := l.engine.getGeneration() != generation
+		if err = cmp.Or(err, l.recorder.err); err != nil && isUnversioned {
+			continue // the inputs from before and after an expiry or a replacement can disagree too
+		} else if err != nil {
 			return nil, err
 		}
 		computed := newResult(value, from, generation)
-		computed.isUnversioned = l.engine.getGeneration() != generation
+		computed.isUnversioned = isUnversioned
 		return computed, nil
 	}
 }
