@@ -101,4 +101,4 @@ One query without `--host` became slower, from 0.2 s to between 0.5 and 0.7 s on
 | Under 2 s of clock skew, the search for an offset reads peers' exchanges in sequence. | Reading ahead left the number of round trips unchanged (159 and 161). Dropped. |
 | A hole that was found during a computation made the result depend on the cache (fault seed 5014). | The computation is repeated if a new hole is inside its spans. |
 | A tile that expired during a computation of the backfill made two of its inputs disagree, and it panicked (7 times on one collector in 3 minutes). | A computation that fails while the coverage generation changes is repeated. |
-| After a cold restart of three 8-core collectors under queries, two skipped a third to a half of their live decisions for 3 minutes. | Open. The backfill held under 0.1 core there. Ingest already took 4.8 to 5.0 cores, and deltas and exchanges cost 0.5 to 0.7 more than before the restart, probably because lagging passes decode dropped tiles again. |
+| After a cold restart of three 8-core collectors under queries, two skipped a third to a half of their live decisions for 3 minutes. | Open. The backfill held under 0.1 core there. Ingest already took 4.8 to 5.0 cores, and deltas and exchanges cost 0.5 to 0.7 more than before the restart. Parsing tiles again to serve exchanges grew from 0.01 to 0.27 cores on one. Either the lifetime or the nearly full cache (1.2 to 1.35 GiB) had dropped them. |
