@@ -153,6 +153,8 @@ type Packets struct {
 	Drops       []timeline.Range   // where the tap's drop counter rose
 	Missing     []timeline.Missing // the parts of the tile without coverage
 	Causes      []string           // why traffic of the tile is not understood
+	// HasTCPOptions is set by ParseWindow if a segment of Connections has TCP options.
+	HasTCPOptions bool
 	Counters
 
 	index flowIndex

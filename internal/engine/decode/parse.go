@@ -18,15 +18,16 @@ const maxWindowPayloadSize = math.MaxInt32
 // windowParser holds the state of one ParseWindow or VisitWindow call. Later calls reuse its buffers.
 type windowParser struct {
 	*Decoder
-	host        deployment.HostIndex
-	counters    Counters
-	table       packet.Table
-	flowRoutes  []route // parallel to table.Flows
-	rowRoutes   []route // parallel to table.Rows
-	connections []Connection
-	builders    []connectionBuilder // parallel to connections
-	index       flowIndex           // of connections
-	segments    []Segment           // the storage of VisitWindow
+	host          deployment.HostIndex
+	counters      Counters
+	hasTCPOptions bool
+	table         packet.Table
+	flowRoutes    []route // parallel to table.Flows
+	rowRoutes     []route // parallel to table.Rows
+	connections   []Connection
+	builders      []connectionBuilder // parallel to connections
+	index         flowIndex           // of connections
+	segments      []Segment           // the storage of VisitWindow
 }
 
 // connectionBuilder is what ParseWindow needs to fill a Connection.
@@ -77,7 +78,7 @@ func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window
 	if size := len(w.table.Payloads); size > maxWindowPayloadSize {
 		return input.Errorf("one tile of a capture holds %d payload bytes, which exceeds the limit of %d", size, maxWindowPayloadSize)
 	}
-	w.Decoder, w.host = d, host
+	w.Decoder, w.host, w.hasTCPOptions = d, host, false
 	w.counters = Counters{PacketCount: w.table.FrameCount, UnrelatedPacketCount: w.table.FrameCount - len(w.table.Rows)}
 	w.index = w.index.reindex(nil, len(w.table.Flows)/2)
 	w.routeRows()
@@ -102,7 +103,7 @@ func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window
 
 // getPackets returns packets that alias the buffers of w.
 func (w *windowParser) getPackets(window capture.Window) *Packets {
-	packets := &Packets{Connections: w.connections, index: w.index, Counters: w.counters, Missing: slices.Clone(window.Missing)}
+	packets := &Packets{Connections: w.connections, index: w.index, Counters: w.counters, HasTCPOptions: w.hasTCPOptions, Missing: slices.Clone(window.Missing)}
 	for _, drop := range window.Drops {
 		packets.Drops = append(packets.Drops, drop.Range)
 	}
@@ -183,6 +184,7 @@ func (w *windowParser) addRow(connection *Connection, target route, row *packet.
 		w.addDatagrams(connection, target, row)
 		return
 	}
+	w.hasTCPOptions = w.hasTCPOptions || row.HasOptions
 	segment := connection.addSegment(target.direction, row, row.PayloadOffset, int(row.PayloadLength))
 	segment.Sequence, segment.Length = row.Sequence, row.PayloadLength+row.CutLength
 	segment.Acknowledgement, segment.Flags = row.Acknowledgement, row.Flags

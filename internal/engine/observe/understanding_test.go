@@ -2,6 +2,7 @@ package observe_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -231,18 +232,23 @@ func TestUnrelatedTrafficAndTapLossAreUnderstood(t *testing.T) {
 	for _, hostRate := range []float64{100, 1500} {
 		w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: hostRate, Duration: 4 * time.Second, Seed: 2, ProfileMessages: 5000})
 		for name, apply := range accidents {
-			t.Run(name, func(t *testing.T) {
+			t.Run(fmt.Sprint(name, " at rate ", hostRate), func(t *testing.T) {
 				t.Parallel()
 				s := newSite(t, w)
 				apply(s)
-				for _, observations := range s.observeHosts(s.coverage.Widen(-timeline.TileLength)) {
-					for _, observation := range observations {
-						if len(observation.Missing) > 0 {
-							t.Fatalf("at %v messages a second, an observation lacks %+v", hostRate, observation.Missing)
-						}
-					}
-				}
+				s.checkUnderstood()
 			})
+		}
+	}
+}
+
+// checkUnderstood verifies that no observation of any host has a missing range.
+func (s *site) checkUnderstood() {
+	for host, observations := range s.observeHosts(s.coverage.Widen(-timeline.TileLength)) {
+		for _, observation := range observations {
+			if len(observation.Missing) > 0 {
+				s.Fatalf("an observation of host %d lacks %+v", host, observation.Missing)
+			}
 		}
 	}
 }

@@ -64,6 +64,7 @@ type Packet struct {
 	Sequence        uint32 // TCP only
 	Acknowledgement uint32 // TCP only
 	Flags           Flags  // TCP only
+	HasOptions      bool   // TCP only
 	Network         Network
 	// Unreachable marks an ICMP destination unreachable error. The other fields then describe the
 	// packet that the error quotes, which was not delivered.

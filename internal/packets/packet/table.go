@@ -38,6 +38,7 @@ type Row struct {
 	Sequence, Acknowledgement uint32
 	Flow                      int32 // index into Table.Flows
 	Flags                     Flags
+	HasOptions                bool
 	Network                   Network
 	Unreachable               bool
 }
@@ -65,7 +66,7 @@ func (t *Table) AddFrame(frame *Frame) {
 	t.Payloads = append(t.Payloads, parsed.Payload...)
 	row.Sequence, row.Acknowledgement, row.Flags = parsed.Sequence, parsed.Acknowledgement, parsed.Flags
 	row.CutLength, row.Unreachable = uint32(parsed.CutLength), parsed.Unreachable
-	row.Network = parsed.Network
+	row.Network, row.HasOptions = parsed.Network, parsed.HasOptions
 }
 
 func (t *Table) skipFrame(frame *Frame, reason SkipReason) {

@@ -26,7 +26,7 @@ func parseTCP(addresses []byte, rest layer, result *Packet) SkipReason {
 		return Malformed
 	}
 	setFlow(TCP, addresses, header, result)
-	result.Sequence = binary.BigEndian.Uint32(header[4:])
+	result.Sequence, result.HasOptions = binary.BigEndian.Uint32(header[4:]), headerSize > TCPHeaderSize
 	result.Payload = header[min(headerSize, len(header)):]
 	result.CutLength = rest.length - headerSize - len(result.Payload)
 	return notSkipped
@@ -49,7 +49,7 @@ func (p *Parser) parseUDP(addresses []byte, rest layer, result *Packet) SkipReas
 		return p.parseTunnel(tunnel, rest, result)
 	}
 	setFlow(UDP, addresses, header, result)
-	result.Sequence, result.Acknowledgement, result.Flags = 0, 0, 0
+	result.Sequence, result.Acknowledgement, result.Flags, result.HasOptions = 0, 0, 0, false
 	result.Payload, result.CutLength = rest.data, rest.length-len(rest.data)
 	return notSkipped
 }

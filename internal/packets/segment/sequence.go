@@ -87,6 +87,7 @@ func (d *decoder) addToTable(table *packet.Table, p *storedPacket) {
 	row.Network = t.network
 	if t.isTCP {
 		row.Sequence, row.Acknowledgement, row.Flags = p.sequence, p.acknowledgement, p.flags
+		row.HasOptions = t.headerSize-t.transportOffset > packet.TCPHeaderSize
 	}
 }
 
