@@ -42,7 +42,9 @@ func (p *problem) addQuietRuns(unexplained []*wire.Event) {
 	}
 	p.buildMissing(narrowBeams)
 	p.assignment.DecodeAdded(oldCount)
-	p.assignment.Improve()
+	if !p.solver.greedy {
+		p.assignment.Improve()
+	}
 	p.eventRuns = p.eventRuns[:0]
 }
 
