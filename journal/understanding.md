@@ -17,7 +17,7 @@ component on another host than the model's were dropped.
 | "Effect without a cause": a component sends, but receives no trigger | Rejected unbuilt: a worker pool that drains its queue looks the same. |
 | Many undescribed requests to one component, and no described one | Built and removed. It missed the case that prompted it, and users may describe only some endpoints. |
 | No SYN, RST or empty ACK in a capture, or connections that start without a handshake | Rejected unbuilt: the captures converted from public traces have 42 such connections at one host, no packet without payload, and must be complete. |
-| Idle connections without an empty ACK, if the packets have TCP options (chosen) | The options tell a real TCP stack from a generator. On the real application's second run with only payload packets, 1 of 504 answers stays complete, and confident wrong causes fall from 55 to 0. Unfiltered, and with 3%, 30% or 90% tap loss, all 504 stay complete. |
+| Idle connections without an empty ACK, if the packets have TCP options (chosen) | The options tell a real TCP stack from a generator. On the real application's second run with only payload packets, complete answers fall from 497 of 504 to 1, and confident wrong steps from 7 to 0. The 55 confident wrong causes of the first report were gone before this change. Unfiltered, and with 3%, 30% or 90% tap loss, all 504 stay complete. |
 
 Selection used to screen a host by the packets of the window alone. That cannot see a wrong interface, and would have made the status depend on
 whether a delta is stored, so the screen was deleted; `7923255` has its last form. A cold selection now computes the observation.

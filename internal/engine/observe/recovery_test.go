@@ -106,9 +106,18 @@ func TestObservationDoesNotDependOnEarlierReads(t *testing.T) {
 // TestEveryFailedOrUnflushedReadIsReported spoils each read of several observations in turn. An error must be returned.
 // An unflushed tile must be named, unless the observation is the same without it.
 func TestEveryFailedOrUnflushedReadIsReported(t *testing.T) {
+	for _, burstPeriod := range []time.Duration{83 * time.Millisecond, 383 * time.Millisecond} {
+		t.Run(burstPeriod.String(), func(t *testing.T) {
+			t.Parallel()
+			checkSpoiledReads(t, burstPeriod)
+		})
+	}
+}
+
+func checkSpoiledReads(t *testing.T, burstPeriod time.Duration) {
 	s := newSite(t, simulateWorkload(t, "loss"))
 	s.changeFrames(func(frame *packet.Frame) bool {
-		return frame.Time%int64(383*time.Millisecond) >= int64(5*time.Millisecond)
+		return frame.Time%int64(burstPeriod) >= int64(5*time.Millisecond)
 	}, 0)
 	observer, first := observe.NewObserver(s.model), timeline.TileAt(s.coverage.Start+int64(3*time.Second))
 	for tile := first; tile < first+4; tile++ {
