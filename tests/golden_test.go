@@ -20,7 +20,7 @@ var createsGolden = flag.Bool("create-golden", false, "write the golden bundles 
 
 // goldenWorkloads are small, since their bundles are committed.
 var goldenWorkloads = map[string]scenario.Options{
-	"loss":             {Scenario: "loss"},
+	"locks":            {Scenario: "locks"},
 	"storm":            {Scenario: "storm"},
 	"controller-death": {Scenario: "controller-death"},
 	"real-program":     {Scenario: "real-program"},
