@@ -43,7 +43,10 @@ func (c *checker) checkDependenciesNamed(ctx context.Context, o *oracle, answer 
 	if len(omitted) == 0 {
 		return nil
 	}
-	isExplained, err := c.findEarlierWatermark(ctx, o, answer, fromFirst)
+	isExplained, err := o.reproduceWithUnavailable(ctx, answer, fromFirst)
+	if err == nil && !isExplained {
+		isExplained, err = c.findEarlierWatermark(ctx, o, answer, fromFirst)
+	}
 	if err == nil && !isExplained {
 		host := slices.Min(slices.Collect(maps.Keys(omitted)))
 		c.report.AddViolation(WrongMissing, "%s depends on %s of host %s, which was not sent yet, and does not name it",
@@ -77,6 +80,26 @@ func (c *checker) listWatermarkTails(answer partialAnswer) (fromFirst, fromLast 
 }
 
 func makeTail(start int64) []timeline.Range { return []timeline.Range{{Start: start, End: never}} }
+
+// reproduceWithUnavailable reports whether the oracle gives exactly the bytes of answer if the ranges that answer names
+// as unavailable have that reason. The engine judges the relevance of each missing range by itself, so it can drop an
+// irrelevant one that would have been merged with its neighbour if both were not flushed.
+func (o *oracle) reproduceWithUnavailable(ctx context.Context, answer partialAnswer, tails hostRanges) (bool, error) {
+	source := unavailableSource{source: o.maskSource(answer.unsent, answer.named, tails)}
+	for _, missing := range answer.missing {
+		if missing.Reason == string(timeline.Unavailable) {
+			source.unavailable = append(source.unavailable, timeline.Missing{
+				Host: missing.Host, Range: getMissingRange(missing), Reason: timeline.Unavailable,
+				Detail: missing.Detail,
+			})
+		}
+	}
+	if len(source.unavailable) == 0 {
+		return false, nil
+	}
+	recomputed, err := o.explainFrom(ctx, answer.event.Query, source)
+	return err == nil && bytes.Equal(answer.encoded, recomputed.AppendJSON(nil)), err
+}
 
 // findEarlierWatermark reports whether the oracle gives exactly the bytes of answer if one host's watermark lies before
 // one of the segments that it had sent. An answer does not state the watermark of a host that it does not name.

@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/faults/history"
 )
 
@@ -116,10 +117,18 @@ func (c *checker) areEpochsRegistered(deadline int64) bool {
 
 // explainWithout answers request while the ranges of masks are not flushed.
 func (o *oracle) explainWithout(ctx context.Context, request trace.Query, masks ...hostRanges) (*trace.Answer, error) {
+	return o.explainFrom(ctx, request, o.maskSource(masks...))
+}
+
+func (o *oracle) maskSource(masks ...hostRanges) capture.Source {
 	source := o.source
 	for _, mask := range masks {
 		source = maskedSource{source, mask}
 	}
+	return source
+}
+
+func (o *oracle) explainFrom(ctx context.Context, request trace.Query, source capture.Source) (*trace.Answer, error) {
 	engine, err := query.NewEngine(o.model, source, query.Options{})
 	if err != nil {
 		return nil, err

@@ -139,3 +139,28 @@ func (s maskedSource) ReadWindow(ctx context.Context, host string, span timeline
 	}
 	return window, err
 }
+
+// unavailableSource is a Source in which some of the missing ranges have the reason timeline.Unavailable.
+type unavailableSource struct {
+	source      capture.Source
+	unavailable []timeline.Missing
+}
+
+// ReadWindow implements capture.Source.
+func (s unavailableSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
+	window, err := s.source.ReadWindow(ctx, host, span)
+	for _, unavailable := range s.unavailable {
+		unavailable.Range = unavailable.Intersect(span)
+		if unavailable.Host != host || unavailable.IsEmpty() {
+			continue
+		}
+		relabelled := []timeline.Missing{unavailable}
+		for _, missing := range window.Missing {
+			for _, missing.Range = range subtractFrom(missing.Range, []timeline.Range{unavailable.Range}) {
+				relabelled = append(relabelled, missing)
+			}
+		}
+		window.Missing = timeline.NormalizeMissing(relabelled)
+	}
+	return window, err
+}
