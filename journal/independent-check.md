@@ -1,0 +1,98 @@
+# The independent check after the redesign
+
+Since `90afa06`, derived records replaced the run cache, and query execution, expiry, the search index and peer calls were rebuilt.
+A model that wrote none of that ran the fault schedules on it, and read the changes of the harness. All runs were on one 32-core AMD EPYC
+virtual machine that other work kept at a load average of 3 to 110. No limit, timing, workload or seed was changed.
+
+## Runs
+
+Fresh seeds, each run once:
+
+| commit | seeds | passed | failed |
+|---|---|--:|---|
+| `99b0c46` | 5001 to 5074 | 70 of 74 | 5014, 5016, 5038, 5057 |
+| `7effda3`, `34e5122`, `5d149f3` | 5075 to 5185 | 111 of 111 | |
+| `c85761f` | 5186 to 5222 | 37 of 37 | |
+| `eaa30a6` | 5223 to 5259 | 34 of 37 | 5224, 5243, 5246 |
+| `67efeb7` | 5260 to 5333 | 72 of 74 | 5272, 5332 |
+
+The figures of [Guarantees](../docs/guarantees.md#measured) are those of the last row. On that commit, seed 7001 also passed with each of the
+five upgrades and with `derived-damage` alone.
+
+The 13 seeds of the earlier known failures were 1, 31, 89, 286, 317, 319, 329, 346, 483, 507, 1023, 1073 and 2086. They draw the same
+faults as before, since the one new draw comes last in its random stream; some now get `derived-damage` as well.
+
+| commit | seeds | passed | failed |
+|---|---|--:|---|
+| `99b0c46` | the 13 | 7 of 13 | `availability`: 31, 286, 319, 346, 507. `wrong-missing`: 329. |
+| `582e798` | those six, 5014, 5016, 5038, 5057 | 8 of 10 | `availability`: 286, 319 |
+| `f537622` | the 13, 3053, 5038, 9054 | 14 of 16 | `availability`: 31. `wrong-missing`: 9054. |
+| `eaa30a6`, idle machine | 31, 286, 319 | 1 of 3 | `wrong-missing`: 31, 286 |
+
+Seeds 507 and 319 also passed once each on builds with a profiler. On `fdb923b`, seeds 6001 to 6003 passed with each of the five
+upgrades from `90afa06` (15 of 15), and with `derived-damage` alone (3 of 3). The balance run was on `5d149f3`: 60 hosts for 64 s on 12
+collectors, the busiest host at 14 times the mean bytes, the busiest collector at 1.14 times the mean.
+
+On the same seeds, `other-model-records` was caught in 1 of 3 schedules, `damaged-records` in 2 of 3, and each of the other eight mutants in 3 of 3.
+
+## Defects that were fixed
+
+| seed | failure | cause | fix |
+|---|---|---|---|
+| 5016 | Two live answers were `complete` and empty, and the oracle's `partial`. | Selection reported `clock_skew`, whose verdict later tiles can change, but not the unflushed time on which the verdict depended. | `582e798` |
+| 5014 | HTTP 500 during a restart of all collectors. | A tile's messages and its pairing came from before and after a range became unavailable. | `1d1f5b9`, `582e798` |
+| 5057 | An error for a query after the run, and the same panic offline. | The solver appended a state without its hash. With spare capacity it would have read a stale hash. | `ca69f11` |
+
+## False alarms
+
+Each was proved by reproducing the answer's bytes offline. The checker excuses these cases on equal bytes only.
+
+| seed | cause | fix |
+|---|---|---|
+| 329 | The checker assumed that a host which the answer does not name had been read up to all that it sent. A search of 81 combinations of watermarks showed that one such host's was 0.5 s earlier. | `c7c34fc`, `895e6e4` |
+| 9054 | The checker masked an `unavailable` range as `not_flushed`. It then merged with an irrelevant 10 ms, which the engine otherwise drops. | `eaa30a6` |
+
+The author of this check wrote `eaa30a6`, so it needs another reader. `short-missing` was still caught in 3 of 3 schedules after it.
+
+## Failures that remain
+
+[Guarantees](../docs/guarantees.md#known-failures) describes them. No rule was relaxed for any.
+
+- **Stored time named `not_flushed`** (5224, 5243, 5272, 5332, 31, 286). `c85761f` extends a transient range back to a tile whose sign of a wrong filter is
+  undecided. Skew gives the same sign. The oracle had the same bytes as 5224 under its watermarks, so only the reason is wrong; the others have the same symptom. Before that commit,
+  such a query could be `complete` with a wrong filter, which is worse. The fix is a reason of its own, or naming only the awaited range.
+- **Refusals after 9 s under skew** (31, 286, 319, 346, 507, 5038). They need both skew and a shortage of processor time. No schedule without skew
+  had one under the same load. Seeds 286 and 319 failed while tasks waited for a core 53 to 59% of the time (`/proc/pressure/cpu`), and 31 at 29 to 41%.
+  Below 2%, the longest queries of 31, 286 and 319 took 3.2, 5.0 and 3.0 s. In a profile of 507 the collectors used a fifth of a core each: the skew test
+  makes serial round trips, and each waits for the scheduler.
+- **An acknowledged range named `not_captured`** (5246). A paused agent's empty segment of 1 s straddled the start of a second agent's epoch, and
+  was acknowledged because it owned the first 250 ms. The second agent owned the rest, and had started to capture 0.2 s into it. `lost-segment` allows
+  for that, but the oracle fills the range from the first agent.
+- **An interrupted capture** looks like an idle host until it resumes. The author of that code reported it; no schedule injects it.
+
+## The harness since `90afa06`
+
+Most of the difference is renamed packages and wrapped lines. No time limit, memory limit, query rate, workload or fault duration changed.
+
+| change | verdict |
+|---|---|
+| The exemption for `not_flushed` | Bounded. Before, all time after a host's last segment was unchecked if it flushed during the query. Now a range is excused only if the oracle does not need it under a watermark that the query can have had. The first form let a tail start at a hole below the watermark, and the second tried watermarks of any age; both were tightened on request. |
+| No mutant tested that rule. | `short-missing` was added. |
+| `expired` may never name acknowledged data, and `not_understood` does not count as naming an unsent range. | Stricter. |
+| `not_understood` may name acknowledged data near a skew above 2 s. | As for `clock_skew`. Final answers are still compared in every byte. |
+| The `detail` of a `not_flushed` range is removed before the comparison. | As strict: the field is new, and the oracle has no agents. No schedule checks its text. |
+| `derived-damage` follows the late fault in a third of the schedules. | Stricter. It replaces no fault, and the restarts keep caches from hiding the damage. |
+| Four mutants of records replace two of the run cache. | Stricter. |
+| The second model is published for all time explicitly. | The same test; the default changed. No schedule has a model that applies from a later time. |
+| The scorer allows either host within 0.5 s of a move. | The same here, since the workloads have no moves. |
+| The scorer skips the uniqueness and capture checks of a step for a failed connection. | Weaker for that kind of step: a duplicate would pass `trace-invariant`. |
+
+## Promises that no schedule tests
+
+Each of P1 to P8 has a rule. These parts have none:
+
+- Detection of traffic that is not understood. The taps are always right, so only false reports are caught.
+- A list in `--server`, expiry and `epoch remove`. Other tests cover them, without the faults of a schedule.
+- P5 beyond the scorer's invariants. The oracle shares the solver with the collectors.
+- `balance` needs a minute of capture, so the default schedules skip it.
+- Clock steps and real power losses need separate machines, which this check did not use.
