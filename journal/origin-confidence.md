@@ -89,3 +89,39 @@ Seeds 9001 to 9008, 30 hosts, `90afa06` against `9ece99a`. The learner and stitc
 | random, `storm` | 74.1% to 79.0% | 21.8% to 22.8% | 0.35% to 0.21% |
 
 The loss of 11 exact signalling traces of 769 was not traced to a change.
+
+## Random packet loss in a recording
+
+**Problem.** With 3% of the packets deleted at each tap of a recording of `examples/routes` (seed 2), 23 of 915 confident causes
+were scored as wrong. The guess was that a lost message beside the path does not lower `cause_confidence`. That guess was wrong.
+
+**Diagnosis.** The answers were scored against the truth of the loss-free captures. A request from `desk` passes only one tap, so 3% of
+those requests are in no capture. The answer rightly has a gap as its root, while the old truth expects an observed step. The scorer
+identifies a step by its path from the root, so everything below the gap counted as wrong, although the origin and all links were right.
+
+The truth was then updated from the deleted packets alone, without reading the answers:
+
+- Evidence in a deleted packet moves to `missed_by`, and a step without evidence becomes `lost`.
+- A query no longer selects a lost step or, with a `host` filter, a step that this host's tap missed.
+
+Wrong among the confident causes, for the same answers of `d444d66`. The two rows at 3% differ in the deleted packets. Seed 9006 was recorded
+after the diagnosis, for 40 s. Nothing was tuned.
+
+| recording | packets deleted | old truth | updated truth |
+|---|--:|--:|--:|
+| seed 2 | 3% | 23 of 915 | 0 of 912 |
+| seed 2 | 3% | 47 of 923 | 0 of 919 |
+| seed 2 | 10% | 112 of 876 | 0 of 871 |
+| seed 1 | 3% | 32 of 1,308 | 0 of 1,302 |
+| seed 1 | 3% | 45 of 1,304 | 0 of 1,297 |
+| seed 1 | 10% | 109 of 1,219 | 0 of 1,209 |
+| seed 9006 | 3% | 22 of 1,345 | 0 of 1,337 |
+| seed 9006 | 3% | 31 of 1,350 | 0 of 1,343 |
+| seed 9006 | 10% | 114 of 1,250 | 0 of 1,235 |
+
+With the updated truth no answer has a violation, no confident trace or link is wrong, and at most 0.03% of the confident steps are.
+
+**Decision.** The solver and stitching are unchanged. A cap for a lost message on the path would only have lowered right causes.
+
+Running `kilnsim truth` on the lossy captures is no way to update the truth. It requires loss-free captures but accepted these without
+an error, and `stated-cause` against its output was 2% to 6%.
