@@ -18,6 +18,8 @@ const (
 	blockLength = 8 * timeline.SlotLength
 	// blockMargin is how far outside a block its records usually read.
 	blockMargin = int64(4 * time.Second)
+	// expiryMargin is the time after an expired range that gets no backfill, so that no block reads expired time.
+	expiryMargin = blockLength + blockMargin
 	// maxBlockCount bounds the blocks that are tracked, the newest first. They span 18 days.
 	maxBlockCount = 100_000
 )
@@ -99,6 +101,10 @@ func (l *blockList) listCovered(ctx context.Context, engine *query.Engine,
 		everything := timeline.Range{End: api.OpenEnd}
 		uncovered, err := l.cluster.ListUncovered(ctx, host.Name, everything)
 		for _, missing := range uncovered {
+			// Each step of expiry outdates the records of the next block, which is itself about to expire.
+			if missing.Reason == timeline.Expired {
+				missing.End = min(missing.End, api.OpenEnd-expiryMargin) + expiryMargin
+			}
 			absent[host.Name] = append(absent[host.Name], missing.Range)
 		}
 		for _, span := range timeline.SubtractRanges([]timeline.Range{everything}, absent[host.Name]) {

@@ -40,6 +40,7 @@ type liveCluster struct {
 	stoppedAt  map[string]int64 // the watermarks of the silent agents
 	records    map[recordKey][]byte
 	isLost     bool // every range is a hole
+	expiredEnd int64
 	putCount   int
 	readCounts map[recordKey]int
 }
@@ -64,6 +65,14 @@ func (c *liveCluster) ReadWindow(ctx context.Context, host string, span timeline
 		return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, nil
 	}
 	return c.Directory.ReadWindow(ctx, host, span)
+}
+
+func (c *liveCluster) ListUncovered(ctx context.Context, host string, span timeline.Range) ([]timeline.Missing, error) {
+	uncovered, err := c.Directory.ListUncovered(ctx, host, span)
+	if expired := span.Intersect(timeline.Range{End: c.expiredEnd}); !expired.IsEmpty() {
+		uncovered = append(uncovered, timeline.Missing{Host: host, Range: expired, Reason: timeline.Expired})
+	}
+	return uncovered, err
 }
 
 func (c *liveCluster) Put(host string, span timeline.Range, variant uint64, data []byte) {
@@ -271,5 +280,17 @@ func TestBackfillDerivesNothingForAHoleUntilItCloses(t *testing.T) {
 		c.mutex.Unlock()
 		c.sleepUntil(2 * time.Hour)
 		c.expectStoredAnswers(t, w)
+	})
+}
+
+func TestBackfillDerivesNothingBesideExpiredTime(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(time.Hour)
+		c.expiredEnd = c.captured.Start + int64(time.Second)
+		startPresolver(t, c)
+		c.sleepUntil(2 * time.Hour)
+		if c.putCount > 0 {
+			t.Errorf("%d writes for the time that expires next, expected none", c.putCount)
+		}
 	})
 }
