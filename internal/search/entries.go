@@ -113,7 +113,7 @@ func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedE
 		data, entry := t.loadEntry(host, request.Slot, version)
 		if entry != nil && t.isCurrent(ctx, entry.Dependencies, version) {
 			entries[host] = data
-		} else if request.IsOptional || entry == nil && t.isBackground && t.IsPresolving {
+		} else if request.IsOptional || entry == nil && t.isLeftToPresolver(ctx, host, request.Slot) {
 			missing := []timeline.Missing{{Host: t.getHostName(host), Range: request.Slot.Range(), Reason: NotIndexed}}
 			entries[host] = index.EncodeEntry(&index.Entry{Dependencies: index.Dependencies{Missing: missing}}, request.Slot)
 		} else {
@@ -140,6 +140,12 @@ func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedE
 		entries[host] = computed[position]
 	}
 	return entries, err
+}
+
+// isLeftToPresolver reports whether IndexSlot will supply an absent entry. It is not called for a slot without a capture.
+func (t task) isLeftToPresolver(ctx context.Context, host deployment.HostIndex, slot timeline.Slot) bool {
+	name, span := t.getHostName(host), slot.Range()
+	return t.isBackground && t.IsPresolving && (t.probeCoverage(ctx, name, span.Start) == "" || t.probeCoverage(ctx, name, span.End-1) == "")
 }
 
 // loadEntry returns both forms of the entry that is stored for coverageVersion, or nil.

@@ -20,6 +20,7 @@ type Cluster interface {
 	Self() api.Member
 	LiveMembers() []api.Member
 	RankOwners(host string, at int64) []api.Member
+	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 	Endpoint() *rpc.Endpoint
 }
 

@@ -3,10 +3,18 @@ package search
 import (
 	"context"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/search/index"
+)
+
+const (
+	// minAgentSilence is the time without an upload after which the watermark of a host stands for a read.
+	minAgentSilence = 2 * time.Second
+	maxWatermarkAge = 100 * time.Millisecond
 )
 
 // getCoverageVersion returns the version of all captures on which the findings in span can depend. Read it before
@@ -32,6 +40,9 @@ func (s *Service) hasChanged(ctx context.Context, missing timeline.Missing) bool
 
 // probeCoverage returns why host has no capture of instant, or the empty reason if it has one.
 func (s *Service) probeCoverage(ctx context.Context, host string, instant int64) timeline.Reason {
+	if s.isBeyondSilentAgent(ctx, host, instant) {
+		return timeline.NotFlushed
+	}
 	switch window, err := s.node.ReadWindow(ctx, host, timeline.Range{Start: instant, End: instant + 1}); {
 	case err != nil:
 		return timeline.Unavailable
@@ -39,4 +50,16 @@ func (s *Service) probeCoverage(ctx context.Context, host string, instant int64)
 		return window.Missing[0].Reason
 	}
 	return ""
+}
+
+// isBeyondSilentAgent reports whether instant lies above the watermark of an agent that has stopped. A read there
+// would ask every collector, and the entries of all its peers name such ranges.
+func (s *Service) isBeyondSilentAgent(ctx context.Context, host string, instant int64) bool {
+	if s.Cluster == nil {
+		return false
+	}
+	pending, _ := s.Cluster.ListPending(ctx, maxWatermarkAge) // without watermarks, the caller reads
+	return slices.ContainsFunc(pending, func(next api.PendingRange) bool {
+		return next.Silence >= minAgentSilence && next.Host == host && next.Contains(instant)
+	})
 }
