@@ -1,8 +1,6 @@
 package main
 
 import (
-	"os"
-
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/base/input"
@@ -20,10 +18,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure accuracy, wait, ingest and storage on a local cluster and a simulated workload",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := checkCollectorCount(config.CollectorCount); err != nil {
-				return err
-			}
-			workspace, err := testbed.OpenWorkspace(command.Context(), location.Kilntrace, location.Directory)
+			workspace, err := openBenchWorkspace(command, location, config.CollectorCount)
 			if err != nil {
 				return err
 			}
@@ -50,24 +45,15 @@ func newBenchCommand() *cobra.Command {
 	return command
 }
 
-func checkCollectorCount(count int) error {
-	if count < 2 {
-		return input.Errorf("--collector-count %d is below 2, the number of copies that an acknowledgement needs", count)
+func openBenchWorkspace(command *cobra.Command, location testbed.Workspace, collectorCount int) (*testbed.Workspace, error) {
+	if collectorCount < 2 {
+		return nil, input.Errorf("--collector-count %d is below 2, the number of copies that an acknowledgement needs", collectorCount)
 	}
-	return nil
+	return testbed.OpenWorkspace(command.Context(), location.Kilntrace, location.Directory)
 }
 
 func addQueryRateFlag(command *cobra.Command, rate *float64) {
 	command.Flags().Float64Var(rate, "query-rate", 0, "failure queries per second, arriving open-loop (default: one at a time)")
-}
-
-// defaultToTemporary sets an empty *directory to a temporary one, which remove deletes.
-func defaultToTemporary(directory *string) (remove func(), err error) {
-	if *directory != "" {
-		return func() {}, nil
-	}
-	*directory, err = os.MkdirTemp("", "kilnsim-")
-	return func() { os.RemoveAll(*directory) }, err
 }
 
 func newBenchQueriesCommand() *cobra.Command {
@@ -79,15 +65,12 @@ func newBenchQueriesCommand() *cobra.Command {
 		Short: "Time and score a workload's queries on a running cluster that holds its captures",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			if config.Collectors, err = collectors.newClients(); err != nil {
-				return err
-			}
-			removeOutput, err := defaultToTemporary(&config.Directory)
+			removeOutput, err := collectors.prepareLoad(command, &config.Config)
 			if err != nil {
 				return err
 			}
 			defer removeOutput()
-			config.Workload, config.Progress = args[0], command.ErrOrStderr()
+			config.Workload = args[0]
 			report, err := load.RunWorkload(command.Context(), config)
 			if err != nil {
 				return err

@@ -20,7 +20,6 @@ func addHistoryQueryFlags(command *cobra.Command, config *load.HistoryConfig) {
 	flags.BoolVar(&config.FailuresOnly, "failures-only", false, "omit the window, freshness and idle phases")
 	flags.DurationVar(&config.OversizedInterval, "oversized-interval", 0, "time between unfiltered windows beside the failure queries; 0 sends none")
 	flags.DurationVar(&config.OversizedLength, "oversized-length", 500*time.Millisecond, "length of those windows")
-	flags.DurationVar(&config.ReportInterval, "report-interval", 0, "also report the failure queries of each such interval of the wall clock")
 }
 
 func newBenchHistoryCommand() *cobra.Command {
@@ -33,15 +32,12 @@ func newBenchHistoryCommand() *cobra.Command {
 		Short: "Time and score queries of any age on a running cluster that ingests a replay",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			if config.Collectors, err = collectors.newClients(); err != nil {
-				return err
-			}
-			removeOutput, err := defaultToTemporary(&config.Directory)
+			removeOutput, err := collectors.prepareLoad(command, &config.Config)
 			if err != nil {
 				return err
 			}
 			defer removeOutput()
-			config.Workload, config.Progress = args[0], command.ErrOrStderr()
+			config.Workload = args[0]
 			report, err := load.RunHistory(command.Context(), config)
 			if err != nil {
 				return err
@@ -76,10 +72,7 @@ func newBenchReplayCommand() *cobra.Command {
 		Short: "Run simulate --loop, replay, a cold restart and bench history on a local cluster",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := checkCollectorCount(config.CollectorCount); err != nil {
-				return err
-			}
-			workspace, err := testbed.OpenWorkspace(command.Context(), location.Kilntrace, location.Directory)
+			workspace, err := openBenchWorkspace(command, location, config.CollectorCount)
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,7 @@ func addScheduleFlags(command *cobra.Command, schedule *load.Schedule, defaults 
 	flags.Float64Var(&schedule.Rate, "query-rate", defaults.Rate, "failure queries per second")
 	flags.DurationVar(&schedule.WindowInterval, "window-interval", defaults.WindowInterval, "time between queries for 2,000 messages; 0 sends none")
 	flags.DurationVar(&schedule.FreshnessInterval, "freshness-interval", defaults.FreshnessInterval, "time between queries for a failure as it happens; 0 sends none")
+	flags.DurationVar(&schedule.ReportInterval, "report-interval", 0, "also report the failure queries and the cores of each such interval of the wall clock")
 }
 
 func addSiteFlag(command *cobra.Command, path *string) {
@@ -81,4 +83,15 @@ func (f *collectorFlags) newClients() ([]*api.Client, error) {
 		clients[i], err = api.NewClient(f.addresses[i], identity)
 	}
 	return clients, err
+}
+
+// prepareLoad gives config the clients, the progress output and, if it has no directory, a temporary one, which removeOutput deletes.
+func (f *collectorFlags) prepareLoad(command *cobra.Command, config *load.Config) (removeOutput func(), err error) {
+	config.Progress = command.ErrOrStderr()
+	config.Collectors, err = f.newClients()
+	if err != nil || config.Directory != "" {
+		return func() {}, err
+	}
+	config.Directory, err = os.MkdirTemp("", "kilnsim-")
+	return func() { os.RemoveAll(config.Directory) }, err
 }

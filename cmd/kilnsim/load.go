@@ -1,8 +1,11 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/sim/bench"
 	"kilntrace/internal/sim/live"
 	"kilntrace/internal/sim/load"
 )
@@ -11,6 +14,7 @@ func newLoadCommand() *cobra.Command {
 	var config load.LiveConfig
 	var sitePath string
 	var collectors collectorFlags
+	var comparison bench.BundleComparison
 	var format reportFormat
 	command := &cobra.Command{
 		Use:   "load --site FILE --collectors ADDRESS,... --output DIR",
@@ -20,15 +24,18 @@ func newLoadCommand() *cobra.Command {
 			if config.Site, err = live.LoadSite(sitePath); err != nil {
 				return err
 			}
-			if config.Collectors, err = collectors.newClients(); err != nil {
+			removeOutput, err := collectors.prepareLoad(command, &config.Config)
+			if err != nil {
 				return err
 			}
-			config.Progress = command.ErrOrStderr()
+			defer removeOutput()
 			report, err := load.RunLive(command.Context(), config)
 			if err != nil {
 				return err
 			}
-			return format.writeReport(command, report, report.ViolationCount)
+			comparison.Servers, comparison.CredentialsPath = collectors.addresses, collectors.credentialsPath
+			err = comparison.Run(command.Context(), config.Directory, report)
+			return errors.Join(err, format.writeReport(command, report, report.ViolationCount))
 		},
 	}
 	addSiteFlag(command, &sitePath)
@@ -38,6 +45,9 @@ func newLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "output", "", "`DIR` for the answers, the waits and the wrong links")
 	flags.DurationVar(&config.Duration, "duration", load.DefaultSchedule.Duration, "time for which queries are sent")
+	flags.StringSliceVar(&config.AbsentHosts, "absent-hosts", nil, "`NAME`s of the hosts whose agents stop during the run")
+	flags.IntVar(&comparison.Count, "compare", 0, "number of answers to compare with those recomputed from their exported packets")
+	flags.StringVar((*string)(&comparison.Kilntrace), "kilntrace", "kilntrace", "`PATH` of kilntrace for that comparison")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
 }

@@ -30,13 +30,12 @@ type HistoryConfig struct {
 	// for minAge before the first query.
 	From, To time.Duration
 	Seed     uint64
-	// StoppedCount is that of the replay. The Freshness phase is then omitted, since some answers never become complete.
+	// StoppedCount is that of the replay.
 	StoppedCount int
 	// FailuresOnly omits the other phases, and does not round Duration.
 	FailuresOnly bool
 	// If OversizedInterval is not 0, a window of OversizedLength is queried that often in the Failure phase.
 	OversizedInterval, OversizedLength time.Duration
-	ReportInterval                     time.Duration // the length of Report.Intervals; 0 omits them
 }
 
 // DefaultHistorySchedule is the query load of RunHistory at a full site.
@@ -57,9 +56,8 @@ func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 	if err := config.Schedule.checkLimits(); err != nil {
 		return nil, err
 	}
-	if min(config.OversizedInterval, config.OversizedLength, config.ReportInterval) < 0 {
-		return nil, input.Errorf("oversized interval %v, oversized length %v and report interval %v must not be negative",
-			config.OversizedInterval, config.OversizedLength, config.ReportInterval)
+	if min(config.OversizedInterval, config.OversizedLength) < 0 {
+		return nil, input.Errorf("oversized interval %v and oversized length %v must not be negative", config.OversizedInterval, config.OversizedLength)
 	}
 	manifest, err := loop.LoadManifest(filepath.Join(config.Workload, workload.LoopDirectory))
 	if err != nil {
@@ -67,8 +65,6 @@ func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 	}
 	if config.StoppedCount < 0 || config.StoppedCount > len(manifest.Hosts) {
 		return nil, input.Errorf("cannot have stopped %d agents of %d", config.StoppedCount, len(manifest.Hosts))
-	} else if config.StoppedCount > 0 {
-		config.FreshnessInterval = 0
 	}
 	age := time.Since(config.ReplayStart)
 	if config.To == 0 {
@@ -96,10 +92,8 @@ func RunHistory(ctx context.Context, config HistoryConfig) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report.Cluster, report.RepeatedCount = usage, failures.repeatedCount+windows.repeatedCount
-	if config.ReportInterval > 0 {
-		report.Intervals = splitIntoIntervals(report.ListSamples(Failure), config.ReportInterval)
-	}
+	report.RepeatedCount = failures.repeatedCount + windows.repeatedCount
+	report.addUsage(usage, config.ReportInterval)
 	return report, nil
 }
 

@@ -38,13 +38,14 @@ type Schedule struct {
 	Rate     float64 // Failure queries per second, at the times of a Poisson process
 	// The times between queries of the other kinds; 0 disables the kind.
 	WindowInterval, FreshnessInterval time.Duration
+	ReportInterval                    time.Duration // the length of Report.Intervals; 0 omits them
 }
 
 // DefaultSchedule is the query load of a full site.
 var DefaultSchedule = Schedule{Duration: time.Minute, Rate: 20, WindowInterval: 30 * time.Second, FreshnessInterval: time.Second}
 
 func (s Schedule) checkLimits() error {
-	if !(s.Rate >= MinRate && s.Rate <= MaxRate) || s.Duration <= 0 || min(s.WindowInterval, s.FreshnessInterval) < 0 {
+	if !(s.Rate >= MinRate && s.Rate <= MaxRate) || s.Duration <= 0 || min(s.WindowInterval, s.FreshnessInterval, s.ReportInterval) < 0 {
 		return input.Errorf("%+v: expected a positive duration, a rate of %g to %d and no negative interval", s, MinRate, MaxRate)
 	}
 	return nil
@@ -55,6 +56,8 @@ type LiveConfig struct {
 	Config
 	Schedule
 	Site *live.Site
+	// AbsentHosts are those whose agents stop during the run. Answers that lack only them are reported apart.
+	AbsentHosts []string
 }
 
 type liveRunner struct {
@@ -63,6 +66,7 @@ type liveRunner struct {
 	site     *live.Site
 	logs     *hostlog.Client
 	failures *failurePool
+	usage    *ClusterUsage
 }
 
 // RunLive queries a cluster that ingests a live application. The hosts must serve their logs until it
@@ -71,10 +75,16 @@ func RunLive(ctx context.Context, config LiveConfig) (*Report, error) {
 	if err := config.checkLimits(); err != nil {
 		return nil, err
 	}
+	if len(config.AbsentHosts) > 0 {
+		if _, err := config.Site.FindHosts(config.AbsentHosts); err != nil {
+			return nil, err
+		}
+	}
 	base, err := newRunner(config.Config)
 	if err != nil {
 		return nil, err
 	}
+	base.absentHosts = config.AbsentHosts
 	defer base.recorder.answers.Close()
 	r := &liveRunner{runner: base, Schedule: config.Schedule, site: config.Site, logs: hostlog.NewClient(config.Site.System, config.Site.LogPort)}
 	defer r.logs.Close()
@@ -87,6 +97,7 @@ func RunLive(ctx context.Context, config LiveConfig) (*Report, error) {
 	report, err := r.buildReport(traffic.BusiestHost, func(scorer *sampleScorer) error { return r.scoreSamples(ctx, scorer) })
 	if err == nil {
 		report.Traffic = &traffic
+		report.addUsage(r.usage, r.ReportInterval)
 	}
 	return report, err
 }
@@ -112,6 +123,7 @@ func (r *liveRunner) sendQueries(ctx context.Context) (Traffic, error) {
 	fmt.Fprintf(r.Progress, "offered %v\n", traffic)
 	start, random := time.Now(), rand.New(rand.NewPCG(r.site.Options.Seed, 0))
 	end := start.Add(r.Duration)
+	usage := startUsageMeter(ctx, r.Collectors, traffic.MessageRate)
 	r.startArrivals(ctx, sampleArrivals(start, r.Rate, forkRandom(random)), end, forkRandom(random), r.askFailure)
 	r.startArrivals(ctx, generateTicks(start, r.FreshnessInterval), end, forkRandom(random), r.probeFreshness)
 	r.startArrivals(ctx, generateTicks(start, r.WindowInterval), end, forkRandom(random), func(ctx context.Context, due time.Time, random *rand.Rand) {
@@ -119,6 +131,8 @@ func (r *liveRunner) sendQueries(ctx context.Context) (Traffic, error) {
 		r.askQuery(ctx, newLiveSample(Window, workload.NewQuery(timeline.Range{Start: start, End: start + traffic.computeWindowLength()}), due))
 	})
 	r.queries.Wait()
+	usage.endPhase(ctx, "query", len(r.recorder.listSamples()))
+	r.usage = usage.stop()
 	return meter.measureTraffic(ctx)
 }
 

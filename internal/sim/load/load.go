@@ -16,6 +16,7 @@ import (
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/trace"
+	"kilntrace/internal/sim/score"
 )
 
 const (
@@ -100,11 +101,20 @@ func (r *runner) askQuery(ctx context.Context, sample *Sample) {
 	defer cancel()
 	sample.SendDelay = time.Since(sample.Due)
 	result := r.balancer.sendQuery(ctx, sample.Query)
-	for sample.Kind == Freshness && result.status != trace.Complete && wait.Sleep(ctx, freshnessRetry) {
+	for sample.Kind == Freshness && !r.isFinal(result) && wait.Sleep(ctx, freshnessRetry) {
 		result = r.balancer.sendQuery(ctx, sample.Query)
 	}
 	sample.Wait = time.Since(sample.Due)
 	r.recorder.addSample(sample, result)
+}
+
+// isFinal reports whether result is complete, or lacks only hosts whose agents are stopped.
+func (r *runner) isFinal(result response) bool {
+	if result.status != trace.Partial || len(r.absentHosts) == 0 {
+		return result.status == trace.Complete
+	}
+	answer, err := score.ParseAnswer(result.answer)
+	return err == nil && lacksOnly(answer, r.absentHosts)
 }
 
 func (r *runner) reportProgress(ctx context.Context) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,7 +15,8 @@ import (
 	"kilntrace/internal/cluster/api"
 )
 
-const memoryInterval = 2 * time.Second
+// scrapeInterval is the time between two readings of a collector's metrics, and the timeout of each.
+const scrapeInterval = 2 * time.Second
 
 const (
 	cpuMetric    = "process_cpu_seconds_total"
@@ -25,14 +27,16 @@ const (
 	runCacheMetric = "kilntrace_presolve_cache_bytes"
 )
 
-// ClusterUsage is what the collectors used during RunHistory, according to their metrics.
+// ClusterUsage is what the collectors used during a run, according to their metrics.
 type ClusterUsage struct {
-	MessageRate float64      `json:"message_rate"` // of the replay, with all agents
+	MessageRate float64      `json:"message_rate"` // of the site, with all agents
 	Phases      []PhaseUsage `json:"phases"`
 	PeakMemory  int64        `json:"peak_memory_bytes"` // resident, of the largest collector
 	// The growth of all collectors' disks for each message, so with every copy.
 	StoredBytes  float64 `json:"stored_bytes_per_message"`
 	DerivedBytes float64 `json:"derived_bytes_per_message"`
+
+	checkpoints []checkpoint
 }
 
 // PhaseUsage is the CPU time of all collectors in one phase.
@@ -47,7 +51,7 @@ type PhaseUsage struct {
 
 func (u *ClusterUsage) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "replay: %.0f messages/s\n", u.MessageRate)
+	fmt.Fprintf(&text, "site: %.0f messages/s\n", u.MessageRate)
 	for _, phase := range u.Phases {
 		fmt.Fprintf(&text, "%s phase, %.0f s: collectors used %.2f cores", phase.Name, phase.Duration.Seconds(), phase.Cores)
 		if phase.QueryCPUTime != 0 {
@@ -59,55 +63,95 @@ func (u *ClusterUsage) String() string {
 	return text.String()
 }
 
-// scrape holds the sum of each metric over the collectors.
-type scrape struct {
-	time time.Time
-	sums map[string]float64
+// consumption is what collectors have used: seconds of CPU time and bytes of disk.
+type consumption struct {
+	cpuSeconds, storedBytes, derivedBytes float64
 }
 
-// usageMeter scrapes the collectors at the end of each phase, and every memoryInterval.
+// addGrowth adds the change from one reading of a collector to the next. A restart resets its CPU time.
+func (c *consumption) addGrowth(previous, current consumption) {
+	if current.cpuSeconds < previous.cpuSeconds {
+		previous.cpuSeconds = 0
+	}
+	c.cpuSeconds += current.cpuSeconds - previous.cpuSeconds
+	c.storedBytes += current.storedBytes - previous.storedBytes
+	c.derivedBytes += current.derivedBytes - previous.derivedBytes
+}
+
+// checkpoint is the consumption of all collectors from the start of the meter until time.
+type checkpoint struct {
+	time time.Time
+	consumption
+}
+
+func (c checkpoint) computeCores(earlier checkpoint) float64 {
+	return (c.cpuSeconds - earlier.cpuSeconds) / c.time.Sub(earlier.time).Seconds()
+}
+
+// usageMeter reads the collectors' metrics every scrapeInterval and at the end of each phase. What a collector
+// uses between its last reading and its death is not counted.
 type usageMeter struct {
 	collectors  []*api.Client
-	first, last scrape
+	phaseStart  checkpoint
 	stopPolling func()
 	polling     sync.WaitGroup
 
-	mutex sync.Mutex
-	usage ClusterUsage
+	mutex       sync.Mutex     // held during a whole scrape
+	readings    []*consumption // the latest of each collector
+	checkpoints []checkpoint
+	usage       ClusterUsage
 }
 
 func startUsageMeter(ctx context.Context, collectors []*api.Client, messageRate float64) *usageMeter {
-	m := &usageMeter{collectors: collectors, usage: ClusterUsage{MessageRate: messageRate}}
-	m.first = m.readMetrics(ctx)
-	m.last = m.first
+	m := &usageMeter{collectors: collectors, readings: make([]*consumption, len(collectors)), usage: ClusterUsage{MessageRate: messageRate}}
+	m.phaseStart = m.scrapeCollectors(ctx)
 	ctx, m.stopPolling = context.WithCancel(ctx)
 	m.polling.Go(func() {
-		for wait.Sleep(ctx, memoryInterval) {
-			m.readMetrics(ctx)
+		for wait.Sleep(ctx, scrapeInterval) {
+			m.scrapeCollectors(ctx)
 		}
 	})
 	return m
 }
 
-// readMetrics returns nil sums if a collector does not respond.
-func (m *usageMeter) readMetrics(ctx context.Context) scrape {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	sums := map[string]float64{}
-	for _, collector := range m.collectors {
-		text, err := collector.Call(ctx, http.MethodGet, "/metrics", nil)
-		if err != nil {
-			return scrape{}
-		}
-		values := sumSeries(string(text))
-		for name, value := range values {
-			sums[name] += value
-		}
-		m.mutex.Lock()
-		m.usage.PeakMemory = max(m.usage.PeakMemory, int64(values[memoryMetric]))
-		m.mutex.Unlock()
+func (m *usageMeter) scrapeCollectors(ctx context.Context) checkpoint {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var total checkpoint
+	if len(m.checkpoints) > 0 {
+		total = m.checkpoints[len(m.checkpoints)-1]
 	}
-	return scrape{time.Now(), sums}
+	total.time = time.Now()
+	for index, values := range readMetrics(ctx, m.collectors) {
+		if values == nil {
+			continue
+		}
+		current := &consumption{values[cpuMetric], values[storedMetric], cmp.Or(values[derivedMetric], values[runCacheMetric])}
+		total.addGrowth(*cmp.Or(m.readings[index], current), *current)
+		m.readings[index] = current
+		m.usage.PeakMemory = max(m.usage.PeakMemory, int64(values[memoryMetric]))
+	}
+	if ctx.Err() == nil {
+		m.checkpoints = append(m.checkpoints, total)
+	}
+	return total
+}
+
+// readMetrics returns the metrics of each collector, or nil for one that does not respond.
+func readMetrics(ctx context.Context, collectors []*api.Client) []map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, scrapeInterval)
+	defer cancel()
+	metrics := make([]map[string]float64, len(collectors))
+	var requests sync.WaitGroup
+	for index, collector := range collectors {
+		requests.Go(func() {
+			if text, err := collector.Call(ctx, http.MethodGet, "/metrics", nil); err == nil {
+				metrics[index] = sumSeries(string(text))
+			}
+		})
+	}
+	requests.Wait()
+	return metrics
 }
 
 // sumSeries returns the sum of each metric over its labels, from the Prometheus text format.
@@ -126,20 +170,13 @@ func sumSeries(text string) map[string]float64 {
 	return sums
 }
 
-// computeRate returns the growth of metric per second since earlier.
-func (r scrape) computeRate(earlier scrape, metric string) float64 {
-	return (r.sums[metric] - earlier.sums[metric]) / r.time.Sub(earlier.time).Seconds()
-}
-
-// endPhase leaves out a phase at whose start or end a collector was down. One that restarted in between
-// makes the cores too low.
 func (m *usageMeter) endPhase(ctx context.Context, name string, queryCount int) {
-	start := m.last
-	m.last = m.readMetrics(ctx)
-	if start.sums != nil && m.last.sums != nil {
-		phase := PhaseUsage{Name: name, Duration: m.last.time.Sub(start.time), QueryCount: queryCount, Cores: m.last.computeRate(start, cpuMetric)}
-		m.usage.Phases = append(m.usage.Phases, phase)
-	}
+	end := m.scrapeCollectors(ctx)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	phase := PhaseUsage{Name: name, Duration: end.time.Sub(m.phaseStart.time), QueryCount: queryCount, Cores: end.computeCores(m.phaseStart)}
+	m.usage.Phases = append(m.usage.Phases, phase)
+	m.phaseStart = end
 }
 
 // stop returns the usage. Without an Idle phase, it has no CPU time for a query.
@@ -147,7 +184,7 @@ func (m *usageMeter) stop() *ClusterUsage {
 	m.stopPolling()
 	m.polling.Wait()
 	usage := &m.usage
-	if m.first.sums == nil || m.last.sums == nil || len(usage.Phases) == 0 {
+	if len(usage.Phases) == 0 || len(m.checkpoints) == 0 {
 		return usage
 	}
 	idle := usage.Phases[len(usage.Phases)-1]
@@ -156,7 +193,18 @@ func (m *usageMeter) stop() *ClusterUsage {
 			usage.Phases[index].QueryCPUTime = time.Duration((phase.Cores - idle.Cores) * float64(phase.Duration) / float64(phase.QueryCount))
 		}
 	}
-	usage.StoredBytes = m.last.computeRate(m.first, storedMetric) / usage.MessageRate
-	usage.DerivedBytes = cmp.Or(m.last.computeRate(m.first, derivedMetric), m.last.computeRate(m.first, runCacheMetric)) / usage.MessageRate
+	messageCount := usage.MessageRate * m.phaseStart.time.Sub(m.checkpoints[0].time).Seconds()
+	usage.StoredBytes = m.phaseStart.storedBytes / messageCount
+	usage.DerivedBytes = m.phaseStart.derivedBytes / messageCount
+	usage.checkpoints = m.checkpoints
 	return usage
+}
+
+// computeCores returns the cores in use between the first and the last reading from start to end, or 0 without two readings.
+func (u *ClusterUsage) computeCores(start, end time.Time) float64 {
+	inside := slices.DeleteFunc(slices.Clone(u.checkpoints), func(c checkpoint) bool { return c.time.Before(start) || c.time.After(end) })
+	if len(inside) < 2 {
+		return 0
+	}
+	return inside[len(inside)-1].computeCores(inside[0])
 }
