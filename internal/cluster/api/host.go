@@ -60,5 +60,11 @@ type PendingRange struct {
 	Silence time.Duration
 }
 
+// maxAgentSilence is how long after its last upload an agent counts as running.
+const maxAgentSilence = 2 * time.Second
+
+// IsSilent reports whether the epoch's agent has stopped uploading, so that p is not worth waiting for.
+func (p PendingRange) IsSilent() bool { return p.Silence > maxAgentSilence }
+
 // UnknownSilence is the Silence of an epoch of which no running collector has received an upload.
 const UnknownSilence = time.Duration(math.MaxInt64)

@@ -11,12 +11,8 @@ import (
 	"kilntrace/internal/engine/trace"
 )
 
-const (
-	// maxSilence is how long after its last upload an agent counts as running.
-	maxSilence = 2 * time.Second
-	// watermarkTimeout bounds the wait for the other collectors' watermarks.
-	watermarkTimeout = time.Second
-)
+// watermarkTimeout bounds the wait for the other collectors' watermarks.
+const watermarkTimeout = time.Second
 
 // The details of a range that is not flushed.
 const (
@@ -81,7 +77,7 @@ func convertPending(engine *query.Engine, pending []api.PendingRange, limits awa
 		if !found {
 			continue
 		}
-		current := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.Silence > maxSilence}
+		current := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.IsSilent()}
 		if !current.IsSilent && limits.timeout > 0 {
 			current.AwaitEnd = min(limits.horizon, next.Start+int64(limits.timeout))
 		}
@@ -97,7 +93,7 @@ func describeAgents(missing []trace.Missing, pending []api.PendingRange) {
 	}
 	isRunning := map[string]bool{}
 	for _, next := range pending {
-		isRunning[next.Host] = isRunning[next.Host] || next.Silence <= maxSilence
+		isRunning[next.Host] = isRunning[next.Host] || !next.IsSilent()
 	}
 	for index := range missing {
 		switch absent := &missing[index]; {

@@ -28,7 +28,7 @@ func TestQueryWaitsOnlyForAnImminentUpload(t *testing.T) {
 		isAwaited                              bool
 	}{
 		"about to upload":    {0, time.Second, 0, maxFlushWait, true},
-		"agent has stopped":  {0, time.Second, 2 * maxSilence, maxFlushWait, false},
+		"agent has stopped":  {0, time.Second, 2 * 2 * time.Second, maxFlushWait, false},
 		"agent far behind":   {-time.Minute, time.Second, 0, maxFlushWait, false},
 		"beyond the horizon": {3 * time.Second, 4 * time.Second, 0, maxFlushWait, false},
 		"wait is over":       {0, time.Second, 0, -time.Millisecond, false},

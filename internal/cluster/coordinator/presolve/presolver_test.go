@@ -122,7 +122,7 @@ func (c *liveCluster) NewPresolveSession(engine *query.Engine, pending []api.Pen
 	var options query.SessionOptions
 	for _, next := range pending {
 		host, _ := engine.Model().Deployment.FindHost(next.Host)
-		converted := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.Silence > 2*time.Second}
+		converted := query.PendingRange{Host: host, Range: next.Range, IsSilent: next.IsSilent()}
 		if !converted.IsSilent && timeout > 0 {
 			converted.AwaitEnd = next.Start + int64(timeout)
 		}
