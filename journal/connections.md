@@ -46,6 +46,29 @@ that the tap missed.
 twice. Nothing in a retransmission marks it, so the search now runs until the flow's previous activity, for at most 16 s.
 We expected this to be too expensive, since an ingest pass keeps only a few tiles. `BenchmarkStages/lookback` counts the packets
 read from older tiles, per packet decoded: 0 before and after at 60 hosts (seed 77), 0 and 0.008 at 120 hosts (seed 77), and 0.02 and
-1.07 at 16 hosts with 100 messages/s each (seed 78), where tiles are small. An outage above 25 s still shows the message twice.
+1.07 at 16 hosts with 100 messages/s each (seed 78), where tiles are small.
+
+That still showed a message twice after a longer outage. Searching 125 s of packets for each idle flow would parse a host's traffic
+many times over.
+
+| option | why not, or why |
+|---|---|
+| Mark the tiles that hold a retransmission or an unacknowledged segment, and search only those | A receiver whose ACK is lost at the start of the outage holds neither. |
+| Cache a summary of each tile's flows | The cache holds seconds, so a flow with one message a minute would parse that minute again. |
+| Store 2 bytes for each TCP connection with payload in the delta, and skip by them beyond 16 s | Chosen. Without deltas, as on capture files, the tiles are parsed. |
+
+The search records only the tile of such a delta as its input. With the delta's own inputs, each delta of an idle flow would depend
+on all earlier ones, and the expiry of the oldest would invalidate them all.
+
+## Cut HTTP bodies
+
+The look-ahead for the close ended 1 s after the header, so a body that stalled and was then cut counted as a success. A second event in the
+closing tile would have given one call two replies. The header's tile now waits until the body ends, for at most `MaxActivation`, and
+reassembles only when a segment can be the last. A caller that closes within a body is left as answered: a health check does that on purpose.
+
+## UDP on two VLANs
+
+Two counters in one flow gave false holes. Holes are now found for each VLAN, after merging the VLANs that share a datagram in the tile.
+Duplicates are still removed across VLANs. If both counters have the same value within the clock skew, the two messages share an id.
 
 Tuning inputs: the field cases, the capture corpus, and the generated tests (seeds 0 to 59).

@@ -183,25 +183,48 @@ func TestStalledSenderRepeatsNoMessage(t *testing.T) {
 				s.sendReply(2)
 			})
 		}
-		checkConnectionCases(t, port, []connectionCase{
-			{"zero-window probes", "call:reply call:reply", newStall(call[:1], 400, 800, 1600, 3200)},
-			{"retransmissions", "call:reply call:reply", newStall(call, 200, 400, 800, 1600, 3200)},
-			{"outage of 25 s", "call:reply call:reply call:reply", newExchange(func(s *session) {
+		// newOutage repeats the first of two calls until the timeout has doubled past limit, and then both.
+		newOutage := func(limit time.Duration) func(*session) {
+			return newExchange(func(s *session) {
 				s.wait(20 * time.Second)
 				before := s.next
 				s.sendSegment(toServer, packet.ACK, call)
 				s.sendAgain(toServer, packet.ACK, nextCall)
 				s.next = before
-				for interval := 200 * millisecond; interval < 7*time.Second; interval *= 2 {
-					s.wait(interval)
+				interval := 200 * millisecond
+				for ; interval < limit; interval *= 2 {
+					s.wait(min(interval, 2*time.Minute))
 					s.sendAgain(toServer, packet.ACK, call)
 				}
 				// With some start times, a tile ends between the two retransmissions.
-				s.wait(12900*millisecond - 200*time.Microsecond)
+				s.wait(min(interval, 2*time.Minute))
+				s.wait(250*millisecond - s.now.Round(50*millisecond)%(250*millisecond) - 200*time.Microsecond)
 				s.sendPayload(toServer, call)
 				s.sendPayload(toServer, nextCall)
 				s.sendReply(2)
 				s.sendReply(3)
+			})
+		}
+		checkConnectionCases(t, port, []connectionCase{
+			{"zero-window probes", "call:reply call:reply", newStall(call[:1], 400, 800, 1600, 3200)},
+			{"retransmissions", "call:reply call:reply", newStall(call, 200, 400, 800, 1600, 3200)},
+			{"outage of 25 s", "call:reply call:reply call:reply", newOutage(7 * time.Second)},
+			{"outage of 51 s", "call:reply call:reply call:reply", newOutage(13 * time.Second)},
+			{"outage of 10 minutes", "call:reply call:reply call:reply", newOutage(500 * time.Second)},
+			{"lost acknowledgement before an outage", "call:reply call:reply", newExchange(func(s *session) {
+				s.wait(200 * time.Second)
+				before := s.next
+				s.sendPayload(toServer, call)
+				s.next = before
+				s.wait(25 * time.Second)
+				s.sendPayload(toServer, call)
+				s.sendReply(2)
+			})},
+			{"idle connection", "call:reply call:reply", newExchange(func(s *session) {
+				s.wait(time.Minute)
+				s.sendCall(2)
+				s.wait(30 * time.Second)
+				s.sendReply(2)
 			})},
 			{"dead receiver", "call:reply call", newExchange(func(s *session) {
 				for interval := 200 * millisecond; interval < 4*time.Minute; interval *= 2 {
@@ -234,6 +257,21 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 			s.closeConnection(toClient)
 		}
 	}
+	// newSlowResponse sends each part of a response after interval, and then calls end.
+	newSlowResponse := func(interval time.Duration, end func(*session), parts ...string) func(*session) {
+		return func(s *session) {
+			s.openConnection()
+			s.sendPayload(toServer, get)
+			for _, part := range parts {
+				s.sendPayload(toClient, part)
+				s.wait(interval)
+			}
+			end(s)
+		}
+	}
+	const sized, chunked = "HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\na", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+	closeServer := func(s *session) { s.closeConnection(toClient) }
+	resetServer := func(s *session) { s.sendSegment(toClient, packet.RST, "") }
 	const one, two = "call:reply", "call:reply call:reply"
 	checkConnectionCases(t, httpPort, []connectionCase{
 		{"HEAD", two, newDialogue("HEAD /1 HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\n", get, ok)},
@@ -253,6 +291,12 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"400 to a scanner", "", newDialogue("\x16\x03\x01\x00\x05hello", "HTTP/1.1 400 Bad Request\r\n\r\n")},
 		{"cut body", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\nabc")},
 		{"cut chunks", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n")},
+		{"body cut after 1.2 s", "call:aborted", newSlowResponse(1200*millisecond, closeServer, sized)},
+		{"body reset after 30 s", "call:aborted", newSlowResponse(15*time.Second, resetServer, sized, "b")},
+		{"chunks cut after 24 s", "call:aborted", newSlowResponse(8*time.Second, closeServer, chunked, "3\r\n0\r\n\r\n", "1\r\na\r\n")},
+		{"body completed after 20 s", one, newSlowResponse(10*time.Second, resetServer, sized, "b", "c")},
+		{"chunks completed after 20 s", one, newSlowResponse(10*time.Second, closeServer, chunked, "1\r\na\r\n", "0\r\n\r\n")},
+		{"chunks completed by a trailer", one, newSlowResponse(2*time.Second, closeServer, chunked, "0\r\nSum: a\r\n\r\n")},
 		{"cut header", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Le")},
 		{"cut body of an error", one, newDialogue(get, "HTTP/1.1 500 Error\r\nContent-Length: 900\r\n\r\nabc")},
 		{"slow body", one, newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na", "", "b")},

@@ -130,10 +130,15 @@ type connectionDecoder struct {
 
 // DecodeTile returns the messages of host whose first byte was first captured in tile.
 func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *Tap {
+	return d.DecodeFilteredTile(host, tile, read, nil)
+}
+
+// DecodeFilteredTile is DecodeTile, but it reads a tile that is more than 16 s earlier only if readFilter admits it.
+func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader, readFilter FilterReader) *Tap {
 	packets := read(tile)
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
-	c.tap.Counters = packets.Counters
+	c.tap.Counters, c.readFilter = packets.Counters, readFilter
 	c.prefetchPayloads(packets)
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)

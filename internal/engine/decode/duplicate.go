@@ -15,15 +15,15 @@ const maxChannelDelay = int64(2 * time.Second)
 // duplicateWindow is the number of earlier datagrams of a flow among which a duplicate is recognized.
 const duplicateWindow = 32
 
-// hasRecentDatagram reports whether one of the last datagrams of direction has sequence and payload.
-func (c *Connection) hasRecentDatagram(direction Direction, sequence uint32, payload []byte) bool {
+// findRecentDatagram returns the one of the last datagrams of direction that has sequence and payload, or nil.
+func (c *Connection) findRecentDatagram(direction Direction, sequence uint32, payload []byte) *Segment {
 	datagrams := c.Segments[direction]
 	for i := max(0, len(datagrams)-duplicateWindow); i < len(datagrams); i++ {
 		if datagrams[i].Sequence == sequence && bytes.Equal(c.GetPayload(&datagrams[i]), payload) {
-			return true
+			return &datagrams[i]
 		}
 	}
-	return false
+	return nil
 }
 
 // mayRepeatEarlierTile reports whether one of the first datagrams of direction has a number within the range of the
@@ -43,7 +43,7 @@ func (h *history) mayRepeatEarlierTile(direction Direction) bool {
 // removed the duplicates within a tile.
 func (h *history) repeatsEarlierTile(direction Direction, index int) bool {
 	datagram := &h.current.Segments[direction][index]
-	return index < duplicateWindow && h.getConnection(-1).hasRecentDatagram(direction, datagram.Sequence, h.current.GetPayload(datagram))
+	return index < duplicateWindow && h.getConnection(-1).findRecentDatagram(direction, datagram.Sequence, h.current.GetPayload(datagram)) != nil
 }
 
 // removeLateCopies returns connection, which is that of the tile at offset, without the datagrams that a

@@ -36,6 +36,7 @@ type serverTap struct {
 	decoder *Decoder
 	host    deployment.HostIndex // whose tap decodes the frames
 	port    uint16
+	vlan    uint16 // of the frames of addPacket; 0 is untagged
 	frames  []capture.Packet
 }
 
@@ -64,7 +65,11 @@ func (s *serverTap) addPacket(at time.Duration, direction Direction, sequence, a
 	if s.port == datagramPort || s.port == unframedPort || s.port == rastaPort {
 		transport, network.Protocol = &layers.UDP{SrcPort: layers.UDPPort(source), DstPort: layers.UDPPort(destination)}, layers.IPProtocolUDP
 	}
-	frame := capturetest.BuildFrame(s, capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4), network, transport, gopacket.Payload(payload))
+	link := []gopacket.SerializableLayer{capturetest.NewEthernet(1, 2, layers.EthernetTypeIPv4)}
+	if s.vlan != 0 {
+		link = []gopacket.SerializableLayer{capturetest.NewEthernet(1, 2, layers.EthernetTypeDot1Q), &layers.Dot1Q{VLANIdentifier: s.vlan, Type: layers.EthernetTypeIPv4}}
+	}
+	frame := capturetest.BuildFrame(s, append(link, network, transport, gopacket.Payload(payload))...)
 	frame.Time = capturetest.StartTime + int64(at)
 	s.frames = append(s.frames, frame)
 }
@@ -88,13 +93,17 @@ func (s *serverTap) decodeAll() (all Tap) {
 	}
 	parsed := map[timeline.Tile]*Packets{}
 	read := func(tile timeline.Tile) *Packets {
+		if windows[tile] == nil {
+			return &Packets{}
+		}
 		if parsed[tile] == nil {
 			parsed[tile] = s.parseFrames(windows[tile])
 		}
 		return parsed[tile]
 	}
+	readFilter := func(tile timeline.Tile) PortFilter { return NewPortFilter(read(tile)) }
 	for _, tile := range tiles {
-		tap := s.decoder.DecodeTile(s.host, tile, read)
+		tap := s.decoder.DecodeFilteredTile(s.host, tile, read, readFilter)
 		s.checkDecodeAlone(tile, read(tile), tap)
 		all.Events, all.Holes = append(all.Events, tap.Events...), append(all.Holes, tap.Holes...)
 		all.Signals = append(all.Signals, tap.Signals...)

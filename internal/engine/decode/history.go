@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,11 +11,13 @@ import (
 )
 
 const (
-	// maxLookback is how long before an acknowledged segment its earlier transmission is searched. With
-	// exponential backoff from 200 ms, that covers an outage of 25 s.
+	// maxLookback is how long a sender may be blocked within a message. Earlier tiles are distant: they are read only
+	// for the earlier transmission of a segment, and only if their PortFilter admits its connection.
 	maxLookback = int64(16 * time.Second)
-	// maxBackoff is that time for a segment that is not acknowledged: the largest retransmission timeout of Linux.
+	// maxBackoff is the longest time between two transmissions of a segment: the largest retransmission timeout of Linux.
 	maxBackoff = int64(125 * time.Second)
+	// maxOutage is how long Linux retransmits a segment before it closes the connection.
+	maxOutage = int64(1000 * time.Second)
 	// contextLookback is how long the search continues among other segments that are not acknowledged.
 	contextLookback = int64(time.Second)
 	// maxAbortDelay is how long before the close of a connection its open calls are searched.
@@ -31,6 +34,9 @@ type history struct {
 	current *Connection
 	tile    timeline.Tile
 	read    PacketReader
+	// readFilter is nil if every tile must be read. It is used only while skipsDistantTiles is set.
+	readFilter        FilterReader
+	skipsDistantTiles bool
 	// nearTiles caches the results of read, by offset plus nearTileRadius.
 	nearTiles [2*nearTileRadius + 1]*Packets
 	isAlone   bool // read gives no packets for other tiles
@@ -39,6 +45,7 @@ type history struct {
 	earlier, later []*Connection
 	// earliest and latest are the outermost parts of the current incarnation in those tiles.
 	earliest, latest *incarnation
+	earliestNear     *incarnation // the value of earliest before the first distant tile
 	// incarnations holds those of the current flow by tile offset, if its current tile has several.
 	incarnations map[int][]incarnation
 	// soleIncarnations is the storage of those that are the only one of their tile.
@@ -50,6 +57,7 @@ type history struct {
 func (h *history) visitIncarnations(connection *Connection, visit func()) {
 	h.current, h.incarnations = connection, nil
 	h.soleIncarnations, h.flags = h.soleIncarnations[:0], 0
+	h.skipsDistantTiles = false
 	h.earlier, h.later = h.earlier[:0], h.later[:0]
 	if connection.Flow.Transport != wire.TCP {
 		h.current = h.removeLateCopies(connection, 0)
@@ -64,6 +72,7 @@ func (h *history) visitIncarnations(connection *Connection, visit func()) {
 		h.current, h.flags = incarnations[i].connection, incarnations[i].flags
 		h.earliest, h.latest = &incarnations[i], &incarnations[i]
 		h.earlier, h.later = h.earlier[:0], h.later[:0]
+		h.skipsDistantTiles = false
 		visit()
 	}
 }
@@ -105,9 +114,17 @@ func (h *history) getConnection(offset int) *Connection {
 	return h.current
 }
 
+// skippedTile stands for a distant tile that is wholly covered and holds no payload of the current connection.
+var skippedTile = &Packets{}
+
+func isDistant(offset int) bool { return offset < -timeline.CountTiles(maxLookback) }
+
 // readTile returns the packets of the tile at offset.
 func (h *history) readTile(offset int) *Packets {
 	if max(offset, -offset) > nearTileRadius {
+		if isDistant(offset) && h.skipsDistantTiles && h.readFilter(h.tile+timeline.Tile(offset)).excludesFlow(h.current.Flow) {
+			return skippedTile
+		}
 		return h.read(h.tile + timeline.Tile(offset))
 	}
 	cached := &h.nearTiles[offset+nearTileRadius]
@@ -133,6 +150,9 @@ func (h *history) readConnection(offset int) *Connection {
 func (h *history) followConnection(offset int) *Connection {
 	if h.current.Flow.Transport != wire.TCP {
 		return h.removeLateCopies(h.readConnection(offset), offset)
+	}
+	if isDistant(offset) && !isDistant(offset+1) {
+		h.earliestNear = h.earliest
 	}
 	candidates, found := h.incarnations[offset]
 	if !found {
@@ -246,10 +266,34 @@ func (h *history) isAcknowledged(direction Direction, end uint32) bool {
 // sequence on, or of the nearest tile before it that holds the segments from which framing starts.
 // It is at most -1. isRepeated is set in the first case.
 func (h *history) findFirstTransmission(direction Direction, sequence uint32) (first int, isRepeated bool) {
-	first, earliestCopy, hasContext := -1, 0, false
-	earliestActivity := 0
+	if h.isAlone {
+		return -1, false
+	}
+	hasDistantCopy := h.skipsDistantTiles // in the other direction
+	h.skipsDistantTiles = h.readFilter != nil
+	first, earliestCopy := h.searchTransmissions(direction, sequence)
+	if earliestCopy < 0 && isDistant(first) {
+		return first, true
+	}
+	// Only a retransmission gives a reason to decode from distant tiles, so the search leaves no trace of them.
+	h.skipsDistantTiles = hasDistantCopy
+	if nearCount := timeline.CountTiles(maxLookback); len(h.earlier) > nearCount && !hasDistantCopy {
+		h.earlier, h.earliest = h.earlier[:nearCount], h.earliestNear
+		maps.DeleteFunc(h.incarnations, func(offset int, _ []incarnation) bool { return isDistant(offset) })
+	}
+	if isDistant(first) {
+		first = -1
+	}
+	return first, earliestCopy < 0
+}
+
+// searchTransmissions is findFirstTransmission. earliestCopy is the offset of the earliest tile with bytes from sequence
+// on, or 0. Nothing in a segment marks it as a retransmission, so the search reaches the previous activity of the flow.
+func (h *history) searchTransmissions(direction Direction, sequence uint32) (first, earliestCopy int) {
+	first, hasContext, earliestActivity := -1, false, 0
+	isAcknowledged, isTested := false, false
 	// In the usual case, the first tile with a segment ends the search.
-	for offset := -1; offset >= -timeline.CountTiles(maxBackoff) && !h.isAlone; offset-- {
+	for offset := -1; offset >= -timeline.CountTiles(maxOutage); offset-- {
 		segments := h.getSegments(offset, direction)
 		if len(segments) > 0 {
 			earliestActivity = offset
@@ -263,7 +307,7 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) (f
 				first, hasContext = offset, true
 			}
 			if h.precedesFirstTransmission(offset, direction, sequence) {
-				return first, earliestCopy < 0
+				return first, earliestCopy
 			}
 		}
 		if h.isOpenedAt(0) || h.isOpenedAt(offset) {
@@ -272,13 +316,19 @@ func (h *history) findFirstTransmission(direction Direction, sequence uint32) (f
 		if earliestCopy-offset < timeline.CountTiles(contextLookback) {
 			continue
 		}
-		isAcknowledged := h.isAcknowledged(direction, sequence+1)
-		isExhausted := isAcknowledged && earliestActivity-offset >= timeline.CountTiles(maxLookback)
-		if isExhausted || hasContext && (earliestCopy < 0 || !isAcknowledged) || h.lacksWholeTile(offset) {
+		if !isTested {
+			isAcknowledged, isTested = h.isAcknowledged(direction, sequence+1), true
+		}
+		// When an outage ends, the sender also repeats the segments that it last sent before the outage.
+		silence := -offset
+		if isAcknowledged {
+			silence = earliestActivity - offset
+		}
+		if silence >= timeline.CountTiles(maxBackoff) || hasContext && (earliestCopy < 0 || !isAcknowledged) || h.lacksWholeTile(offset) {
 			break
 		}
 	}
-	return first, earliestCopy < 0
+	return first, earliestCopy
 }
 
 // lacksWholeTile reports whether the tap was not capturing in the tile at offset.

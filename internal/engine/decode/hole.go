@@ -164,8 +164,27 @@ func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 	if h.isGapless(direction, scanner.maxJump) {
 		return nil
 	}
+	var networks []packet.Network
+	if connection.Flow.Transport == wire.UDP {
+		networks = h.listNetworks(direction)
+	}
+	if len(networks) < 2 {
+		return h.scanHoles(scanner, direction, lastOffset, func(segments []Segment, _ bool) []Segment { return segments })
+	}
+	var holes []Hole
+	for _, network := range networks {
+		holes = append(holes, h.scanHoles(scanner, direction, lastOffset, func(datagrams []Segment, isFilling bool) []Segment {
+			return selectNetwork(datagrams, network, isFilling)
+		})...)
+	}
+	return holes
+}
+
+// scanHoles is findHoles for the segments that selectOwn returns, either for revealing holes or for filling them.
+func (h *history) scanHoles(scanner holeScanner, direction Direction, lastOffset int, selectOwn func(segments []Segment, isFilling bool) []Segment) []Hole {
+	connection := h.current
 	for offset := -1; offset <= 0; offset++ {
-		scanner.scanSegments(h.getSegments(offset, direction), h.getSegments(offset, direction.Reverse()))
+		scanner.scanSegments(selectOwn(h.getSegments(offset, direction), false), h.getSegments(offset, direction.Reverse()))
 	}
 	firstOffset, reordering := -1, maxDatagramReordering
 	if connection.Flow.Transport == wire.RedundantUDP {
@@ -181,7 +200,7 @@ func (h *history) findHoles(direction Direction, lastOffset int) []Hole {
 			if connection.Flow.Transport != wire.TCP {
 				segments = SelectSegments(segments, hole.Span.Widen(reordering))
 			}
-			parts = SubtractSegments(parts, segments)
+			parts = SubtractSegments(parts, selectOwn(segments, true))
 		}
 		holes = append(holes, parts...)
 	}

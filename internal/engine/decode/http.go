@@ -58,8 +58,10 @@ func (h httpCodec) decodeConnection(decoder *connectionDecoder) {
 		c.assembleMessages(first, last)
 		if c.needsEarlierTiles(first) {
 			first = max(2*first, -timeline.CountTiles(max(c.MaxReplyDelay, maxAbortDelay)))
-		} else if c.needsLaterTile(last) || c.mayBeCutLater(last) {
+		} else if c.needsLaterTile(last) {
 			last++
+		} else if end, found := c.findBodyEnd(last); found {
+			last = end
 		} else {
 			break
 		}

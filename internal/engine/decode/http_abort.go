@@ -1,6 +1,9 @@
 package decode
 
 import (
+	"bytes"
+	"slices"
+
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -52,14 +55,49 @@ func (c *httpConnection) findIncompleteExchange() (request *httpMessage) {
 	return request
 }
 
-// mayBeCutLater reports whether the server can close the connection within a response of the current tile,
-// in the tile after offset last.
-func (c *httpConnection) mayBeCutLater(last int) bool {
-	if last >= timeline.CountTiles(maxLookahead) || c.findIncompleteExchange() == nil {
-		return false
+// maxAwaitedBodySize is the number of bytes of a response up to which its end is awaited, since they are reassembled.
+const maxAwaitedBodySize = 1 << 28
+
+// findBodyEnd returns the offset of the first tile after last that can show whether an incomplete response of the
+// current tile is completed or cut. It searches up to Decoder.MaxReplyDelay.
+func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
+	toClient := c.toServer.Reverse()
+	if c.findIncompleteExchange() == nil {
+		return 0, false
 	}
-	_, isClosed := c.findSegment(c.toServer.Reverse(), 0, last, (*Segment).isClosing)
-	return !isClosed
+	if _, isClosed := c.findSegment(toClient, 0, last, (*Segment).isClosing); isClosed {
+		return 0, false
+	}
+	response, base := &c.responses[len(c.responses)-1], c.responseStream.base
+	isPastLimit := func(s Segment) bool { return Subtract(s.GetEnd(), base)-response.start > maxAwaitedBodySize }
+	for offset = last + 1; offset <= timeline.CountTiles(c.MaxReplyDelay) && !c.lacksWholeTile(offset); offset++ {
+		connection := c.getConnection(offset)
+		if slices.ContainsFunc(connection.Segments[toClient], isPastLimit) {
+			break
+		}
+		for direction, segment := range connection.iterateSegments() {
+			if direction == toClient && (segment.isClosing() || response.mayEndWith(connection, segment, base)) {
+				return offset, true
+			}
+			if direction == c.toServer && segment.isClosing() {
+				return 0, false // the caller ended the exchange
+			}
+			if direction == c.toServer && (segment.Length > 0 || response.hasEnd && segment.Acknowledges(base+uint32(response.end))) {
+				return offset, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// mayEndWith reports whether segment, of connection, can hold the last byte of m, whose stream starts at base.
+func (m *httpMessage) mayEndWith(connection *Connection, segment *Segment, base uint32) bool {
+	const lastChunk = "0\r\n\r\n"
+	if m.hasEnd {
+		return Subtract(segment.GetEnd(), base) >= m.end
+	}
+	payload := connection.GetPayload(segment)
+	return segment.Length > 0 && (!segment.isWhole() || len(payload) < len(lastChunk) || bytes.HasSuffix(payload, []byte(lastChunk)))
 }
 
 // addCutResponse adds a connection failure in place of the last response, whose header has the arrival when, if
@@ -71,7 +109,7 @@ func (c *httpConnection) addCutResponse(when arrival, last int) (isCut bool) {
 	}
 	s := c.responseStream
 	closing, isClosed := c.findFirstClose(c.toServer.Reverse(), 0, last)
-	if !isClosed || closing.Time-when.first > maxLookahead || Subtract(closing.GetEnd(), s.base) > s.pieces[len(s.pieces)-1].end {
+	if !isClosed || Subtract(closing.GetEnd(), s.base) > s.pieces[len(s.pieces)-1].end {
 		return false
 	}
 	if closing.offset == 0 { // the event must lie in this tile

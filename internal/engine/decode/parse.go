@@ -36,6 +36,7 @@ type connectionBuilder struct {
 	numberer      datagramCodec // nil for TCP
 	// highestOffsets holds, by Direction, the largest distance of a datagram's Sequence from the first one's.
 	highestOffsets [2]uint32
+	mirrors        [][2]packet.Network // the pairs of networks that carried one datagram
 }
 
 var windowParsers = sync.Pool{New: func() any { return &windowParser{} }}
@@ -96,6 +97,8 @@ func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window
 	for i := range w.connections {
 		if connection := &w.connections[i]; connection.Flow.Transport == wire.TCP {
 			connection.summary = connection.getSummary()
+		} else {
+			connection.mergeNetworks(w.builders[i].mirrors)
 		}
 	}
 	return nil
@@ -215,7 +218,7 @@ func (w *windowParser) addDatagrams(connection *Connection, target route, row *p
 		switch {
 		case count == 0:
 			w.counters.UndecodedByteCount += len(payload)
-		case builder.isDuplicate(connection, target.direction, sequence, payload):
+		case builder.isDuplicate(connection, target.direction, sequence, payload, row.Network):
 			w.counters.DuplicateCount++
 		default:
 			segment := connection.addSegment(target.direction, row, offset, len(payload))
@@ -225,8 +228,9 @@ func (w *windowParser) addDatagrams(connection *Connection, target route, row *p
 	}
 }
 
-// isDuplicate reports whether a datagram repeats a recent one of connection. It updates b.highestOffsets.
-func (b *connectionBuilder) isDuplicate(connection *Connection, direction Direction, sequence uint32, payload []byte) bool {
+// isDuplicate reports whether a datagram on network repeats a recent one of connection. It updates b.highestOffsets
+// and b.mirrors.
+func (b *connectionBuilder) isDuplicate(connection *Connection, direction Direction, sequence uint32, payload []byte, network packet.Network) bool {
 	earlier := connection.Segments[direction]
 	if len(earlier) == 0 {
 		return false
@@ -235,5 +239,12 @@ func (b *connectionBuilder) isDuplicate(connection *Connection, direction Direct
 		b.highestOffsets[direction] = offset
 		return false
 	}
-	return connection.hasRecentDatagram(direction, sequence, payload)
+	original := connection.findRecentDatagram(direction, sequence, payload)
+	if original == nil {
+		return false
+	}
+	if pair := [2]packet.Network{original.getNetwork(), network}; pair[0] != pair[1] && !slices.Contains(b.mirrors, pair) {
+		b.mirrors = append(b.mirrors, pair)
+	}
+	return true
 }

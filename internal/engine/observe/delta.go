@@ -20,18 +20,19 @@ import (
 // that belongs to other packets or to another decoder.
 
 // deltaRevision increases with every change to the encoding of a delta.
-const deltaRevision = 2
+const deltaRevision = 3
 
 // Lookahead is how far past the end of its tile an observation usually reads the packets of the host and its peers.
 const Lookahead = 2 * timeline.TileLength
 
 // delta holds the parts of an encoded delta, each of which is decoded only where it is needed.
 type delta struct {
-	summary  []byte
-	outline  []byte
-	patch    []byte // coded against the packets
-	links    []byte // coded against the packets and the patched events
-	checksum uint32
+	summary    []byte
+	outline    []byte
+	patch      []byte // coded against the packets
+	links      []byte // coded against the packets and the patched events
+	portFilter []byte
+	checksum   uint32
 }
 
 // patch turns the base events into those of the observation, without their calls.
@@ -92,11 +93,12 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	}
 	coder := deltaCoder{Observer: o, start: tile.Range().Start, packets: own}
 	encoded := delta{
-		summary:  codec.Encode(&summarized, coder.codeSummary),
-		outline:  codec.Encode(&outlined, coder.codeOutline),
-		patch:    codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
-		links:    codec.Encode(&linkList{unpaired, outlined.linkedCalls}, coder.codeLinks),
-		checksum: computeChecksum(observation.Events, own.Missing),
+		summary:    codec.Encode(&summarized, coder.codeSummary),
+		outline:    codec.Encode(&outlined, coder.codeOutline),
+		patch:      codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
+		links:      codec.Encode(&linkList{unpaired, outlined.linkedCalls}, coder.codeLinks),
+		portFilter: decode.NewPortFilter(r.readCapturedPackets(tile)),
+		checksum:   computeChecksum(observation.Events, own.Missing),
 	}
 	return codec.Encode(&encoded, codeDelta), r.err
 }

@@ -25,6 +25,7 @@ func codeDelta(c *codec.Coder, value *delta) {
 	codec.CodeBytes(c, &value.outline)
 	codec.CodeBytes(c, &value.patch)
 	codec.CodeBytes(c, &value.links)
+	codec.CodeBytes(c, &value.portFilter)
 	codec.CodeInteger(c, &value.checksum)
 }
 

@@ -52,3 +52,6 @@ func (s *MemoryStore) Memoize(key Key, compute func(Store) (Result, error)) (Res
 	}
 	return getResult.(func() (Result, error))()
 }
+
+// PeekDelta implements Store.
+func (s *MemoryStore) PeekDelta(deployment.HostIndex, timeline.Tile) []byte { return nil }

@@ -3,6 +3,7 @@
 // Each stage is a pure function of the model, a host and a tile, and reads only earlier stages:
 //
 //	packets      the host's own packets, grouped by connection
+//	port filter  a summary of their TCP connections, by which the search for a retransmitted segment skips the tile
 //	resolution   the same, with the peers of service addresses and without address translation
 //	tap holes    the sequence numbers that those lack
 //	neighbours   for a quiet host, its packets as the taps of all its neighbours captured them
@@ -38,6 +39,7 @@ type Stage uint8
 
 const (
 	packetStage Stage = iota
+	portFilterStage
 	resolutionStage
 	tapStage
 	tapHoleStage
@@ -85,6 +87,9 @@ type Store interface {
 	// ReadDelta returns a result of Observer.EncodeDelta that is valid for the present packets, or nil. The caller must
 	// not modify it. The Store must detect damage to it, since a search reads parts of it without the packets.
 	ReadDelta(host deployment.HostIndex, tile timeline.Tile) ([]byte, error)
+	// PeekDelta is ReadDelta for a caller that uses only what depends on the host's own packets of tile. It computes
+	// nothing, and may return nil although a delta exists.
+	PeekDelta(host deployment.HostIndex, tile timeline.Tile) []byte
 	// Memoize returns the result of compute, or that of an earlier call with key. compute calls Memoize
 	// only for earlier stages.
 	Memoize(key Key, compute func(Store) (Result, error)) (Result, error)

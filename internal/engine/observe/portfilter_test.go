@@ -1,0 +1,56 @@
+package observe_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/observe"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/packets/packet"
+)
+
+func (s deltaStore) PeekDelta(_ deployment.HostIndex, tile timeline.Tile) []byte {
+	return s.deltas[tile]
+}
+
+// TestLateRetransmissionIsFoundThroughStoredDeltas repeats the last TCP payload of a host, and the reverse segments
+// that follow it, 50 s later.
+func TestLateRetransmissionIsFoundThroughStoredDeltas(t *testing.T) {
+	const delay = int64(50 * time.Second)
+	s := newSite(t, simulateWorkload(t, "full"))
+	host := s.listCapturedHosts()[0]
+	var parser packet.Parser
+	var repeated []packet.Frame
+	acknowledgements := map[packet.Flow]packet.Frame{}
+	for _, frame := range slices.Backward(s.frames[s.getName(host)]) {
+		var parsed packet.Packet
+		if frame.Time += delay; !parser.Parse(&frame, &parsed) || parsed.Protocol != packet.TCP {
+			continue
+		}
+		if acknowledgement, found := acknowledgements[parsed.Reverse()]; found && len(parsed.Payload) > 0 {
+			repeated = []packet.Frame{frame, acknowledgement}
+			break
+		}
+		if len(parsed.Payload) == 0 {
+			acknowledgements[parsed.Flow] = frame
+		}
+	}
+	s.addFrames(host, repeated...)
+	observer, tile := observe.NewObserver(s.model), timeline.TileAt(repeated[0].Time)
+	computed := observe.NewMemoryStore(t.Context(), observer, s)
+	stored := deltaStore{observe.NewMemoryStore(t.Context(), observer, s), map[timeline.Tile][]byte{}, new([]timeline.Tile)}
+	firstSilent, lastDistant := timeline.TileAt(s.coverage.End)+8, tile-timeline.Tile(timeline.CountTiles(int64(16*time.Second)))-1
+	for silent := firstSilent; silent <= lastDistant; silent++ {
+		stored.deltas[silent] = requireValue(observer.EncodeDelta(computed, host, silent))(t)
+	}
+	for name, store := range map[string]observe.Store{"packets": computed, "deltas": stored} {
+		if events := requireValue(observer.ReadTap(store, host, tile))(t).Events; len(events) > 0 {
+			t.Errorf("from %s, the retransmission gives %+v", name, events)
+		}
+	}
+	if index := slices.IndexFunc(*stored.windows, func(read timeline.Tile) bool { return stored.deltas[read] != nil }); index >= 0 {
+		t.Errorf("the search read the packets of tile %d, whose delta excludes the connection", (*stored.windows)[index])
+	}
+}
