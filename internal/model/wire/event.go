@@ -64,8 +64,11 @@ type Observation struct {
 	// OptionalMissing lists the ranges beyond the fixed neighbourhood that were searched and never captured.
 	OptionalMissing []timeline.Missing
 	// TapMissing lists the ranges of the tile that the host's own tap lacks or that are not understood. Only they can
-	// hide a Captured event, so a selection of such events depends on no other coverage.
+	// hide a Captured event.
 	TapMissing []timeline.Missing
+	// Awaited lists the transient entries of Missing whose arrival can change TapMissing or the Captured events. A
+	// selection of such events depends on no coverage besides these two lists.
+	Awaited []timeline.Missing
 	// Resets holds the TCP resets and RaSTA disconnections, sorted by Time, with only ID.Flow, Time, Peer and Outbound known.
 	Resets []Message
 	// HasMoves is set if an event shows a component on a host other than its primary one.

@@ -1,0 +1,55 @@
+package observe
+
+import (
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+)
+
+// Whether a tile is understood depends on other tiles, and on the taps of peers. While one of those is transiently
+// absent, a selection in the tile must name it, or else a complete answer could later turn partial.
+
+// undecided is the reason of an entry of reader.missing that marks a range whose diagnosis awaits coverage beyond
+// Lookahead. No such entry leaves this package.
+const undecided timeline.Reason = "undecided"
+
+// awaitTile reports whether the host's tap transiently lacks a part of tile. If so, it marks span as undecided.
+func (r *reader) awaitTile(tile timeline.Tile, span timeline.Range) bool {
+	pending := selectTransient(r.readPackets(tile).Missing)
+	r.awaitCoverage(pending, span)
+	return len(pending) > 0
+}
+
+// awaitCoverage records that the diagnosis of span depends on pending, which is transient.
+func (r *reader) awaitCoverage(pending []timeline.Missing, span timeline.Range) {
+	for _, absent := range pending {
+		r.missing = append(r.missing, absent, timeline.Missing{Host: absent.Host, Range: span, Reason: undecided})
+	}
+}
+
+// removeUndecided removes the undecided entries from r.missing, and returns the hosts of those that overlap tile.
+func (r *reader) removeUndecided(tile timeline.Tile) (hosts []string) {
+	r.missing = slices.DeleteFunc(r.missing, func(entry timeline.Missing) bool {
+		if entry.Reason == undecided && entry.Overlaps(tile.Range()) {
+			hosts = append(hosts, entry.Host)
+		}
+		return entry.Reason == undecided
+	})
+	return hosts
+}
+
+// takeAwaited returns the wire.Observation.Awaited of tile, and removes the undecided entries from r.missing. Other
+// coverage beyond Lookahead changes only the recovered events.
+func (r *reader) takeAwaited(tile timeline.Tile) []timeline.Missing {
+	if !timeline.HasTransient(r.missing) {
+		return nil
+	}
+	undecidedHosts := r.removeUndecided(tile)
+	if r.isUncovered(tile) {
+		return nil
+	}
+	awaited := slices.DeleteFunc(selectTransient(r.missing), func(absent timeline.Missing) bool {
+		return absent.Start >= tile.Range().End+Lookahead && !slices.Contains(undecidedHosts, absent.Host)
+	})
+	return timeline.NormalizeMissing(awaited)
+}
