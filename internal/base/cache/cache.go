@@ -119,6 +119,15 @@ func (c *Cache[Key, Value]) Add(key Key, value Value) {
 	c.entries[key] = added
 }
 
+// Remove deletes the value of key, if there is one.
+func (c *Cache[Key, Value]) Remove(key Key) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if removed := c.entries[key]; removed != nil {
+		c.removeEntry(removed)
+	}
+}
+
 // evictOldest removes the oldest entry, or queues it again. Only an entry of the current period is queued again, so
 // the queue stays sorted by period. It requires the mutex.
 func (c *Cache[Key, Value]) evictOldest() {

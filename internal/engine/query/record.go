@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"unsafe"
@@ -25,12 +26,17 @@ const (
 	ColumnCount
 )
 
-func (c Column) String() string { return [...]string{"deltas", "decisions"}[c] }
+func (c Column) String() string { return [...]string{"deltas", "decisions", "failure_index"}[c] }
 
 // RecordStore keeps records. It may lose any, and may return an outdated one, but never altered bytes.
 type RecordStore interface {
 	Put(host string, span timeline.Range, variant uint64, data []byte)
 	Get(host string, span timeline.Range, variant uint64) (data []byte, found bool)
+}
+
+// RecordFetcher is a RecordStore that can also get a record from another collector.
+type RecordFetcher interface {
+	Fetch(ctx context.Context, host string, span timeline.Range, variant uint64) (data []byte, found bool)
 }
 
 // recordFormat changes with the encoding of a record, so that none is read by another release.
@@ -86,10 +92,11 @@ func encodeRecord(source *result) []byte {
 }
 
 // computeVariants returns the key under which the engine stores each column.
-func (e *Engine) computeVariants() [ColumnCount]uint64 {
+func (e *Engine) computeVariants() [FailureIndex + 1]uint64 {
 	deltaKey := binary.LittleEndian.AppendUint64(fmt.Append(nil, Deltas, recordFormat), e.observer.Fingerprint())
 	return [...]uint64{Deltas: xxhash.Sum64(deltaKey),
-		Decisions: xxhash.Sum64(fmt.Append(deltaKey, Decisions, e.version))}
+		Decisions:    xxhash.Sum64(fmt.Append(deltaKey, Decisions, e.version)),
+		FailureIndex: xxhash.Sum64(fmt.Append(deltaKey, FailureIndex))}
 }
 
 // GetVariant returns the key under which the engine stores column.

@@ -14,6 +14,16 @@ type TileKey struct {
 	Column Column
 }
 
+func (k TileKey) getSlotRange() timeline.Range { return timeline.SlotAt(k.Tile.Range().Start).Range() }
+
+// getRecordName returns the name under which the RecordStore holds key.
+func (e *Engine) getRecordName(key TileKey) string {
+	if key.Column == FailureIndex {
+		return SiteName
+	}
+	return e.hostNames[key.Host]
+}
+
 // getTileKey returns the key of the record that holds only the tile of key.
 func (e *Engine) getTileKey(key TileKey) resultKey {
 	return resultKey{engine: e, tile: key.Tile, host: key.Host, kind: tileRecordResult, variant: int32(key.Column)}
@@ -68,14 +78,26 @@ func (l tileLoader) findRecord(key TileKey) *result {
 
 // readStoredRecord returns the record of the slot of key from the RecordStore, or nil if that has no valid one.
 func (l tileLoader) readStoredRecord(key TileKey) *result {
-	start := getFirstTile(key.Tile).Range().Start
-	span := timeline.Range{Start: start, End: start + timeline.SlotLength}
-	if l.view.isArriving(key.Host, span.End) {
+	if key.Column != FailureIndex && l.view.isArriving(key.Host, key.getSlotRange().End) {
 		return nil // the host is still uploading the slot
 	}
-	variant := l.engine.GetVariant(key.Column)
 	resume := schedule.Block(l.ctx)
-	data, _ := l.engine.records.Get(l.engine.hostNames[key.Host], span, variant)
+	data, _ := l.engine.records.Get(l.engine.getRecordName(key), key.getSlotRange(), l.engine.GetVariant(key.Column))
+	resume()
+	return l.acceptRecord(key, data)
+}
+
+// fetchRecord returns the record of the slot of key from this collector or from another that has stored it, or nil.
+func (l tileLoader) fetchRecord(key TileKey) *result {
+	if found := l.findValid(l.engine.getSlotKey(key)); found != nil {
+		return found
+	}
+	fetcher, canFetch := l.engine.records.(RecordFetcher)
+	if !canFetch {
+		return l.readStoredRecord(key)
+	}
+	resume := schedule.Block(l.ctx)
+	data, _ := fetcher.Fetch(l.ctx, l.engine.getRecordName(key), key.getSlotRange(), l.engine.GetVariant(key.Column))
 	resume()
 	return l.acceptRecord(key, data)
 }

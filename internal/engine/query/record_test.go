@@ -53,7 +53,7 @@ func (m *memoryRecords) listKeys() []recordKey {
 	})
 }
 
-// storeSpan stores both columns of every captured host in span.
+// storeSpan stores both columns of every captured host in span, and the failure indexes.
 func storeSpan(t testing.TB, session *query.Session, span timeline.Range) {
 	hosts := session.Engine().Model().Deployment.Hosts
 	for slot := timeline.SlotAt(span.Start); slot.Range().Start < span.End; slot++ {
@@ -68,6 +68,14 @@ func storeSpan(t testing.TB, session *query.Session, span timeline.Range) {
 			}
 			return nil
 		}))
+	}
+	storeFailureIndexes(t, session, span)
+}
+
+func storeFailureIndexes(t testing.TB, session *query.Session, span timeline.Range) {
+	for slot := timeline.SlotAt(span.Start); slot.Range().Start < span.End; slot++ {
+		_, err := session.StoreFailureIndex(t.Context(), slot)
+		testutil.NoError(t, err)
 	}
 }
 

@@ -55,17 +55,23 @@ func (s *Session) StoreSlot(ctx context.Context, host deployment.HostIndex, slot
 		whole, err := s.newLoader(ctx).computeResult(func(inner tileLoader) (sized, error) {
 			return inner.joinTiles(key)
 		})
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case whole.isUnversioned:
-			return errHistoryChanged
-		case slices.ContainsFunc(whole.gaps, func(absent gap) bool { return absent.reason == timeline.Unavailable }):
-			return errUnavailable
 		}
-		s.engine.records.Put(s.engine.hostNames[host], slot.Range(), s.engine.GetVariant(column), encodeRecord(whole))
-		return nil
+		return s.putRecord(key, whole)
 	})
+}
+
+// putRecord writes whole, the record of the slot of key, to the RecordStore.
+func (s *Session) putRecord(key TileKey, whole *result) error {
+	switch {
+	case whole.isUnversioned:
+		return errHistoryChanged
+	case slices.ContainsFunc(whole.gaps, func(absent gap) bool { return absent.reason == timeline.Unavailable }):
+		return errUnavailable
+	}
+	s.engine.records.Put(s.engine.getRecordName(key), key.getSlotRange(), s.engine.GetVariant(key.Column), encodeRecord(whole))
+	return nil
 }
 
 // joinTiles returns the record of the slot that starts with key.

@@ -19,10 +19,14 @@ type selection struct {
 
 // selectMessages returns a Refusal as soon as more than maxCount messages are selected.
 func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList, maxCount int) (selection, error) {
-	parts := make([]selection, len(list.scans))
+	scans, err := s.filterScans(ctx, plan, list.scans)
+	if err != nil {
+		return selection{}, err
+	}
+	parts := make([]selection, len(scans))
 	var selectedCount atomic.Int64
-	err := s.runTasks(ctx, len(list.scans), maxConcurrentScans, func(ctx context.Context, index int) error {
-		next := list.scans[index]
+	err = s.runTasks(ctx, len(scans), maxConcurrentScans, func(ctx context.Context, index int) error {
+		next := scans[index]
 		reader := s.newReader(ctx, next.host)
 		for tile := timeline.TileAt(next.span.Start); tile.Range().Start < next.span.End; tile++ {
 			probes, err := reader.selectInTile(plan, tile)
