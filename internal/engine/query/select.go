@@ -76,6 +76,8 @@ func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stit
 		}
 	}
 	r.addTapMissing(observation.TapMissing, plan)
+	// The tile may yet turn out not to be understood, which counts under every filter.
+	r.missing = append(r.missing, observation.Awaited...)
 	if plan.locator != nil && len(probes) == 0 { // only a peer's tap may hold the message
 		r.addMissing(observation.Missing, false)
 	}
