@@ -181,7 +181,7 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 		DropCount: a.dropCount.Load(), ClockLead: a.clockLead.Load(), Backlog: isBacklog,
 	})
 	for index, outcome := range outcomes {
-		if outcome == api.NotOwned || outcome == api.Conflict {
+		if outcome != api.Pending && outcome != api.Stored {
 			a.archiveSegment(segments[index])
 		}
 		if outcome != api.Pending {

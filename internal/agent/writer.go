@@ -76,7 +76,7 @@ func (w *spoolWriter) appendBatch(batch []pendingSegment) error {
 			return err
 		}
 	}
-	// Epochs start and end at tile boundaries, so the cluster accepts or rejects each segment as a whole.
+	// Epochs start and end at tile boundaries, so the cluster usually accepts or rejects a segment as a whole.
 	epoch, gap := w.epoch, w.discarded
 	gap.Range, gap.Uncovered = timeline.Range{Start: w.end, End: start}, true
 	if epoch.Host == "" {

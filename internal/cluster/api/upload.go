@@ -67,7 +67,12 @@ const (
 	Stored   Outcome = "stored"    // durable on two collectors
 	NotOwned Outcome = "not_owned" // other epochs own its whole range
 	Conflict Outcome = "conflict"  // a segment of the same epoch and range is stored with other content
+	// PartlyOwned is Stored for a captured range of which another epoch owns a part. Readers ignore that part.
+	PartlyOwned Outcome = "partly_owned"
 )
+
+// IsDurable reports whether two collectors have synced the segment.
+func (o Outcome) IsDurable() bool { return o == Stored || o == PartlyOwned }
 
 // UploadResult is the response to an upload.
 type UploadResult struct {

@@ -118,7 +118,7 @@ func (p *Proxy) recordUpload(upload history.Upload, responseBody []byte) error {
 	p.recorder.Record(history.History{Uploads: []history.Upload{upload}})
 	for index, outcome := range result.Outcomes[:min(len(result.Outcomes), len(upload.Segments))] {
 		value, _ := p.segments.Load(upload.Segments[index])
-		if relayed := value.(*relayedSegment); outcome == api.Stored && !relayed.Uncovered {
+		if relayed := value.(*relayedSegment); outcome.IsDurable() && !relayed.Uncovered {
 			p.storedEnd.Store(max(p.storedEnd.Load(), relayed.Range.End))
 		}
 	}

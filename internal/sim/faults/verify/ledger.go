@@ -81,7 +81,7 @@ func (l *ledger) addUpload(upload history.Upload) error {
 		outcome := upload.Outcomes[index]
 		e.outcomes, e.isFinished = append(e.outcomes, outcome), e.isFinished ||
 			outcome != api.Pending && !upload.Dropped
-		if outcome == api.Stored {
+		if outcome.IsDurable() {
 			e.storedAt = min(e.storedAt, upload.Interval.End)
 		}
 	}
@@ -96,6 +96,23 @@ func (l *ledger) listRanges(host string, matches func(*entry) bool) (ranges []ti
 		}
 	}
 	return timeline.MergeRanges(ranges)
+}
+
+// listSharedRanges returns the time of the segments of other epochs that overlap e.
+func (l *ledger) listSharedRanges(e *entry) []timeline.Range {
+	return l.listRanges(e.Host, func(other *entry) bool { return other.Epoch != e.Epoch && other.Range.Overlaps(e.Range) })
+}
+
+// listPromisedRanges returns the time that the cluster promised to serve when it acknowledged e: all of it, unless it
+// told the agent that another epoch owns a part.
+func (l *ledger) listPromisedRanges(e *entry) []timeline.Range {
+	switch {
+	case e.storedAt == never || e.Uncovered:
+		return nil
+	case slices.Contains(e.outcomes, api.Stored):
+		return []timeline.Range{e.Range}
+	}
+	return subtractFrom(e.Range, l.listSharedRanges(e))
 }
 
 // subtractFrom returns the parts of span outside removed.

@@ -67,9 +67,12 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
 func (c *checker) checkNamedRanges(event history.Query, list []trace.Missing) {
 	for _, missing := range list {
-		flushed := c.listRanges(missing.Host, func(e *entry) bool {
-			return !e.Uncovered && e.storedAt < event.Interval.Start
-		})
+		var flushed []timeline.Range
+		for _, e := range c.byHost[missing.Host] {
+			if e.storedAt < event.Interval.Start {
+				flushed = append(flushed, c.listPromisedRanges(e)...)
+			}
+		}
 		wrong := intersectRanges(getMissingRange(missing), flushed)
 		if len(wrong) > 0 && !c.mayNameAcknowledged(event, missing) {
 			c.report.AddViolation(WrongMissing, "%s names %s of host %s as %s, but it was acknowledged before",

@@ -34,9 +34,7 @@ func (c *checker) checkDurability(host string) {
 	c.report.Counts["segments acknowledged"] += len(acknowledged)
 	for _, e := range acknowledged {
 		// Where one agent took over from another, a part of the segment may belong to the other.
-		shared := c.listRanges(host, func(other *entry) bool {
-			return other.Epoch != e.Epoch && other.Range.Overlaps(e.Range)
-		})
+		shared := c.listSharedRanges(e)
 		switch {
 		case e.holderCount == 0:
 			c.report.AddViolation(LostSegment, "%v was acknowledged at %s and is on no collector", e,
@@ -84,6 +82,8 @@ func (c *checker) checkResends(host string) {
 				formatTime(e.seenAt))
 		case slices.Contains(e.outcomes, api.NotOwned) && !slices.ContainsFunc(entries, isCompetitor):
 			c.report.AddViolation(Resend, "%v was rejected, although no other epoch reached its time", e)
+		case slices.Contains(e.outcomes, api.PartlyOwned) && len(c.listSharedRanges(e)) == 0:
+			c.report.AddViolation(Resend, "%v was rejected in part, although no other epoch has its time", e)
 		case slices.Contains(e.outcomes, api.Conflict), index > 0 && entries[index-1].Epoch == e.Epoch &&
 			entries[index-1].Range.Overlaps(e.Range):
 			c.report.AddViolation(Duplicate, "%v overlaps another segment of its epoch", e)

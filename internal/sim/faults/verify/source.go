@@ -58,8 +58,8 @@ func (c *checker) listPieces(host string) (pieces []piece) {
 		}
 	}
 	for _, e := range c.byHost[host] {
-		if e.storedAt != never && !e.Uncovered {
-			addPiece(e.Range, e)
+		for _, span := range c.listPromisedRanges(e) {
+			addPiece(span, e)
 		}
 	}
 	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(a.Start, b.Start) })

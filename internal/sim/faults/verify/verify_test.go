@@ -118,6 +118,7 @@ func TestSegmentAndRequestRules(t *testing.T) {
 			h.Uploads[1].Dropped, h.Discarded = true, h.Uploads[1].Segments
 		}},
 		"rejected":        {Resend, func(h *history.History) { h.Uploads[1].Outcomes[0] = api.NotOwned }},
+		"partly rejected": {Resend, func(h *history.History) { h.Uploads[1].Outcomes[0] = api.PartlyOwned }},
 		"conflict":        {Duplicate, func(h *history.History) { h.Uploads[1].Outcomes[0] = api.Conflict }},
 		"packet omitted":  {SilentLoss, func(h *history.History) { h.Replays = append(h.Replays, h.Replays[1]) }},
 		"packet invented": {Duplicate, func(h *history.History) { h.Replays = h.Replays[1:] }},
