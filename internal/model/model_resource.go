@@ -20,6 +20,8 @@ type Resource struct {
 	Kind  ResourceKind `json:"kind"`
 	Class string       `json:"class"`
 	Mined bool         `json:"mined,omitempty"` // the profile, not structure.yaml, declares it
+	// Presumed marks a mined breaker that the control flow suggests, and that the profile has too few conflicts to confirm.
+	Presumed bool `json:"presumed,omitempty"`
 	// KeyField is a field of the Message of every use; empty if a component has only one such resource.
 	KeyField string `json:"key_field,omitempty"`
 	// OwnerField, if not empty, is a field of a lock's acquisitions that identifies the holder. A release

@@ -13,7 +13,6 @@ import (
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 )
 
 const (
@@ -25,41 +24,51 @@ const (
 
 // search is a failure whose reason may lie in another request on the host of at.
 type search struct {
-	failure *node
-	at      *end
-	link    trace.Link // what the resulting links share
-	find    func(resource.History) ([]resource.Reason, error)
+	failure    *node
+	at         *end
+	hypotheses []hypothesis // the one with the most probable reason is stated
+}
+
+// hypothesis is one way in which another request can explain a failure.
+type hypothesis struct {
+	link trace.Link // what the resulting links share
+	find func(resource.History) ([]resource.Reason, error)
+	// isCertain says that such a request exists, so that the answer reports a search without a result.
+	isCertain bool
 }
 
 // addConflictSearch plans the search for the holder of a lock, or for what opened a breaker, if origin is a conflict.
 func (t *tree) addConflictSearch(origin *node) {
-	if origin.sender == nil || origin.sender.SharedCause != nil || !origin.sender.Failure {
+	sender := origin.sender
+	if sender == nil || sender.SharedCause != nil || !sender.Failure {
 		return
 	}
-	conflict := t.resources.FindConflict(origin.sender.vertex.match.Run, origin.sender.index)
-	if conflict == nil {
-		return
+	var hypotheses []hypothesis
+	for _, conflict := range t.resources.ListConflicts(sender.vertex.host, sender.vertex.match.Run, sender.index) {
+		link := trace.Link{Relation: trace.OpenedBy, Rule: conflict.Resource.Name, Confidence: origin.step.CauseConfidence}
+		if conflict.Resource.Kind == model.Lock {
+			link.Relation, link.KeyField = trace.HeldBy, conflict.Resource.KeyField
+		}
+		hypotheses = append(hypotheses, hypothesis{link, conflict.Explain, !conflict.Resource.Presumed})
 	}
-	link := trace.Link{Relation: trace.OpenedBy, Rule: conflict.Resource.Name, Confidence: origin.step.CauseConfidence}
-	if conflict.Resource.Kind == model.Lock {
-		link.Relation, link.KeyField = trace.HeldBy, conflict.Resource.KeyField
+	if len(hypotheses) > 0 {
+		t.searches = append(t.searches, search{origin, sender, hypotheses})
 	}
-	t.searches = append(t.searches, search{origin, origin.sender, link, conflict.Explain})
 }
 
-// addBlockerSearch plans the search for the request behind which stall, a wait of the callee of failure, was queued.
-func (t *tree) addBlockerSearch(failure *node, stall wait, confidence float64) {
-	received := stall.message.receiver
-	if stall.isNested || stall.end == noTime || received == nil || received.index != 0 || !received.isInbound() {
+// addBlockerSearch plans the search for the request behind which the call at received waited, so that failure timed
+// out. stall has no end if no packet shows it.
+func (t *tree) addBlockerSearch(failure *node, received *end, stall wait, confidence float64) {
+	isAnswered := stall.end != noTime
+	if !isAnswered {
+		stall.end = t.findDeadline(failure)
+	}
+	if stall.end == noTime || stall.end <= stall.start {
 		return
 	}
-	isOwn := func(event *wire.Event) bool {
-		return slices.ContainsFunc(t.nodes, func(n *node) bool { return n.isObserved() && n.primary.Event.ID == event.ID })
-	}
 	link := trace.Link{Relation: trace.QueuedBehind, Rule: received.Rule, Confidence: confidence}
-	t.searches = append(t.searches, search{failure, received, link, func(history resource.History) ([]resource.Reason, error) {
-		return resource.FindBlocker(history, received.Event, received.Event.Time+stall.end-stall.start, isOwn)
-	}})
+	queued := t.resources.NewWait(received.vertex.host, received.vertex.match.Run, received.index, stall.end-stall.start, isAnswered)
+	t.searches = append(t.searches, search{failure, received, []hypothesis{{link: link, find: queued.FindBlocker}}})
 }
 
 // ResolveLinks completes the traces that Finish returned with what lies in other requests. It returns the absent
@@ -82,9 +91,7 @@ func (s *Stitcher) ResolveLinks(ctx context.Context) ([]timeline.Missing, error)
 	for index, next := range searches {
 		group.Go(func() (err error) {
 			defer panics.Recover(&err)
-			past := &history{ctx: ctx, stitcher: s, host: next.at.vertex.host}
-			err = next.addLinks(past)
-			missing[index] = past.missing
+			missing[index], err = next.addLinks(ctx, s)
 			return err
 		})
 	}
@@ -92,25 +99,42 @@ func (s *Stitcher) ResolveLinks(ctx context.Context) ([]timeline.Missing, error)
 	return slices.Concat(append(missing, sharedMissing)...), err
 }
 
-// addLinks runs the search. No other search has the same failure.
-func (s *search) addLinks(past *history) error {
-	reasons, err := s.find(past)
-	if err != nil {
-		return err
+// addLinks runs the search, and returns the absent coverage on which it depends. No other search has the same failure.
+func (s *search) addLinks(ctx context.Context, stitcher *Stitcher) (missing []timeline.Missing, err error) {
+	var best []trace.Link
+	for _, next := range s.hypotheses {
+		past := &history{ctx: ctx, stitcher: stitcher, host: s.at.vertex.host}
+		links, err := s.findLinks(next, past)
+		if err != nil {
+			return nil, err
+		}
+		if len(best) == 0 || len(links) > 0 && links[0].Confidence > best[0].Confidence {
+			best = links
+		}
+		missing = append(missing, past.missing...)
 	}
-	site, step, owner := past.stitcher.site, s.failure.step, s.at.vertex.root.tree
-	base := s.link
+	s.failure.step.Links = append(s.failure.step.Links, best...)
+	return missing, nil
+}
+
+func (s *search) findLinks(tested hypothesis, past *history) (links []trace.Link, err error) {
+	reasons, err := tested.find(past)
+	if err != nil {
+		return nil, err
+	}
+	site, owner := past.stitcher.site, s.at.vertex.root.tree
+	base := tested.link
 	base.Label, base.Host = trace.Inferred, site.deployment.Hosts[past.host].Name
-	if len(reasons) == 0 && base.Relation != trace.QueuedBehind {
+	if len(reasons) == 0 && tested.isCertain {
 		base.Confidence, base.DurationNS = 0, max(s.at.SendTime-past.scanned.Start, 0)
 		base.Missing = trace.ConvertMissing(past.listHoles(past.scanned.Start))
-		step.Links = append(step.Links, base)
+		return []trace.Link{base}, nil
 	}
 	for _, reason := range reasons {
 		link, target := base, &reason.Run.Steps[reason.Step]
 		request, pathConfidence, err := past.findRequest(reason.Run)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		link.Target, link.Request = site.newRunReference(past.host, reason.Run, reason.Step), &request
 		link.Target.SendTime = trace.Time(target.SendTime + owner.findOffset(past.host))
@@ -120,9 +144,9 @@ func (s *search) addLinks(past *history) error {
 			pathConfidence *= conflictConfidence
 		}
 		link.Confidence = roundDown(link.Confidence * reason.Confidence * pathConfidence)
-		step.Links = append(step.Links, link)
+		links = append(links, link)
 	}
-	return nil
+	return links, nil
 }
 
 // findRequest follows run toward the root of its trace, as far as the captures allow. It returns the first observed

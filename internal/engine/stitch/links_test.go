@@ -109,45 +109,97 @@ func TestLongSearchNearTheDeadlineMakesTheAnswerPartial(t *testing.T) {
 	}
 }
 
-func TestOpenBreakerLeadsToTheFailuresThatOpenedIt(t *testing.T) {
+// newBreakerFixture returns a site in which alpha guards its call to callee with a breaker.
+func newBreakerFixture(callee string, isPresumed bool) *fixture {
 	f := newFixture()
+	f.model.Rules = []model.Rule{{Class: "alpha", Trigger: "Request", Steps: []model.Step{{Operation: model.Call, Name: "rule", Message: "Request", To: callee, Timeout: 50e6}}}}
 	f.model.Resources = []model.Resource{{
-		Name: "breaker", Kind: model.Breaker, Class: "alpha", Threshold: 2,
+		Name: "breaker", Kind: model.Breaker, Class: "alpha", Threshold: 2, Presumed: isPresumed,
 		Conflicts: []model.ResourceUse{{Message: "Request", Outcome: "Refused"}}, Failures: []model.ResourceUse{{Message: "Request", Outcome: "Refused"}},
 	}}
-	for owner, replyType := range []wire.TypeIndex{refusedType, doneType, refusedType, refusedType} {
-		f.addRelayedCall(7, uint64(owner), replyType)
+	return f
+}
+
+func (f *fixture) addRefusal(owner uint64, replyType wire.TypeIndex) *testRun {
+	refused := f.startRun(alpha, f.newKeyedMessage(desk, alpha, requestType, 7, owner))
+	refused.addStep(0, f.newMessage(alpha, desk, replyType))
+	return refused
+}
+
+func TestOpenBreakerLeadsToTheFailuresThatOpenedIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		replyTypes               []wire.TypeIndex
+		isPresumed, hasTrialCall bool
+		expected                 string
+	}{
+		"declared": {
+			replyTypes: []wire.TypeIndex{refusedType, doneType, refusedType, refusedType},
+			expected:   "opened_by owner 3 from desk, 3ms earlier, 0.98, 0 holes; opened_by owner 2 from desk, 6ms earlier, 0.78, 0 holes",
+		},
+		"declared, with a later success": {replyTypes: []wire.TypeIndex{refusedType, doneType}, expected: "opened_by owner 0 from desk, 6ms earlier, 0.29, 0 holes"},
+		"declared, without a failure":    {replyTypes: []wire.TypeIndex{doneType}, expected: "opened_by nobody"},
+		"presumed and half open": {
+			replyTypes: []wire.TypeIndex{refusedType, refusedType}, isPresumed: true, hasTrialCall: true,
+			expected: "opened_by owner 1 from desk, 5ms earlier, 0.88, 0 holes; opened_by owner 0 from desk, 8ms earlier, 0.71, 0 holes",
+		},
+		"presumed, with one failure":     {replyTypes: []wire.TypeIndex{doneType, refusedType}, isPresumed: true},
+		"presumed, with a later success": {replyTypes: []wire.TypeIndex{refusedType, refusedType, doneType}, isPresumed: true},
+	} {
+		f := newBreakerFixture("beta", test.isPresumed)
+		for owner, replyType := range test.replyTypes {
+			f.addRelayedCall(7, uint64(owner), replyType)
+		}
+		if test.hasTrialCall {
+			f.startRun(alpha, f.newMessage(desk, alpha, requestType)).addStep(0, f.newMessage(alpha, beta, requestType))
+		}
+		if actual := f.describeLinks(t, f.addRefusal(9, refusedType)); actual != test.expected {
+			t.Errorf("%s: links %q, expected %q", name, actual, test.expected)
+		}
 	}
-	refused := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
-	refused.addStep(0, f.newMessage(alpha, desk, refusedType))
-	expected := "opened_by owner 3 from desk, 3ms earlier, 0.98, 0 holes; opened_by owner 2 from desk, 6ms earlier, 0.69, 0 holes"
-	if actual := f.describeLinks(t, refused); actual != expected {
+}
+
+func TestOpenBreakerLeadsToAFailureWhoseHiddenCallIsInNoRun(t *testing.T) {
+	f := newBreakerFixture("alpha", false)
+	failed := f.addRefusal(1, doneType)
+	failed.Run.Steps[1].Failure = true
+	expected := "opened_by owner 1 from desk, 2ms earlier, 0.83, 0 holes"
+	if actual := f.describeLinks(t, f.addRefusal(9, refusedType)); actual != expected {
 		t.Errorf("links %q, expected %q", actual, expected)
 	}
 }
 
 func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
+	const noCall = 0
 	for _, test := range []struct {
-		blockerKey uint64
-		isPaused   bool // the callee sends nothing during the wait
-		expected   string
+		blockerKey    uint64
+		isPaused      bool   // the callee's host sends nothing during the wait
+		overtakingKey uint64 // of a later call that is answered at once
+		expected      string
 	}{
-		{7, false, "queued_behind owner 1 from desk, 2ms earlier, 0.90, 0 holes"},
-		{7, true, "queued_behind owner 1 from desk, 2ms earlier, 0.45, 0 holes"},
-		{8, false, "queued_behind owner 1 from desk, 2ms earlier, 0.70, 0 holes"},
-		{8, true, ""},
+		{7, false, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.95, 0 holes"},
+		{7, true, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.47, 0 holes"},
+		{8, false, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.95, 0 holes"},
+		{8, true, noCall, ""},
+		{7, false, 8, "queued_behind owner 1 from desk, 3ms earlier, 0.95, 0 holes"},
+		{7, false, 7, ""},
+		{8, false, 9, ""},
 	} {
 		f := newFixture()
 		f.model.Rules = []model.Rule{{Steps: []model.Step{{Operation: model.Call, Name: "rule", Timeout: 50e6}}}}
 		blocker := f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, test.blockerKey, 1))
+		waiter := f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, 6, 2))
 		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
 		call := f.newKeyedMessage(alpha, beta, requestType, 7, 1)
-		f.count += 50
-		if !test.isPaused {
-			f.startRun(beta, f.newMessage(desk, beta, requestType)).addStep(0, f.newMessage(beta, desk, doneType))
+		f.count += 40
+		if test.overtakingKey != noCall {
+			f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, test.overtakingKey, 1)).addStep(0, f.newMessage(beta, desk, doneType))
 		}
-		f.count += 50
+		if !test.isPaused {
+			f.startRun(beta, f.newMessage(beta, desk, noticeType))
+		}
+		f.count += 60
 		blocker.addStep(0, f.newMessage(beta, desk, doneType))
+		waiter.addStep(0, f.newMessage(beta, desk, doneType))
 		reply := f.newMessage(beta, alpha, doneType)
 		caller.addStep(0, call).TimedOut = true
 		caller.addStep(1, reply)
@@ -155,6 +207,26 @@ func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
 		if actual := f.describeLinks(t, caller); actual != test.expected {
 			t.Errorf("%+v: links %q", test, actual)
 		}
+	}
+}
+
+func TestHiddenTimeoutLeadsToTheFirstOfASeriesOfTimeouts(t *testing.T) {
+	f := newBreakerFixture("alpha", false)
+	f.model.Resources, f.model.Rules[0].Trigger = nil, "Notice"
+	var last *testRun
+	for owner, isAnswered := range []bool{false, true, false, false, false} {
+		last = f.startRun(alpha, f.newKeyedMessage(desk, alpha, noticeType, 7, uint64(owner)))
+		last.addStep(0, f.newMessage(alpha, alpha, requestType)).TimedOut = !isAnswered
+		if isAnswered {
+			last.addStep(1, f.newMessage(alpha, alpha, doneType))
+			last.addStep(0, f.newMessage(alpha, desk, noticeType))
+		}
+	}
+	f.count += 25
+	f.startRun(alpha, f.newMessage(alpha, desk, noticeType))
+	expected := "queued_behind owner 2 from desk, 4ms earlier, 0.81, 0 holes"
+	if actual := f.describeLinks(t, last); actual != expected {
+		t.Errorf("links %q, expected %q", actual, expected)
 	}
 }
 

@@ -23,6 +23,9 @@ type wait struct {
 // addStallLink says where the time went, if failure is a call without a timely reply, or follows a pause.
 func (t *tree) addStallLink(failure *node) {
 	step := failure.step
+	if failure.isHidden() && step.Outcome == trace.Timeout {
+		t.addHiddenBlockerSearch(failure)
+	}
 	var found wait
 	var host participant
 	switch deadline := t.findDeadline(failure); {
@@ -52,8 +55,21 @@ func (t *tree) addStallLink(failure *node) {
 		link.DurationNS = found.end - found.start
 	}
 	step.Links = append(step.Links, link)
-	if step.Outcome != "" && found.message.receiver != nil && found.message.receiver.vertex.root == t.root {
-		t.addBlockerSearch(failure, found, link.Confidence)
+	received := found.message.receiver
+	if step.Outcome == "" || found.isNested || received == nil {
+		return
+	}
+	if received.vertex.root == t.root && received.index == 0 && received.isInbound() {
+		t.addBlockerSearch(failure, received, found, link.Confidence)
+	}
+}
+
+// addHiddenBlockerSearch plans the search for the request behind which call, a hidden one that timed out, waited.
+// A callee that sent a packet for it did not wait.
+func (t *tree) addHiddenBlockerSearch(call *node) {
+	deadline := t.findDeadline(call)
+	if !slices.ContainsFunc(t.nodes, func(n *node) bool { return !n.isHidden() && n.times.Send < deadline && n.isSentWithin(call) }) {
+		t.addBlockerSearch(call, call.sender, wait{start: call.times.Send, end: noTime}, call.step.CauseConfidence)
 	}
 }
 

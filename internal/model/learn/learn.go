@@ -137,7 +137,7 @@ func Build(inputs Inputs, parameters model.Parameters) (result *model.Model, war
 	dataflow.Learn(result.Rules, paths, b.types, inputs.Profile.Messages, inputs.Structure.TraceFields)
 	forEachRule(result.Rules, func(index int, rule *model.Rule) { setKeyFields(rule, paths[index]) })
 	b.countTransit()
-	result.Resources = resource.Learn(inputs.Structure.Resources, paths)
+	result.Resources = resource.Learn(inputs.Structure.Resources, result, paths)
 	b.removeUndeployedRules()
 	if len(result.Rules) == 0 {
 		return nil, nil, input.Errorf("no class of the deployment receives a profiled message: %s", strings.Join(b.warnings, "; "))

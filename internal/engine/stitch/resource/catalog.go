@@ -12,19 +12,24 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
+// presumedReliability is the probability that a presumed breaker exists, once the calls before a conflict fit it.
+const presumedReliability = 0.9
+
 // Catalog holds the resources of a model. It is immutable.
 type Catalog struct {
-	model *model.Model
+	model    *model.Model
+	handoffs map[string][]handoff // by message type
 }
 
 // NewCatalog returns the Catalog of source.
-func NewCatalog(source *model.Model) *Catalog { return &Catalog{source} }
+func NewCatalog(source *model.Model) *Catalog { return &Catalog{source, indexHandoffs(source.Rules)} }
 
 // Conflict is a failure reply that a resource explains.
 type Conflict struct {
 	Resource *model.Resource
 
 	catalog   *Catalog
+	host      deployment.HostIndex
 	component deployment.ComponentIndex
 	key       wire.Value // not Present if the resource has no key
 	use
@@ -42,9 +47,9 @@ func newUse(run *infer.Run, request int) use {
 	return use{run, request, reply}
 }
 
-// FindConflict returns the conflict that the failure at index of run is. It returns nil if that is none, or if the
-// run does not show its key.
-func (c *Catalog) FindConflict(run *infer.Run, index int) *Conflict {
+// ListConflicts returns the conflicts that the failure at index of run, which is on host, can be. It omits those whose
+// key the run does not show.
+func (c *Catalog) ListConflicts(host deployment.HostIndex, run *infer.Run, index int) (conflicts []*Conflict) {
 	reply := &run.Steps[index]
 	if reply.Kind != wire.KindReply || reply.Parent == infer.NoStep || reply.From == deployment.UnknownComponent {
 		return nil
@@ -56,10 +61,10 @@ func (c *Catalog) FindConflict(run *infer.Run, index int) *Conflict {
 			continue
 		}
 		if key := c.findValue(refused, resource.KeyField); key.Present || resource.KeyField == "" {
-			return &Conflict{resource, c, reply.From, key, refused}
+			conflicts = append(conflicts, &Conflict{resource, c, host, reply.From, key, refused})
 		}
 	}
-	return nil
+	return conflicts
 }
 
 func (c *Catalog) getTypeName(step *infer.Step) string {
@@ -131,6 +136,9 @@ func (u use) getConfidence() float64 {
 // estimateReliability returns the probability that the resource explains a conflict at all. A declaration counts as
 // one explained conflict, and a mined resource starts from even odds.
 func (c *Conflict) estimateReliability() float64 {
+	if c.Resource.Presumed {
+		return presumedReliability
+	}
 	prior := 1.0
 	if c.Resource.Mined {
 		prior = 0.5

@@ -1,71 +1,184 @@
 package resource
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 const (
 	// maxBlockerAge is how long before a stalled call the one that blocks it can have arrived.
 	maxBlockerAge = int64(2 * time.Second)
-	// The probability that a call which fits the pattern of FindBlocker is the reason for the wait, if it has the same
-	// field values as the stalled call, and otherwise.
-	sameKeyProbability  = 0.9
-	otherKeyProbability = 0.7
-	// silentFactor applies if the callee sent nothing at all, since its calls may all have waited for a pause.
+	// blockerAgeFactor is the multiple of a wait for which the search continues before the earliest open call.
+	blockerAgeFactor = 4
+	// The probability that the call which Wait.FindBlocker chooses is the reason for the wait, if a packet shows the end
+	// of the wait, and otherwise. journal/request-links.md has the measured rates.
+	answeredBlockerProbability   = 0.95
+	unansweredBlockerProbability = 0.85
+	// silentFactor applies if the callee's host sent nothing at all, since its calls may all have waited for a pause.
 	silentFactor = 0.5
-	// handoverDivisor divides a wait into the time within which one waiter follows another.
-	handoverDivisor = 32
+	// notAnswered is the end of a call whose reply is unknown.
+	notAnswered = math.MaxInt64
 )
 
-// FindBlocker returns the request behind which the received call stalled waited from its arrival to end, or nothing.
-// That is the earliest call of the same type that the component received earlier and answered in the second half of
-// the wait, preferably one with the same field values; without those, the component must have been active.
-// isOwn recognizes the messages of the same request.
-func FindBlocker(history History, stalled *wire.Event, end int64, isOwn func(*wire.Event) bool) ([]Reason, error) {
-	hasKey := slices.ContainsFunc(stalled.Fields, func(value wire.Value) bool { return value.Present })
-	var blocker Reason
-	var blockerReplyTime int64
-	start := stalled.Time - min(4*(end-stalled.Time), maxBlockerAge)
-	isRival := func(event *wire.Event) bool {
-		return !event.Outbound && event.Type == stalled.Type && event.To == stalled.To && !isOwn(event)
-	}
-	err := scanRuns(history, &start, stalled.Time, isRival, func(run *infer.Run) {
-		reply := newUse(run, 0).reply
-		if reply == infer.NoStep || run.Steps[reply].SendTime > end || run.Steps[reply].SendTime <= stalled.Time/2+end/2 {
-			return
-		}
-		probability := otherKeyProbability
-		if trigger := run.Steps[0].Event; hasKey && trigger != nil && slices.Equal(trigger.Fields, stalled.Fields) {
-			probability = sameKeyProbability
-		}
-		// A later call with the same key that was answered just after this one was queued behind it too.
-		replyTime := run.Steps[reply].SendTime
-		if lag := blockerReplyTime - replyTime; probability >= blocker.Confidence || lag >= 0 && lag < (end-stalled.Time)/handoverDivisor {
-			blocker, blockerReplyTime = Reason{run, 0, probability}, replyTime
-		}
-	})
-	if blocker.Run == nil || err != nil {
-		return nil, err
-	}
-	isPaused, err := isSilent(history, stalled, end)
-	if isPaused && blocker.Confidence < sameKeyProbability {
-		return nil, nil
-	} else if isPaused {
-		blocker.Confidence *= silentFactor
-	}
-	return []Reason{blocker}, err
+// Wait is the time during which the receiver of a call did nothing visible for it.
+type Wait struct {
+	catalog *Catalog
+	host    deployment.HostIndex
+	run     *infer.Run
+	call    *infer.Step
+	// end is when the receiver went on if isAnswered, and otherwise when the caller stopped waiting.
+	start, end int64
+	isAnswered bool
 }
 
-// isSilent reports whether the receiver of stalled sent nothing in the middle half of its wait until end.
-func isSilent(history History, stalled *wire.Event, end int64) (bool, error) {
-	quarter := (end - stalled.Time) / 4
-	start := stalled.Time + quarter
-	for _, err := range history.ScanBackward(&start, end-quarter, func(event *wire.Event) bool { return event.Outbound && event.From == stalled.To }) {
+// NewWait returns the wait of the given duration from the receipt of the call at index of run, which is on host.
+func (c *Catalog) NewWait(host deployment.HostIndex, run *infer.Run, index int, duration int64, isAnswered bool) *Wait {
+	call := &run.Steps[index]
+	return &Wait{c, host, run, call, call.ReceiveTime, call.ReceiveTime + duration, isAnswered}
+}
+
+// rival is another call with the type and the receiver of a Wait.
+type rival struct {
+	use
+	// start is its receipt. end is its reply, or for a hidden call the latest time at which that can have been sent.
+	start, end int64
+	hasSameKey bool
+}
+
+// FindBlocker returns the call behind which the waiting one was queued, or nothing. It takes the receiver to handle
+// the calls of one type, or else those with equal fields, in the order of their arrival.
+func (w *Wait) FindBlocker(history History) ([]Reason, error) {
+	isPaused, err := w.isHostSilent(history)
+	if err != nil {
+		return nil, err
+	}
+	rivals, err := w.listRivals(history)
+	if err != nil {
+		return nil, err
+	}
+	blocker := w.chooseBlocker(rivals)
+	if blocker == nil {
+		blocker = w.chooseBlocker(slices.DeleteFunc(rivals, func(other rival) bool { return !other.hasSameKey }))
+	}
+	if blocker == nil || isPaused && !blocker.hasSameKey {
+		return nil, nil
+	}
+	probability := answeredBlockerProbability
+	if !w.isAnswered {
+		probability = unansweredBlockerProbability * blocker.run.Steps[blocker.request].Confidence
+	}
+	if isPaused {
+		probability *= silentFactor
+	}
+	return []Reason{{blocker.run, blocker.request, probability}}, nil
+}
+
+// isHostSilent reports whether the host sent nothing in the middle half of the wait.
+func (w *Wait) isHostSilent(history History) (bool, error) {
+	quarter := (w.end - w.start) / 4
+	start := w.start + quarter
+	for _, err := range history.ScanBackward(&start, w.end-quarter, func(event *wire.Event) bool { return event.Outbound }) {
 		return false, err
 	}
 	return true, nil
+}
+
+// listRivals returns the rivals that arrived until the middle of the wait, in the order of their arrival.
+func (w *Wait) listRivals(history History) ([]rival, error) {
+	var rivals []rival
+	duration, lead := w.end-w.start, 2*(w.start-w.run.Steps[0].ReceiveTime)
+	earliestStart := w.start - maxBlockerAge
+	start := max(w.start-blockerAgeFactor*duration, earliestStart)
+	isQueueEmpty := false
+	err := scanRuns(history, &start, w.start+duration/2, w.newRivalFilter(), func(run *infer.Run) {
+		for index := range run.Steps {
+			if !w.isRival(run, index) {
+				continue
+			}
+			found := w.newRival(newUse(run, index))
+			rivals = append(rivals, found)
+			switch {
+			case isQueueEmpty:
+			case found.end > w.start:
+				start = max(min(start, found.start-blockerAgeFactor*duration), earliestStart)
+			case found.hasSameKey || w.call.Event == nil:
+				start, isQueueEmpty = max(start, found.start-lead), true
+			}
+		}
+	})
+	slices.SortStableFunc(rivals, func(a, b rival) int { return cmp.Compare(a.start, b.start) })
+	return rivals, err
+}
+
+func (w *Wait) newRivalFilter() func(*wire.Event) bool {
+	leadsToHiddenCall := w.catalog.newTriggerFilter(w.host, w.catalog.getTypeName(w.call))
+	return func(event *wire.Event) bool {
+		return !event.Outbound && event.Type == w.call.Type && event.To == w.call.To || leadsToHiddenCall(event)
+	}
+}
+
+func (w *Wait) isRival(run *infer.Run, index int) bool {
+	step := &run.Steps[index]
+	isWaitingCall := step.ReceiveTime == w.start && step.From == w.call.From && slices.Equal(getValues(step), getValues(w.call))
+	return step.Kind == wire.KindCall && step.Type == w.call.Type && step.To == w.call.To && !step.Aborted && !isWaitingCall
+}
+
+func (w *Wait) newRival(call use) rival {
+	step, key := &call.run.Steps[call.request], getValues(w.call)
+	result := rival{use: call, start: step.ReceiveTime, end: notAnswered}
+	result.hasSameKey = slices.ContainsFunc(key, func(value wire.Value) bool { return value.Present }) && slices.Equal(getValues(step), key)
+	switch {
+	case call.reply == infer.NoStep:
+	case step.Event != nil:
+		result.end = call.run.Steps[call.reply].SendTime
+	case !step.TimedOut:
+		result.end = call.findInstant().latest
+	}
+	return result
+}
+
+// chooseBlocker returns the one of rivals that was the oldest open call, and so was being served, during most of the
+// wait. It returns nil if they and the waiting call do not form one queue, or if that was not busy for most of the wait.
+func (w *Wait) chooseBlocker(rivals []rival) *rival {
+	duration := w.end - w.start
+	isOvertaking := func(other rival) bool { return other.start > w.start && other.end < w.end-duration/4 }
+	if slices.ContainsFunc(rivals, isOvertaking) {
+		return nil
+	}
+	var blocker *rival
+	busyTime, longestOverlap, hasHandover := w.start, duration/4, false
+	for index, end := range listServiceEnds(rivals) {
+		if rivals[index].start > w.start {
+			break
+		}
+		hasHandover = hasHandover || end > w.end-duration/2 && end <= w.end+duration/32
+		if overlap := min(end, w.end) - busyTime; overlap > longestOverlap {
+			blocker, longestOverlap = &rivals[index], overlap
+		}
+		busyTime = max(busyTime, end)
+	}
+	// A late reply follows the end of a call ahead, and a caller that gave up was still queued then.
+	if w.isAnswered && hasHandover || !w.isAnswered && busyTime >= w.end-duration/8 {
+		return blocker
+	}
+	return nil
+}
+
+// listServiceEnds returns the end of each of rivals. One whose reply was not captured has ended once a later one has.
+func listServiceEnds(rivals []rival) []int64 {
+	ends, nextEnd := make([]int64, len(rivals)), int64(notAnswered)
+	for index, current := range slices.Backward(rivals) {
+		nextEnd = min(nextEnd, current.end)
+		ends[index] = nextEnd
+		if current.reply != infer.NoStep && current.run.Steps[current.reply].Event != nil {
+			ends[index] = current.end
+		}
+	}
+	return ends
 }

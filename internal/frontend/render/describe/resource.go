@@ -27,11 +27,16 @@ func (p *printer) printResources(rules []*model.Rule) {
 
 func (p *printer) printResource(resource model.Resource) {
 	origin := "declared"
-	if resource.Mined {
+	if resource.Presumed {
+		origin = "presumed"
+	} else if resource.Mined {
 		origin = "mined"
 	}
-	p.printLine(1, "- name: %s  # %s; explains %s of the conflicts, at an age of %s", resource.Name, origin,
-		formatShare(resource.ExplainedCount, resource.ConflictCount), formatDelay(resource.Age))
+	support := "the profile has no conflict"
+	if resource.ConflictCount > 0 {
+		support = fmt.Sprintf("explains %s of the conflicts, at an age of %s", formatShare(resource.ExplainedCount, resource.ConflictCount), formatDelay(resource.Age))
+	}
+	p.printLine(1, "- name: %s  # %s; %s", resource.Name, origin, support)
 	for _, entry := range [][2]string{
 		{"kind", string(resource.Kind)}, {"class", resource.Class}, {"key", resource.KeyField}, {"owner", resource.OwnerField},
 		{"acquire", p.formatUses(resource.Acquisitions)}, {"release", p.formatUses(resource.Releases)},

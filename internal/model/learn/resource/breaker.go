@@ -97,7 +97,7 @@ func (h history) mineBreaker(conflict model.ResourceUse) (best *model.Resource) 
 		if !h.isCallSkipped(conflict, call) {
 			continue
 		}
-		failures := []model.ResourceUse{{Message: call, Outcome: model.TimeoutOutcome}, {Message: call, Outcome: model.AbortedOutcome}}
+		failures := listMissingReplies(call)
 		for _, candidates := range [][]model.ResourceUse{failures, slices.Concat(failures, h.listFailureReplies(call))} {
 			breaker := &model.Resource{Kind: model.Breaker, Conflicts: []model.ResourceUse{conflict}, Failures: candidates}
 			replay := h.replayBreaker(breaker)
@@ -107,6 +107,10 @@ func (h history) mineBreaker(conflict model.ResourceUse) (best *model.Resource) 
 		}
 	}
 	return best
+}
+
+func listMissingReplies(call string) []model.ResourceUse {
+	return []model.ResourceUse{{Message: call, Outcome: model.TimeoutOutcome}, {Message: call, Outcome: model.AbortedOutcome}}
 }
 
 // weighEvidence returns the log likelihood ratio of the openings against conflicts at random requests.

@@ -97,8 +97,9 @@ func appendEvents(events []event, path align.Path) []event {
 	return append(events, received)
 }
 
-// Learn returns the declared resources with their statistics, followed by the mined ones.
-func Learn(declared []model.Resource, paths [][]align.Path) []model.Resource {
+// Learn returns the declared resources with their statistics, followed by the mined ones, and then by the breakers
+// that the rules of source suggest.
+func Learn(declared []model.Resource, source *model.Model, paths [][]align.Path) []model.Resource {
 	histories := collectHistories(paths)
 	resources := slices.Clone(declared)
 	for index := range resources {
@@ -116,6 +117,13 @@ func Learn(declared []model.Resource, paths [][]align.Path) []model.Resource {
 			if mined := cmp.Or(histories[class].mineLock(conflict), histories[class].mineBreaker(conflict)); mined != nil {
 				mined.Name, mined.Class, mined.Mined = class+"/"+conflict.Outcome, class, true
 				resources = append(resources, *mined)
+			}
+		}
+	}
+	for index := range source.Rules {
+		for _, breaker := range listGuards(source, &source.Rules[index], source.Rules[index].Steps) {
+			if !isTaken(resources, breaker.Class, breaker.Conflicts[0]) && histories[breaker.Class].permitsBreaker(&breaker) {
+				resources = append(resources, breaker)
 			}
 		}
 	}

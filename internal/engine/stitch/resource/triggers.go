@@ -1,0 +1,51 @@
+package resource
+
+import (
+	"slices"
+
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// handoff is a call or event step of a rule.
+type handoff struct {
+	rule *model.Rule
+	step *model.Step
+}
+
+// indexHandoffs returns the call and event steps of rules, by message type.
+func indexHandoffs(rules []model.Rule) map[string][]handoff {
+	handoffs := map[string][]handoff{}
+	for index := range rules {
+		for step := range model.WalkSteps(rules[index].Steps) {
+			if step.Operation == model.Call || step.Operation == model.Send {
+				handoffs[step.Message] = append(handoffs[step.Message], handoff{&rules[index], step})
+			}
+		}
+	}
+	return handoffs
+}
+
+// hasClass reports whether a component of class may run on host.
+func (c *Catalog) hasClass(host deployment.HostIndex, class string) bool {
+	site := c.model.Deployment
+	isMember := func(component deployment.ComponentIndex) bool { return site.Components[component].Class == class }
+	return slices.ContainsFunc(site.ListHostComponents(host), isMember) || slices.ContainsFunc(site.ListStandbyComponents(host), isMember)
+}
+
+// newTriggerFilter accepts the calls and events that host receives, and whose runs can hold a hidden message of one of
+// the given types.
+func (c *Catalog) newTriggerFilter(host deployment.HostIndex, messages ...string) func(*wire.Event) bool {
+	isTrigger := map[string]bool{}
+	for pending := slices.Clone(messages); len(pending) > 0; pending = pending[1:] {
+		for _, sender := range c.handoffs[pending[0]] {
+			if !isTrigger[sender.rule.Trigger] && c.hasClass(host, sender.rule.Class) && c.hasClass(host, sender.step.To) {
+				isTrigger[sender.rule.Trigger], pending = true, append(pending, sender.rule.Trigger)
+			}
+		}
+	}
+	return func(event *wire.Event) bool {
+		return len(isTrigger) > 0 && !event.Outbound && event.Kind != wire.KindReply && event.Type >= 0 && isTrigger[c.model.Types[event.Type].Name]
+	}
+}
