@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,6 +74,10 @@ func readError(response *http.Response) error {
 
 // classifyTransportError marks the errors that wrong credentials cause as input errors.
 func classifyTransportError(address string, err error) error {
+	if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found && invalid.Reason == x509.Expired {
+		return input.Errorf("the certificate of collector %s has expired, unless this machine's clock is wrong: %s",
+			address, invalid.Detail)
+	}
 	if _, found := errors.AsType[*tls.CertificateVerificationError](err); found {
 		return input.Errorf("collector %s does not match --credentials: %w", address, err)
 	}

@@ -1,10 +1,16 @@
 package collector_test
 
 import (
+	"io"
+	"log"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector"
@@ -79,6 +85,41 @@ func TestRolesRestrictRoutes(t *testing.T) {
 	withoutCertificate.Certificates = nil
 	if _, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: withoutCertificate}}).Get("https://" + cluster.Addresses[0] + api.ReadyPath); err == nil {
 		t.Error("a client without a certificate got a response")
+	}
+}
+
+// A process that has loaded its credentials keeps running after they expire.
+func TestCertificateThatExpiredInUseIsNamed(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	issueIdentity := func(t *testing.T, name string) *credentials.Identity {
+		path := filepath.Join(directory, name)
+		requireSuccess(t, os.RemoveAll(path))
+		_, err := credentials.Initialize(directory, credentials.Request{})
+		requireSuccess(t, err)
+		identity, err := credentials.Load(path)
+		requireSuccess(t, err)
+		return identity
+	}
+	validServer, validClient := issueIdentity(t, "collector.pem"), issueIdentity(t, "admin.pem")
+	var expiredServer, expiredClient *credentials.Identity
+	synctest.Test(t, func(t *testing.T) { // its clock starts in 2000
+		expiredServer, expiredClient = issueIdentity(t, "collector.pem"), issueIdentity(t, "admin.pem")
+	})
+	for expected, parties := range map[string]struct{ server, client *credentials.Identity }{
+		"rejects --credentials: .*expired certificate":            {validServer, expiredClient},
+		"certificate of collector .* has expired.* is after 2009": {expiredServer, validClient},
+	} {
+		server := httptest.NewUnstartedServer(http.NotFoundHandler())
+		server.TLS, server.Config.ErrorLog = parties.server.ServerConfig(), log.New(io.Discard, "", 0)
+		server.StartTLS()
+		defer server.Close()
+		client, err := api.NewClient(server.URL, parties.client)
+		requireSuccess(t, err)
+		err = client.CheckReady(t.Context())
+		if !api.IsPermanent(err) || !regexp.MustCompile(expected).MatchString(err.Error()) {
+			t.Errorf("error %v, expected a permanent one that matches %q", err, expected)
+		}
 	}
 }
 

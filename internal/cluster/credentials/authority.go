@@ -88,8 +88,14 @@ func (i *issuer) openAuthority() (err error) {
 			return err
 		}
 	}
-	if i.authority, err = loadKeyPair(i.joinPath(authorityName)); err != nil || !isAbsent(i.joinPath("ca.pem")) {
+	if i.authority, err = loadKeyPair(i.joinPath(authorityName)); err != nil {
 		return err
+	}
+	if err := checkAuthorityExpiry(i.joinPath(authorityName), i.authority.Leaf); err != nil {
+		return err
+	}
+	if !isAbsent(i.joinPath("ca.pem")) {
+		return nil
 	}
 	return i.writeFile(i.joinPath("ca.pem"), encodePEM("CERTIFICATE", i.authority.Leaf.Raw))
 }

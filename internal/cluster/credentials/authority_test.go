@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"bytes"
+	"errors"
 	"log"
 	"os"
 	"path/filepath"
@@ -78,8 +79,29 @@ func TestLoadRefusesAnExpiredCertificateAndWarnsOfAPublicKeyFile(t *testing.T) {
 			}
 		}
 	})
-	_, err := Load(filepath.Join(directory, "reader.pem"))
-	if !input.IsError(err) || !strings.Contains(err.Error(), "expired at 2009") {
+	_, loadErr := Load(filepath.Join(directory, "reader.pem"))
+	_, issueErr := Initialize(directory, Request{AgentHosts: []string{"host"}})
+	for _, err := range []error{loadErr, issueErr} {
+		if !input.IsError(err) || !strings.Contains(err.Error(), "authority expired at 2009") {
+			t.Errorf("error %v, expected an input error that names the expiry of the authority", err)
+		}
+	}
+}
+
+func TestExpiredCertificateOfAValidAuthorityIsIssuedAgain(t *testing.T) {
+	directory, request := t.TempDir(), Request{AgentHosts: []string{"host"}}
+	path := GetAgentPath(directory, "host")
+	_, err := Initialize(directory, Request{})
+	testutil.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) { // its clock starts in 2000
+		_, err := Initialize(directory, request)
+		testutil.NoError(t, err)
+	})
+	if _, err := Load(path); !input.IsError(err) || !strings.Contains(err.Error(), "certificate expired at 2009") {
 		t.Errorf("error %v, expected an input error that names the expiry", err)
 	}
+	testutil.NoError(t, os.Remove(path))
+	_, issueErr := Initialize(directory, request)
+	_, loadErr := Load(path)
+	testutil.NoError(t, errors.Join(issueErr, loadErr))
 }

@@ -91,6 +91,9 @@ func Load(path string) (*Identity, error) {
 	if err != nil {
 		return nil, input.Errorf("%s: %w", path, err)
 	}
+	if err := checkAuthorityExpiry(path, root); err != nil {
+		return nil, err
+	}
 	if expiry := certificate.Leaf.NotAfter; time.Now().After(expiry) {
 		return nil, input.Errorf("%s: the certificate expired at %s; delete the file and run `kilntrace init` again",
 			path, expiry.UTC().Format(time.RFC3339))
@@ -102,6 +105,16 @@ func Load(path string) (*Identity, error) {
 	identity := &Identity{GetHolder(certificate.Leaf), certificate, x509.NewCertPool()}
 	identity.authority.AddCert(root)
 	return identity, nil
+}
+
+// checkAuthorityExpiry returns an error if authority, which the file at path holds, has expired. No certificate that
+// it signs is valid then.
+func checkAuthorityExpiry(path string, authority *x509.Certificate) error {
+	if time.Now().After(authority.NotAfter) {
+		return input.Errorf("%s: the cluster's authority expired at %s; check the clock, or run `kilntrace init` "+
+			"in a new directory and replace all credentials", path, authority.NotAfter.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 func loadKeyPair(path string) (tls.Certificate, error) {
