@@ -62,11 +62,13 @@ func (t *Table) AddFrame(frame *Frame) {
 		t.skipFrame(frame, reason)
 		return
 	}
-	row := t.AddRow(frame.Time, t.findParsedFlow(&parsed.Flow), len(t.Payloads), len(parsed.Payload))
+	t.AddRow(Row{
+		Time: frame.Time, Flow: t.findParsedFlow(&parsed.Flow),
+		PayloadOffset: len(t.Payloads), PayloadLength: uint32(len(parsed.Payload)), CutLength: uint32(parsed.CutLength),
+		Sequence: parsed.Sequence, Acknowledgement: parsed.Acknowledgement, Flags: parsed.Flags,
+		HasOptions: parsed.HasOptions, Network: parsed.Network, Unreachable: parsed.Unreachable,
+	})
 	t.Payloads = append(t.Payloads, parsed.Payload...)
-	row.Sequence, row.Acknowledgement, row.Flags = parsed.Sequence, parsed.Acknowledgement, parsed.Flags
-	row.CutLength, row.Unreachable = uint32(parsed.CutLength), parsed.Unreachable
-	row.Network, row.HasOptions = parsed.Network, parsed.HasOptions
 }
 
 func (t *Table) skipFrame(frame *Frame, reason SkipReason) {
@@ -80,15 +82,10 @@ func (t *Table) skipFrame(frame *Frame, reason SkipReason) {
 	t.SkippedFrames = append(t.SkippedFrames, sample)
 }
 
-// AddRow adds a frame that the caller has parsed, and whose payload it stores in t.Payloads. The result, whose
-// other fields are zero, is valid until the next row is added.
-func (t *Table) AddRow(time int64, flow int32, payloadOffset, payloadSize int) *Row {
-	t.Rows = append(t.Rows, Row{})
-	row := &t.Rows[len(t.Rows)-1]
-	row.Time, row.Flow = time, flow
-	row.PayloadOffset, row.PayloadLength = payloadOffset, uint32(payloadSize)
+// AddRow adds a frame that the caller has parsed, and whose payload it stores in t.Payloads.
+func (t *Table) AddRow(row Row) {
+	t.Rows = append(t.Rows, row)
 	t.FrameCount++
-	return row
 }
 
 // AddFlow appends flow to t.Flows, and returns its index.

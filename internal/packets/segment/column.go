@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"kilntrace/internal/base/varint"
@@ -43,15 +44,6 @@ type columnReader struct{ varint.Reader }
 // readSize reads a number and clamps it, so that sums of sizes cannot overflow.
 func (r *columnReader) readSize() int { return int(min(r.ReadUnsigned(), MaxSize+1)) }
 
-func (r *columnReader) readInt32() int32 { return int32(r.ReadSigned()) }
-
-func (r *columnReader) readUint16() uint16 {
-	if data := r.ReadBytes(2); len(data) == 2 {
-		return binary.LittleEndian.Uint16(data)
-	}
-	return 0
-}
-
 // newCompressor and newDecompressor can fail only for invalid options.
 func newCompressor() *zstd.Encoder {
 	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
@@ -79,21 +71,20 @@ func (e *encoder) appendColumn(encoded []byte, index int) []byte {
 	return append(encoded, stored...)
 }
 
-// loadColumns is the inverse of appendColumn for all columns. Their total size is limited to MaxSize.
-// It appends the two payload columns to *d.payloads, and decodes the residuals into d.residuals.
-func (d *decoder) loadColumns(body *columnReader) (err error) {
+// loadColumns is the inverse of appendColumn for all columns of packetCount packets. Their total size is limited to
+// MaxSize. It appends the two payload columns to d.table.Payloads.
+func (d *decoder) loadColumns(body *columnReader, packetCount int) (err error) {
 	totalSize := 0
-	for index := range d.columns {
+	for index := range columnCount {
 		size := body.readSize()
 		column := body.ReadBytes(body.readSize())
 		totalSize += size
 		if totalSize > MaxSize {
 			return newMalformedError("columns exceed the limit of %d bytes", MaxSize)
 		}
-		if index >= shortPayloadColumn {
-			d.payloadRanges[index-shortPayloadColumn] = byteRange{len(*d.payloads), len(*d.payloads) + size}
-			*d.payloads, err = d.appendColumn(*d.payloads, column, size)
-			column = nil
+		if payloads := &d.table.Payloads; index >= shortPayloadColumn {
+			d.payloadRanges[index-shortPayloadColumn] = byteRange{len(*payloads), len(*payloads) + size}
+			*payloads, err = d.appendColumn(*payloads, column, size)
 		} else if len(column) != size {
 			d.buffers[index], err = d.appendColumn(d.buffers[index][:0], column, size)
 			column = d.buffers[index]
@@ -101,17 +92,60 @@ func (d *decoder) loadColumns(body *columnReader) (err error) {
 		if err != nil {
 			return newMalformedError("column %d does not decompress to its declared %d bytes: %v", index, size, err)
 		}
-		d.columns[index] = columnReader{varint.NewReader(column)}
+		if !d.loadHeaderColumn(index, column, packetCount) {
+			return newMalformedError("column %d does not hold the varints of %d packets", index, packetCount)
+		}
 	}
 	if !body.IsConsumed() {
 		return newMalformedError("column sizes do not add up to the body's %d bytes", body.Size())
 	}
-	residuals, column := d.residuals[:0], &d.columns[residualColumn]
-	for column.Len() > 0 {
-		residuals = append(residuals, uint32(column.readInt32()))
-	}
-	d.residuals, d.residualIndex = append(residuals, make([]uint32, len(residualWindow{}))...), 0
+	d.numbers[residualColumn] = append(d.numbers[residualColumn], make([]uint64, len(residualWindow{}))...)
 	return nil
+}
+
+// loadHeaderColumn stores the decompressed column at index in d, unless it holds payloads.
+func (d *decoder) loadHeaderColumn(index int, column []byte, packetCount int) (isValid bool) {
+	switch index {
+	case timeLowColumn:
+		d.timeLows = column
+	case literalColumn:
+		d.literals = columnReader{varint.NewReader(column)}
+	case residualColumn:
+		d.numbers[index], isValid = readNumbers(d.numbers[index], column, packetCount*len(residualWindow{}))
+		return isValid
+	case timeHighColumn, referenceColumn, maskColumn, lengthColumn:
+		d.numbers[index], isValid = readNumbers(d.numbers[index], column, 2*packetCount) // a reference may have an argument
+		return isValid
+	}
+	return true
+}
+
+// readNumbers returns the unsigned varints of column, in the storage of buffer. It fails for more than maxCount.
+func readNumbers(buffer []uint64, column []byte, maxCount int) (numbers []uint64, isValid bool) {
+	const wordSize = 8
+	capacity := min(len(column), maxCount) + wordSize
+	numbers = slices.Grow(buffer[:0], capacity)[:capacity]
+	count, offset := 0, 0
+	for offset < len(column) && count+wordSize <= len(numbers) {
+		if offset+wordSize <= len(column) {
+			// Most varints have one byte. Those before the first longer one are copied at once.
+			source, target := (*[wordSize]byte)(column[offset:]), (*[wordSize]uint64)(numbers[count:])
+			target[0], target[1], target[2], target[3] = uint64(source[0]), uint64(source[1]), uint64(source[2]), uint64(source[3])
+			target[4], target[5], target[6], target[7] = uint64(source[4]), uint64(source[5]), uint64(source[6]), uint64(source[7])
+			shortCount := bits.TrailingZeros64(binary.LittleEndian.Uint64(source[:])&highBits) / 8
+			count, offset = count+shortCount, offset+shortCount
+			if shortCount == wordSize {
+				continue
+			}
+		}
+		number, size := binary.Uvarint(column[offset:])
+		if size <= 0 {
+			return numbers[:0], false
+		}
+		numbers[count] = number
+		count, offset = count+1, offset+size
+	}
+	return numbers[:count], offset == len(column)
 }
 
 // appendColumn appends the size bytes of a stored column to buffer.

@@ -198,8 +198,8 @@ func (e *encoder) defineTemplate(headers *layout, template []byte) int32 {
 
 func (e *encoder) encodeTCP(headers *layout, data []byte, time int64, flow, reverse *flowState) {
 	var predicted tcpFields
-	payloadSize := len(data) - int(headers.headerSize)
-	flow.predictStream(reverse, payloadSize, &predicted)
+	payloadSize := uint32(len(data) - int(headers.headerSize))
+	predicted.sequence, predicted.acknowledgement, predicted.flags = flow.predictStream(reverse, payloadSize)
 	flow.predictOptions(reverse, time, &predicted)
 	actual := predicted
 	readTCPFields(data[headers.transportOffset:], headers.hasTimestamps, &actual)
@@ -209,7 +209,7 @@ func (e *encoder) encodeTCP(headers *layout, data []byte, time int64, flow, reve
 	e.writeResidual(windowBit, int32(int16(actual.window-predicted.window)))
 	e.writeResidual(timestampBit, int32(actual.timestamp-predicted.timestamp))
 	e.writeResidual(echoBit, int32(actual.echo-predicted.echo))
-	flow.updateStream(reverse, payloadSize, &actual)
+	flow.updateStream(reverse, actual.sequence+payloadSize, actual.acknowledgement)
 	flow.updateOptions(reverse, time, &actual)
 }
 

@@ -80,15 +80,15 @@ type tcpFields struct {
 func toMilliseconds(time int64) uint32 { return uint32(uint64(time) / 1e6) }
 
 // predictStream predicts the fields on which reassembly depends.
-func (f *flowState) predictStream(reverse *flowState, payloadSize int, fields *tcpFields) {
-	fields.sequence, fields.acknowledgement = f.nextSequence, reverse.nextSequence
-	fields.flags = packet.ACK | packet.PSH*packet.Flags(min(payloadSize, 1))
+func (f *flowState) predictStream(reverse *flowState, payloadSize uint32) (sequence, acknowledgement uint32, flags packet.Flags) {
+	return f.nextSequence, reverse.nextSequence, packet.ACK | packet.PSH*packet.Flags(min(payloadSize, 1))
 }
 
-func (f *flowState) updateStream(reverse *flowState, payloadSize int, fields *tcpFields) {
-	f.nextSequence, f.hasPacket = fields.sequence+uint32(payloadSize), true
+// updateStream records a packet whose payload ends at nextSequence.
+func (f *flowState) updateStream(reverse *flowState, nextSequence, acknowledgement uint32) {
+	f.nextSequence, f.hasPacket = nextSequence, true
 	if !reverse.hasPacket {
-		reverse.nextSequence = fields.acknowledgement
+		reverse.nextSequence = acknowledgement
 	}
 }
 
@@ -121,23 +121,22 @@ func (f *flowState) subtractPrefix(payload []byte) {
 // addBytes adds each byte of a to that of b.
 func addBytes(a, b uint64) uint64 { return (a&^highBits + b&^highBits) ^ (a^b)&highBits }
 
-// addPrefix is the inverse of subtractPrefix.
-func (f *flowState) addPrefix(payload []byte) {
-	order, index := binary.LittleEndian, 0
-	if len(payload) >= 16 {
-		low := addBytes(order.Uint64(payload), order.Uint64(f.prefix[:]))
-		high := addBytes(order.Uint64(payload[8:]), order.Uint64(f.prefix[8:]))
-		order.PutUint64(payload, low)
-		order.PutUint64(payload[8:], high)
-		order.PutUint64(f.prefix[:], low)
-		order.PutUint64(f.prefix[8:], high)
-		index = 16
-	}
-	for ; index+4 <= min(len(payload), prefixSize); index += 4 {
-		word := uint32(addBytes(uint64(order.Uint32(payload[index:])), uint64(order.Uint32(f.prefix[index:]))))
-		order.PutUint32(payload[index:], word)
-		order.PutUint32(f.prefix[index:], word)
-	}
+// prefixMasks holds, by the number of predicted 32-bit words, their masks within the three loads of addPrefix.
+var prefixMasks = [8][3]uint64{{}, {1<<32 - 1}, {1<<64 - 1}, {1<<64 - 1, 1<<32 - 1}, {1<<64 - 1, 1<<64 - 1}, {1<<64 - 1, 1<<64 - 1, 1<<32 - 1}}
+
+// addPrefix is the inverse of subtractPrefix, for the payload of size bytes that starts with data. It leaves the
+// bytes of data after the payload unchanged.
+func (f *flowState) addPrefix(data *[prefixSize]byte, size int) {
+	order, masks := binary.LittleEndian, &prefixMasks[uint(min(size, prefixSize))/4%8]
+	first, second, third := order.Uint64(f.prefix[:]), order.Uint64(f.prefix[8:]), uint64(order.Uint32(f.prefix[16:]))
+	low, middle := addBytes(order.Uint64(data[:]), first&masks[0]), addBytes(order.Uint64(data[8:]), second&masks[1])
+	high := addBytes(uint64(order.Uint32(data[16:])), third&masks[2])
+	order.PutUint64(data[:], low)
+	order.PutUint64(data[8:], middle)
+	order.PutUint32(data[16:], uint32(high))
+	order.PutUint64(f.prefix[:], first^(first^low)&masks[0])
+	order.PutUint64(f.prefix[8:], second^(second^middle)&masks[1])
+	order.PutUint32(f.prefix[16:], uint32(third^(third^high)&masks[2]))
 }
 
 func readTCPFields(header []byte, hasTimestamps bool, fields *tcpFields) {

@@ -27,26 +27,38 @@ type Parts []Part
 // ReadFrames implements packet.FrameSequence.
 func (parts Parts) ReadFrames() (frames []packet.Frame, err error) {
 	for index := range parts {
-		var storage []byte
-		frames = slices.Grow(frames, int(parts[index].PacketCount))
-		err := parts[index].visitPackets(nil, func(d *decoder, p *storedPacket) {
-			if storage == nil {
-				storage = make([]byte, p.frameSize+d.remainingSize)
-			}
-			frames, storage = append(frames, d.buildFrame(p, storage[:p.frameSize:p.frameSize])), storage[p.frameSize:]
-		})
-		if err != nil {
+		part := &parts[index]
+		if err := part.decodeBody(nil, func(d *decoder) { frames = d.appendFrames(frames, part.span) }); err != nil {
 			return nil, err
 		}
 	}
 	return frames, nil
 }
 
+// appendFrames appends the frames whose time lies in span.
+func (d *decoder) appendFrames(frames []packet.Frame, span timeline.Range) []packet.Frame {
+	d.decodeStreams()
+	for index := range d.flows {
+		d.flows[index].hasPacket = false
+	}
+	frames, storage := slices.Grow(frames, len(d.rows)), make([]byte, d.declaredSize)
+	for index := range d.rows {
+		fields := d.restoreFields(index)
+		if span.Contains(d.rows[index].Time) {
+			size := d.measurePacket(index)
+			frames = append(frames, d.buildFrame(index, &fields, storage[:size:size]))
+			storage = storage[size:]
+		}
+	}
+	return frames
+}
+
 // ParseInto implements packet.FrameSequence. It parses each template once, and reconstructs only the frames
 // for which that does not suffice.
 func (parts Parts) ParseInto(table *packet.Table) error {
 	for index := range parts {
-		if err := parts[index].visitPackets(table, func(d *decoder, p *storedPacket) { d.addToTable(table, p) }); err != nil {
+		part := &parts[index]
+		if err := part.decodeBody(table, func(d *decoder) { d.addRows(part.span) }); err != nil {
 			return err
 		}
 	}
@@ -72,32 +84,48 @@ const (
 	payloadDependentFlow
 )
 
-func (d *decoder) addToTable(table *packet.Table, p *storedPacket) {
-	t := p.template
-	if t != nil && t.tableFlow == unparsedFlow {
-		t.tableFlow = d.parseTemplate(table, t)
+// maxTemplatedFrameSize is the size above which the length fields of a frame may have overflowed.
+const maxTemplatedFrameSize = math.MaxUint16
+
+// addRows adds the packets whose time lies in span to d.table.
+func (d *decoder) addRows(span timeline.Range) {
+	table, rows := d.table, d.rows
+	isRegular := len(d.wholeFrames) == 0 && d.maxFrameSize <= maxTemplatedFrameSize && span.Contains(rows[0].Time) && span.Contains(rows[len(rows)-1].Time)
+	for index := 0; index < len(d.templates) && isRegular; index++ {
+		isRegular = d.parseTemplate(&d.templates[index])
 	}
-	// The length fields of a larger frame may have overflowed.
-	if t == nil || t.tableFlow == payloadDependentFlow || p.frameSize > math.MaxUint16 {
-		d.frameBuffer = append(d.frameBuffer[:0], make([]byte, p.frameSize)...)
-		table.AddFrame(new(d.buildFrame(p, d.frameBuffer)))
+	d.decodeStreams()
+	if isRegular {
+		table.Rows, table.FrameCount = table.Rows[:len(table.Rows)+len(rows)], table.FrameCount+len(rows)
 		return
 	}
-	row := table.AddRow(p.time, t.tableFlow, p.payloadOffset, p.payloadSize)
-	row.Network = t.network
-	if t.isTCP {
-		row.Sequence, row.Acknowledgement, row.Flags = p.sequence, p.acknowledgement, p.flags
-		row.HasOptions = t.headerSize-t.transportOffset > packet.TCPHeaderSize
+	// A packet adds at most one row, so it overwrites no later element of rows.
+	for index, row := range rows {
+		if !span.Contains(row.Time) {
+			continue
+		}
+		templateIndex, size := d.packets[index].template, d.measurePacket(index)
+		if templateIndex == noTemplate || size > maxTemplatedFrameSize || !d.parseTemplate(&d.templates[templateIndex]) {
+			d.frameBuffer = append(d.frameBuffer[:0], make([]byte, size)...)
+			table.AddFrame(new(d.buildFrame(index, new(d.getStreamFields(index)), d.frameBuffer)))
+			continue
+		}
+		row.Flow, row.Network = d.templates[templateIndex].tableFlow, d.templates[templateIndex].network
+		table.AddRow(row)
 	}
 }
 
-// parseTemplate returns the index in table of the flow of t, or payloadDependentFlow.
-func (d *decoder) parseTemplate(table *packet.Table, t *template) int32 {
+// parseTemplate adds the flow of t to d.table, once. It reports whether t alone gives the rows of its packets.
+func (d *decoder) parseTemplate(t *template) bool {
+	if t.tableFlow != unparsedFlow {
+		return t.tableFlow != payloadDependentFlow
+	}
 	var parser packet.Parser
 	var parsed packet.Packet
 	if !parser.Parse(&packet.Frame{Data: d.getHeader(t), LinkType: t.linkType}, &parsed) || parsed.MayBeTunnel() {
-		return payloadDependentFlow
+		t.tableFlow = payloadDependentFlow
+		return false
 	}
-	t.network = parsed.Network
-	return table.AddFlow(&parsed.Flow)
+	t.tableFlow, t.network = d.table.AddFlow(&parsed.Flow), parsed.Network
+	return true
 }

@@ -1,0 +1,179 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/packets/packet"
+)
+
+// Each function of this file makes one pass over the packets of a segment. The loops are short enough for their state to
+// stay in registers, and avoid the branches that depend on the kind of a packet, which no processor can predict.
+
+// decodeTimes replaces d.rows by rows that have only a time. The first interval counts from start.
+func (d *decoder) decodeTimes(span timeline.Range, start, unit int64) error {
+	rows, highs, lows := d.rows, d.numbers[timeHighColumn], d.timeLows
+	lowCount := 0
+	if unit == 1 {
+		lowCount = len(rows)
+	}
+	if len(highs) != len(rows) || len(lows) != 2*lowCount {
+		return newMalformedError("the time columns do not hold exactly %d packets", len(rows))
+	}
+	time := start
+	for index, high := range highs {
+		if unit == 1 {
+			time += int64(high)<<16 + int64(binary.LittleEndian.Uint16(lows[2*index:]))
+		} else {
+			time += int64(high) * unit
+		}
+		if !span.Contains(time) {
+			return newTimeError(index, time, span)
+		}
+		span.Start = time
+		rows[index] = packet.Row{Time: time}
+	}
+	return nil
+}
+
+// decodeStructure fills d.packets, and reads the templates, whole frames and trailers.
+func (d *decoder) decodeStructure() error {
+	d.packets = slices.Grow(d.packets[:0], len(d.rows))[:len(d.rows)]
+	packets, references, masks := d.packets, d.numbers[referenceColumn], d.numbers[maskColumn]
+	residualCount := len(d.numbers[residualColumn]) - len(residualWindow{})
+	referenceIndex, maskIndex, residualIndex, previousFlow := 0, 0, 0, 0
+	for index := range packets {
+		if referenceIndex >= len(references) {
+			return newPacketError(index)
+		}
+		reference, templateIndex := int(min(references[referenceIndex], MaxSize)), noTemplate
+		referenceIndex++
+		switch {
+		case reference >= replyReference && len(d.flows) > 0:
+			opposite := int(d.flows[previousFlow^1].latestTemplate)
+			templateIndex = reference - firstTemplateReference
+			templateIndex += (opposite + 1) & (templateIndex >> 63) // replyReference gives -1
+		case reference == wholeFrameReference:
+			packets[index] = storedPacket{template: noTemplate, literalIndex: d.addWholeFrame()}
+			continue
+		case reference == newTemplateReference:
+			templateIndex = d.addLiteralTemplate()
+		case reference == newReverseReference && referenceIndex < len(references):
+			templateIndex = d.addReverseTemplate(references[referenceIndex])
+			referenceIndex++
+		}
+		if uint(templateIndex) >= uint(len(d.templates)) || maskIndex >= len(masks) || residualIndex > residualCount {
+			return newPacketError(index)
+		}
+		t, p := &d.templates[templateIndex], &packets[index]
+		previousFlow = int(t.flowIndex)
+		d.flows[previousFlow].latestTemplate = int32(templateIndex)
+		mask := uint32(masks[maskIndex]) & uint32(t.maskBits)
+		mask &^= mask & zeroPaddingBit * (trailerBit / zeroPaddingBit)
+		*p = storedPacket{template: int32(templateIndex), mask: mask, residualIndex: int32(residualIndex)}
+		maskIndex++
+		residualIndex += bits.OnesCount32(mask &^ zeroPaddingBit)
+		if mask&trailerBit != 0 {
+			d.addTrailer(p)
+		}
+	}
+	if referenceIndex != len(references) || maskIndex != len(masks) || maskIndex != len(d.numbers[lengthColumn]) ||
+		residualIndex != residualCount || !d.literals.IsConsumed() {
+		return newMalformedError("the header columns do not hold exactly %d packets", len(packets))
+	}
+	return nil
+}
+
+func newPacketError(index int) error {
+	return newMalformedError("packet %d has an invalid template or size", index)
+}
+
+// addWholeFrame reads a frame from literalColumn, and returns its index in d.wholeFrames.
+func (d *decoder) addWholeFrame() int32 {
+	frame := d.readLiteralFrame()
+	frame.Length = uint32(len(frame.Data)) + uint32(d.literals.ReadSigned())
+	d.wholeFrames = append(d.wholeFrames, frame)
+	return int32(len(d.wholeFrames) - 1)
+}
+
+func (d *decoder) addTrailer(p *storedPacket) {
+	size := int32(d.getResiduals(p).getResidual(p.mask, trailerBit, beforeTrailer))
+	p.literalIndex = int32(len(d.trailers))
+	d.trailers = append(d.trailers, d.literals.ReadBytes(int(max(0, size))))
+}
+
+// decodePayloads locates and restores the payload of each row, and checks the sizes of the frames.
+func (d *decoder) decodePayloads() error {
+	d.table.Payloads = slices.Grow(d.table.Payloads, prefixSize)
+	payloads := d.table.Payloads[:len(d.table.Payloads)+prefixSize]
+	rows, lengths, templates, flows := d.rows[:len(d.packets)], d.numbers[lengthColumn], d.templates, d.flows
+	ranges, lengthIndex, totalSize, maxSize := d.payloadRanges, 0, 0, 0
+	for index := range d.packets {
+		p := &d.packets[index]
+		if p.template == noTemplate {
+			totalSize += len(d.wholeFrames[p.literalIndex].Data)
+			continue
+		}
+		t, size := &templates[p.template], int(min(lengths[lengthIndex], MaxSize+1))
+		lengthIndex++
+		isLong := uint(maxShortPayloadSize-size) >> 63
+		offset := ranges[isLong].start
+		ranges[isLong].start = offset + size
+		frameSize := d.measureFrame(p, t, size)
+		if offset+size > ranges[isLong].end || frameSize < int(t.headerSize)+size {
+			return newPacketError(index)
+		}
+		totalSize, maxSize = totalSize+frameSize, max(maxSize, frameSize)
+		rows[index].PayloadOffset, rows[index].PayloadLength = offset, uint32(size)
+		flows[t.flowIndex].addPrefix((*[prefixSize]byte)(payloads[offset:]), size&int(isLong-1))
+	}
+	if ranges[0].start != ranges[0].end || ranges[1].start != ranges[1].end || totalSize > d.declaredSize {
+		return newMalformedError("the payloads are not those of exactly %d packets of at most %d bytes", len(rows), d.declaredSize)
+	}
+	d.maxFrameSize = maxSize
+	return nil
+}
+
+// measureFrame returns the size of the frame of p, which has the template t.
+func (d *decoder) measureFrame(p *storedPacket, t *template, payloadSize int) int {
+	size := int(t.headerSize) + payloadSize
+	if p.mask&trailerBit != 0 {
+		return size + len(d.trailers[p.literalIndex])
+	}
+	if p.mask&zeroPaddingBit != 0 {
+		size = minEthernetSize
+	}
+	return size
+}
+
+// decodeStreams sets the fields of each row that its template or its TCP header gives.
+func (d *decoder) decodeStreams() {
+	unusedFlow := int32(len(d.flows))
+	d.flows = append(d.flows, flowState{}, flowState{})
+	rows, templates, flows := d.rows[:len(d.packets)], d.templates, d.flows
+	for index := range templates {
+		templates[index].streamIndex = unusedFlow
+		if templates[index].isTCP {
+			templates[index].streamIndex = templates[index].flowIndex
+		}
+	}
+	for index := range d.packets {
+		p, row := &d.packets[index], &rows[index]
+		if p.template == noTemplate {
+			continue
+		}
+		t, residuals := &templates[p.template], d.getResiduals(p)
+		flow, reverse := &flows[t.streamIndex], &flows[t.streamIndex^1]
+		sequence, acknowledgement, flags := flow.predictStream(reverse, row.PayloadLength)
+		acknowledgement += residuals.getResidual(p.mask, acknowledgementBit, beforeAcknowledgement)
+		if p.mask&(sequenceBit|flagsBit) != 0 {
+			sequence += residuals.getResidual(p.mask, sequenceBit, beforeSequence)
+			flags ^= packet.Flags(residuals.getResidual(p.mask, flagsBit, beforeFlags))
+		}
+		flow.updateStream(reverse, sequence+row.PayloadLength, acknowledgement)
+		row.Sequence, row.Acknowledgement, row.Flags = sequence&t.tcpMask, acknowledgement&t.tcpMask, flags&packet.Flags(t.tcpMask)
+		row.Flow, row.Network, row.HasOptions = t.tableFlow, t.network, t.hasOptions
+	}
+}
