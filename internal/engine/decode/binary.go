@@ -2,6 +2,7 @@ package decode
 
 import (
 	"bytes"
+	"slices"
 
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/protocol"
@@ -15,7 +16,9 @@ const MaxMessageSize = 1 << 24
 type binaryCodec struct {
 	*protocol.Protocol
 	isLittleEndian bool
-	messageByID    idTable[*messageLayout]
+	layouts        []messageLayout // parallel to Messages
+	layoutByID     idTable[int32]  // index into layouts, or notLocated
+	hasText        bool            // a message has a text field
 
 	lengthField, typeField, sourceField, destinationField, callIDField, sequenceField headerField
 
@@ -37,9 +40,12 @@ func newBinaryCodec(p *protocol.Protocol, types []wire.Type) *binaryCodec {
 		b.magicField = compileField(protocol.HeaderField{Offset: p.Magic.Offset, Size: len(word)})
 		b.magicValue, b.hasLongMagic = readInteger(word, b.isLittleEndian), len(p.Magic.Bytes) > wordSize
 	}
+	b.layoutByID.absent = notLocated
 	for i := range p.Messages {
 		message := &p.Messages[i]
-		b.messageByID.setValue(*message.ID, newMessageLayout(message, &types[message.Type], b.isLittleEndian))
+		b.layouts = append(b.layouts, *newMessageLayout(message, &types[message.Type], b.isLittleEndian))
+		b.layoutByID.setValue(*message.ID, int32(i))
+		b.hasText = b.hasText || slices.ContainsFunc(message.Fields, func(field protocol.Field) bool { return field.String })
 	}
 	return b
 }
@@ -82,7 +88,10 @@ type binaryHeader struct {
 func (b *binaryCodec) readHeader(c *connectionDecoder, data []byte) binaryHeader {
 	from := c.componentByID.getValue(b.sourceField.readValue(data))
 	to := c.componentByID.getValue(b.destinationField.readValue(data))
-	message := b.messageByID.getValue(b.typeField.readValue(data))
+	var message *messageLayout
+	if index := b.layoutByID.getValue(b.typeField.readValue(data)); index != notLocated {
+		message = &b.layouts[index]
+	}
 	return binaryHeader{message, from, to, c.site == nil || from != deployment.UnknownComponent && to != deployment.UnknownComponent}
 }
 
@@ -116,41 +125,53 @@ func (b *binaryCodec) addMessage(c *connectionDecoder, direction Direction, sequ
 	}
 	event := c.addEvent(direction, sequence, size, when)
 	event.Peer = peer
+	event.From, event.To, event.CallID = header.from, header.to, b.callIDField.readValue(data)
 	if header.message == nil {
 		c.tap.UnknownTypeCount++
-	}
-	b.fillEvent(c, event, header, data[:min(size, len(data))])
-}
-
-// fillEvent sets what the bytes of a message, in data, say about it.
-func (b *binaryCodec) fillEvent(c *connectionDecoder, event *wire.Event, header binaryHeader, data []byte) {
-	event.From, event.To = header.from, header.to
-	event.CallID = b.callIDField.readValue(data)
-	if header.message == nil {
-		event.Type, event.Kind = wire.UnknownType, wire.KindEvent
+		event.Kind = wire.KindEvent
 		return
 	}
-	c.readMessage(event, header.message, data)
+	c.readMessage(event, header.message, data[:min(size, len(data))])
 }
 
-// locateMessages adds the whole messages of described types and known components that follow offset in the
-// segment at index of source. It returns the offset after the last one.
-func (b *binaryCodec) locateMessages(c *connectionDecoder, source int32, index int, segment *Segment, offset int) (end int) {
+// locateMessages adds the whole messages of described types and known components that follow offset in segment, which
+// belongs to the latest source. It returns the offset after the last one.
+func (b *binaryCodec) locateMessages(c *connectionDecoder, segment *Segment, offset int) (end int) {
+	list := &c.eventList
 	for payload := c.current.GetPayload(segment); offset < len(payload); {
 		data := payload[offset:]
 		size := b.readSize(data)
 		if size == 0 || size > len(data) {
 			break
 		}
-		header := b.readHeader(c, data)
-		if header.message == nil || !header.hasComponents {
+		layout := b.layoutByID.getValue(b.typeField.readValue(data))
+		from := c.componentByID.getValue(b.sourceField.readValue(data))
+		to := c.componentByID.getValue(b.destinationField.readValue(data))
+		if layout == notLocated || (from == deployment.UnknownComponent || to == deployment.UnknownComponent) && c.site != nil {
 			break
 		}
-		c.addEntry(segment.Time, locatedMessage{source, int32(index), uint32(offset), uint32(size), header})
-		c.valueCount += header.message.valueCount
+		if segment.Recovered {
+			b.addRecoveredMessage(c, segment, offset, size)
+		} else {
+			list.keys = append(list.keys, newEventKey(segment.Time-c.span.Start, len(list.entries)))
+			list.entries = append(list.entries, locatedMessage{})
+			entry := &list.entries[len(list.entries)-1]
+			entry.layout, entry.valueCount = layout, int32(b.layouts[layout].valueCount)
+			entry.from, entry.to = from, to
+			entry.offset, entry.size, entry.sequence = segment.payloadStart+uint32(offset), uint32(size), segment.Sequence+uint32(offset)
+		}
 		offset += size
 	}
 	return offset
+}
+
+// addRecoveredMessage is locateMessages for one message of a recovered segment, whose arrival a locatedMessage cannot hold.
+func (b *binaryCodec) addRecoveredMessage(c *connectionDecoder, segment *Segment, offset, size int) {
+	data, sequence := c.current.GetPayload(segment)[offset:], uint64(segment.Sequence+uint32(offset))
+	if b.Transport != wire.TCP {
+		sequence = b.sequenceField.readValue(data)
+	}
+	b.addMessage(c, c.sources[len(c.sources)-1].direction, sequence, data, size, c.current.describeSegment(segment))
 }
 
 func (b *binaryCodec) getSequenceBits() int { return min(32, 8*b.Header.Sequence.Size) }
@@ -171,7 +192,7 @@ func (b *binaryCodec) measureDatagram(payload []byte) int {
 		// Offload joins only datagrams of one size, and a last one that is shorter.
 		isSameSource := b.sourceField.readValue(next) == source
 		hasSameDestination := b.destinationField.readValue(next) == b.destinationField.readValue(payload)
-		isDescribed := b.messageByID.getValue(b.typeField.readValue(next)) != nil
+		isDescribed := b.layoutByID.getValue(b.typeField.readValue(next)) != notLocated
 		if isDescribed && (b.Magic != nil || isSameSource && hasSameDestination) && (len(next) <= size || b.readSize(next[size:]) > 0) {
 			return size
 		}
@@ -191,7 +212,11 @@ func (b *binaryCodec) numberDatagram(payload []byte) (first, count uint32) {
 }
 
 func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction) {
-	source, datagrams := c.addSource(b, direction), c.current.Segments[direction]
+	datagrams := c.current.Segments[direction]
+	if len(datagrams) == 0 {
+		return
+	}
+	c.addSource(b, direction)
 	mayRepeat := c.mayRepeatEarlierTile(direction)
 	for i := range datagrams {
 		datagram := &datagrams[i]
@@ -201,7 +226,7 @@ func (b *binaryCodec) decodeDatagrams(c *connectionDecoder, direction Direction)
 		}
 		data := c.current.GetPayload(datagram)
 		if !c.current.IsMulticast {
-			data = data[b.locateMessages(c, source, i, datagram, 0):]
+			data = data[b.locateMessages(c, datagram, 0):]
 		}
 		for size := b.readSize(data); size > 0; size = b.readSize(data) {
 			b.addMessage(c, direction, b.sequenceField.readValue(data), data, size, c.current.describeSegment(datagram))

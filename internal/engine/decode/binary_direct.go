@@ -10,7 +10,7 @@ import (
 // continuesStream reports whether no byte before lowest is outstanding, as far as the tile at offset shows.
 func (h *history) continuesStream(direction Direction, offset int, lowest uint32) bool {
 	earlier, reverse := h.getSegments(offset, direction), h.getSegments(0, direction.Reverse())
-	if len(earlier) == 0 {
+	if len(earlier) == 0 || h.getConnection(offset).endsAt(direction, lowest) {
 		return true
 	}
 	if earlier[len(earlier)-1].GetEnd() != lowest {
@@ -26,7 +26,8 @@ func (h *history) continuesStream(direction Direction, offset int, lowest uint32
 // locateSegments adds the messages of direction, if its segments ascend and hold only whole messages of
 // described types and known components. Otherwise it adds nothing, and returns false.
 func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) bool {
-	source, start := c.addSource(b, direction), c.getPosition()
+	c.addSource(b, direction)
+	start := c.getPosition()
 	segments := c.current.Segments[direction]
 	offset, end, isFirst := 0, uint32(0), true
 	for i := 0; i < len(segments); {
@@ -37,7 +38,7 @@ func (b *binaryCodec) locateSegments(c *connectionDecoder, direction Direction) 
 		}
 		isValid := segment.isWhole() && (isFirst || offset > 0 || Subtract(segment.Sequence, end) >= 0)
 		isFirst, end = false, segment.GetEnd()
-		offset = b.locateMessages(c, source, i, segment, offset)
+		offset = b.locateMessages(c, segment, offset)
 		if isValid && offset == int(segment.Length) {
 			i, offset = i+1, 0
 			continue

@@ -58,6 +58,7 @@ type Decoder struct {
 	types         []wire.Type
 	codecs        []codec // parallel to description.Protocols
 	componentByID idTable[deployment.ComponentIndex]
+	addresses     addressTable // valid only with site
 	workspaces    sync.Pool
 }
 
@@ -71,6 +72,7 @@ func NewDecoder(description *protocol.Description, site *deployment.Deployment) 
 	}
 	d.componentByID.absent = deployment.UnknownComponent
 	if site != nil {
+		d.addresses = newAddressTable(site)
 		for _, component := range site.Components {
 			first, _ := site.FindComponentByID(component.ID)
 			d.componentByID.setValue(component.ID, first)
@@ -102,23 +104,21 @@ type PacketReader func(tile timeline.Tile) *Packets
 type workspace struct {
 	eventList
 	history
-	extents    [2][]extent // of the framed TCP messages of the current connection, by Direction
-	streams    [2]stream
-	exchanges  httpExchanges
-	matcher    protocol.RequestMatcher
-	prefetched byte   // keeps the loads of prefetchPayloads from being optimized away
-	joined     []byte // see joinMessage
+	extents   [2][]extent // of the framed TCP messages of the current connection, by Direction
+	streams   [2]stream
+	exchanges httpExchanges
+	matcher   protocol.RequestMatcher
+	joined    []byte // see joinMessage
 }
 
 // connectionDecoder is the input and output of a codec for one connection in one tile.
 type connectionDecoder struct {
 	*Decoder
 	*workspace
-	host   deployment.HostIndex
-	span   timeline.Range // of the tile
-	flows  [2]wire.Flow   // of the current connection, by Direction
-	tap    *Tap
-	values []wire.Value // unused storage for field values
+	host  deployment.HostIndex
+	span  timeline.Range // of the tile
+	flows [2]wire.Flow   // of the current connection, by Direction
+	tap   *Tap
 	// isIdle is set if the codec has found that the current connection has no open call, so that its close
 	// ends none.
 	isIdle bool
@@ -127,6 +127,12 @@ type connectionDecoder struct {
 	isSelfContained     bool
 	attemptedPortCounts map[scanKey]int
 }
+
+// The Arena of a Tap has references for the replies whose calls lie in other tiles, unless those are unusually many.
+const (
+	eventsPerSpareReference = 12
+	minSpareReferenceCount  = 16
+)
 
 // DecodeTile returns the messages of host whose first byte was first captured in tile.
 func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *Tap {
@@ -143,7 +149,7 @@ func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Ti
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
 	}
-	c.tap.Events = c.buildEvents()
+	c.tap.Arena = c.buildEvents(wire.ArenaSize{ReferenceCount: len(c.keys)/eventsPerSpareReference + min(len(c.keys), minSpareReferenceCount)})
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
 	d.diagnoseTap(c.tap, packets)
@@ -157,19 +163,37 @@ var absentTile = &Packets{Missing: []timeline.Missing{{Range: timeline.Range{End
 // leaves out connection errors, so the messages of a connection do not depend on the other connections.
 // Outside Tap.ContextFlows, the result equals that of DecodeTile.
 func (d *Decoder) DecodeAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) []wire.Event {
+	return d.DecodeIntoArena(host, tile, packets, wire.ArenaSize{}).Events
+}
+
+// DecodeIntoArena is DecodeAlone, and returns the Arena of the events, which has the spare capacity spare.
+func (d *Decoder) DecodeIntoArena(host deployment.HostIndex, tile timeline.Tile, packets *Packets, spare wire.ArenaSize) wire.Arena {
+	c := d.locateAlone(host, tile, packets)
+	defer c.returnToPool()
+	return c.buildEvents(spare)
+}
+
+// ListReceivers returns, sorted, the components to which the calls and events of DecodeAlone are addressed.
+func (d *Decoder) ListReceivers(host deployment.HostIndex, tile timeline.Tile, packets *Packets) []deployment.ComponentIndex {
+	c := d.locateAlone(host, tile, packets)
+	defer c.returnToPool()
+	return c.listReceivers()
+}
+
+// locateAlone collects the messages of DecodeAlone. The caller must return the result to its pool.
+func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, packets *Packets) *connectionDecoder {
 	c := d.newConnectionDecoder(host, tile, func(other timeline.Tile) *Packets {
 		if other == tile {
 			return packets
 		}
 		return absentTile
 	})
-	defer c.returnToPool()
 	c.isAlone = true
 	c.prefetchPayloads(packets)
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeMessages)
 	}
-	return c.buildEvents()
+	return c
 }
 
 func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *connectionDecoder {

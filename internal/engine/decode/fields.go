@@ -112,10 +112,11 @@ func (c *connectionDecoder) readMessage(event *wire.Event, layout *messageLayout
 		return
 	}
 	event.Type, event.Failure = layout.typeIndex, layout.isFailure
-	if layout.valueCount == 0 {
-		return
-	}
-	values := c.allocateValues(layout.valueCount)
+	layout.readFields(event, c.allocateValues(layout.valueCount), data)
+}
+
+// readFields gives event values, which are absent, as its fields, and sets those that lie within data.
+func (layout *messageLayout) readFields(event *wire.Event, values []wire.Value, data []byte) {
 	for i := range layout.fields {
 		field := &layout.fields[i]
 		switch value := &values[field.index]; {

@@ -7,8 +7,11 @@ import (
 )
 
 // flowIndex is an open-addressing hash table of a list of connections, by their flows. A slot holds an index
-// into the list plus 1, or 0 if it is empty. The zero value is an empty table.
+// into the list plus 1, or 0 if it is empty. With the zero value, the list is searched linearly.
 type flowIndex []int32
+
+// maxUnindexedCount is the number of connections up to which a table is not worth its allocation.
+const maxUnindexedCount = 6
 
 // reindex returns the table of connections, in the storage of x, with space for spareCount more.
 func (x flowIndex) reindex(connections []Connection, spareCount int) flowIndex {
@@ -30,8 +33,13 @@ func (x flowIndex) findSlot(connections []Connection, flow wire.Flow) *int32 {
 
 // findIndex returns the index of the connection with flow, or -1.
 func (x flowIndex) findIndex(connections []Connection, flow wire.Flow) int32 {
-	if len(x) == 0 {
-		return -1
+	if len(x) > 0 {
+		return *x.findSlot(connections, flow) - 1
 	}
-	return *x.findSlot(connections, flow) - 1
+	for i := range connections {
+		if connections[i].Flow == flow {
+			return int32(i)
+		}
+	}
+	return -1
 }

@@ -90,10 +90,7 @@ func (h *history) listIncarnations(connection *Connection) []incarnation {
 		return splitIncarnations(storage[:0], connection)
 	}
 	storage[0].connection, storage[0].streamSummary = connection, summary.streamSummary
-	for direction, segment := range connection.iterateSegments() {
-		storage[0].first, storage[0].firstDirection = *segment, direction
-		break
-	}
+	storage[0].first, storage[0].firstDirection = summary.first, summary.firstDirection
 	return storage
 }
 
@@ -137,6 +134,9 @@ func (h *history) readTile(offset int) *Packets {
 // resetHistory prepares h for tile, and drops its references to packets.
 func (h *history) resetHistory(tile timeline.Tile, read PacketReader) {
 	clear(h.soleIncarnations[:cap(h.soleIncarnations)])
+	if cap(h.earlier) > timeline.CountTiles(maxLookback) { // too long to clear for every tile
+		h.earlier = nil
+	}
 	clear(h.earlier[:cap(h.earlier)])
 	clear(h.later[:cap(h.later)])
 	*h = history{tile: tile, read: read, earlier: h.earlier, later: h.later, soleIncarnations: h.soleIncarnations}
@@ -176,7 +176,7 @@ func (h *history) followConnection(offset int) *Connection {
 
 // hasReadOtherSegments reports whether getConnection has returned a segment of another tile.
 func (h *history) hasReadOtherSegments() bool {
-	hasSegments := func(c *Connection) bool { return len(c.Segments[Inbound])+len(c.Segments[Outbound]) > 0 }
+	hasSegments := func(c *Connection) bool { return c.countSegments() > 0 }
 	return slices.ContainsFunc(h.earlier, hasSegments) || slices.ContainsFunc(h.later, hasSegments)
 }
 
@@ -266,7 +266,7 @@ func (h *history) isAcknowledged(direction Direction, end uint32) bool {
 // sequence on, or of the nearest tile before it that holds the segments from which framing starts.
 // It is at most -1. isRepeated is set in the first case.
 func (h *history) findFirstTransmission(direction Direction, sequence uint32) (first int, isRepeated bool) {
-	if h.isAlone {
+	if h.isAlone || h.continuesPreviousTile(direction, sequence) {
 		return -1, false
 	}
 	hasDistantCopy := h.skipsDistantTiles // in the other direction

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -55,15 +56,34 @@ func subtractRange(holes []Hole, start, end uint32) []Hole {
 // FindHoles returns the holes that the packets of tile reveal and do not fill. It reads tile and the one
 // before it, so a later packet may still fill a hole.
 func FindHoles(tile timeline.Tile, read PacketReader) []Hole {
-	var holes []Hole
-	packets := read(tile)
-	h := history{tile: tile, read: read}
-	for i := range packets.Connections {
-		h.visitIncarnations(&packets.Connections[i], func() {
-			for direction := range directionCount {
-				holes = append(holes, h.findHoles(direction, 0)...)
-			}
-		})
+	return findSelectedHoles(tile, read, func(wire.Flow) bool { return true })
+}
+
+// FindFlowHoles is FindHoles for the connections whose outbound direction is among flows.
+func FindFlowHoles(tile timeline.Tile, read PacketReader, flows []wire.Flow) []Hole {
+	if len(flows) == 0 {
+		return nil
+	}
+	return findSelectedHoles(tile, read, func(flow wire.Flow) bool { return slices.Contains(flows, flow) })
+}
+
+var holeHistories = sync.Pool{New: func() any { return &history{} }}
+
+func findSelectedHoles(tile timeline.Tile, read PacketReader, isSelected func(wire.Flow) bool) (holes []Hole) {
+	h := holeHistories.Get().(*history)
+	defer holeHistories.Put(h)
+	defer h.resetHistory(0, nil)
+	h.resetHistory(tile, read)
+	addHoles := func() {
+		for direction := range directionCount {
+			holes = append(holes, h.findHoles(direction, 0)...)
+		}
+	}
+	connections := read(tile).Connections
+	for i := range connections {
+		if isSelected(connections[i].Flow) {
+			h.visitIncarnations(&connections[i], addHoles)
+		}
 	}
 	return holes
 }
@@ -124,11 +144,17 @@ func (s *holeScanner) scanSegments(segments, reverse []Segment) {
 // nothing later is acknowledged. That is the usual case, and far cheaper to test than scanning for holes.
 func (h *history) isGapless(direction Direction, maxJump int) bool {
 	previous, current := h.getSegments(-1, direction), h.getSegments(0, direction)
+	if len(current) == 0 && h.current.Flow.Transport != wire.TCP {
+		return true
+	}
+	if earlier, summary := h.getConnection(-1), &h.current.summary; h.current.isInOrder(direction) {
+		start := summary.firstSequences[direction]
+		if earlier.endsAt(direction, start) || earlier.countSegments() == 0 && summary.spaces[direction].start == start {
+			return true
+		}
+	}
 	if len(previous) == 0 {
 		return false
-	}
-	if h.current.isInOrder(direction) && h.getConnection(-1).endsAt(direction, current[0].Sequence) {
-		return true
 	}
 	last := &previous[len(previous)-1]
 	end := last.GetEnd()
@@ -138,7 +164,7 @@ func (h *history) isGapless(direction Direction, maxJump int) bool {
 		}
 		end = current[i].GetEnd()
 	}
-	for offset := -1; offset <= 0; offset++ {
+	for offset := -1; offset <= 0 && h.current.Flow.Transport == wire.TCP; offset++ {
 		reverse := h.getSegments(offset, direction.Reverse())
 		for i := len(reverse) - 1; i >= 0 && reverse[i].Time >= last.Time; i-- {
 			if int(end-reverse[i].Acknowledgement) > maxJump && reverse[i].Flags&packet.ACK != 0 {

@@ -15,10 +15,13 @@ func newEventKey(offset int64, number int) eventKey { return eventKey(offset)<<3
 
 func (k eventKey) getNumber() int { return int(uint32(k)) }
 
+func (k eventKey) getOffset() int64 { return int64(k >> 32) }
+
 // eventSorter sorts the keys of a tile. Successive calls reuse its buffers.
 type eventSorter struct {
 	sorted    []eventKey
 	positions []uint32
+	ranks     []uint32
 }
 
 // maxInsertionSortLength is the size of a bucket up to which an insertion sort is the fastest.
@@ -59,4 +62,14 @@ func (s *eventSorter) sortKeys(keys []eventKey) []eventKey {
 		sorted[i] = key
 	}
 	return sorted
+}
+
+// rankKeys returns the position of each of keys in their order. The result is valid until the next call.
+func (s *eventSorter) rankKeys(keys []eventKey) []uint32 {
+	s.ranks = slices.Grow(s.ranks[:0], len(keys))[:len(keys)]
+	ranks := s.ranks
+	for rank, key := range s.sortKeys(keys) {
+		ranks[key.getNumber()] = uint32(rank)
+	}
+	return ranks
 }

@@ -1,21 +1,24 @@
 package decode
 
 import (
+	"slices"
+
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
 // eventList collects the messages of a tile in the order of their connections. A binary message that lies
-// within one packet is only located, and is decoded once its position in the time order is known. That writes
+// within one captured packet is only located, and is decoded once its position in the time order is known. That writes
 // its event once, to its final address.
 type eventList struct {
 	keys    []eventKey       // parallel to entries
 	entries []locatedMessage // by eventKey.getNumber
 	events  []wire.Event     // the other messages
+	values  []wire.Value     // of events
 	sources []messageSource
-	// valueCount is the number of field values of the located messages.
-	valueCount int
-	sorter     eventSorter
+	sorter  eventSorter
+	// prefetched keeps the loads of prefetchPayloads from being optimized away.
+	prefetched byte
 }
 
 // messageSource is one direction of a connection with a binary protocol.
@@ -24,62 +27,53 @@ type messageSource struct {
 	codec      *binaryCodec
 	flow       wire.Flow
 	direction  Direction
+	firstEntry int // its entries end where those of the next source start
 }
 
-// locatedMessage is a binary message within a segment, or else an index into eventList.events.
+// locatedMessage is a binary message within a segment, or else stands for the next one of eventList.events.
 type locatedMessage struct {
-	source       int32 // index into eventList.sources, or noSource
-	index        int32 // into the segments of source, or into eventList.events
-	offset, size uint32
-	header       binaryHeader
+	layout       int32 // index into binaryCodec.layouts, or notLocated
+	from, to     deployment.ComponentIndex
+	offset, size uint32 // in the payloads of its connection
+	sequence     uint32 // of its first byte, for TCP
+	valueCount   int32
 }
 
-const noSource = -1
+const notLocated = -1
 
 func (l *eventList) reset() {
 	clear(l.sources)
 	clear(l.events)
-	l.sources = l.sources[:0]
+	clear(l.values)
+	l.sources, l.values = l.sources[:0], l.values[:0]
 	l.truncateTo(listPosition{})
 }
 
-// addSource makes a direction of the current connection a source, and returns its index.
-func (c *connectionDecoder) addSource(codec *binaryCodec, direction Direction) int32 {
-	c.sources = append(c.sources, messageSource{c.current, codec, c.flows[direction], direction})
-	return int32(len(c.sources) - 1)
-}
-
-func (c *connectionDecoder) addEntry(time int64, entry locatedMessage) {
-	c.keys = append(c.keys, newEventKey(time-c.span.Start, len(c.entries)))
-	c.entries = append(c.entries, entry)
+// addSource makes a direction of the current connection the source of the next located messages.
+func (c *connectionDecoder) addSource(codec *binaryCodec, direction Direction) {
+	c.sources = append(c.sources, messageSource{c.current, codec, c.flows[direction], direction, len(c.entries)})
 }
 
 // listPosition is the state of an eventList to which truncateTo returns.
-type listPosition struct{ entryCount, eventCount, valueCount int }
+type listPosition struct{ entryCount, eventCount int }
 
-func (l *eventList) getPosition() listPosition {
-	return listPosition{len(l.entries), len(l.events), l.valueCount}
-}
+func (l *eventList) getPosition() listPosition { return listPosition{len(l.entries), len(l.events)} }
 
 func (l *eventList) truncateTo(position listPosition) {
 	l.keys, l.entries = l.keys[:position.entryCount], l.entries[:position.entryCount]
-	l.events, l.valueCount = l.events[:position.eventCount], position.valueCount
+	l.events = l.events[:position.eventCount]
 }
 
 // addEvent appends a message of unknown type. The pointer is valid until the next call.
 func (c *connectionDecoder) addEvent(direction Direction, sequence uint64, size int, when arrival) *wire.Event {
-	c.addEntry(when.first, locatedMessage{source: noSource, index: int32(len(c.events))})
+	c.keys = append(c.keys, newEventKey(when.first-c.span.Start, len(c.entries)))
+	c.entries = append(c.entries, locatedMessage{layout: notLocated})
 	c.events = append(c.events, wire.Event{})
 	event := &c.events[len(c.events)-1]
 	event.ID.Flow, event.ID.Sequence = c.flows[direction], sequence
 	event.Peer, event.Size = c.current.Peer, uint32(size)
 	event.Type = wire.UnknownType
 	event.From, event.To = deployment.UnknownComponent, deployment.UnknownComponent
-	setArrival(event, direction, when)
-	return event
-}
-
-func setArrival(event *wire.Event, direction Direction, when arrival) {
 	event.Time, event.EffectiveTime = when.first, when.readable
 	event.Origin, event.DeliveryUnknown = when.origin, when.deliveryUnknown
 	event.PeerTime, event.Uncertainty = when.peerTime, int64(when.uncertainty)
@@ -87,43 +81,97 @@ func setArrival(event *wire.Event, direction Direction, when arrival) {
 	if event.Outbound {
 		event.EffectiveTime = when.first
 	}
+	return event
 }
 
-// allocateValues returns count absent values.
-func (c *connectionDecoder) allocateValues(count int) []wire.Value {
-	const maxBlockLength = 256
+// allocateValues returns count absent values for one of l.events, or nil for 0.
+func (l *eventList) allocateValues(count int) []wire.Value {
 	if count == 0 {
 		return nil
 	}
-	if len(c.values) < count {
-		c.values = make([]wire.Value, max(count, min(len(c.events), maxBlockLength)))
-	}
-	fields := c.values[:count:count]
-	c.values = c.values[count:]
-	return fields
+	l.values = append(l.values, make([]wire.Value, count)...)
+	return slices.Clip(l.values[len(l.values)-count:])
 }
 
-// buildEvents returns the collected messages in time order. The result has some spare capacity, so that the
-// caller can insert recovered and lost messages in place.
-func (c *connectionDecoder) buildEvents() []wire.Event {
-	events := make([]wire.Event, len(c.keys), len(c.keys)+len(c.keys)/32+min(len(c.keys), 8))
-	c.values = make([]wire.Value, c.valueCount)
-	for i, key := range c.sorter.sortKeys(c.keys) {
-		event, entry := &events[i], &c.entries[key.getNumber()]
-		if entry.source == noSource {
-			*event = c.events[entry.index]
+// getEntryRange returns the indexes of the entries from the first one of the source at index to that of the next.
+func (l *eventList) getEntryRange(index int) (start, end int) {
+	if index+1 < len(l.sources) {
+		return l.sources[index].firstEntry, l.sources[index+1].firstEntry
+	}
+	return l.sources[index].firstEntry, len(l.entries)
+}
+
+// buildEvents returns an arena with the collected messages in time order, and with the spare capacity size.
+func (c *connectionDecoder) buildEvents(size wire.ArenaSize) wire.Arena {
+	for i := range c.events {
+		size.AddEvent(&c.events[i])
+	}
+	size.EventCount += len(c.entries) - len(c.events)
+	for i := range c.entries {
+		size.ValueCount += int(c.entries[i].valueCount)
+	}
+	size.HasText = size.HasText || slices.ContainsFunc(c.sources, func(source messageSource) bool { return source.codec.hasText })
+	ranks := c.sorter.rankKeys(c.keys)
+	arena := wire.NewArena(size)
+	arena.Events = arena.Events[:len(c.entries)]
+	for i := range c.sources {
+		start, end := c.getEntryRange(i)
+		c.sources[i].buildEvents(&arena, c.entries[start:end], c.keys[start:end], ranks[start:end], c.span.Start)
+	}
+	for i, others := 0, c.events; len(others) > 0; i++ {
+		if c.entries[i].layout == notLocated {
+			arena.CopyEvent(&arena.Events[ranks[i]], &others[0])
+			others = others[1:]
+		}
+	}
+	return arena
+}
+
+// buildEvents decodes the located ones of entries to the events at ranks. keys count from tileStart. The messages
+// of one source resemble each other, so the processor predicts these branches far better than in time order.
+func (s *messageSource) buildEvents(arena *wire.Arena, entries []locatedMessage, keys []eventKey, ranks []uint32, tileStart int64) {
+	codec, payloads, events := s.codec, s.connection.payloads, arena.Events
+	keys, ranks = keys[:len(entries)], ranks[:len(entries)]
+	for i := range entries {
+		entry := &entries[i]
+		if entry.layout == notLocated {
 			continue
 		}
-		source := &c.sources[entry.source]
-		segment := &source.connection.Segments[source.direction][entry.index]
-		data := source.connection.GetPayload(segment)[entry.offset:]
-		event.ID.Flow, event.ID.Sequence = source.flow, uint64(segment.Sequence+entry.offset)
-		if source.flow.Transport != wire.TCP {
-			event.ID.Sequence = source.codec.sequenceField.readValue(data)
+		event, layout, data := &events[ranks[i]], &codec.layouts[entry.layout], payloads[entry.offset:][:entry.size]
+		event.ID.Flow, event.ID.Sequence = s.flow, uint64(entry.sequence)
+		if s.flow.Transport != wire.TCP {
+			event.ID.Sequence = codec.sequenceField.readValue(data)
 		}
-		event.Peer, event.Size = source.connection.Peer, entry.size
-		setArrival(event, source.direction, source.connection.describeSegment(segment))
-		source.codec.fillEvent(c, event, entry.header, data[:min(int(entry.size), len(data))])
+		time := tileStart + keys[i].getOffset()
+		event.Time, event.EffectiveTime = time, time
+		event.CallID, event.Type = codec.callIDField.readValue(data), layout.typeIndex
+		event.From, event.To = entry.from, entry.to
+		event.Peer, event.Size = s.connection.Peer, entry.size
+		event.Kind, event.Outbound, event.Failure = layout.kind, s.direction == Outbound, layout.isFailure
+		if layout.valueCount > 0 {
+			layout.readFields(event, arena.AllocateValues(layout.valueCount), data)
+		}
 	}
-	return events
+}
+
+// listReceivers returns, sorted, the receivers of the collected calls and events.
+func (l *eventList) listReceivers() (receivers []deployment.ComponentIndex) {
+	addMessage := func(kind wire.Kind, receiver deployment.ComponentIndex) {
+		if kind != wire.KindReply && (len(receivers) == 0 || receivers[len(receivers)-1] != receiver) {
+			receivers = append(receivers, receiver)
+		}
+	}
+	for i := range l.sources {
+		start, end := l.getEntryRange(i)
+		for _, entry := range l.entries[start:end] {
+			if entry.layout != notLocated {
+				addMessage(l.sources[i].codec.layouts[entry.layout].kind, entry.to)
+			}
+		}
+	}
+	for i := range l.events {
+		addMessage(l.events[i].Kind, l.events[i].To)
+	}
+	slices.Sort(receivers)
+	return slices.Compact(receivers)
 }

@@ -3,6 +3,7 @@ package decode
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -101,6 +102,9 @@ func (c *Connection) GetPayload(segment *Segment) []byte {
 }
 
 func (c *Connection) hasPayload() bool {
+	if c.summary.isPlain && c.hasSummary() {
+		return c.summary.hasPayload
+	}
 	for _, segments := range c.Segments {
 		for i := range segments {
 			if segments[i].Length > 0 {
@@ -158,18 +162,44 @@ type Packets struct {
 	Counters
 
 	index flowIndex
+	// peers is parallel to Connections, or nil. It spares SelectPeer a cache miss for each connection.
+	peers []deployment.HostIndex
+}
+
+// anyPeer stands in Packets.peers for a connection that sends to a multicast group.
+const anyPeer = deployment.HostIndex(math.MinInt32)
+
+func (c *Connection) getSelectingPeer() deployment.HostIndex {
+	if c.IsMulticast && len(c.Segments[Outbound]) > 0 {
+		return anyPeer
+	}
+	return c.Peer
+}
+
+func listPeers(connections []Connection) []deployment.HostIndex {
+	peers := make([]deployment.HostIndex, len(connections))
+	for i := range connections {
+		peers[i] = connections[i].getSelectingPeer()
+	}
+	return peers
 }
 
 // NewPackets returns packets that consist of connections, whose flows must be distinct.
 func NewPackets(connections []Connection) *Packets {
+	if len(connections) <= maxUnindexedCount {
+		return &Packets{Connections: connections}
+	}
 	return &Packets{Connections: connections, index: flowIndex(nil).reindex(connections, 0)}
 }
 
 var emptyConnection Connection
 
+// FindIndex returns the index of the connection whose outbound direction is flow, or -1.
+func (p *Packets) FindIndex(flow wire.Flow) int { return int(p.index.findIndex(p.Connections, flow)) }
+
 // FindConnection returns the connection whose outbound direction is flow, or one without segments.
 func (p *Packets) FindConnection(flow wire.Flow) *Connection {
-	if index := p.index.findIndex(p.Connections, flow); index >= 0 {
+	if index := p.FindIndex(flow); index >= 0 {
 		return &p.Connections[index]
 	}
 	return &emptyConnection
@@ -177,10 +207,21 @@ func (p *Packets) FindConnection(flow wire.Flow) *Connection {
 
 // SelectPeer returns the connections with peer, and the coverage of p.
 func (p *Packets) SelectPeer(peer deployment.HostIndex) *Packets {
-	var connections []Connection
-	for i := range p.Connections {
-		if c := &p.Connections[i]; c.Peer == peer || c.IsMulticast && len(c.Segments[Outbound]) > 0 {
-			connections = append(connections, *c)
+	peers := p.peers
+	if peers == nil {
+		peers = listPeers(p.Connections)
+	}
+	isSelected := func(other deployment.HostIndex) bool { return other == peer || other == anyPeer }
+	count := 0
+	for _, other := range peers {
+		if isSelected(other) {
+			count++
+		}
+	}
+	connections := slices.Grow([]Connection(nil), count)
+	for i, other := range peers {
+		if isSelected(other) {
+			connections = append(connections, p.Connections[i])
 		}
 	}
 	selected := NewPackets(connections)

@@ -7,7 +7,6 @@ import (
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/packet"
 )
@@ -28,15 +27,23 @@ type windowParser struct {
 	builders      []connectionBuilder // parallel to connections
 	index         flowIndex           // of connections
 	segments      []Segment           // the storage of VisitWindow
+	cursors       []streamCursor      // by route.getStream
+	datagramRows  []Segment           // the buffer of numberDatagrams
 }
 
 // connectionBuilder is what ParseWindow needs to fill a Connection.
 type connectionBuilder struct {
-	segmentCounts [2]int        // by Direction
-	numberer      datagramCodec // nil for TCP
+	numberer datagramCodec // nil for TCP
 	// highestOffsets holds, by Direction, the largest distance of a datagram's Sequence from the first one's.
 	highestOffsets [2]uint32
 	mirrors        [][2]packet.Network // the pairs of networks that carried one datagram
+}
+
+// streamCursor tracks one direction of a connection.
+type streamCursor struct {
+	rowCount    int32
+	next        int32 // index into windowParser.segments
+	payloadSize int
 }
 
 var windowParsers = sync.Pool{New: func() any { return &windowParser{} }}
@@ -54,8 +61,11 @@ func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) 
 	}
 	packets := w.getPackets(window)
 	packets.Connections, packets.index = slices.Clone(w.connections), slices.Clone(w.index)
+	packets.peers = listPeers(w.connections)
 	w.copyPayloads(packets.Connections)
-	packets.Causes = d.diagnoseTable(host, &w.table, w.counters.UndecodedByteCount > 0)
+	if c := w.counters; c.UnrelatedPacketCount+c.UnknownPeerCount+c.CutPacketCount+c.UndecodedByteCount > 0 {
+		packets.Causes = d.diagnoseTable(host, &w.table, c.UndecodedByteCount > 0)
+	}
 	return packets, nil
 }
 
@@ -84,22 +94,9 @@ func (w *windowParser) parseWindow(d *Decoder, host deployment.HostIndex, window
 	w.index = w.index.reindex(nil, len(w.table.Flows)/2)
 	w.routeRows()
 	w.allocateSegments()
-	for i, target := range w.rowRoutes {
-		switch target.connection {
-		case unrelatedFlow:
-			w.counters.UnrelatedPacketCount++
-		case unknownPeerFlow:
-			w.counters.UnknownPeerCount++
-		default:
-			w.addRow(&w.connections[target.connection], target, &w.table.Rows[i])
-		}
-	}
+	w.distributeRows()
 	for i := range w.connections {
-		if connection := &w.connections[i]; connection.Flow.Transport == wire.TCP {
-			connection.summary = connection.getSummary()
-		} else {
-			connection.mergeNetworks(w.builders[i].mirrors)
-		}
+		w.finishConnection(i)
 	}
 	return nil
 }
@@ -136,95 +133,121 @@ func (w *windowParser) returnToPool() {
 	w.table.Reset()
 	clear(w.connections)
 	w.Decoder = nil
-	w.connections, w.builders = w.connections[:0], w.builders[:0]
+	w.connections, w.builders, w.cursors = w.connections[:0], w.builders[:0], w.cursors[:0]
 	windowParsers.Put(w)
 }
 
-// routeRows finds the route of each row, and counts the segments of the connections.
+// routeRows finds the route of each row, and counts the rows of the connections.
 func (w *windowParser) routeRows() {
 	w.flowRoutes = append(w.flowRoutes[:0], make([]route, len(w.table.Flows))...)
 	w.rowRoutes = slices.Grow(w.rowRoutes[:0], len(w.table.Rows))[:len(w.table.Rows)]
-	for i := range w.table.Rows {
-		row := &w.table.Rows[i]
-		target := &w.flowRoutes[row.Flow]
+	rows, flowRoutes, rowRoutes := w.table.Rows, w.flowRoutes, w.rowRoutes
+	for i := range rows {
+		row := &rows[i]
+		target := &flowRoutes[row.Flow]
 		if !target.coversFlow {
 			*target = w.findRoute(w.table.Flows[row.Flow], w.table.GetPayload(row))
 		}
-		w.rowRoutes[i] = *target
-		if target.connection >= 0 {
-			w.builders[target.connection].segmentCounts[target.direction]++
+		rowRoutes[i] = *target
+		if target.connection >= 0 && !row.Unreachable {
+			w.cursors[target.getStream()].rowCount++
 		}
 	}
 }
 
-// allocateSegments gives each connection the capacity for its rows, within w.segments.
+// allocateSegments gives each direction of each connection one element of w.segments for each of its rows.
 func (w *windowParser) allocateSegments() {
-	segmentCount := 0
-	for _, builder := range w.builders {
-		segmentCount += builder.segmentCounts[Inbound] + builder.segmentCounts[Outbound]
+	var segmentCount int32
+	for i := range w.cursors {
+		w.cursors[i].next = segmentCount
+		segmentCount += w.cursors[i].rowCount
 	}
-	if cap(w.segments) < segmentCount {
+	if cap(w.segments) < int(segmentCount) {
 		w.segments = make([]Segment, segmentCount)
 	}
-	segments := w.segments[:segmentCount]
-	for i, builder := range w.builders {
-		for direction, count := range builder.segmentCounts {
-			w.connections[i].Segments[direction], segments = segments[:0:count], segments[count:]
+	w.segments = w.segments[:segmentCount]
+}
+
+// distributeRows converts each row of a connection to a segment, as if it were one of TCP.
+func (w *windowParser) distributeRows() {
+	rows, segments, cursors := w.table.Rows[:len(w.rowRoutes)], w.segments, w.cursors
+	for i, target := range w.rowRoutes {
+		row := &rows[i]
+		if target.connection < 0 || row.Unreachable {
+			w.addOtherRow(target, row)
+			continue
 		}
-		w.connections[i].payloads = w.table.Payloads
+		if row.CutLength > 0 {
+			w.counters.CutPacketCount++
+		}
+		if row.HasOptions {
+			w.hasTCPOptions = true
+		}
+		cursor := &cursors[target.getStream()]
+		segment := &segments[cursor.next]
+		cursor.next++
+		cursor.payloadSize += int(row.PayloadLength)
+		*segment = Segment{Time: row.Time, Acknowledgement: row.Acknowledgement, Flags: row.Flags}
+		segment.Sequence, segment.Length = row.Sequence+uint32(row.Flags&packet.SYN/packet.SYN), row.PayloadLength+row.CutLength
+		segment.setPayload(row.PayloadOffset, int(row.PayloadLength), row.Network)
 	}
 }
 
-func (w *windowParser) addRow(connection *Connection, target route, row *packet.Row) {
-	if row.Unreachable {
+// addOtherRow adds a row that is no segment of a connection.
+func (w *windowParser) addOtherRow(target route, row *packet.Row) {
+	switch target.connection {
+	case unrelatedFlow:
+		w.counters.UnrelatedPacketCount++
+	case unknownPeerFlow:
+		w.counters.UnknownPeerCount++
+	default:
+		connection := &w.connections[target.connection]
 		connection.Rejections = append(connection.Rejections, Rejection{row.Time, row.Sequence, target.direction})
-		return
-	}
-	if row.CutLength > 0 {
-		w.counters.CutPacketCount++
-	}
-	if connection.Flow.Transport != wire.TCP {
-		w.addDatagrams(connection, target, row)
-		return
-	}
-	w.hasTCPOptions = w.hasTCPOptions || row.HasOptions
-	segment := connection.addSegment(target.direction, row, row.PayloadOffset, int(row.PayloadLength))
-	segment.Sequence, segment.Length = row.Sequence, row.PayloadLength+row.CutLength
-	segment.Acknowledgement, segment.Flags = row.Acknowledgement, row.Flags
-	if row.Flags&packet.SYN != 0 {
-		segment.Sequence++
 	}
 }
 
-// addSegment appends a segment with a part of the payload of row. The caller sets the other fields of the result.
-func (c *Connection) addSegment(direction Direction, row *packet.Row, payloadOffset, payloadSize int) *Segment {
-	segments := &c.Segments[direction%directionCount]
-	*segments = append(*segments, Segment{})
-	segment := &(*segments)[len(*segments)-1]
-	segment.Time = row.Time
-	segment.setPayload(payloadOffset, payloadSize, row.Network)
-	c.payloadSize += payloadSize
-	return segment
-}
-
-// addDatagrams adds the datagrams of row, except duplicates and those that are not of the connection's protocol.
-func (w *windowParser) addDatagrams(connection *Connection, target route, row *packet.Row) {
-	builder := &w.builders[target.connection]
-	for offset, end := row.PayloadOffset, row.PayloadOffset+int(row.PayloadLength); offset < end; {
-		payload := w.table.Payloads[offset:end]
-		payload = payload[:builder.numberer.measureDatagram(payload)]
-		first, count := builder.numberer.numberDatagram(payload)
-		sequence := first * connection.SequenceUnit
-		switch {
-		case count == 0:
-			w.counters.UndecodedByteCount += len(payload)
-		case builder.isDuplicate(connection, target.direction, sequence, payload, row.Network):
-			w.counters.DuplicateCount++
-		default:
-			segment := connection.addSegment(target.direction, row, offset, len(payload))
-			segment.Sequence, segment.Length = sequence, count*connection.SequenceUnit
+// finishConnection gives the connection at index its segments and its summary.
+func (w *windowParser) finishConnection(index int) {
+	connection, builder := &w.connections[index], &w.builders[index]
+	connection.payloads = w.table.Payloads
+	for direction := range directionCount {
+		cursor := &w.cursors[route{connection: int32(index), direction: direction}.getStream()]
+		connection.Segments[direction] = w.segments[cursor.next-cursor.rowCount : cursor.next : cursor.next]
+		if builder.numberer == nil {
+			connection.payloadSize += cursor.payloadSize
+		} else {
+			w.numberDatagrams(connection, builder, direction)
 		}
-		offset += len(payload)
+	}
+	connection.mergeNetworks(builder.mirrors)
+	connection.UpdateSummary()
+}
+
+// numberDatagrams replaces the segments of direction, one for each row, by their datagrams. It leaves out duplicates
+// and the datagrams that are not of the connection's protocol.
+func (w *windowParser) numberDatagrams(connection *Connection, builder *connectionBuilder, direction Direction) {
+	datagrams := &connection.Segments[direction]
+	w.datagramRows = append(w.datagramRows[:0], *datagrams...)
+	*datagrams = (*datagrams)[:0]
+	for i := range w.datagramRows {
+		row := &w.datagramRows[i]
+		for offset, end := int(row.payloadStart), int(row.getPayloadEnd()); offset < end; {
+			payload := w.table.Payloads[offset:end]
+			payload = payload[:builder.numberer.measureDatagram(payload)]
+			first, count := builder.numberer.numberDatagram(payload)
+			sequence := first * connection.SequenceUnit
+			switch {
+			case count == 0:
+				w.counters.UndecodedByteCount += len(payload)
+			case builder.isDuplicate(connection, direction, sequence, payload, row.getNetwork()):
+				w.counters.DuplicateCount++
+			default:
+				*datagrams = append(*datagrams, Segment{Time: row.Time, Sequence: sequence, Length: count * connection.SequenceUnit})
+				(*datagrams)[len(*datagrams)-1].setPayload(offset, len(payload), row.getNetwork())
+				connection.payloadSize += len(payload)
+			}
+			offset += len(payload)
+		}
 	}
 }
 

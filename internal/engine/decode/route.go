@@ -16,6 +16,9 @@ type route struct {
 	coversFlow bool
 }
 
+// getStream numbers the directions of the connections.
+func (r route) getStream() int { return int(r.connection)*int(directionCount) + int(r.direction) }
+
 const (
 	unrelatedFlow   = -1
 	unknownPeerFlow = -2
@@ -66,6 +69,7 @@ func (w *windowParser) addConnection(connection Connection) int32 {
 	}
 	index := int32(len(w.connections))
 	w.connections, w.builders = append(w.connections, connection), append(w.builders, builder)
+	w.cursors = append(w.cursors, streamCursor{}, streamCursor{})
 	if 2*len(w.connections) > len(w.index) {
 		w.index = w.index.reindex(w.connections, len(w.connections))
 	}

@@ -38,7 +38,7 @@ func (d *Decoder) routeFlow(host deployment.HostIndex, flow packet.Flow, protoco
 		}
 		return flowRoute{direction: Inbound, peer: deployment.UnknownHost}
 	}
-	senders, receivers := d.site.ListAddressHosts(source), d.site.ListAddressHosts(destination)
+	senders, receivers := d.addresses.listHosts(source), d.addresses.listHosts(destination)
 	isSender, isReceiver := slices.Contains(senders, host), slices.Contains(receivers, host)
 	switch {
 	case source == destination || isSender && isReceiver && len(senders) == 1 && len(receivers) == 1:

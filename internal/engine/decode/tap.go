@@ -10,9 +10,9 @@ import (
 
 // Tap is the decoded traffic of one host in one tile. Its slices are sorted by time.
 type Tap struct {
-	// Events holds the messages, without Call. One whose header was captured but that no tap holds
+	// Arena.Events holds the messages, without Call. One whose header was captured but that no tap holds
 	// whole is Lost. One whose type is not described has UnknownType.
-	Events  []wire.Event
+	wire.Arena
 	Holes   []Hole // those that a packet of the tile revealed
 	Signals []Signal
 	// Missing lists the absent coverage on which the other fields depend. The reader of the packets sets it.
@@ -35,7 +35,7 @@ func (t *Tap) countUnit(description string) {
 
 // Size returns the approximate memory use of t in bytes.
 func (t *Tap) Size() int {
-	return wire.MeasureEvents(t.Events) + len(t.Holes)*int(unsafe.Sizeof(Hole{})) + len(t.Signals)*int(unsafe.Sizeof(Signal{}))
+	return t.Arena.Size() + len(t.Holes)*int(unsafe.Sizeof(Hole{})) + len(t.Signals)*int(unsafe.Sizeof(Signal{}))
 }
 
 // Counters counts the traffic that yields no described message.

@@ -16,62 +16,74 @@ type callKey struct {
 	peer           deployment.HostIndex // set only to tell apart the components that the wire does not name
 }
 
-func getCallKey(event *wire.Event) callKey {
-	key := callKey{id: event.CallID, caller: event.From, callee: event.To}
-	if event.Kind == wire.KindReply {
-		key.caller, key.callee = event.To, event.From
-	}
-	if key.caller == deployment.UnknownComponent || key.callee == deployment.UnknownComponent {
+func newCallKey(event *wire.Event, caller, callee deployment.ComponentIndex) callKey {
+	key := callKey{id: event.CallID, caller: caller, callee: callee}
+	if caller == deployment.UnknownComponent || callee == deployment.UnknownComponent {
 		key.peer = event.Peer
 	}
 	return key
 }
 
-// callTable is a chained hash table of the open calls among a list of events, by callKey. Each chain runs
-// from the latest call to the earliest. A link is an index into events plus 1, or 0 at the end of a chain.
+func getCallKey(event *wire.Event) callKey {
+	if event.Kind == wire.KindReply {
+		return newCallKey(event, event.To, event.From)
+	}
+	return newCallKey(event, event.From, event.To)
+}
+
+// getSlot returns the slot of k in a hash table of slotCount slots, a power of two.
+func (k callKey) getSlot(slotCount int) int {
+	return hashInteger(k.id+uint64(k.caller)<<16+uint64(k.callee)<<30+uint64(k.peer)<<44, slotCount)
+}
+
+// callTable pairs the calls and replies of a list of events. It keeps the open calls in a chained hash table by callKey.
+// Each chain runs from the latest call to the earliest. A link is an index into the events plus 1, or 0 at the end of a chain.
 type callTable struct {
-	events []wire.Event
-	heads  []int32 // by hash
-	next   []int32 // parallel to events
+	callIndexes []int32 // parallel to the events, and valid for the paired replies
+	unpaired    []int32 // the indexes of the other replies
+	heads       []int32 // by callKey.getSlot
+	next        []int32 // parallel to the events
 }
 
 var callTables = sync.Pool{New: func() any { return &callTable{} }}
 
-// acquireCallTable returns an empty table, which the caller must release.
-func acquireCallTable(events []wire.Event) *callTable {
+func (t *callTable) returnToPool() { callTables.Put(t) }
+
+// pairEvents pairs each reply with the latest earlier call that has its key and no reply. It leaves out the messages
+// that only a hole shows, so it pairs the events of an observation as it pairs the decoded ones. The events must not
+// move afterwards. The caller must return the result to its pool.
+func pairEvents(events []wire.Event) *callTable {
 	t := callTables.Get().(*callTable)
-	t.events, t.next = events, slices.Grow(t.next[:0], len(events))[:len(events)]
-	t.heads = append(t.heads[:0], make([]int32, 1<<bits.Len(uint(len(events)/4)))...)
+	t.next, t.callIndexes = slices.Grow(t.next[:0], len(events))[:len(events)], slices.Grow(t.callIndexes[:0], len(events))[:len(events)]
+	t.heads, t.unpaired = append(t.heads[:0], make([]int32, 1<<bits.Len(uint(len(events))))...), t.unpaired[:0]
+	heads, next := t.heads, t.next
+	for i := range events {
+		switch event := &events[i]; {
+		case event.Kind == wire.KindCall && !isDerived(event.ID):
+			head := &heads[newCallKey(event, event.From, event.To).getSlot(len(heads))]
+			next[i], *head = *head, int32(i+1)
+		case event.Kind == wire.KindReply:
+			key := newCallKey(event, event.To, event.From)
+			link := &heads[key.getSlot(len(heads))]
+			for *link != 0 && newCallKey(&events[*link-1], events[*link-1].From, events[*link-1].To) != key {
+				link = &next[*link-1]
+			}
+			if *link == 0 || isDerived(event.ID) {
+				t.unpaired = append(t.unpaired, int32(i))
+				continue
+			}
+			callIndex := *link - 1
+			*link, t.callIndexes[i] = next[callIndex], callIndex
+			event.Call = events[callIndex].ShareRef()
+			events[callIndex].DeliveryUnknown = false
+		}
+	}
 	return t
 }
 
-func (t *callTable) returnToPool() {
-	t.events = nil
-	callTables.Put(t)
-}
-
-func (t *callTable) getHead(key callKey) *int32 {
-	return &t.heads[hashInteger(key.id+uint64(key.caller)<<16+uint64(key.callee)<<30+uint64(key.peer)<<44, len(t.heads))]
-}
-
-func (t *callTable) addCall(index int) {
-	head := t.getHead(getCallKey(&t.events[index]))
-	t.next[index], *head = *head, int32(index+1)
-}
-
-// removeCall removes the latest call with key and returns its index, or returns -1.
-func (t *callTable) removeCall(key callKey) int32 {
-	for link := t.getHead(key); *link != 0; link = &t.next[*link-1] {
-		if index := *link - 1; getCallKey(&t.events[index]) == key {
-			*link = t.next[index]
-			return index
-		}
-	}
-	return -1
-}
-
-// listCalls returns the indexes of the calls, sorted.
-func (t *callTable) listCalls() (indexes []int32) {
+// listOpenCalls returns the indexes of the calls without a reply, sorted.
+func (t *callTable) listOpenCalls() []int32 {
+	indexes := make([]int32, 0, 2*len(t.unpaired))
 	for _, link := range t.heads {
 		for ; link != 0; link = t.next[link-1] {
 			indexes = append(indexes, link-1)

@@ -34,14 +34,17 @@ func mixWords(a, b uint64) uint64 {
 	return high ^ low
 }
 
-// computeChecksum covers the events of an observation, and the coverage of its own tile.
-func computeChecksum(events []wire.Event, ownMissing []timeline.Missing) uint32 {
+// computeChecksum covers the parts of d that give events, the identities of those events, and the coverage of their
+// tile. Everything else in an event comes either from those parts or from the packet with that identity.
+func (d *delta) computeChecksum(events []wire.Event, ownMissing []timeline.Missing) uint32 {
 	var hash uint64
+	for _, part := range [...][]byte{d.outline, d.patch, d.links} {
+		hash = mixWords(hash, xxhash.Sum64(part))
+	}
 	for i := range events {
-		hash = bits.RotateLeft64(hash, 7) + hashEvent(&events[i])
-		if call := events[i].Call; call != nil {
-			hash ^= mixWords(uint64(call.Time), call.ID.Sequence)
-		}
+		event := &events[i]
+		route := uint64(event.Type)<<48 ^ uint64(event.From)<<32 ^ uint64(event.To)<<16 ^ uint64(event.Size)<<40
+		hash = bits.RotateLeft64(hash, 7) + mixWords(uint64(event.Time)^event.ID.Sequence<<32, event.CallID^route)
 	}
 	for _, missing := range ownMissing {
 		hash = mixWords(hash^uint64(missing.Start), uint64(missing.End)^xxhash.Sum64String(string(missing.Reason)))

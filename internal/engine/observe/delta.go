@@ -20,7 +20,7 @@ import (
 // that belongs to other packets or to another decoder.
 
 // deltaRevision increases with every change to the encoding of a delta.
-const deltaRevision = 3
+const deltaRevision = 4
 
 // Lookahead is how far past the end of its tile an observation usually reads the packets of the host and its peers.
 const Lookahead = 2 * timeline.TileLength
@@ -75,7 +75,7 @@ func (o *Observer) Fingerprint() uint64 {
 func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile timeline.Tile) ([]byte, error) {
 	r := o.newReader(store, host)
 	observation, decoded, own := r.readObservation(tile), r.readMessages(tile), r.readPackets(tile)
-	contextFlows := slices.Concat(decoded.ContextFlows, r.readRepaired(tile).changedFlows)
+	contextFlows := slices.Concat(decoded.ContextFlows, r.readRepaired(tile).contextFlows)
 	resolutions := r.listResolutions(tile)
 	if r.err != nil {
 		return nil, r.err
@@ -84,7 +84,11 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	changes.deletions, changes.insertions = r.compareWithBase(observation.Events, tile, contextFlows)
 	summarized := o.summarizeObservation(&observation.Observation, decoded.openCalls)
 	outlined := outline{lossOutline: observation.losses, missing: observation.Missing, optionalMissing: observation.OptionalMissing}
-	unpaired := listUnpairedReplies(observation.Events, decoded.orphans)
+	unpaired := decoded.orphans
+	if len(observation.Events) == 0 || len(decoded.Events) == 0 || &observation.Events[0] != &decoded.Events[0] {
+		unpaired = listUnpairedReplies(observation.Events, decoded.orphans)
+	}
+	outlined.linkedCalls = make([]linkedCall, 0, len(unpaired))
 	for _, reply := range unpaired {
 		if reply.Call != nil {
 			isObserved := reply.Origin != wire.Lost && !isDerived(reply.Call.ID)
@@ -96,15 +100,16 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 		summary:    codec.Encode(&summarized, coder.codeSummary),
 		outline:    codec.Encode(&outlined, coder.codeOutline),
 		patch:      codec.Encode(&resolvedPatch{resolutions, changes}, coder.codeResolvedPatch),
-		links:      codec.Encode(&linkList{unpaired, outlined.linkedCalls}, coder.codeLinks),
+		links:      codec.Encode(&linkList{replies: unpaired, calls: outlined.linkedCalls}, coder.codeLinks),
 		portFilter: decode.NewPortFilter(r.readCapturedPackets(tile)),
-		checksum:   computeChecksum(observation.Events, own.Missing),
 	}
+	encoded.checksum = encoded.computeChecksum(observation.Events, own.Missing)
 	return codec.Encode(&encoded, codeDelta), r.err
 }
 
 // listUnpairedReplies returns those of the events of an observation that are orphans or derived replies.
 func listUnpairedReplies(events []wire.Event, orphans []*wire.Event) (replies []*wire.Event) {
+	replies = make([]*wire.Event, 0, len(orphans))
 	for i := range events {
 		event := &events[i]
 		isOrphan := len(orphans) > 0 && event.Time == orphans[0].Time && event.ID == orphans[0].ID
@@ -118,11 +123,11 @@ func listUnpairedReplies(events []wire.Event, orphans []*wire.Event) (replies []
 	return replies
 }
 
-// decodeBase returns the base events of packets.
-func (r *reader) decodeBase(packets *decode.Packets, tile timeline.Tile, resolutions []resolution) []wire.Event {
-	events := r.decoder.DecodeAlone(r.host, tile, packets)
-	applyHandovers(events, resolutions)
-	return events
+// decodeBase returns the base events of packets, in an arena with the spare capacity spare.
+func (r *reader) decodeBase(packets *decode.Packets, tile timeline.Tile, resolutions []resolution, spare wire.ArenaSize) wire.Arena {
+	base := r.decoder.DecodeIntoArena(r.host, tile, packets, spare)
+	applyHandovers(base.Events, resolutions)
+	return base
 }
 
 // compareWithBase returns the difference between the base and events, an observation of tile. Besides the events that
@@ -131,7 +136,7 @@ func (r *reader) compareWithBase(events []wire.Event, tile timeline.Tile, contex
 	own := r.readPackets(tile)
 	var selected []decode.Connection
 	var hasPorts [1 << portHashBits]bool
-	for i := range own.Connections {
+	for i := 0; i < len(own.Connections) && len(contextFlows) > 0; i++ {
 		if connection := &own.Connections[i]; slices.Contains(contextFlows, connection.Flow) {
 			selected, hasPorts[hashPorts(connection.Flow)] = append(selected, *connection), true
 		}
@@ -139,7 +144,7 @@ func (r *reader) compareWithBase(events []wire.Event, tile timeline.Tile, contex
 	compared := decode.NewPackets(selected)
 	var base []wire.Event
 	if len(selected) > 0 {
-		base = r.decodeBase(compared, tile, r.listResolutions(tile))
+		base = r.decodeBase(compared, tile, r.listResolutions(tile), wire.ArenaSize{}).Events
 	}
 	for i := range events {
 		event := &events[i]
@@ -221,49 +226,61 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Pa
 	if err != nil || coder.isInvalid {
 		return nil
 	}
-	events, isValid := changes.applyTo(r.decodeBase(coder.packets, tile, changes.resolutions))
-	if !isValid {
+	spare := wire.ArenaSize{ReferenceCount: len(outlined.linkedCalls)}
+	for i := range changes.insertions {
+		spare.AddEvent(&changes.insertions[i].event)
+	}
+	arena := r.decodeBase(coder.packets, tile, changes.resolutions, spare)
+	if !changes.applyTo(&arena) {
 		return nil
 	}
-	links := linkList{calls: outlined.linkedCalls}
-	for _, index := range pairEvents(events).unpaired {
-		links.replies = append(links.replies, &events[index])
+	events := slices.Clip(arena.Events)
+	pairs := pairEvents(events)
+	defer pairs.returnToPool()
+	links := linkList{replies: make([]*wire.Event, len(pairs.unpaired)), calls: outlined.linkedCalls, arena: &arena}
+	for i, index := range pairs.unpaired {
+		links.replies[i] = &events[index]
 	}
 	if _, err := codec.Decode(stored.links, func(c *codec.Coder, _ *struct{}) { coder.codeLinks(c, &links) }); err != nil || coder.isInvalid ||
-		computeChecksum(events, captured.Missing) != stored.checksum {
+		stored.computeChecksum(events, captured.Missing) != stored.checksum {
 		return nil
 	}
-	return &indexedObservation{replies: newReplyIndex(events), losses: outlined.lossOutline, Observation: wire.Observation{
+	return &indexedObservation{eventSize: arena.Size(), losses: outlined.lossOutline, Observation: wire.Observation{
 		Events: events, PossibleLoss: changes.possibleLoss, Resets: changes.resets, HasMoves: changes.hasMoves,
 		Missing: outlined.missing, OptionalMissing: outlined.optionalMissing, TapMissing: r.selectOwnMissing(outlined.missing, tile.Range()),
 	}}
 }
 
-// applyTo returns the patched events, in the storage of base if that suffices, and whether p fits base.
-func (p *patch) applyTo(base []wire.Event) (events []wire.Event, isValid bool) {
-	events = base
+// applyTo patches the events of arena, which has spare capacity for the insertions. It reports whether p fits them.
+func (p *patch) applyTo(arena *wire.Arena) (isValid bool) {
+	events := arena.Events
 	if deletions := p.deletions; len(deletions) > 0 {
-		events = base[:0]
-		for i := range base {
-			if len(deletions) > 0 && deletions[0].time == base[i].Time && deletions[0] == getEventKey(&base[i]) {
+		keptCount := 0
+		for i := range events {
+			if len(deletions) > 0 && deletions[0].time == events[i].Time && deletions[0] == getEventKey(&events[i]) {
 				deletions = deletions[1:]
-			} else {
-				events = append(events, base[i])
+				continue
 			}
+			events[keptCount] = events[i]
+			keptCount++
 		}
 		if len(deletions) > 0 {
-			return nil, false
+			return false
 		}
+		events = events[:keptCount]
 	}
 	end := len(events) // of the events that have yet to be moved
-	events = slices.Grow(events, len(p.insertions))[:end+len(p.insertions)]
-	for earlierCount, inserted := range slices.Backward(p.insertions) {
+	events = events[:end+len(p.insertions)]
+	for earlierCount := len(p.insertions) - 1; earlierCount >= 0; earlierCount-- {
+		inserted := &p.insertions[earlierCount]
 		start := inserted.index - earlierCount
 		if start < 0 || start > end {
-			return nil, false
+			return false
 		}
 		copy(events[inserted.index+1:], events[start:end])
-		events[inserted.index], end = inserted.event, start
+		arena.CopyEvent(&events[inserted.index], &inserted.event)
+		end = start
 	}
-	return events, true
+	arena.Events = events
+	return true
 }

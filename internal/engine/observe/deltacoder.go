@@ -1,8 +1,6 @@
 package observe
 
 import (
-	"slices"
-
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/decode"
@@ -172,7 +170,7 @@ func (d *deltaCoder) codeFlowLiteral(c *codec.Coder, flow *wire.Flow) {
 // codeFlow codes a flow as the index of its connection, if the tile has that. It returns the connection, or nil.
 func (d *deltaCoder) codeFlow(c *codec.Coder, flow *wire.Flow, isOutbound bool) *decode.Connection {
 	outbound := getOutboundFlow(*flow, isOutbound)
-	index := slices.IndexFunc(d.packets.Connections, func(connection decode.Connection) bool { return connection.Flow == outbound })
+	index := d.packets.FindIndex(outbound)
 	codec.CodeInteger(c, &index)
 	if uint(index) >= uint(len(d.packets.Connections)) {
 		d.codeFlowLiteral(c, flow)
@@ -264,6 +262,7 @@ func (d *deltaCoder) codeReset(c *codec.Coder, reset *wire.Message) {
 type linkList struct {
 	replies []*wire.Event
 	calls   []linkedCall
+	arena   *wire.Arena // of replies, with a reference for each of calls; only for decoding
 }
 
 // The forms of a link.
@@ -277,10 +276,6 @@ const (
 // codeLinks codes the ID of the call of each reply. The outline has its time.
 func (d *deltaCoder) codeLinks(c *codec.Coder, links *linkList) {
 	calls := links.calls
-	var references []wire.Ref
-	if d.isDecoding {
-		references = make([]wire.Ref, len(calls))
-	}
 	for _, reply := range links.replies {
 		predicted := predictSequence(d.packets.FindConnection(getOutboundFlow(reply.ID.Flow, reply.Outbound)), !reply.Outbound)
 		var word int64
@@ -295,8 +290,8 @@ func (d *deltaCoder) codeLinks(c *codec.Coder, links *linkList) {
 			continue
 		}
 		if d.isDecoding {
-			references[0] = wire.Ref{ID: wire.ID{Flow: reply.ID.Flow.Reverse(), Sequence: predicted + uint64(word>>linkFormBits)}, Time: calls[0].time}
-			reply.Call, references = &references[0], references[1:]
+			id := wire.ID{Flow: reply.ID.Flow.Reverse(), Sequence: predicted + uint64(word>>linkFormBits)}
+			reply.Call = links.arena.CopyRef(&wire.Ref{ID: id, Time: calls[0].time})
 		}
 		if calls = calls[1:]; form == otherCall {
 			id := &reply.Call.ID

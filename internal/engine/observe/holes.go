@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"slices"
 	"unsafe"
 
 	"kilntrace/internal/base/timeline"
@@ -23,11 +24,13 @@ func (r *reader) readTapHoles(tile timeline.Tile) []decode.Hole {
 // preceding tile. There is rarely one, so an observation rarely decodes the tile after its own.
 func (r *reader) readBoundaryHoles(tile timeline.Tile) []decode.Hole {
 	return *readStage(r, boundaryStage, tile, func(r *reader, tile timeline.Tile) *holeList {
-		holes := r.readTapHoles(tile)
-		if r.readRepaired(tile).isChanged() || r.readRepaired(tile-1).isChanged() {
-			holes = decode.FindHoles(tile, r.readRepairedPackets)
-		}
-		return new(holeList(selectHoles(holes, (tile - 1).Range())))
+		holes := selectHoles(r.readTapHoles(tile), (tile - 1).Range())
+		changedFlows := slices.Concat(r.readRepaired(tile).changedFlows, r.readRepaired(tile-1).changedFlows)
+		holes = slices.DeleteFunc(holes, func(hole decode.Hole) bool {
+			return slices.Contains(changedFlows, getOutboundFlow(hole.Flow, hole.Outbound))
+		})
+		changedHoles := decode.FindFlowHoles(tile, r.readRepairedPackets, changedFlows)
+		return new(holeList(append(holes, selectHoles(changedHoles, (tile-1).Range())...)))
 	})
 }
 

@@ -58,7 +58,7 @@ func (r *reader) hasReplyToAbsentCall(hole decode.Hole, tile, later timeline.Til
 // isOpenBefore reports whether tile or one of the two before it has an open call with key.
 func (r *reader) isOpenBefore(key callKey, tile timeline.Tile) bool {
 	for earlier := tile; earlier >= tile-2; earlier-- {
-		if len(r.readMessages(earlier).openCallsByKey[key]) > 0 {
+		if len(r.readMessages(earlier).listOpenCalls(key)) > 0 {
 			return true
 		}
 	}

@@ -138,7 +138,7 @@ func (r *reader) isAnswered(call *wire.Event, deadline int64, lastDecoded timeli
 		if tile > lastDecoded && r.isSelfSufficient(call.Peer, tile) && !slices.ContainsFunc(r.decodePeerAlone(call.Peer, tile), hasKey) {
 			continue
 		}
-		if r.readMessages(tile).orphanCounts[key] > 0 &&
+		if r.readMessages(tile).countOrphans(key) > 0 &&
 			slices.ContainsFunc(r.readPairing(tile).links, func(link callLink) bool { return link.call != nil && *link.call == reference }) {
 			return true
 		}

@@ -30,6 +30,13 @@ func (r *repair) mergeRecovered(own *decode.Packets) *repairedPackets {
 		}
 		r.insertSegment(&changed[index], segment)
 	}
+	for i := range changed {
+		connection := &changed[i]
+		connection.UpdateSummary()
+		if original := own.FindConnection(connection.Flow); original.Peer != connection.Peer || !r.decoder.IsSeparable(connection) {
+			result.contextFlows = append(result.contextFlows, connection.Flow)
+		}
+	}
 	if len(changed) > 0 {
 		result.Packets = *own.ReplaceConnections(changed)
 		result.size += 2 * len(result.Connections) * int(unsafe.Sizeof(decode.Connection{}))

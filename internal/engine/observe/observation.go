@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -19,20 +20,19 @@ const neighbourhood = int64(350 * time.Millisecond)
 // indexedObservation is the result of the last stage.
 type indexedObservation struct {
 	wire.Observation
+	losses    lossOutline
+	eventSize int // in bytes; 0 if the message stage holds the events
+	// replies is built on its first use. Many observations are never searched for a reply.
 	replies      replyIndex
-	losses       lossOutline
-	sharesEvents bool // with the message stage
+	indexReplies sync.Once
 }
 
-// Size leaves out the events that the message stage counts.
 func (o *indexedObservation) Size() int {
-	if o.sharesEvents {
-		return int(unsafe.Sizeof(*o)) + 4*len(o.replies)
-	}
-	return o.Observation.Size() + 4*len(o.replies)
+	return int(unsafe.Sizeof(*o)) + o.eventSize + measureReplyIndex(o.Events)
 }
 
 func (o *indexedObservation) findReply(call *wire.Event) *wire.Event {
+	o.indexReplies.Do(func() { o.replies = newReplyIndex(o.Events) })
 	return o.replies.findReply(o.Events, call)
 }
 
@@ -50,18 +50,17 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	for revealing := tile; revealing <= tile+1; revealing++ {
 		lost = append(lost, r.listLostEvents(revealing, tile.Range())...)
 	}
-	events, lostCalls := r.linkEvents(tile)
+	linked, lostCalls, isShared := r.linkEvents(tile)
 	lost = append(lost, lostCalls...)
-	events = slices.Grow(r.resolveDelivery(tile, events), len(lost))
-	for _, event := range lost {
-		index := sort.Search(len(events), func(i int) bool {
-			return cmp.Or(cmp.Compare(events[i].Time, event.Time), cmp.Compare(events[i].Kind, event.Kind)) > 0
-		})
-		events = slices.Insert(events, index, event)
+	events := r.resolveDelivery(tile, linked)
+	observation := &indexedObservation{losses: r.outlineLosses(tile)}
+	observation.HasMoves = r.readMessages(tile).hasMoves
+	if !isShared || len(lost) > 0 || len(events) > 0 && &events[0] != &linked[0] || len(events) < len(linked) {
+		arena := mergeLostEvents(events, lost)
+		events, observation.eventSize = arena.Events, arena.Size()
+		observation.HasMoves = r.hasMoves(events)
 	}
-	observation := &indexedObservation{Observation: wire.Observation{Events: events}, replies: newReplyIndex(events), losses: r.outlineLosses(tile)}
-	decoded := r.readMessages(tile).Events
-	observation.sharesEvents = len(events) > 0 && len(decoded) > 0 && &events[0] == &decoded[0]
+	observation.Events = events
 	observation.PossibleLoss = r.listPossibleLoss(tile)
 	if r.hasRaSTA {
 		cause := r.diagnoseSilence(tile)
@@ -74,8 +73,31 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	r.missing = append(r.missing, r.selectRelevant(tile, events)...)
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
 	observation.TapMissing = r.selectOwnMissing(observation.Missing, tile.Range())
-	observation.HasMoves = r.hasMoves(events)
 	return observation
+}
+
+// mergeLostEvents returns an arena with copies of events, which are sorted, and of lost.
+func mergeLostEvents(events, lost []wire.Event) wire.Arena {
+	var size wire.ArenaSize
+	sources := make([]*wire.Event, len(events), len(events)+len(lost))
+	for i := range events {
+		sources[i] = &events[i]
+		size.AddEvent(sources[i])
+	}
+	for i := range lost {
+		event := &lost[i]
+		index := sort.Search(len(sources), func(j int) bool {
+			return cmp.Or(cmp.Compare(sources[j].Time, event.Time), cmp.Compare(sources[j].Kind, event.Kind)) > 0
+		})
+		sources = slices.Insert(sources, index, event)
+		size.AddEvent(event)
+	}
+	arena := wire.NewArena(size)
+	arena.Events = arena.Events[:len(sources)]
+	for i, source := range sources {
+		arena.CopyEvent(&arena.Events[i], source)
+	}
+	return arena
 }
 
 func listResets(signals []decode.Signal) (resets []wire.Message) {
@@ -121,11 +143,11 @@ func (r *reader) listLostEvents(tile timeline.Tile, span timeline.Range) []wire.
 }
 
 // linkEvents returns the messages of tile, in which every reply refers to its call, and the lost calls that
-// it had to create for that. events is immutable, and has no spare capacity.
-func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event) {
+// it had to create for that. events is immutable. isShared says that the message stage holds it.
+func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event, isShared bool) {
 	paired := r.readPairing(tile)
 	if r.err != nil {
-		return nil, nil
+		return nil, nil, false
 	}
 	decoded, links := paired.decoded, paired.links
 	calls := make([]*wire.Ref, len(decoded.orphans))
@@ -139,9 +161,10 @@ func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event)
 		}
 	}
 	if r.err != nil {
-		return nil, nil
+		return nil, nil, false
 	}
-	return decoded.linkOrphans(calls), lostCalls
+	events, isShared = decoded.linkOrphans(calls)
+	return events, lostCalls, isShared
 }
 
 // resolveDelivery returns the events of tile without the unanswered calls of unknown delivery, which the

@@ -132,7 +132,8 @@ func NewObserver(m *model.Model) *Observer {
 
 // ReadObservation returns the events of host in tile.
 func (o *Observer) ReadObservation(store Store, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error) {
-	r := o.newReader(store, host)
+	r := o.acquireReader(store, host)
+	defer r.returnToPool()
 	return checkResult(r, &r.readObservation(tile).Observation)
 }
 
@@ -144,7 +145,8 @@ func (o *Observer) ReadTap(store Store, host deployment.HostIndex, tile timeline
 
 // ReadExchange returns the packets that request selects.
 func (o *Observer) ReadExchange(store Store, request ExchangeRequest) (*decode.Packets, error) {
-	r := o.newReader(store, request.Host)
+	r := o.acquireReader(store, request.Host)
+	defer r.returnToPool()
 	own := r.readCapturedPackets(request.Tile)
 	exchange := own.SelectPeer(request.Peer)
 	if o.hasSecondaryAddresses {

@@ -23,7 +23,7 @@ const (
 
 // callLink is the result of the search for the call of a reply. If the search failed, it is the zero value.
 type callLink struct {
-	call *wire.Ref // the call, if a tap captured it
+	call *wire.Ref // the call, if a tap captured it; it points into the events of its tile
 	// If every tap missed the call, it lies in lossSpan, and in hole unless that is the zero value.
 	lossSpan timeline.Range
 	hole     decode.Hole
@@ -37,7 +37,7 @@ type pairing struct {
 }
 
 func (p *pairing) Size() int {
-	return len(p.links) * int(unsafe.Sizeof(callLink{})+unsafe.Sizeof(wire.Ref{}))
+	return len(p.links) * int(unsafe.Sizeof(callLink{}))
 }
 
 func (r *reader) readPairing(tile timeline.Tile) *pairing {
@@ -45,11 +45,9 @@ func (r *reader) readPairing(tile timeline.Tile) *pairing {
 		decoded := r.readMessages(tile)
 		orphans := decoded.orphans
 		result := &pairing{decoded: decoded, links: make([]callLink, len(orphans))}
-		earlierCounts := map[callKey]int{}
 		for i, reply := range orphans {
 			search := callSearch{reader: r, reply: reply, key: getCallKey(reply), tile: tile}
-			result.links[i] = search.findCall(earlierCounts[search.key])
-			earlierCounts[search.key]++
+			result.links[i] = search.findCall(int(decoded.orphanRanks[i]))
 		}
 		return result
 	})
@@ -65,7 +63,7 @@ type callSearch struct {
 	key    callKey
 	tile   timeline.Tile
 	idBits int         // the width of key.id; set once the call is not in the preceding tile
-	flows  []wire.Flow // on which the call can have been sent
+	flows  []wire.Flow // on which the call can have been sent, besides the reverse of the reply's
 	// upper is the time of the call with the next higher id, and at first that of the reply. isPassed is
 	// set once a call with a lower id has been found before upper.
 	upper    int64
@@ -77,22 +75,22 @@ type callSearch struct {
 // findCall skips the latest skipCount open calls with the key, which belong to earlier replies.
 func (s *callSearch) findCall(skipCount int) callLink {
 	isUnpaired := s.reply.CallID == decode.UnpairedCallID && s.findProtocol(s.reply.ID.Flow).Codec == protocol.HTTP1
-	s.flows, s.upper = []wire.Flow{s.reply.ID.Flow.Reverse()}, s.reply.Time
+	s.upper = s.reply.Time
 	for distance := 1; !isUnpaired && distance <= timeline.CountTiles(s.model.Parameters.MaxActivation); distance++ {
 		tile := s.tile - timeline.Tile(distance)
 		earlier := s.readMessages(tile)
-		open := earlier.openCallsByKey[s.key]
+		open := earlier.listOpenCalls(s.key)
 		if skipCount < len(open) {
 			return s.linkCall(open[len(open)-1-skipCount])
 		}
-		skipCount += earlier.orphanCounts[s.key] - len(open)
+		skipCount += earlier.countOrphans(s.key) - len(open)
 		if distance == 1 {
 			s.idBits = s.getIDBits()
 			if call := s.findRecentCall(skipCount); call != nil {
 				return s.linkCall(call)
 			}
 			if call := s.findLaterCall(); call != nil {
-				return callLink{call: new(call.Ref())}
+				return callLink{call: call.ShareRef()}
 			}
 			if link, found := s.scanCalls(s.tile); found {
 				return link
@@ -126,7 +124,7 @@ func (s *callSearch) linkCall(call *wire.Event) callLink {
 	if call.DeliveryUnknown && s.tile > timeline.TileAt(call.Time+pairingHorizon) {
 		return callLink{lossSpan: newRangeAround(call.Time, call.Uncertainty)}
 	}
-	return callLink{call: new(call.Ref())}
+	return callLink{call: call.ShareRef()}
 }
 
 // findRecentCall returns the call from the tiles within lostCallLookback if its id is too wide to have wrapped, or nil.
@@ -134,10 +132,10 @@ func (s *callSearch) linkCall(call *wire.Event) callLink {
 func (s *callSearch) findRecentCall(skipCount int) *wire.Event {
 	for distance := 2; distance <= timeline.CountTiles(lostCallLookback) && s.idBits >= 32 && skipCount == 0; distance++ {
 		earlier := s.readMessages(s.tile - timeline.Tile(distance))
-		if open := earlier.openCallsByKey[s.key]; len(open) > 0 {
+		if open := earlier.listOpenCalls(s.key); len(open) > 0 {
 			return open[len(open)-1]
 		}
-		skipCount = earlier.orphanCounts[s.key]
+		skipCount = earlier.countOrphans(s.key)
 	}
 	return nil
 }
@@ -149,8 +147,8 @@ func (s *callSearch) findLaterCall() *wire.Event {
 		tolerance = assumedSkew
 	}
 	for tile := s.tile; tile <= timeline.TileAt(s.reply.Time+tolerance); tile++ {
-		for _, call := range s.readMessages(tile).openCallsByKey[s.key] {
-			if call.Time >= s.reply.Time && call.Time <= s.reply.Time+tolerance && s.readMessages(tile + 1).orphanCounts[s.key] == 0 {
+		for _, call := range s.readMessages(tile).listOpenCalls(s.key) {
+			if call.Time >= s.reply.Time && call.Time <= s.reply.Time+tolerance && s.readMessages(tile+1).countOrphans(s.key) == 0 {
 				return call
 			}
 		}
@@ -214,7 +212,7 @@ func (s *callSearch) findLoss(span timeline.Range) (link callLink, found bool) {
 		return link, false
 	}
 	for _, hole := range slices.Backward(s.listHoles(span)) {
-		if slices.Contains(s.flows, hole.Flow) && hole.Span.End-1 > span.Start {
+		if (hole.Flow == s.reply.ID.Flow.Reverse() || slices.Contains(s.flows, hole.Flow)) && hole.Span.End-1 > span.Start {
 			return callLink{lossSpan: hole.Span.Intersect(span), hole: hole}, true
 		}
 	}

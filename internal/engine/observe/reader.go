@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -28,6 +29,20 @@ type reader struct {
 
 func (o *Observer) newReader(store Store, host deployment.HostIndex) *reader {
 	return &reader{Observer: o, store: store, host: host}
+}
+
+var readers = sync.Pool{New: func() any { return &reader{} }}
+
+// acquireReader is newReader for a caller that calls returnToPool. A tile takes about twenty readers.
+func (o *Observer) acquireReader(store Store, host deployment.HostIndex) *reader {
+	r := readers.Get().(*reader)
+	r.Observer, r.store, r.host = o, store, host
+	return r
+}
+
+func (r *reader) returnToPool() {
+	*r = reader{}
+	readers.Put(r)
 }
 
 // resultTable holds the results that a reader has read. Most readers have a few, and read the latest ones repeatedly.
@@ -99,7 +114,8 @@ func readPart[T any, P sizedPointer[T]](r *reader, key Key, compute func(*reader
 		return new(T)
 	}
 	result, err := r.store.Memoize(key, func(store Store) (Result, error) {
-		inner := r.newReader(store, r.host)
+		inner := r.acquireReader(store, r.host)
+		defer inner.returnToPool()
 		value := compute(inner, key.Tile)
 		if inner.err != nil {
 			return nil, inner.err

@@ -27,13 +27,12 @@ type repairedPackets struct {
 	decode.Packets
 	lossTimes    []int64     // sorted times of the packets in and near the tile that the tap is known to have missed
 	changedFlows []wire.Flow // the outbound flows of the connections with a recovered packet
-	size         int         // of what Packets does not share with the host's own packets
+	// contextFlows holds those of them whose captured messages may differ from the ones that the own packets give.
+	contextFlows []wire.Flow
+	size         int // of what Packets does not share with the host's own packets
 }
 
 func (p *repairedPackets) Size() int { return p.size }
-
-// isChanged reports whether p holds a recovered packet.
-func (p *repairedPackets) isChanged() bool { return p.size > 0 }
 
 // recoveredSegment is a segment of a peer's tap, on the host's clock.
 type recoveredSegment struct {
@@ -121,12 +120,12 @@ func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
 	for tile := r.tile; tile <= r.tile+1; tile++ {
 		connections := r.readPackets(tile).Connections
 		for i := range connections {
-			first := findFirstSegment(&connections[i])
+			first := connections[i].FindFirstSegment()
 			if first == nil || first.Length > 0 || first.Flags != packet.ACK {
 				continue
 			}
 			span := timeline.Range{Start: first.Time - maxAcknowledgementDelay, End: first.Time}
-			if span.Overlaps(r.span) && findFirstSegment(r.readPackets(tile-1).FindConnection(connections[i].Flow)) == nil {
+			if span.Overlaps(r.span) && r.readPackets(tile-1).FindConnection(connections[i].Flow).FindFirstSegment() == nil {
 				found[connections[i].Peer] = append(found[connections[i].Peer], span)
 			}
 		}
@@ -135,13 +134,8 @@ func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
 }
 
 // findFirstSegment returns the earliest segment of either direction, or nil.
-func findFirstSegment(connection *decode.Connection) (first *decode.Segment) {
-	for _, segments := range connection.Segments {
-		if len(segments) > 0 && (first == nil || segments[0].Time < first.Time) {
-			first = &segments[0]
-		}
-	}
-	return first
+func findFirstSegment(connection *decode.Connection) *decode.Segment {
+	return connection.FindFirstSegment()
 }
 
 // getPacketRate returns the application packets per second of the host's tap in the tile.

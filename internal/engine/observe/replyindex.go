@@ -10,8 +10,13 @@ import (
 // their calls. A slot holds an index into the list plus 1, or 0 if it is empty.
 type replyIndex []int32
 
+func countReplySlots(events []wire.Event) int { return 1 << bits.Len(uint(len(events)+len(events)/2)) }
+
+// measureReplyIndex returns the size of the index of events in bytes.
+func measureReplyIndex(events []wire.Event) int { return 4 * countReplySlots(events) }
+
 func newReplyIndex(events []wire.Event) replyIndex {
-	index := make(replyIndex, 1<<bits.Len(uint(len(events)+len(events)/2)))
+	index := make(replyIndex, countReplySlots(events))
 	for i := range events {
 		if call := events[i].Call; call != nil {
 			slot := hashInteger(uint64(call.Time), len(index))
@@ -26,9 +31,6 @@ func newReplyIndex(events []wire.Event) replyIndex {
 
 // findReply returns the first of events, from which x was built, that replies to call, or nil.
 func (x replyIndex) findReply(events []wire.Event, call *wire.Event) *wire.Event {
-	if len(x) == 0 {
-		return nil
-	}
 	for slot := hashInteger(uint64(call.Time), len(x)); x[slot] != 0; slot = (slot + 1) & (len(x) - 1) {
 		if reply := &events[x[slot]-1]; reply.Call.Time == call.Time && reply.Call.ID == call.ID {
 			return reply

@@ -1,0 +1,101 @@
+package observe
+
+import (
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"kilntrace/internal/model/wire"
+)
+
+// unpairedEvents holds the calls and replies that one tile alone does not pair. The zero value has none.
+type unpairedEvents struct {
+	openCalls []*wire.Event // the calls without a reply in the tile, in time order
+	// orphans holds the replies without a call in the tile, in time order. Their Call belongs to
+	// linkOrphans, and no stage may read it.
+	orphans       []*wire.Event
+	orphanIndexes []int32 // into the events, parallel to orphans
+	orphanRanks   []int32 // the number of earlier orphans with the same key, parallel to orphans
+
+	groupedCalls []*wire.Event // openCalls, grouped by key
+	groups       []keyGroup
+	slots        []int32 // an open-addressing hash table of the indexes into groups plus 1
+}
+
+// keyGroup is the unpaired events with one key.
+type keyGroup struct {
+	key                               callKey
+	firstCall, callCount, orphanCount int32 // the first is an index into groupedCalls
+}
+
+func newUnpairedEvents(events []wire.Event, pairs *callTable) unpairedEvents {
+	callIndexes := pairs.listOpenCalls()
+	callCount, count := len(callIndexes), len(callIndexes)+len(pairs.unpaired)
+	pointers := make([]*wire.Event, callCount+count)
+	u := unpairedEvents{
+		openCalls: pointers[:callCount], groupedCalls: pointers[callCount : 2*callCount], orphans: pointers[2*callCount:],
+		orphanIndexes: slices.Clone(pairs.unpaired), orphanRanks: make([]int32, len(pairs.unpaired)),
+		groups: make([]keyGroup, 0, count), slots: make([]int32, 2<<bits.Len(uint(count))),
+	}
+	for i, index := range u.orphanIndexes {
+		u.orphans[i] = &events[index]
+		group := u.addGroup(getCallKey(u.orphans[i]))
+		u.orphanRanks[i] = group.orphanCount
+		group.orphanCount++
+	}
+	for i, index := range callIndexes {
+		u.openCalls[i] = &events[index]
+		u.addGroup(getCallKey(u.openCalls[i])).callCount++
+	}
+	var end int32
+	for i := range u.groups {
+		end += u.groups[i].callCount
+		u.groups[i].firstCall = end
+	}
+	for _, call := range slices.Backward(u.openCalls) {
+		group := u.addGroup(getCallKey(call))
+		group.firstCall--
+		u.groupedCalls[group.firstCall] = call
+	}
+	return u
+}
+
+func (u *unpairedEvents) Size() int {
+	return (len(u.openCalls) + len(u.orphans)) * 2 * int(unsafe.Sizeof(keyGroup{}))
+}
+
+func (u *unpairedEvents) findSlot(key callKey) *int32 {
+	slot := key.getSlot(len(u.slots))
+	for u.slots[slot] != 0 && u.groups[u.slots[slot]-1].key != key {
+		slot = (slot + 1) & (len(u.slots) - 1)
+	}
+	return &u.slots[slot]
+}
+
+// addGroup returns the group of key, which it adds if that is absent.
+func (u *unpairedEvents) addGroup(key callKey) *keyGroup {
+	slot := u.findSlot(key)
+	if *slot == 0 {
+		u.groups = append(u.groups, keyGroup{key: key})
+		*slot = int32(len(u.groups))
+	}
+	return &u.groups[*slot-1]
+}
+
+// findGroup returns the group of key, or an empty one.
+func (u *unpairedEvents) findGroup(key callKey) keyGroup {
+	if len(u.groups) > 0 {
+		if index := *u.findSlot(key); index != 0 {
+			return u.groups[index-1]
+		}
+	}
+	return keyGroup{}
+}
+
+// listOpenCalls returns the open calls with key, in time order.
+func (u *unpairedEvents) listOpenCalls(key callKey) []*wire.Event {
+	group := u.findGroup(key)
+	return u.groupedCalls[group.firstCall:][:group.callCount]
+}
+
+func (u *unpairedEvents) countOrphans(key callKey) int { return int(u.findGroup(key).orphanCount) }
