@@ -65,6 +65,9 @@ type Limits struct {
 // the source is a defect.
 func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*trace.Answer, error) {
 	s.workBudget.Store(smallQueryWork)
+	s.isExecuting.Store(true)
+	defer s.engine.resources.releaseRestored(&s.restored)
+	defer s.isExecuting.Store(false)
 	scans, err := s.listScans(ctx, plan, limits.MaxTileCount)
 	if err != nil {
 		return nil, err

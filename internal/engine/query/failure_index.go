@@ -46,7 +46,7 @@ func getIndexKey(slot timeline.Slot) TileKey {
 
 // readIndexedTile returns tile of index, which may be nil, and whether it is present and well-formed.
 func (e *Engine) readIndexedTile(index *result, tile timeline.Tile) (indexed indexedTile, isValid bool) {
-	if index == nil || !index.value.(*record).containsTile(tile) {
+	if index == nil {
 		return indexed, false
 	}
 	indexed, err := codec.Decode(index.value.(*record).getTile(tile), codeIndexedTile)
@@ -100,7 +100,7 @@ func (s *Session) StoreFailureIndex(ctx context.Context, slot timeline.Slot) (is
 		return true, nil
 	}
 	key, loader := getIndexKey(slot), s.newLoader(ctx)
-	if s.engine.isCompleteIndex(loader.readStoredRecord(key), slot) {
+	if s.engine.isCompleteIndex(loader.readStoredRecord(key, s.engine.records.Get), slot) {
 		return true, nil
 	}
 	index, err := loader.computeResult(func(inner tileLoader) (sized, error) { return inner.buildFailureIndex(slot) })
@@ -182,7 +182,7 @@ func (s *storedDeltas) ReadDelta(host deployment.HostIndex, tile timeline.Tile) 
 			s.recorder.addSpans(found.spans...)
 		}
 	}
-	if found == nil || !found.value.(*record).containsTile(tile) {
+	if found == nil {
 		return nil, nil
 	}
 	return found.value.(*record).getTile(tile), nil

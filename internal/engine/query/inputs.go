@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
@@ -62,6 +63,8 @@ type inputRecorder struct {
 	mutex sync.Mutex
 	spans []tileSpan
 	err   error // of the first read that failed
+	// hasRecord says that the computation has read a record of a tile, which then replaces most of its work.
+	hasRecord atomic.Bool
 }
 
 // recordError returns err. A computation of which one read has failed has no result, even if it goes on.

@@ -52,6 +52,7 @@ type result struct {
 	// isUnversioned says that the History changed during the computation, so that the version may not be that of the
 	// packets that were read. Such a result is neither cached nor stored.
 	isUnversioned bool
+	isRestored    bool // from a record
 }
 
 func (r *result) Size() int { return r.size }
@@ -60,7 +61,8 @@ func (r *result) Size() int { return r.size }
 type tileLoader struct {
 	*Session
 	ctx      context.Context
-	recorder *inputRecorder // nil outside the computation of a result
+	recorder *inputRecorder    // nil outside the computation of a result
+	window   *prefetchedWindow // may be nil
 }
 
 func (s *Session) newLoader(ctx context.Context) tileLoader { return tileLoader{Session: s, ctx: ctx} }
@@ -73,6 +75,9 @@ func (l tileLoader) withContext(ctx context.Context) tileLoader {
 
 func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (capture.Window, error) {
 	l.recorder.addSpans(tileSpan{host, tile, tile})
+	if l.window != nil && l.window.hostTile == (hostTile{host, tile}) {
+		return l.window.Window, nil
+	}
 	window, err := l.view.readWindow(l.ctx, host, tile)
 	return window, l.recorder.recordError(err)
 }
@@ -80,7 +85,12 @@ func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (c
 func (l tileLoader) Memoize(key observe.Key,
 	compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
 	stageKey := resultKey{l.engine, key.Tile, key.Host, stageResult, int32(key.Stage), key.Part}
-	value, err := l.loadResult(stageKey, func(inner tileLoader) (sized, error) { return compute(inner) })
+	value, err := l.loadResult(stageKey, func(inner tileLoader) (sized, error) {
+		if key.IsObservation() {
+			inner.window = inner.prefetchTile(key.Host, key.Tile)
+		}
+		return compute(inner)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +141,9 @@ func (l tileLoader) loadValid(key resultKey, compute func(tileLoader) (sized, er
 	}
 	loader := cache.Loader[*result]{IsValid: l.isValid, Compute: func() (*result, bool, error) {
 		computed, err := l.computeResult(compute)
+		if err == nil && computed.isRestored && key.kind != tileRecordResult && l.isExecuting.Load() {
+			l.restored.addEntries(restoredEntry{key, int64(computed.size)})
+		}
 		return computed, err == nil && !computed.isUnversioned, err
 	}}
 	if l.owners != nil {
@@ -179,7 +192,7 @@ func (l tileLoader) computeResult(compute func(tileLoader) (sized, error)) (*res
 			return nil, err
 		}
 		computed := newResult(value, from, generation)
-		computed.isUnversioned = isUnversioned
+		computed.isUnversioned, computed.isRestored = isUnversioned, l.recorder.hasRecord.Load()
 		return computed, nil
 	}
 }

@@ -63,6 +63,10 @@ func (r *record) containsTile(tile timeline.Tile) bool {
 	return uint64(tile-r.first) < uint64(len(r.tiles))
 }
 
+func (r *record) isWholeSlot() bool {
+	return r.first == getFirstTile(r.first) && len(r.tiles) == int(tilesPerSlot)
+}
+
 func (r *record) getTile(tile timeline.Tile) []byte { return r.tiles[tile-r.first] }
 
 // getFirstTile returns the first tile of the slot that holds tile.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"kilntrace/internal/base/cache"
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
@@ -47,7 +48,12 @@ func (l tileLoader) readEncodedTile(key TileKey) ([]byte, error) {
 	if l.engine.records == nil {
 		return nil, nil
 	}
-	found := l.findRecord(key)
+	found := l.findValid(l.engine.getTileKey(key))
+	if found == nil && l.isExecuting.Load() {
+		found = l.fetchRecord(key)
+	} else if found == nil {
+		found = l.findSlotRecord(key)
+	}
 	if found == nil && l.owners != nil {
 		data, err := l.owners.ReadTile(l.ctx, l.Session, key)
 		if err != nil {
@@ -61,7 +67,10 @@ func (l tileLoader) readEncodedTile(key TileKey) ([]byte, error) {
 	if found == nil {
 		return nil, nil
 	}
-	l.recorder.addSpans(found.spans...)
+	if l.recorder != nil {
+		l.recorder.addSpans(found.spans...)
+		l.recorder.hasRecord.Store(true)
+	}
 	return found.value.(*record).getTile(key.Tile), nil
 }
 
@@ -70,40 +79,65 @@ func (l tileLoader) findRecord(key TileKey) *result {
 	if found := l.findValid(l.engine.getTileKey(key)); found != nil {
 		return found
 	}
-	if found := l.findValid(l.engine.getSlotKey(key)); found != nil {
-		return found
-	}
-	return l.readStoredRecord(key)
+	return l.findSlotRecord(key)
 }
 
-// readStoredRecord returns the record of the slot of key from the RecordStore, or nil if that has no valid one.
-func (l tileLoader) readStoredRecord(key TileKey) *result {
-	if key.Column != FailureIndex && l.view.isArriving(key.Host, key.getSlotRange().End) {
-		return nil // the host is still uploading the slot
-	}
-	resume := schedule.Block(l.ctx)
-	data, _ := l.engine.records.Get(l.engine.getRecordName(key), key.getSlotRange(), l.engine.GetVariant(key.Column))
-	resume()
-	return l.acceptRecord(key, data)
+// findSlotRecord returns a valid record of this process that holds the whole slot of key, or nil.
+func (l tileLoader) findSlotRecord(key TileKey) *result {
+	return l.loadSlotRecord(key, l.engine.records.Get)
 }
 
-// fetchRecord returns the record of the slot of key from this collector or from another that has stored it, or nil.
+// fetchRecord is findSlotRecord, but also takes a record that another collector has stored.
 func (l tileLoader) fetchRecord(key TileKey) *result {
-	if found := l.findValid(l.engine.getSlotKey(key)); found != nil {
-		return found
-	}
 	fetcher, canFetch := l.engine.records.(RecordFetcher)
 	if !canFetch {
-		return l.readStoredRecord(key)
+		return l.findSlotRecord(key)
 	}
-	resume := schedule.Block(l.ctx)
-	data, _ := fetcher.Fetch(l.ctx, l.engine.getRecordName(key), key.getSlotRange(), l.engine.GetVariant(key.Column))
-	resume()
-	return l.acceptRecord(key, data)
+	return l.loadSlotRecord(key, func(host string, span timeline.Range, variant uint64) ([]byte, bool) {
+		return fetcher.Fetch(schedule.Detach(l.ctx), host, span, variant)
+	})
 }
 
-// acceptRecord caches and returns the record in data, if that is valid and holds key. Otherwise it returns nil.
-func (l tileLoader) acceptRecord(key TileKey, data []byte) *result {
+// recordGetter has the signature of RecordStore.Get.
+type recordGetter func(host string, span timeline.Range, variant uint64) (data []byte, found bool)
+
+// loadSlotRecord returns a valid record of the slot of key from memory or else from getRecord, or nil.
+func (l tileLoader) loadSlotRecord(key TileKey, getRecord recordGetter) *result {
+	loader := cache.Loader[*result]{IsValid: l.isValid, Compute: func() (*result, bool, error) {
+		stored := l.readStoredRecord(key, getRecord)
+		return stored, stored != nil, nil
+	}}
+	if l.isExecuting.Load() {
+		loader.Group = 1 // only a query waits for the reads of other queries, which may be remote
+	}
+	loaded, err := l.engine.resources.solutions.Load(l.ctx, l.engine.getSlotKey(key), loader)
+	if err != nil {
+		return nil
+	}
+	return loaded
+}
+
+// isSlotArriving reports whether the host of key is still uploading its slot, so that no record of it is stored.
+func (l tileLoader) isSlotArriving(key TileKey) bool {
+	return key.Column != FailureIndex && l.view.isArriving(key.Host, key.getSlotRange().End)
+}
+
+// readStoredRecord returns the record of the slot of key from getRecord, or nil if that has no valid one.
+func (l tileLoader) readStoredRecord(key TileKey, getRecord recordGetter) *result {
+	if l.isSlotArriving(key) {
+		return nil
+	}
+	resume := schedule.Block(l.ctx)
+	data, _ := getRecord(l.engine.getRecordName(key), key.getSlotRange(), l.engine.GetVariant(key.Column))
+	resume()
+	if stored := l.decodeRecord(key, data); stored != nil && stored.value.(*record).isWholeSlot() {
+		return stored
+	}
+	return nil
+}
+
+// decodeRecord returns the record in data, if that is valid and holds key. Otherwise it returns nil.
+func (l tileLoader) decodeRecord(key TileKey, data []byte) *result {
 	if len(data) == 0 {
 		return nil
 	}
@@ -112,11 +146,19 @@ func (l tileLoader) acceptRecord(key TileKey, data []byte) *result {
 	if err != nil || !decoded.containsTile(key.Tile) || !l.acceptsInputs(&decoded.inputs) {
 		return nil
 	}
+	return newResult(&decoded.record, decoded.inputs, generation)
+}
+
+// acceptRecord caches and returns the result of decodeRecord.
+func (l tileLoader) acceptRecord(key TileKey, data []byte) *result {
+	accepted := l.decodeRecord(key, data)
+	if accepted == nil {
+		return nil
+	}
 	cacheKey := l.engine.getTileKey(key)
-	if decoded.first == getFirstTile(key.Tile) && len(decoded.tiles) == int(tilesPerSlot) {
+	if accepted.value.(*record).isWholeSlot() {
 		cacheKey = l.engine.getSlotKey(key)
 	}
-	accepted := newResult(&decoded.record, decoded.inputs, generation)
 	l.engine.resources.selectCache(cacheKey).Add(cacheKey, accepted)
 	return accepted
 }

@@ -41,7 +41,8 @@ func (s *Session) EncodeTile(ctx context.Context, key TileKey) (data []byte, err
 func (s *Session) HasSlot(ctx context.Context, host deployment.HostIndex, slot timeline.Slot,
 	column Column) (found bool, err error) {
 	err = s.runTask(ctx, func(ctx context.Context) error {
-		found = s.newLoader(ctx).readStoredRecord(TileKey{host, timeline.TileAt(slot.Range().Start), column}) != nil
+		key := TileKey{host, timeline.TileAt(slot.Range().Start), column}
+		found = s.newLoader(ctx).readStoredRecord(key, s.engine.records.Get) != nil
 		return nil
 	})
 	return found, err

@@ -37,7 +37,8 @@ type Resources struct {
 	// Each has its own cache, since a solution reads ten times its size in stages, and a pass needs the records of its
 	// tiles until their slot is stored.
 	stages, solutions, records *cache.Cache[resultKey, *result]
-	maxSteps                   int64
+	restored                   restoredQueue // of the finished queries
+	maxRestoredSize, maxSteps  int64
 	stepCount                  atomic.Int64
 }
 
@@ -49,7 +50,8 @@ func NewResources(cacheSize, maxSteps int64) *Resources {
 		stages:    cache.New[resultKey, *result](cacheSize * 10 / 16),
 		solutions: cache.New[resultKey, *result](cacheSize * 5 / 16),
 		records:   cache.New[resultKey, *result](cacheSize / 16),
-		maxSteps:  maxSteps,
+
+		maxRestoredSize: cacheSize / restoredShare, maxSteps: maxSteps,
 	}
 }
 

@@ -44,6 +44,9 @@ type Session struct {
 	owners     Owners
 	priority   atomic.Uint32
 	workBudget atomic.Int64 // of the query in progress; see chargeWork
+	// isExecuting says that a query is in progress, and restored lists the tiles that it has restored from records.
+	isExecuting atomic.Bool
+	restored    restoredQueue
 
 	// pinned holds the results whose gaps are about to close. A Session with a later view replaces them in the cache.
 	pinned    sync.Map // from resultKey to *result

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"kilntrace/internal/base/panics"
+	"kilntrace/internal/base/stack"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 )
@@ -82,6 +83,7 @@ func (q *lookupQueue) markReady(key batchKey) {
 }
 
 func (q *lookupQueue) runWorker() {
+	stack.Grow()
 	for {
 		key, batch := q.takeBatch()
 		if batch == nil {

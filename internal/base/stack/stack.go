@@ -1,0 +1,17 @@
+// Package stack sizes the stacks of short-lived goroutines.
+package stack
+
+// frameSize makes the runtime allocate a stack of 32 KiB, which holds the deepest calls of a lookup.
+const frameSize = 20 << 10
+
+// Grow enlarges the stack of a goroutine that has just started. Otherwise the runtime doubles it several times on the
+// way down, and each time adjusts every frame.
+//
+//go:noinline
+func Grow() {
+	var frame [frameSize]byte
+	useFrame(&frame)
+}
+
+//go:noinline
+func useFrame(*[frameSize]byte) {}
