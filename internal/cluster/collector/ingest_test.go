@@ -92,6 +92,19 @@ func TestSecondAgentTakesOverOnlyAboveTheWatermark(t *testing.T) {
 		slices.Concat(makePackets(first, 0, 8), makePackets(second, 8, 10), makePackets(first, 10, 12)))
 }
 
+// A paused agent seals its idle time as one segment, in which the second agent can have started.
+func TestSegmentAcrossATakeoverIsPartlyOwned(t *testing.T) {
+	f, first, second := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0), makeLiveEpoch(2, 5)
+	f.uploadTiles(first, 0, 4)
+	startup := encodeSegment(t, segment.Header{Host: "host", Epoch: 2, Range: makeRange(5, 6), Uncovered: true}, nil)
+	f.uploadSegments(second, append(makeSegments(t, second, 6, 10), startup)...)
+	idle := encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Sequence: 4, Range: makeRange(4, 8)}, nil)
+	if outcomes := f.uploadSegments(first, idle); outcomes[0] != api.PartlyOwned {
+		t.Errorf("outcomes = %v, expected %q", outcomes, api.PartlyOwned)
+	}
+	f.checkWindow(makeRange(4, 8), makePackets(second, 6, 8), makeMissing(5, 6, timeline.NotCaptured))
+}
+
 func TestOverlappingImportsKeepWhatWasStoredFirst(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
 	finished, interrupted, enclosing := makeImportEpoch(1, 10, 20), makeImportEpoch(2, 30, 40),

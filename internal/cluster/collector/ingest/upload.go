@@ -133,6 +133,9 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		return nil, err
 	}
 	for i, outcome := range replicated {
+		if outcome == api.Stored && !accepted[i].Header.Uncovered && isPartlyForeign(host, accepted[i:i+1]) {
+			outcome = api.PartlyOwned
+		}
 		outcomes[acceptedIndexes[i]] = outcome
 		s.replica.Confirmations.RaiseConfirmedEnd(accepted[i].GetEpochKey(), accepted[i].End)
 	}
@@ -143,7 +146,7 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 func (s *Service) countOutcomes(upload api.Upload, segments []replica.Segment, outcomes []api.Outcome) {
 	for i, outcome := range outcomes {
 		s.uploadedSegments.WithLabelValues(string(outcome)).Inc()
-		if outcome != api.Stored {
+		if !outcome.IsDurable() {
 			continue
 		}
 		s.uploadedPackets.Add(float64(segments[i].Header.PacketCount))
