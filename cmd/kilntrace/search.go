@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -30,7 +31,7 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			result, err := fetchResult(command, &options, api.SearchPath, func(ctx context.Context, files *indexedFiles) (*search.Result, error) {
-				return files.search.Search(ctx, options.request, newIndexProgress(command.ErrOrStderr()))
+				return searchFiles(ctx, command, &options, files.search)
 			})
 			if err != nil {
 				return err
@@ -47,7 +48,26 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 	flags.StringVar(&options.request.CauseComponent, "cause-component", "", "only the findings that originate in component `NAME`; it may be hidden")
 	flags.IntVar(&options.request.Limit, "limit", search.DefaultLimit, "`COUNT` of findings on a page")
 	flags.StringVar(&options.request.Cursor, "cursor", "", "continue from the `CURSOR` that the previous page printed")
+	flags.DurationVar(&options.request.Wait, "wait", 0, "wait at most `DURATION` for the index, and name the rest as not_indexed (default: 6s on a cluster, no limit for files)")
 	return command
+}
+
+// previewWait is the time after which a terminal shows the first findings of captures that are still being indexed.
+const previewWait = 500 * time.Millisecond
+
+func searchFiles(ctx context.Context, command *cobra.Command, options *searchFlags, service *search.Service) (*search.Result, error) {
+	request, output := options.request, command.OutOrStdout()
+	if request.Wait == 0 && options.format != cli.JSON && cli.IsTerminal(output) {
+		request.Wait = previewWait
+		preview, err := service.Search(ctx, request, nil)
+		if err != nil || !preview.IsIndexing() {
+			return preview, err
+		}
+		if err := searchtext.WritePreview(output, preview, options.location); err != nil {
+			return nil, err
+		}
+	}
+	return service.Search(ctx, options.request, newIndexProgress(command.ErrOrStderr()))
 }
 
 // newIndexProgress returns a function that shows a progress bar from its first call on.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/trace"
@@ -43,6 +44,9 @@ func fetchResult[Result any](command *cobra.Command, f *searchFlags, path string
 	if f.location, err = timespec.ParseLocation(f.request.Timezone); err != nil {
 		return nil, fmt.Errorf("--timezone: %w", err)
 	}
+	if f.request.Wait < 0 {
+		return nil, input.Errorf("--wait %s is negative", f.request.Wait)
+	}
 	if usesCluster, err := f.source.usesCluster(); err != nil {
 		return nil, err
 	} else if usesCluster {
@@ -65,7 +69,7 @@ func (f *searchFlags) callCluster(command *cobra.Command, path string, result an
 	}
 	defer client.Close()
 	if f.request.ModelVersion = f.source.modelVersion; f.request.IsSet() {
-		span, _, err := f.request.Resolve(time.Now().Add(-search.FlushDelay))
+		span, _, err := f.request.Resolve(search.GetLiveEnd(time.Now()))
 		if err != nil {
 			return err
 		}

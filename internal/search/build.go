@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -46,10 +47,13 @@ func (s *Service) findBlockOwner(block index.Block) api.Member {
 }
 
 type blockRequest struct {
-	Block index.Block
-	// LastSlot is the last slot whose absent entries are computed. A search of the present would otherwise
-	// decode the whole site's newest packets, which cannot change it.
-	LastSlot timeline.Slot
+	Block  index.Block
+	Limits entryLimits
+}
+
+// newBlockRequest returns a request for the whole of block that waits for no pass.
+func newBlockRequest(block index.Block) blockRequest {
+	return blockRequest{block, entryLimits{Span: timeline.Range{End: math.MaxInt64}}}
 }
 
 // requestBlock has the first collector that can, in the order of ownership, bring a block up to date. An owner
@@ -66,12 +70,13 @@ func (t task) requestBlock(ctx context.Context, request blockRequest) (stored st
 
 // ensureBlock builds a block on this node, unless its stored content is current.
 func (t task) ensureBlock(ctx context.Context, request blockRequest) (storedBlock, error) {
-	flight := t.getClass().blockFlights.DoChan(fmt.Sprint(t.store.Model.Version(), request), func() (any, error) {
+	key := fmt.Sprint(t.store.Model.Version(), request.Block, request.Limits.Span)
+	flight := t.builders[t.class].flights.DoChan(key, func() (any, error) {
 		ctx, cancel := context.WithTimeout(t.lifetime, rollupTimeout)
 		defer cancel()
-		version := t.getCoverageVersion(request.Block.Range())
+		version := t.getCoverageVersion(request.Block)
 		dependencies, err := t.store.ReadDependencies(request.Block)
-		if err != nil || !t.isCurrent(ctx, dependencies, version) {
+		if err != nil || dependencies.CoverageVersion != version || t.newCoverageProbe(ctx).hasAnyChanged(dependencies.Missing) {
 			dependencies, err = t.buildBlock(ctx, request, version)
 		}
 		return storedBlock{request.Block, t.getSelf(), makeRelative(request.Block, slices.Clone(dependencies.Missing))}, err
@@ -85,14 +90,15 @@ func (t task) ensureBlock(ctx context.Context, request blockRequest) (storedBloc
 }
 
 func (t task) buildBlock(ctx context.Context, request blockRequest, coverageVersion uint64) (index.Dependencies, error) {
-	rollups := t.getClass().rollups
+	rollups, deadline := t.builders[t.class].rollups, time.Now().Add(request.Limits.Wait)
 	if err := rollups.Acquire(ctx, 1); err != nil {
 		return index.Dependencies{}, err
 	}
 	defer rollups.Release(1)
-	content, err := index.Rollup(t.store.Rules, request.Block, func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
-		return t.gatherEntries(ctx, entriesRequest{slot, hosts, slot > request.LastSlot})
-	})
+	readEntries := func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
+		return t.gatherEntries(ctx, entriesRequest{slot, hosts, entryLimits{request.Limits.Span, time.Until(deadline)}})
+	}
+	content, err := index.Rollup(t.store.Rules, request.Block, index.RollupSource{ReadEntries: readEntries, IsConcurrent: t.IsPresolving})
 	if err != nil {
 		return index.Dependencies{}, err
 	}

@@ -2,173 +2,190 @@ package search
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/cluster/hedge"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 	"kilntrace/internal/search/index"
 )
 
 const (
-	// entriesTimeout bounds the wait for another collector's entries of one slot.
-	entriesTimeout = 30 * time.Second
-	// maxMemoryEntries holds the slots of two adjacent blocks of 1,000 hosts.
-	maxMemoryEntries = 16_000
+	entryPollInterval = 100 * time.Millisecond
+	// maxLiveSolves is the number of entries without decisions, of one slot and collector, that a live search computes.
+	maxLiveSolves = 8
+	// expiryReach is the distance from expired time within which each step of expiry outdates the decisions of every host.
+	expiryReach  = 2 * timeline.SlotLength
+	expiryDetail = "the runs in this range may depend on time that has expired"
 )
 
-// EntryKey identifies a stored entry.
-type EntryKey struct {
-	Host    string
-	Slot    timeline.Slot
-	Variant uint64 // of the model and the format
-}
-
-// EntryStore keeps encoded entries. It may lose any of them, and is safe for concurrent use.
-type EntryStore interface {
-	Get(key EntryKey) (data []byte, found bool)
-	Put(key EntryKey, data []byte)
-}
-
-type memoryEntries struct{ *lru.Cache[EntryKey, []byte] }
-
-func newMemoryEntries() memoryEntries {
-	entries, _ := lru.New[EntryKey, []byte](maxMemoryEntries) // fails only for a size below 1
-	return memoryEntries{entries}
-}
-
-func (m memoryEntries) Put(key EntryKey, data []byte) { m.Add(key, data) }
-
-// IndexSlot stores the entry of a slot whose observations session has just computed, and schedules the blocks
-// that read it.
-func (s *Service) IndexSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
-	t := task{s, s.getStore(session.Engine().Model()), true}
-	if _, err := t.computeEntry(ctx, session, host, slot, t.getCoverageVersion(slot.Range())); err != nil && ctx.Err() == nil {
-		s.Logger.Warn("cannot build a search index entry", "host", t.getHostName(host), "start", time.Unix(0, slot.Range().Start), "error", err)
-	}
-	reach := slot.Range().Widen(wire.MaxSkew)
-	s.queue.scheduleBlock(index.BlockAt(reach.Start), settleDelay)
-	s.queue.scheduleBlock(index.BlockAt(reach.End-1), settleDelay)
-}
-
-type entriesRequest struct {
-	Slot  timeline.Slot
-	Hosts []deployment.HostIndex
-	// IsOptional says that an absent entry is not worth computing, and is to be named as not indexed.
-	IsOptional bool
-}
-
-type encodedEntries map[deployment.HostIndex][]byte
-
-// gatherEntries asks the owner of each host's slot. If that fails, it computes the entries itself.
-func (t task) gatherEntries(ctx context.Context, request entriesRequest) (index.EntrySet, error) {
-	hostsByOwner := map[api.Member][]deployment.HostIndex{}
-	for _, host := range request.Hosts {
-		owner := t.rankOwners(t.getHostName(host), request.Slot.Range().Start)[0]
-		hostsByOwner[owner] = append(hostsByOwner[owner], host)
-	}
-	entries := index.EntrySet{}
-	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(hostsByOwner)), func(owner api.Member) (encodedEntries, error) {
-		return t.requestEntries(ctx, owner, entriesRequest{request.Slot, hostsByOwner[owner], request.IsOptional})
-	}) {
-		if result.Err != nil {
-			return nil, result.Err
-		}
-		for _, host := range hostsByOwner[result.Target] {
-			entry, err := t.store.DecodeEntry(result.Value[host], request.Slot)
-			if err != nil {
-				return nil, err
-			}
-			entries[host] = entry
-		}
-	}
-	return entries, ctx.Err()
-}
-
-func (t task) requestEntries(ctx context.Context, owner api.Member, request entriesRequest) (encodedEntries, error) {
-	if owner.ID != t.getSelf().ID {
-		callContext, cancel := context.WithTimeout(ctx, entriesTimeout)
-		defer cancel()
-		if entries, err := t.peers.readEntries.callMember(callContext, t, owner, request); err == nil {
-			return entries, nil
-		}
-	}
-	return t.readEntries(ctx, request)
-}
-
-// readEntries returns stored entries where they are current, and computes and stores the others.
+// readEntries returns stored entries where they are current, computes and stores others, and waits for the rest.
 func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedEntries, error) {
-	version := t.getCoverageVersion(request.Slot.Range())
-	entries := encodedEntries{}
-	var absent []deployment.HostIndex
-	for _, host := range request.Hosts {
-		data, entry := t.loadEntry(host, request.Slot, version)
-		if entry != nil && t.isCurrent(ctx, entry.Dependencies, version) {
-			entries[host] = data
-		} else if request.IsOptional || entry == nil && t.isLeftToPresolver(ctx, host, request.Slot) {
-			missing := []timeline.Missing{{Host: t.getHostName(host), Range: request.Slot.Range(), Reason: NotIndexed}}
-			entries[host] = index.EncodeEntry(&index.Entry{Dependencies: index.Dependencies{Missing: missing}}, request.Slot)
-		} else {
-			absent = append(absent, host)
+	entries, deadline := make(encodedEntries, len(request.Hosts)), time.Now().Add(request.Limits.Wait)
+	for hosts := request.Hosts; ; {
+		session, err := t.node.NewSession(ctx, t.store.Model)
+		if err != nil {
+			return nil, err
+		}
+		session.SetPriority(t.getPriority())
+		attempt := &entryAttempt{
+			task: t, session: session, probe: t.newCoverageProbe(ctx), entries: entries, updatable: index.EntrySet{},
+			slot: request.Slot, span: request.Slot.Range().Intersect(request.Limits.Span),
+		}
+		hosts, err = attempt.addEntries(ctx, hosts)
+		if err != nil || len(hosts) == 0 || time.Until(deadline) < entryPollInterval || !wait.Sleep(ctx, entryPollInterval) {
+			return entries, err
 		}
 	}
-	if len(absent) == 0 {
-		return entries, nil
+}
+
+// entryAttempt is one round of readEntries.
+type entryAttempt struct {
+	task
+	session *query.Session
+	probe   coverageProbe
+	slot    timeline.Slot
+	span    timeline.Range // the part of slot that is worth computing
+	entries encodedEntries
+
+	// These list the hosts without a current entry.
+	computable, unsolved, awaited []deployment.HostIndex
+	// updatable holds those entries of computable in which only the open calls are outdated.
+	updatable index.EntrySet
+}
+
+// addEntries sets the entry of each of hosts. It returns the hosts whose entry is a placeholder that the presolver will replace.
+func (a *entryAttempt) addEntries(ctx context.Context, hosts []deployment.HostIndex) ([]deployment.HostIndex, error) {
+	for _, host := range hosts {
+		isStored, isCurrent := a.addStoredEntry(host)
+		if !isCurrent && !a.span.IsEmpty() {
+			a.classifyHost(ctx, host, isStored)
+		}
 	}
-	session, err := t.node.NewSession(ctx, t.store.Model)
-	if err != nil {
-		return nil, err
+	if a.class == historySearch || a.class == liveSearch && len(a.unsolved) <= maxLiveSolves {
+		a.computable = append(a.computable, a.unsolved...)
+	} else {
+		a.awaited = append(a.awaited, a.unsolved...)
 	}
-	session.SetPriority(t.getPriority())
-	scheduler := session.Engine().Scheduler()
-	computed := make([][]byte, len(absent))
-	err = schedule.RunAll(ctx, len(absent), 2*scheduler.CoreCount(), func(ctx context.Context, position int) error {
-		return scheduler.Run(ctx, t.getPriority(), func(ctx context.Context) (err error) {
-			computed[position], err = t.computeEntry(ctx, session, absent[position], request.Slot, version)
-			return err
-		})
+	computed := make([][]byte, len(a.computable))
+	err := schedule.RunAll(ctx, len(computed), 2*a.session.Engine().Scheduler().CoreCount(), func(ctx context.Context, position int) (err error) {
+		computed[position], err = a.supplyEntry(ctx, a.computable[position])
+		return err
 	})
-	for position, host := range absent {
-		entries[host] = computed[position]
+	for position, host := range a.computable {
+		a.entries[host] = computed[position]
 	}
-	return entries, err
+	return a.awaited, err
 }
 
-// isLeftToPresolver reports whether IndexSlot will supply an absent entry. It is not called for a slot without a capture.
-func (t task) isLeftToPresolver(ctx context.Context, host deployment.HostIndex, slot timeline.Slot) bool {
-	name, span := t.getHostName(host), slot.Range()
-	return t.isBackground && t.IsPresolving && (t.probeCoverage(ctx, name, span.Start) == "" || t.probeCoverage(ctx, name, span.End-1) == "")
+func (a *entryAttempt) supplyEntry(ctx context.Context, host deployment.HostIndex) ([]byte, error) {
+	if previous := a.updatable[host]; previous != nil {
+		// An update fails if its tiles have changed since the entry was checked.
+		if data, err := a.updateEntry(ctx, host, previous); err == nil {
+			return data, nil
+		}
+	}
+	return a.computeEntry(ctx, a.session, host, a.slot, a.span)
 }
 
-// loadEntry returns both forms of the entry that is stored for coverageVersion, or nil.
-func (t task) loadEntry(host deployment.HostIndex, slot timeline.Slot, coverageVersion uint64) ([]byte, *index.Entry) {
-	data, found := t.Entries.Get(t.getEntryKey(host, slot))
-	if !found {
-		return nil, nil
-	}
-	entry, err := t.store.DecodeEntry(data, slot)
-	if err != nil || entry.CoverageVersion != coverageVersion {
-		return nil, nil
-	}
-	return data, entry
-}
-
-func (t task) computeEntry(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, coverageVersion uint64) ([]byte, error) {
-	entry, err := index.BuildEntry(ctx, t.store.Rules, session, host, slot)
+func (a *entryAttempt) updateEntry(ctx context.Context, host deployment.HostIndex, previous *index.Entry) ([]byte, error) {
+	var entry *index.Entry
+	provenance, err := a.session.Derive(ctx, host, a.slot, func(ctx context.Context, source query.Derivation) (err error) {
+		entry, err = index.UpdateEntry(ctx, a.store.Rules, source, host, previous)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	entry.CoverageVersion = coverageVersion
+	entry.UpdateProvenance = provenance
+	data := index.EncodeEntry(entry, a.slot)
+	if provenance != nil {
+		a.Entries.Put(a.getEntryKey(host, a.slot), data)
+	}
+	return data, nil
+}
+
+// addStoredEntry sets the entry of host to the stored one if that is current, and otherwise to a placeholder. The
+// placeholder keeps the findings of an entry whose only defect is that some of its missing coverage has arrived.
+func (a *entryAttempt) addStoredEntry(host deployment.HostIndex) (isStored, isCurrent bool) {
+	data, isStored := a.Entries.Get(a.getEntryKey(host, a.slot))
+	header, err := index.DecodeEntryHeader(data, a.slot)
+	if err != nil || !a.hasCurrentProvenance(header) {
+		a.addPlaceholder(host, NotIndexed, "")
+		return isStored, false
+	}
+	missing, isOutdated := markOutdated(header.Missing, a.probe.hasChanged)
+	if !isOutdated {
+		a.entries[host] = data
+		return true, true
+	}
+	entry, err := a.store.DecodeEntry(data, a.slot)
+	if err != nil {
+		a.addPlaceholder(host, NotIndexed, "")
+		return true, false
+	}
+	if len(entry.OpenCalls) > 0 && !a.probe.hasAnyChanged(entry.BaseMissing) {
+		a.updatable[host] = entry
+	}
+	entry.Missing = missing
+	a.entries[host] = index.EncodeEntry(entry, a.slot)
+	return true, false
+}
+
+func (a *entryAttempt) hasCurrentProvenance(header index.EntryHeader) bool {
+	engine := a.session.Engine()
+	return engine.IsProvenanceCurrent(header.Provenance, a.slot) &&
+		(len(header.UpdateProvenance) == 0 || engine.IsProvenanceCurrent(header.UpdateProvenance, a.slot))
+}
+
+func (a *entryAttempt) addPlaceholder(host deployment.HostIndex, reason timeline.Reason, detail string) {
+	missing := []timeline.Missing{{Host: a.getHostName(host), Range: a.slot.Range(), Reason: reason, Detail: detail}}
+	a.entries[host] = index.EncodeEntry(&index.Entry{EntryHeader: index.EntryHeader{Missing: missing}}, a.slot)
+}
+
+// classifyHost decides who supplies an entry that is absent or stale. The presolver calls IndexSlot for each slot with a
+// capture whose decisions it stores, unless it stops first.
+func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostIndex, isStored bool) {
+	name, span := a.getHostName(host), a.slot.Range()
+	switch {
+	case !a.IsPresolving || a.updatable[host] != nil || !a.probe.hasCapture(name, span):
+		a.computable = append(a.computable, host)
+	case !isStored && isRecent(span.End, maxPassLag) && a.probe.isUploading(name):
+		a.awaited = append(a.awaited, host)
+	case a.hasDecisions(ctx, host):
+		a.computable = append(a.computable, host)
+	case len(a.node.ListExpired(ctx, name, span.Widen(expiryReach))) > 0:
+		a.addPlaceholder(host, timeline.Expired, expiryDetail)
+	default:
+		a.unsolved = append(a.unsolved, host)
+	}
+}
+
+func (a *entryAttempt) hasDecisions(ctx context.Context, host deployment.HostIndex) bool {
+	found, _ := a.session.HasSlot(ctx, host, a.slot, query.Decisions) // computeEntry returns the same error
+	return found
+}
+
+// computeEntry returns the encoded entry of the tiles of slot in span, and stores it if that is the whole slot.
+func (t task) computeEntry(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, span timeline.Range) ([]byte, error) {
+	var entry *index.Entry
+	provenance, err := session.Derive(ctx, host, slot, func(ctx context.Context, source query.Derivation) (err error) {
+		entry, err = index.BuildEntry(ctx, t.store.Rules, source, host, span)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	entry.Provenance = provenance
+	for _, omitted := range timeline.SubtractRanges([]timeline.Range{slot.Range()}, []timeline.Range{span}) {
+		entry.Missing = append(entry.Missing, timeline.Missing{Host: t.getHostName(host), Range: omitted, Reason: NotIndexed})
+	}
 	data := index.EncodeEntry(entry, slot)
-	t.Entries.Put(t.getEntryKey(host, slot), data)
+	if span == slot.Range() {
+		t.Entries.Put(t.getEntryKey(host, slot), data)
+	}
 	return data, nil
 }
 

@@ -2,7 +2,6 @@ package search
 
 import (
 	"context"
-	"time"
 
 	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
@@ -10,21 +9,7 @@ import (
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/packets/capture"
-	"kilntrace/internal/search/index"
 )
-
-// FlushDelay is how far "now" lies behind the clock on a cluster. A search depends on index.Lookahead after its window,
-// and the rest of that slot, which live agents have then delivered.
-const FlushDelay = time.Duration(index.Lookahead+timeline.SlotLength) + time.Second
-
-// GetReferenceTime returns the time from which relative windows count back: the end of capture files, or
-// the present on a cluster.
-func (s *Service) GetReferenceTime(ctx context.Context) time.Time {
-	if s.Cluster == nil {
-		return time.Unix(0, chooseDefaultWindow(s.node.GetExtents(ctx), time.Now()).End)
-	}
-	return time.Now().Add(-FlushDelay)
-}
 
 // FileNode is the Node of capture files and one model.
 type FileNode struct {

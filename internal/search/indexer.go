@@ -2,69 +2,67 @@ package search
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/segment"
 	"kilntrace/internal/search/index"
 )
 
 const (
-	// settleDelay is how long a block must have received no segment before it is built.
-	settleDelay = 5 * time.Second
+	// settleDelay is how long a block must have received no segment and no entry before it is built.
+	settleDelay = time.Second
+	// passWait is how long a background build waits for the last entries.
+	passWait = 2 * time.Second
+	// A block that lacks entries is built again after minRetryDelay, or after its age over retryAgeDivisor.
+	minRetryDelay   = 3 * time.Second
+	retryAgeDivisor = 8
 	// sweepInterval is the period of expiry, and of the search for blocks that no collector holds.
 	sweepInterval = 5 * time.Minute
-	pollInterval  = 400 * time.Millisecond
-	// maxQueuedBlocks bounds the queue. A block that does not fit is built when a search needs it.
-	maxQueuedBlocks = 50_000
+	pollInterval  = 200 * time.Millisecond
 	// maxConcurrentBlocks bounds the builds that one collector awaits. With one, a build that takes as long as its
 	// block would leave no turn for any earlier block.
 	maxConcurrentBlocks = 3
 )
 
-// blockQueue holds the blocks that await a background build, with the time at which each is due.
-type blockQueue struct {
-	mutex    sync.Mutex
-	dueTimes map[index.Block]time.Time
-}
-
-func (q *blockQueue) scheduleBlock(block index.Block, delay time.Duration) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.dueTimes) < maxQueuedBlocks {
-		q.dueTimes[block] = time.Now().Add(delay)
-	}
-}
-
-// takeLatestDue removes the latest block that is due, so that a backlog never delays live data.
-func (q *blockQueue) takeLatestDue() (latest index.Block, found bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	latest, now := math.MinInt64, time.Now()
-	for block, due := range q.dueTimes {
-		if block > latest && !due.After(now) {
-			latest, found = block, true
-		}
-	}
-	delete(q.dueTimes, latest)
-	return latest, found
-}
-
 // CountQueuedBlocks returns the number of blocks that await a background build.
-func (s *Service) CountQueuedBlocks() int {
-	s.queue.mutex.Lock()
-	defer s.queue.mutex.Unlock()
-	return len(s.queue.dueTimes)
-}
+func (s *Service) CountQueuedBlocks() int { return s.queue.countQueued() }
+
+// MeasureLag returns the age of the earliest block of the last maxTrackedAge that has data on this collector and is not
+// wholly indexed, or 0 if there is none.
+func (s *Service) MeasureLag() time.Duration { return s.queue.measureLag(time.Now()) }
 
 // NotifyStored schedules the block of a segment that this collector has taken from an agent.
 func (s *Service) NotifyStored(header segment.Header, isFirst bool) {
 	if isFirst {
-		s.queue.scheduleBlock(index.BlockAt(header.Range.Start), settleDelay)
+		s.scheduleChangedBlock(index.BlockAt(header.Range.Start))
 	}
+}
+
+// IndexSlot stores the entry of a slot whose observations session has just computed, and schedules the blocks
+// that read it.
+func (s *Service) IndexSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
+	t := task{s, s.getStore(session.Engine().Model()), background}
+	if _, err := t.computeEntry(ctx, session, host, slot, slot.Range()); err != nil && ctx.Err() == nil {
+		s.Logger.Warn("cannot build a search index entry", "host", t.getHostName(host), "start", time.Unix(0, slot.Range().Start), "error", err)
+	}
+	reach := slot.Range().Widen(wire.MaxSkew)
+	s.scheduleChangedBlock(index.BlockAt(reach.Start))
+	s.scheduleChangedBlock(index.BlockAt(reach.End - 1))
+}
+
+// scheduleChangedBlock builds block once it has settled. A live block is due when its last entries are expected.
+func (s *Service) scheduleChangedBlock(block index.Block) {
+	delay := settleDelay
+	if isLiveBlock(block) {
+		delay = max(delay, flushDelay-measureAge(block.Range().End))
+	}
+	s.queue.scheduleBlock(block, delay)
 }
 
 // RunIndexer builds queued blocks until the service stops. Unless retention is 0, it also removes older
@@ -93,16 +91,28 @@ func (s *Service) buildQueuedBlocks(ctx context.Context) {
 func (s *Service) indexBlock(ctx context.Context, block index.Block) {
 	store, err := s.findStore("", block.Range().End-1)
 	if err != nil {
-		return // no model applies yet; a later sweep or search builds the block
+		s.queue.markIndexed(block) // no model applies yet; a later sweep or search builds the block
+		return
 	}
-	stored, err := task{s, store, true}.requestBlock(ctx, blockRequest{block, math.MaxInt64})
+	request, age := newBlockRequest(block), measureAge(block.Range().End)
+	if isLiveBlock(block) {
+		request.Limits.Wait = passWait
+	}
+	stored, err := task{s, store, background}.requestBlock(ctx, request)
 	if err != nil {
 		s.logBuildFailure(ctx, block, err)
 	}
+	if err != nil || timeline.HasReason(stored.Missing, NotIndexed) {
+		if age.Abs() < maxTrackedAge {
+			s.queue.scheduleRetry(block, max(minRetryDelay, age/retryAgeDivisor))
+		}
+		return
+	}
+	s.queue.markIndexed(block)
 	// A call that is still open is decided only once the longest activation has passed.
-	remaining := time.Until(time.Unix(0, block.Range().End+store.Model.Parameters.MaxActivation))
+	remaining := time.Duration(store.Model.Parameters.MaxActivation) - age
 	if remaining > 0 && timeline.HasReason(stored.Missing, timeline.NotFlushed) {
-		s.queue.scheduleBlock(block, remaining+settleDelay)
+		s.queue.scheduleRetry(block, remaining+flushDelay)
 	}
 }
 
@@ -124,7 +134,7 @@ func (s *Service) sweepIndex(ctx context.Context, retention time.Duration) {
 		stored := part.locateBlocks(ctx, part.blocks)
 		for _, block := range part.blocks {
 			if _, found := stored[block]; !found && s.findBlockOwner(block).ID == s.getSelf().ID {
-				s.queue.scheduleBlock(block, 0)
+				s.queue.scheduleRetry(block, 0)
 			}
 		}
 	}

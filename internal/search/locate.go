@@ -3,14 +3,10 @@ package search
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"kilntrace/internal/base/input"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/hedge"
@@ -47,7 +43,7 @@ func (s *Service) splitByModel(version string, blocks []index.Block) (parts []mo
 			continue
 		}
 		if len(parts) == 0 || parts[len(parts)-1].store.Model.Version() != store.Model.Version() {
-			parts = append(parts, modelPart{task: task{Service: s, store: store}})
+			parts = append(parts, modelPart{task: task{s, store, historySearch}})
 		}
 		parts[len(parts)-1].blocks = append(parts[len(parts)-1].blocks, block)
 	}
@@ -64,7 +60,7 @@ type blockGroup struct {
 func (t task) listBlocks(_ context.Context, blocks []index.Block) ([]blockGroup, error) {
 	var groups []blockGroup
 	for block, dependencies := range t.store.ListBlocks(blocks) {
-		if dependencies.CoverageVersion != t.getCoverageVersion(block.Range()) {
+		if dependencies.CoverageVersion != t.getCoverageVersion(block) {
 			continue
 		}
 		if missing := makeRelative(block, dependencies.Missing); len(groups) == 0 || !slices.Equal(groups[len(groups)-1].Missing, missing) {
@@ -118,84 +114,27 @@ func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.
 	return timeline.NormalizeMissing(merged)
 }
 
-// findStaleBlocks returns the blocks with a missing range in reach that has changed. It checks the union of each
+// markStaleBlocks returns the blocks with a missing range in reach that has changed, and applies markOutdated to them. It checks the union of each
 // host's ranges, so an agent that has been down for hours costs one check and not one per block.
-func (t task) findStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, reach timeline.Range) map[index.Block]bool {
+func (t task) markStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, reach timeline.Range) map[index.Block]bool {
 	type union struct {
 		timeline.Missing
 		hasChanged func() bool
 	}
-	unionsByHost := map[string][]union{}
+	unionsByHost, probe := map[string][]union{}, t.newCoverageProbe(ctx)
 	for _, merged := range mergeDependencies(located, func(index.Block) timeline.Range { return reach }) {
 		if merged.IsTransient() {
-			unionsByHost[merged.Host] = append(unionsByHost[merged.Host], union{merged, sync.OnceValue(func() bool { return t.hasChanged(ctx, merged) })})
+			unionsByHost[merged.Host] = append(unionsByHost[merged.Host], union{merged, sync.OnceValue(func() bool { return probe.hasChanged(merged) })})
 		}
 	}
 	stale := map[index.Block]bool{}
 	for block, stored := range located {
-		stale[block] = slices.ContainsFunc(stored.Missing, func(missing timeline.Missing) bool {
+		stored.Missing, stale[block] = markOutdated(stored.Missing, func(missing timeline.Missing) bool {
 			return slices.ContainsFunc(unionsByHost[missing.Host], func(merged union) bool {
 				return merged.Reason == missing.Reason && merged.Overlaps(stored.getRange(missing)) && merged.hasChanged()
 			})
 		})
+		located[block] = stored
 	}
 	return stale
-}
-
-// markOutdated renames the transient ranges of a stale block. Some of them have arrived, so only the index lacks them.
-func markOutdated(stored storedBlock) storedBlock {
-	stored.Missing = slices.Clone(stored.Missing)
-	for position := range stored.Missing {
-		if missing := &stored.Missing[position]; missing.IsTransient() {
-			missing.Reason, missing.Detail = NotIndexed, ""
-		}
-	}
-	return stored
-}
-
-// prepareBlocks locates the blocks of p, and builds absent and stale ones for a search of span until ctx ends. It leaves
-// the rest to the background. A stale block stays usable, since it names the coverage that it lacks.
-func (p modelPart) prepareBlocks(ctx context.Context, span timeline.Range, progress func(done, total int)) (map[index.Block]storedBlock, error) {
-	located := p.locateBlocks(context.WithoutCancel(ctx), p.blocks)
-	stale := p.findStaleBlocks(ctx, located, timeline.Range{End: span.End + p.store.Model.Parameters.MaxActivation + index.Lookahead})
-	var required []index.Block
-	for _, block := range p.blocks {
-		if stored, found := located[block]; stale[block] {
-			located[block] = markOutdated(stored)
-		} else if found {
-			continue
-		}
-		required = append(required, block)
-	}
-	lastSlot := timeline.Slot(math.MaxInt64)
-	if p.Cluster != nil {
-		lastSlot = timeline.SlotAt(max(span.End+index.Lookahead-1, time.Now().Add(-FlushDelay).UnixNano()))
-	}
-	var mutex sync.Mutex
-	builtCount := 0
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRollups)
-	for _, block := range required {
-		if ctx.Err() != nil {
-			p.queue.scheduleBlock(block, 0)
-			continue
-		}
-		group.Go(func() error {
-			stored, err := p.requestBlock(ctx, blockRequest{block, lastSlot})
-			if input.IsError(err) {
-				return err
-			} else if err != nil {
-				p.logBuildFailure(ctx, block, err)
-				return nil
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			located[block] = stored
-			if builtCount++; progress != nil {
-				progress(builtCount, len(required))
-			}
-			return nil
-		})
-	}
-	return located, group.Wait()
 }

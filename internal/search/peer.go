@@ -47,22 +47,17 @@ func (s *Service) rankOwners(host string, at int64) []api.Member {
 	return s.Cluster.RankOwners(host, at)
 }
 
-// task is the model and the priority under which some work runs, on whichever collector.
+// task is the model and the class under which some work runs, on whichever collector.
 type task struct {
 	*Service
-	store        *index.Store
-	isBackground bool
+	store *index.Store
+	class workClass
 }
 
-func (t task) getClass() *workClass {
-	if t.isBackground {
-		return t.background
-	}
-	return t.foreground
-}
-
+// getPriority returns the priority at which t computes entries. Only a bounded amount may precede the passes: they
+// would skip tiles, which the next search would then have to solve.
 func (t task) getPriority() schedule.Priority {
-	if t.isBackground {
+	if t.class == background || t.class == historySearch && t.IsPresolving {
 		return schedule.Backlog
 	}
 	return schedule.LargeQuery
@@ -72,7 +67,7 @@ func (t task) getPriority() schedule.Priority {
 type envelope[Request any] struct {
 	CatalogIndex uint64
 	ModelVersion string
-	IsBackground bool
+	Class        workClass
 	Timeout      time.Duration
 	Request      Request
 }
@@ -113,7 +108,7 @@ func newPeerMethod[Request, Response any](s *Service, name string, run func(task
 		if err != nil {
 			return response, err
 		}
-		return run(task{s, store, received.IsBackground}, ctx, received.Request)
+		return run(task{s, store, min(received.Class, background)}, ctx, received.Request)
 	}
 	return peerMethod[Request, Response]{run, rpc.NewMethod(s.Cluster.Endpoint(), name, newGobCodec[envelope[Request]](), newGobCodec[Response](), serve)}
 }
@@ -127,7 +122,7 @@ func (m peerMethod[Request, Response]) callMember(ctx context.Context, t task, m
 	if deadline, found := ctx.Deadline(); found {
 		timeout = time.Until(deadline)
 	}
-	return m.remote.Call(ctx, member, envelope[Request]{t.Cluster.CatalogIndex(), t.store.Model.Version(), t.isBackground, timeout, request})
+	return m.remote.Call(ctx, member, envelope[Request]{t.Cluster.CatalogIndex(), t.store.Model.Version(), t.class, timeout, request})
 }
 
 func newGobCodec[Value any]() rpc.Codec[Value] {

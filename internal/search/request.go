@@ -86,6 +86,9 @@ func (r Request) Encode() string {
 			parameters.Set(name, *value)
 		}
 	}
+	if r.Wait > 0 {
+		parameters.Set("wait", r.Wait.String())
+	}
 	return parameters.Encode()
 }
 
@@ -95,6 +98,10 @@ func (r *Request) buildScan(extents map[string]timeline.Range, reference time.Ti
 		return nil, input.Errorf("limit %d is outside 1 to %d", r.Limit, MaxLimit)
 	}
 	scan = &index.Scan{Filter: r.Filter, Limit: cmp.Or(r.Limit, DefaultLimit) + 1, Span: chooseDefaultWindow(extents, reference)}
+	// The newest captures of live agents are not indexed yet.
+	if end := reference.UnixNano(); isRecent(scan.Span.End, maxLiveAge) && scan.Span.Start < end {
+		scan.Span.End = min(scan.Span.End, end)
+	}
 	if r.IsSet() {
 		if scan.Span, _, err = r.Resolve(reference); err != nil {
 			return nil, err
@@ -126,10 +133,7 @@ func chooseDefaultWindow(extents map[string]timeline.Range, reference time.Time)
 	if len(extents) == 0 {
 		return timeline.Range{Start: reference.UnixNano() - defaultWindow, End: reference.UnixNano()}
 	}
-	var outer timeline.Range
-	for _, extent := range extents {
-		outer = outer.Hull(extent)
-	}
+	outer := getHull(extents)
 	var startDelays, endLeads []int64
 	for _, extent := range extents {
 		startDelays = append(startDelays, extent.Start-outer.Start)
@@ -138,6 +142,14 @@ func chooseDefaultWindow(extents map[string]timeline.Range, reference time.Time)
 	limit := min(edgeTolerance, (outer.End-outer.Start)/20)
 	end := outer.End - measureCommonEdge(endLeads, limit)
 	return timeline.Range{Start: max(outer.Start+measureCommonEdge(startDelays, limit), end-defaultWindow), End: end}
+}
+
+// getHull returns the range from the start of the earliest capture to the end of the latest.
+func getHull(extents map[string]timeline.Range) (hull timeline.Range) {
+	for _, extent := range extents {
+		hull = hull.Hull(extent)
+	}
+	return hull
 }
 
 // measureCommonEdge returns the greatest of offsets that is at most limit and no outlier. It sorts offsets.

@@ -11,8 +11,12 @@ import (
 	"kilntrace/internal/search/index"
 )
 
-// maxCauseCounts limits Result.Causes.
-const maxCauseCounts = 200
+const (
+	// maxCauseCounts limits Result.Causes.
+	maxCauseCounts = 200
+	// maxUnindexedHosts is the number of hosts above which the ranges that are not indexed are named for AllHosts.
+	maxUnindexedHosts = 16
+)
 
 // Result is the outcome of a search. Its counts cover the whole window, and Findings one page of it.
 type Result struct {
@@ -194,6 +198,27 @@ func (b *resultBuilder) addBuckets(tally *index.Tally) {
 	}
 }
 
+// generalizeUnindexed applies maxUnindexedHosts to missing, which is normalized like the result.
+func generalizeUnindexed(missing []timeline.Missing) []timeline.Missing {
+	hosts := map[string]bool{}
+	for _, absent := range missing {
+		if absent.Reason == NotIndexed {
+			hosts[absent.Host] = true
+		}
+	}
+	for position := range missing {
+		if missing[position].Reason == NotIndexed && len(hosts) > maxUnindexedHosts {
+			missing[position].Host = AllHosts
+		}
+	}
+	return timeline.NormalizeMissing(missing)
+}
+
+// IsIndexing reports whether a repetition of the search will cover more of its window.
+func (r *Result) IsIndexing() bool {
+	return slices.ContainsFunc(r.Missing, func(missing trace.Missing) bool { return missing.Reason == string(NotIndexed) })
+}
+
 // buildResult names every instant that is neither scanned nor uncaptured as not indexed.
 func (b *resultBuilder) buildResult(uncaptured []timeline.Missing) *Result {
 	result := &b.result
@@ -203,7 +228,8 @@ func (b *resultBuilder) buildResult(uncaptured []timeline.Missing) *Result {
 	for _, span := range timeline.SubtractRanges([]timeline.Range{b.scan.Span}, b.scanned) {
 		b.missing = append(b.missing, timeline.Missing{Host: AllHosts, Range: span, Reason: NotIndexed})
 	}
-	if result.Missing = trace.ConvertMissing(timeline.NormalizeMissing(b.missing)); len(result.Missing) > 0 {
+	result.Missing = trace.ConvertMissing(generalizeUnindexed(timeline.NormalizeMissing(b.missing)))
+	if len(result.Missing) > 0 {
 		result.Status = trace.Partial
 	}
 	if pageLength := b.scan.Limit - 1; len(result.Findings) > pageLength {

@@ -51,6 +51,11 @@ func (s *Service) Search(ctx context.Context, request Request, progress func(don
 	buildCtx, cancel := limitBuildTime(ctx, request.Wait)
 	defer cancel()
 	builder := newResultBuilder(scan, latest.Model.Version())
+	if request.Wait > 0 && s.Cluster == nil && len(parts) > 0 {
+		if err := parts[0].buildPreview(ctx, max(scan.Span.Start, scan.After.Time, getHull(extents).Start)); err != nil {
+			return nil, err
+		}
+	}
 	for _, part := range parts {
 		located, err := part.prepareBlocks(buildCtx, scan.Span, progress)
 		if err != nil {
@@ -85,6 +90,7 @@ func (s *Service) listUncaptured(ctx context.Context, m *model.Model, span timel
 		expired = append(expired, s.node.ListExpired(ctx, host.Name, span)...)
 	}
 	expired = timeline.SubtractRanges(timeline.MergeRanges(expired), captured)
+	probe := s.newCoverageProbe(ctx)
 	var missing []timeline.Missing
 	for _, deleted := range expired {
 		missing = append(missing, timeline.Missing{Host: AllHosts, Range: deleted, Reason: timeline.Expired})
@@ -93,7 +99,7 @@ func (s *Service) listUncaptured(ctx context.Context, m *model.Model, span timel
 		reason := timeline.NotCaptured
 		if hosts := slices.Sorted(maps.Keys(extents)); len(hosts) > 0 {
 			latestHost := slices.MaxFunc(hosts, func(a, b string) int { return cmp.Compare(extents[a].End, extents[b].End) })
-			reason = cmp.Or(s.probeCoverage(ctx, latestHost, uncaptured.End-1), timeline.NotFlushed)
+			reason = cmp.Or(probe.findReason(latestHost, uncaptured.End-1), timeline.NotFlushed)
 		}
 		missing = append(missing, timeline.Missing{Host: AllHosts, Range: uncaptured, Reason: reason})
 	}
@@ -116,7 +122,7 @@ func (t task) scanBlocks(ctx context.Context, request scanRequest) (*index.Tally
 	buildCtx, cancel := context.WithTimeout(ctx, maxRebuildTime)
 	defer cancel()
 	for _, block := range tally.AbsentBlocks {
-		if _, err := t.ensureBlock(buildCtx, blockRequest{block, math.MaxInt64}); err != nil {
+		if _, err := t.ensureBlock(buildCtx, newBlockRequest(block)); err != nil {
 			t.logBuildFailure(buildCtx, block, err)
 			break
 		}

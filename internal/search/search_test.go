@@ -198,10 +198,10 @@ func TestRebuiltBlockIsCountedOnce(t *testing.T) {
 	if counted != 0 {
 		t.Fatalf("%d findings of old captures are counted", counted)
 	}
-	block, builder := index.BlockAt(int64(result.Start)), task{service, service.getStore(node.Engine.Model()), true}
-	content, err := index.Rollup(builder.store.Rules, block, func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
-		return builder.gatherEntries(t.Context(), entriesRequest{Slot: slot, Hosts: hosts})
-	})
+	block, builder := index.BlockAt(int64(result.Start)), task{service, service.getStore(node.Engine.Model()), background}
+	content, err := index.Rollup(builder.store.Rules, block, index.RollupSource{ReadEntries: func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
+		return builder.gatherEntries(t.Context(), entriesRequest{slot, hosts, newBlockRequest(block).Limits})
+	}})
 	testutil.NoError(t, err)
 	testutil.NoError(t, builder.store.WriteBlock(&index.Content{Block: block, Findings: slices.Clone(content.Findings[:5])}))
 	for range 2 {
@@ -240,18 +240,15 @@ func TestTimelineHasTheStepsOfTheWholeTraces(t *testing.T) {
 	}
 }
 
-func TestBackgroundBuildLeavesAbsentEntriesToThePresolver(t *testing.T) {
-	_, node, eager := openScenario(t, "full")
-	expected := searchAllPages(t, eager, Request{})
-	service := NewService(t.Context(), node, Options{Directory: t.TempDir(), IsPresolving: true})
-	defer service.Close()
-	block := index.BlockAt(int64(expected.Start))
-	service.indexBlock(t.Context(), block)
-	dependencies, err := service.getStore(node.Engine.Model()).ReadDependencies(block)
-	if err != nil || !timeline.HasReason(dependencies.Missing, NotIndexed) {
-		t.Fatalf("the block lacks %v, expected ranges that are not indexed: %v", dependencies.Missing, err)
+func TestShortWaitListsTheFirstFindings(t *testing.T) {
+	_, _, service := openScenario(t, "storm")
+	preview, err := service.Search(t.Context(), Request{Wait: time.Nanosecond, Limit: 3}, nil)
+	testutil.NoError(t, err)
+	whole := searchAllPages(t, service, Request{Limit: MaxLimit})
+	if preview.Status != trace.Partial || !preview.IsIndexing() || preview.Total >= whole.Total || whole.Status != trace.Complete {
+		t.Fatalf("the preview is %s with %d findings, and the later search %s with %d", preview.Status, preview.Total, whole.Status, whole.Total)
 	}
-	if actual := searchAllPages(t, service, Request{}); !reflect.DeepEqual(actual, expected) {
-		t.Errorf("a search gives %d findings with status %s, expected %d with %s", actual.Total, actual.Status, expected.Total, expected.Status)
+	if !reflect.DeepEqual(preview.Findings, whole.Findings[:3]) {
+		t.Errorf("the preview lists %+v, expected %+v", preview.Findings, whole.Findings[:3])
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -25,7 +24,7 @@ import (
 const (
 	maxCachedStores       = 8
 	maxConcurrentSearches = 4
-	maxConcurrentRollups  = 2 // of each priority
+	maxConcurrentRollups  = 2 // of each workClass
 )
 
 // Node is the captures and the models of a site: a collector, or a FileNode.
@@ -48,7 +47,7 @@ type Options struct {
 	Entries   EntryStore // nil: the recent ones stay in memory
 	Cluster   Cluster    // nil for capture files
 	Logger    *slog.Logger
-	// IsPresolving says that IndexSlot will be called for every slot, so background builds compute no absent entry.
+	// IsPresolving says that IndexSlot will be called for every slot, so the index leaves the solving to its caller.
 	IsPresolving bool
 	// CountFindings, if set, receives the findings that this node adds to the index of the last minutes.
 	CountFindings func(cause Cause, count int64)
@@ -62,16 +61,27 @@ type Service struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 	searches *semaphore.Weighted
-	// A search never waits for background work, so each has its own limit.
-	foreground, background *workClass
-	queue                  blockQueue
-	stores                 *lru.Cache[string, *index.Store] // by model version
+	builders [workClassCount]blockBuilder
+	queue    *blockQueue
+	stores   *lru.Cache[string, *index.Store] // by model version
 }
 
-// workClass bounds the building of blocks at one priority.
-type workClass struct {
-	rollups      *semaphore.Weighted
-	blockFlights singleflight.Group
+// workClass says for whom a block is built. Each class has its own limit, so none waits for another.
+type workClass uint8
+
+const (
+	// liveSearch is a search of a block that the passes of a presolving cluster have just left, or not yet.
+	liveSearch workClass = iota
+	// historySearch is any other search. It solves every tile that it needs, which can take minutes.
+	historySearch
+	background
+	workClassCount
+)
+
+// blockBuilder bounds and shares the builds of one workClass.
+type blockBuilder struct {
+	rollups *semaphore.Weighted
+	flights singleflight.Group
 }
 
 // NewService returns a service that works until ctx ends. It builds blocks only when a search needs them,
@@ -79,14 +89,15 @@ type workClass struct {
 func NewService(ctx context.Context, node Node, options Options) *Service {
 	ctx, stop := context.WithCancel(ctx)
 	s := &Service{
-		Options:    options,
-		node:       node,
-		lifetime:   ctx,
-		stop:       stop,
-		queue:      blockQueue{dueTimes: map[index.Block]time.Time{}},
-		searches:   semaphore.NewWeighted(maxConcurrentSearches),
-		foreground: &workClass{rollups: semaphore.NewWeighted(maxConcurrentRollups)},
-		background: &workClass{rollups: semaphore.NewWeighted(maxConcurrentRollups)},
+		Options:  options,
+		node:     node,
+		lifetime: ctx,
+		stop:     stop,
+		queue:    newBlockQueue(),
+		searches: semaphore.NewWeighted(maxConcurrentSearches),
+	}
+	for class := range s.builders {
+		s.builders[class].rollups = semaphore.NewWeighted(maxConcurrentRollups)
 	}
 	s.Logger = cmp.Or(s.Logger, slog.Default())
 	s.stores, _ = lru.New[string, *index.Store](maxCachedStores) // fails only for a size below 1
@@ -100,8 +111,8 @@ func NewService(ctx context.Context, node Node, options Options) *Service {
 // Close stops the service, and waits for the blocks that it is building.
 func (s *Service) Close() {
 	s.stop()
-	for _, class := range []*workClass{s.foreground, s.background} {
-		_ = class.rollups.Acquire(context.Background(), maxConcurrentRollups) // fails only if its context ends
+	for class := range s.builders {
+		_ = s.builders[class].rollups.Acquire(context.Background(), maxConcurrentRollups) // fails only if its context ends
 	}
 }
 

@@ -3,7 +3,7 @@ package search
 import (
 	"context"
 	"slices"
-	"time"
+	"sync"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
@@ -11,39 +11,64 @@ import (
 	"kilntrace/internal/search/index"
 )
 
-const (
-	// minAgentSilence is the time without an upload after which the watermark of a host stands for a read.
-	minAgentSilence = 2 * time.Second
-	maxWatermarkAge = 100 * time.Millisecond
-)
-
-// getCoverageVersion returns the version of all captures on which the findings in span can depend. Read it before
-// the packets, so that a concurrent change makes the result stale.
-func (t task) getCoverageVersion(span timeline.Range) uint64 {
-	return t.node.GetCoverageVersion(span.Widen(t.store.Model.Parameters.MaxActivation + wire.MaxSkew))
+// getCoverageVersion returns the version of all captures on which the findings of block can depend. Read it before
+// the entries, so that a concurrent change makes the block stale.
+func (t task) getCoverageVersion(block index.Block) uint64 {
+	return t.node.GetCoverageVersion(block.Range().Widen(t.store.Model.Parameters.MaxActivation + wire.MaxSkew))
 }
 
-// isCurrent reports whether an entry or a block with dependencies would be the same if it were built now.
-func (s *Service) isCurrent(ctx context.Context, dependencies index.Dependencies, coverageVersion uint64) bool {
-	return dependencies.CoverageVersion == coverageVersion &&
-		!slices.ContainsFunc(dependencies.Missing, func(missing timeline.Missing) bool { return s.hasChanged(ctx, missing) })
+// coverageProbe answers the questions of one request about the coverage. It polls the watermarks at most once, and
+// reads no instant above them, since such a read asks every collector.
+type coverageProbe struct {
+	ctx         context.Context
+	node        Node
+	listPending func() map[string][]api.PendingRange // by host
 }
 
-// hasChanged reports whether a range may no longer be missing for the same reason. It reads only the
+func (s *Service) newCoverageProbe(ctx context.Context) coverageProbe {
+	return coverageProbe{ctx, s.node, sync.OnceValue(func() map[string][]api.PendingRange {
+		if s.Cluster == nil {
+			return nil
+		}
+		pending, _ := s.Cluster.ListPending(ctx, 0) // without watermarks, findReason reads
+		byHost := make(map[string][]api.PendingRange, len(pending))
+		for _, next := range pending {
+			byHost[next.Host] = append(byHost[next.Host], next)
+		}
+		return byHost
+	})}
+}
+
+// hasAnyChanged reports whether hasChanged holds for an element of missing.
+func (p coverageProbe) hasAnyChanged(missing []timeline.Missing) bool {
+	return slices.ContainsFunc(missing, p.hasChanged)
+}
+
+// hasChanged reports whether a range may no longer be missing for the same reason. It checks only the
 // first and the last instant, since an agent delivers a backlog from one of its ends.
-func (s *Service) hasChanged(ctx context.Context, missing timeline.Missing) bool {
+func (p coverageProbe) hasChanged(missing timeline.Missing) bool {
 	if missing.Reason != timeline.NotFlushed {
 		return missing.IsTransient()
 	}
-	return s.probeCoverage(ctx, missing.Host, missing.Start) != missing.Reason || s.probeCoverage(ctx, missing.Host, missing.End-1) != missing.Reason
+	return p.findReason(missing.Host, missing.Start) != missing.Reason || p.findReason(missing.Host, missing.End-1) != missing.Reason
 }
 
-// probeCoverage returns why host has no capture of instant, or the empty reason if it has one.
-func (s *Service) probeCoverage(ctx context.Context, host string, instant int64) timeline.Reason {
-	if s.isBeyondSilentAgent(ctx, host, instant) {
+// hasCapture reports whether host has a capture of the first or the last instant of span.
+func (p coverageProbe) hasCapture(host string, span timeline.Range) bool {
+	return p.findReason(host, span.Start) == "" || p.findReason(host, span.End-1) == ""
+}
+
+// isUploading reports whether an agent of host is running.
+func (p coverageProbe) isUploading(host string) bool {
+	return slices.ContainsFunc(p.listPending()[host], func(pending api.PendingRange) bool { return !pending.IsSilent() })
+}
+
+// findReason returns why host has no capture of instant, or the empty reason if it has one.
+func (p coverageProbe) findReason(host string, instant int64) timeline.Reason {
+	if slices.ContainsFunc(p.listPending()[host], func(pending api.PendingRange) bool { return pending.Contains(instant) }) {
 		return timeline.NotFlushed
 	}
-	switch window, err := s.node.ReadWindow(ctx, host, timeline.Range{Start: instant, End: instant + 1}); {
+	switch window, err := p.node.ReadWindow(p.ctx, host, timeline.Range{Start: instant, End: instant + 1}); {
 	case err != nil:
 		return timeline.Unavailable
 	case len(window.Missing) > 0:
@@ -52,14 +77,18 @@ func (s *Service) probeCoverage(ctx context.Context, host string, instant int64)
 	return ""
 }
 
-// isBeyondSilentAgent reports whether instant lies above the watermark of an agent that has stopped. A read there
-// would ask every collector, and the entries of all its peers name such ranges.
-func (s *Service) isBeyondSilentAgent(ctx context.Context, host string, instant int64) bool {
-	if s.Cluster == nil {
-		return false
+// markOutdated returns missing, or a copy in which the ranges that satisfy hasChanged are renamed, and whether there is
+// any. Some of such a range has arrived, so only the index lacks it.
+func markOutdated(missing []timeline.Missing, hasChanged func(timeline.Missing) bool) (marked []timeline.Missing, isOutdated bool) {
+	marked = missing
+	for position, absent := range missing {
+		if !hasChanged(absent) {
+			continue
+		}
+		if !isOutdated {
+			marked, isOutdated = slices.Clone(missing), true
+		}
+		marked[position].Reason, marked[position].Detail = NotIndexed, ""
 	}
-	pending, _ := s.Cluster.ListPending(ctx, maxWatermarkAge) // without watermarks, the caller reads
-	return slices.ContainsFunc(pending, func(next api.PendingRange) bool {
-		return next.Silence >= minAgentSilence && next.Host == host && next.Contains(instant)
-	})
+	return marked, isOutdated
 }

@@ -36,6 +36,9 @@ func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coor
 	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kilntrace_search_queued_blocks", Help: "Blocks of the search index that await a background build.",
 	}, func() float64 { return float64(service.CountQueuedBlocks()) }))
+	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kilntrace_search_index_lag_seconds", Help: "Age of the earliest block of the last hour that is not wholly indexed.",
+	}, func() float64 { return service.MeasureLag().Seconds() }))
 	queries.OnSlot(service.IndexSlot)
 	node.OnStored(service.NotifyStored)
 	go service.RunIndexer(node.Retention())

@@ -41,7 +41,7 @@ type Activity struct {
 	Last  Record
 }
 
-// Dependencies is what an Entry or a block assumes about the coverage. It is stale once either member changes.
+// Dependencies is what a block assumes about the coverage. It is stale once either member changes.
 type Dependencies struct {
 	// CoverageVersion identifies the captures of the site around it.
 	CoverageVersion uint64
@@ -49,14 +49,33 @@ type Dependencies struct {
 	Missing []timeline.Missing
 }
 
+// EntryHeader is what an Entry assumes about the coverage. It is stale once any of that changes.
+type EntryHeader struct {
+	// Provenance identifies the captures that BuildEntry has read, and UpdateProvenance those of the last UpdateEntry.
+	// Both are opaque to this package.
+	Provenance, UpdateProvenance []byte
+	// Missing is as in Dependencies.
+	Missing []timeline.Missing
+}
+
 // Entry summarizes one host's tap for one slot.
 type Entry struct {
-	Dependencies
+	EntryHeader
 	Traffic
 	Sightings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.
 	Recovered  []Finding
 	Activities []Activity
+	// OpenCalls holds the calls whose search for a reply ended at transient missing coverage.
+	OpenCalls []OpenCall
+	// BaseMissing is Missing without the ranges of OpenCalls. It is set only if there are any.
+	BaseMissing []timeline.Missing
+}
+
+// OpenCall identifies a call by the Time and the Key of its Record.
+type OpenCall struct {
+	Time int64
+	Key  uint64
 }
 
 // EntrySet holds entries of one slot.

@@ -7,12 +7,19 @@ import (
 
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
-//	dependencies, traffic, sighting count, {group, row}..., recovered count, {group, row}..., {start, group, row of the last message}...
+//	provenance, update provenance, missing ranges, traffic, open call count, {time, key}..., base missing ranges,
+//	sighting count, {group, row}..., recovered count, {group, row}..., {start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
 func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	start := slot.Range().Start
-	data := appendTraffic(appendDependencies(nil, entry.Dependencies, start), entry.Traffic, start)
+	data := appendString(appendString(nil, string(entry.Provenance)), string(entry.UpdateProvenance))
+	data = appendTraffic(appendMissing(data, entry.Missing, start), entry.Traffic, start)
+	data = appendIntegers(data, int64(len(entry.OpenCalls)))
+	for _, call := range entry.OpenCalls {
+		data = appendIntegers(data, call.Time-start, int64(call.Key))
+	}
+	data = appendMissing(data, entry.BaseMissing, start)
 	data = appendFindings(appendFindings(data, entry.Sightings, start), entry.Recovered, start)
 	for _, activity := range entry.Activities {
 		last := &Finding{activity.Last, Stopped}
@@ -21,10 +28,25 @@ func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	return data
 }
 
+// DecodeEntryHeader returns the header of an encoded entry of slot. It aliases data.
+func DecodeEntryHeader(data []byte, slot timeline.Slot) (EntryHeader, error) {
+	d := decoder{varint.NewReader(data)}
+	header := d.readEntryHeader(slot.Range().Start)
+	return header, d.getError()
+}
+
+func (d *decoder) readEntryHeader(start int64) EntryHeader {
+	return EntryHeader{Provenance: d.ReadBytes(d.readLength()), UpdateProvenance: d.ReadBytes(d.readLength()), Missing: d.readMissing(start)}
+}
+
 // DecodeEntry is the inverse of EncodeEntry.
 func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 	d, start, limits := decoder{varint.NewReader(data)}, slot.Range().Start, r.getDimensions()
-	entry := &Entry{Dependencies: d.readDependencies(start), Traffic: d.readTraffic(start)}
+	entry := &Entry{EntryHeader: d.readEntryHeader(start), Traffic: d.readTraffic(start)}
+	for range d.readLength() {
+		entry.OpenCalls = append(entry.OpenCalls, OpenCall{start + d.ReadSigned(), uint64(d.ReadSigned())})
+	}
+	entry.BaseMissing = d.readMissing(start)
 	entry.Sightings = d.readFindings(start, &limits)
 	entry.Recovered = d.readFindings(start, &limits)
 	for d.Len() > 0 {

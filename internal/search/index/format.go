@@ -93,27 +93,30 @@ func encodeContent(content *Content) [][]byte {
 }
 
 func appendDependencies(buffer []byte, dependencies Dependencies, start int64) []byte {
-	buffer = appendIntegers(buffer, int64(dependencies.CoverageVersion), int64(len(dependencies.Missing)))
-	for _, missing := range dependencies.Missing {
+	return appendMissing(appendIntegers(buffer, int64(dependencies.CoverageVersion)), dependencies.Missing, start)
+}
+
+func appendMissing(buffer []byte, ranges []timeline.Missing, start int64) []byte {
+	buffer = appendIntegers(buffer, int64(len(ranges)))
+	for _, missing := range ranges {
 		buffer = appendString(appendString(appendString(buffer, missing.Host), string(missing.Reason)), missing.Detail)
 		buffer = appendIntegers(buffer, missing.Start-start, missing.End-start)
 	}
 	return buffer
 }
 
-func (d *decoder) readDependencies(start int64) Dependencies {
-	dependencies := Dependencies{CoverageVersion: uint64(d.ReadSigned())}
+func (d *decoder) readMissing(start int64) (ranges []timeline.Missing) {
 	for range d.readLength() {
 		missing := timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString()), Detail: d.readString()}
 		missing.Range = timeline.Range{Start: start + d.ReadSigned(), End: start + d.ReadSigned()}
-		dependencies.Missing = append(dependencies.Missing, missing)
+		ranges = append(ranges, missing)
 	}
-	return dependencies
+	return ranges
 }
 
 func decodeDependencies(section []byte, block Block) (Dependencies, error) {
 	d := decoder{varint.NewReader(section)}
-	dependencies := d.readDependencies(block.Range().Start)
+	dependencies := Dependencies{CoverageVersion: uint64(d.ReadSigned()), Missing: d.readMissing(block.Range().Start)}
 	return dependencies, d.getError()
 }
 

@@ -2,6 +2,8 @@ package index
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 // minSilence is how long a tap must have kept capturing before an absent message is a finding.
 const minSilence = int64(time.Second)
 
-// Observer is the part of query.Session that an Entry needs.
+// Observer is the part of a query.Session or a query.Derivation that an Entry needs.
 type Observer interface {
 	stitch.Source
 	ReadObservation(ctx context.Context, host deployment.HostIndex, tile timeline.Tile) (*wire.Observation, error)
@@ -36,20 +38,22 @@ type capturedCall struct {
 
 // entryBuilder accumulates the events of one host and slot, in time order.
 type entryBuilder struct {
-	ctx        context.Context
-	rules      *Rules
-	observer   Observer
-	host       deployment.HostIndex
-	entry      Entry
-	calls      []capturedCall    // in time order
-	activities map[streamKey]int // index of the stream's latest element of entry.Activities
+	ctx         context.Context
+	rules       *Rules
+	observer    Observer
+	host        deployment.HostIndex
+	entry       Entry
+	calls       []capturedCall     // in time order
+	activities  map[streamKey]int  // index of the stream's latest element of entry.Activities
+	openMissing []timeline.Missing // of entry.OpenCalls
 }
 
-// BuildEntry returns the findings that the tap of host captured in slot. The caller sets CoverageVersion.
-func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, slot timeline.Slot) (*Entry, error) {
+// BuildEntry returns the findings that the tap of host captured in span, which is whole tiles of one slot. The caller
+// sets Provenance.
+func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, span timeline.Range) (*Entry, error) {
 	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, activities: map[streamKey]int{}}
-	nextTile := timeline.TileAt(slot.Range().End)
-	for tile := timeline.TileAt(slot.Range().Start); tile < nextTile; tile++ {
+	nextTile := timeline.TileAt(span.End)
+	for tile := timeline.TileAt(span.Start); tile < nextTile; tile++ {
 		if err := b.addTile(tile); err != nil {
 			return nil, err
 		}
@@ -65,8 +69,58 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 			return nil, err
 		}
 	}
-	b.entry.Missing = timeline.NormalizeMissing(b.entry.Missing)
-	return new(b.entry), nil
+	if len(b.entry.OpenCalls) > 0 {
+		b.entry.BaseMissing = timeline.NormalizeMissing(b.entry.Missing)
+	}
+	return b.finishEntry(), nil
+}
+
+// UpdateEntry returns the present result of BuildEntry, given an earlier one whose BaseMissing is still missing. It repeats
+// only the searches for the replies to previous.OpenCalls, and so reads few tiles and no solution. The caller sets UpdateProvenance.
+func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, previous *Entry) (*Entry, error) {
+	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous}
+	b.entry.Missing, b.entry.OpenCalls = slices.Clone(previous.BaseMissing), nil
+	isOpen := make(map[OpenCall]bool, len(previous.OpenCalls))
+	for _, call := range previous.OpenCalls {
+		isOpen[call] = true
+	}
+	b.entry.Sightings = slices.DeleteFunc(slices.Clone(previous.Sightings), func(sighting Finding) bool {
+		return (sighting.Kind == Unanswered || sighting.Kind == Timeout) && isOpen[OpenCall{sighting.Time, sighting.Key}]
+	})
+	for _, open := range previous.OpenCalls {
+		call, err := b.findCall(open)
+		if err == nil {
+			err = b.addCall(call, nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(b.entry.OpenCalls) > 0 {
+		b.entry.OpenCalls = previous.OpenCalls // the next update replaces UpdateProvenance, so it repeats every search
+	} else {
+		b.entry.BaseMissing = nil
+	}
+	return b.finishEntry(), nil
+}
+
+func (b *entryBuilder) finishEntry() *Entry {
+	b.entry.Missing = timeline.NormalizeMissing(append(b.entry.Missing, b.openMissing...))
+	return new(b.entry)
+}
+
+func (b *entryBuilder) findCall(open OpenCall) (*wire.Event, error) {
+	observation, err := b.observer.ReadObservation(b.ctx, b.host, timeline.TileAt(open.Time))
+	if err != nil {
+		return nil, err
+	}
+	for index := range observation.Events {
+		event := &observation.Events[index]
+		if event.Time == open.Time && event.Kind == wire.KindCall && event.Origin == wire.Captured && b.newRecord(&event.Message).Key == open.Key {
+			return event, nil
+		}
+	}
+	return nil, fmt.Errorf("host %d has no call with key %x at time %d", b.host, open.Key, open.Time)
 }
 
 func (b *entryBuilder) addTile(tile timeline.Tile) error {
@@ -184,7 +238,7 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 		if reply, missing, err = b.observer.FindReply(b.ctx, b.host, call); err != nil {
 			return err
 		}
-		b.entry.Missing = append(b.entry.Missing, missing...)
+		b.addSearchMissing(call, missing)
 	}
 	kind, duration, connectionError := Unanswered, int64(0), call.ConnectionError
 	switch {
@@ -203,6 +257,16 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 	record.Duration, record.ConnectionError = duration, connectionError
 	b.addSighting(Finding{record, kind})
 	return nil
+}
+
+// addSearchMissing records the absent coverage on which the search for the reply to call depends.
+func (b *entryBuilder) addSearchMissing(call *wire.Event, missing []timeline.Missing) {
+	if !timeline.HasTransient(missing) {
+		b.entry.Missing = append(b.entry.Missing, missing...)
+		return
+	}
+	b.entry.OpenCalls = append(b.entry.OpenCalls, OpenCall{call.Time, b.newRecord(&call.Message).Key})
+	b.openMissing = append(b.openMissing, missing...)
 }
 
 // measureSilence returns for how long after call the tap would have seen a reply.

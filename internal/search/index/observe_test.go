@@ -16,17 +16,17 @@ func BenchmarkIndexing(b *testing.B) {
 	rules, entries := NewRules(w.Model), map[timeline.Slot]EntrySet{}
 	rollUp := func(b *testing.B) {
 		session := w.NewEngine(b, w.Captures, query.Options{}).NewSession(query.SessionOptions{})
-		content, err := Rollup(rules, testBlock, func(slot timeline.Slot, hosts []deployment.HostIndex) (_ EntrySet, err error) {
+		content, err := Rollup(rules, testBlock, RollupSource{ReadEntries: func(slot timeline.Slot, hosts []deployment.HostIndex) (_ EntrySet, err error) {
 			if entries[slot] == nil {
 				entries[slot] = EntrySet{}
 			}
 			for _, host := range hosts {
 				if entries[slot][host] == nil && err == nil {
-					entries[slot][host], err = BuildEntry(b.Context(), rules, session, host, slot)
+					entries[slot][host], err = BuildEntry(b.Context(), rules, session, host, slot.Range())
 				}
 			}
 			return entries[slot], err
-		})
+		}})
 		if err != nil || len(content.Findings) == 0 {
 			b.Fatalf("the block has no finding: %v", err)
 		}
@@ -51,7 +51,7 @@ func BenchmarkBuildEntry(b *testing.B) {
 	rules, session := NewRules(w.Model), w.NewEngine(b, w.Captures, query.Options{}).NewSession(query.SessionOptions{})
 	buildEntries := func() {
 		for host := range deployment.HostIndex(60) {
-			if _, err := BuildEntry(b.Context(), rules, session, host, timeline.SlotAt(testBlock.Range().Start)+1); err != nil {
+			if _, err := BuildEntry(b.Context(), rules, session, host, (timeline.SlotAt(testBlock.Range().Start) + 1).Range()); err != nil {
 				b.Fatal(err)
 			}
 		}

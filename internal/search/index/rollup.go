@@ -1,16 +1,26 @@
 package index
 
 import (
+	"context"
 	"maps"
 	"slices"
 
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
-// EntryReader returns the entries of hosts for slot.
-type EntryReader func(slot timeline.Slot, hosts []deployment.HostIndex) (EntrySet, error)
+// maxReadSlots is the number of slots that a rollup reads at first, and so a concurrency that never limits it.
+const maxReadSlots = int((BlockLength + 2*wire.MaxSkew) / timeline.SlotLength)
+
+// RollupSource supplies the entries of a rollup.
+type RollupSource struct {
+	ReadEntries func(slot timeline.Slot, hosts []deployment.HostIndex) (EntrySet, error)
+	// IsConcurrent lets a rollup read all its slots at once. Otherwise it reads them in time order, so that a source
+	// which computes them finds their shared tiles in memory.
+	IsConcurrent bool
+}
 
 // hostHistory is the entries of one host for consecutive slots.
 type hostHistory struct {
@@ -32,7 +42,7 @@ type rollup struct {
 }
 
 // Rollup returns the content of block. The caller sets CoverageVersion.
-func Rollup(rules *Rules, block Block, readEntries EntryReader) (*Content, error) {
+func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 	hosts := rules.Model.Deployment.Hosts
 	r := &rollup{rules, block, make([]*hostHistory, len(hosts)), map[deployment.HostIndex]timeline.Range{}}
 	span := block.Range()
@@ -44,7 +54,7 @@ func Rollup(rules *Rules, block Block, readEntries EntryReader) (*Content, error
 	}
 	var stopped []Finding
 	for len(r.requiredSpans) > 0 {
-		if err := r.extendHistories(readEntries); err != nil {
+		if err := r.extendHistories(source); err != nil {
 			return nil, err
 		}
 		stopped = r.listStopped()
@@ -68,7 +78,7 @@ func (r *rollup) getHistory(host deployment.HostIndex) *hostHistory {
 	return r.histories[host]
 }
 
-func (r *rollup) extendHistories(readEntries EntryReader) error {
+func (r *rollup) extendHistories(source RollupSource) error {
 	hostsBySlot := map[timeline.Slot][]deployment.HostIndex{}
 	for _, host := range slices.Sorted(maps.Keys(r.requiredSpans)) {
 		required := r.requiredSpans[host]
@@ -79,13 +89,21 @@ func (r *rollup) extendHistories(readEntries EntryReader) error {
 		}
 	}
 	clear(r.requiredSpans)
-	for _, slot := range slices.Sorted(maps.Keys(hostsBySlot)) {
-		entries, err := readEntries(slot, hostsBySlot[slot])
-		if err != nil {
-			return err
-		}
+	slots, concurrency := slices.Sorted(maps.Keys(hostsBySlot)), 1
+	if source.IsConcurrent {
+		concurrency = maxReadSlots
+	}
+	entries := make([]EntrySet, len(slots))
+	err := schedule.RunAll(context.Background(), len(slots), concurrency, func(_ context.Context, index int) (err error) {
+		entries[index], err = source.ReadEntries(slots[index], hostsBySlot[slots[index]])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for index, slot := range slots {
 		for _, host := range hostsBySlot[slot] {
-			r.histories[host].addEntry(slot, entries[host])
+			r.histories[host].addEntry(slot, entries[index][host])
 		}
 	}
 	return nil

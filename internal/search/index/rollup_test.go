@@ -143,7 +143,7 @@ func (s *testTaps) FindReply(_ context.Context, host deployment.HostIndex, call 
 
 // buildEntry returns the entry as it is after storage.
 func (s *testTaps) buildEntry(t *testing.T, rules *Rules, host deployment.HostIndex, slot timeline.Slot) *Entry {
-	entry, err := BuildEntry(t.Context(), rules, s, host, slot)
+	entry, err := BuildEntry(t.Context(), rules, s, host, slot.Range())
 	testutil.NoError(t, err)
 	stored, err := rules.DecodeEntry(EncodeEntry(entry, slot), slot)
 	if err != nil || fmt.Sprint(stored) != fmt.Sprint(entry) {
@@ -156,9 +156,9 @@ func (s *testTaps) buildEntry(t *testing.T, rules *Rules, host deployment.HostIn
 func (s *testTaps) describeFindings(t *testing.T, rules *Rules) string {
 	var descriptions []string
 	for block := testBlock - 1; block <= testBlock+1; block++ {
-		content, err := Rollup(rules, block, func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
+		content, err := Rollup(rules, block, RollupSource{ReadEntries: func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
 			return EntrySet{0: s.buildEntry(t, rules, 0, slot), 1: s.buildEntry(t, rules, 1, slot)}, nil
-		})
+		}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -228,4 +228,32 @@ func TestRollupCountsEachFindingOnce(t *testing.T) {
 // FindRun implements Observer. Without a run, each failure is its own origin.
 func (s *testTaps) FindRun(context.Context, stitch.Probe) (stitch.Match, error) {
 	return stitch.Match{}, nil
+}
+
+func TestUpdatedEntryEqualsARebuiltOne(t *testing.T) {
+	rules, slot := NewRules(newTestModel(t, 2)), timeline.SlotAt(convertTime(0))
+	taps := &testTaps{model: rules.Model}
+	taps.send(moveType, 100, 0, 1) // never answered
+	taps.send(moveType, 1900, 0, 1)
+	var entry *Entry
+	for step, coverageEnd := range []int64{2500, 3500, 6000, 0} {
+		if coverageEnd == 6000 {
+			taps.send(movedType, 4000, 0, 1)
+		}
+		taps.coverageEnds[0] = coverageEnd
+		expected := taps.buildEntry(t, rules, 0, slot)
+		if step == 0 {
+			entry = expected
+			continue
+		}
+		var err error
+		entry, err = UpdateEntry(t.Context(), rules, taps, 0, entry)
+		testutil.NoError(t, err)
+		if len(entry.Sightings) != 2 || fmt.Sprint(entry.Sightings, entry.Missing) != fmt.Sprint(expected.Sightings, expected.Missing) {
+			t.Fatalf("with coverage up to %d ms the update gives %+v, expected %+v", coverageEnd, entry, expected)
+		}
+	}
+	if len(entry.OpenCalls) > 0 {
+		t.Errorf("%d calls are open with whole coverage, expected none", len(entry.OpenCalls))
+	}
 }

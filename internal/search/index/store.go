@@ -15,11 +15,10 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/google/renameio/v2"
 )
 
 // formatVersion increases when the files or their meaning change. Older files are ignored until they expire.
-const formatVersion = 3
+const formatVersion = 4
 
 // sectionHeaderSize is the size of the length and the CRC-32C, both little-endian, before each section.
 const sectionHeaderSize = 8
@@ -98,7 +97,20 @@ func writeSections(path string, sections ...[]byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	// The file is not synced: after a power loss it fails its checksum, and is built again.
+	file, err := os.CreateTemp(filepath.Dir(path), ".partial-")
+	if err != nil {
+		return err
+	}
+	_, writeErr := file.Write(data)
+	err = errors.Join(writeErr, file.Close())
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return nil
 }
 
 type sectionReader struct{ io.LimitedReader }

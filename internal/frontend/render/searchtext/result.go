@@ -33,13 +33,7 @@ func WriteResult(output io.Writer, result *search.Result, options render.Options
 		return err
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	if len(result.Findings) > 0 {
-		fmt.Fprintln(table, "TIME\tKIND\tTYPE\tFROM\tTO\tTRACE\tDETAILS")
-		for _, finding := range result.Findings {
-			fmt.Fprintln(table, formatFinding(finding, options.Location))
-		}
-		fmt.Fprintln(table)
-	}
+	writeFindings(table, result.Findings, options.Location)
 	fmt.Fprintf(table, "%d of %s from %s to %s\n", len(result.Findings), render.FormatCount(int(result.Total), "finding"),
 		render.FormatTime(result.Start, options.Location), render.FormatTime(result.End, options.Location))
 	writeCounts(table, "By type", result.Types, func(entry search.TypeCount) string {
@@ -48,6 +42,28 @@ func WriteResult(output io.Writer, result *search.Result, options render.Options
 	writeCounts(table, "By component", result.Components, func(entry search.ComponentCount) string { return fmt.Sprint(entry.Component, " ", entry.Count) })
 	writeCauses(table, result.Causes, options.Location)
 	return table.Flush()
+}
+
+// WritePreview writes the findings of a result whose index is still being built, if it has any.
+func WritePreview(output io.Writer, result *search.Result, location *time.Location) error {
+	if len(result.Findings) == 0 {
+		return nil
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	writeFindings(table, result.Findings, location)
+	fmt.Fprint(table, "These first findings are provisional. The whole result follows once the captures are indexed.\n\n")
+	return table.Flush()
+}
+
+func writeFindings(table io.Writer, findings []search.Finding, location *time.Location) {
+	if len(findings) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "TIME\tKIND\tTYPE\tFROM\tTO\tTRACE\tDETAILS")
+	for _, finding := range findings {
+		fmt.Fprintln(table, formatFinding(finding, location))
+	}
+	fmt.Fprintln(table)
 }
 
 func writeCauses(table io.Writer, causes []search.CauseCount, location *time.Location) {

@@ -1,0 +1,63 @@
+package query
+
+import (
+	"context"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/codec"
+	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Derivation reads the tiles of one host for a result that another package computes and stores. Its methods are those
+// of Session, and accept only that host.
+type Derivation struct{ reader *hostReader }
+
+// Size implements sized. A Derivation is never cached.
+func (Derivation) Size() int { return 0 }
+
+// ReadObservation is Session.ReadObservation.
+func (d Derivation) ReadObservation(_ context.Context, _ deployment.HostIndex,
+	tile timeline.Tile) (*wire.Observation, error) {
+	return d.reader.loadObservation(tile)
+}
+
+// FindReply is Session.FindReply.
+func (d Derivation) FindReply(_ context.Context, _ deployment.HostIndex,
+	call *wire.Event) (*wire.Event, []timeline.Missing, error) {
+	return d.reader.getReplyFinder().FindReply(call)
+}
+
+// FindRun is Session.FindRun.
+func (d Derivation) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Match, error) {
+	return d.reader.FindRun(ctx, probe)
+}
+
+// Derive calls compute in one task, and again if the coverage that it has read changes meanwhile. It returns the
+// provenance of the last result: the encoded spans that it has read near slot, and their version. The provenance omits
+// transient gaps, which the caller validates.
+func (s *Session) Derive(ctx context.Context, host deployment.HostIndex, slot timeline.Slot,
+	compute func(context.Context, Derivation) error) (provenance []byte, err error) {
+	err = s.runTask(ctx, func(ctx context.Context) error {
+		computed, err := s.newLoader(ctx).computeResult(func(inner tileLoader) (sized, error) {
+			derivation := Derivation{inner.newHostReader(host)}
+			return derivation, compute(ctx, derivation)
+		})
+		if err == nil && !computed.isUnversioned {
+			provenance = codec.Encode(&inputs{spans: computed.spans, version: computed.version}, newProvenanceCoder(slot))
+		}
+		return err
+	})
+	return provenance, err
+}
+
+// IsProvenanceCurrent reports whether no import, replacement or expiry has changed the spans of a result of Derive.
+func (e *Engine) IsProvenanceCurrent(provenance []byte, slot timeline.Slot) bool {
+	decoded, err := codec.Decode(provenance, newProvenanceCoder(slot))
+	return err == nil && decoded.isWellFormed(len(e.hostNames)) && e.computeVersion(decoded.spans) == decoded.version
+}
+
+func newProvenanceCoder(slot timeline.Slot) func(*codec.Coder, *inputs) {
+	return func(c *codec.Coder, value *inputs) { codeInputs(c, value, timeline.TileAt(slot.Range().Start)) }
+}

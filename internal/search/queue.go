@@ -1,0 +1,91 @@
+package search
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"kilntrace/internal/search/index"
+)
+
+const (
+	// maxQueuedBlocks bounds the queue. A block that does not fit is built when a search needs it.
+	maxQueuedBlocks = 50_000
+	// maxTrackedAge is the age up to which an unindexed block counts as lag, and is retried.
+	maxTrackedAge = time.Hour
+)
+
+// blockQueue holds the blocks that await a background build. It is safe for concurrent use.
+type blockQueue struct {
+	mutex    sync.Mutex
+	dueTimes map[index.Block]time.Time
+	// unindexed holds the recent blocks that have changed since their last whole build.
+	unindexed map[index.Block]bool
+}
+
+func newBlockQueue() *blockQueue {
+	return &blockQueue{dueTimes: map[index.Block]time.Time{}, unindexed: map[index.Block]bool{}}
+}
+
+// scheduleBlock makes a block that has changed due after delay, in place of any other time.
+func (q *blockQueue) scheduleBlock(block index.Block, delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.dueTimes) >= maxQueuedBlocks {
+		return
+	}
+	q.dueTimes[block] = time.Now().Add(delay)
+	if measureAge(block.Range().Start).Abs() < maxTrackedAge {
+		q.unindexed[block] = true
+	}
+}
+
+// scheduleRetry makes block due after delay, unless it is queued.
+func (q *blockQueue) scheduleRetry(block index.Block, delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if _, isQueued := q.dueTimes[block]; !isQueued && len(q.dueTimes) < maxQueuedBlocks {
+		q.dueTimes[block] = time.Now().Add(delay)
+	}
+}
+
+// markIndexed records a whole build of block. It also forgets the blocks that are no longer tracked.
+func (q *blockQueue) markIndexed(block index.Block) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	delete(q.unindexed, block)
+	for other := range q.unindexed {
+		if measureAge(other.Range().Start) >= maxTrackedAge {
+			delete(q.unindexed, other)
+		}
+	}
+}
+
+// takeLatestDue removes the latest block that is due, so that a backlog never delays live data.
+func (q *blockQueue) takeLatestDue() (latest index.Block, found bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	latest, now := math.MinInt64, time.Now()
+	for block, due := range q.dueTimes {
+		if block > latest && !due.After(now) {
+			latest, found = block, true
+		}
+	}
+	delete(q.dueTimes, latest)
+	return latest, found
+}
+
+func (q *blockQueue) countQueued() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.dueTimes)
+}
+
+func (q *blockQueue) measureLag(now time.Time) (lag time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for block := range q.unindexed {
+		lag = max(lag, now.Sub(time.Unix(0, block.Range().Start)))
+	}
+	return min(lag, maxTrackedAge)
+}
