@@ -44,7 +44,7 @@ type Engine struct {
 	site      *stitch.Site
 	checker   *check.Checker
 
-	getVariants       func() [FailureIndex + 1]uint64
+	getVariants       func() [LockIndex + 1]uint64
 	reproducibleReads bool
 }
 

@@ -26,7 +26,12 @@ const (
 	ColumnCount
 )
 
-func (c Column) String() string { return [...]string{"deltas", "decisions", "failure_index"}[c] }
+// LockIndex is the column of the lock indexes. Only hosts with a lock have it, so ColumnCount leaves it out.
+const LockIndex = FailureIndex + 1
+
+func (c Column) String() string {
+	return [...]string{"deltas", "decisions", "failure_index", "lock_index"}[c]
+}
 
 // RecordStore keeps records. It may lose any, and may return an outdated one, but never altered bytes.
 type RecordStore interface {
@@ -96,11 +101,12 @@ func encodeRecord(source *result) []byte {
 }
 
 // computeVariants returns the key under which the engine stores each column.
-func (e *Engine) computeVariants() [FailureIndex + 1]uint64 {
+func (e *Engine) computeVariants() [LockIndex + 1]uint64 {
 	deltaKey := binary.LittleEndian.AppendUint64(fmt.Append(nil, Deltas, recordFormat), e.observer.Fingerprint())
 	return [...]uint64{Deltas: xxhash.Sum64(deltaKey),
 		Decisions:    xxhash.Sum64(fmt.Append(deltaKey, Decisions, e.version)),
-		FailureIndex: xxhash.Sum64(fmt.Append(deltaKey, FailureIndex))}
+		FailureIndex: xxhash.Sum64(fmt.Append(deltaKey, FailureIndex)),
+		LockIndex:    xxhash.Sum64(fmt.Append(deltaKey, LockIndex, e.version))}
 }
 
 // GetVariant returns the key under which the engine stores column.
