@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/stitch/resource"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -17,6 +18,8 @@ import (
 const (
 	// maxScanBatch limits the tiles that a scan reads at once. A scan starts with one, since most end there.
 	maxScanBatch = 32
+	// minUnindexedTiles is the number of tiles that a scan reads before any lock index.
+	minUnindexedTiles = 4
 	// maxUncapturedTiles is the length of the hole at which a scan takes the captures to begin.
 	maxUncapturedTiles = 40
 	// scanDeadlineMargin is how long before the query's deadline a scan gives up, so that the answer is not refused.
@@ -46,52 +49,103 @@ type scannedTile struct {
 	missing []timeline.Missing
 }
 
+func makesPartial(absent timeline.Missing) bool { return absent.Reason != timeline.NotCaptured }
+
 func (h *history) addMissing(missing []timeline.Missing) {
 	for _, absent := range missing {
-		if absent.Reason != timeline.NotCaptured {
+		if makesPartial(absent) {
 			h.missing = append(h.missing, absent)
 		}
 	}
 }
 
+// scan is one call of history.ScanBackward.
+type scan struct {
+	*history
+	start  *int64
+	accept func(*wire.Event) bool
+	slots  *slotFilter // nil unless the scan is for a lock
+	// tile is the next one, and batch holds it and earlier ones that are already read.
+	tile  timeline.Tile
+	batch []scannedTile
+	// uncapturedCount is the number of consecutive tiles after tile that have no capture.
+	readCount, uncapturedCount int
+}
+
 // ScanBackward implements resource.History.
-func (h *history) ScanBackward(start *int64, end int64, accept func(*wire.Event) bool) iter.Seq2[*wire.Event, error] {
+func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) iter.Seq2[*wire.Event, error] {
 	return func(yield func(*wire.Event, error) bool) {
 		timeLimit, cancel := shortenDeadline(h.ctx)
 		defer cancel()
 		h.scanned = timeline.Range{Start: end, End: end}
-		var batch []scannedTile
-		uncapturedCount := 0
-		for tile, readCount := timeline.TileAt(end-1), 0; tile.Range().End > *start && uncapturedCount < maxUncapturedTiles; tile-- {
-			if len(batch) == 0 {
-				if readCount >= maxScanBatch && timeLimit.Err() != nil {
-					h.addUnsearched(timeline.Range{Start: *start, End: tile.Range().End})
-					return
-				}
-				var err error
-				count := min(readCount/2+1, maxScanBatch, int(tile-timeline.TileAt(*start))+1)
-				if batch, err = h.readTiles(tile, count, accept); err != nil {
-					yield(nil, err)
-					return
-				}
-				readCount += count
+		s := &scan{history: h, start: start, accept: filter.Accept, tile: timeline.TileAt(end - 1)}
+		if filter.Lock != nil {
+			s.slots = &slotFilter{history: h, lock: *filter.Lock}
+		}
+		for s.tile.Range().End > *start && s.uncapturedCount < maxUncapturedTiles {
+			if len(s.batch) == 0 && s.readCount >= maxScanBatch && timeLimit.Err() != nil {
+				h.addUnsearched(timeline.Range{Start: *start, End: s.tile.Range().End})
+				return
 			}
-			current := batch[0]
-			batch = batch[1:]
-			h.addMissing(current.missing)
-			h.holes = append(h.holes, current.holes...)
-			if slices.ContainsFunc(current.holes, func(hole timeline.Missing) bool { return hole.Range == tile.Range() }) {
-				uncapturedCount++
-			} else {
-				h.scanned.Start, uncapturedCount = max(tile.Range().Start, *start), 0
+			events, err := s.advance()
+			if err != nil {
+				yield(nil, err)
+				return
 			}
-			for index := range slices.Backward(current.events) {
-				if event := &current.events[index]; event.Time < *start || event.Time < end && !yield(event, nil) {
+			for index := range slices.Backward(events) {
+				if event := &events[index]; event.Time < *start || event.Time < end && !yield(event, nil) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// advance returns the accepted events of the next tile, or skips its slot.
+func (s *scan) advance() ([]wire.Event, error) {
+	if len(s.batch) == 0 {
+		hasSkipped, err := s.skipSlot()
+		if hasSkipped || err != nil {
+			return nil, err
+		}
+		if err := s.readBatch(); err != nil {
+			return nil, err
+		}
+	}
+	current, span := s.batch[0], s.tile.Range()
+	s.batch, s.tile = s.batch[1:], s.tile-1
+	s.addMissing(current.missing)
+	s.holes = append(s.holes, current.holes...)
+	if slices.ContainsFunc(current.holes, func(hole timeline.Missing) bool { return hole.Range == span }) {
+		s.uncapturedCount++
+	} else {
+		s.scanned.Start, s.uncapturedCount = max(span.Start, *s.start), 0
+	}
+	return current.events, nil
+}
+
+// skipSlot passes over the rest of the current slot, if its lock index permits that.
+func (s *scan) skipSlot() (hasSkipped bool, err error) {
+	if s.slots == nil || s.readCount < minUnindexedTiles {
+		return false, nil
+	}
+	slot := timeline.SlotAt(s.tile.Range().Start)
+	hasSkipped, err = s.slots.skipsSlot(slot, timeline.SlotAt(*s.start))
+	if hasSkipped {
+		s.tile, s.scanned.Start, s.uncapturedCount = timeline.TileAt(slot.Range().Start)-1, max(slot.Range().Start, *s.start), 0
+	}
+	return hasSkipped, err
+}
+
+func (s *scan) readBatch() (err error) {
+	first := timeline.TileAt(*s.start)
+	if s.slots != nil && s.slots.hasIndex {
+		first = max(first, timeline.TileAt(timeline.SlotAt(s.tile.Range().Start).Range().Start))
+	}
+	tileCount := min(s.readCount/2+1, maxScanBatch, int(s.tile-first)+1)
+	s.readCount += tileCount
+	s.batch, err = s.readTiles(s.tile, tileCount, s.accept)
+	return err
 }
 
 func shortenDeadline(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -36,8 +36,12 @@ func (f *fixture) addRelayedCall(key, owner uint64, replyType wire.TypeIndex) *t
 // describeLinks returns the links to other requests in the trace of run.
 func (f *fixture) describeLinks(t *testing.T, run *testRun) string {
 	t.Helper()
+	return describeRequestLinks(f.stitchProbes(t, NewProbe(run.host, run.Run.Steps[0].Event))[0])
+}
+
+func describeRequestLinks(stitched trace.Trace) string {
 	var parts []string
-	for _, step := range f.stitchProbes(t, NewProbe(run.host, run.Run.Steps[0].Event))[0].Steps {
+	for _, step := range stitched.Steps {
 		for _, link := range step.Links {
 			if link.Request != nil {
 				parts = append(parts, fmt.Sprintf("%s owner %v from %s, %v earlier, %.2f, %d holes", link.Relation, link.Request.Fields["owner"],

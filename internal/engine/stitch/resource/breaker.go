@@ -86,7 +86,7 @@ func (s *breakerSearch) listFailures(history History) (failures []attempt, lastA
 	earliestStart := now.earliest - min(max(breakerAgeFactor*s.Resource.Age.Percentile(100), minBreakerAge), maxBreakerAge)
 	start := earliestStart
 	var lastOpenAdmission, lastFailureEnd int64
-	err = scanRuns(history, &start, now.latest+1, s.newCallFilter(), func(run *infer.Run) {
+	err = scanRuns(history, &start, now.latest+1, Filter{Accept: s.newCallFilter()}, func(run *infer.Run) {
 		for index := range run.Steps {
 			switch found, isAttempt := s.findAttempt(run, index); {
 			case !isAttempt || found.sendTime > now.estimate:
@@ -126,7 +126,7 @@ func (c *Conflict) newBreakerSearch() *breakerSearch {
 			}
 			search.guardedSteps[sender.step.Name], search.handlers = sender.step, append(search.handlers, sender.rule.Trigger)
 			search.longestTimeout = max(search.longestTimeout, sender.step.Timeout)
-			search.mayBeHidden = search.mayBeHidden || c.catalog.hasClass(c.host, sender.step.To)
+			search.mayBeHidden = search.mayBeHidden || c.catalog.isLocalClass(c.host, c.run, sender.step.To)
 		}
 	}
 	return search
@@ -174,7 +174,7 @@ func (s *breakerSearch) newCallFilter() func(*wire.Event) bool {
 	for _, pattern := range s.Resource.Failures {
 		messages = append(messages, pattern.Message)
 	}
-	leadsToHiddenCall := s.catalog.newTriggerFilter(s.host, messages...)
+	leadsToHiddenCall := s.catalog.newTriggerFilter(s.host, s.run, messages...)
 	return func(event *wire.Event) bool {
 		if !event.Outbound {
 			return leadsToHiddenCall(event)

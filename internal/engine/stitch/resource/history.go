@@ -9,23 +9,27 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// maxRunCount bounds the runs that one search examines.
-const maxRunCount = 20_000
+// Filter selects the events of a scan.
+type Filter struct {
+	Accept func(*wire.Event) bool // called concurrently
+	// Lock, if not nil, lets the scan omit the events whose runs neither acquire nor release that lock.
+	Lock *LockID
+}
 
 // History is the past of one host.
 type History interface {
 	// ScanBackward yields the accepted events before end, the latest first. It ends before an event that is earlier
-	// than *start, which the caller may raise meanwhile, or where the captures begin. accept is called concurrently.
-	ScanBackward(start *int64, end int64, accept func(*wire.Event) bool) iter.Seq2[*wire.Event, error]
+	// than *start, which the caller may change meanwhile, or where the captures begin.
+	ScanBackward(start *int64, end int64, filter Filter) iter.Seq2[*wire.Event, error]
 	// FindRun returns the run of event, or nil if it is not available.
 	FindRun(event *wire.Event) (*infer.Run, error)
 }
 
 // scanRuns calls visit once with the run of each event that History.ScanBackward yields.
-func scanRuns(history History, start *int64, end int64, accept func(*wire.Event) bool, visit func(*infer.Run)) error {
-	visited, runCount := map[wire.Ref]bool{}, 0
-	for event, err := range history.ScanBackward(start, end, accept) {
-		if err != nil || runCount == maxRunCount {
+func scanRuns(history History, start *int64, end int64, filter Filter, visit func(*infer.Run)) error {
+	visited := map[wire.Ref]bool{}
+	for event, err := range history.ScanBackward(start, end, filter) {
+		if err != nil {
 			return err
 		}
 		if visited[event.Ref()] {
@@ -35,18 +39,21 @@ func scanRuns(history History, start *int64, end int64, accept func(*wire.Event)
 		if err != nil {
 			return err
 		}
-		if run == nil {
-			continue
+		if run != nil {
+			MarkEvents(visited, run)
+			visit(run)
 		}
-		runCount++
-		for index := range run.Steps {
-			if member := run.Steps[index].Event; member != nil {
-				visited[member.Ref()] = true
-			}
-		}
-		visit(run)
 	}
 	return nil
+}
+
+// MarkEvents adds the events of run to visited.
+func MarkEvents(visited map[wire.Ref]bool, run *infer.Run) {
+	for index := range run.Steps {
+		if member := run.Steps[index].Event; member != nil {
+			visited[member.Ref()] = true
+		}
+	}
 }
 
 // instant is an estimated time with the bounds that wire messages give it.

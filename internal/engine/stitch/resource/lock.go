@@ -31,14 +31,11 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 	now := c.findInstant()
 	margin := reorderMargin + 2*(now.estimate-c.run.Steps[0].ReceiveTime)
 	start := now.earliest - MaxLockAge
-	err := scanRuns(history, &start, now.latest+1, c.newKeyFilter(), func(run *infer.Run) {
+	filter := Filter{Accept: c.newKeyFilter(), Lock: new(newLockID(c.component, c.key))}
+	err := scanRuns(history, &start, now.latest+1, filter, func(run *infer.Run) {
 		for index := range run.Steps {
-			if step := &run.Steps[index]; step.To != c.component || step.Kind == wire.KindReply {
-				continue
-			}
-			candidate := newUse(run, index)
-			isAcquisition := c.catalog.matchesAny(c.Resource.Acquisitions, candidate)
-			if !c.hasKey(candidate) || !isAcquisition && !c.catalog.matchesAny(c.Resource.Releases, candidate) {
+			candidate, isAcquisition, isUse := c.catalog.findLockUse(c.Resource, run, index)
+			if !isUse || run.Steps[index].To != c.component || !c.hasKey(candidate) {
 				continue
 			}
 			found := lockUse{candidate, candidate.findInstant(), c.catalog.findValue(candidate, c.Resource.OwnerField)}

@@ -83,7 +83,7 @@ func (w *Wait) FindBlocker(history History) ([]Reason, error) {
 func (w *Wait) isHostSilent(history History) (bool, error) {
 	quarter := (w.end - w.start) / 4
 	start := w.start + quarter
-	for _, err := range history.ScanBackward(&start, w.end-quarter, func(event *wire.Event) bool { return event.Outbound }) {
+	for _, err := range history.ScanBackward(&start, w.end-quarter, Filter{Accept: func(event *wire.Event) bool { return event.Outbound }}) {
 		return false, err
 	}
 	return true, nil
@@ -96,7 +96,7 @@ func (w *Wait) listRivals(history History) ([]rival, error) {
 	earliestStart := w.start - maxBlockerAge
 	start := max(w.start-blockerAgeFactor*duration, earliestStart)
 	isQueueEmpty := false
-	err := scanRuns(history, &start, w.start+duration/2, w.newRivalFilter(), func(run *infer.Run) {
+	err := scanRuns(history, &start, w.start+duration/2, Filter{Accept: w.newRivalFilter()}, func(run *infer.Run) {
 		for index := range run.Steps {
 			if !w.isRival(run, index) {
 				continue
@@ -117,7 +117,7 @@ func (w *Wait) listRivals(history History) ([]rival, error) {
 }
 
 func (w *Wait) newRivalFilter() func(*wire.Event) bool {
-	leadsToHiddenCall := w.catalog.newTriggerFilter(w.host, w.catalog.getTypeName(w.call))
+	leadsToHiddenCall := w.catalog.newTriggerFilter(w.host, w.run, w.catalog.getTypeName(w.call))
 	return func(event *wire.Event) bool {
 		return !event.Outbound && event.Type == w.call.Type && event.To == w.call.To || leadsToHiddenCall(event)
 	}

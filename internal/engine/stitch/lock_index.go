@@ -1,0 +1,119 @@
+package stitch
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/engine/stitch/resource"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// The lock index of a slot lists each resource.LockID that is acquired or released by a run with an event in that slot,
+// as four little-endian bytes. The search for the holder of a lock skips the slots whose index lacks it. A slot with
+// absent coverage has no index, so that the search has the same result with and without indexes.
+
+const (
+	lockIDSize = 4
+	// A search reads minIndexBatch indexes at first, and then indexBatchFactor times as many each time.
+	minIndexBatch    = 8
+	indexBatchFactor = 4
+	maxIndexBatch    = 2048
+	// indexesPerTask is the number of indexes that one task reads.
+	indexesPerTask = 32
+)
+
+// LockIndexes is a Source that serves the stored lock indexes of its host.
+type LockIndexes interface {
+	ReadLockIndex(slot timeline.Slot) (index []byte, found bool)
+}
+
+// HasLocks reports whether the slots of host have lock indexes.
+func (s *Site) HasLocks(host deployment.HostIndex) bool { return s.resources.HasLocks(host) }
+
+// BuildLockIndex returns the lock index of a slot of host, and whether it has one. source must implement
+// infer.Observations.
+func (s *Site) BuildLockIndex(ctx context.Context, source Source, host deployment.HostIndex, slot timeline.Slot) (index []byte, exists bool, err error) {
+	locks, visited := map[resource.LockID]bool{}, map[wire.Ref]bool{}
+	for tile := timeline.TileAt(slot.Range().Start); tile.Range().Start < slot.Range().End; tile++ {
+		observation, err := source.(infer.Observations).ReadObservation(tile, true)
+		if err != nil || len(observation.TapMissing) > 0 || slices.ContainsFunc(observation.Missing, makesPartial) {
+			return nil, false, err
+		}
+		for position := range observation.Events {
+			event := &observation.Events[position]
+			if visited[event.Ref()] || !s.resources.MayCarryLockKey(event) {
+				continue
+			}
+			match, err := source.FindRun(ctx, NewProbe(host, event))
+			if err != nil || slices.ContainsFunc(slices.Concat(match.Missing, match.SearchMissing), makesPartial) {
+				return nil, false, err
+			}
+			if match.Run != nil {
+				resource.MarkEvents(visited, match.Run)
+				s.resources.AddLockIDs(locks, match.Run)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(locks)) {
+		index = binary.LittleEndian.AppendUint32(index, uint32(id))
+	}
+	return index, true, nil
+}
+
+func containsLock(index []byte, id resource.LockID) bool {
+	for entry := range slices.Chunk(index, lockIDSize) {
+		if len(entry) < lockIDSize || resource.LockID(binary.LittleEndian.Uint32(entry)) == id {
+			return true
+		}
+	}
+	return false
+}
+
+// slotFilter tells a scan for one lock which slots it can skip. It reads their indexes in growing batches, backward.
+type slotFilter struct {
+	history *history
+	lock    resource.LockID
+	// isSkipped holds the slots from latest backward.
+	isSkipped []bool
+	latest    timeline.Slot
+	hasIndex  bool // some slot of the scan has one
+}
+
+// skipsSlot reports whether the index of slot shows that it has no use of the lock. The scan ends at firstSlot.
+func (f *slotFilter) skipsSlot(slot, firstSlot timeline.Slot) (bool, error) {
+	if len(f.isSkipped) == 0 || int(f.latest-slot) >= len(f.isSkipped) {
+		slotCount := min(max(minIndexBatch, indexBatchFactor*len(f.isSkipped)), maxIndexBatch, int(slot-firstSlot)+1)
+		if err := f.readIndexes(slot, slotCount); err != nil {
+			return false, err
+		}
+	}
+	return f.isSkipped[f.latest-slot], nil
+}
+
+func (f *slotFilter) readIndexes(latest timeline.Slot, slotCount int) error {
+	f.latest, f.isSkipped = latest, make([]bool, slotCount)
+	isFound := make([]bool, slotCount)
+	var readers errgroup.Group
+	for first := 0; first < slotCount; first += indexesPerTask {
+		readers.Go(func() error {
+			return f.history.stitcher.executor.RunLookups(f.history.ctx, f.history.host, func(source Source) error {
+				indexes, canRead := source.(LockIndexes)
+				for offset := first; canRead && offset < min(first+indexesPerTask, slotCount); offset++ {
+					index, found := indexes.ReadLockIndex(latest - timeline.Slot(offset))
+					isFound[offset], f.isSkipped[offset] = found, found && !containsLock(index, f.lock)
+				}
+				return nil
+			})
+		})
+	}
+	err := readers.Wait()
+	f.hasIndex = f.hasIndex || slices.Contains(isFound, true)
+	return err
+}

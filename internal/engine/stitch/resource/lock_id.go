@@ -1,0 +1,54 @@
+package resource
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kilntrace/internal/engine/infer"
+	"kilntrace/internal/model"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// LockID is a hash of the component and the key of a lock.
+type LockID uint32
+
+func newLockID(component deployment.ComponentIndex, key wire.Value) LockID {
+	return LockID(xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(component)), key.Number)))
+}
+
+// HasLocks reports whether a component with a lock may run on host.
+func (c *Catalog) HasLocks(host deployment.HostIndex) bool {
+	return slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return lock.Kind == model.Lock && c.hasClass(host, lock.Class) })
+}
+
+// MayCarryLockKey reports whether the search for the holder of some lock can examine the run of event.
+func (c *Catalog) MayCarryLockKey(event *wire.Event) bool {
+	return slices.ContainsFunc(event.Fields, func(value wire.Value) bool { return value.Present }) ||
+		event.Kind != wire.KindReply && slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return lock.Kind == model.Lock && lock.KeyField == "" })
+}
+
+// AddLockIDs adds the locks that run acquires or releases to locks.
+func (c *Catalog) AddLockIDs(locks map[LockID]bool, run *infer.Run) {
+	for position := range c.model.Resources {
+		lock := &c.model.Resources[position]
+		for index := range run.Steps {
+			if candidate, _, isUse := c.findLockUse(lock, run, index); isUse {
+				locks[newLockID(run.Steps[index].To, c.findValue(candidate, lock.KeyField))] = true
+			}
+		}
+	}
+}
+
+// findLockUse reports whether the step at index of run acquires or releases a lock of the given kind.
+func (c *Catalog) findLockUse(lock *model.Resource, run *infer.Run, index int) (candidate use, isAcquisition, isUse bool) {
+	step := &run.Steps[index]
+	if step.Kind == wire.KindReply || step.To == deployment.UnknownComponent || c.model.Deployment.Components[step.To].Class != lock.Class {
+		return candidate, false, false
+	}
+	candidate = newUse(run, index)
+	isAcquisition = c.matchesAny(lock.Acquisitions, candidate)
+	return candidate, isAcquisition, isAcquisition || c.matchesAny(lock.Releases, candidate)
+}
