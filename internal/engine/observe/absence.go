@@ -28,6 +28,7 @@ func (o *Observer) ExplainAbsence(store Store, host deployment.HostIndex, flow w
 			missing = append(missing, o.convertCauses(host, tile, r.diagnoseAbsentFlow(peer, flow, outbound, tile))...)
 		}
 	}
+	r.removeUndecided(tile)
 	return append(missing, selectTransient(r.missing)...), r.err
 }
 

@@ -146,16 +146,9 @@ func (r *repair) isAlwaysAbsent(kind trafficKind, isMissed func(trafficKind) boo
 }
 
 // isAbsentWithin reports whether the tiles within radius of r.tile are final and lack kind, and counts the covered ones.
-// It extends a transient range to r.tile, which may yet turn out not to be understood, so that a selection names it.
 func (r *repair) isAbsentWithin(kind trafficKind, radius timeline.Tile) (isAbsent bool, coveredCount timeline.Tile) {
 	for tile := r.tile - radius; tile <= r.tile+radius; tile++ {
-		if r.hasTrafficKind(kind, tile) {
-			return false, 0
-		}
-		if pending := selectTransient(r.readPackets(tile).Missing); len(pending) > 0 {
-			undecided := pending[0]
-			undecided.Range = undecided.Hull(r.tile.Range())
-			r.missing = append(r.missing, undecided)
+		if r.hasTrafficKind(kind, tile) || r.awaitTile(tile, r.tile.Range()) {
 			return false, 0
 		}
 		if !r.isUncovered(tile) {

@@ -8,7 +8,6 @@ import (
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 )
 
 // audit is the comparison of one tile of the host's tap with those of the neighbours that seem silent.
@@ -21,7 +20,7 @@ func (a *audit) Size() int { return 4 * len(a.unmatchedPeers) }
 
 // listUnmatchedPeers returns the neighbours whose taps hold a kind of traffic with the host that its own tap lacks. A
 // busy host otherwise consults a peer only after a sign of loss, and a wrong capture filter leaves none. It tests one
-// tile of each slot: the first that is covered. Absent coverage of a peer hides no fault of a sound tap, so it is ignored.
+// tile of each slot: the first that is covered. It depends only on the absent coverage that can still arrive.
 func (r *reader) listUnmatchedPeers(tile timeline.Tile) []deployment.HostIndex {
 	first := timeline.TileAt(timeline.SlotAt(max(tile.Range().Start, 0)).Range().Start)
 	for audited := first; audited <= tile; audited++ {
@@ -34,7 +33,7 @@ func (r *reader) listUnmatchedPeers(tile timeline.Tile) []deployment.HostIndex {
 
 func (r *reader) readAudit(tile timeline.Tile) *audit {
 	return readStage(r, auditStage, tile, func(r *reader, tile timeline.Tile) *audit {
-		defer func() { r.missing = nil }()
+		defer func() { r.missing = selectTransient(r.missing) }()
 		if r.isUncovered(tile) {
 			return &audit{}
 		}
@@ -44,6 +43,7 @@ func (r *reader) readAudit(tile timeline.Tile) *audit {
 		}
 		var unmatched []deployment.HostIndex
 		for i, exchange := range r.readExchanges(requests) {
+			r.missing = append(r.missing, exchange.Missing...)
 			if slices.ContainsFunc(exchange.Connections, func(connection decode.Connection) bool { return r.lacksKindOf(requests[i].Host, &connection, tile) }) {
 				unmatched = append(unmatched, requests[i].Host)
 			}
@@ -54,15 +54,9 @@ func (r *reader) readAudit(tile timeline.Tile) *audit {
 
 // listSilentPeers returns, sorted, the other hosts of the expected links whose receiver gets no call or event in tile.
 func (r *reader) listSilentPeers(tile timeline.Tile) (peers []deployment.HostIndex) {
-	hasReceived := map[deployment.ComponentIndex]bool{}
-	events := r.decoder.DecodeAlone(r.host, tile, r.readPackets(tile))
-	for i := range events {
-		if event := &events[i]; event.Kind != wire.KindReply {
-			hasReceived[event.To] = true
-		}
-	}
+	receivers := r.decoder.ListReceivers(r.host, tile, r.readPackets(tile))
 	for _, link := range r.getExpectedLinks()[r.host] {
-		if !hasReceived[link.Receiver] {
+		if _, hasReceived := slices.BinarySearch(receivers, link.Receiver); !hasReceived {
 			peers = append(peers, link.Peer)
 		}
 	}

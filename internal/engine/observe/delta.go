@@ -83,7 +83,7 @@ func (o *Observer) EncodeDelta(store Store, host deployment.HostIndex, tile time
 	changes := patch{possibleLoss: observation.PossibleLoss, resets: observation.Resets, hasMoves: observation.HasMoves}
 	changes.deletions, changes.insertions = r.compareWithBase(observation.Events, tile, contextFlows)
 	summarized := o.summarizeObservation(&observation.Observation, decoded.openCalls)
-	outlined := outline{lossOutline: observation.losses, missing: observation.Missing, optionalMissing: observation.OptionalMissing}
+	outlined := outline{lossOutline: observation.losses, missing: observation.Missing, optionalMissing: observation.OptionalMissing, awaited: observation.Awaited}
 	unpaired := decoded.orphans
 	if len(observation.Events) == 0 || len(decoded.Events) == 0 || &observation.Events[0] != &decoded.Events[0] {
 		unpaired = listUnpairedReplies(observation.Events, decoded.orphans)
@@ -247,7 +247,7 @@ func (r *reader) patchBase(stored *delta, outlined *outline, captured *decode.Pa
 	}
 	return &indexedObservation{eventSize: arena.Size(), losses: outlined.lossOutline, Observation: wire.Observation{
 		Events: events, PossibleLoss: changes.possibleLoss, Resets: changes.resets, HasMoves: changes.hasMoves,
-		Missing: outlined.missing, OptionalMissing: outlined.optionalMissing, TapMissing: r.selectOwnMissing(outlined.missing, tile.Range()),
+		Missing: outlined.missing, OptionalMissing: outlined.optionalMissing, Awaited: outlined.awaited, TapMissing: r.selectOwnMissing(outlined.missing, tile.Range()),
 	}}
 }
 

@@ -80,11 +80,13 @@ func (d *deltaCoder) codeSummary(c *codec.Coder, value *summary) {
 	codec.CodeInteger(c, &value.openCalls.sum)
 	codec.CodeInteger(c, &value.openCallParts)
 	codec.CodeSlice(c, &value.tapMissing, d.codeMissing)
+	c.CodeBool(&value.isAwaiting)
 }
 
 func (d *deltaCoder) codeOutline(c *codec.Coder, value *outline) {
 	codec.CodeSlice(c, &value.missing, d.codeMissing)
 	codec.CodeSlice(c, &value.optionalMissing, d.codeMissing)
+	codec.CodeSlice(c, &value.awaited, d.codeMissing)
 	c.CodeBool(&value.isUncovered)
 	codec.CodeSlice(c, &value.holes, func(c *codec.Coder, hole *outlineHole) {
 		codec.CodeDifference(c, &hole.flow, 0)

@@ -38,7 +38,7 @@ func (o *Observer) ListFailureMarks(store Store, host deployment.HostIndex,
 		return matchAll, false, r.err
 	}
 	decoded, isValid := decodePart(o, stored.summary, tile, (*deltaCoder).codeSummary)
-	if !isValid || len(decoded.tapMissing) > 0 {
+	if !isValid || len(decoded.tapMissing) > 0 || decoded.isAwaiting {
 		return matchAll, isValid, nil
 	}
 	for _, failure := range decoded.failures {

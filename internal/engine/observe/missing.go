@@ -68,7 +68,7 @@ func (r *reader) selectOwnMissing(missing []timeline.Missing, span timeline.Rang
 
 // selectRelevant returns the ranges of suspected loss that can change events, the observation of tile. Those of other
 // tiles can only if an event with their host, or the call of one, is lost. A range that can still arrive counts
-// for any lost event, since a recovered packet may narrow its time.
+// for any lost event, since a recovered packet may narrow its time, and next to tile, into which its burst may reach.
 func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timeline.Missing {
 	unrecovered := r.unrecovered
 	if len(unrecovered) == 0 {
@@ -82,6 +82,7 @@ func (r *reader) selectRelevant(tile timeline.Tile, events []wire.Event) []timel
 		}
 	}
 	return slices.DeleteFunc(unrecovered, func(m timeline.Missing) bool {
-		return !isAffected[m.Host] && !(m.IsTransient() && len(isAffected) > 0) && !m.Overlaps(tile.Range())
+		canArrive := m.IsTransient() && (len(isAffected) > 0 || m.Overlaps(tile.Range().Widen(burstRadius)))
+		return !isAffected[m.Host] && !canArrive && !m.Overlaps(tile.Range())
 	})
 }

@@ -71,6 +71,7 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	r.missing = append(r.missing, r.listOutages(tile)...)
 	observation.Resets = listResets(r.readMessages(tile).Signals)
 	r.missing = append(r.missing, r.selectRelevant(tile, events)...)
+	observation.Awaited = r.takeAwaited(tile)
 	observation.Missing, observation.OptionalMissing = splitMissing(r.missing, tile.Range().Widen(neighbourhood))
 	observation.TapMissing = r.selectOwnMissing(observation.Missing, tile.Range())
 	return observation

@@ -6,12 +6,15 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 	"kilntrace/internal/packets/packet"
 )
 
-// A capture that stops for seconds, as on a paused mirror port, looks like an idle host until its connections resume
-// with later sequence numbers.
+// A capture that stops for seconds, as on a paused mirror port, has no frame until its connections resume with later
+// sequence numbers. That proof can lie maxOutage ahead, and an idle host must not wait for it. So a silence is searched
+// that far only after a sign that the host is not idle, which is known at once. A silence without such a sign is
+// tested only in the tiles next to its end. In both cases later packets change no verdict that did not await them.
 
 const (
 	// maxOutage is how far from a tile without frames the traffic before and after it is searched.
@@ -24,35 +27,113 @@ const (
 
 const outageCause = "its capture has no frame here, although its connections resume with later sequence numbers; the capture was interrupted"
 
-// outage is the range without frames around a tile, if the host was sending in it.
-type outage struct{ span timeline.Range }
+// silenceStart describes the traffic before a tile without frames.
+type silenceStart struct {
+	before   timeline.Tile // the last tile with frames
+	isBusy   bool          // before has an open TCP connection, and ends two tiles with minBusyPacketCount packets
+	isAbrupt bool          // a TCP payload is unacknowledged, so an acknowledgement or a retransmission is due
+}
 
-func (*outage) Size() int { return 0 }
+func (*silenceStart) Size() int { return 0 }
 
-// listOutages returns the parts of the neighbourhood of tile in which the host's capture was interrupted.
+// listOutages returns the interruptions of the host's capture that reach into the neighbourhood of tile.
 func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
-	for next := tile - 1; next <= tile+1; next++ {
-		if own := r.readPackets(next); own.PacketCount > 0 || len(own.Missing)+len(own.Drops) > 0 {
+	for silent := tile - 1; silent <= tile+1; silent++ {
+		if own := r.readPackets(silent); own.PacketCount > 0 || len(own.Missing)+len(own.Drops) > 0 {
 			continue
 		}
-		if span := readStage(r, outageStage, next, findOutage).span; !span.IsEmpty() {
+		start := readStage(r, outageStage, silent, findSilenceStart)
+		if !start.isBusy {
+			continue
+		}
+		last := tile + 1
+		if start.isAbrupt || r.hasFrequentTimer() || len(r.readRepaired(tile).changedFlows) > 0 {
+			last = silent + timeline.Tile(timeline.CountTiles(maxOutage))
+		}
+		search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the observation
+		search.err = r.err
+		var span timeline.Range
+		if after, found := search.findResumption(silent+1, last, tile.Range()); found {
+			span = search.measureOutage(start.before, after)
+		}
+		r.missing, r.err = append(r.missing, selectTransient(search.missing)...), search.err
+		if !span.IsEmpty() {
 			missing = append(missing, timeline.Missing{Host: r.model.Deployment.Hosts[r.host].Name, Range: span, Reason: timeline.NotUnderstood, Detail: outageCause})
 		}
 	}
 	return missing
 }
 
-// findOutage does not depend on the later coverage that it lacks: an idle host must not wait for it.
-func findOutage(r *reader, tile timeline.Tile) *outage {
-	defer func() { r.missing = nil }()
-	before, found := r.findFrames(tile, -1)
-	if !found || r.readPackets(before).PacketCount+r.readPackets(before-1).PacketCount < minBusyPacketCount {
-		return &outage{}
+// findSilenceStart searches the maxOutage before tile, up to the first absent coverage.
+func findSilenceStart(r *reader, tile timeline.Tile) *silenceStart {
+	defer func() { r.missing = selectTransient(r.missing) }()
+	for before := tile - 1; before >= tile-timeline.Tile(timeline.CountTiles(maxOutage)) && r.err == nil; before-- {
+		last := r.readPackets(before)
+		if len(last.Missing) > 0 {
+			break
+		}
+		if last.PacketCount > 0 {
+			previous := r.readPackets(before - 1)
+			isBusy := last.PacketCount+previous.PacketCount >= minBusyPacketCount && slices.ContainsFunc(last.Connections, canResume)
+			return &silenceStart{before, isBusy, endsUnacknowledged(previous, last)}
+		}
 	}
-	after, found := r.findFrames(tile, 1)
-	if !found {
-		return &outage{}
+	return &silenceStart{}
+}
+
+// isUnacknowledged reports whether one direction of a TCP connection ends with a payload that the other has not acknowledged.
+func isUnacknowledged(connection decode.Connection) bool {
+	for _, direction := range directions {
+		segments, answers := connection.Segments[direction], connection.Segments[direction.Reverse()]
+		if connection.Flow.Transport != wire.TCP || len(segments) == 0 {
+			continue
+		}
+		final := &segments[len(segments)-1]
+		if final.Length > 0 && (len(answers) == 0 || !answers[len(answers)-1].Acknowledges(final.GetEnd())) {
+			return true
+		}
 	}
+	return false
+}
+
+// endsUnacknowledged reports whether isUnacknowledged holds for a connection at the end of two successive tiles.
+func endsUnacknowledged(previous, last *decode.Packets) bool {
+	return slices.ContainsFunc(last.Connections, isUnacknowledged) ||
+		slices.ContainsFunc(previous.Connections, func(connection decode.Connection) bool {
+			return isUnacknowledged(connection) && !hasConnection(last, connection.Flow)
+		})
+}
+
+// canResume reports whether the host has sent on a TCP connection and has not closed it.
+func canResume(connection decode.Connection) bool {
+	sent := connection.Segments[decode.Outbound]
+	return connection.Flow.Transport == wire.TCP && len(sent) > 0 && !slices.ContainsFunc(sent, isClosing)
+}
+
+// hasFrequentTimer reports whether the model requires a component of the host to send several times a second.
+func (r *reader) hasFrequentTimer() bool {
+	return slices.ContainsFunc(r.model.Deployment.ListHostComponents(r.host), func(component deployment.ComponentIndex) bool {
+		return slices.ContainsFunc(r.getRequirements()[component], func(required requirement) bool { return required.IsFrequent })
+	})
+}
+
+// findResumption returns the first tile from first to last that has frames, unless absent coverage comes first. If that
+// coverage is transient, span is undecided.
+func (r *reader) findResumption(first, last timeline.Tile, span timeline.Range) (after timeline.Tile, found bool) {
+	for after = first; after <= last && r.err == nil; after++ {
+		own := r.readPackets(after)
+		if r.awaitTile(after, span) || len(own.Missing) > 0 {
+			break
+		}
+		if own.PacketCount > 0 {
+			return after, !r.awaitTile(after+1, span)
+		}
+	}
+	return 0, false
+}
+
+// measureOutage returns the range without frames between two tiles if the host was sending in it, or else an empty one.
+func (r *reader) measureOutage(before, after timeline.Tile) timeline.Range {
 	span := timeline.Range{Start: before.Range().Start, End: after.Range().End}
 	var skippedSize, sentSize int // by the connections that resume: in the silence, and in the two tiles before it
 	for _, connection := range r.readPackets(before).Connections {
@@ -73,20 +154,9 @@ func findOutage(r *reader, tile timeline.Tile) *outage {
 	}
 	// A loss burst next to a pause or a clock step skips far fewer bytes than half a tile has.
 	if skippedSize == 0 || 4*skippedSize < sentSize {
-		return &outage{}
+		return timeline.Range{}
 	}
-	return &outage{span}
-}
-
-// findFrames returns the nearest tile with frames in the direction of step, unless maxOutage or absent coverage comes first.
-func (r *reader) findFrames(tile, step timeline.Tile) (nearest timeline.Tile, found bool) {
-	for range timeline.CountTiles(maxOutage) {
-		tile += step
-		if own := r.readPackets(tile); own.PacketCount > 0 || len(own.Missing) > 0 || r.err != nil {
-			return tile, own.PacketCount > 0 && len(own.Missing) == 0
-		}
-	}
-	return tile, false
+	return span
 }
 
 func countSentBytes(connection *decode.Connection) (size int) {
@@ -103,7 +173,7 @@ func isClosing(segment decode.Segment) bool { return segment.Flags&(packet.FIN|p
 // neither holds. After a network outage the connection resumes with a retransmission, so it is not positive.
 func measureSequenceJump(earlier, later *decode.Connection) (jump int, found bool) {
 	sent, resumed := earlier.Segments[decode.Outbound], later.Segments[decode.Outbound]
-	if later.Flow.Transport != wire.TCP || len(sent) == 0 || len(resumed) == 0 || slices.ContainsFunc(resumed, isOpening) || slices.ContainsFunc(sent, isClosing) {
+	if !canResume(*earlier) || len(resumed) == 0 || slices.ContainsFunc(resumed, isOpening) {
 		return 0, false
 	}
 	bounds, next := measureSequences(sent), measureSequences(resumed)

@@ -12,6 +12,7 @@ import (
 type outline struct {
 	lossOutline
 	missing, optionalMissing []timeline.Missing // as in wire.Observation
+	awaited                  []timeline.Missing // as in wire.Observation
 	linkedCalls              []linkedCall       // of the replies that the tile alone does not pair
 }
 

@@ -34,6 +34,7 @@ type peerTap struct {
 	matched      *offsetRange     // set if the host's tap holds all of the repaired tile
 	suspected    []timeline.Range // the ranges for which it was consulted
 	searched     []timeline.Tile  // whose absent segments have been recovered
+	isPrefetched bool             // see prefetchAroundSkew
 }
 
 // peerTile names a tile of a peer.
@@ -119,6 +120,9 @@ func (p *peerTap) compareTile(tile timeline.Tile) *comparison {
 // findShift sets p.shift if the host's tap holds the peer's packets of tile more than one tile away.
 func (p *peerTap) findShift(tile timeline.Tile) bool {
 	const step = 3 // compareTaps reads this many tiles
+	if len(p.compareTile(tile).absent) >= minShiftEvidence {
+		p.prefetchAroundSkew()
+	}
 	for distance := step; distance <= timeline.CountTiles(wire.MaxSkew)+1; distance += step {
 		for _, center := range []timeline.Tile{tile - timeline.Tile(distance), tile + timeline.Tile(distance)} {
 			if compared := p.compareTaps(p.readExchange(tile), center); compared.hasAnchors() {
@@ -179,10 +183,14 @@ func (p *peerTap) findClock(tile timeline.Tile) *clockMap {
 		candidates = append(candidates, tile-timeline.Tile(distance))
 	}
 	for _, candidate := range candidates {
-		if candidate == tile || p.hasLocalTraffic(candidate+p.shift) {
-			if compared := p.compareTile(candidate); compared.hasAnchors() {
-				return compared.getClock()
-			}
+		if candidate != tile && !p.hasLocalTraffic(candidate+p.shift) {
+			continue
+		}
+		if compared := p.compareTile(candidate); compared.hasAnchors() {
+			return compared.getClock()
+		}
+		if candidate != tile { // the peer's tap lacks all that the host's holds
+			p.prefetchAroundSkew()
 		}
 	}
 	return nil
@@ -242,5 +250,8 @@ func (p *peerTap) isSkewed(tile timeline.Tile, clock *clockMap) bool {
 	}
 	verdict, missing := p.testSkew(p.peer, compared.absent[0].Time)
 	p.missing = append(p.missing, missing...)
+	if verdict >= skewUnproved { // otherwise the absent packets could be the sign of a wrong tap
+		p.awaitCoverage(selectTransient(missing), p.tile.Range())
+	}
 	return verdict >= skewUnproved
 }

@@ -26,7 +26,7 @@ func (r *reader) diagnoseSilence(tile timeline.Tile) string {
 	radius := timeline.Tile(timeline.CountTiles(maxSilence))
 	latest := map[wire.Flow]decode.Segment{} // the PDU before the silence that may reach into tile
 	for next := tile - radius; next <= tile+radius && (next <= tile || len(latest) > 0); next++ {
-		if r.isUncovered(next) {
+		if next > tile && r.awaitTile(next, tile.Range()) || r.isUncovered(next) {
 			clear(latest)
 		}
 		for _, connection := range r.readRepairedPackets(next).Connections {

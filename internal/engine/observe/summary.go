@@ -17,6 +17,7 @@ type summary struct {
 	openCalls     callDigest
 	openCallParts uint64
 	tapMissing    []timeline.Missing // as in wire.Observation
+	isAwaiting    bool               // wire.Observation.Awaited is not empty
 }
 
 // A summary gives times as one of tilePartCount parts of the tile.
@@ -44,7 +45,7 @@ func (d *callDigest) addCall(time int64) {
 }
 
 func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls []*wire.Event) summary {
-	result := summary{tapMissing: observation.TapMissing}
+	result := summary{tapMissing: observation.TapMissing, isAwaiting: len(observation.Awaited) > 0}
 	// The sets are offset by one, for the unknown type and component.
 	hasType, hasComponent := make([]bool, len(o.model.Types)+1), make([]bool, len(o.primaryHosts)+1)
 	for i := range observation.Events {
@@ -103,7 +104,7 @@ func (o *Observer) ScreenTile(store Store, host deployment.HostIndex, span timel
 		return true, nil, r.err
 	}
 	decoded, isValid := decodePart(o, stored.summary, tile, (*deltaCoder).codeSummary)
-	if !isValid {
+	if !isValid || decoded.isAwaiting {
 		return true, nil, nil
 	}
 	if screen.Type != wire.UnknownType && !slices.Contains(decoded.types, screen.Type) ||

@@ -35,6 +35,10 @@ func cutFrames(length int) func(*site) {
 	}
 }
 
+func (s *site) interruptCaptures(span timeline.Range, hosts ...deployment.HostIndex) {
+	s.changeFrames(func(frame *packet.Frame) bool { return !span.Contains(frame.Time) }, hosts...)
+}
+
 func changeStreamProtocol(change func(p *protocol.Protocol)) func(*site) {
 	return func(s *site) { s.changeModel(func(m *model.Model) { change(&m.Protocol.Protocols[0]) }) }
 }
@@ -77,8 +81,7 @@ var mistakes = []struct {
 		s.changeFrames(func(frame *packet.Frame) bool { return !hasPort(frame, 7001) }, 0)
 	}},
 	{"every capture interrupted", "interrupted", func(s *site) {
-		interrupted := s.coverage.Widen(-int64(900 * time.Millisecond))
-		s.changeFrames(func(frame *packet.Frame) bool { return !interrupted.Contains(frame.Time) }, s.listCapturedHosts()...)
+		s.interruptCaptures(s.coverage.Widen(-int64(900*time.Millisecond)), s.listCapturedHosts()...)
 	}},
 	{"wrong interface", "check the interface", func(s *site) {
 		s.changeFrames(func(frame *packet.Frame) bool { return hasPort(frame, 514) }, 0)
