@@ -150,6 +150,21 @@ func (i *injection) disconnectAgents() error {
 	return nil
 }
 
+// pauseMirror keeps the frames of one host, or of all, from their interfaces. Their agents cannot tell that from idle hosts.
+func (i *injection) pauseMirror() error {
+	paused := i.hosts
+	if i.random.IntN(2) == 0 {
+		paused = paused[i.random.IntN(len(paused)):][:1]
+	}
+	var flags []*atomic.Bool
+	for _, h := range paused {
+		flags, i.event.Hosts = append(flags, &h.IsMirrorPaused), append(i.event.Hosts, h.Name)
+	}
+	i.event.PausesMirror = true
+	i.setFlags(i.duration, flags...)
+	return nil
+}
+
 func (i *injection) dropAcknowledgements() error {
 	i.setFlags(i.duration, &i.impairAnyHost().DropResponses)
 	return nil

@@ -1,5 +1,7 @@
 package faults
 
+import "slices"
+
 // faultTraits restrict which schedules may have a kind of fault.
 type faultTraits uint8
 
@@ -58,6 +60,12 @@ var faultKinds = []*faultKind{
 	{"bad-input", 0, (*injection).sendBadInput},
 }
 
+// mirrorPause is added to the faults of some schedules.
+var mirrorPause = &faultKind{"mirror-pause", needsCapture, (*injection).pauseMirror}
+
+// selectableKinds are those that ScheduleOptions can name.
+var selectableKinds = append(slices.Clip(faultKinds), mirrorPause)
+
 // lateImport uploads the capture of a host that was absent while the collectors presolved the others.
 var lateImport = &faultKind{"late-import", 0, (*injection).importLateHost}
 
@@ -70,7 +78,7 @@ var lateKindNames = []string{"model-publication", "bit-flips", "full-disk", "kil
 
 // ListKinds returns the names of the kinds of fault.
 func ListKinds() (names []string) {
-	for _, kind := range faultKinds {
+	for _, kind := range selectableKinds {
 		names = append(names, kind.name)
 	}
 	return names

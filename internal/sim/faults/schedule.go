@@ -86,6 +86,10 @@ func NewSchedule(seed uint64, options ScheduleOptions) (*Schedule, error) {
 	err = errors.Join(err, s.addLateSteps(options))
 	if random := newRandom(seed, variationStream); len(options.Kinds) == 0 {
 		s.Skew, s.AddsHolds = skews[random.IntN(len(skews))], random.IntN(3) == 0
+		if random.IntN(6) == 0 && !s.Imports {
+			s.steps = append(s.steps, step{mirrorPause, drawDuration(random, time.Second/2, 3*time.Second),
+				drawDuration(random, time.Second/2, 4*time.Second)})
+		}
 	}
 	if s.Imports {
 		s.Skew = 0
@@ -158,7 +162,7 @@ func drawKinds(random *rand.Rand, first *faultKind) []*faultKind {
 func findKinds(names, allowedNames []string) (kinds []*faultKind, err error) {
 	for _, name := range names {
 		if slices.Contains(allowedNames, name) {
-			kinds = append(kinds, faultKinds[slices.Index(ListKinds(), name)])
+			kinds = append(kinds, selectableKinds[slices.Index(ListKinds(), name)])
 		} else if name != NoFault {
 			return nil, input.Errorf("unknown fault %q; expected %s or one of %v", name, NoFault, allowedNames)
 		}

@@ -134,6 +134,8 @@ type Fault struct {
 	StopsCapture bool `json:"stops_capture,omitempty"`
 	// ExceedsSkew means that the clocks of Hosts are over 2 s from the others during Interval.
 	ExceedsSkew bool `json:"exceeds_skew,omitempty"`
+	// PausesMirror means that no frame reaches the interfaces of Hosts during Interval, although their agents run.
+	PausesMirror bool `json:"pauses_mirror,omitempty"`
 	// RepairedAt is when the segments of a destroyed collector were seen to have CopyCount copies again.
 	RepairedAt int64 `json:"repaired_at,omitempty"`
 }

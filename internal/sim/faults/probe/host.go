@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -62,6 +63,9 @@ func (c *Config) RecordExit(name string, peakMemory int64, err error) {
 type Host struct {
 	Name string
 	*Proxy
+	// IsMirrorPaused makes Replay omit the frames whose time comes meanwhile.
+	IsMirrorPaused atomic.Bool
+
 	config    *Config
 	namespace *network.Namespace
 	tap       *os.File

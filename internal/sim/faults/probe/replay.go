@@ -73,6 +73,9 @@ func (h *Host) writeFrames(ctx context.Context, frames []capture.Packet, start i
 		if !sleepUntil(ctx, frame.Time+shift) {
 			return ctx.Err()
 		}
+		if h.IsMirrorPaused.Load() {
+			continue
+		}
 		packet, err := h.writeFrame(frame.Data)
 		if err != nil {
 			return err

@@ -90,10 +90,19 @@ func (c *checker) mayNameAcknowledged(event history.Query, missing trace.Missing
 		nearby := timeline.Range{
 			Start: int64(missing.Start) - maxInjectedSkew, End: int64(missing.End) + maxInjectedSkew,
 		}
-		return slices.ContainsFunc(c.listFaults(nearby), func(fault history.Fault) bool { return fault.ExceedsSkew })
+		return slices.ContainsFunc(c.listFaults(nearby), func(fault history.Fault) bool {
+			return fault.ExceedsSkew || explainsByPause(fault, missing)
+		})
 	default:
 		return !event.Final && !c.mustReachData(event.Collector, event.Interval)
 	}
+}
+
+// explainsByPause reports whether missing is time that is not understood because fault paused the mirror of its host.
+func explainsByPause(fault history.Fault, missing trace.Missing) bool {
+	span := getMissingRange(missing)
+	return fault.PausesMirror && missing.Reason == string(timeline.NotUnderstood) &&
+		slices.Contains(fault.Hosts, missing.Host) && fault.Interval.Widen(timeline.TileLength).Intersect(span) == span
 }
 
 // checkWindowNamed checks that the query's window has no range that was neither sent nor named.
