@@ -66,16 +66,21 @@ func Check(ctx context.Context, engine *query.Engine, source capture.Source, sam
 	if c.payloads, err = newPayloadReader(checked, source); err != nil {
 		return nil, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(engine.Scheduler().CoreCount())
 	for index, sample := range samples {
 		group.Go(func() error {
 			defer onProgress()
-			return c.checkSample(ctx, sample, isSelected(index, len(samples)))
+			return c.checkSample(groupContext, sample, isSelected(index, len(samples)))
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	if lister, canList := source.(query.CoverageLister); canList {
+		if err := c.totals.addHoles(ctx, lister, samples); err != nil {
+			return nil, err
+		}
 	}
 	report := c.totals.buildReport()
 	if report.CheckedCount+report.FindingCount == 0 {

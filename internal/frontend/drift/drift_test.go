@@ -124,7 +124,7 @@ func TestMistakesAreFaults(t *testing.T) {
 
 func TestSelectSamplesSpreadsTiles(t *testing.T) {
 	span := timeline.Range{End: 8 * timeline.TileLength}
-	if actual, expected := drift.SelectSamples(0, span, 2*timeline.TileLength), []drift.Sample{{Tile: 2, LastTile: 5}, {Tile: 6, LastTile: 7}}; !slices.Equal(actual, expected) {
+	if actual, expected := drift.SelectSamples(0, span, 2*timeline.TileLength), []drift.Sample{{Tile: 2, LastTile: 5, Window: span}, {Tile: 6, LastTile: 7, Window: span}}; !slices.Equal(actual, expected) {
 		t.Errorf("got %v, expected %v", actual, expected)
 	}
 	if all := drift.SelectSamples(0, span, 2*span.End); len(slices.Compact(all)) != 8 {

@@ -2,12 +2,15 @@ package drift
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/engine/query"
+	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -73,6 +76,28 @@ func (a *accumulator) addMissing(missing []timeline.Missing) {
 			a.addFault(cmp.Or(absent.Detail, "its clock is too far from a peer's to match their messages"), absent.Host)
 		}
 	}
+}
+
+// addHoles records the first range without a capture that has captured time on both sides, for each host of samples.
+func (a *accumulator) addHoles(ctx context.Context, lister query.CoverageLister, samples []Sample) error {
+	windows := map[deployment.HostIndex]timeline.Range{}
+	for _, sample := range samples {
+		windows[sample.Host] = sample.Window
+	}
+	for host, window := range windows {
+		name := a.model.Deployment.Hosts[host].Name
+		uncovered, err := lister.ListUncovered(ctx, name, window)
+		if err != nil {
+			return err
+		}
+		for _, hole := range uncovered {
+			if hole.Start > window.Start && hole.End < window.End {
+				a.addFault(fmt.Sprintf("its capture lacks %s to %s; add the rotated file that holds it", trace.Time(hole.Start), trace.Time(hole.End)), name)
+				break
+			}
+		}
+	}
+	return nil
 }
 
 func (a *accumulator) checkSighting(sighting deployment.Sighting) {

@@ -127,12 +127,12 @@ func (a *accumulator) buildReport() *Report {
 	})
 	a.reportHosts(r)
 	for _, rule := range a.model.Rules {
-		isShared := false
+		isShared, isConcurrent := false, listConcurrentSteps(&rule)
 		for step := range model.WalkSteps(rule.Steps) {
 			// The wait for a shared call would pass for the delay of the next step.
 			isShared = isShared || step.Sharing != nil
 			if !isShared {
-				a.reportDelay(r, step)
+				a.reportDelay(r, step, isConcurrent[step])
 			}
 			a.reportCopies(r, step)
 		}
@@ -140,7 +140,23 @@ func (a *accumulator) buildReport() *Report {
 	return r
 }
 
-func (a *accumulator) reportDelay(r *Report, step *model.Step) {
+// listConcurrentSteps returns the steps of rule that are in a parallel branch, or that send to all peers.
+func listConcurrentSteps(rule *model.Rule) map[*model.Step]bool {
+	isConcurrent := map[*model.Step]bool{}
+	for step := range model.WalkSteps(rule.Steps) {
+		isConcurrent[step] = isConcurrent[step] || step.FanoutAll
+		for _, branch := range step.Branches {
+			for member := range model.WalkSteps(branch) {
+				isConcurrent[member] = isConcurrent[member] || step.Operation == model.Parallel
+			}
+		}
+	}
+	return isConcurrent
+}
+
+// reportDelay compares the delays of step. If it isConcurrent with others, a shorter delay is no finding, since a test
+// environment with fewer workers executes them one after another.
+func (a *accumulator) reportDelay(r *Report, step *model.Step, isConcurrent bool) {
 	profiled, captured := step.Delay, a.delays[step.Name]
 	if min(profiled.Total(), captured.Total()) < minDelaySamples || captured.Total()*100 < a.sendCounts[step.Name]*minMeasuredPercent {
 		return
@@ -148,7 +164,7 @@ func (a *accumulator) reportDelay(r *Report, step *model.Step) {
 	isSlower := func(slow, fast model.Histogram, tolerance int64) bool {
 		return slow.Percentile(25) > max(fast.Percentile(75), shiftFactor*fast.Percentile(25))+tolerance
 	}
-	isShifted := isSlower(captured, profiled, a.model.RemoteTransit.Percentile(50)) || isSlower(profiled, captured, 0)
+	isShifted := isSlower(captured, profiled, a.model.RemoteTransit.Percentile(50)) || !isConcurrent && isSlower(profiled, captured, 0)
 	r.Delays = append(r.Delays, DelayReport{step.Name, step.Message, captured.Total(), profiled.Percentile(50), captured.Percentile(50), r.countFinding(isShifted)})
 }
 

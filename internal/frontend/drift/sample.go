@@ -14,6 +14,7 @@ const maxSkippedTime = int64(10 * time.Second)
 type Sample struct {
 	Host           deployment.HostIndex
 	Tile, LastTile timeline.Tile
+	Window         timeline.Range // over which the samples of Host are spread
 }
 
 // The default duration of a host's samples is maxDefaultDuration, or less so that all hosts have totalDuration.
@@ -38,7 +39,7 @@ func SelectSamples(host deployment.HostIndex, span timeline.Range, duration int6
 	for index := range count {
 		start, next := (2*index+1)*available/(2*count), (2*index+3)*available/(2*count)
 		last := min(next-1, available-1, start+maxSkippedTime/timeline.TileLength)
-		samples = append(samples, Sample{host, first + timeline.Tile(start), first + timeline.Tile(last)})
+		samples = append(samples, Sample{host, first + timeline.Tile(start), first + timeline.Tile(last), span})
 	}
 	return samples
 }
