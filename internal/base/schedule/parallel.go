@@ -19,6 +19,9 @@ func CountIdleCores(ctx context.Context) int {
 	s := current.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if current.priority == LargeQuery && s.isReserved() {
+		return 0
+	}
 	return max(s.coreCount-s.runningCount, 0)
 }
 
@@ -33,7 +36,7 @@ func ForEach(ctx context.Context, count int, work func(ctx context.Context, inde
 	parent := findTask(ctx)
 	var helpers errgroup.Group
 	for range helperCount {
-		helper := &task{scheduler: parent.scheduler, priority: parent.priority}
+		helper := &task{scheduler: parent.scheduler, priority: parent.priority, dueTime: parent.dueTime}
 		helper.seizeCore()
 		helpers.Go(func() error {
 			defer helper.finish()

@@ -7,7 +7,7 @@
 package schedule
 
 import (
-	"container/list"
+	"container/heap"
 	"context"
 	"sync"
 	"time"
@@ -20,10 +20,10 @@ type Priority uint8
 const (
 	PeerRead   Priority = iota // a short read on which a task of another collector is blocked
 	SmallQuery                 // a user waits, and expects milliseconds
-	LateDelta                  // work of priority Delta that has used up its slack
+	LateDelta                  // work of priority Delta that has used up passSlack
 	LargeQuery
 	Delta         // observation of live captures
-	LateDecisions // work of priority Decisions that has used up its slack
+	LateDecisions // work of priority Decisions that has used up passSlack
 	Decisions     // solving and indexing of live captures
 	Backlog       // backfill, repair and scrubbing; it gets at most half of the cores
 
@@ -40,7 +40,24 @@ func (p Priority) String() string {
 // IsQuery reports whether a user waits for the tasks of p.
 func (p Priority) IsQuery() bool { return p == SmallQuery || p == LargeQuery }
 
-func (p Priority) isUrgent() bool { return p <= SmallQuery }
+func (p Priority) hasSlack() bool { return p == Delta || p == Decisions || p == Backlog }
+
+// passSlack is how long after its due time a task of priority Delta or Decisions becomes late.
+const passSlack = 750 * time.Millisecond
+
+// afterWait returns the priority of a task of p that has been due since dueTime.
+func (p Priority) afterWait(dueTime time.Time) Priority {
+	switch {
+	case p == Delta && time.Since(dueTime) > passSlack:
+		return LateDelta
+	case p == Decisions && time.Since(dueTime) > passSlack:
+		return LateDecisions
+	}
+	return p
+}
+
+// minSharedCoreCount is the least core count of which small queries can spare one.
+const minSharedCoreCount = 4
 
 // maxStarvation is how long a class without a running task waits before it precedes all others, once.
 const maxStarvation = 200 * time.Millisecond
@@ -49,13 +66,16 @@ const maxStarvation = 200 * time.Millisecond
 type Scheduler struct {
 	coreCount int
 
-	mutex        sync.Mutex
-	runningCount int // of the tasks that have started and are not blocked
-	classes      [PriorityCount]class
+	mutex            sync.Mutex
+	runningCount     int // of the tasks that have started and are not blocked
+	waitingCount     int // of the tasks in all queues
+	lastSequence     uint64
+	reservationCount int
+	classes          [PriorityCount]class
 }
 
 type class struct {
-	queue, resuming list.List // of the *task that wait to start and to continue, in order of arrival
+	queue, resuming taskQueue // of the tasks that wait to start and to continue
 	startedCount    int       // of the tasks that have started and not finished
 	runningCount    int
 	startedAt       time.Time // of the latest task
@@ -87,7 +107,7 @@ func (s *Scheduler) Run(ctx context.Context, priority Priority, work func(ctx co
 	if findTask(ctx) != nil {
 		return work(ctx)
 	}
-	current := &task{scheduler: s, priority: priority}
+	current := &task{scheduler: s, priority: priority, dueTime: getDueTime(ctx)}
 	defer current.finish()
 	if err := current.start(ctx); err != nil {
 		return err
@@ -95,25 +115,62 @@ func (s *Scheduler) Run(ctx context.Context, priority Priority, work func(ctx co
 	return work(context.WithValue(ctx, taskKey{}, current))
 }
 
+// ReserveCores keeps cores free for a small query until the caller calls release. Without it, other work would take
+// them between two tasks of that query.
+func (s *Scheduler) ReserveCores() (release func()) {
+	s.addReservations(1)
+	return func() { s.addReservations(-1) }
+}
+
+func (s *Scheduler) addReservations(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reservationCount += count
+	s.grantCores()
+}
+
+// isReserved reports whether a small query is in progress. Its next tasks should find idle cores, since they cannot
+// preempt. It requires the mutex.
+func (s *Scheduler) isReserved() bool {
+	return s.reservationCount > 0 || s.classes[SmallQuery].startedCount > 0
+}
+
 // canResume reports whether a task of priority fits. It requires the mutex.
 func (s *Scheduler) canResume(priority Priority) bool {
-	if priority.isUrgent() {
-		return s.classes[priority].runningCount < s.coreCount
+	ownCount := s.classes[priority].runningCount
+	// Late passes have a share that no query takes. A tile costs them a fraction of what it costs on demand, so without
+	// it a flood of queries would make later queries dearer, and outlast its cause.
+	lateCount := s.classes[LateDelta].runningCount + s.classes[LateDecisions].runningCount
+	lateShare := (s.coreCount + 1) / 2
+	switch {
+	case priority == PeerRead:
+		return ownCount < s.coreCount
+	case priority == SmallQuery:
+		// Its tasks are so short that one of them is always being woken.
+		return ownCount+min(lateCount, lateShare) <= s.coreCount
+	case (priority == LateDelta || priority == LateDecisions) && lateCount < lateShare:
+		return true
+	case s.isOwedCore(priority):
+		return true
+	case priority == Backlog && ownCount >= max(s.coreCount/2, 1):
+		return false
+	case priority.hasSlack() || s.isReserved(): // a query that arrives finds idle cores
+		return s.runningCount < s.coreCount-s.coreCount/3
 	}
 	return s.runningCount < s.coreCount
 }
 
+// isOwedCore reports whether priority may exceed the core count, so that a flood of small queries stops neither the large
+// ones nor the backfill.
+func (s *Scheduler) isOwedCore(priority Priority) bool {
+	return s.coreCount >= minSharedCoreCount && s.classes[priority].runningCount == 0 &&
+		(priority == LargeQuery || priority == Backlog) && s.classes[SmallQuery].queue.Len() > 0
+}
+
 // canStart is canResume for a new task.
 func (s *Scheduler) canStart(priority Priority) bool {
-	switch {
-	case priority == Backlog && s.classes[priority].runningCount >= max(s.coreCount/2, 1):
-		return false
-	case priority < Delta || s.classes[SmallQuery].startedCount == 0:
-	// A small query is in progress. Its next tasks should find idle cores, since they cannot preempt.
-	case priority == LateDecisions:
-		return s.runningCount < s.coreCount-s.coreCount/3
-	default:
-		return s.runningCount < (s.coreCount+3)/4
+	if priority.hasSlack() && s.isReserved() && !s.isOwedCore(priority) {
+		return s.runningCount < (s.coreCount+3)/4 && s.canResume(priority)
 	}
 	return s.canResume(priority)
 }
@@ -121,22 +178,39 @@ func (s *Scheduler) canStart(priority Priority) bool {
 // grantCores lets the waiting tasks that fit run. Those that were blocked come first, since any task may be waiting for
 // their results. It requires the mutex.
 func (s *Scheduler) grantCores() {
+	if s.waitingCount == 0 {
+		return
+	}
+	s.promoteLateTasks(Delta)
+	s.promoteLateTasks(Decisions)
 	for priority := range PriorityCount {
 		for resuming := &s.classes[priority].resuming; resuming.Len() > 0 && s.canResume(priority); {
-			resuming.Front().Value.(*task).grantCore()
+			(*resuming)[0].grantCore()
 		}
 	}
 	for priority := range PriorityCount {
 		current := &s.classes[priority]
 		for current.queue.Len() > 0 && (s.canStart(priority) || current.isStarved()) {
-			current.queue.Front().Value.(*task).grantCore()
+			current.queue[0].grantCore()
 		}
+	}
+}
+
+// promoteLateTasks moves the tasks of priority that have used up their slack to the queue of its late priority.
+func (s *Scheduler) promoteLateTasks(priority Priority) {
+	for queue := &s.classes[priority].queue; queue.Len() > 0; {
+		first := (*queue)[0]
+		first.priority = priority.afterWait(first.dueTime)
+		if first.priority == priority {
+			return
+		}
+		heap.Push(&s.classes[first.priority].queue, heap.Pop(queue))
 	}
 }
 
 func (c *class) isStarved() bool {
 	return c.runningCount == 0 && time.Since(c.startedAt) >= maxStarvation &&
-		time.Since(c.queue.Front().Value.(*task).changedAt) >= maxStarvation
+		time.Since(c.queue[0].changedAt) >= maxStarvation
 }
 
 // Statistics describes one priority.

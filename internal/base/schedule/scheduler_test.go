@@ -146,13 +146,59 @@ func TestBlockedSmallQueryKeepsCoresFreeOfBackgroundWork(t *testing.T) {
 		for range 6 {
 			go runFor(t, s, Decisions, time.Second, func() {})
 		}
-		for _, expected := range []int{4, 0} {
+		for _, expected := range []int{4, 2} { // afterwards a third of the cores stays free for the next query
 			synctest.Wait()
 			if actual := s.GetStatistics(Decisions).WaitingCount; actual != expected {
 				t.Errorf("%d tasks wait, expected %d", actual, expected)
 			}
 			time.Sleep(time.Second / 2)
 		}
-		time.Sleep(time.Second)
+		time.Sleep(2 * time.Second)
 	})
+}
+
+func TestSequentialTasksOfAnOlderQueryPrecedeNewerOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chainLength = 50
+		s, start := New(2), time.Now()
+		ctx := WithDueTime(t.Context(), start.Add(-time.Second))
+		var group sync.WaitGroup
+		for range 1000 {
+			group.Go(func() { runFor(t, s, SmallQuery, time.Millisecond, func() {}) })
+		}
+		synctest.Wait()
+		for range chainLength {
+			_ = s.Run(ctx, SmallQuery, func(context.Context) error { return nil }) // the work returns no error
+		}
+		if elapsed := time.Since(start); elapsed > chainLength*time.Millisecond {
+			t.Errorf("%d tasks in sequence waited %s, expected at most one task each", chainLength, elapsed)
+		}
+		group.Wait()
+	})
+}
+
+func TestFloodOfSmallQueriesLeavesEveryOtherPriorityItsShare(t *testing.T) {
+	for priority, coreCount := range map[Priority]int{Delta: 4, Decisions: 4, LargeQuery: 1, Backlog: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			const taskCount, taskTime = 200, 10 * time.Millisecond
+			s, start := New(7), time.Now()
+			var queries, others sync.WaitGroup
+			for range 5000 {
+				queries.Go(func() { runFor(t, s, SmallQuery, taskTime, func() {}) })
+			}
+			synctest.Wait()
+			for range taskCount {
+				others.Go(func() { runFor(t, s, priority, taskTime, func() {}) })
+			}
+			others.Wait()
+			limit := taskCount/time.Duration(coreCount)*taskTime + taskTime
+			if priority == Delta || priority == Decisions {
+				limit += passSlack
+			}
+			if elapsed := time.Since(start); elapsed > limit {
+				t.Errorf("%s: the tasks took %s, expected at most %s", priority, elapsed, limit)
+			}
+			queries.Wait()
+		})
+	}
 }

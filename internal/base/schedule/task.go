@@ -1,7 +1,7 @@
 package schedule
 
 import (
-	"container/list"
+	"container/heap"
 	"context"
 	"sync/atomic"
 	"time"
@@ -11,20 +11,27 @@ import (
 // tasks wait.
 const maxResumeDelay = 100 * time.Millisecond
 
+// maxShortBlock is the wait up to which a task resumes at once, as after a read from the page cache. Another wait for a
+// core would cost more than the read. No task starts while the cores are overbooked, so few ever are.
+const maxShortBlock = 500 * time.Microsecond
+
 type taskKey struct{}
 
-// task is one call of Scheduler.Run. The scheduler's mutex guards the fields from hasStarted on.
+// task is one call of Scheduler.Run. The scheduler's mutex guards the fields from priority on, which changes only before
+// the task starts.
 type task struct {
 	scheduler  *Scheduler
-	priority   Priority
+	dueTime    time.Time
 	isFinished atomic.Bool
 
+	priority              Priority
 	hasStarted, isRunning bool
-	changedAt             time.Time // when it began to wait or to run
-	// While the task waits, element is its entry in queue, and granted is closed when it may run.
-	queue   *list.List
-	element *list.Element
-	granted chan struct{}
+	changedAt             time.Time // when it began to wait, to run or to block
+	// While the task waits, it is at queueIndex of queue, and granted is closed when it may run.
+	queue      *taskQueue
+	queueIndex int
+	sequence   uint64
+	granted    chan struct{}
 }
 
 func findTask(ctx context.Context) *task {
@@ -35,17 +42,32 @@ func findTask(ctx context.Context) *task {
 }
 
 func (t *task) start(ctx context.Context) error {
-	s := t.scheduler
-	s.mutex.Lock()
-	granted := t.enqueue(&s.classes[t.priority].queue)
-	s.grantCores()
-	s.mutex.Unlock()
+	granted := t.requestStart()
+	if granted == nil {
+		return nil
+	}
 	select {
 	case <-granted:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// requestStart returns nil if t may run, and otherwise the channel to wait for.
+func (t *task) requestStart() (granted chan struct{}) {
+	s := t.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t.priority = t.priority.afterWait(t.dueTime)
+	// Every release of a core has granted it, so no waiting task would fit in place of t.
+	if s.canStart(t.priority) {
+		t.grantCore()
+		return nil
+	}
+	granted = t.enqueue(&s.classes[t.priority].queue)
+	s.grantCores()
+	return granted
 }
 
 func (t *task) finish() {
@@ -58,11 +80,14 @@ func (t *task) finish() {
 		s.classes[t.priority].startedCount--
 	}
 	t.releaseCore()
+	s.grantCores()
 }
 
-func (t *task) enqueue(queue *list.List) (granted chan struct{}) {
-	t.queue = queue
-	t.element = queue.PushBack(t)
+func (t *task) enqueue(queue *taskQueue) (granted chan struct{}) {
+	t.scheduler.waitingCount++
+	t.scheduler.lastSequence++
+	t.sequence = t.scheduler.lastSequence
+	heap.Push(queue, t)
 	t.granted = make(chan struct{})
 	t.changedAt = time.Now()
 	return t.granted
@@ -70,8 +95,8 @@ func (t *task) enqueue(queue *list.List) (granted chan struct{}) {
 
 func (t *task) dequeue() {
 	if t.queue != nil {
-		t.queue.Remove(t.element)
-		t.queue = nil
+		t.scheduler.waitingCount--
+		heap.Remove(t.queue, t.queueIndex)
 		close(t.granted)
 	}
 }
@@ -104,10 +129,11 @@ func (t *task) releaseCore() {
 	}
 	t.isRunning = false
 	current := &t.scheduler.classes[t.priority]
-	current.busyTime += time.Since(t.changedAt)
+	now := time.Now()
+	current.busyTime += now.Sub(t.changedAt)
+	t.changedAt = now
 	current.runningCount--
 	t.scheduler.runningCount--
-	t.scheduler.grantCores()
 }
 
 // Block lends the core of the task of ctx to other tasks until the caller calls resume. Outside a task it has no
@@ -122,6 +148,7 @@ func Block(ctx context.Context) (resume func()) {
 	current.scheduler.mutex.Lock()
 	defer current.scheduler.mutex.Unlock()
 	current.releaseCore()
+	current.scheduler.grantCores()
 	return current.resume
 }
 
@@ -147,11 +174,19 @@ func (t *task) requestCore() (granted chan struct{}) {
 		return nil
 	case t.queue != nil:
 		return t.granted
-	case s.canResume(t.priority):
+	case s.canResume(t.priority) || time.Since(t.changedAt) < maxShortBlock:
 		t.grantCore()
 		return nil
 	}
 	return t.enqueue(&s.classes[t.priority].resuming)
+}
+
+// GetPriority returns the priority of the task of ctx, or SmallQuery outside a task.
+func GetPriority(ctx context.Context) Priority {
+	if current := findTask(ctx); current != nil {
+		return current.priority
+	}
+	return SmallQuery
 }
 
 // Detach returns ctx without its task, for the goroutines that a blocked task starts.

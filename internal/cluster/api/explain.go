@@ -28,25 +28,31 @@ type ExplainFunc func(ctx context.Context, query trace.Query, modelVersion strin
 
 // NewExplainHandler returns the handler of ExplainPath.
 func NewExplainHandler(explain ExplainFunc) http.Handler {
+	return NewResponseHandler(func(ctx context.Context, query trace.Query, modelVersion string) (Response, error) {
+		answer, err := explain(ctx, query, modelVersion)
+		return Response{Answer: answer}, err
+	})
+}
+
+// NewResponseHandler is NewExplainHandler for a function that may relay the answer of another collector.
+func NewResponseHandler(respond func(context.Context, trace.Query, string) (Response, error)) http.Handler {
 	return HandlerFunc(func(w http.ResponseWriter, r *http.Request) error {
 		var query trace.Query
 		if err := ReadJSON(w, r, MaxQuerySize, &query); err != nil {
 			return err
 		}
-		answer, err := explain(r.Context(), query, r.URL.Query().Get(modelVersionParameter))
+		response, err := respond(r.Context(), query, r.URL.Query().Get(modelVersionParameter))
 		if err != nil {
 			return err
 		}
+		isCompressed := acceptsZstd(r)
 		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set(StatusHeader, string(answer.Status))
+		w.Header().Set(StatusHeader, string(response.GetStatus()))
 		w.Header().Set("Vary", "Accept-Encoding")
-		// A write fails only if the client has disconnected.
-		if acceptsZstd(r) {
+		if isCompressed {
 			w.Header().Set("Content-Encoding", zstdEncoding)
-			_ = writeCompressedAnswer(w, answer)
-		} else {
-			_ = answer.WriteJSON(w)
 		}
+		_ = response.writeBody(w, isCompressed) // a write fails only if the client has disconnected
 		return nil
 	})
 }
@@ -62,6 +68,8 @@ func (c *Client) ExplainJSON(ctx context.Context, query trace.Query,
 	if modelVersion != "" {
 		path += "?" + url.Values{modelVersionParameter: {modelVersion}}.Encode()
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request, err := c.NewRequest(ctx, http.MethodPost, path, encodedQuery)
 	if err != nil {
 		return nil, "", err

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kilntrace/internal/base/testutil"
 	"kilntrace/internal/engine/trace"
@@ -85,5 +87,42 @@ func TestFailureOfEveryCollectorKeepsTheBestResult(t *testing.T) {
 	client = startServers(t, refuseWith(http.StatusBadGateway), refuseWith(http.StatusBadGateway))
 	if _, err := client.ListHolds(t.Context()); GetStatusCode(err) != http.StatusBadGateway {
 		t.Errorf("error %v, expected status 502", err)
+	}
+}
+
+func TestCollectorThatPausesDuringAQueryIsNotAwaited(t *testing.T) {
+	var isPaused atomic.Bool
+	resumed := make(chan struct{})
+	defer close(resumed)
+	client := startServers(t, func(_ http.ResponseWriter, r *http.Request) error {
+		if r.URL.Path != ReadyPath || isPaused.Load() {
+			isPaused.Store(true)
+			<-resumed
+		}
+		return nil
+	}, answerWith(trace.Complete))
+	ctx, cancel := context.WithTimeout(t.Context(), querySilenceTimeout/2)
+	defer cancel()
+	if _, status, err := client.ExplainJSON(ctx, trace.Query{}, ""); status != trace.Complete {
+		t.Errorf("status %q and error %v, expected the second collector's answer", status, err)
+	}
+}
+
+func TestLongQueryOnAReadyCollectorIsNotDuplicated(t *testing.T) {
+	var isQueried atomic.Bool
+	checks := make(chan struct{}, 16)
+	client := startServers(t, func(w http.ResponseWriter, r *http.Request) error {
+		if r.URL.Path == ReadyPath && isQueried.Load() {
+			checks <- struct{}{}
+		} else if r.URL.Path != ReadyPath {
+			isQueried.Store(true)
+			<-checks
+			<-checks
+		}
+		return answerWith(trace.Partial)(w, r)
+	}, answerWith(trace.Complete))
+	client.servers.checkLatency.Observe(time.Minute) // so that a busy test machine fails no check
+	if _, status, err := client.ExplainJSON(t.Context(), trace.Query{}, ""); status != trace.Partial {
+		t.Errorf("status %q and error %v, expected the first collector's answer", status, err)
 	}
 }

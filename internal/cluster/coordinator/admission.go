@@ -3,9 +3,11 @@ package coordinator
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/engine/query"
 )
 
@@ -33,8 +35,10 @@ const (
 
 // admission limits the queries that one collector coordinates.
 type admission struct {
-	gates [costClassCount]*queryGate
-	pace  atomic.Pointer[pace]
+	gates        [costClassCount]*queryGate
+	pace         atomic.Pointer[pace]
+	scheduler    *schedule.Scheduler
+	smallLatency recentLatency // of the attempts of smallClass, with their time in the queue
 }
 
 // pace is the time that the latest large query took for each selected message.
@@ -43,22 +47,28 @@ type pace struct {
 	measuredAt time.Time
 }
 
-func newAdmission() *admission {
+func newAdmission(scheduler *schedule.Scheduler) *admission {
 	coreCount := runtime.GOMAXPROCS(0)
-	largeCount := max(coreCount/4, 1)
-	return &admission{gates: [...]*queryGate{
-		smallClass:  newQueryGate(8, max(8, 2*coreCount), max(8, 4*coreCount), time.Second),
+	smallCount, largeCount := max(coreCount, 8), max(coreCount/4, 1)
+	return &admission{scheduler: scheduler, gates: [...]*queryGate{
+		smallClass:  newQueryGate(smallCount, smallCount*3/2, 4*smallCount, 150*time.Millisecond),
 		mediumClass: newQueryGate(2, max(2, coreCount/2), max(2, coreCount), 2*time.Second),
 		largeClass:  newQueryGate(1, largeCount, largeCount, 4*time.Second),
 	}}
 }
 
-// ticket is the admission of one attempt at a query. It is not safe for concurrent use.
+// checkOverload returns the refusal that a small query would get. Small queries then take all cores, so it applies to
+// every class.
+func (a *admission) checkOverload() error { return a.gates[smallClass].checkQueue() }
+
+// ticket is the admission of one attempt at a query.
 type ticket struct {
 	*admission
 	maxTileCount int64
-	class        costClass
-	leaveGate    func()
+
+	mutex     sync.Mutex
+	class     costClass
+	leaveGate func()
 	// The number of selected messages of a large query, and the time at which it began to follow them.
 	selectedCount int
 	selectedAt    time.Time
@@ -82,9 +92,11 @@ func (t *ticket) classifyCost(cost query.Cost) costClass {
 
 // admitCost is the Admit of query.Limits. A query that turns out larger than expected moves to the gate of its class.
 func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if class := t.classifyCost(cost); class > t.class {
-		t.release()
-		leaveGate, err := t.gates[class].admitQuery(ctx)
+		t.leaveClass()
+		leaveGate, err := t.enterGate(ctx, class)
 		if err != nil {
 			return err
 		}
@@ -102,6 +114,21 @@ func (t *ticket) admitCost(ctx context.Context, cost query.Cost) error {
 	return nil
 }
 
+// enterGate waits until a query of class may start.
+func (a *admission) enterGate(ctx context.Context, class costClass) (leaveGate func(), err error) {
+	start := time.Now()
+	release, err := a.gates[class].admitQuery(ctx)
+	if err != nil || class != smallClass {
+		return release, err
+	}
+	releaseCores := a.scheduler.ReserveCores()
+	return func() {
+		a.smallLatency.addSample(time.Since(start))
+		release()
+		releaseCores()
+	}, nil
+}
+
 // estimateDuration returns 0 if no large query has ended recently.
 func (a *admission) estimateDuration(selectedCount int) time.Duration {
 	if latest := a.pace.Load(); latest != nil && time.Since(latest.measuredAt) < paceLifetime {
@@ -110,10 +137,34 @@ func (a *admission) estimateDuration(selectedCount int) time.Duration {
 	return 0
 }
 
+// demoteSmall moves a query that was admitted as small, but has needed much more work, to mediumClass. If that is full
+// and small queries wait, it returns a query.Refusal.
+func (t *ticket) demoteSmall() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.class != smallClass {
+		return nil
+	}
+	if leaveGate := t.gates[mediumClass].tryAdmit(); leaveGate != nil {
+		t.leaveClass()
+		t.class, t.leaveGate = mediumClass, leaveGate
+	} else if t.gates[smallClass].hasQueue() {
+		return query.Refusef("the collector is overloaded, and the query needs much more work than others; repeat it later")
+	}
+	return nil
+}
+
 func (t *ticket) release() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.leaveClass()
+}
+
+// leaveClass requires the mutex.
+func (t *ticket) leaveClass() {
 	if t.selectedCount > 0 {
 		t.pace.Store(&pace{time.Since(t.selectedAt) / time.Duration(t.selectedCount), time.Now()})
 	}
 	t.leaveGate()
-	t.leaveGate, t.selectedCount = func() {}, 0
+	t.class, t.leaveGate, t.selectedCount = noClass, func() {}, 0
 }

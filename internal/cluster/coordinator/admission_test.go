@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/engine/query"
 )
 
@@ -27,7 +28,7 @@ func runSelection(t *testing.T, a *admission, selectedCount int, duration time.D
 
 func TestQueryThatCannotFinishIsRefusedBeforeItsTraces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission()
+		a := newAdmission(schedule.New(1))
 		if err := runSelection(t, a, 50_000, 5*time.Second); err != nil {
 			t.Fatal(err)
 		}
@@ -45,7 +46,7 @@ func TestQueryThatCannotFinishIsRefusedBeforeItsTraces(t *testing.T) {
 
 func TestLargeQueriesDelayNoSmallOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := newAdmission()
+		a := newAdmission(schedule.New(1))
 		for range 500 {
 			go func() { _ = runSelection(t, a, 50_000, queryTimeout) }() // most are refused
 		}
@@ -55,5 +56,27 @@ func TestLargeQueriesDelayNoSmallOne(t *testing.T) {
 			t.Errorf("error %v after %s", err, time.Since(start))
 		}
 		time.Sleep(2 * queryTimeout)
+	})
+}
+
+func TestSmallQueryThatTurnsOutLargeGivesUpItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(schedule.New(1))
+		var tickets []*ticket
+		for range 2*a.gates[smallClass].limit + a.gates[mediumClass].limit {
+			admitted := a.newTicket(1)
+			go func() { _ = admitted.admitCost(t.Context(), query.Cost{TileCount: 1}) }() // some wait until the end
+			synctest.Wait()
+			tickets = append(tickets, admitted)
+		}
+		mediumLimit := a.gates[mediumClass].limit
+		for _, admitted := range tickets[:mediumLimit] {
+			if err := admitted.demoteSmall(); err != nil || admitted.class != mediumClass {
+				t.Fatalf("error %v and class %d, expected mediumClass", err, admitted.class)
+			}
+		}
+		if _, isRefused := errors.AsType[*query.Refusal](tickets[mediumLimit].demoteSmall()); !isRefused {
+			t.Error("a large query keeps its turn while mediumClass is full and small queries wait")
+		}
 	})
 }

@@ -13,12 +13,8 @@ import (
 	"kilntrace/internal/engine/query"
 )
 
-const (
-	// maintenanceInterval is how soon after its publication a model is compiled.
-	maintenanceInterval = 250 * time.Millisecond
-	// tileLifetime is how long a tile stays in memory while passes run. The handlers of its slot are its last readers.
-	tileLifetime = 3750 * time.Millisecond
-)
+// maintenanceInterval is how soon after its publication a model is compiled.
+const maintenanceInterval = 250 * time.Millisecond
 
 // OnSlot registers a handler for each slot that this collector presolves. Call it before Run.
 func (c *Coordinator) OnSlot(handle presolve.SlotHandler) {
@@ -37,8 +33,8 @@ func (c *Coordinator) Run(ctx context.Context) {
 	}
 	for wait.Sleep(ctx, maintenanceInterval) {
 		_, _ = c.FindEngine("", time.Now().UnixNano()) // a query returns the same error
-		if c.presolver.HasLiveHosts() {
-			c.resources.ReleaseOldTiles(int(tileLifetime / maintenanceInterval))
+		if lifetime := c.presolver.GetTileLifetime(); lifetime > 0 {
+			c.resources.ReleaseOldTiles(int(lifetime / maintenanceInterval))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"kilntrace/internal/base/panics"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
@@ -40,6 +41,22 @@ func (c *Coordinator) startConfirmation(ctx context.Context, onFailure func(erro
 		}
 	}()
 	return started
+}
+
+// answerLocally returns the result of answerQuery. Under overload it refuses before any work, the confirmation included.
+func (e *execution) answerLocally(ctx context.Context) (response api.Response, err error) {
+	defer panics.Recover(&err)
+	if err := e.admission.checkOverload(); err != nil {
+		if engine, findErr := e.FindEngine(e.modelVersion, e.start); findErr == nil {
+			e.selectedEngine.Store(engine)
+		}
+		return response, err
+	}
+	response.Answer, err = e.answerQuery(ctx)
+	if err == nil {
+		e.metrics.recordSteps(response.Answer)
+	}
+	return response, err
 }
 
 // answerQuery answers by a catalog and by watermarks that are provably current. The proof takes a round trip to the

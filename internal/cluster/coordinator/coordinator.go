@@ -77,6 +77,8 @@ type Coordinator struct {
 	presolver *presolve.Presolver
 	admission *admission
 	metrics   *metrics
+	// declinedAt is when a peer last declined a forwarded query.
+	declinedAt atomic.Pointer[time.Time]
 	// latestPending is the latest result of Node.ListPending.
 	latestPending atomic.Pointer[pendingList]
 }
@@ -90,40 +92,50 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 	c := &Coordinator{
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
 		exchanges: dispatch.NewDispatcher(node, exchangeService).NewRouter(node.Lifetime(), nil),
-		tiles:     dispatch.NewDispatcher(node, tileService), admission: newAdmission(),
+		tiles:     dispatch.NewDispatcher(node, tileService), admission: newAdmission(node.Scheduler()),
 	}
 	c.resources.Scheduler = node.Scheduler()
 	c.metrics = newMetrics(node.Metrics(), c.resources)
 	c.presolver = presolve.New(presolveCluster{node, c})
 	c.presolver.RegisterMetrics(node.Metrics())
-	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewExplainHandler(c.Explain))
+	node.Handle("POST "+api.ExplainPath, credentials.Reader, api.NewResponseHandler(c.routeQuery))
+	node.Endpoint().RegisterService(forwardService, rpc.NewService(c.serveForwarded))
 	node.Endpoint().RegisterService(exchangeService, rpc.NewService(c.serveExchanges))
 	node.Endpoint().RegisterService(tileService, c.serveTiles)
 	return c, nil
 }
 
-// Explain answers request within queryTimeout, or refuses it. It is an api.ExplainFunc.
-func (c *Coordinator) Explain(ctx context.Context, request trace.Query,
-	modelVersion string) (answer *trace.Answer, err error) {
+// Explain answers request on this collector within queryTimeout, or refuses it. It is an api.ExplainFunc.
+func (c *Coordinator) Explain(ctx context.Context, request trace.Query, modelVersion string) (*trace.Answer, error) {
+	response, err := c.runQuery(ctx, request, modelVersion, (*execution).answerLocally)
+	return response.Answer, err
+}
+
+// routeQuery is Explain for a client that also takes the answer of another collector.
+func (c *Coordinator) routeQuery(ctx context.Context, request trace.Query, modelVersion string) (api.Response, error) {
+	return c.runQuery(ctx, request, modelVersion, (*execution).answerAnywhere)
+}
+
+// runQuery returns the result of answer or a refusal, and records it.
+func (c *Coordinator) runQuery(ctx context.Context, request trace.Query, modelVersion string,
+	answer func(*execution, context.Context) (api.Response, error)) (response api.Response, err error) {
 	defer func(start time.Time) {
-		c.metrics.recordQuery(answer, err, time.Since(start))
+		c.metrics.recordQuery(response, err, time.Since(start))
 		if err != nil && !input.IsError(err) && ctx.Err() == nil {
 			c.node.Logger().Error("query failed", "query", request, "error", err)
 		}
 	}(time.Now())
 	limited, cancel := c.limitQuery(ctx)
 	defer cancel()
-	start, err := findStart(request)
+	e, err := c.newExecution(request, modelVersion)
 	if err != nil {
-		return nil, err
+		return response, err
 	}
-	e := &execution{Coordinator: c, request: request, modelVersion: modelVersion, start: start,
-		flushTimeout: time.Now().Add(maxFlushWait)}
-	answer, err = runUntilDone(limited, func() (*trace.Answer, error) { return e.answerQuery(limited) })
+	response, err = runUntilDone(limited, func() (api.Response, error) { return answer(e, limited) })
 	if err != nil {
-		return query.ConvertRefusal(e.getModelVersion(), cmp.Or(context.Cause(limited), err))
+		response.Answer, err = query.ConvertRefusal(e.getModelVersion(), cmp.Or(context.Cause(limited), err))
 	}
-	return answer, nil
+	return response, err
 }
 
 // findStart returns the time whose model answers request.
@@ -141,9 +153,10 @@ var (
 	errShutdown = query.Refusef("the collector is shutting down; send the query to another")
 )
 
-// limitQuery returns a context that ends with a query.Refusal after queryTimeout, or when the collector stops.
+// limitQuery returns a context that ends with a query.Refusal after queryTimeout, or when the collector stops. Its
+// tasks precede those of later queries.
 func (c *Coordinator) limitQuery(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(schedule.WithDueTime(ctx, time.Now()))
 	detach := context.AfterFunc(c.node.Lifetime(), func() { cancel(errShutdown) })
 	ctx, stopTimer := context.WithTimeoutCause(ctx, queryTimeout, errQueryTimeout)
 	return ctx, func() {
@@ -154,20 +167,20 @@ func (c *Coordinator) limitQuery(ctx context.Context) (context.Context, context.
 }
 
 // runUntilDone returns the result of run, or else the cause of ctx without waiting for the tasks that are running.
-func runUntilDone(ctx context.Context, run func() (*trace.Answer, error)) (*trace.Answer, error) {
-	var answer *trace.Answer
+func runUntilDone(ctx context.Context, run func() (api.Response, error)) (api.Response, error) {
+	var response api.Response
 	var err error
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		defer panics.Recover(&err)
-		answer, err = run()
+		response, err = run()
 	}()
 	select {
 	case <-done:
-		return answer, err
+		return response, err
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return api.Response{}, context.Cause(ctx)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
@@ -18,21 +19,21 @@ import (
 )
 
 // exchangeService changes with its encoding, so that collectors of two releases never misread each other.
-const exchangeService = "exchanges-v3"
+const exchangeService = "exchanges-v4"
 
 // maxExchangeBatch bounds the exchanges of one call.
 const maxExchangeBatch = 64
 
+// backfillExchangeTime is how long an exchange of the backfill may wait for a core before it counts as slow.
+const backfillExchangeTime = time.Second
+
 // peers implements query.Peers.
 type peers struct {
-	node      Node
-	engine    *query.Engine
-	exchanges *dispatch.Router
+	*Coordinator
+	engine *query.Engine
 }
 
-func (c *Coordinator) newPeers(engine *query.Engine) *peers {
-	return &peers{c.node, engine, c.exchanges}
-}
+func (c *Coordinator) newPeers(engine *query.Engine) *peers { return &peers{c, engine} }
 
 func (p *peers) rankOwners(host deployment.HostIndex, tile timeline.Tile) []api.Member {
 	return p.node.RankOwners(p.engine.Model().Deployment.Hosts[host].Name, tile.Range().Start)
@@ -50,12 +51,18 @@ func (p *peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRe
 	if len(batches) == 0 {
 		return results
 	}
+	header := exchangeHeader{modelVersion: p.engine.ModelVersion()}
+	var expectedTime time.Duration
+	if schedule.GetPriority(ctx) == schedule.Backlog {
+		header.backfillSender, header.backfillPosition = p.node.Self().ID, p.presolver.GetPosition()
+		expectedTime = backfillExchangeTime
+	}
 	defer schedule.Block(ctx)()
 	ctx = dispatch.StartRound(schedule.Detach(ctx))
 	_ = schedule.RunAll(ctx, len(batches), len(batches), func(ctx context.Context, index int) error { // no call fails
 		batch := batches[index]
-		request := codec.Encode(&exchangeCall{p.engine.ModelVersion(), batch.requests}, codeExchangeCall)
-		exchanges, err := codec.Decode(p.exchanges.RunTask(ctx, batch.targets, request, 0), codeByteSlices)
+		request := codec.Encode(&exchangeCall{header, batch.requests}, codeExchangeCall)
+		exchanges, err := codec.Decode(p.exchanges.RunTask(ctx, batch.targets, request, expectedTime), codeByteSlices)
 		if err == nil && len(exchanges) == len(batch.indexes) {
 			for position, exchange := range exchanges {
 				results[batch.indexes[position]] = exchange
@@ -89,8 +96,15 @@ func (p *peers) groupExchanges(requests []observe.ExchangeRequest) (batches []*e
 
 // exchangeCall is a request of exchangeService.
 type exchangeCall struct {
+	exchangeHeader
+	requests []observe.ExchangeRequest
+}
+
+type exchangeHeader struct {
 	modelVersion string
-	requests     []observe.ExchangeRequest
+	// These are set only in a call of the backfill, which waits behind the other work of the receiver too.
+	backfillSender   string
+	backfillPosition timeline.Tile
 }
 
 func (c *Coordinator) serveExchanges(ctx context.Context, data []byte) ([]byte, error) {
@@ -105,7 +119,12 @@ func (c *Coordinator) serveExchanges(ctx context.Context, data []byte) ([]byte, 
 		return nil, err
 	}
 	session, exchanges := engine.NewSession(query.SessionOptions{}), make([][]byte, len(call.requests))
-	err = c.node.Scheduler().Run(ctx, schedule.PeerRead, func(ctx context.Context) error {
+	priority := schedule.PeerRead
+	if call.backfillSender != "" {
+		priority = schedule.Backlog
+		c.presolver.RecordPeerPosition(call.backfillSender, call.backfillPosition)
+	}
+	err = c.node.Scheduler().Run(ctx, priority, func(ctx context.Context) error {
 		for index, request := range call.requests {
 			if !isValidTile(engine, request.Host, request.Tile) || !isValidTile(engine, request.Peer, request.Tile) {
 				return fmt.Errorf("exchange %+v has a host or a tile out of bounds", request)
@@ -137,6 +156,8 @@ func isValidTile(engine *query.Engine, host deployment.HostIndex, tile timeline.
 
 func codeExchangeCall(c *codec.Coder, call *exchangeCall) {
 	codec.CodeString(c, &call.modelVersion)
+	codec.CodeString(c, &call.backfillSender)
+	codec.CodeInteger(c, &call.backfillPosition)
 	codec.CodeSlice(c, &call.requests, func(c *codec.Coder, request *observe.ExchangeRequest) {
 		codec.CodeInteger(c, &request.Host)
 		codec.CodeInteger(c, &request.Peer)

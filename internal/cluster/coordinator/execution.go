@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
@@ -18,6 +20,8 @@ const (
 	maxFlushWait = 2500 * time.Millisecond
 	// pollInterval is the period at which a waiting query reads the watermarks.
 	pollInterval = 25 * time.Millisecond
+	// priorityCheckInterval is how soon a small query that turns out large leaves its class.
+	priorityCheckInterval = 100 * time.Millisecond
 	// maxRestarts limits the attempts that a change of the coverage discards.
 	maxRestarts = 2
 	// recheckTimeout limits the reads that test whether a hole has closed.
@@ -36,12 +40,19 @@ type execution struct {
 	modelVersion string // as requested
 	start        int64  // the time whose model applies
 	flushTimeout time.Time
+	isForwarded  bool // from a collector that answers the query itself if this one does not
 
 	engine  *query.Engine
 	plan    *query.Plan
 	pending []api.PendingRange
 	// selectedEngine is engine, for a caller that has stopped waiting.
 	selectedEngine atomic.Pointer[query.Engine]
+}
+
+func (c *Coordinator) newExecution(request trace.Query, modelVersion string) (*execution, error) {
+	start, err := findStart(request)
+	return &execution{Coordinator: c, request: request, modelVersion: modelVersion, start: start,
+		flushTimeout: time.Now().Add(maxFlushWait)}, err
 }
 
 // attempt is the outcome of one execution of the plan.
@@ -127,6 +138,9 @@ func (e *execution) runAttempt(ctx context.Context, session *query.Session) atte
 func (e *execution) executePlan(ctx context.Context, session *query.Session) (*trace.Answer, error) {
 	ticket := e.admission.newTicket(len(e.node.LiveMembers()))
 	defer ticket.release()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go watchPriority(ctx, session, ticket, cancel)
 	timer, phase := e.metrics.startPhaseTimer(), "selection"
 	defer func() { timer.finishPhase(phase) }()
 	admitCost := func(ctx context.Context, cost query.Cost) error {
@@ -135,10 +149,29 @@ func (e *execution) executePlan(ctx context.Context, session *query.Session) (*t
 		if cost.IsSelected {
 			phase = "traces"
 		}
+		if e.isForwarded && !cost.IsSmall() {
+			return errNotSmall
+		}
 		return ticket.admitCost(ctx, cost)
 	}
-	return session.ExecutePlan(ctx, e.plan,
+	answer, err := session.ExecutePlan(ctx, e.plan,
 		query.Limits{MaxTileCount: ticket.maxTileCount, MaxSelectedCount: query.MaxSelected, Admit: admitCost})
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return answer, nil
+}
+
+// watchPriority demotes admitted once session has lost the priority of a small query, until ctx ends.
+func watchPriority(ctx context.Context, session *query.Session, admitted *ticket, refuse context.CancelCauseFunc) {
+	for wait.Sleep(ctx, priorityCheckInterval) {
+		if session.Priority() == schedule.SmallQuery {
+			continue
+		}
+		if err := admitted.demoteSmall(); err != nil {
+			refuse(err)
+		}
+	}
 }
 
 func (e *execution) convertPending() []query.PendingRange {

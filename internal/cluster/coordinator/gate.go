@@ -17,6 +17,8 @@ const (
 	overloadedQueueLength = 8
 	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
 	maxQueueTime = 4 * time.Second
+	// minSlowLatency is the least mean latency at which the queries at the end of a queue risk maxQueueTime.
+	minSlowLatency = time.Second
 )
 
 // queryGate limits how many queries run at once. Others wait, or are refused.
@@ -61,22 +63,63 @@ func (g *queryGate) admitQuery(ctx context.Context) (release func(), err error) 
 	return func() { g.finishQuery(start) }, nil
 }
 
+// tryAdmit is admitQuery without a wait. It returns nil if the gate is full.
+func (g *queryGate) tryAdmit() (release func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.runningCount >= g.limit {
+		return nil
+	}
+	g.runningCount++
+	start := time.Now()
+	return func() { g.finishQuery(start) }
+}
+
+// hasQueue reports whether any query waits.
+func (g *queryGate) hasQueue() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.queue) > 0
+}
+
 func (g *queryGate) enqueueQuery() (admitted chan struct{}, err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if err := g.findRefusal(); err != nil {
+		return nil, err
+	}
 	if len(g.queue) == 0 {
 		g.queuedSince = time.Now()
-	}
-	isOverloaded := len(g.queue) >= overloadedQueueLength && time.Since(g.queuedSince) > maxBurstTime
-	if isOverloaded || len(g.queue) >= maxQueueLength ||
-		len(g.queue) >= 2*g.initialLimit && g.estimateWait() > maxQueueTime {
-		return nil, query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later",
-			len(g.queue))
 	}
 	admitted = make(chan struct{})
 	g.queue = append(g.queue, admitted)
 	g.startQueries()
 	return admitted, nil
+}
+
+// checkQueue returns the refusal that admitQuery would return at once, or nil.
+func (g *queryGate) checkQueue() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.findRefusal()
+}
+
+// findRefusal implements checkQueue. It requires the mutex.
+func (g *queryGate) findRefusal() error {
+	isOverloaded := len(g.queue) >= overloadedQueueLength && time.Since(g.queuedSince) > maxBurstTime
+	if isOverloaded || len(g.queue) >= maxQueueLength ||
+		len(g.queue) >= 2*g.initialLimit && g.estimateWait() > maxQueueTime {
+		return query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later",
+			len(g.queue))
+	}
+	return nil
+}
+
+// hasSpareCapacity reports whether fewer than half of the permitted queries are running.
+func (g *queryGate) hasSpareCapacity() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return 2*g.runningCount < g.limit
 }
 
 // estimateWait returns how long a new query would wait. It requires the mutex.
@@ -101,7 +144,7 @@ func (g *queryGate) dequeueQuery(admitted chan struct{}) bool {
 func (g *queryGate) startQueries() {
 	for ; len(g.queue) > 0 && g.runningCount < g.limit; g.runningCount++ {
 		index := 0
-		if g.meanLatency > g.targetLatency {
+		if g.meanLatency > max(g.targetLatency, minSlowLatency) {
 			index = len(g.queue) - 1
 		}
 		close(g.queue[index])

@@ -10,6 +10,7 @@ import (
 
 	"kilntrace/internal/base/panics"
 	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/check"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/engine/query"
@@ -17,10 +18,10 @@ import (
 )
 
 type metrics struct {
-	durations      *prometheus.HistogramVec
-	steps, defects *prometheus.CounterVec
-	phases         *prometheus.CounterVec
-	restarts       prometheus.Counter
+	durations           *prometheus.HistogramVec
+	steps, defects      *prometheus.CounterVec
+	phases              *prometheus.CounterVec
+	restarts, forwarded prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *metrics {
@@ -49,6 +50,8 @@ func newMetrics(registerer prometheus.Registerer, resources *query.Resources) *m
 		}, []string{"phase"}),
 		restarts: factory.NewCounter(prometheus.CounterOpts{Name: "restarts_total",
 			Help: "Attempts at a query that a change of the coverage has discarded."}),
+		forwarded: factory.NewCounter(prometheus.CounterOpts{Name: "forwarded_total",
+			Help: "Queries that another collector has answered, since this one was slow or overloaded."}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "duration_seconds", Help: "Time to answer a query, by status: complete, partial, refused or error.",
 		}, []string{"status"}),
@@ -118,16 +121,20 @@ func classifyDefect(err error) string {
 	return ""
 }
 
-// recordQuery counts a finished query. answer is nil after an error.
-func (m *metrics) recordQuery(answer *trace.Answer, err error, duration time.Duration) {
-	if answer == nil {
-		if kind := classifyDefect(err); kind != "" {
-			m.defects.WithLabelValues(kind).Inc()
-		}
-		m.durations.WithLabelValues("error").Observe(duration.Seconds())
+// recordQuery counts a query that this collector has taken from a client.
+func (m *metrics) recordQuery(response api.Response, err error, duration time.Duration) {
+	if err == nil {
+		m.durations.WithLabelValues(string(response.GetStatus())).Observe(duration.Seconds())
 		return
 	}
-	m.durations.WithLabelValues(string(answer.Status)).Observe(duration.Seconds())
+	if kind := classifyDefect(err); kind != "" {
+		m.defects.WithLabelValues(kind).Inc()
+	}
+	m.durations.WithLabelValues("error").Observe(duration.Seconds())
+}
+
+// recordSteps counts the nodes of an answer that this collector has computed.
+func (m *metrics) recordSteps(answer *trace.Answer) {
 	counts := map[string]int{}
 	for _, answered := range answer.Traces {
 		counts["gap"] += len(answered.Gaps)

@@ -86,6 +86,7 @@ func (c *Coordinator) serveTiles(ctx context.Context, encodedHeader []byte) (rpc
 		}
 	}
 	session := engine.NewSession(query.SessionOptions{Pending: header.pending, Peers: c.newPeers(engine)})
+	ctx = schedule.WithDueTime(ctx, time.Now())
 	return func(data []byte) ([]byte, error) {
 		request, err := codec.Decode(data, codeTileRequest)
 		if err != nil {

@@ -34,7 +34,9 @@ type Dispatcher struct {
 
 // NewDispatcher returns a Dispatcher for the service with the given name.
 func NewDispatcher(cluster Cluster, service string) *Dispatcher {
-	return &Dispatcher{cluster, service, cluster.Endpoint().NewHedgePolicy(minHedgeDelay)}
+	policy := cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
+	policy.IsOrderFixed = true
+	return &Dispatcher{cluster, service, policy}
 }
 
 // ListTargets returns the first owners that are not suspect, up to this collector. It is empty if this collector

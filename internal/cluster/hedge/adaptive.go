@@ -3,6 +3,7 @@ package hedge
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -18,6 +19,10 @@ const (
 // Policy duplicates the calls of one kind only for a target that is suspect, or much slower than the others. It suits
 // calls whose duplicates are expensive. It is safe for concurrent use.
 type Policy[Target comparable] struct {
+	// IsOrderFixed says that only the first target can serve a call cheaply, so that it is tried even while it is slow.
+	// Set it before the first call.
+	IsOrderFixed bool
+
 	minDelay   time.Duration
 	isSuspect  func(Target) bool
 	hedgeCount *atomic.Uint64
@@ -33,12 +38,16 @@ func NewPolicy[Target comparable](minDelay time.Duration, isSuspect func(Target)
 }
 
 // RunAdaptive is Run with one initial call, and with policy in place of a delay. The time before readyAt, in which a
-// call may be waiting for its input, does not count as latency.
+// call may be waiting for its input, does not count as latency. A first target whose recent calls were outliers
+// changes places with the second, until its peak latency has decayed.
 func RunAdaptive[Target comparable, Value any](ctx context.Context, policy *Policy[Target], targets []Target,
 	readyAt time.Time,
 	call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
 	if policy.debt.Load() > 0 {
 		policy.debt.Add(-1)
+	}
+	if !policy.IsOrderFixed && len(targets) > 1 && policy.latencies.isMuchSlower(targets[0], targets[1], policy.minDelay) {
+		targets = slices.Concat(targets[1:2], targets[:1], targets[2:])
 	}
 	return runWithPolicy(ctx, targets, 1, adaptiveRun[Target]{policy, readyAt}, call)
 }

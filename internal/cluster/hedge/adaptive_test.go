@@ -49,3 +49,29 @@ func TestPolicyDuplicatesOnlyOutliers(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowTargetIsAvoidedUntilItsPeakDecays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minDelay, slowTarget, fastTarget = 30 * time.Millisecond, 0, 1
+		policy := NewPolicy(minDelay, func(int) bool { return false }, new(atomic.Uint64))
+		measureCall := func() time.Duration {
+			start := time.Now()
+			for range RunAdaptive(t.Context(), policy, []int{slowTarget, fastTarget}, start, func(target int) (any, error) {
+				if target == slowTarget {
+					time.Sleep(time.Second)
+				}
+				time.Sleep(time.Millisecond)
+				return nil, nil
+			}) {
+				break
+			}
+			return time.Since(start)
+		}
+		first, second := measureCall(), measureCall()
+		time.Sleep(5 * peakHalfLife)
+		if third := measureCall(); first < minDelay || second >= minDelay || third < minDelay {
+			t.Errorf("the calls took %s, %s and %s; expected only the second to avoid the delay", first, second, third)
+		}
+		time.Sleep(time.Second) // lets the abandoned call end
+	})
+}

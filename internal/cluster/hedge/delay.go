@@ -12,6 +12,16 @@ func (d fixedDelay[Target]) getCheckDelay(time.Duration) time.Duration { return 
 func (fixedDelay[Target]) shouldHedge(Target, time.Duration) bool      { return true }
 func (fixedDelay[Target]) recordLatency(Target, time.Duration)         {}
 
+// watchInterval is the period at which RunWatched checks its latest target.
+const watchInterval = 20 * time.Millisecond
+
+// suspicion is the policy of RunWatched.
+type suspicion[Target any] func(Target) bool
+
+func (suspicion[Target]) getCheckDelay(time.Duration) time.Duration         { return watchInterval }
+func (s suspicion[Target]) shouldHedge(latest Target, _ time.Duration) bool { return s(latest) }
+func (suspicion[Target]) recordLatency(Target, time.Duration)               {}
+
 // Latency is a moving average of how long successful calls take. Its zero value is ready for
 // concurrent use; a concurrent update may be lost.
 type Latency struct{ average atomic.Int64 }

@@ -39,6 +39,13 @@ func RunAll[Target, Value any](ctx context.Context, targets []Target,
 	return Run(ctx, targets, len(targets), 0, call)
 }
 
+// RunWatched is Run with one initial call, for calls of any duration. In place of a delay, it adds a target once
+// isSuspect reports the latest.
+func RunWatched[Target, Value any](ctx context.Context, targets []Target, isSuspect func(Target) bool,
+	call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
+	return runWithPolicy(ctx, targets, 1, suspicion[Target](isSuspect), call)
+}
+
 func runWithPolicy[Target, Value any](ctx context.Context, targets []Target, initialCount int, policy policy[Target],
 	call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
 	return func(yield func(Result[Target, Value]) bool) {

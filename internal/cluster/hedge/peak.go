@@ -43,6 +43,16 @@ func (l *peakLatencies[Target]) recordLatency(target Target, latency time.Durati
 	}
 }
 
+// isMuchSlower reports whether the peak of target is at least half of minLatency, and outlierFactor times that of other. It is
+// false if other has no recent call.
+func (l *peakLatencies[Target]) isMuchSlower(target, other Target, minLatency time.Duration) bool {
+	now := time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	otherPeak, found := l.byTarget[other]
+	return found && l.byTarget[target].getDecayed(now) >= max(minLatency/2, outlierFactor*otherPeak.getDecayed(now))
+}
+
 // getOutlierLimit returns outlierFactor times the median peak of the peers other than target, or 0 without any.
 func (l *peakLatencies[Target]) getOutlierLimit(target Target) time.Duration {
 	now, peaks := time.Now(), make([]time.Duration, 0, 16)

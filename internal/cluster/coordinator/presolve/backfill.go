@@ -3,15 +3,11 @@ package presolve
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"kilntrace/internal/base/schedule"
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
-	"kilntrace/internal/model/deployment"
 )
 
 const (
@@ -69,143 +65,22 @@ func (p *Presolver) visitDueBlocks(ctx context.Context, list *blockList, pending
 	return true
 }
 
-// visit is one attempt at a block.
-type visit struct {
-	*Presolver
-	*block
-	snapshot                 *snapshot
-	hasDerived, isUnfinished atomic.Bool
-}
-
 func (p *Presolver) visitBlock(ctx context.Context, current *snapshot, next *block) {
 	v, start := &visit{Presolver: p, block: next, snapshot: current}, time.Now()
 	var visited *query.Engine
 	for _, instant := range []int64{next.span.Start, next.span.End - 1} {
 		if engine, err := p.cluster.FindEngine("", instant); err == nil && engine != visited {
-			v.visitHosts(ctx, engine)
+			v.visitEngine(ctx, engine)
 			visited = engine
 		}
 	}
 	next.isDone = !v.isUnfinished.Load()
 	next.retryDelay = min(max(minRetryDelay, 4*next.retryDelay), maxRetryDelay)
+	if v.isPostponed {
+		next.retryDelay = minRetryDelay
+	}
 	next.retryAt = time.Now().Add(next.retryDelay)
 	if !v.hasDerived.Load() {
 		wait.Sleep(ctx, min(idleFactor*time.Since(start), time.Second))
 	}
-}
-
-func (v *visit) visitHosts(ctx context.Context, engine *query.Engine) {
-	session, site := v.snapshot.getSession(engine, schedule.Backlog, 0), engine.Model().Deployment
-	err := schedule.RunAll(ctx, len(site.Hosts), engine.Scheduler().CoreCount(),
-		func(ctx context.Context, index int) error {
-			if v.cluster.CoverageGeneration() != v.generation &&
-				v.cluster.GetCoverageVersion(v.span.Widen(blockMargin)) != v.version {
-				return context.Canceled // an import is in progress
-			}
-			if site.Hosts[index].IsCaptured() {
-				v.visitHost(ctx, session, deployment.HostIndex(index))
-			}
-			return context.Cause(ctx)
-		})
-	// A hole can close without a change of the signature.
-	if err != nil || session.CountHoles() > 0 {
-		v.isUnfinished.Store(true)
-	}
-}
-
-func (v *visit) visitHost(ctx context.Context, session *query.Session, host deployment.HostIndex) {
-	engine := session.Engine()
-	name := engine.Model().Deployment.Hosts[host].Name
-	var stored [query.ColumnCount][]timeline.Range
-	if v.isTrusted {
-		for column := range query.ColumnCount {
-			stored[column] = v.cluster.ListRecords(name, v.span, engine.GetVariant(column))
-		}
-	}
-	for _, covered := range v.listCovered(ctx, name) {
-		for slot := timeline.SlotAt(covered.Start); slot.Range().Start < covered.End; slot++ {
-			absent := v.listAbsentColumns(ctx, session, host, slot, stored)
-			if len(absent) == 0 {
-				continue
-			}
-			if holeEnd := v.findHoleEnd(ctx, name, slot, covered.End); holeEnd >= min(slot.Range().End, covered.End) {
-				v.isUnfinished.Store(true)
-				slot = max(slot, timeline.SlotAt(holeEnd)-1)
-				continue
-			}
-			for _, column := range absent {
-				err := v.deriveSlot(ctx, session, host, slot, column)
-				if err != nil && !v.reportDefect(name, getFirstTile(slot), err) {
-					v.isUnfinished.Store(true)
-				}
-			}
-		}
-	}
-}
-
-// listAbsentColumns returns the columns of slot that this collector should derive. The records in trusted are not read.
-func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, host deployment.HostIndex,
-	slot timeline.Slot, trusted [query.ColumnCount][]timeline.Range) (absent []query.Column) {
-	engine := session.Engine()
-	for column := range query.ColumnCount {
-		if slices.Contains(trusted[column], slot.Range()) ||
-			!v.isResponsible(engine, engine.Model().Deployment.Hosts[host].Name, slot) {
-			continue
-		}
-		if found, _ := session.HasSlot(ctx, host, slot, column); !found { // deriveSlot returns the same error
-			absent = append(absent, column)
-		}
-	}
-	return absent
-}
-
-// findHoleEnd returns the end of the time from the start of slot, up to limit, of which no collector serves any segment
-// yet.
-func (v *visit) findHoleEnd(ctx context.Context, host string, slot timeline.Slot, limit int64) int64 {
-	span := timeline.Range{Start: slot.Range().Start, End: slot.Range().Start + 1}
-	for ; span.Start < limit; span = (timeline.Range{Start: span.End, End: limit}) {
-		window, err := v.cluster.ReadWindow(ctx, host, span)
-		if err != nil || len(window.Missing) == 0 || window.Missing[0].Start > span.Start ||
-			!window.Missing[0].IsTransient() {
-			break
-		}
-		span.End = window.Missing[0].End
-	}
-	return span.Start
-}
-
-// listCovered returns the time in the block that host has delivered.
-func (v *visit) listCovered(ctx context.Context, host string) []timeline.Range {
-	uncovered, _ := v.cluster.ListUncovered(ctx, host, v.span) // the time counts as covered after an error
-	var absent []timeline.Range
-	for _, missing := range uncovered {
-		absent = append(absent, missing.Range)
-	}
-	for _, next := range v.snapshot.pending {
-		if next.Start < v.span.End && next.Host == host {
-			absent = append(absent, next.Range)
-		}
-	}
-	return timeline.SubtractRanges([]timeline.Range{v.span}, absent)
-}
-
-func (v *visit) isResponsible(engine *query.Engine, host string, slot timeline.Slot) bool {
-	applicable, _ := v.cluster.FindEngine("", slot.Range().Start)
-	return applicable == engine && v.cluster.OwnsSlot(host, slot)
-}
-
-// deriveSlot stores a column of slot. Each tile is a task of its own.
-func (v *visit) deriveSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot,
-	column query.Column) error {
-	v.hasDerived.Store(true)
-	for tile := getFirstTile(slot); tile < getFirstTile(slot+1); tile++ {
-		if err := session.DeriveTile(ctx, query.TileKey{Host: host, Tile: tile, Column: column}); err != nil {
-			return err
-		}
-	}
-	err := v.storeSlot(ctx, session, host, slot, column)
-	if err == nil && column == query.Decisions {
-		v.callHandlers(ctx, session, host, slot)
-	}
-	return err
 }

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// blockLength is the time of one host that the backfill derives in order, so that its tiles share their inputs.
-	blockLength = 8 * timeline.SlotLength
+	slotsPerBlock = 8
+	// blockLength is the time that the backfill derives in order, so that its tiles share their inputs.
+	blockLength = slotsPerBlock * timeline.SlotLength
 	// blockMargin is how far outside a block its records usually read.
 	blockMargin = int64(4 * time.Second)
 	// expiryMargin is the time after an expired range that gets no backfill, so that no block reads expired time.
@@ -36,6 +37,8 @@ type block struct {
 	isDone     bool
 	retryAt    time.Time
 	retryDelay time.Duration
+	// arrivingCount is the number of running agents whose backlog the latest visit has found.
+	arrivingCount int64
 
 	version, generation uint64 // of the coverage
 }

@@ -3,13 +3,11 @@ package presolve
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/dispatch"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
@@ -17,16 +15,11 @@ import (
 )
 
 const (
-	// The watermarks are polled often while some agent is running, and otherwise rarely.
-	activePollInterval = 60 * time.Millisecond
-	idlePollInterval   = 500 * time.Millisecond
 	// maxPeerLag is how far behind a tile a running agent can be for a pass to wait for it. It exceeds the greatest
 	// skew.
 	maxPeerLag = 5 * time.Second
-	// restartLag is how far behind the watermark a pass starts, or continues after it has skipped tiles.
-	restartLag = int64(2 * time.Second)
-	// passSlack is how long queries can hold a pass back before it gets its late priority.
-	passSlack = int64(time.Second)
+	// usualLag is how far behind its watermark the decisions of a host usually are.
+	usualLag = 6 * timeline.TileLength
 	// maxBatchedRounds is the number of round trips that a tile usually needs. One that needs more, as under a large
 	// skew, no longer delays its calls, since queries may be waiting for it.
 	maxBatchedRounds = 3
@@ -34,28 +27,34 @@ const (
 	maxFailureCount = 3
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
 	handlerDelay = 2
+	// handlerReach is how much later than a tile's own decisions the handlers of its slot can read it.
+	handlerReach = timeline.SlotLength + (handlerDelay-1)*timeline.TileLength
 )
 
-// columnSettings holds, by column, the priorities of its passes, how far after a tile they usually read, and how far
-// behind the watermark they can start a slot. Beyond that the observations have left the memory, so catching up would
-// cost more than keeping up.
+// columnSettings holds, by column, the priority of its passes, how far after a tile they usually read, and how far
+// behind the watermark they can start a slot. Beyond that their inputs would not fit into memory, and the backfill
+// needs less processor time.
 var columnSettings = [query.ColumnCount]struct {
-	priority, latePriority schedule.Priority
-	lookahead, maxLag      int64 // in nanoseconds
+	priority          schedule.Priority
+	lookahead, maxLag int64 // in nanoseconds
 }{
-	query.Deltas:    {schedule.Delta, schedule.LateDelta, observe.Lookahead, 15e9},
-	query.Decisions: {schedule.Decisions, schedule.LateDecisions, observe.Lookahead + timeline.TileLength, 6e9},
+	query.Deltas:    {schedule.Delta, observe.Lookahead, 8e9},
+	query.Decisions: {schedule.Decisions, observe.Lookahead + timeline.TileLength, 4e9},
 }
 
 // pass derives one column of a live host in time order. It starts each tile when the watermarks cover what that reads.
 type pass struct {
 	*Presolver
-	passKey
+	host   string
+	column query.Column
+	// wakeups receives the state of the host after each poll at which tile is due. It is closed when the pass should end.
+	wakeups   chan hostState
+	nextStart atomic.Int64 // of tile
+
 	tile         timeline.Tile // the next
 	stored       storedSlot    // the latest
 	needed       *query.PendingError
-	failureCount int          // in the slot of tile
-	lag          atomic.Int64 // of tile behind the watermark
+	failureCount int // in the slot of tile
 }
 
 type storedSlot struct {
@@ -64,90 +63,85 @@ type storedSlot struct {
 	slot   timeline.Slot
 }
 
-type passKey struct {
-	host   string
-	column query.Column
-}
-
-// followLiveHosts polls the watermarks, and keeps the passes of every live host that this collector owns running.
-func (p *Presolver) followLiveHosts(ctx context.Context) {
-	var passes sync.WaitGroup
-	defer passes.Wait()
-	for interval := activePollInterval; wait.Sleep(ctx, interval); {
-		pending, err := p.cluster.ListPending(ctx, activePollInterval/2)
-		if err != nil {
-			continue
-		}
-		current := p.newSnapshot(pending)
-		close(p.latest.Swap(current).replaced)
-		interval = idlePollInterval
-		for host, watermark := range current.watermarks {
-			interval = activePollInterval
-			for column := range query.ColumnCount {
-				if _, isRunning := p.passes.Load(passKey{host, column}); !isRunning {
-					started := &pass{Presolver: p, passKey: passKey{host, column},
-						tile: getFirstTile(timeline.SlotAt(watermark - restartLag))}
-					p.passes.Store(started.passKey, started)
-					passes.Go(func() { started.run(ctx) })
-				}
-			}
-		}
-	}
+func (p *Presolver) newPass(host string, column query.Column, state hostState) *pass {
+	created := &pass{Presolver: p, host: host, column: column, wakeups: make(chan hostState, 1)}
+	created.moveTo(getFirstTile(state.getFirstSlot()))
+	return created
 }
 
 func getFirstTile(slot timeline.Slot) timeline.Tile { return timeline.TileAt(slot.Range().Start) }
 
-// run returns once the host is no longer live, or belongs to another collector.
+func (p *pass) moveTo(tile timeline.Tile) {
+	p.tile = tile
+	p.nextStart.Store(tile.Range().Start)
+}
+
+// getLag returns how far the next tile is behind the watermark of state. It is safe for concurrent use.
+func (p *pass) getLag(state hostState) int64 { return state.watermark - p.nextStart.Load() }
+
+// getOverdueTime returns for how long the next tile has been due. It is negative if that has yet to arrive.
+func (p *pass) getOverdueTime(state hostState) int64 {
+	return p.getLag(state) - timeline.TileLength - columnSettings[p.column].lookahead
+}
+
+// notify replaces any earlier state that the pass has not received. Only one goroutine may call it.
+func (p *pass) notify(state hostState) {
+	select {
+	case <-p.wakeups:
+	default:
+	}
+	if p.getOverdueTime(state) >= 0 {
+		p.wakeups <- state
+	}
+}
+
+// run returns once wakeups is closed.
 func (p *pass) run(ctx context.Context) {
-	defer p.passes.Delete(p.passKey)
-	for ctx.Err() == nil {
-		current := p.latest.Load()
-		watermark, isLive := current.watermarks[p.host]
-		if !isLive {
-			return
-		}
-		p.lag.Store(watermark - p.tile.Range().Start)
-		if p.lag.Load() > columnSettings[p.column].maxLag &&
-			p.tile == getFirstTile(timeline.SlotAt(p.tile.Range().Start)) {
-			p.skipTo(timeline.SlotAt(watermark - restartLag))
-		}
-		if watermark < p.tile.Range().End+columnSettings[p.column].lookahead || !p.tryTile(ctx, current) {
-			current.waitUntilReplaced(ctx)
+	for state := range p.wakeups {
+		for ctx.Err() == nil && p.advance(ctx, state) && len(p.wakeups) == 0 {
 		}
 	}
+}
+
+// advance derives the next tile if it is due, and reports whether it has.
+func (p *pass) advance(ctx context.Context, state hostState) bool {
+	slot := timeline.SlotAt(p.tile.Range().Start)
+	isTooLate := p.tile == getFirstTile(slot) && p.getLag(state) > columnSettings[p.column].maxLag
+	if isTooLate || slot < state.getContinuousSlot() {
+		p.skipTo(state.getFirstSlot())
+	}
+	return p.getOverdueTime(state) >= 0 && p.tryTile(ctx, state)
 }
 
 func (p *pass) skipTo(slot timeline.Slot) {
 	p.skippedCount.Add(uint64(getFirstTile(slot) - getFirstTile(timeline.SlotAt(p.tile.Range().Start))))
-	p.tile, p.needed, p.failureCount = getFirstTile(slot), nil, 0
+	p.moveTo(getFirstTile(slot))
+	p.needed, p.failureCount = nil, 0
 }
 
 // tryTile derives p.tile, and stores its slot if it is the last. It reports whether p.tile has advanced.
-func (p *pass) tryTile(ctx context.Context, current *snapshot) bool {
+func (p *pass) tryTile(ctx context.Context, state hostState) bool {
 	slot := timeline.SlotAt(p.tile.Range().Start)
 	engine, err := p.cluster.FindEngine("", slot.Range().Start)
 	if err != nil {
-		p.tile = getFirstTile(slot + 1)
+		p.moveTo(getFirstTile(slot + 1))
 		return true
 	}
 	host, isKnown := engine.Model().Deployment.FindHost(p.host)
 	if !isKnown {
-		p.tile = getFirstTile(slot + 1)
+		p.moveTo(getFirstTile(slot + 1))
 		return true
 	}
-	settings := columnSettings[p.column]
-	priority := settings.priority
-	if p.lag.Load() > timeline.TileLength+settings.lookahead+passSlack {
-		priority = settings.latePriority
-	}
-	session := current.getSession(engine, priority, maxPeerLag)
+	ctx = schedule.WithDueTime(ctx, time.Now().Add(-time.Duration(p.getOverdueTime(state))))
+	current := p.latest.Load()
+	session := current.getSession(engine, columnSettings[p.column].priority, maxPeerLag)
 	if p.needed != nil && session.IsAwaited(p.needed) {
 		return false
 	}
 	err = p.deriveTile(dispatch.WithBatchedRounds(ctx, maxBatchedRounds), current, session, host)
 	p.needed, _ = errors.AsType[*query.PendingError](err)
 	if err == nil {
-		p.tile++
+		p.moveTo(p.tile + 1)
 	} else if p.needed == nil {
 		p.failureCount++
 		if p.reportDefect(p.host, p.tile, err) || p.failureCount == maxFailureCount {

@@ -28,15 +28,6 @@ func (p *Presolver) RegisterMetrics(registerer prometheus.Registerer) {
 	for column := range query.ColumnCount {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "lag_seconds", Help: "Distance of the slowest pass from its host's watermark.", ConstLabels: prometheus.Labels{"column": column.String()},
-		}, func() float64 { return p.measureLag(column).Seconds() })
+		}, func() float64 { return time.Duration(p.lags[column].Load()).Seconds() })
 	}
-}
-
-func (p *Presolver) measureLag(column query.Column) (lag time.Duration) {
-	for _, value := range p.passes.Range {
-		if running := value.(*pass); running.column == column {
-			lag = max(lag, time.Duration(running.lag.Load()))
-		}
-	}
-	return lag
 }

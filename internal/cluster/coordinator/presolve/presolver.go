@@ -54,15 +54,12 @@ type Presolver struct {
 	skippedCount atomic.Uint64                    // of the live tiles that a pass has left to the backfill
 	failureCount atomic.Uint64                    // of the slots that a defect has ended
 	backlogCount atomic.Int64                     // of the changed blocks that the backfill has yet to visit
-	passes       sync.Map                         // the set of the running *pass
+	lags         [query.ColumnCount]atomic.Int64  // of the slowest pass behind its watermark; 0 without a pass
+	pace         pace
 }
 
 // New returns a Presolver for cluster.
-func New(cluster Cluster) *Presolver {
-	p := &Presolver{cluster: cluster}
-	p.latest.Store(p.newSnapshot(nil))
-	return p
-}
+func New(cluster Cluster) *Presolver { return &Presolver{cluster: cluster} }
 
 // Run derives tiles until ctx ends.
 func (p *Presolver) Run(ctx context.Context) {
@@ -72,8 +69,16 @@ func (p *Presolver) Run(ctx context.Context) {
 	loops.Wait()
 }
 
-// HasLiveHosts reports whether any pass is running.
-func (p *Presolver) HasLiveHosts() bool { return len(p.latest.Load().watermarks) > 0 }
+// GetTileLifetime returns how long a computed tile must stay in memory for the passes to compute nothing twice. It
+// returns 0 if no pass is running.
+func (p *Presolver) GetTileLifetime() time.Duration {
+	lag := p.lags[query.Decisions].Load()
+	if lag == 0 {
+		return 0
+	}
+	// The handlers of its slot are the last readers of a tile.
+	return time.Duration(min(max(lag, usualLag), columnSettings[query.Decisions].maxLag) + handlerReach)
+}
 
 func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host deployment.HostIndex,
 	slot timeline.Slot, column query.Column) error {

@@ -39,7 +39,8 @@ type liveCluster struct {
 	mutex      sync.Mutex
 	stoppedAt  map[string]int64 // the watermarks of the silent agents
 	records    map[recordKey][]byte
-	isLost     bool // every range is a hole
+	isLost     bool                      // every range is a hole
+	backlogs   map[string]timeline.Range // by host: a hole below its watermark
 	expiredEnd int64
 	putCount   int
 	readCounts map[recordKey]int
@@ -59,7 +60,7 @@ func newLiveCluster(t *testing.T, w *workloadtest.Workload, resources *query.Res
 func (c *liveCluster) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
 	c.mutex.Lock()
 	c.readCounts[recordKey{host: host, span: span}]++
-	isLost := c.isLost
+	isLost := c.isLost || c.backlogs[host].Overlaps(span)
 	c.mutex.Unlock()
 	if isLost {
 		return capture.Window{Missing: []timeline.Missing{{Host: host, Range: span, Reason: timeline.NotFlushed}}}, nil
@@ -110,7 +111,7 @@ func (c *liveCluster) ListPending(context.Context, time.Duration) (pending []api
 		if watermark, isSilent := c.stoppedAt[host]; isSilent && watermark < now {
 			next.Start, next.Silence = watermark, time.Duration(now-watermark)
 		}
-		if next.Start < c.captured.End+2*timeline.SlotLength { // later, the agent has ended its epoch
+		if next.Start < c.captured.End+2*timeline.SlotLength || len(c.backlogs) > 0 { // later, the agent has ended its epoch
 			pending = append(pending, next)
 		}
 	}
@@ -279,6 +280,50 @@ func TestBackfillDerivesNothingForAHoleUntilItCloses(t *testing.T) {
 		c.isLost = false
 		c.mutex.Unlock()
 		c.sleepUntil(2 * time.Hour)
+		c.expectStoredAnswers(t, w)
+	})
+}
+
+func TestReconnectingAgentsCostNoRecordTwice(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		outage := timeline.Range{Start: c.captured.Start + 4e9, End: c.captured.Start + 10e9}
+		c.backlogs = map[string]timeline.Range{}
+		for _, host := range c.Hosts() {
+			c.stoppedAt[host], c.backlogs[host] = outage.Start, outage
+		}
+		startPresolver(t, c)
+		c.sleepUntil(12 * time.Second)
+		c.mutex.Lock()
+		clear(c.stoppedAt)
+		c.mutex.Unlock()
+		for index, host := range c.Hosts() { // the backlogs arrive one after another
+			c.sleepUntil(time.Duration(30+4*index) * time.Second)
+			c.mutex.Lock()
+			delete(c.backlogs, host)
+			c.mutex.Unlock()
+		}
+		c.sleepUntil(2 * time.Minute)
+		// The records of the slot after the outage read the end of the backlog.
+		if maxCount := len(c.records) + 2*len(c.Hosts()); c.putCount > maxCount {
+			t.Errorf("%d writes for %d records, expected at most %d", c.putCount, len(c.records), maxCount)
+		}
+		c.expectStoredAnswers(t, w)
+	})
+}
+
+func TestBackfillReadsEachTileOnceWithACacheOfAFewSeconds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(time.Hour)
+		c.engine = w.NewEngine(t, c, query.Options{Resources: query.NewResources(8<<20, query.DefaultMaxSteps), Records: c})
+		startPresolver(t, c)
+		c.sleepUntil(time.Hour + time.Minute)
+		readCount := 0
+		for _, count := range c.readCounts {
+			readCount += count
+		}
+		if readCount > len(c.readCounts)*11/10 {
+			t.Errorf("%d reads of %d tiles", readCount, len(c.readCounts))
+		}
 		c.expectStoredAnswers(t, w)
 	})
 }

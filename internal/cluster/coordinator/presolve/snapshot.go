@@ -1,7 +1,7 @@
 package presolve
 
 import (
-	"context"
+	"sort"
 	"sync"
 	"time"
 
@@ -10,19 +10,10 @@ import (
 	"kilntrace/internal/engine/query"
 )
 
-const (
-	// maxLiveOffset is how far from this collector's clock the watermark of a live host can be.
-	maxLiveOffset = time.Minute
-	// maxSilence is how long a pass outlasts the last upload of its host.
-	maxSilence = 5 * time.Second
-)
-
 // snapshot is one poll of the watermarks, with the sessions that all passes share until the next.
 type snapshot struct {
-	cluster    Cluster
-	pending    []api.PendingRange
-	watermarks map[string]int64 // of the live hosts that this collector owns
-	replaced   chan struct{}
+	cluster Cluster
+	pending []api.PendingRange // sorted by host
 
 	mutex    sync.Mutex
 	sessions map[sessionKey]*query.Session
@@ -35,18 +26,7 @@ type sessionKey struct {
 }
 
 func (p *Presolver) newSnapshot(pending []api.PendingRange) *snapshot {
-	s := &snapshot{
-		cluster: p.cluster, pending: pending, watermarks: map[string]int64{},
-		replaced: make(chan struct{}), sessions: map[sessionKey]*query.Session{},
-	}
-	now := time.Now()
-	for _, next := range pending {
-		isLive := next.Silence <= maxSilence && now.Sub(time.Unix(0, next.Start)).Abs() <= maxLiveOffset
-		if isLive && p.cluster.OwnsLiveHost(next.Host) {
-			s.watermarks[next.Host] = next.Start
-		}
-	}
-	return s
+	return &snapshot{cluster: p.cluster, pending: pending, sessions: map[sessionKey]*query.Session{}}
 }
 
 // getSession returns the result of Cluster.NewPresolveSession with the given priority.
@@ -61,12 +41,9 @@ func (s *snapshot) getSession(engine *query.Engine, priority schedule.Priority, 
 	return s.sessions[key]
 }
 
-// waitUntilReplaced returns false if ctx ends first.
-func (s *snapshot) waitUntilReplaced(ctx context.Context) bool {
-	select {
-	case <-s.replaced:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+// listPending returns the pending ranges of host.
+func (s *snapshot) listPending(host string) []api.PendingRange {
+	start := sort.Search(len(s.pending), func(index int) bool { return s.pending[index].Host >= host })
+	end := sort.Search(len(s.pending), func(index int) bool { return s.pending[index].Host > host })
+	return s.pending[start:end]
 }

@@ -1,0 +1,130 @@
+package presolve
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
+	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/engine/query"
+)
+
+const (
+	// The watermarks are polled often while some agent is running, and otherwise rarely.
+	activePollInterval = 60 * time.Millisecond
+	idlePollInterval   = 500 * time.Millisecond
+	// maxLiveOffset is how far from this collector's clock the watermark of a live host can be.
+	maxLiveOffset = time.Minute
+	// maxWatermarkStep is the most that a watermark advances between two polls without leaving a backlog below it. An
+	// agent that reconnects sends its latest two seconds first.
+	maxWatermarkStep = int64(2500 * time.Millisecond)
+)
+
+// hostState is what the polls have shown of a live host.
+type hostState struct {
+	watermark int64
+	// continuousFrom is the watermark after its latest jump, or at the first poll. Earlier time may be in a backlog.
+	continuousFrom int64
+}
+
+// getContinuousSlot returns the first slot that has no backlog.
+func (s hostState) getContinuousSlot() timeline.Slot {
+	return timeline.SlotAt(s.continuousFrom + timeline.SlotLength/2)
+}
+
+// getFirstSlot returns the slot at which a pass starts or continues. It is the one at which the other passes are, so
+// that all share their tiles in memory.
+func (s hostState) getFirstSlot() timeline.Slot {
+	return max(timeline.SlotAt(s.watermark-usualLag), s.getContinuousSlot())
+}
+
+// liveHost is a host whose agent is running. Only its owner has passes.
+type liveHost struct {
+	hostState
+	passes    []*pass
+	pollCount int // at the latest poll that found it live
+}
+
+func (h *liveHost) stopPasses() {
+	for _, running := range h.passes {
+		close(running.wakeups)
+	}
+	h.passes = nil
+}
+
+// follower keeps the passes of every live host that this collector owns running.
+type follower struct {
+	*Presolver
+	hosts     map[string]*liveHost
+	pollCount int
+	running   sync.WaitGroup
+}
+
+func (p *Presolver) followLiveHosts(ctx context.Context) {
+	f := &follower{Presolver: p, hosts: map[string]*liveHost{}}
+	for interval := activePollInterval; wait.Sleep(ctx, interval); {
+		pending, err := p.cluster.ListPending(ctx, activePollInterval/2)
+		if err != nil {
+			continue
+		}
+		f.applyPoll(ctx, pending)
+		interval = activePollInterval
+		if len(f.hosts) == 0 {
+			interval = idlePollInterval
+		}
+	}
+	f.applyPoll(ctx, nil)
+	f.running.Wait()
+}
+
+// applyPoll starts, wakes and stops passes by the watermarks in pending, which is sorted by host and time.
+func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
+	f.latest.Store(f.newSnapshot(pending))
+	f.pollCount++
+	now := time.Now()
+	for _, next := range pending {
+		if !next.IsSilent() && now.Sub(time.Unix(0, next.Start)).Abs() <= maxLiveOffset {
+			f.recordWatermark(next.Host, next.Start)
+		}
+	}
+	var lags [query.ColumnCount]int64
+	for name, host := range f.hosts {
+		isLive := host.pollCount == f.pollCount
+		if !isLive {
+			delete(f.hosts, name)
+		}
+		if !isLive || !f.cluster.OwnsLiveHost(name) {
+			host.stopPasses()
+		} else if host.passes == nil {
+			f.startPasses(ctx, name, host)
+		}
+		for _, running := range host.passes {
+			running.notify(host.hostState)
+			lags[running.column] = max(lags[running.column], running.getLag(host.hostState), 1)
+		}
+	}
+	for column, lag := range lags {
+		f.lags[column].Store(lag)
+	}
+}
+
+func (f *follower) recordWatermark(name string, watermark int64) {
+	host := f.hosts[name]
+	if host == nil {
+		host = &liveHost{hostState: hostState{watermark, watermark}}
+		f.hosts[name] = host
+	} else if watermark-host.watermark > maxWatermarkStep {
+		host.continuousFrom = watermark
+	}
+	host.watermark, host.pollCount = watermark, f.pollCount
+}
+
+func (f *follower) startPasses(ctx context.Context, name string, host *liveHost) {
+	for column := range query.ColumnCount {
+		started := f.newPass(name, column, host.hostState)
+		host.passes = append(host.passes, started)
+		f.running.Go(func() { started.run(ctx) })
+	}
+}

@@ -1,0 +1,88 @@
+package presolve
+
+import (
+	"context"
+	"time"
+
+	"kilntrace/internal/base/schedule"
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/query"
+)
+
+// sweepTasksPerCore bounds the tasks of one step of a sweep. Most wait for the exchanges of other collectors.
+const sweepTasksPerCore = 4
+
+// derivePlans stores the absent records of plans, each tile in a task of its own.
+//
+// A delta reads the packets of about ten peers. The hosts that lack deltas therefore advance together, as the live
+// passes do, so that each tile is parsed once. A host that lacks only decisions reads no peer, and runs alone.
+func (v *visit) derivePlans(ctx context.Context, session *query.Session, plans []hostPlan) error {
+	var together, alone []*hostPlan
+	for index := range plans {
+		if plan := &plans[index]; plan.lacksColumn(query.Deltas) {
+			together = append(together, plan)
+		} else if plan.lacksColumn(query.Decisions) {
+			alone = append(alone, plan)
+		}
+	}
+	if err := v.sweepHosts(ctx, session, together); err != nil {
+		return err
+	}
+	return schedule.RunAll(ctx, len(alone), session.Engine().Scheduler().CoreCount(),
+		func(ctx context.Context, index int) error {
+			for tile := timeline.TileAt(v.span.Start); tile.Range().Start < v.span.End; tile++ {
+				v.deriveTile(ctx, session, alone[index], tile, query.Decisions)
+			}
+			return v.checkCoverage(ctx)
+		})
+}
+
+// sweepHosts derives one tile of all plans after another. Decisions follow one tile behind, since they read the next
+// observation.
+func (v *visit) sweepHosts(ctx context.Context, session *query.Session, plans []*hostPlan) error {
+	if len(plans) == 0 {
+		return nil
+	}
+	defer v.pace.setPosition(NoPosition)
+	maxTaskCount := sweepTasksPerCore * session.Engine().Scheduler().CoreCount()
+	for tile := timeline.TileAt(v.span.Start); tile <= timeline.TileAt(v.span.End); tile++ {
+		start := time.Now()
+		v.pace.setPosition(min(tile, timeline.TileAt(v.span.End-1)))
+		err := schedule.RunAll(ctx, len(plans), maxTaskCount, func(ctx context.Context, index int) error {
+			v.deriveTile(ctx, session, plans[index], tile, query.Deltas)
+			v.deriveTile(ctx, session, plans[index], tile-1, query.Decisions)
+			return v.checkCoverage(ctx)
+		})
+		if err != nil {
+			return err
+		}
+		v.pace.waitForPeers(ctx, time.Since(start))
+	}
+	return nil
+}
+
+// deriveTile derives tile if plan lacks its slot, and stores the slot after its last tile. An error removes the slot from
+// plan.
+func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *hostPlan, tile timeline.Tile,
+	column query.Column) {
+	slot := timeline.SlotAt(tile.Range().Start)
+	index := slot - timeline.SlotAt(v.span.Start)
+	if index < 0 || index >= slotsPerBlock || !plan.isAbsent[column][index] {
+		return
+	}
+	v.hasDerived.Store(true)
+	isLast := tile+1 == getFirstTile(slot+1)
+	err := session.DeriveTile(ctx, query.TileKey{Host: plan.host, Tile: tile, Column: column})
+	if err == nil && isLast {
+		err = v.storeSlot(ctx, session, plan.host, slot, column)
+	}
+	switch {
+	case err != nil:
+		plan.isAbsent[column][index] = false
+		if !v.reportDefect(session.Engine().Model().Deployment.Hosts[plan.host].Name, getFirstTile(slot), err) {
+			v.isUnfinished.Store(true)
+		}
+	case isLast && column == query.Decisions:
+		v.callHandlers(ctx, session, plan.host, slot)
+	}
+}
