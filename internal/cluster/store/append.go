@@ -18,6 +18,8 @@ var ErrFull = errors.New("disk is full")
 type group struct {
 	data    []byte
 	entries []Entry // with offsets into data
+	// evicted is what the group has displaced from the page cache.
+	evicted []cachedRange
 
 	// These fields may be read once done is closed.
 	done      chan struct{}
@@ -110,6 +112,7 @@ func (s *Store) commitGroup(g *group) {
 	q.commitMutex.Unlock()
 	q.reuseBuffer(g.data)
 	close(g.done)
+	s.evictRanges(g.evicted)
 	if err := s.sealWriter(replaced); err != nil {
 		s.options.Logger.Error("cannot seal partition; its index stays in memory", "partition", replaced.partition.ID,
 			"error", err)
@@ -177,6 +180,8 @@ func (s *Store) writeToActive(g *group) (err error) {
 		return err
 	}
 	g.partition = s.writer.partition.ID
+	written := cachedRange{g.partition, s.writer.size - int64(len(g.data)), s.writer.size}
+	g.evicted = s.written.addRange(written, s.options.MaxCachedBytes)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.addEntries(s.writer.partition, entries)

@@ -35,6 +35,7 @@ func Open(files fileutil.FileSystem, options Options) (*Store, error) {
 		options.PartitionSize = min(options.PartitionSize, max(getReservedBytes(total), minPartitionSize))
 	}
 	options.MaxBytes = cmp.Or(options.MaxBytes, math.MaxInt64)
+	options.MaxCachedBytes = cmp.Or(options.MaxCachedBytes, 1<<30)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
 		files: files, options: options,

@@ -30,7 +30,9 @@ type Options struct {
 	MaxBytes      int64 // appends are refused above this total size; default unlimited
 	// SyncInterval is the least time between the starts of two fsyncs; default none.
 	SyncInterval time.Duration
-	Logger       *slog.Logger
+	// MaxCachedBytes is how much of the latest appends stays in the page cache; default 1 GiB.
+	MaxCachedBytes int64
+	Logger         *slog.Logger
 }
 
 // PartitionID numbers the partitions in order of creation.
@@ -80,6 +82,7 @@ type Store struct {
 	// before maintenanceMutex and mutex.
 	writerMutex sync.Mutex
 	writer      *writer // nil until the first append, and after Seal
+	written     writtenRanges
 	nextID      PartitionID
 	closed      bool
 

@@ -348,3 +348,21 @@ func TestVerifyFindsExactlyTheCorruptRecord(t *testing.T) {
 		t.Errorf("entries %v and error %v, expected all but the second", remaining, err)
 	}
 }
+
+func TestWrittenRangesReturnEachOldByteOnce(t *testing.T) {
+	const writeSize, partitionSize, maxSize = 1 << 20, 10 << 20, 16 << 20
+	var written writtenRanges
+	var evictedEnd int64 // counted over all partitions
+	for offset := int64(0); offset < 5*partitionSize; offset += writeSize {
+		start := offset % partitionSize
+		for _, excess := range written.addRange(cachedRange{PartitionID(offset / partitionSize), start, start + writeSize}, maxSize) {
+			if base := int64(excess.partition) * partitionSize; base+excess.start != evictedEnd {
+				t.Fatalf("%+v is evicted, expected the range from %d", excess, evictedEnd)
+			}
+			evictedEnd += excess.end - excess.start
+		}
+		if cached := offset + writeSize - evictedEnd; cached > maxSize || evictedEnd > 0 && cached <= maxSize-evictionStep {
+			t.Fatalf("%d bytes stay cached, expected at most %d and less than %d fewer", cached, maxSize, evictionStep)
+		}
+	}
+}

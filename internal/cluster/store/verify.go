@@ -33,7 +33,7 @@ func (s *Store) Verify(entries []Entry, keepsCache bool) error {
 		}
 	}
 	if !keepsCache {
-		fileutil.EvictFromCache(file.File, end)
+		fileutil.EvictFromCache(file.File, 0, end)
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ var (
 	outcomeCodec = rpc.Codec[[]api.Outcome]{Encode: encodeOutcomes, Decode: decodeOutcomes}
 )
 
+var byteOrder = binary.LittleEndian
+
 // copyRequest is an upload that is encoded once for all its targets.
 type copyRequest struct {
 	replica.Upload
@@ -31,32 +33,57 @@ type copyRequest struct {
 }
 
 func newCopyRequest(upload replica.Upload) *copyRequest {
-	return &copyRequest{upload, sync.OnceValues(func() ([]byte, error) { return encodeUpload(upload) })}
+	return &copyRequest{upload, sync.OnceValues(func() ([]byte, error) { return appendUpload(nil, upload), nil })}
 }
 
+// copyHeader is encoded as its fields in order, and those of api.AgentReport in place of Report.
 type copyHeader struct {
 	Report      api.AgentReport
 	ReceivedAt  int64
 	HostVersion uint64
 }
 
-func encodeUpload(upload replica.Upload) ([]byte, error) {
+const copyHeaderSize = 5*8 + 1 + 2*8
+
+func appendCopyHeader(request []byte, header copyHeader) []byte {
+	report := header.Report
+	for _, value := range [...]int64{
+		report.PendingSegments, report.PendingBytes, report.PendingStart, int64(report.DropCount), report.ClockLead,
+	} {
+		request = byteOrder.AppendUint64(request, uint64(value))
+	}
+	var backlogFlag byte
+	if report.Backlog {
+		backlogFlag = 1
+	}
+	request = byteOrder.AppendUint64(append(request, backlogFlag), uint64(header.ReceivedAt))
+	return byteOrder.AppendUint64(request, header.HostVersion)
+}
+
+func decodeCopyHeader(data *[copyHeaderSize]byte) copyHeader {
+	readInteger := func(offset int) int64 { return int64(byteOrder.Uint64(data[offset:])) }
+	report := api.AgentReport{
+		PendingSegments: readInteger(0), PendingBytes: readInteger(8), PendingStart: readInteger(16),
+		DropCount: uint64(readInteger(24)), ClockLead: readInteger(32), Backlog: data[40] != 0,
+	}
+	return copyHeader{report, readInteger(41), uint64(readInteger(49))}
+}
+
+func appendUpload(request []byte, upload replica.Upload) []byte {
 	frames := make([][]byte, len(upload.Segments))
 	for i := range upload.Segments {
 		frames[i] = upload.Segments[i].Data
 	}
 	header := copyHeader{upload.Report, int64(upload.Segments[0].ReceivedAt), upload.HostVersion}
-	request, err := binary.Append(nil, binary.LittleEndian, &header)
-	return api.AppendFrames(request, frames), err
+	return api.AppendFrames(appendCopyHeader(request, header), frames)
 }
 
 func decodeUpload(request []byte) (replica.Upload, error) {
-	var header copyHeader
-	headerSize, err := binary.Decode(request, binary.LittleEndian, &header)
-	if err != nil || headerSize == len(request) {
+	if len(request) <= copyHeaderSize {
 		return replica.Upload{}, input.Errorf("a replication request of %d bytes has no segment", len(request))
 	}
-	frames, err := api.DecodeFrames(request[headerSize:], api.MaxUploadSegments)
+	header := decodeCopyHeader((*[copyHeaderSize]byte)(request))
+	frames, err := api.DecodeFrames(request[copyHeaderSize:], api.MaxUploadSegments)
 	segments := make([]replica.Segment, len(frames))
 	for i := 0; i < len(frames) && err == nil; i++ {
 		segments[i], err = replica.ParseSegment(frames[i], header.ReceivedAt)

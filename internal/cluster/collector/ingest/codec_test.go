@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"reflect"
 	"slices"
 	"testing"
@@ -13,16 +14,17 @@ import (
 	"kilntrace/internal/packets/segment"
 )
 
-func FuzzDecodeUpload(f *testing.F) {
-	data, err := segment.Encode(segment.Header{Host: "host", Epoch: 1, Range: timeline.Range{Start: 1, End: 2}}, nil)
-	testutil.NoError(f, err)
+func makeUpload(t testing.TB, host string) replica.Upload {
+	data, err := segment.Encode(segment.Header{Host: host, Epoch: 1, Range: timeline.Range{Start: 1, End: 2}}, nil)
+	testutil.NoError(t, err)
 	parsed, err := replica.ParseSegment(data, 5)
-	testutil.NoError(f, err)
-	seed, err := encodeUpload(replica.Upload{
-		Report: api.AgentReport{DropCount: 3, Backlog: true}, HostVersion: 9,
-		Segments: []replica.Segment{parsed, parsed},
-	})
-	testutil.NoError(f, err)
+	testutil.NoError(t, err)
+	report := api.AgentReport{PendingSegments: 1, PendingBytes: 2, PendingStart: 3, DropCount: 4, ClockLead: -5, Backlog: true}
+	return replica.Upload{Report: report, HostVersion: 9, Segments: []replica.Segment{parsed, parsed}}
+}
+
+func FuzzDecodeUpload(f *testing.F) {
+	seed := appendUpload(nil, makeUpload(f, "host"))
 	f.Add(seed)
 	f.Add(seed[:60])
 	f.Fuzz(func(t *testing.T, request []byte) {
@@ -30,12 +32,49 @@ func FuzzDecodeUpload(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoded, err := encodeUpload(upload)
-		testutil.NoError(t, err)
-		if again, err := decodeUpload(encoded); err != nil || !reflect.DeepEqual(again, upload) {
+		if again, err := decodeUpload(appendUpload(nil, upload)); err != nil || !reflect.DeepEqual(again, upload) {
 			t.Fatalf("%+v encodes to %+v (%v)", upload, again, err)
 		}
 	})
+}
+
+// Collectors of protocol 1 use package binary. The test also fails if api.AgentReport gains a field.
+func TestCopyHeaderHasTheEncodingOfProtocol1(t *testing.T) {
+	header := copyHeader{makeUpload(t, "host").Report, 6, 7}
+	expected, err := binary.Append(nil, binary.LittleEndian, &header)
+	testutil.NoError(t, err)
+	actual := appendCopyHeader(nil, header)
+	if !slices.Equal(actual, expected) || decodeCopyHeader((*[copyHeaderSize]byte)(actual)) != header {
+		t.Errorf("%+v encodes to %x, expected %x", header, actual, expected)
+	}
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	uploads := []replica.Upload{makeUpload(f, "first"), makeUpload(f, "second")}
+	seed, err := encodeBatch(&batchRequest{uploads: uploads})
+	testutil.NoError(f, err)
+	if decoded, err := decodeBatch(seed); err != nil || !reflect.DeepEqual(decoded.uploads, uploads) {
+		f.Fatalf("%+v encodes to %+v (%v)", uploads, decoded, err)
+	}
+	f.Add(seed)
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if request, err := decodeBatch(data); err == nil && len(request.uploads) == 0 {
+			t.Fatalf("%x decodes to an empty batch", data)
+		}
+	})
+}
+
+func TestResultsKeepEachUploadsError(t *testing.T) {
+	results := []replica.Result{
+		{Outcomes: []api.Outcome{api.Stored, api.Conflict}}, {Err: api.Errorf(503, "taking over")},
+		{Outcomes: []api.Outcome{api.Stored}},
+	}
+	encoded, err := encodeResults(results)
+	testutil.NoError(t, err)
+	if decoded, err := decodeResults(encoded); err != nil || !reflect.DeepEqual(decoded, results) {
+		t.Errorf("%+v encodes to %+v (%v)", results, decoded, err)
+	}
 }
 
 func FuzzDecodeOutcomes(f *testing.F) {

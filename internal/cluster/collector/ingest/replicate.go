@@ -14,7 +14,6 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/hedge"
 	"kilntrace/internal/cluster/placement"
-	"kilntrace/internal/cluster/rpc"
 )
 
 const (
@@ -37,6 +36,7 @@ type copySet struct {
 	upload       *copyRequest
 	targets      []api.Member
 	initialCount int // of the targets that are written to without a delay
+	isBatched    bool
 	startedAt    time.Time
 	copyCount    atomic.Int32
 	outcomes     []api.Outcome
@@ -71,6 +71,8 @@ func (s *Service) newCopySet(upload replica.Upload) *copySet {
 		targets: targets[:min(len(targets), placement.CopyCount+spareCount)], initialCount: placement.CopyCount,
 		startedAt: time.Now(), outcomes: slices.Repeat([]api.Outcome{api.Stored}, len(upload.Segments)),
 	}
+	// Live segments are small, and those of many agents arrive together. Protocol 1 has no batches.
+	c.isBatched = !upload.Report.Backlog && measureUpload(upload) < maxBatchSize && s.cluster.GetState().IsUpgraded()
 	if len(targets) >= placement.CopyCount && s.cluster.IsDown(targets[placement.CopyCount-1]) {
 		c.initialCount = placement.AcknowledgeCount
 	}
@@ -81,9 +83,6 @@ func (s *Service) newCopySet(upload replica.Upload) *copySet {
 func (c *copySet) writeCopies(ctx context.Context, acknowledged chan<- acknowledgement) {
 	ctx, cancel := context.WithTimeout(ctx, replicateTimeout)
 	defer cancel()
-	if !c.upload.Report.Backlog { // live segments are small, and those of many agents arrive together
-		ctx = rpc.WithBatching(ctx)
-	}
 	delay := c.latency.GetDelay(minHedgeDelay) + time.Duration(c.Budget.GetUsedBytes())*hedgeDelayPerByte
 	sendRequest := func(target api.Member) ([]api.Outcome, error) {
 		return c.writeCopy(ctx, target)
@@ -126,27 +125,24 @@ func (c *copySet) writeCopy(ctx context.Context, target api.Member) ([]api.Outco
 	if c.copyCount.Load() >= placement.AcknowledgeCount && c.cluster.IsDown(target) {
 		return nil, errSkipped
 	}
-	release, err := c.getTargetBudget(target).Reserve(measureUpload(c.upload), maxTargetBytes)
+	release, err := c.getCopyTarget(target).budget.Reserve(measureUpload(c.upload.Upload), maxTargetBytes)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	outcomes, err := c.replication.Call(ctx, target, c.upload)
+	var outcomes []api.Outcome
+	if c.isBatched {
+		outcomes, err = c.writeBatched(ctx, target, c.upload.Upload)
+	} else {
+		outcomes, err = c.replication.Call(ctx, target, c.upload)
+	}
 	if err == nil && len(outcomes) != len(c.upload.Segments) {
 		err = fmt.Errorf("%d outcomes for %d segments", len(outcomes), len(c.upload.Segments))
 	}
 	return outcomes, err
 }
 
-func (s *Service) getTargetBudget(target api.Member) *replica.Budget {
-	budget, found := s.targetBudgets.Load(target.ID)
-	if !found {
-		budget, _ = s.targetBudgets.LoadOrStore(target.ID, new(replica.Budget))
-	}
-	return budget.(*replica.Budget)
-}
-
-func measureUpload(upload *copyRequest) (size int64) {
+func measureUpload(upload replica.Upload) (size int64) {
 	for i := range upload.Segments {
 		size += int64(len(upload.Segments[i].Data))
 	}
@@ -154,13 +150,26 @@ func measureUpload(upload *copyRequest) (size int64) {
 }
 
 // storeCopy stores this collector's copy of an upload.
-func (s *Service) storeCopy(_ context.Context, upload *copyRequest) ([]api.Outcome, error) {
-	if !upload.IsFirst { // otherwise Service.Budget has admitted it
-		release, err := s.replica.Budget.AdmitRequest(measureUpload(upload), upload.Report.Backlog)
+func (s *Service) storeCopy(_ context.Context, request *copyRequest) ([]api.Outcome, error) {
+	results, err := s.storeCopies([]replica.Upload{request.Upload})
+	if err != nil {
+		return nil, err
+	}
+	return results[0].Outcomes, results[0].Err
+}
+
+// storeCopies requires uploads to be all live or all backlog.
+func (s *Service) storeCopies(uploads []replica.Upload) ([]replica.Result, error) {
+	if !uploads[0].IsFirst { // otherwise Service.Budget has admitted them
+		size := int64(0)
+		for _, upload := range uploads {
+			size += measureUpload(upload)
+		}
+		release, err := s.replica.Budget.AdmitRequest(size, uploads[0].Report.Backlog)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
 	}
-	return s.replica.StoreUpload(upload.Upload)
+	return s.replica.StoreUploads(uploads)
 }

@@ -30,15 +30,16 @@ type Service struct {
 	// Budget bounds the uploads in progress.
 	Budget replica.Budget
 
-	cluster       *membership.Cluster
-	replica       *replica.Replica
-	replication   *rpc.Method[*copyRequest, []api.Outcome]
-	targetBudgets sync.Map      // from member id to *replica.Budget
-	latency       hedge.Latency // of the remote writes that acknowledgements waited for
-	decodeSlots   *semaphore.Weighted
-	claims        singleflight.Group
-	traffic       trafficCounter
-	trafficMethod *rpc.Method[struct{}, trafficReport]
+	cluster          *membership.Cluster
+	replica          *replica.Replica
+	replication      *rpc.Method[*copyRequest, []api.Outcome]
+	batchReplication *rpc.Method[*batchRequest, []replica.Result]
+	targets          sync.Map      // from api.Member to *copyTarget
+	latency          hedge.Latency // of the remote writes that acknowledgements waited for
+	decodeSlots      *semaphore.Weighted
+	claims           singleflight.Group
+	traffic          trafficCounter
+	trafficMethod    *rpc.Method[struct{}, trafficReport]
 
 	uploadedSegments, uploadErrors *prometheus.CounterVec
 	uploadedPackets                prometheus.Counter
@@ -63,6 +64,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 		}),
 	}
 	s.replication = rpc.NewMethod(s.Endpoint, "replicate", uploadCodec, outcomeCodec, s.storeCopy)
+	s.batchReplication = rpc.NewMethod(s.Endpoint, "replicate-batch", batchCodec, resultCodec, s.storeBatch)
 	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)
 	return s
 }

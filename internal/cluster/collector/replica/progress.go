@@ -92,7 +92,7 @@ func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]P
 
 func (r *Replica) readWatermark(key store.EpochKey, fenceIndex uint64) store.Watermark {
 	if fenceIndex != 0 {
-		lock := r.getHostLock(key.Host)
+		lock := &r.hostLocks[r.getLockIndex(key.Host)]
 		lock.Lock() // waits for the writes in progress
 		defer lock.Unlock()
 		r.Confirmations.recordFencedEnd(key, fenceIndex, r.GetWatermark(key).End)

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/catalog"
 	"kilntrace/internal/cluster/collector/membership"
 	"kilntrace/internal/cluster/rpc"
 	"kilntrace/internal/cluster/store"
@@ -108,27 +109,78 @@ type Upload struct {
 	IsFirst     bool // this collector took them from the agent
 }
 
-// StoreUpload makes the segments durable on this collector, unless a takeover forbids it. An epoch
-// that the local catalog does not know yet is accepted: the first collector has checked it.
-func (r *Replica) StoreUpload(upload Upload) ([]api.Outcome, error) {
-	key, name := upload.Segments[0].GetEpochKey(), upload.Segments[0].Header.Host
-	lock := r.getHostLock(key.Host)
-	lock.RLock()
-	defer lock.RUnlock()
-	if host := r.cluster.GetState().Hosts[name]; host.Version > upload.HostVersion {
-		for _, next := range upload.Segments {
-			ownership := host.GetOwnership(key.Epoch, next.Range)
-			if host.Fenced || ownership.Contested || !ownership.Owned {
-				return nil, api.Errorf(http.StatusServiceUnavailable, "another epoch is taking over host %q", name)
-			}
-		}
-	}
-	r.reports.setReport(key, upload.Report)
-	return r.StoreSegments(upload.Segments, upload.IsFirst)
+// Result is the outcome of each segment of an Upload, or the reason why none was stored.
+type Result struct {
+	Outcomes []api.Outcome
+	Err      error
 }
 
-func (r *Replica) getHostLock(host store.HostKey) *sync.RWMutex {
-	return &r.hostLocks[uint64(host)%uint64(len(r.hostLocks))]
+// StoreUploads makes the segments durable on this collector with one append, except those of an upload that a takeover
+// forbids. An epoch that the local catalog does not know yet is accepted: the first collector has checked it. All uploads
+// have the same IsFirst. An error applies to all of them.
+func (r *Replica) StoreUploads(uploads []Upload) ([]Result, error) {
+	release := r.acquireHostLocks(uploads)
+	defer release()
+	state, results := r.cluster.GetState(), make([]Result, len(uploads))
+	segments := make([]Segment, 0, len(uploads))
+	for i := range uploads {
+		results[i].Err = checkOwnership(state, &uploads[i])
+		if results[i].Err == nil {
+			r.reports.setReport(uploads[i].Segments[0].GetEpochKey(), uploads[i].Report)
+			segments = append(segments, uploads[i].Segments...)
+		}
+	}
+	if len(segments) == 0 {
+		return results, nil
+	}
+	outcomes, err := r.StoreSegments(segments, uploads[0].IsFirst)
+	if err != nil {
+		return nil, err
+	}
+	for i := range uploads {
+		if count := len(uploads[i].Segments); results[i].Err == nil {
+			results[i].Outcomes, outcomes = outcomes[:count:count], outcomes[count:]
+		}
+	}
+	return results, nil
+}
+
+func checkOwnership(state *catalog.State, upload *Upload) error {
+	name := upload.Segments[0].Header.Host
+	host := state.Hosts[name]
+	if host.Version <= upload.HostVersion {
+		return nil
+	}
+	for i := range upload.Segments {
+		ownership := host.GetOwnership(upload.Segments[i].Epoch, upload.Segments[i].Range)
+		if host.Fenced || ownership.Contested || !ownership.Owned {
+			return api.Errorf(http.StatusServiceUnavailable, "another epoch is taking over host %q", name)
+		}
+	}
+	return nil
+}
+
+// acquireHostLocks takes the shared lock of each host of uploads. It takes each once and in order, since a waiting
+// takeover blocks further readers.
+func (r *Replica) acquireHostLocks(uploads []Upload) (release func()) {
+	indexes := make([]int, len(uploads))
+	for i := range uploads {
+		indexes[i] = r.getLockIndex(uploads[i].Segments[0].Host)
+	}
+	slices.Sort(indexes)
+	indexes = slices.Compact(indexes)
+	for _, index := range indexes {
+		r.hostLocks[index].RLock()
+	}
+	return func() {
+		for _, index := range indexes {
+			r.hostLocks[index].RUnlock()
+		}
+	}
+}
+
+func (r *Replica) getLockIndex(host store.HostKey) int {
+	return int(uint64(host) % uint64(len(r.hostLocks)))
 }
 
 // StoreSegments appends those segments that this collector lacks, whichever epoch owns their time.
@@ -182,6 +234,7 @@ func (r *Replica) CompareWithStored(segments []Segment) (outcomes []api.Outcome,
 	}
 	entries, err := r.Find(keys)
 	outcomes = slices.Repeat([]api.Outcome{api.Stored}, len(segments))
+	absent = make([]Segment, 0, len(segments))
 	for i, next := range segments {
 		switch entry, found := entries[next.Key]; {
 		case found && entry.Digest != next.Digest:
