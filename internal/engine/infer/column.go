@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/entropy"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
@@ -26,17 +25,17 @@ import (
 type columnCoder struct {
 	entropy.Coder
 	*decisions
-	library *program.Library
-	models  columnModels
-	// requests holds, by message type, the calls and events that the host sent.
-	requests []requestList
-	// triggers holds the indexes of the events that usually start a stored run. nextTrigger follows the latest.
-	triggers    []int32
-	nextTrigger int
-	calls       lattice.CallTable
-	cursor      runCursor
-	scratch     storedMove // the move that is being decoded, or the end of a run
-	err         error
+	library  *program.Library
+	models   columnModels
+	requests requestSets
+	// triggers holds the indexes of the events that usually start a stored run, and handlers their programs.
+	// nextTrigger follows the latest.
+	triggers, handlers []int32
+	nextTrigger        int
+	pairing            lattice.Pairing // of a decoder
+	cursor             runCursor
+	shapes             shapeCursor
+	err                error
 }
 
 // columnModels holds the adaptive models.
@@ -53,7 +52,9 @@ type columnModels struct {
 	hasNote                                          [4]entropy.Bit
 	note                                             [noteFields]entropy.Number
 	isNew                                            [2][3]entropy.Bit
-	rank                                             [3]entropy.Number
+	rank                                             [4]entropy.Number
+	requests                                         [requestContextCount]requestContext
+	templates                                        [templateListCount]templateList
 	contexts                                         [contextCount]shapeContext
 }
 
@@ -61,11 +62,16 @@ var errTruncated = errors.New("data ends inside a run")
 
 var decoders = sync.Pool{New: func() any { return new(columnCoder) }}
 
-// encodeDecisions returns the stored form of source.
-func (c *columnCoder) encodeDecisions(library *program.Library, source *decisions) ([]byte, error) {
+// encodeDecisions returns the stored form of source. events are the window's copies of source.events.
+func (c *columnCoder) encodeDecisions(library *program.Library, source *decisions, events []lattice.Event) ([]byte, error) {
 	c.StartEncoding()
 	c.decisions, c.library = source, library
 	c.codeHeader(0)
+	for index := range events {
+		if event := &events[index]; event.Kind != wire.KindReply && event.Type >= 0 {
+			c.addRequest(int32(index), event.Type, event.IsOutbound, event.Handler)
+		}
+	}
 	for index := range source.runs {
 		c.CodeBit(&c.models.hasRun, true)
 		c.codeRun(&source.runs[index], int32(index))
@@ -88,6 +94,7 @@ func decodeDecisions(source *Solution) (*decisions, error) {
 	c.library = source.library
 	c.StartDecoding(source.data)
 	c.codeHeader(source.host)
+	c.indexEvents()
 	for c.err == nil && c.CodeBit(&c.models.hasRun, false) {
 		c.runs = append(c.runs, storedRun{})
 		c.codeRun(&c.runs[len(c.runs)-1], int32(len(c.runs)-1))
@@ -97,9 +104,9 @@ func decodeDecisions(source *Solution) (*decisions, error) {
 	}
 	result := &decisions{
 		c.host, c.tile, c.events, c.isTruncated, slices.Clone(c.runs), slices.Clone(c.moves), slices.Clone(c.notes), slices.Clone(c.resumptions),
-		slices.Clone(c.owners), slices.Clone(c.replies),
+		c.owners, c.partners,
 	}
-	c.events = nil
+	c.events, c.owners, c.partners, c.pairing.Partners = nil, nil, nil, nil
 	c.StartDecoding(nil)
 	return result, c.err
 }
@@ -124,7 +131,7 @@ func (c *columnCoder) codeFlag(model *entropy.Number, value bool) bool {
 	return c.CodeNumber(model, number) != 0
 }
 
-// codeHeader resets the models, codes the event count and the variant of host, and indexes the events.
+// codeHeader resets the models, and codes the event count and the variant of host.
 func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 	c.models, c.cursor = columnModels{}, runCursor{trigger: noEvent}
 	c.nextTrigger, c.err = 0, nil
@@ -147,7 +154,9 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 			c.host = c.library.LinkVariant(host, variant)
 		}
 	}
-	c.indexEvents()
+	c.owners = append(c.owners[:0], make([]int32, len(c.events))...)
+	c.requests.reset(len(c.library.Model.Types), len(c.events))
+	c.triggers, c.handlers = c.triggers[:0], c.handlers[:0]
 }
 
 func (c *columnCoder) codeComponents(source []deployment.ComponentIndex) (result []deployment.ComponentIndex) {
@@ -166,36 +175,30 @@ func (c *columnCoder) codeComponents(source []deployment.ComponentIndex) (result
 	return result
 }
 
-// indexEvents fills c.requests, c.triggers and c.replies, and clears c.owners.
+// indexEvents gives a decoder what an encoder has from the window.
 func (c *columnCoder) indexEvents() {
-	c.owners, c.replies = append(c.owners[:0], make([]int32, len(c.events))...), append(c.replies[:0], make([]int32, len(c.events))...)
-	c.requests = slices.Grow(c.requests[:0], len(c.library.Model.Types))[:len(c.library.Model.Types)]
-	for messageType := range c.requests {
-		c.requests[messageType] = requestList{indexes: c.requests[messageType].indexes[:0]}
-	}
-	c.calls.Reset(len(c.events))
-	c.triggers = c.triggers[:0]
+	c.pairing.Reset(len(c.events))
+	c.partners = c.pairing.Partners
 	for index := range int32(len(c.events)) {
 		event := &c.events[index]
-		switch {
-		case event.Call != nil:
-			if call := c.calls.Find(event.Call); call != assign.None && c.replies[call] == 0 {
-				c.replies[call] = index + 1
-			}
+		c.pairing.AddEvent(c.events, index)
+		if event.Kind == wire.KindReply || event.Type < 0 {
 			continue
-		case event.Kind == wire.KindReply || event.Type < 0:
-			continue
-		case event.Outbound:
-			c.requests[event.Type].indexes = append(c.requests[event.Type].indexes, index)
-		default:
-			if handler := c.host.FindProgram(event.To, event.Type); handler == nil || handler.IsLeaf {
-				continue
-			}
-			c.triggers = append(c.triggers, index)
 		}
-		if event.Kind == wire.KindCall {
-			c.calls.Add(event, index)
+		handler := int32(-1)
+		if !event.Outbound {
+			handler = makeRule(c.host.FindProgram(event.To, event.Type), nil).program
 		}
+		c.addRequest(index, event.Type, event.Outbound, handler)
+	}
+}
+
+// addRequest adds a call or an event of the tile. handler is as in lattice.Message.
+func (c *columnCoder) addRequest(index int32, messageType wire.TypeIndex, isOutbound bool, handler int32) {
+	if isOutbound {
+		c.requests.addRequest(messageType, index)
+	} else if handler >= 0 && !c.host.Programs[handler].IsLeaf {
+		c.triggers, c.handlers = append(c.triggers, index), append(c.handlers, handler)
 	}
 }
 
@@ -204,15 +207,10 @@ func (c *columnCoder) codeRun(run *storedRun, index int32) {
 	if !c.IsDecoding() {
 		trigger = c.moves[run.moves.start].event
 	}
-	trigger = c.codeTrigger(trigger)
+	trigger, handler := c.codeTrigger(trigger)
 	c.cursor = runCursor{run: index, trigger: trigger, lastSent: trigger, lastEnd: trigger}
-	c.cursor.stack[0], c.cursor.previous.rule = rule{-1, -1}, rule{-1, -1}
-	if trigger.offset == 0 && trigger.index >= 0 && c.err == nil {
-		c.cursor.stack[0] = makeRule(c.host.FindProgram(c.events[trigger.index].To, c.events[trigger.index].Type), nil)
-	}
-	plainModel := &c.models.isPlain[int(c.cursor.stack[0].program+1)%len(c.models.isPlain)]
-	c.cursor.isPlain = c.CodeBit(plainModel, !c.IsDecoding() && c.isPlain(run))
-	c.codeMoves(run)
+	c.cursor.isPlain = c.CodeBit(&c.models.isPlain[int(handler+1)%len(c.models.isPlain)], !c.IsDecoding() && c.isPlain(run))
+	c.codeMoves(run, handler)
 	switch {
 	case !c.cursor.hasEarlierEvent && trigger.offset == 0:
 		run.link = noEvent

@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/entropy"
-	"kilntrace/internal/model/wire"
+	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
 )
 
 // The uses of codePosition, each with its own models.
@@ -40,8 +41,9 @@ const (
 	otherTrigger = -2
 )
 
-// codeTrigger codes the trigger of a run, which is noEvent for a timer.
-func (c *columnCoder) codeTrigger(trigger eventPosition) eventPosition {
+// codeTrigger codes the trigger of a run, which is noEvent for a timer. It also returns the index of the program that
+// the trigger starts, or -1 if that is not known.
+func (c *columnCoder) codeTrigger(trigger eventPosition) (_ eventPosition, handler int32) {
 	code, remaining := int32(otherTrigger), c.triggers[c.nextTrigger:]
 	switch {
 	case c.IsDecoding() || trigger.offset != 0:
@@ -57,59 +59,111 @@ func (c *columnCoder) codeTrigger(trigger eventPosition) eventPosition {
 	code = c.requireRange("code of the trigger", c.CodeNumber(&c.models.triggerKind, code), otherTrigger, len(remaining))
 	switch code {
 	case timerTrigger:
-		return noEvent
+		return noEvent, -1
 	case otherTrigger:
 		trigger = c.codePosition(triggerPosition, trigger, c.cursor.trigger)
 		c.requireRange("trigger index", trigger.index, 0, 1<<30)
-		return trigger
+		return trigger, -1
 	}
 	c.nextTrigger += int(code) + 1
-	return eventPosition{0, remaining[code]}
+	return eventPosition{0, remaining[code]}, c.handlers[c.nextTrigger-1]
 }
 
-// codeRequest codes the call or event that a move sends. In this tile it is nearly always the first one of its type
-// that no run has yet, after the end of the run's previous call, or after its previous message if that is concurrent.
-func (c *columnCoder) codeRequest(context *shapeContext, position eventPosition, messageType wire.TypeIndex, isRepeated bool) eventPosition {
-	anchors, requests := [2]eventPosition{c.cursor.lastEnd, c.cursor.lastSent}, &c.requests[messageType]
-	list := requests.indexes
-	var target int
-	isRegular := !c.IsDecoding() && position.offset == 0 && c.owners[position.index] == 0
-	if isRegular {
-		target = requests.findFirstAfter(eventPosition{0, position.index - 1})
-		isRegular = target < len(list) && list[target] == position.index
+// codeEvent codes the event of a move that has one, and makes the run its owner.
+func (c *columnCoder) codeEvent(next *storedMove) {
+	cursor := &c.cursor
+	isSameRule := next.rule == cursor.previous.rule
+	switch _, instruction := next.resolve(c.host); {
+	case next.action == lattice.Start:
+		next.event = cursor.trigger
+	case instruction.Operation == program.Reply:
+		return
+	case next.action == lattice.Join:
+		next.event = c.codePosition(notePosition, next.event, cursor.lastSent)
+		return
+	default:
+		next.event = c.codeRequest(next, c.requests.byType[instruction.Type], isSameRule)
 	}
-	irregular := &c.models.isIrregular[min(max(c.cursor.lastSent.offset, -1), 1)+1]
-	if c.CodeBit(irregular, !isRegular) {
-		return c.codePosition(movePosition, position, c.cursor.lastSent)
+	cursor.hasEarlierEvent = cursor.hasEarlierEvent || next.event.offset < 0
+	end := next.event
+	if next.event.offset == 0 && c.err == nil {
+		c.owners[next.event.index] = cursor.run + 1
+		if next.action == lattice.Transmit {
+			end.index = max(end.index, c.partners[end.index])
+		}
 	}
-	start, rank := requests.findFirstAfter(anchors[0]), int32(0)
+	// A fanout ends with its latest reply.
+	if !isSameRule || next.iteration != cursor.previous.iteration || end.offset != cursor.lastEnd.offset || end.index > cursor.lastEnd.index {
+		cursor.lastEnd = end
+	}
+	cursor.lastSent = next.event
+}
+
+// requestContext holds the models of the messages of one instruction.
+type requestContext struct {
+	isUnexpected entropy.Bit
+	// isConcurrent: the latest message was nearer to the previous one than to the end of its call.
+	isConcurrent bool
+}
+
+// codeRequest codes the call or event that a move sends. In this tile it is nearly always the first of the free ones
+// after the end of the run's previous call, or after its previous message if that is concurrent.
+func (c *columnCoder) codeRequest(next *storedMove, free requestSet, isRepeated bool) eventPosition {
+	key := uint32(next.program)<<16 + uint32(next.instruction)<<2
+	if isRepeated {
+		key++
+	}
+	if c.cursor.lastSent.offset != 0 {
+		key += 2
+	}
+	context, position := &c.models.requests[key*0x9e3779b1>>16%requestContextCount], next.event
+	starts := [2]int32{c.cursor.lastEnd.findSuccessor(), c.cursor.lastSent.findSuccessor()}
+	if context.isConcurrent != isRepeated {
+		starts[0], starts[1] = starts[1], starts[0]
+	}
+	expected := eventPosition{0, free.findNext(starts[0])}
+	switch irregular := &c.models.isIrregular[min(max(c.cursor.lastSent.offset, -1), 1)+1]; {
+	case c.cursor.lastSent.offset <= 0 && expected.index >= 0 && !c.CodeBit(&context.isUnexpected, position != expected):
+		position = expected
+	case c.CodeBit(irregular, position.offset != 0 || !free.contains(position.index)):
+		position = c.codePosition(movePosition, position, c.cursor.lastSent)
+		c.requireRange("event index", position.index, 0, 1<<30)
+		return position
+	default:
+		position = eventPosition{0, c.codeRank(context, free, starts, position.index, c.selectRankModel(isRepeated))}
+		c.requireRange("index of a ranked message", position.index, 0, len(c.events))
+		if c.err != nil {
+			return noEvent
+		}
+	}
+	free.remove(position.index)
+	return position
+}
+
+// findSuccessor returns the first index in the tile after p, or 0 if p is in another tile.
+func (p eventPosition) findSuccessor() int32 {
+	if p.offset != 0 {
+		return 0
+	}
+	return max(p.index+1, 0)
+}
+
+// codeRank codes a member of free by its rank from the nearer of starts. A tie keeps the first.
+func (c *columnCoder) codeRank(context *requestContext, free requestSet, starts [2]int32, member int32, model *entropy.Number) int32 {
+	var ranks [2]int32
 	if !c.IsDecoding() {
-		rank = c.countFree(list, start, target)
+		ranks = [2]int32{free.computeRank(starts[0], member), free.computeRank(starts[1], member)}
 	}
-	if anchors[0] != anchors[1] {
-		otherStart, otherRank := requests.findFirstAfter(anchors[1]), int32(0)
-		if !c.IsDecoding() {
-			otherRank = c.countFree(list, otherStart, target)
-		}
-		// A tie keeps the anchor that this context had last.
-		distance, otherDistance := max(2*rank, 1-2*rank), max(2*otherRank, 1-2*otherRank)
-		isConcurrent := otherDistance < distance || otherDistance == distance && context.isConcurrent
-		if c.CodeBit(&c.models.isOtherAnchor, isConcurrent != context.isConcurrent) {
-			context.isConcurrent = !context.isConcurrent
-		}
-		if context.isConcurrent {
-			start, rank = otherStart, otherRank
-		}
+	nearer := 0
+	if starts[0] != starts[1] && c.CodeBit(&c.models.isOtherAnchor, max(2*ranks[1], 1-2*ranks[1]) < max(2*ranks[0], 1-2*ranks[0])) {
+		nearer, context.isConcurrent = 1, !context.isConcurrent
+		model = &c.models.rank[3]
 	}
-	rank = c.CodeNumber(c.selectRankModel(isRepeated), rank)
+	rank := c.CodeNumber(model, ranks[nearer])
 	if c.IsDecoding() {
-		target = c.findFree(list, start, rank)
+		return free.findByRank(starts[nearer], rank)
 	}
-	target = int(c.requireRange("rank of a message", int32(target), 0, len(list)))
-	if c.err != nil {
-		return noEvent
-	}
-	return eventPosition{0, list[target]}
+	return member
 }
 
 func (c *columnCoder) selectRankModel(isRepeated bool) *entropy.Number {
@@ -120,66 +174,4 @@ func (c *columnCoder) selectRankModel(isRepeated bool) *entropy.Number {
 		return &c.models.rank[1]
 	}
 	return &c.models.rank[2]
-}
-
-// requestList holds the calls or events of one type that the host sent in the tile.
-type requestList struct {
-	indexes []int32 // ascending
-	latest  int     // the result of the latest search
-}
-
-// maxLinearSteps is the distance from the latest result within which a search of a requestList is linear. Runs
-// are coded in time order, so most are.
-const maxLinearSteps = 4
-
-// findFirstAfter returns the position in l.indexes of the first event after anchor.
-func (l *requestList) findFirstAfter(anchor eventPosition) int {
-	if anchor.offset != 0 {
-		return 0
-	}
-	position := l.latest
-	for range maxLinearSteps {
-		switch {
-		case position < len(l.indexes) && l.indexes[position] <= anchor.index:
-			position++
-		case position > 0 && l.indexes[position-1] > anchor.index:
-			position--
-		default:
-			l.latest = position
-			return position
-		}
-	}
-	l.latest, _ = slices.BinarySearch(l.indexes, anchor.index+1)
-	return l.latest
-}
-
-// countFree returns the rank of list[target] among the events without an owner: from 0 at start on, and from -1
-// before it.
-func (c *columnCoder) countFree(list []int32, start, target int) (rank int32) {
-	for _, index := range list[min(start, target):max(start, target)] {
-		if c.owners[index] == 0 {
-			rank++
-		}
-	}
-	if target < start {
-		return -rank
-	}
-	return rank
-}
-
-// findFree is the inverse of countFree. Its result is outside list if no event has the rank.
-func (c *columnCoder) findFree(list []int32, start int, rank int32) int {
-	step := 1
-	if rank < 0 {
-		step, start, rank = -1, start-1, -rank-1
-	}
-	for ; start >= 0 && start < len(list); start += step {
-		if c.owners[list[start]] == 0 {
-			rank--
-		}
-		if rank < 0 {
-			break
-		}
-	}
-	return start
 }

@@ -13,11 +13,16 @@ import (
 
 const (
 	// contextCount is the size of the hash table of shapeContext.
-	contextCount = 512
+	contextCount = 256
+	// requestContextCount and templateListCount are the sizes of the hash tables of requestContext and templateList.
+	requestContextCount = 256
+	templateListCount   = 32
+	// maxTemplates bounds the templates of one list.
+	maxTemplates = 8
 	shapeFields  = 9
 	noteFields   = 12
-	// maxRunMoves bounds the moves that a decoder accepts for one run.
-	maxRunMoves = 1 << 20
+	// maxMoves bounds the moves that a decoder accepts for one tile.
+	maxMoves = 1 << 24
 )
 
 // shapeContext remembers the two latest shapes that followed one shape under one caller. The end of a run is the
@@ -28,8 +33,6 @@ type shapeContext struct {
 	count  uint8
 	// history has a bit for each of the last two shapes, which is set if it was not recent[0].
 	history uint8
-	// isConcurrent: the message that followed was nearer to the previous one than to the end of its call.
-	isConcurrent bool
 }
 
 // runCursor is what predicts the next move of a run.
@@ -38,46 +41,123 @@ type runCursor struct {
 	// lastSent is the latest trigger, call or event, and lastEnd its reply if this tile has that.
 	trigger, lastSent, lastEnd eventPosition
 	hasEarlierEvent, isPlain   bool
-	previous                   storedMove
-	repeatCount                int // of the instruction of previous
-	// stack holds, by depth, the rule of the latest move.
-	stack            [program.MaxDepth + 2]rule
-	lowestConfidence confidenceLevel
-	lastNote         int32 // as storedMove.note
+	previous                   *storedMove
+	lowestConfidence           confidenceLevel
+	lastNote                   int32 // as storedMove.note
 }
 
-func (c *columnCoder) codeMoves(run *storedRun) {
-	if c.IsDecoding() {
-		run.moves = span{int32(len(c.moves)), int32(len(c.moves))}
+// shapeCursor is what predicts the next shape of a run.
+type shapeCursor struct {
+	previous    shape
+	repeatCount int // of the instruction of previous
+	// stack holds, by depth, the rule of the latest move.
+	stack [program.MaxDepth + 2]rule
+}
+
+// templateList holds the moves of earlier runs of one program, whose shapes most later runs repeat. The latest is first.
+type templateList struct {
+	templates [maxTemplates]span
+	count     int32
+	isNew     entropy.Bit
+	isSkipped [maxTemplates]entropy.Bit
+}
+
+// noMove precedes the first move of each run.
+var noMove = storedMove{shape: shape{rule: rule{-1, -1}}}
+
+// codeMoves codes the shapes of a run, and then its events and confidences.
+func (c *columnCoder) codeMoves(run *storedRun, handler int32) {
+	c.codeTemplate(run, handler)
+	moves := c.moves[run.moves.start:run.moves.end]
+	if c.err == nil && moves[0].hasEvent != (c.cursor.trigger != noEvent) {
+		c.err = fmt.Errorf("the start of run %d does not match its trigger %v", c.cursor.run, c.cursor.trigger)
 	}
-	for index := run.moves.start; c.err == nil; index++ {
+	c.cursor.previous = &noMove
+	for index := 0; index < len(moves) && c.err == nil; index++ {
 		// An encoder codes each move in place; a repeated note then refers to its first copy.
-		next := &c.scratch
-		if index < run.moves.end {
-			next = &c.moves[index]
-		} else {
-			*next = storedMove{}
+		next := &moves[index]
+		if next.hasEvent {
+			c.codeEvent(next)
 		}
-		context := c.findContext()
-		c.codeShape(context, &next.shape)
-		c.checkShape(&next.shape)
-		if next.action == 0 || c.err != nil {
-			return
-		}
-		c.codeEvent(context, next)
 		if !c.cursor.isPlain {
 			c.codeConfidence(next)
 		}
-		c.advanceCursor(next)
+		c.cursor.previous = next
+	}
+	if c.IsExhausted() {
+		c.err = errTruncated
+	}
+}
+
+// codeTemplate codes the shapes of a run as those of an earlier one, or else one by one. A decoder appends the moves.
+func (c *columnCoder) codeTemplate(run *storedRun, handler int32) {
+	list, position := &c.models.templates[uint32(handler+1)%templateListCount], int32(0)
+	if c.IsDecoding() {
+		run.moves = span{int32(len(c.moves)), int32(len(c.moves))}
+	} else {
+		for position < list.count && !c.haveEqualShapes(list.templates[position], run.moves) {
+			position++
+		}
+	}
+	if list.count == 0 || c.CodeBit(&list.isNew, position == list.count) {
+		c.codeShapes(run, handler)
+		list.count = min(list.count+1, maxTemplates)
+		position = list.count - 1
+	} else {
+		skipped := int32(0)
+		for skipped < list.count-1 && c.CodeBit(&list.isSkipped[skipped], skipped < position) {
+			skipped++
+		}
+		position = skipped
+		if template := list.templates[position]; c.IsDecoding() {
+			for index := template.start; index < template.end; index++ {
+				c.moves = append(c.moves, storedMove{shape: c.moves[index].shape, event: noEvent})
+			}
+			run.moves.end = c.requireRange("move count", int32(len(c.moves)), run.moves.start, maxMoves)
+		}
+	}
+	for ; position > 0; position-- {
+		list.templates[position] = list.templates[position-1]
+	}
+	list.templates[0] = run.moves
+}
+
+func (c *columnCoder) haveEqualShapes(a, b span) bool {
+	left, right := c.moves[a.start:a.end], c.moves[b.start:b.end]
+	if len(left) != len(right) {
+		return false
+	}
+	for index := range left {
+		if left[index].shape != right[index].shape {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *columnCoder) codeShapes(run *storedRun, handler int32) {
+	c.shapes = shapeCursor{previous: noMove.shape}
+	c.shapes.stack[0] = rule{handler, -1}
+	for index := run.moves.start; c.err == nil; index++ {
+		var next shape
+		if index < run.moves.end {
+			next = c.moves[index].shape
+		}
+		c.codeShape(c.findContext(), &next)
+		c.checkShape(&next)
+		if next.action == 0 || c.err != nil {
+			return
+		}
+		c.advanceShapes(&next)
 		if c.IsDecoding() {
-			c.moves = append(c.moves, *next)
-			run.moves.end = run.moves.start + c.requireRange("move count", index+1-run.moves.start, 0, maxRunMoves)
+			c.moves = append(c.moves, storedMove{shape: next, event: noEvent})
+			run.moves.end = c.requireRange("move count", index+1, run.moves.start, maxMoves)
 		}
 	}
 }
 
 func (c *columnCoder) findContext() *shapeContext {
-	cursor, previous := &c.cursor, &c.cursor.previous
+	cursor, previous := &c.shapes, &c.shapes.previous
 	key := uint32(cursor.stack[previous.depth].program)<<20 ^ uint32(previous.instruction)<<8 ^ uint32(previous.action)<<4 ^ uint32(previous.depth)
 	if previous.depth > 0 {
 		key += (uint32(cursor.stack[previous.depth-1].program)<<12 ^ uint32(cursor.stack[previous.depth-1].instruction)) * 0x85ebca6b
@@ -116,7 +196,7 @@ func (c *columnCoder) codeShape(context *shapeContext, value *shape) {
 
 // codeNewShape codes each field as its difference from what the program text suggests.
 func (c *columnCoder) codeNewShape(value shape) (result shape) {
-	models, previous := &c.models.shape, &c.cursor.previous
+	models, previous := &c.models.shape, &c.shapes.previous
 	codeField := func(field int, value, predicted int32) int32 {
 		return predicted + c.CodeNumber(&models[field], value-predicted)
 	}
@@ -136,7 +216,7 @@ func (c *columnCoder) codeNewShape(value shape) (result shape) {
 		return result
 	}
 	result.depth = uint8(c.requireRange("depth", codeField(1, int32(value.depth), depth), 0, program.MaxDepth+1))
-	top := c.cursor.stack[result.depth]
+	top := c.shapes.stack[result.depth]
 	result.program = c.requireRange("program", codeField(2, value.program, top.program), -1, len(c.host.Programs))
 	instructionCount := 0
 	if result.program >= 0 {
@@ -192,15 +272,19 @@ func (c *columnCoder) predictShape(known shape) shape {
 
 // checkShape records an error unless a move of the shape can follow the previous one.
 func (c *columnCoder) checkShape(next *shape) {
-	previous := &c.cursor.previous
+	previous := &c.shapes.previous
 	isValid := (next.action == lattice.Start) == (previous.action == 0)
 	switch next.action {
 	case 0, lattice.Deviate:
 		isValid = isValid && !next.hasEvent
 	case lattice.Start:
-		isValid = isValid && next.program >= 0 && next.instruction < 0 && next.depth == 0 && next.hasEvent == (c.cursor.trigger != noEvent)
+		isValid = isValid && next.program >= 0 && next.instruction < 0 && next.depth == 0
 	default:
 		isValid = isValid && next.instruction >= 0 && (!next.hasEvent || next.action == lattice.Transmit || next.action == lattice.Join)
+	}
+	if next.reply != noReply {
+		_, instruction := next.resolve(c.host)
+		isValid = isValid && next.hasEvent && (instruction == nil || instruction.Operation != program.Reply)
 	}
 	if !isValid && c.err == nil {
 		c.err = fmt.Errorf("action %d of run %d cannot follow action %d", next.action, c.cursor.run, previous.action)
@@ -210,43 +294,8 @@ func (c *columnCoder) checkShape(next *shape) {
 	}
 }
 
-// codeEvent codes the event of a move, and makes the run its owner.
-func (c *columnCoder) codeEvent(context *shapeContext, next *storedMove) {
-	_, instruction := next.resolve(c.host)
-	switch {
-	case !next.hasEvent || instruction != nil && instruction.Operation == program.Reply:
-		next.event = noEvent
-		if next.reply != noReply {
-			c.requireRange("reply state without a call", int32(next.reply), 0, 1)
-		}
-		return
-	case next.action == lattice.Start:
-		next.event = c.cursor.trigger
-	case next.action == lattice.Join:
-		next.event = c.codePosition(notePosition, next.event, c.cursor.lastSent)
-		return
-	default:
-		next.event = c.codeRequest(context, next.event, instruction.Type, next.rule == c.cursor.previous.rule)
-	}
-	c.requireRange("event index", next.event.index, 0, 1<<30)
-	c.cursor.hasEarlierEvent = c.cursor.hasEarlierEvent || next.event.offset < 0
-	isRepeated := next.rule == c.cursor.previous.rule && next.iteration == c.cursor.previous.iteration
-	end := next.event
-	if next.event.offset == 0 && c.err == nil {
-		c.owners[next.event.index] = c.cursor.run + 1
-		if reply := c.replies[next.event.index]; reply != 0 && next.action == lattice.Transmit {
-			end.index = reply - 1
-		}
-	}
-	// A fanout ends with its latest reply.
-	if !isRepeated || end.offset != c.cursor.lastEnd.offset || end.index > c.cursor.lastEnd.index {
-		c.cursor.lastEnd = end
-	}
-	c.cursor.lastSent = next.event
-}
-
 func (c *columnCoder) codeConfidence(next *storedMove) {
-	previous, situation := &c.cursor.previous, 0
+	previous, situation := c.cursor.previous, 0
 	if next.rule == previous.rule {
 		situation = 3
 	} else if previous.confidence != 0 {
@@ -311,7 +360,7 @@ func (c *columnCoder) codeNote(note *moveNote, confidence confidenceLevel) {
 
 // codeRule codes a rule relative to the program with which the run starts.
 func (c *columnCoder) codeRule(models []entropy.Number, value rule) rule {
-	root := c.cursor.stack[0].program
+	root := c.moves[c.runs[c.cursor.run].moves.start].program
 	value.program = c.requireRange("program", root+c.CodeNumber(&models[0], value.program-root), -1, len(c.host.Programs))
 	instructionCount := 0
 	if value.program >= 0 {
@@ -328,8 +377,8 @@ func (c *columnCoder) codeOptionalPosition(model *entropy.Number, position event
 	return c.codePosition(notePosition, position, c.cursor.trigger)
 }
 
-func (c *columnCoder) advanceCursor(next *storedMove) {
-	cursor := &c.cursor
+func (c *columnCoder) advanceShapes(next *shape) {
+	cursor := &c.shapes
 	cursor.repeatCount++
 	if next.rule != cursor.previous.rule || next.iteration != cursor.previous.iteration {
 		cursor.repeatCount = 1

@@ -54,6 +54,7 @@ type alternative struct {
 func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 	d := &p.decisions
 	d.reset(p.window.Host, tile, events)
+	d.partners = p.tiles.selectEntry(tile).index.Partners
 	runs := p.extractedRuns[:0]
 	for run := range p.roots {
 		if p.overlapsCore(run) {
@@ -94,8 +95,10 @@ func (p *problem) overlapsCore(run int) bool {
 // isDecidedEarlier reports whether a run has only replies in the core, is certain, and lies within the view of the
 // tile in which it starts. This tile then has nothing to add.
 func (p *problem) isDecidedEarlier(run int) bool {
-	start := p.window.Events[p.roots[run].Event].Source.Time
-	if start < p.core.Start-timeline.TileLength || start >= p.core.Start || len(p.assignment.Lattices[run].Alternatives) > 0 {
+	if p.roots[run].Event >= p.coreStart || len(p.assignment.Lattices[run].Alternatives) > 0 {
+		return false
+	}
+	if start, _ := p.window.LocateEvent(p.roots[run].Event); start < p.core.Start-timeline.TileLength {
 		return false
 	}
 	for index := range p.iterateEvents(run) {
@@ -111,8 +114,8 @@ func (p *problem) isDecidedEarlier(run int) bool {
 // It returns assign.None if the run starts in this tile.
 func (p *problem) findLink(run int) int32 {
 	root := &p.window.Events[p.roots[run].Event]
-	if !root.Source.Outbound {
-		if p.core.Contains(root.Source.Time) {
+	if !root.IsOutbound {
+		if p.isInCore(p.roots[run].Event) {
 			return assign.None
 		}
 		if root.Partner != assign.None || root.Source.Time >= p.core.Start-contestedMargin {
@@ -122,7 +125,7 @@ func (p *problem) findLink(run int) int32 {
 	link, linkEnd := assign.None, assign.None
 	for index := range p.iterateEvents(run) {
 		event := &p.window.Events[index]
-		if end := max(index, event.Partner); event.Source.Time < p.core.Start && event.Source.Kind != wire.KindReply && end > linkEnd {
+		if end := max(index, event.Partner); index < p.coreStart && event.Kind != wire.KindReply && end > linkEnd {
 			link, linkEnd = index, end
 		}
 	}
@@ -154,7 +157,7 @@ func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
 				next.reply = p.window.Events[event.Partner].Source
 			}
 			if event.IsFollower || event.Next != assign.None {
-				next.to, next.outcome = event.Source.To, p.findBurstOutcome(run, label, event)
+				next.to, next.outcome = event.To, p.findBurstOutcome(run, label, event)
 			}
 			index = event.Next
 			if index == assign.None {
@@ -167,6 +170,9 @@ func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
 
 // findBurstOutcome returns how one message of the burst of label ended.
 func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice.Event) wire.TypeIndex {
+	if label.Outcome != program.Timeout && p.window.Events[label.Event].HasUniformOutcome() {
+		return p.window.Events[event.Partner].Type
+	}
 	hasReply := event.Partner != assign.None
 	if label.Outcome == program.Timeout && (!hasReply || p.window.MayLackReply(event) || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
 		return program.Timeout // the reply was not delivered, or the call outlasts the run's reply
@@ -200,7 +206,12 @@ func (p *problem) extractPartialRun(run int) partialRun {
 func (p *problem) mayHaveFailed(m *move) bool {
 	isFailedOutcome := m.outcome == program.Timeout || m.outcome == program.Aborted || m.outcome >= 0 && p.solver.library.Model.Types[m.outcome].Failure
 	return m.action == lattice.Expire || m.action == lattice.Abort || m.instruction != nil && (m.instruction.Failure || isFailedOutcome) ||
-		m.event != nil && m.event.Failure || m.reply != nil && m.reply.Failure
+		m.event != nil && p.isOrGetsFailure(&p.window.Events[m.index])
+}
+
+// isOrGetsFailure reports whether event is a failure, or a call with a failure reply.
+func (p *problem) isOrGetsFailure(event *lattice.Event) bool {
+	return event.IsFailure || event.Partner != assign.None && event.Kind != wire.KindReply && p.window.Events[event.Partner].IsFailure
 }
 
 // appendResumptions appends the later ranges in which a run may continue.
@@ -233,11 +244,11 @@ func (p *problem) locateEvent(index int32) eventPosition {
 	if index == assign.None {
 		return noEvent
 	}
-	event := &p.window.Events[index]
 	if p.isInCore(index) {
-		return eventPosition{0, event.TileIndex}
+		return eventPosition{0, index - p.coreStart}
 	}
-	return eventPosition{int32(timeline.TileAt(event.Source.Time) - p.decisions.tile), event.TileIndex}
+	time, tileIndex := p.window.LocateEvent(index)
+	return eventPosition{int32(timeline.TileAt(time) - p.decisions.tile), tileIndex}
 }
 
 // storeRun appends a run to p.decisions.
@@ -264,7 +275,8 @@ func (p *problem) storeMove(source *move, stored *storedMove) {
 	stored.rule, stored.to, stored.outcome = makeRule(source.program, source.instruction), int32(source.to), int32(source.outcome)
 	stored.action, stored.depth, stored.iteration = source.action, source.depth, source.iteration
 	stored.event, stored.confidence = noEvent, roundConfidence(source.confidence)
-	if event := cmp.Or(source.event, source.shared); event != nil {
+	if source.event != nil || source.shared != nil {
+		event := &p.window.Events[source.index]
 		stored.hasEvent = true
 		if event.Kind != wire.KindReply {
 			stored.event = p.locateEvent(source.index)
@@ -273,9 +285,9 @@ func (p *problem) storeMove(source *move, stored *storedMove) {
 			stored.to = sameAsEvent
 		}
 	}
-	if reply := source.reply; reply != nil {
+	if source.reply != nil {
 		stored.reply = capturedReply
-		if reply.Origin == wire.Lost {
+		if reply := &p.window.Events[p.window.Events[source.index].Partner]; reply.Origin == wire.Lost {
 			stored.reply = lostReply
 		} else if source.outcome == reply.Type {
 			stored.outcome = sameAsEvent

@@ -77,8 +77,8 @@ func (a *assembly) loadMove(source *decisions, stored *storedMove, triggerReply 
 
 // loadReply sets the reply of a call as the solver saw it.
 func (a *assembly) loadReply(source *decisions, stored *storedMove, call *move) (err error) {
-	if stored.event.offset == 0 && source.replies[stored.event.index] != 0 {
-		call.reply = &source.events[source.replies[stored.event.index]-1]
+	if stored.event.offset == 0 && source.partners[stored.event.index] > stored.event.index {
+		call.reply = &source.events[source.partners[stored.event.index]]
 	} else if call.reply, err = a.solutions.FindReply(call.event); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func (s *scope) readAhead(window *lattice.Window) error {
 	var open []*wire.Event
 	start, end := window.FindRange(timeline.Range{Start: s.core.Start - competingCallDistance, End: s.core.End})
 	for _, call := range window.Events[start:end] {
-		if call.Kind == wire.KindCall && !call.IsOutbound && call.Partner == assign.None && s.host.GetTraits(call.Source.Type).IsActive {
+		if call.Kind == wire.KindCall && !call.IsOutbound && call.Partner == assign.None && s.host.GetTraits(call.Type).IsActive {
 			open = append(open, call.Source)
 		}
 	}
@@ -26,7 +26,7 @@ func (s *scope) readAhead(window *lattice.Window) error {
 		if err != nil || len(observation.Missing) > 0 {
 			return err
 		}
-		s.tiles, s.visible.End = append(s.tiles, tileEvents{tile, observation.Events}), tile.Range().End
+		s.tiles, s.visible.End = append(s.tiles, tileEvents{tile, observation}), tile.Range().End
 		open = removeAnswered(open, observation.Events)
 	}
 	return nil

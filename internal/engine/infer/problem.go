@@ -19,6 +19,8 @@ type problem struct {
 	parallelism int
 	core        timeline.Range
 	window      lattice.Window
+	tiles       *tileCache // of the host that is being solved
+	indexer     lattice.Indexer
 	// coreStart and coreEnd bound the indexes of the events in core.
 	coreStart, coreEnd int32
 	trie               *delay.Trie
@@ -59,23 +61,24 @@ type problem struct {
 	certainLabels         []*lattice.Label
 	isSuspect, isRequired []bool
 	calibration           calibration
+	eventCopies           []wire.Event
+	looseEvents           lattice.Tile
 }
 
 // fillWindow indexes the events of a scope.
 func (p *problem) fillWindow(extent *scope) {
 	eventCount := 0
 	for _, next := range extent.tiles {
-		eventCount += len(next.events)
+		eventCount += len(next.Events)
 	}
 	p.window.Reset(p.solver.library, extent.host, extent.core, extent.visible.End, eventCount)
 	for position, next := range extent.tiles {
 		if position > 0 && extent.tiles[position-1].tile != next.tile-1 {
 			p.window.Interrupt()
 		}
-		for index := range next.events {
-			p.window.Add(&next.events[index], int32(index))
-		}
+		p.window.Append(p.indexTile(extent.host, next), next.Events)
 	}
+	p.window.PairAcrossTiles()
 }
 
 // listRoots resets the problem for its window, and lists the runs that have a trigger.
@@ -144,7 +147,7 @@ func (p *problem) addRoots(index int32, isActive func(*program.Program) bool) {
 			p.roots = append(p.roots, lattice.Root{Event: index, Programs: host.Programs[handler.Index : handler.Index+1]})
 		}
 	}
-	switch source := event.Source; {
+	switch {
 	case event.Kind == wire.KindReply:
 	case event.IsOutbound:
 		for _, timer := range host.Timers {
@@ -152,15 +155,13 @@ func (p *problem) addRoots(index int32, isActive func(*program.Program) bool) {
 				addRoot(timer)
 			}
 		}
-	case source.Origin == wire.Lost:
-		receivers := slices.DeleteFunc(slices.Clone(host.Programs), func(handler *program.Program) bool { return !p.canReceiveLost(handler, source) })
+	case event.Origin == wire.Lost:
+		receivers := slices.DeleteFunc(slices.Clone(host.Programs), func(handler *program.Program) bool { return !p.canReceiveLost(handler, event.Source) })
 		if len(receivers) > 0 {
 			p.roots = append(p.roots, lattice.Root{Event: index, Programs: receivers})
 		}
-	default:
-		if handler := host.FindProgram(source.To, source.Type); handler != nil {
-			addRoot(handler)
-		}
+	case event.Handler >= 0:
+		addRoot(host.Programs[event.Handler])
 	}
 }
 
@@ -185,7 +186,7 @@ func (p *problem) listUnexplained() []*wire.Event {
 	}
 	for run, root := range p.roots {
 		trigger := &p.window.Events[root.Event]
-		if p.deviatesFromRule(run) && trigger.Source.Time < p.core.Start-visibility && trigger.Partner != assign.None && p.isInCore(trigger.Partner) {
+		if p.deviatesFromRule(run) && trigger.Partner != assign.None && p.isInCore(trigger.Partner) && trigger.Source.Time < p.core.Start-visibility {
 			unexplained = append(unexplained, p.window.Events[trigger.Partner].Source)
 		}
 	}
@@ -201,12 +202,12 @@ func (p *problem) isUnexplained(event int32) bool {
 func (p *problem) countUnexplained() (checkedCount, unexplainedCount int) {
 	for index := p.coreStart; index < p.coreEnd; index++ {
 		event := &p.window.Events[index]
-		if event.Kind == wire.KindReply || event.Source.Origin != wire.Captured || event.Source.ConnectionError != wire.NoConnectionError {
+		if event.Kind == wire.KindReply || event.Origin != wire.Captured || event.HasConnectionError {
 			continue
 		}
 		checkedCount++
 		entry := &p.assignment.Events[index]
-		if entry.Owner == assign.None && entry.Unexplained < 0 || !event.IsOutbound && p.window.Host.FindProgram(event.Source.To, event.Source.Type) == nil {
+		if entry.Owner == assign.None && entry.Unexplained < 0 || !event.IsOutbound && event.Handler < 0 {
 			unexplainedCount++
 		}
 	}

@@ -35,7 +35,7 @@ func (p *problem) addQuietRuns(unexplained []*wire.Event) {
 	for _, message := range unexplained {
 		start, end := p.window.FindRange(timeline.Range{Start: message.Time - staleStepDelay.Nanoseconds(), End: message.Time})
 		for next = max(next, start); next < end; next++ {
-			if event := &p.window.Events[next]; !event.IsOutbound && event.Source.Origin != wire.Lost {
+			if event := &p.window.Events[next]; !event.IsOutbound && event.Origin != wire.Lost {
 				p.addRoots(next, func(handler *program.Program) bool { return !p.isLeaf(event, handler) && p.isQuiet(event, handler) })
 			}
 		}

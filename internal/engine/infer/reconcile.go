@@ -97,10 +97,7 @@ func (s *Solver) parseAgain(host *program.Host, members []move, root *program.Pr
 	span := timeline.Range{Start: events[0].Time, End: events[len(events)-1].Time + 1}
 	p := s.acquireProblem(1)
 	defer s.problems.Put(p)
-	p.window.Reset(s.library, host, span, span.End+s.library.Model.Parameters.MaxActivation, len(events))
-	for _, event := range events {
-		p.window.Add(event, 0)
-	}
+	p.fillWindowWithEvents(host, span, events)
 	p.resetForWindow(span, span, visibility)
 	for index, event := range p.window.Events {
 		isTrigger := !event.Source.Outbound && event.Source.Kind != wire.KindReply

@@ -33,8 +33,8 @@ type scope struct {
 }
 
 type tileEvents struct {
-	tile   timeline.Tile
-	events []wire.Event
+	tile timeline.Tile
+	*wire.Observation
 }
 
 // callKey is a compact wire.Ref.
@@ -59,6 +59,7 @@ func (p *problem) loadScope(host deployment.HostIndex, tile timeline.Tile, obser
 	if err != nil {
 		return nil, err
 	}
+	p.beginTiles(tile)
 	p.fillWindow(s)
 	if peers := library.ListExtraPeers(s.host, p.window.Unmatched); len(peers) > 0 {
 		variant := s.host.Variant
@@ -93,7 +94,7 @@ func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile 
 		if err != nil {
 			return nil, err
 		}
-		s.tiles, visible = append(s.tiles, tileEvents{next, observation.Events}), append(visible, observation)
+		s.tiles, visible = append(s.tiles, tileEvents{next, observation}), append(visible, observation)
 	}
 	var variant program.Variant
 	variant.Placement, variant.IsMoved = wire.FindPlacement(library.Model.Deployment, host, visible...)
@@ -141,14 +142,14 @@ func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.tiles = slices.Insert(s.tiles, position, tileEvents{tile, observation.Events})
+		s.tiles = slices.Insert(s.tiles, position, tileEvents{tile, observation})
 	}
-	return s.tiles[position].events, nil
+	return s.tiles[position].Events, nil
 }
 
 // getCoreEvents returns the events of the tile that is being solved.
 func (s *scope) getCoreEvents() []wire.Event {
-	return s.tiles[slices.IndexFunc(s.tiles, func(next tileEvents) bool { return next.tile.Range() == s.core })].events
+	return s.tiles[slices.IndexFunc(s.tiles, func(next tileEvents) bool { return next.tile.Range() == s.core })].Events
 }
 
 // findFirstEvent returns the index of the first event at or after time.

@@ -48,7 +48,7 @@ func (p *problem) addRuns(starts []*wire.Event) {
 		isRoot[root.Event] = true
 	}
 	for _, start := range starts {
-		if index := p.window.FindEvent(new(start.Ref())); index != assign.None && !isRoot[index] {
+		if index := p.window.FindEvent(start.Ref()); index != assign.None && !isRoot[index] {
 			p.addRoots(index, func(handler *program.Program) bool {
 				return p.window.CanSendInFocus(&p.window.Events[index], handler, true)
 			})

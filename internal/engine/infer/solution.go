@@ -78,13 +78,14 @@ type decisions struct {
 	moves       []storedMove
 	notes       []moveNote
 	resumptions []tileRange
-	// owners holds 1 + the run of each trigger, call and event of the tile, and replies 1 + the reply of each call
-	// if the tile has it. 0 is none.
-	owners, replies []int32
+	// owners holds 1 + the run of each trigger, call and event of the tile, or 0.
+	owners []int32
+	// partners is lattice.Pairing.Partners of the tile.
+	partners []int32
 }
 
 func (d *decisions) reset(host *program.Host, tile timeline.Tile, events []wire.Event) {
-	*d = decisions{host, tile, events, false, d.runs[:0], d.moves[:0], d.notes[:0], d.resumptions[:0], d.owners[:0], d.replies[:0]}
+	*d = decisions{host, tile, events, false, d.runs[:0], d.moves[:0], d.notes[:0], d.resumptions[:0], d.owners[:0], nil}
 }
 
 // span is a range of indexes, from start to before end.

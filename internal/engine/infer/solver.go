@@ -26,6 +26,8 @@ type Solver struct {
 	greedy               bool
 	trie                 atomic.Pointer[delay.Trie]
 	problems, assemblies sync.Pool
+	// tileCaches holds, by host, the cache that its latest solve left. It is nil while a solve uses it.
+	tileCaches []atomic.Pointer[tileCache]
 }
 
 // NewSolver compiles a model.
@@ -40,6 +42,7 @@ func NewSolverWithOptions(source *model.Model, options Options) (*Solver, error)
 		return nil, err
 	}
 	solver := &Solver{library: library, greedy: options.Greedy}
+	solver.tileCaches = make([]atomic.Pointer[tileCache], len(source.Deployment.Hosts))
 	solver.trie.Store(delay.NewTrie())
 	solver.problems.New = func() any {
 		return &problem{solver: solver, widened: map[int32]bool{}, replayer: replayer{library: library}}
@@ -54,13 +57,15 @@ func NewSolverWithOptions(source *model.Model, options Options) (*Solver, error)
 func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observations Observations, parallelism int) (*Solution, error) {
 	p := s.acquireProblem(parallelism)
 	defer s.problems.Put(p)
+	p.tiles = s.tileCaches[host].Swap(nil)
+	defer p.releaseTiles(host)
 	extent, err := p.solveTile(host, tile, observations)
 	if err != nil {
 		return nil, err
 	}
 	events := extent.getCoreEvents()
 	p.extractDecisions(tile, events)
-	data, err := p.encoder.encodeDecisions(s.library, &p.decisions)
+	data, err := p.encoder.encodeDecisions(s.library, &p.decisions, p.window.Events[p.coreStart:p.coreEnd])
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func (p progress) joinBranch(other progress) progress {
 func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStalls bool) bool {
 	bound := w.boundActivity(activityKey{handler, withStalls || w.hasFailureAfter(w.FocusStart, handler)})
 	latest := addTicks(start.Time+start.Uncertainty, bound.lastSend)
-	if !start.Source.Outbound && start.Partner != assign.None && w.Events[start.Partner].Source.Origin != wire.Lost {
+	if !start.IsOutbound && start.Partner != assign.None && w.Events[start.Partner].Origin != wire.Lost {
 		reply := &w.Events[start.Partner]
 		// A reply that is later than its bound shows a stall, which may have delayed any step.
 		if withStalls && handler.Summary.SendsLate || bound.lastSend != never && reply.Time-start.Time > bound.reply {

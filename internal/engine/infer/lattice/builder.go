@@ -159,9 +159,9 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	if b.reply != assign.None {
 		reply := &b.Window.Events[b.reply]
 		b.deadline = reply.Time + 2*reply.Uncertainty + b.reorder
-		b.mayFail = b.mayFail || reply.Source.Failure || reply.Source.Origin == wire.Lost
+		b.mayFail = b.mayFail || reply.IsFailure || reply.Origin == wire.Lost
 	}
-	if event.Source.Outbound || event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown {
+	if event.IsOutbound || event.Kind == wire.UnknownKind || event.DeliveryUnknown {
 		b.addStateEdge(&state{}, assign.EndNode, assign.None, noLabel)
 	} else {
 		b.addDeviation(&state{})
@@ -175,7 +175,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 			if s.awaited != 0 {
 				continue
 			}
-			if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Origin == wire.Lost {
+			if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Origin == wire.Lost {
 				s.addScore(stillOpenScore)
 				b.addStateEdge(s, assign.EndNode, assign.None, noLabel)
 			} else if b.reply != assign.None && !s.replied {
@@ -210,7 +210,7 @@ func (b *Builder) startRun(activation *frame, root Root) []state {
 	var s state
 	s.previous, s.forkFailure = program.NoMessage, program.NoMessage
 	// A lost reply is a guess: the call may still be open.
-	s.bounded = b.reply != assign.None && b.Window.Events[b.reply].Source.Origin != wire.Lost
+	s.bounded = b.reply != assign.None && b.Window.Events[b.reply].Origin != wire.Lost
 	if b.trigger == assign.None {
 		startDelay := handler.Summary.StartDelay[event.Stream]
 		s.clock[0] = front{b.Trie.AfterOutbound, event.Time - startDelay, startDelay / 2}
@@ -218,17 +218,17 @@ func (b *Builder) startRun(activation *frame, root Root) []state {
 		b.timerRate = -logspace.Log(float64(handler.Period))
 	} else {
 		s.clock[0] = front{b.Trie.AfterInbound, event.Time, event.Uncertainty}
-		s.failed = event.Source.Failure
-		s.assignFields(handler.Bindings, event.Source)
+		s.failed = event.IsFailure
+		s.assignFields(handler.Bindings, b.Window.getTokens(&event.Message))
 	}
-	if event.Source.Origin == wire.Lost {
+	if event.Origin == wire.Lost {
 		total := 0
 		for _, other := range root.Programs {
 			total += other.Count + 1
 		}
 		s.addScore(logspace.Log(float64(handler.Count+1) / float64(total)))
 	}
-	if !event.Source.Outbound && (event.Source.Kind == wire.UnknownKind || event.Source.DeliveryUnknown) {
+	if !event.IsOutbound && (event.Kind == wire.UnknownKind || event.DeliveryUnknown) {
 		s.addScore(uncertainTriggerScore)
 	}
 	b.advanceState(&s, assign.None, b.addLabel(&Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature}))
@@ -268,7 +268,7 @@ func (b *Builder) advanceState(s *state, event, label int32) {
 func (b *Builder) addDeviation(s *state) {
 	b.addStateEdge(s, assign.EndNode, assign.None, deviationLabel)
 	b.edges[len(b.edges)-1].Score += deviationScore
-	if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].Source.Failure {
+	if b.reply != assign.None && !s.replied && b.Window.Events[b.reply].IsFailure {
 		b.edges[len(b.edges)-1].Score += failureDeviationScore
 	}
 }

@@ -24,9 +24,15 @@ func (w *Window) listFanoutPeers(targets *program.Targets) []deployment.Componen
 	return targets.Remote
 }
 
+// burstScratch is the memory of groupBursts.
+type burstScratch struct {
+	fanouts []program.Sender
+	members []int32
+}
+
 // groupBursts links the bursts of a stream.
 func (w *Window) groupBursts(target *stream, senders []program.Sender) {
-	var fanouts []program.Sender
+	fanouts := w.bursts.fanouts[:0]
 	for _, sender := range senders {
 		if !sender.FanoutAll {
 			continue
@@ -36,10 +42,12 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 		}
 		fanouts = append(fanouts, sender)
 	}
+	w.bursts.fanouts = fanouts
 	switch {
 	case len(fanouts) == len(senders):
-		w.groupInOrder(target, fanouts, reorderLimit)
-		w.groupInOrder(target, fanouts, maxReorder)
+		if !w.groupInOrder(target, fanouts, reorderLimit) {
+			w.groupInOrder(target, fanouts, maxReorder)
+		}
 	case len(fanouts) > 0:
 		spread := w.boundSpread(fanouts)
 		for _, radius := range [...]delay.Ticks{spread / 2, spread, reorderLimit} {
@@ -50,14 +58,15 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 
 // groupInOrder groups the messages that are in no burst yet and lie within radius of a leader, on a stream that only
 // fanouts send on. Since a fanout is atomic, the n-th message to one peer belongs with the n-th to every other.
-func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius delay.Ticks) {
-	peers := w.listFanoutPeers(&fanouts[0].Targets)
-	var members []int32
+// It reports whether each message to the first peer now leads a burst.
+func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius delay.Ticks) (isComplete bool) {
+	peers, members := w.listFanoutPeers(&fanouts[0].Targets), w.bursts.members
+	isComplete = true
 	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius, maxBurstStall) {
 		members = append(members[:0], leader.event)
 		for _, peer := range peers[1:] {
-			for _, other := range neighbors {
-				if other.to == peer && w.canJoin(fanouts, leader, other) {
+			for index := range neighbors {
+				if other := &neighbors[index]; other.to == peer && w.canJoin(fanouts, leader.event, other.event) {
 					members = append(members, other.event)
 					break
 				}
@@ -66,8 +75,11 @@ func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius d
 		if len(members) == len(peers) {
 			w.linkBurst(members, fanouts)
 		}
+		isComplete = isComplete && w.Events[leader.event].Next != assign.None
 	}
+	w.bursts.members = members
 	w.removeFollowers(target)
+	return isComplete
 }
 
 // groupNearest is groupInOrder for a stream that also holds single messages. It groups the messages that are
@@ -81,7 +93,7 @@ func (w *Window) groupNearest(target *stream, fanouts []program.Sender, radius d
 		for index := 0; index < len(peers) && isComplete; index++ {
 			nearest := delay.MaxTicks
 			for _, other := range neighbors {
-				if distance := max(other.time-leader.time, leader.time-other.time); other.to == peers[index] && distance < nearest && w.canJoin(fanouts, leader, other) {
+				if distance := max(other.time-leader.time, leader.time-other.time); other.to == peers[index] && distance < nearest && w.canJoin(fanouts, leader.event, other.event) {
 					nearest, members[index], times[index] = distance, other.event, other.time
 				}
 			}
@@ -133,9 +145,9 @@ func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIn
 	}
 }
 
-func (w *Window) canJoin(fanouts []program.Sender, leader, other candidate) bool {
-	event := &w.Events[other.event]
-	return !event.IsFollower && !event.isAmbiguous && event.Next == assign.None && w.shareFields(fanouts[0].Bindings, leader.event, other.event)
+func (w *Window) canJoin(fanouts []program.Sender, leader, other int32) bool {
+	event := &w.Events[other]
+	return !event.IsFollower && !event.isAmbiguous && event.Next == assign.None && w.shareFields(fanouts[0].Bindings, leader, other)
 }
 
 // linkBurst makes members a burst with the first as its leader, unless the outcome of one is uncertain.
@@ -155,19 +167,23 @@ func (w *Window) linkBurst(members []int32, fanouts []program.Sender) {
 }
 
 func (w *Window) removeFollowers(target *stream) {
-	target.candidates = slices.DeleteFunc(target.candidates, func(entry candidate) bool { return w.Events[entry.event].IsFollower })
-	for index := range target.candidates {
-		target.candidates[index].time = w.Events[target.candidates[index].event].Time
+	kept := target.candidates[:0]
+	for _, entry := range target.candidates {
+		if event := &w.Events[entry.event]; !event.IsFollower {
+			entry.time = event.Time
+			kept = append(kept, entry)
+		}
 	}
+	target.candidates = kept
 	target.sortEvents()
 }
 
 func (w *Window) shareFields(bindings []program.Binding, a, b int32) bool {
-	left, right := w.Events[a].Source.Fields, w.Events[b].Source.Fields
+	left, right := w.getTokens(&w.Events[a].Message), w.getTokens(&w.Events[b].Message)
 	for index := range bindings {
 		binding := &bindings[index]
 		isShared := binding.Slot != program.NoSlot && !binding.Fresh && binding.MatchProbability >= minSharedMatchProbability
-		if isShared && binding.Field < min(len(left), len(right)) && left[binding.Field].Number != right[binding.Field].Number {
+		if isShared && binding.Field < min(len(left), len(right)) && left[binding.Field] != right[binding.Field] {
 			return false
 		}
 	}
@@ -184,7 +200,7 @@ func (w *Window) findLastAnswered(members []int32, senders []program.Sender) int
 			return assign.None
 		}
 		reply, latest := &w.Events[call.Partner], &w.Events[w.Events[last].Partner]
-		if !reply.IsSuccess || reply.messageType != latest.messageType {
+		if !reply.IsSuccess || reply.Type != latest.Type {
 			return assign.None
 		}
 		if earliest = min(earliest, call.Time); reply.Time > latest.Time {
@@ -193,7 +209,7 @@ func (w *Window) findLastAnswered(members []int32, senders []program.Sender) int
 	}
 	reply := &w.Events[w.Events[last].Partner]
 	for _, sender := range senders {
-		if sender.FindOutcome(reply.messageType) == nil || sender.Timeout > 0 && reply.Time >= earliest+sender.Timeout-findTimeoutSlack(sender.Instruction) {
+		if sender.FindOutcome(reply.Type) == nil || sender.Timeout > 0 && reply.Time >= earliest+sender.Timeout-findTimeoutSlack(sender.Instruction) {
 			return assign.None
 		}
 	}
@@ -227,19 +243,19 @@ func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (
 	}
 	reply := &w.Events[message.Partner]
 	switch isInTime := instruction.Timeout == 0 || reply.Time < expiry-slack; {
-	case isInTime && reply.Source.IsConnectionFailure():
+	case isInTime && reply.IsConnectionFailure():
 		outcome = &instruction.Aborts[0]
 	case isInTime:
-		outcome = instruction.FindOutcome(reply.Source.Type)
+		outcome = instruction.FindOutcome(reply.Type)
 	case reply.Time > expiry+slack:
 		outcome = instruction.FindOutcome(program.Timeout)
 	}
-	return outcome, outcome != nil && reply.Source.Origin != wire.Lost && !reply.MayBeUndelivered()
+	return outcome, outcome != nil && reply.Origin != wire.Lost && !reply.MayBeUndelivered
 }
 
 // MayLackReply reports whether the reply to call may be undelivered.
 func (w *Window) MayLackReply(call *Event) bool {
-	return call.Partner != assign.None && w.Events[call.Partner].MayBeUndelivered()
+	return call.Partner != assign.None && w.Events[call.Partner].MayBeUndelivered
 }
 
 // mayDropReplies reports whether a call of the burst of label can have timed out for lack of its reply.
@@ -300,9 +316,9 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 // HasFailed reports whether a sent message is a failure, or would be a failed call of instruction.
 func (w *Window) HasFailed(index int32, instruction *program.Instruction) bool {
 	message := &w.Events[index]
-	if message.Source.Kind == wire.KindReply || message.lastAnswered != assign.None {
-		return message.Source.Failure
+	if message.Kind == wire.KindReply || message.lastAnswered != assign.None {
+		return message.IsFailure
 	}
 	outcome, _ := w.FindOutcome(message, instruction)
-	return message.Source.Failure || outcome != nil && outcome.Failure || message.Partner != assign.None && w.Events[message.Partner].Source.Failure
+	return message.IsFailure || outcome != nil && outcome.Failure || message.Partner != assign.None && w.Events[message.Partner].IsFailure
 }

@@ -16,18 +16,12 @@ func (l *Label) FindCall() int32 {
 	return l.Event
 }
 
-// MayBeUndelivered reports whether the network, rather than the host's tap, may have lost a received message. Only
-// its sender's tap holds it then, and no acknowledgement shows its arrival.
-func (e *Event) MayBeUndelivered() bool {
-	return e.Source != nil && e.Source.Origin == wire.Recovered && !e.Source.Outbound && e.Source.ID.Flow.Transport != wire.TCP
-}
-
 // awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
 func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) []state {
 	call, reply := &b.Window.Events[label.FindCall()], &noReply
 	if call.Partner != assign.None {
 		reply = &b.Window.Events[call.Partner]
-		if reply.Source.Origin == wire.Lost {
+		if reply.Origin == wire.Lost {
 			open := *s
 			open.addScore(stillOpenScore)
 			result = b.endCall(at, &open, &noReply, new(*label), result)
@@ -41,7 +35,7 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 	call, instruction := &b.Window.Events[label.FindCall()], at.instruction
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
-		mayBeLate := reply.Time >= expiry-slack || reply.MayBeUndelivered()
+		mayBeLate := reply.Time >= expiry-slack || reply.MayBeUndelivered
 		if (mayBeLate || b.isMissedInPause(at.frame, reply, expiry)) && expiry-slack < b.Window.Horizon {
 			expired := *s
 			expired.expireCall(instruction, timeout)
@@ -66,7 +60,9 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 			return result
 		}
 		// The run went on, so the reply arrived and no tap shows it.
-		reply = &Event{Source: &undetectedReply, Time: (call.Time + b.deadline) / 2, Uncertainty: max(b.deadline-call.Time, 0) / 2}
+		reply = &Event{&undetectedReply, Message{
+			Time: (call.Time + b.deadline) / 2, Uncertainty: max(b.deadline-call.Time, 0) / 2, Type: wire.UnknownType, Origin: wire.Lost,
+		}}
 		s.addScore(undetectedLossScore / 2)
 	}
 	s.clock = clock{{b.Trie.AfterInbound, reply.Time, reply.Uncertainty}}
@@ -78,7 +74,7 @@ func (b *Builder) canAssumeTimeout(instruction *program.Instruction, call *Event
 	if instruction.AssumedTimeout == nil {
 		return false
 	}
-	return call.Source.IsConnectionAttempt() || instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
+	return call.IsConnectionAttempt() || instruction.MayTimeOut && b.deadline-b.reorder-call.Time > instruction.CalleeDuration
 }
 
 // assumeTimeout ends a call that outlasts the run's reply by a timeout that the profile never showed.
@@ -89,18 +85,18 @@ func (b *Builder) assumeTimeout(s *state, instruction *program.Instruction, call
 	s.applyOutcome(outcome, true, b.deadline)
 }
 
-var noReply = Event{Time: delay.MaxTicks}
+var noReply = Event{Message: Message{Time: delay.MaxTicks}}
 
 var undetectedReply = wire.Event{Message: wire.Message{Type: wire.UnknownType}, Origin: wire.Lost}
 
 // consumeReply appends the state after a reply; if its type is not known, one for each type.
 func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event, label *Label, result []state) []state {
-	if outcome := call.FindOutcome(reply.Source.Type); outcome != nil {
+	if outcome := call.FindOutcome(reply.Type); outcome != nil {
 		b.consumeKnownReply(s, outcome, &b.Window.Events[label.FindCall()], reply)
 		label.Outcome = outcome.Type
 		return b.addSuccessor(result, s, label.Event, label)
 	}
-	outcomes, isAborted := call.Outcomes, reply.Source.IsConnectionFailure()
+	outcomes, isAborted := call.Outcomes, reply.IsConnectionFailure()
 	if isAborted {
 		outcomes = call.Aborts
 		if b.mayRetry {
@@ -113,7 +109,7 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 	for index := range outcomes {
 		if outcome := &outcomes[index]; outcome.Type >= 0 || isAborted {
 			guessed := *s
-			if reply.Source.Origin == wire.Lost || isAborted {
+			if reply.Origin == wire.Lost || isAborted {
 				guessed.addScore(outcome.Score)
 			} else {
 				guessed.addScore(max(outcome.Score, unknownReplyScore)) // the profile says little about a type that it lacks
@@ -127,9 +123,9 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 }
 
 func (b *Builder) consumeKnownReply(s *state, outcome *program.Outcome, call, reply *Event) {
-	s.addScore(b.scoreEcho(&s.registers, outcome.Bindings, call.Source, reply.Source))
-	if s.applyOutcome(outcome, reply.Source.Failure, reply.Time) {
-		s.assignFields(outcome.Bindings, reply.Source)
+	s.addScore(b.scoreEcho(&s.registers, outcome.Bindings, call, reply))
+	if s.applyOutcome(outcome, reply.IsFailure, reply.Time) {
+		s.assignFields(outcome.Bindings, b.Window.getTokens(&reply.Message))
 	}
 }
 

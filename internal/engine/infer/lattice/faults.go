@@ -15,15 +15,20 @@ type faultCounts struct {
 	hasConnectionFailure bool
 }
 
-func (w *Window) countReply(call, reply *Event) {
-	if call.messageType < 0 || reply.messageType < 0 {
-		w.faults.hasConnectionFailure = w.faults.hasConnectionFailure || reply.Source.IsConnectionFailure()
+func (c *faultCounts) countReply(library *program.Library, call, reply *Message) {
+	if call.Type < 0 || reply.Type < 0 {
+		c.hasConnectionFailure = c.hasConnectionFailure || reply.IsConnectionFailure()
 		return
 	}
-	w.faults.expected += w.Library.FailureShares[call.messageType]
-	if reply.Source.Failure {
-		w.faults.observed++
+	c.expected += library.FailureShares[call.Type]
+	if reply.IsFailure {
+		c.observed++
 	}
+}
+
+func (c *faultCounts) addCounts(other faultCounts) {
+	c.observed, c.expected = c.observed+other.observed, c.expected+other.expected
+	c.hasConnectionFailure = c.hasConnectionFailure || other.hasConnectionFailure
 }
 
 // scoreFaultRate returns the log factor by which faults are more frequent than in the profile. The first observed

@@ -3,6 +3,7 @@ package lattice
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
@@ -14,13 +15,10 @@ import (
 // one is an unknown value that a hidden message drew from the distribution -token.
 type token int32
 
-const (
-	anyToken token = math.MinInt32
-	// directLimit is the value from which tokens are hashes.
-	directLimit = 1 << 30
-)
+// directLimit is the value from which tokens are hashes.
+const directLimit = 1 << 30
 
-func makeToken(value wire.Value) token {
+func makeToken(value *wire.Value) token {
 	switch {
 	case !value.Present:
 		return 0
@@ -37,37 +35,46 @@ func hashValue(field int, value token) valueFilter {
 	return 1 << ((uint32(value) + uint32(field)<<24) * 0x9e3779b1 >> 26)
 }
 
-// makeValueFilter returns the filter of event. An absent field agrees with any value.
-func makeValueFilter(event *wire.Event) (filter valueFilter) {
-	for field := range event.Fields {
-		if !event.Fields[field].Present {
+// makeValueFilter returns the filter of a message's fields. An absent field agrees with any value.
+func makeValueFilter(fields []token) (filter valueFilter) {
+	for field, value := range fields {
+		if value == 0 {
 			return math.MaxUint64
 		}
-		filter |= hashValue(field, makeToken(event.Fields[field]))
+		filter |= hashValue(field, value)
 	}
 	return cmp.Or(filter, math.MaxUint64)
 }
 
-// scoreFields returns the log likelihood of an event's fields in a state, relative to their frequency.
-func (b *Builder) scoreFields(r *registers, bindings []program.Binding, event *wire.Event) logspace.Score {
-	ratio := 1.0
+// getField returns the value of a field, which is 0 if fields lacks it.
+func getField(fields []token, field int) token {
+	if uint(field) >= uint(len(fields)) {
+		return 0
+	}
+	return fields[field]
+}
+
+// scoreEventFields returns the log likelihood of an event's fields in a state, relative to their frequency.
+func (b *Builder) scoreEventFields(r *registers, bindings []program.Binding, event *Event) logspace.Score {
+	ratio, fields := 1.0, b.Window.getTokens(&event.Message)
 	for index := range bindings {
 		binding := &bindings[index]
-		if binding.Field >= len(event.Fields) || !event.Fields[binding.Field].Present {
+		actual := getField(fields, binding.Field)
+		if actual == 0 {
 			continue
 		}
-		value := event.Fields[binding.Field]
-		expected, matchProbability := r.predictField(binding)
-		actual := makeToken(value)
-		switch {
+		switch expected, matchProbability := r.predictField(binding); {
 		case expected == 0:
 		case expected == actual:
 			ratio *= float64(1 - matchProbability + matchProbability/b.Window.estimateFrequency(event.Type, binding.Field, actual))
 		case expected > 0:
 			ratio *= float64(1 - matchProbability)
 		default:
-			distribution := &b.Window.Library.ValueDistributions[-expected]
-			ratio *= float64(distribution.Unseen + distribution.Shares[value.Number]/b.Window.estimateFrequency(event.Type, binding.Field, actual))
+			distribution, number := &b.Window.Library.ValueDistributions[-expected], uint64(actual-1)
+			if actual >= directLimit {
+				number = event.Source.Fields[binding.Field].Number
+			}
+			ratio *= float64(distribution.Unseen + distribution.Shares[number]/b.Window.estimateFrequency(event.Type, binding.Field, actual))
 		}
 	}
 	return logspace.Log(ratio)
@@ -80,32 +87,32 @@ func (r *registers) predictField(binding *program.Binding) (expected token, matc
 	}
 	if binding.KeySlot != program.NoSlot && r.slots[binding.KeySlot] > 0 {
 		if value, found := binding.Lookup[uint64(r.slots[binding.KeySlot]-1)]; found {
-			return makeToken(wire.Value{Number: value, Present: true}), lookupMatchProbability
+			return makeToken(&wire.Value{Number: value, Present: true}), lookupMatchProbability
 		}
 	}
 	return token(-binding.Source), 0
 }
 
 // assignFields stores the fields of a wire message in their slots.
-func (r *registers) assignFields(bindings []program.Binding, event *wire.Event) {
+func (r *registers) assignFields(bindings []program.Binding, fields []token) {
 	for index := range bindings {
-		if binding := &bindings[index]; binding.Slot != program.NoSlot && binding.Field < len(event.Fields) && event.Fields[binding.Field].Present {
-			r.slots[binding.Slot] = makeToken(event.Fields[binding.Field])
+		binding := &bindings[index]
+		if value := getField(fields, binding.Field); binding.Slot != program.NoSlot && value != 0 {
+			r.slots[binding.Slot] = value
 		}
 	}
 }
 
 // scoreEcho returns the log likelihood ratio of the trace-wide values in a received reply.
-func (b *Builder) scoreEcho(r *registers, bindings []program.Binding, call, reply *wire.Event) logspace.Score {
+func (b *Builder) scoreEcho(r *registers, bindings []program.Binding, call, reply *Event) logspace.Score {
 	var score logspace.Score
 	for index := range bindings {
 		binding := &bindings[index]
-		if binding.Slot < program.LocalSlots || r.slots[binding.Slot] <= 0 || binding.Field >= len(reply.Fields) {
+		if binding.Slot < program.LocalSlots || r.slots[binding.Slot] <= 0 {
 			continue
 		}
-		actual := makeToken(reply.Fields[binding.Field])
-		switch {
-		case actual == 0 || carriesToken(call, actual):
+		switch actual := getField(b.Window.getTokens(&reply.Message), binding.Field); {
+		case actual == 0 || slices.Contains(b.Window.getTokens(&call.Message), actual):
 		case actual == r.slots[binding.Slot]:
 			score -= logspace.Log(float64(b.Window.estimateFrequency(reply.Type, binding.Field, actual)))
 		default:
@@ -113,15 +120,6 @@ func (b *Builder) scoreEcho(r *registers, bindings []program.Binding, call, repl
 		}
 	}
 	return score
-}
-
-func carriesToken(event *wire.Event, value token) bool {
-	for _, field := range event.Fields {
-		if makeToken(field) == value {
-			return true
-		}
-	}
-	return false
 }
 
 // passFields moves the fields of a hidden message from the sender's slots to the receiver's.
@@ -184,19 +182,24 @@ type Association struct {
 	Key, Value token
 }
 
-func (r *registers) findAssociation(at *site, event *wire.Event) Association {
+func (r *registers) findAssociation(at *site, to deployment.ComponentIndex, fields []token) Association {
 	associate := func(slot program.Slot, value token) Association {
-		if slot == program.NoSlot || r.slots[slot] <= 0 || value <= 0 || carriesToken(event, r.slots[slot]) {
+		if slot == program.NoSlot || r.slots[slot] <= 0 || value <= 0 || slices.Contains(fields, r.slots[slot]) {
 			return Association{}
 		}
 		return Association{int32(at.targets.Stream), r.slots[slot], value}
 	}
 	for index := range at.instruction.Bindings {
-		if binding := &at.instruction.Bindings[index]; binding.KeySlot != program.NoSlot && binding.Field < len(event.Fields) {
+		if binding := &at.instruction.Bindings[index]; binding.KeySlot != program.NoSlot && binding.Field < len(fields) {
 			if expected, _ := r.predictField(binding); expected <= 0 {
-				return associate(binding.KeySlot, makeToken(event.Fields[binding.Field]))
+				return associate(binding.KeySlot, fields[binding.Field])
 			}
 		}
 	}
-	return associate(at.instruction.Destination.KeySlot, token(event.To+1))
+	return associate(at.instruction.Destination.KeySlot, token(to+1))
+}
+
+// scoreFields is scoreEventFields for the source of an event.
+func (b *Builder) scoreFields(r *registers, bindings []program.Binding, source *wire.Event) logspace.Score {
+	return b.scoreEventFields(r, bindings, &b.Window.Events[b.Window.FindEvent(source.Ref())])
 }

@@ -80,11 +80,12 @@ func buildLattice(t *testing.T, source *model.Model, text string) (path string, 
 	core := timeline.Range{Start: origin, End: origin + timeline.TileLength}
 	window := &lattice.Window{}
 	window.Reset(library, host, core, core.End+timeline.TileLength, len(events))
-	for index := range events {
-		window.Add(&events[index], int32(index))
-	}
+	tile := new(lattice.Tile)
+	new(lattice.Indexer).IndexTile(tile, library, host, origin, events)
+	window.Append(tile, events)
+	window.PairAcrossTiles()
 	window.Finish(core, delay.FromNanoseconds(2*timeline.TileLength))
-	trigger := slices.IndexFunc(window.Events, func(event lattice.Event) bool { return event.Source.Type == fixture.FindType("Request") })
+	trigger := slices.IndexFunc(window.Events, func(event lattice.Event) bool { return event.Type == fixture.FindType("Request") })
 	builder := &lattice.Builder{Window: window, Trie: delay.NewTrie(), Conditions: make(lattice.Conditions, len(host.Components)), Beam: beam}
 	root := lattice.Root{Event: int32(trigger), Programs: []*program.Program{host.FindProgram(fixture.Front, fixture.FindType("Request"))}}
 	built, labels := builder.Build(root, workLimit)
@@ -94,7 +95,7 @@ func buildLattice(t *testing.T, source *model.Model, text string) (path string, 
 	}
 	var words []string
 	for _, edge := range findBestPath(built) {
-		words = appendLabel(words, window, labels[edge])
+		words = appendLabel(words, labels[edge])
 	}
 	return strings.Join(words, " "), work
 }
@@ -121,7 +122,7 @@ func findBestPath(built assign.Lattice) (path []int) {
 var actionNames = map[lattice.Action]string{lattice.Expire: "expire", lattice.Abort: "abort", lattice.Suspend: "suspend", lattice.Deviate: "deviate"}
 
 // appendLabel writes a hidden message in parentheses, and a wire message with its index and any outcome without a reply.
-func appendLabel(words []string, window *lattice.Window, label *lattice.Label) []string {
+func appendLabel(words []string, label *lattice.Label) []string {
 	if label == nil || label.Action == lattice.Start {
 		return words
 	}
@@ -130,7 +131,7 @@ func appendLabel(words []string, window *lattice.Window, label *lattice.Label) [
 	}
 	word := "(" + label.Instruction.Name + ")"
 	if event := label.FindCall(); event != assign.None {
-		word = label.Instruction.Name + "#" + strconv.Itoa(int(window.Events[event].TileIndex))
+		word = label.Instruction.Name + "#" + strconv.Itoa(int(event))
 	}
 	if label.Action == lattice.Join {
 		word = "join:" + word

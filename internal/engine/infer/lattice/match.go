@@ -8,7 +8,6 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 )
 
 // site is an instruction that sends to another host: to the given receiver, or to any if that is unknown.
@@ -58,6 +57,7 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 	if matches == nil {
 		start := len(b.scanned)
 		b.scanStream(at, s, normalizer)
+		b.scanLosses(at, s)
 		b.scans = append(b.scans, scan{s, s.clock[0].anchor, int32(start), int32(len(b.scanned))})
 		matches = &b.scans[len(b.scans)-1]
 	}
@@ -68,46 +68,13 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 			b.rankMatch(s, found)
 		}
 	}
-	if len(b.Window.lost) == 0 {
-		return
-	}
-	earliest, _, latest := b.findSendRange(at, s)
-	b.scanCount += len(b.Window.lost) / 4
-	for _, lost := range b.Window.lost {
-		if event := &b.Window.Events[lost]; event.Time+event.Uncertainty >= earliest && event.Time-event.Uncertainty <= latest && b.scorePreference(lost).IsPossible() {
-			b.matchLost(at, s, index, lost)
-		}
-	}
 }
 
 // matchAwaited matches the first event of a timer's run, whose density is the timer's rate.
 func (b *Builder) matchAwaited(at *site, s *state, index int32, normalizer logspace.Score) {
 	event := &b.Window.Events[s.awaited-1]
-	if int(event.Stream) == at.targets.Stream && (at.to == deployment.UnknownComponent || at.to == event.Source.To) {
-		b.addMatch(at, s, match{index, s.awaited - 1, event.Source.To, normalizer + b.timerRate, 0})
-	}
-}
-
-// matchLost matches a message that every tap missed. Its score is the probability of sending to that
-// host within the range of the loss.
-func (b *Builder) matchLost(at *site, s *state, index, lost int32) {
-	event := &b.Window.Events[lost]
-	isCall := at.instruction.Operation == program.Call
-	if event.Source.Kind != wire.UnknownKind && isCall != (event.Source.Kind == wire.KindCall) ||
-		event.Source.From != deployment.UnknownComponent && event.Source.From != at.program.Component {
-		return
-	}
-	timing := s.clock.measureTiming(event)
-	score := logspace.Log(float64(2*event.Uncertainty + delay.Microsecond))
-	if at.to == deployment.UnknownComponent {
-		score -= logspace.Log(float64(len(at.targets.Remote)))
-	}
-	for _, to := range at.targets.Remote {
-		if (to == event.Source.To || b.Window.Library.Model.Deployment.MayRunOn(to, event.Source.Peer)) &&
-			(at.to == deployment.UnknownComponent || at.to == to) &&
-			(event.Source.To == deployment.UnknownComponent || event.Source.To == to) {
-			b.addMatch(at, s, match{index, lost, to, score, timing.Score(at.conditions.At(s.clock[0].anchor))})
-		}
+	if int(event.Stream) == at.targets.Stream && (at.to == deployment.UnknownComponent || at.to == event.To) {
+		b.addMatch(at, s, match{index, s.awaited - 1, event.To, normalizer + b.timerRate, 0})
 	}
 }
 
@@ -133,7 +100,7 @@ func (b *Builder) scoreContent(at *site, s *state, found *match) logspace.Score 
 	}
 	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))
 	if len(instruction.Bindings) > 0 {
-		score += b.scoreFields(&s.registers, instruction.Bindings, event.Source)
+		score += b.scoreEventFields(&s.registers, instruction.Bindings, event)
 	}
 	return score
 }

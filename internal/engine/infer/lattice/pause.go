@@ -39,52 +39,109 @@ func (w *Window) Interrupt() {
 	w.silences = resizeFilled(w.silences, int32(len(w.Host.Components)+1), silence{start: never})
 }
 
-// trackSilences accounts for the next event of the host.
-func (w *Window) trackSilences(source *wire.Event, time delay.Ticks) {
-	if source.Outbound {
-		if source.Type < 0 && source.IsConnectionFailure() {
-			return // the kernel sends it
-		}
-		w.endSilence(wholeHost, time)
-		if component := slices.Index(w.Host.Components, source.From); component >= 0 {
-			w.endSilence(component, time)
-		}
-		return
+// silenceTracker finds the silences within a tile.
+type silenceTracker struct {
+	// open holds the current silence of the host, then of each component. first holds the one with which the tile
+	// began, once that has ended.
+	open  []silence
+	first []endedSilence
+	// ended lists the later ones that lasted for minPause.
+	ended []endedSilence
+}
+
+// endedSilence is a silence of a component, or of wholeHost, that a message ended.
+type endedSilence struct {
+	silence
+	end       delay.Ticks
+	component int
+}
+
+func (t *silenceTracker) reset(host *program.Host) {
+	t.open = resizeFilled(t.open, int32(len(host.Components)+1), silence{start: never})
+	t.first, t.ended = t.first[:0], t.ended[:0]
+}
+
+func (t *silenceTracker) addOutbound(message *Message, host *program.Host) {
+	if message.Type < 0 && message.IsConnectionFailure() {
+		return // the kernel sends it
 	}
-	host := &w.silences[0]
-	host.inboundCount++
-	if source.Kind != wire.KindCall {
-		return
-	}
-	if handler := w.Host.FindProgram(source.To, source.Type); handler != nil {
-		w.silences[handler.ComponentPosition+1].addWitness(time, handler.Silences[0])
-		host.addWitness(time, handler.Silences[1])
+	t.endSilence(wholeHost, message.Time)
+	if component := slices.Index(host.Components, message.From); component >= 0 {
+		t.endSilence(component, message.Time)
 	}
 }
 
-func (s *silence) addWitness(arrival, typicalSilence delay.Ticks) {
-	if s.witnessCount < maxPauseWitnesses && typicalSilence < maxWitnessSilence {
-		s.dueTimes[s.witnessCount] = arrival + minPause + 8*typicalSilence
+// addInbound accounts for a received message, which triggers handler unless that is nil.
+func (t *silenceTracker) addInbound(message *Message, handler *program.Program) {
+	t.open[0].inboundCount++
+	if handler == nil || message.Kind != wire.KindCall {
+		return
+	}
+	for index, waiting := range [...]*silence{&t.open[handler.ComponentPosition+1], &t.open[0]} {
+		if typical := handler.Silences[index]; typical < maxWitnessSilence {
+			waiting.addWitness(message.Time + minPause + 8*typical)
+		}
+	}
+}
+
+func (s *silence) addWitness(due delay.Ticks) {
+	if s.witnessCount < maxPauseWitnesses {
+		s.dueTimes[s.witnessCount] = due
 		s.witnessCount++
 	}
 }
 
-func (w *Window) endSilence(component int, time delay.Ticks) {
-	ended := &w.silences[component+1]
-	if ended.start != never && time-ended.start >= minPause {
-		backlog := minBacklog + backlogPerMessage*delay.Ticks(min(max(ended.inboundCount, 2*ended.witnessCount), maxBacklogCount))
-		next := pause{ended.start, time, backlog, component, unwitnessedPauseScore}
-		for _, due := range ended.dueTimes[:ended.witnessCount] {
-			if due < time {
-				next.score = min(next.score+pauseWitnessScore, -logspace.Bit/4)
-			}
-		}
-		if component == wholeHost || next.score > unwitnessedPauseScore {
-			w.pauses = append(w.pauses, next)
-			w.hasWitnessedPause = w.hasWitnessedPause || next.score > unwitnessedPauseScore
+func (t *silenceTracker) endSilence(component int, time delay.Ticks) {
+	open := &t.open[component+1]
+	if open.start == never {
+		t.first = append(t.first, endedSilence{*open, time, component})
+	} else if time-open.start >= minPause {
+		t.ended = append(t.ended, endedSilence{*open, time, component})
+	}
+	open.start, open.inboundCount, open.witnessCount = time, 0, 0
+}
+
+// extend continues s by a silence of a tile whose times are earlier by offset, or replaces s if that has a start.
+func (s *silence) extend(later *silence, offset delay.Ticks) {
+	if later.start != never {
+		*s = silence{start: later.start + offset}
+	}
+	s.inboundCount += later.inboundCount
+	for _, due := range later.dueTimes[:later.witnessCount] {
+		s.addWitness(due + offset)
+	}
+}
+
+// appendSilences adds the pauses that end in a tile whose times are earlier by offset.
+func (w *Window) appendSilences(tile *silenceTracker, offset delay.Ticks) {
+	for _, list := range [...][]endedSilence{tile.first, tile.ended} {
+		for index := range list {
+			ended := &list[index]
+			whole := &w.silences[ended.component+1]
+			whole.extend(&ended.silence, offset)
+			w.addPause(whole, ended.end+offset, ended.component)
 		}
 	}
-	ended.start, ended.inboundCount, ended.witnessCount = time, 0, 0
+	for index := range w.silences {
+		w.silences[index].extend(&tile.open[index], offset)
+	}
+}
+
+func (w *Window) addPause(ended *silence, end delay.Ticks, component int) {
+	if ended.start == never || end-ended.start < minPause {
+		return
+	}
+	backlog := minBacklog + backlogPerMessage*delay.Ticks(min(max(ended.inboundCount, 2*ended.witnessCount), maxBacklogCount))
+	next := pause{ended.start, end, backlog, component, unwitnessedPauseScore}
+	for _, due := range ended.dueTimes[:ended.witnessCount] {
+		if due < end {
+			next.score = min(next.score+pauseWitnessScore, -logspace.Bit/4)
+		}
+	}
+	if component == wholeHost || next.score > unwitnessedPauseScore {
+		w.pauses = append(w.pauses, next)
+		w.hasWitnessedPause = w.hasWitnessedPause || next.score > unwitnessedPauseScore
+	}
 }
 
 // considersPauses reports whether findPause can find any.

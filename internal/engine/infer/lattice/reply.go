@@ -15,10 +15,10 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		return states
 	}
 	reply := &b.Window.Events[b.reply]
-	if reply.Source.Type != instruction.Type && reply.Source.Origin != wire.Lost {
+	if reply.Type != instruction.Type && reply.Origin != wire.Lost {
 		return states[:0]
 	}
-	label := f.newLabel(Transmit, instruction, reply.Source.To)
+	label := f.newLabel(Transmit, instruction, reply.To)
 	label.Event = b.reply
 	b.matches, b.ranking = b.matches[:0], b.ranking[:0]
 	result, unreplied := b.allocateStates(), b.allocateStates()
@@ -26,9 +26,9 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
 			timing := s.clock.measureTiming(reply)
 			found := match{state: int32(index), timing: timing.Score(f.conditions.At(s.clock[0].anchor))}
-			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply.Source)
+			found.score = replyBonus + found.timing + b.scoreEventFields(&s.registers, instruction.Bindings, reply)
 			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
-		} else if reply.Source.Origin == wire.Lost {
+		} else if reply.Origin == wire.Lost {
 			unreplied = append(unreplied, *s) // a later loss holds the reply
 		}
 	}
@@ -40,7 +40,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		label.IsFault = instruction.Failure && !s.failed
 		s.addScore(found.score)
 		s.addBias(-excess)
-		s.assignFields(instruction.Bindings, reply.Source)
+		s.assignFields(instruction.Bindings, b.Window.getTokens(&reply.Message))
 		s.clock = clock{{b.Trie.AfterOutbound, reply.Time, reply.Uncertainty}}
 		if s.fork == 0 && f.program.Targets[instruction.Index].Future == 0 {
 			s.used, s.usedHash = usedSet{}, 0

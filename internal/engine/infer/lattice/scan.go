@@ -90,6 +90,30 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 	}
 }
 
+// scanLosses is scanStream for the messages that every tap missed. The score of one is the probability of sending to
+// that host within the range of the loss.
+func (b *Builder) scanLosses(at *site, s *state) {
+	losses := b.Window.streams[at.targets.Stream].losses
+	if len(losses) == 0 {
+		return
+	}
+	earliest, _, latest := b.findSendRange(at, s)
+	b.scanCount += len(losses) / 4
+	for _, lost := range losses {
+		if lost.latest < earliest || lost.earliest > latest || at.to != deployment.UnknownComponent && at.to != lost.to ||
+			!slices.Contains(at.targets.Remote, lost.to) || !b.scorePreference(lost.event).IsPossible() {
+			continue
+		}
+		timing := s.clock.measureTiming(&b.Window.Events[lost.event])
+		found := match{event: lost.event, to: lost.to, timing: timing.Score(at.conditions.At(s.clock[0].anchor))}
+		found.score = logspace.Log(float64(lost.latest-lost.earliest+delay.Microsecond)) + b.scoreContent(at, s, &found)
+		if at.to == deployment.UnknownComponent {
+			found.score -= logspace.Log(float64(len(at.targets.Remote)))
+		}
+		b.scanned = append(b.scanned, found)
+	}
+}
+
 // contentBound holds about the most that scoreContent can give any event, and one that lacks an expected value.
 type contentBound struct {
 	highest, mismatch logspace.Score

@@ -79,13 +79,14 @@ func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, r
 	if s.awaited == 0 {
 		label.Timing = s.clock.measureTiming(event)
 	}
-	label.Association = s.findAssociation(at, event.Source)
+	fields := b.Window.getTokens(&event.Message)
+	label.Association = s.findAssociation(at, event.To, fields)
 	if instruction.LeadsBranch && s.lead == 0 && event.Uncertainty == 0 && !b.Window.IsInFaultStorm() {
 		s.lead = found.event + 1
 	}
 	s.awaited = 0
 	s.addScore(found.score)
-	s.assignFields(instruction.Bindings, event.Source)
+	s.assignFields(instruction.Bindings, fields)
 	s.assignDestination(&instruction.Destination, found.to)
 	s.clock, s.previous = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}, instruction.Type
 	if at.to != deployment.UnknownComponent && at.to == b.Window.listFanoutPeers(at.targets)[0] {
@@ -96,7 +97,7 @@ func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, r
 	future := at.future | at.targets.Future
 	if instruction.FanoutAll {
 		future |= program.ListStreams(at.targets.Hidden)
-		if event.Source.Origin == wire.Lost {
+		if event.Origin == wire.Lost {
 			future |= 1 << (at.targets.Stream & 63)
 		}
 	}

@@ -26,7 +26,7 @@ func (b *Builder) recordUse(f *frame, s *state, consumed int32, future program.S
 	keep := func(index int32) {
 		event := &b.Window.Events[index]
 		// An event without a sender or a type can be in several streams.
-		isAvailable := future != 0 && (event.Stream < 0 || future.Contains(int(event.Stream)) || event.Source.From < 0 || event.messageType < 0)
+		isAvailable := future != 0 && (event.Stream < 0 || future.Contains(int(event.Stream)) || event.From < 0 || event.Type < 0)
 		if isAvailable && event.Time+2*event.Uncertainty >= earliest {
 			b.usedEvents, s.usedHash = append(b.usedEvents, index), s.usedHash+uint32(assign.HashEvent(index)>>32)
 		}

@@ -1,0 +1,228 @@
+package lattice
+
+import (
+	"slices"
+
+	"kilntrace/internal/engine/infer/assign"
+	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/program"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+)
+
+// Message holds what the search reads of a wire.Event, in a fifth of its memory and without pointers.
+type Message struct {
+	Time        delay.Ticks
+	Uncertainty delay.Ticks
+	// Partner is the reply of a call or the call of a reply, or assign.None if the window lacks it.
+	Partner int32
+	// Stream is the first stream that holds the event, or -1.
+	Stream int32
+	// Next is the next message of the burst that the event belongs to, or assign.None.
+	Next int32
+	// lastAnswered, on the leader of a burst, is the call that stands for all because they end alike, or assign.None.
+	lastAnswered int32
+	// Handler is the index into Host.Programs of the program that a received call or event triggers, or -1.
+	Handler int32
+	// Type, From, To, Kind, Origin, IsOutbound, IsFailure and DeliveryUnknown are those of the wire.Event.
+	Type     wire.TypeIndex
+	From, To deployment.ComponentIndex
+	// firstToken and tokenCount locate the values of the fields.
+	firstToken                             int32
+	tokenCount                             uint16
+	Kind                                   wire.Kind
+	Origin                                 wire.Origin
+	IsOutbound, IsFailure, DeliveryUnknown bool
+	HasConnectionError                     bool
+	IsFollower                             bool
+	// IsSuccess: the message is no failure, and is known to have arrived.
+	IsSuccess bool
+	// isAmbiguous: several streams hold the event, so it is in no burst.
+	isAmbiguous bool
+	// MayBeUndelivered: the network, rather than the host's tap, may have lost a received message. Only its sender's
+	// tap holds it then, and no acknowledgement shows its arrival.
+	MayBeUndelivered bool
+}
+
+// IsConnectionAttempt is wire.Message.IsConnectionAttempt.
+func (m *Message) IsConnectionAttempt() bool { return m.HasConnectionError && m.Kind == wire.KindCall }
+
+// IsConnectionFailure is wire.Message.IsConnectionFailure.
+func (m *Message) IsConnectionFailure() bool { return m.HasConnectionError && m.Kind == wire.KindReply }
+
+// HasUniformOutcome reports whether m leads a burst of calls that all got the same successful reply in time.
+func (m *Message) HasUniformOutcome() bool { return m.lastAnswered != assign.None }
+
+// Tile indexes the events of one tile for the programs of one host. Three windows hold each tile, and all that does
+// not depend on the window is computed once, here. Its times count from origin and its indexes from its first event.
+type Tile struct {
+	// Partners is Pairing.Partners.
+	Partners []int32
+
+	origin                         int64
+	messages                       []Message
+	times                          []int64 // wire.Message.Time of each event
+	tokens                         []token
+	valueHashes                    []uint32 // of the fields that count toward Window.estimateFrequency
+	typeCounts                     []int32  // of the messages with those fields, by 1 + type
+	streams                        []streamEvents
+	lost                           []int32 // outbound lost messages that may be calls or events
+	unmatched                      []int32 // as Window.Unmatched
+	unpairedCalls, unpairedReplies []unpairedEvent
+	faults                         faultCounts
+	silences                       silenceTracker
+}
+
+// Indexer fills tiles. It is not safe for concurrent use.
+type Indexer struct {
+	*Tile
+	library *program.Library
+	host    *program.Host
+	pairing Pairing
+}
+
+// alignOrigin rounds a time down to a whole tick, so that times relative to two origins differ by a constant.
+func alignOrigin(time int64) int64 { return time &^ (delay.Ticks(1).Nanoseconds() - 1) }
+
+// IndexTile overwrites tile with the index of events, which are sorted by wire.Message.Time and begin near start.
+func (x *Indexer) IndexTile(tile *Tile, library *program.Library, host *program.Host, start int64, events []wire.Event) {
+	x.Tile, x.library, x.host = tile, library, host
+	tile.reset(library, host, start, len(events))
+	x.pairing.Partners = tile.Partners
+	x.pairing.Reset(len(events))
+	tile.Partners = x.pairing.Partners
+	for index := range int32(len(events)) {
+		source, message := &events[index], &tile.messages[index]
+		x.addMessage(source, message, index)
+		if call := x.pairing.AddEvent(events, index); call != assign.None {
+			message.Partner, tile.messages[call].Partner = call, index
+			tile.faults.countReply(library, &tile.messages[call], message)
+		} else if source.Call != nil {
+			tile.unpairedReplies = append(tile.unpairedReplies, makeUnpairedEvent(source.Call.Time, &source.Call.ID, index))
+		}
+	}
+	for index, partner := range tile.Partners {
+		if partner == assign.None && mayBeCall(tile.messages[index].Kind) {
+			tile.unpairedCalls = append(tile.unpairedCalls, makeUnpairedEvent(events[index].Time, &events[index].ID, int32(index)))
+		}
+	}
+	x.Tile, x.pairing.Partners = nil, nil
+}
+
+func (t *Tile) reset(library *program.Library, host *program.Host, start int64, eventCount int) {
+	t.origin, t.faults = alignOrigin(start), faultCounts{}
+	t.messages, t.times = slices.Grow(t.messages[:0], eventCount)[:eventCount], slices.Grow(t.times[:0], eventCount)[:eventCount]
+	t.tokens, t.valueHashes = slices.Grow(t.tokens[:0], 2*eventCount), slices.Grow(t.valueHashes[:0], eventCount)
+	t.lost, t.unmatched, t.unpairedCalls, t.unpairedReplies = t.lost[:0], t.unmatched[:0], t.unpairedCalls[:0], t.unpairedReplies[:0]
+	t.typeCounts = resizeFilled(t.typeCounts, int32(len(library.Model.Types)+1), 0)
+	t.streams = slices.Grow(t.streams[:0], len(host.Streams))[:len(host.Streams)]
+	for index := range t.streams {
+		t.streams[index].reset()
+	}
+	t.silences.reset(host)
+}
+
+func (x *Indexer) addMessage(source *wire.Event, m *Message, index int32) {
+	x.times[index] = source.Time
+	m.Time, m.Uncertainty = delay.FromNanoseconds(source.EffectiveTime-x.origin), 0
+	m.Partner, m.Stream, m.Next, m.lastAnswered, m.Handler = assign.None, -1, assign.None, assign.None, -1
+	m.Type, m.From, m.To, m.Kind, m.Origin = source.Type, source.From, source.To, source.Kind, source.Origin
+	m.IsOutbound, m.IsFailure, m.DeliveryUnknown, m.IsSuccess = source.Outbound, source.Failure, source.DeliveryUnknown, !source.Failure
+	m.HasConnectionError, m.IsFollower, m.isAmbiguous, m.MayBeUndelivered = source.ConnectionError != wire.NoConnectionError, false, false, false
+	if source.Origin != wire.Captured || source.Uncertainty != 0 {
+		m.Uncertainty = delay.FromNanoseconds(source.Uncertainty)
+		m.MayBeUndelivered = source.Origin == wire.Recovered && !source.Outbound && source.ID.Flow.Transport != wire.TCP
+		m.IsSuccess = !source.Failure && source.Origin != wire.Lost && !m.MayBeUndelivered
+	}
+	m.firstToken, m.tokenCount = int32(len(x.tokens)), uint16(len(source.Fields))
+	for field := range source.Fields {
+		x.tokens = append(x.tokens, makeToken(&source.Fields[field]))
+	}
+	traits, tokens := x.host.GetTraits(source.Type), x.tokens[m.firstToken:]
+	if !m.IsOutbound && m.Kind != wire.KindReply {
+		handler := x.host.FindProgram(m.To, m.Type)
+		if handler != nil {
+			m.Handler = int32(handler.Index)
+		}
+		x.silences.addInbound(m, handler)
+		return
+	}
+	if traits.HasBindings {
+		x.typeCounts[m.Type+1]++
+		for field, value := range tokens {
+			x.valueHashes = append(x.valueHashes, hashField(m.Type, field, value))
+		}
+	}
+	if !m.IsOutbound {
+		x.silences.addInbound(m, nil)
+		return
+	}
+	x.silences.addOutbound(m, x.host)
+	switch {
+	case m.Kind == wire.KindReply:
+	case m.Origin == wire.Lost:
+		x.addLost(source, m, index)
+	default:
+		x.addToStreams(source, m, index, traits)
+		if m.Stream < 0 {
+			x.unmatched = append(x.unmatched, index)
+		}
+	}
+}
+
+// addToStreams makes a sent call or event a candidate of each stream that can hold it. A connection attempt can
+// stand for a message of any type.
+func (x *Indexer) addToStreams(source *wire.Event, message *Message, index int32, traits *program.TypeTraits) {
+	if message.Type < 0 && !message.IsConnectionAttempt() {
+		return
+	}
+	for _, streamIndex := range traits.Streams {
+		if x.host.Streams[streamIndex].From != message.From && message.From != deployment.UnknownComponent {
+			continue
+		}
+		to := x.findReceiver(x.host.Receivers[streamIndex], source)
+		if to == deployment.UnknownComponent {
+			continue
+		}
+		target := &x.streams[streamIndex]
+		target.candidates = append(target.candidates, candidate{message.Time, index, to, makeValueFilter(x.tokens[message.firstToken:])})
+		target.maxUncertainty = max(target.maxUncertainty, message.Uncertainty)
+		message.Stream, message.isAmbiguous = streamIndex, message.Stream >= 0
+		if message.IsFailure {
+			target.lastFailure = message.Time
+		}
+	}
+}
+
+// findReceiver returns the one of receivers, which are sorted, to which message goes, or UnknownComponent.
+func (x *Indexer) findReceiver(receivers []deployment.ComponentIndex, message *wire.Event) deployment.ComponentIndex {
+	if _, isPeer := slices.BinarySearch(receivers, message.To); isPeer {
+		return message.To
+	}
+	if message.To == deployment.UnknownComponent && message.IsConnectionAttempt() {
+		for _, receiver := range receivers {
+			if x.library.Model.Deployment.MayRunOn(receiver, message.Peer) {
+				return receiver
+			}
+		}
+	}
+	return deployment.UnknownComponent
+}
+
+// addLost lists a sent message that every tap missed in each stream, with each receiver, that it can have.
+func (x *Indexer) addLost(source *wire.Event, message *Message, index int32) {
+	x.lost = append(x.lost, index)
+	for streamIndex, stream := range x.host.Streams {
+		isCall := x.library.Model.Types[stream.Type].Kind == wire.KindCall
+		if message.Kind != wire.UnknownKind && isCall != (message.Kind == wire.KindCall) ||
+			message.From != deployment.UnknownComponent && message.From != stream.From {
+			continue
+		}
+		target := &x.streams[streamIndex]
+		for _, to := range x.host.Receivers[streamIndex] {
+			if to == message.To || message.To == deployment.UnknownComponent && x.library.Model.Deployment.MayRunOn(to, source.Peer) {
+				target.losses = append(target.losses, loss{message.Time - message.Uncertainty, message.Time + message.Uncertainty, index, to})
+			}
+		}
+	}
+}
