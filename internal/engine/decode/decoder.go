@@ -53,20 +53,20 @@ type Decoder struct {
 	// to the model's MaxActivation before the first use.
 	MaxReplyDelay int64
 
-	description   *protocol.Description
-	site          *deployment.Deployment
-	types         []wire.Type
-	codecs        []codec // parallel to description.Protocols
-	componentByID idTable[deployment.ComponentIndex]
-	addresses     addressTable // valid only with site
-	workspaces    sync.Pool
+	description        *protocol.Description
+	site               *deployment.Deployment
+	types              []wire.Type
+	codecs             []codec // parallel to description.Protocols
+	componentByID      idTable[deployment.ComponentIndex]
+	addresses          addressTable // valid only with site
+	connectionDecoders sync.Pool
 }
 
 // NewDecoder returns a decoder. If site is nil, it decodes the packets of any addresses and leaves every
 // host and component unknown.
 func NewDecoder(description *protocol.Description, site *deployment.Deployment) *Decoder {
 	d := &Decoder{MaxReplyDelay: defaultMaxReplyDelay, description: description, site: site, types: description.Types()}
-	d.workspaces.New = func() any { return &workspace{} }
+	d.connectionDecoders.New = func() any { return &connectionDecoder{Decoder: d} }
 	for i := range description.Protocols {
 		d.codecs = append(d.codecs, newCodec(&description.Protocols[i], d.types))
 	}
@@ -114,11 +114,11 @@ type workspace struct {
 // connectionDecoder is the input and output of a codec for one connection in one tile.
 type connectionDecoder struct {
 	*Decoder
-	*workspace
+	workspace
 	host  deployment.HostIndex
 	span  timeline.Range // of the tile
 	flows [2]wire.Flow   // of the current connection, by Direction
-	tap   *Tap
+	tap   Tap
 	// isIdle is set if the codec has found that the current connection has no open call, so that its close
 	// ends none.
 	isIdle bool
@@ -130,7 +130,7 @@ type connectionDecoder struct {
 
 // The Arena of a Tap has references for the replies whose calls lie in other tiles, unless those are unusually many.
 const (
-	eventsPerSpareReference = 12
+	eventsPerSpareReference = 6
 	minSpareReferenceCount  = 16
 )
 
@@ -145,15 +145,18 @@ func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Ti
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
 	c.tap.Counters, c.readFilter = packets.Counters, readFilter
-	c.prefetchPayloads(packets)
+	c.prefetched = packets.prefetchConnections() + packets.prefetchSegments()
+	if len(packets.Connections) > 0 {
+		c.prefetched += c.readTile(-1).prefetchConnections()
+	}
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeIncarnation)
 	}
 	c.tap.Arena = c.buildEvents(wire.ArenaSize{ReferenceCount: len(c.keys)/eventsPerSpareReference + min(len(c.keys), minSpareReferenceCount)})
 	slices.SortStableFunc(c.tap.Holes, func(a, b Hole) int { return cmp.Compare(a.Span.End, b.Span.End) })
 	slices.SortStableFunc(c.tap.Signals, func(a, b Signal) int { return cmp.Compare(a.Time, b.Time) })
-	d.diagnoseTap(c.tap, packets)
-	return c.tap
+	d.diagnoseTap(&c.tap, packets)
+	return new(c.tap)
 }
 
 // absentTile stands for a tile that was not captured.
@@ -189,7 +192,7 @@ func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, pac
 		return absentTile
 	})
 	c.isAlone = true
-	c.prefetchPayloads(packets)
+	c.prefetched = packets.prefetchSegments()
 	for i := range packets.Connections {
 		c.visitIncarnations(&packets.Connections[i], c.decodeMessages)
 	}
@@ -197,38 +200,17 @@ func (d *Decoder) locateAlone(host deployment.HostIndex, tile timeline.Tile, pac
 }
 
 func (d *Decoder) newConnectionDecoder(host deployment.HostIndex, tile timeline.Tile, read PacketReader) *connectionDecoder {
-	c := &connectionDecoder{Decoder: d, workspace: d.workspaces.Get().(*workspace), host: host, span: tile.Range(), tap: &Tap{}}
+	c := d.connectionDecoders.Get().(*connectionDecoder)
+	c.host, c.span = host, tile.Range()
 	c.resetHistory(tile, read)
 	return c
-}
-
-// prefetchPayloads loads the payloads of packets into the processor's cache. The connections interleave in
-// them, so decoding one at a time would wait for each cache line, while these loads overlap.
-func (w *workspace) prefetchPayloads(packets *Packets) {
-	const cacheLineSize, maxSize = 64, 256 << 10
-	var loaded *byte
-	var sum byte
-	for i := range packets.Connections {
-		connection := &packets.Connections[i]
-		payloads := connection.payloads
-		// With large payloads, most bytes are opaque. A few selected connections need only their own.
-		if len(payloads) == 0 || len(payloads) > maxSize || &payloads[0] == loaded || len(payloads) > 4*len(packets.Connections)*connection.payloadSize {
-			continue
-		}
-		if len(payloads) > connection.payloadSize {
-			loaded = &payloads[0]
-		}
-		for offset := 0; offset < len(payloads); offset += cacheLineSize {
-			sum += payloads[offset]
-		}
-	}
-	w.prefetched = sum
 }
 
 func (c *connectionDecoder) returnToPool() {
 	c.eventList.reset()
 	c.resetHistory(0, nil)
-	c.workspaces.Put(c.workspace)
+	c.tap, c.attemptedPortCounts = Tap{}, nil
+	c.connectionDecoders.Put(c)
 }
 
 // decodeMessages adds the messages of the current incarnation.

@@ -51,6 +51,7 @@ type history struct {
 	// soleIncarnations is the storage of those that are the only one of their tile.
 	soleIncarnations []incarnation
 	flags            packet.Flags // of the segments of current
+	prefetched       int          // see prefetch.go
 }
 
 // visitIncarnations calls visit with h set to each incarnation of connection. UDP has one.

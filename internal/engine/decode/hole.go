@@ -56,7 +56,7 @@ func subtractRange(holes []Hole, start, end uint32) []Hole {
 // FindHoles returns the holes that the packets of tile reveal and do not fill. It reads tile and the one
 // before it, so a later packet may still fill a hole.
 func FindHoles(tile timeline.Tile, read PacketReader) []Hole {
-	return findSelectedHoles(tile, read, func(wire.Flow) bool { return true })
+	return findSelectedHoles(tile, read, nil)
 }
 
 // FindFlowHoles is FindHoles for the connections whose outbound direction is among flows.
@@ -64,12 +64,13 @@ func FindFlowHoles(tile timeline.Tile, read PacketReader, flows []wire.Flow) []H
 	if len(flows) == 0 {
 		return nil
 	}
-	return findSelectedHoles(tile, read, func(flow wire.Flow) bool { return slices.Contains(flows, flow) })
+	return findSelectedHoles(tile, read, flows)
 }
 
 var holeHistories = sync.Pool{New: func() any { return &history{} }}
 
-func findSelectedHoles(tile timeline.Tile, read PacketReader, isSelected func(wire.Flow) bool) (holes []Hole) {
+// findSelectedHoles is FindFlowHoles, where nil stands for all flows.
+func findSelectedHoles(tile timeline.Tile, read PacketReader, flows []wire.Flow) (holes []Hole) {
 	h := holeHistories.Get().(*history)
 	defer holeHistories.Put(h)
 	defer h.resetHistory(0, nil)
@@ -80,8 +81,11 @@ func findSelectedHoles(tile timeline.Tile, read PacketReader, isSelected func(wi
 		}
 	}
 	connections := read(tile).Connections
+	if len(connections) > 0 && flows == nil {
+		h.prefetched = h.readTile(-1).prefetchConnections()
+	}
 	for i := range connections {
-		if isSelected(connections[i].Flow) {
+		if flows == nil || slices.Contains(flows, connections[i].Flow) {
 			h.visitIncarnations(&connections[i], addHoles)
 		}
 	}

@@ -17,8 +17,6 @@ type eventList struct {
 	values  []wire.Value     // of events
 	sources []messageSource
 	sorter  eventSorter
-	// prefetched keeps the loads of prefetchPayloads from being optimized away.
-	prefetched byte
 }
 
 // messageSource is one direction of a connection with a binary protocol.

@@ -28,6 +28,7 @@ type windowParser struct {
 	index         flowIndex           // of connections
 	segments      []Segment           // the storage of VisitWindow
 	cursors       []streamCursor      // by route.getStream
+	surveys       []flowSurvey        // the buffer of diagnoseTable
 	datagramRows  []Segment           // the buffer of numberDatagrams
 }
 
@@ -64,7 +65,7 @@ func (d *Decoder) ParseWindow(host deployment.HostIndex, window capture.Window) 
 	packets.peers = listPeers(w.connections)
 	w.copyPayloads(packets.Connections)
 	if c := w.counters; c.UnrelatedPacketCount+c.UnknownPeerCount+c.CutPacketCount+c.UndecodedByteCount > 0 {
-		packets.Causes = d.diagnoseTable(host, &w.table, c.UndecodedByteCount > 0)
+		packets.Causes = w.diagnoseTable()
 	}
 	return packets, nil
 }

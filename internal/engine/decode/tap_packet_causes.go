@@ -41,18 +41,18 @@ type tableSurvey struct {
 	isEncapsulated               bool
 }
 
-// diagnoseTable returns the causes for which application traffic among the frames of host cannot be decoded, sorted.
+// diagnoseTable returns the causes for which application traffic among the frames of w.table cannot be decoded, sorted.
 // A cause needs a payload that reads as a described message, so other services, scanners and probes give none.
-func (d *Decoder) diagnoseTable(host deployment.HostIndex, table *packet.Table, hasUndecodedDatagrams bool) []string {
+func (w *windowParser) diagnoseTable() []string {
+	d, table := w.Decoder, &w.table
 	if d.site == nil {
 		return nil
 	}
-	s := tableSurvey{Decoder: d, host: host, table: table, flows: make([]flowSurvey, len(table.Flows))}
-	for i, flow := range table.Flows {
-		protocolIndex := d.description.FindProtocolByPorts(wire.Transport(flow.Protocol), flow.Source.Port(), flow.Destination.Port())
-		route := d.routeFlow(host, flow, protocolIndex, nil)
-		s.flows[i] = flowSurvey{kind: route.kind, direction: route.direction, peer: route.peer, protocolIndex: protocolIndex}
-		s.hasOwnTraffic = s.hasOwnTraffic || route.kind == peerRoute && protocolIndex >= 0
+	w.surveys = slices.Grow(w.surveys[:0], len(table.Flows))[:len(table.Flows)]
+	s := tableSurvey{Decoder: d, host: w.host, table: table, flows: w.surveys}
+	for i := range table.Flows {
+		s.flows[i] = w.surveyFlow(i)
+		s.hasOwnTraffic = s.hasOwnTraffic || s.flows[i].kind == peerRoute && s.flows[i].protocolIndex >= 0
 	}
 	for i := range table.Rows {
 		row := &table.Rows[i]
@@ -66,10 +66,22 @@ func (d *Decoder) diagnoseTable(host deployment.HostIndex, table *packet.Table, 
 		}
 	}
 	causes := append(s.diagnoseSkippedFrames(), s.describeCut(), s.describeUndescribedPort(), s.describeUnknownAddress(), s.describeForeignTraffic(), s.describeAmbiguousFlow())
-	if hasUndecodedDatagrams {
+	if w.counters.UndecodedByteCount > 0 {
 		causes = append(causes, s.diagnoseDatagrams()...)
 	}
 	return normalizeCauses(causes)
+}
+
+// surveyFlow returns the route of the flow at index in w.table.
+func (w *windowParser) surveyFlow(index int) flowSurvey {
+	if known := w.flowRoutes[index]; known.coversFlow && known.connection >= 0 && !w.connections[known.connection].IsMulticast {
+		connection := &w.connections[known.connection]
+		return flowSurvey{kind: peerRoute, direction: known.direction, peer: connection.Peer, protocolIndex: int(connection.Protocol)}
+	}
+	flow := w.table.Flows[index]
+	protocolIndex := w.description.FindProtocolByPorts(wire.Transport(flow.Protocol), flow.Source.Port(), flow.Destination.Port())
+	located := w.routeFlow(w.host, flow, protocolIndex, nil)
+	return flowSurvey{kind: located.kind, direction: located.direction, peer: located.peer, protocolIndex: protocolIndex}
 }
 
 // normalizeCauses sorts causes, and removes repeated and empty ones.

@@ -42,8 +42,11 @@ type callTable struct {
 	callIndexes []int32 // parallel to the events, and valid for the paired replies
 	unpaired    []int32 // the indexes of the other replies
 	heads       []int32 // by callKey.getSlot
-	next        []int32 // parallel to the events
+	next        []int32 // parallel to the events; answeredCall for a call that has left the table
+	calls       []int32 // the indexes of all calls
 }
+
+const answeredCall = -1
 
 var callTables = sync.Pool{New: func() any { return &callTable{} }}
 
@@ -55,13 +58,14 @@ func (t *callTable) returnToPool() { callTables.Put(t) }
 func pairEvents(events []wire.Event) *callTable {
 	t := callTables.Get().(*callTable)
 	t.next, t.callIndexes = slices.Grow(t.next[:0], len(events))[:len(events)], slices.Grow(t.callIndexes[:0], len(events))[:len(events)]
-	t.heads, t.unpaired = append(t.heads[:0], make([]int32, 1<<bits.Len(uint(len(events))))...), t.unpaired[:0]
-	heads, next := t.heads, t.next
+	t.heads, t.unpaired = append(t.heads[:0], make([]int32, 1<<bits.Len(uint(len(events)/2)))...), t.unpaired[:0]
+	heads, next, calls := t.heads, t.next, t.calls[:0]
 	for i := range events {
 		switch event := &events[i]; {
 		case event.Kind == wire.KindCall && !isDerived(event.ID):
 			head := &heads[newCallKey(event, event.From, event.To).getSlot(len(heads))]
 			next[i], *head = *head, int32(i+1)
+			calls = append(calls, int32(i))
 		case event.Kind == wire.KindReply:
 			key := newCallKey(event, event.To, event.From)
 			link := &heads[key.getSlot(len(heads))]
@@ -74,21 +78,17 @@ func pairEvents(events []wire.Event) *callTable {
 			}
 			callIndex := *link - 1
 			*link, t.callIndexes[i] = next[callIndex], callIndex
+			next[callIndex] = answeredCall
 			event.Call = events[callIndex].ShareRef()
 			events[callIndex].DeliveryUnknown = false
 		}
 	}
+	t.calls = calls
 	return t
 }
 
-// listOpenCalls returns the indexes of the calls without a reply, sorted.
+// listOpenCalls returns the indexes of the calls without a reply, sorted. The result is valid until returnToPool.
 func (t *callTable) listOpenCalls() []int32 {
-	indexes := make([]int32, 0, 2*len(t.unpaired))
-	for _, link := range t.heads {
-		for ; link != 0; link = t.next[link-1] {
-			indexes = append(indexes, link-1)
-		}
-	}
-	slices.Sort(indexes)
-	return indexes
+	t.calls = slices.DeleteFunc(t.calls, func(index int32) bool { return t.next[index] == answeredCall })
+	return t.calls
 }

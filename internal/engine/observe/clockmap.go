@@ -43,12 +43,7 @@ type clockMap struct {
 
 // newClockMap takes ownership of anchors, whose offsets include the latency.
 func newClockMap(anchors []anchor) clockMap {
-	slices.SortFunc(anchors, func(a, b anchor) int {
-		if a.peerTime != b.peerTime {
-			return cmp.Compare(a.peerTime, b.peerTime)
-		}
-		return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.direction, b.direction))
-	})
+	sortAnchors(anchors)
 	const maxSampleCount = 64
 	roundTrips, differences := make([]int64, 0, maxSampleCount), make([]int64, 0, maxSampleCount)
 	for i := 1; i < len(anchors) && len(roundTrips) < maxSampleCount; i++ {
@@ -70,6 +65,49 @@ func newClockMap(anchors []anchor) clockMap {
 		c.jitter = minJitter + jitterFactor*findMedian(differences)
 	}
 	return c
+}
+
+func (a *anchor) precedes(other *anchor) bool {
+	if a.peerTime != other.peerTime {
+		return a.peerTime < other.peerTime
+	}
+	return a.offset < other.offset || a.offset == other.offset && a.direction < other.direction
+}
+
+// sortAnchors is a natural merge sort, since the anchors of each of a few flows are in order already.
+func sortAnchors(anchors []anchor) {
+	findRunEnd := func(list []anchor, start int) int {
+		end := min(start+1, len(list))
+		for end < len(list) && !list[end].precedes(&list[end-1]) {
+			end++
+		}
+		return end
+	}
+	source, target := anchors, make([]anchor, len(anchors))
+	for findRunEnd(source, 0) < len(source) {
+		for start := 0; start < len(source); {
+			middle := findRunEnd(source, start)
+			end := findRunEnd(source, middle)
+			mergeAnchors(target[start:end], source[start:middle], source[middle:end])
+			start = end
+		}
+		source, target = target, source
+	}
+	copy(anchors, source)
+}
+
+// mergeAnchors fills merged with the elements of two sorted lists.
+func mergeAnchors(merged, first, second []anchor) {
+	for len(first) > 0 && len(second) > 0 {
+		if second[0].precedes(&first[0]) {
+			merged[0], second = second[0], second[1:]
+		} else {
+			merged[0], first = first[0], first[1:]
+		}
+		merged = merged[1:]
+	}
+	copy(merged, first)
+	copy(merged, second)
 }
 
 // applySign returns latency as it adds to an offset: an inbound packet passes the host's tap later than

@@ -80,6 +80,9 @@ func (s *callSearch) findCall(skipCount int) callLink {
 		tile := s.tile - timeline.Tile(distance)
 		earlier := s.readMessages(tile)
 		open := earlier.listOpenCalls(s.key)
+		if skipCount < len(open) && !earlier.hasUnknownDelivery {
+			return callLink{call: open[len(open)-1-skipCount].ShareRef()} // loading the call would miss the processor's cache
+		}
 		if skipCount < len(open) {
 			return s.linkCall(open[len(open)-1-skipCount])
 		}

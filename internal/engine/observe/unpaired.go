@@ -13,9 +13,10 @@ type unpairedEvents struct {
 	openCalls []*wire.Event // the calls without a reply in the tile, in time order
 	// orphans holds the replies without a call in the tile, in time order. Their Call belongs to
 	// linkOrphans, and no stage may read it.
-	orphans       []*wire.Event
-	orphanIndexes []int32 // into the events, parallel to orphans
-	orphanRanks   []int32 // the number of earlier orphans with the same key, parallel to orphans
+	orphans            []*wire.Event
+	orphanIndexes      []int32 // into the events, parallel to orphans
+	orphanRanks        []int32 // the number of earlier orphans with the same key, parallel to orphans
+	hasUnknownDelivery bool    // one of openCalls has DeliveryUnknown
 
 	groupedCalls []*wire.Event // openCalls, grouped by key
 	groups       []keyGroup
@@ -46,6 +47,7 @@ func newUnpairedEvents(events []wire.Event, pairs *callTable) unpairedEvents {
 	for i, index := range callIndexes {
 		u.openCalls[i] = &events[index]
 		u.addGroup(getCallKey(u.openCalls[i])).callCount++
+		u.hasUnknownDelivery = u.hasUnknownDelivery || events[index].DeliveryUnknown
 	}
 	var end int32
 	for i := range u.groups {
