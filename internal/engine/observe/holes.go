@@ -22,16 +22,21 @@ func (r *reader) readTapHoles(tile timeline.Tile) []decode.Hole {
 
 // readBoundaryHoles returns the holes that tile reveals in the repaired packets and that reach into the
 // preceding tile. There is rarely one, so an observation rarely decodes the tile after its own.
+// It is cheaper than a stage of the Store, so only the reader keeps it.
 func (r *reader) readBoundaryHoles(tile timeline.Tile) []decode.Hole {
-	return *readStage(r, boundaryStage, tile, func(r *reader, tile timeline.Tile) *holeList {
-		holes := selectHoles(r.readTapHoles(tile), (tile - 1).Range())
-		changedFlows := slices.Concat(r.readRepaired(tile).changedFlows, r.readRepaired(tile-1).changedFlows)
-		holes = slices.DeleteFunc(holes, func(hole decode.Hole) bool {
-			return slices.Contains(changedFlows, getOutboundFlow(hole.Flow, hole.Outbound))
-		})
-		changedHoles := decode.FindFlowHoles(tile, r.readRepairedPackets, changedFlows)
-		return new(holeList(append(holes, selectHoles(changedHoles, (tile-1).Range())...)))
+	key := Key{Tile: tile, Host: r.host, Stage: boundaryStage}
+	if known := r.results.findValue(key); known != nil {
+		return known.([]decode.Hole)
+	}
+	holes := selectHoles(r.readTapHoles(tile), (tile - 1).Range())
+	changedFlows := slices.Concat(r.readRepaired(tile).changedFlows, r.readRepaired(tile-1).changedFlows)
+	holes = slices.DeleteFunc(holes, func(hole decode.Hole) bool {
+		return slices.Contains(changedFlows, getOutboundFlow(hole.Flow, hole.Outbound))
 	})
+	changedHoles := decode.FindFlowHoles(tile, r.readRepairedPackets, changedFlows)
+	holes = append(holes, selectHoles(changedHoles, (tile-1).Range())...)
+	r.results.addValue(key, holes)
+	return holes
 }
 
 // selectHoles returns those of holes whose time range overlaps span.

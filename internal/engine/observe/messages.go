@@ -17,7 +17,6 @@ type messages struct {
 	// getCallSeries returns the calls by series key. Only the search for the call of a late reply needs them.
 	getCallSeries func() map[callKey]*callSeries
 	shareEvents   sync.Once // see linkOrphans
-	isShared      bool      // the orphans have their Call
 }
 
 func (m *messages) Size() int { return m.Tap.Size() + m.unpairedEvents.Size() }
@@ -50,25 +49,30 @@ func (r *reader) hasLossAtEnd(tile timeline.Tile) bool {
 	return len(selectHoles(r.readTapHoles(tile), end)) > 0 || len(selectHoles(r.readTapHoles(tile+1), tile.Range())) > 0
 }
 
-// linkOrphans returns the events of m with calls, which is parallel to m.orphans, as their Call, and whether those are
-// m.Events. The first result shares m.Events if their arena has enough references, and so does a later one with equal
-// calls. Other coverage can give other calls, and then a copy.
-func (m *messages) linkOrphans(calls []*wire.Ref) (events []wire.Event, isShared bool) {
+// linkOrphans reports whether m.Events has calls, which is parallel to m.orphans, as their Call. The first use sets them,
+// if the arena has enough references. Other coverage can give other calls.
+func (m *messages) linkOrphans(calls []*wire.Ref) (isLinked bool) {
 	m.shareEvents.Do(func() {
-		m.isShared = len(calls) <= m.CountFreeReferences()
-		for i := 0; i < len(calls) && m.isShared; i++ {
+		isLinked = len(calls) <= m.CountFreeReferences()
+		for i := 0; i < len(calls) && isLinked; i++ {
 			m.orphans[i].Call = m.CopyRef(calls[i])
 		}
 	})
-	isEqual := func(orphan *wire.Event, call *wire.Ref) bool {
+	return isLinked || slices.EqualFunc(m.orphans, calls, func(orphan *wire.Event, call *wire.Ref) bool {
 		return orphan.Call == call || orphan.Call != nil && call != nil && *orphan.Call == *call
+	})
+}
+
+// listLinkedEvents returns pointers to the events of m, in which copies with calls as their Call stand for the orphans.
+// It must follow linkOrphans.
+func (m *messages) listLinkedEvents(calls []*wire.Ref) []*wire.Event {
+	events, orphans := make([]*wire.Event, len(m.Events)), make([]wire.Event, len(m.orphans))
+	for i := range events {
+		events[i] = &m.Events[i]
 	}
-	if m.isShared && slices.EqualFunc(m.orphans, calls, isEqual) {
-		return slices.Clip(m.Events), true
-	}
-	events = slices.Clone(m.Events)
 	for i, index := range m.orphanIndexes {
-		events[index].Call = calls[i]
+		orphans[i] = m.Events[index]
+		orphans[i].Call, events[index] = calls[i], &orphans[i]
 	}
-	return events, false
+	return events
 }

@@ -50,17 +50,19 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	for revealing := tile; revealing <= tile+1; revealing++ {
 		lost = append(lost, r.listLostEvents(revealing, tile.Range())...)
 	}
-	linked, lostCalls, isShared := r.linkEvents(tile)
-	lost = append(lost, lostCalls...)
-	events := r.resolveDelivery(tile, linked)
-	observation := &indexedObservation{losses: r.outlineLosses(tile)}
-	observation.HasMoves = r.readMessages(tile).hasMoves
-	if !isShared || len(lost) > 0 || len(events) > 0 && &events[0] != &linked[0] || len(events) < len(linked) {
-		arena := mergeLostEvents(events, lost)
-		events, observation.eventSize = arena.Events, arena.Size()
-		observation.HasMoves = r.hasMoves(events)
+	decoded, calls, lostCalls := r.findOrphanCalls(tile)
+	if r.err != nil {
+		return &indexedObservation{}
 	}
-	observation.Events = events
+	lost = append(lost, lostCalls...)
+	observation := &indexedObservation{losses: r.outlineLosses(tile)}
+	events, hasMoves := slices.Clip(decoded.Events), decoded.hasMoves
+	if !decoded.linkOrphans(calls) || len(lost) > 0 || decoded.hasUnknownDelivery {
+		arena := mergeLostEvents(r.resolveDelivery(decoded.listLinkedEvents(calls)), lost)
+		events, observation.eventSize = arena.Events, arena.Size()
+		hasMoves = r.hasMoves(events)
+	}
+	observation.Events, observation.HasMoves = events, hasMoves
 	observation.PossibleLoss = r.listPossibleLoss(tile)
 	if r.hasRaSTA {
 		cause := r.diagnoseSilence(tile)
@@ -77,13 +79,11 @@ func observeTile(r *reader, tile timeline.Tile) *indexedObservation {
 	return observation
 }
 
-// mergeLostEvents returns an arena with copies of events, which are sorted, and of lost.
-func mergeLostEvents(events, lost []wire.Event) wire.Arena {
+// mergeLostEvents returns an arena with copies of sources, which are sorted, and of lost.
+func mergeLostEvents(sources []*wire.Event, lost []wire.Event) wire.Arena {
 	var size wire.ArenaSize
-	sources := make([]*wire.Event, len(events), len(events)+len(lost))
-	for i := range events {
-		sources[i] = &events[i]
-		size.AddEvent(sources[i])
+	for _, source := range sources {
+		size.AddEvent(source)
 	}
 	for i := range lost {
 		event := &lost[i]
@@ -143,15 +143,15 @@ func (r *reader) listLostEvents(tile timeline.Tile, span timeline.Range) []wire.
 	return slices.DeleteFunc(events, func(event wire.Event) bool { return !span.Contains(event.Time) })
 }
 
-// linkEvents returns the messages of tile, in which every reply refers to its call, and the lost calls that
-// it had to create for that. events is immutable. isShared says that the message stage holds it.
-func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event, isShared bool) {
+// findOrphanCalls returns the messages of tile, the call of each of their orphans or nil, and the lost calls that it had
+// to create for that.
+func (r *reader) findOrphanCalls(tile timeline.Tile) (decoded *messages, calls []*wire.Ref, lostCalls []wire.Event) {
 	paired := r.readPairing(tile)
 	if r.err != nil {
-		return nil, nil, false
+		return nil, nil, nil
 	}
 	decoded, links := paired.decoded, paired.links
-	calls := make([]*wire.Ref, len(decoded.orphans))
+	calls = make([]*wire.Ref, len(decoded.orphans))
 	for i := 0; i < len(calls) && r.err == nil; i++ {
 		reply, link := decoded.orphans[i], &links[i]
 		if calls[i] = cmp.Or(link.call, r.findProvedCall(reply, link)); calls[i] == nil && !link.lossSpan.IsEmpty() {
@@ -161,25 +161,19 @@ func (r *reader) linkEvents(tile timeline.Tile) (events, lostCalls []wire.Event,
 			calls[i], lostCalls = new(call.Ref()), append(lostCalls, call)
 		}
 	}
-	if r.err != nil {
-		return nil, nil, false
-	}
-	events, isShared = decoded.linkOrphans(calls)
-	return events, lostCalls, isShared
+	return decoded, calls, lostCalls
 }
 
-// resolveDelivery returns the events of tile without the unanswered calls of unknown delivery, which the
-// network lost. The answered ones were delivered. It copies events only if there is such a call.
-func (r *reader) resolveDelivery(tile timeline.Tile, events []wire.Event) []wire.Event {
-	if !slices.ContainsFunc(r.readMessages(tile).openCalls, func(call *wire.Event) bool { return call.DeliveryUnknown }) {
-		return events
-	}
-	resolved := make([]wire.Event, 0, len(events))
+// resolveDelivery returns events without the unanswered calls of unknown delivery, which the network lost. The answered
+// ones were delivered, and are replaced by copies that say so. It reuses the storage of events.
+func (r *reader) resolveDelivery(events []*wire.Event) []*wire.Event {
+	resolved := events[:0]
 	for _, event := range events {
 		if event.Kind == wire.KindCall && event.DeliveryUnknown {
-			if !r.isAnswered(&event, event.Time+pairingHorizon, timeline.TileAt(event.Time+pairingHorizon)) {
+			if !r.isAnswered(event, event.Time+pairingHorizon, timeline.TileAt(event.Time+pairingHorizon)) {
 				continue
 			}
+			event = new(*event)
 			event.DeliveryUnknown = false
 		}
 		resolved = append(resolved, event)

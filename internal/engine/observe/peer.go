@@ -102,7 +102,7 @@ func (p *peerTap) matchTile(tile timeline.Tile) (offsets offsetRange, isMatched 
 	}
 	offsets, isMatched = p.matchExchange(p.readExchange(tile), tile+p.shift)
 	if tile == p.tile && isMatched {
-		p.matched = &offsets
+		p.matched = new(offsets)
 	}
 	return offsets, isMatched
 }

@@ -47,8 +47,8 @@ func (r *reader) returnToPool() {
 
 // resultTable holds the results that a reader has read. Most readers have a few, and read the latest ones repeatedly.
 type resultTable struct {
-	keys   [16]Key
-	values [16]any
+	keys   [24]Key
+	values [24]any
 	count  int // of the elements in use
 	others map[Key]any
 }

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"bytes"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -47,10 +48,10 @@ func (d *callDigest) addCall(time int64) {
 func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls []*wire.Event) summary {
 	result := summary{tapMissing: observation.TapMissing, isAwaiting: len(observation.Awaited) > 0}
 	// The sets are offset by one, for the unknown type and component.
-	hasType, hasComponent := make([]bool, len(o.model.Types)+1), make([]bool, len(o.primaryHosts)+1)
+	hasType, hasComponent := make([]byte, len(o.model.Types)+1), make([]byte, len(o.primaryHosts)+1)
 	for i := range observation.Events {
 		if event := &observation.Events[i]; event.Origin == wire.Captured {
-			hasType[event.Type+1], hasComponent[event.From+1], hasComponent[event.To+1] = true, true, true
+			hasType[event.Type+1], hasComponent[event.From+1], hasComponent[event.To+1] = 1, 1, 1
 			if event.Failure {
 				result.failures = append(result.failures, failureSummary{getTilePart(event.Time), event.Type, event.From, event.To})
 			}
@@ -68,11 +69,12 @@ func (o *Observer) summarizeObservation(observation *wire.Observation, openCalls
 	return result
 }
 
-func listMembers[Index ~int32](offsetSet []bool) (members []Index) {
-	for i, isMember := range offsetSet {
-		if isMember {
-			members = append(members, Index(i-1))
-		}
+// listMembers returns the index of each 1 in offsetSet, minus one.
+func listMembers[Index ~int32](offsetSet []byte) []Index {
+	members := make([]Index, bytes.Count(offsetSet, []byte{1}))
+	for i, next := 0, 0; i < len(members); i++ {
+		next += bytes.IndexByte(offsetSet[next:], 1) + 1
+		members[i] = Index(next - 2)
 	}
 	return members
 }

@@ -33,7 +33,7 @@ type decoder struct {
 	flows       []flowState
 
 	declaredSize int // of all frames
-	maxFrameSize int // of the packets with a template
+	maxFrameSize int // of the packets with a template and with a long payload or a trailer
 	frameBuffer  []byte
 }
 

@@ -124,16 +124,16 @@ func addBytes(a, b uint64) uint64 { return (a&^highBits + b&^highBits) ^ (a^b)&h
 // prefixMasks holds, by the number of predicted 32-bit words, their masks within the three loads of addPrefix.
 var prefixMasks = [8][3]uint64{{}, {1<<32 - 1}, {1<<64 - 1}, {1<<64 - 1, 1<<32 - 1}, {1<<64 - 1, 1<<64 - 1}, {1<<64 - 1, 1<<64 - 1, 1<<32 - 1}}
 
-// addPrefix is the inverse of subtractPrefix, for the payload of size bytes that starts with data. It leaves the
-// bytes of data after the payload unchanged.
-func (f *flowState) addPrefix(data *[prefixSize]byte, size int) {
+// addPrefix is the inverse of subtractPrefix, from data to target, for the payload of size bytes that starts with data.
+// It copies the bytes of data after the payload.
+func (f *flowState) addPrefix(target, data *[prefixSize]byte, size int) {
 	order, masks := binary.LittleEndian, &prefixMasks[uint(min(size, prefixSize))/4%8]
 	first, second, third := order.Uint64(f.prefix[:]), order.Uint64(f.prefix[8:]), uint64(order.Uint32(f.prefix[16:]))
 	low, middle := addBytes(order.Uint64(data[:]), first&masks[0]), addBytes(order.Uint64(data[8:]), second&masks[1])
 	high := addBytes(uint64(order.Uint32(data[16:])), third&masks[2])
-	order.PutUint64(data[:], low)
-	order.PutUint64(data[8:], middle)
-	order.PutUint32(data[16:], uint32(high))
+	order.PutUint64(target[:], low)
+	order.PutUint64(target[8:], middle)
+	order.PutUint32(target[16:], uint32(high))
 	order.PutUint64(f.prefix[:], first^(first^low)&masks[0])
 	order.PutUint64(f.prefix[8:], second^(second^middle)&masks[1])
 	order.PutUint32(f.prefix[16:], uint32(third^(third^high)&masks[2]))

@@ -106,33 +106,44 @@ func (d *decoder) addTrailer(p *storedPacket) {
 
 // decodePayloads locates and restores the payload of each row, and checks the sizes of the frames.
 func (d *decoder) decodePayloads() error {
+	short, long := d.payloadRanges[0], d.payloadRanges[1]
 	d.table.Payloads = slices.Grow(d.table.Payloads, prefixSize)
 	payloads := d.table.Payloads[:len(d.table.Payloads)+prefixSize]
-	rows, lengths, templates, flows := d.rows[:len(d.packets)], d.numbers[lengthColumn], d.templates, d.flows
-	ranges, lengthIndex, totalSize, maxSize := d.payloadRanges, 0, 0, 0
+	// A prefix is written beyond the end of a shorter payload. Loading the next one from there would wait for that store.
+	d.buffers[shortPayloadColumn] = append(d.buffers[shortPayloadColumn][:0], payloads[short.start:short.end+prefixSize]...)
+	differences, restored := d.buffers[shortPayloadColumn], payloads[short.start:]
+	rows, lengths := d.rows[:len(d.packets)], d.numbers[lengthColumn]
+	shortOffset, totalSize := 0, 0
+	d.maxFrameSize = 0
 	for index := range d.packets {
-		p := &d.packets[index]
+		p, row := &d.packets[index], &rows[index]
 		if p.template == noTemplate {
 			totalSize += len(d.wholeFrames[p.literalIndex].Data)
 			continue
 		}
-		t, size := &templates[p.template], int(min(lengths[lengthIndex], MaxSize+1))
-		lengthIndex++
-		isLong := uint(maxShortPayloadSize-size) >> 63
-		offset := ranges[isLong].start
-		ranges[isLong].start = offset + size
+		t, size := &d.templates[p.template], int(min(lengths[0], MaxSize+1))
+		lengths = lengths[1:]
 		frameSize := d.measureFrame(p, t, size)
-		if offset+size > ranges[isLong].end || frameSize < int(t.headerSize)+size {
+		if frameSize < int(t.headerSize)+size || size <= maxShortPayloadSize && shortOffset+size > short.end-short.start {
 			return newPacketError(index)
 		}
-		totalSize, maxSize = totalSize+frameSize, max(maxSize, frameSize)
-		rows[index].PayloadOffset, rows[index].PayloadLength = offset, uint32(size)
-		flows[t.flowIndex].addPrefix((*[prefixSize]byte)(payloads[offset:]), size&int(isLong-1))
+		totalSize += frameSize
+		row.PayloadLength = uint32(size)
+		if size > maxShortPayloadSize || p.mask&trailerBit != 0 {
+			d.maxFrameSize = max(d.maxFrameSize, frameSize)
+		}
+		if size > maxShortPayloadSize {
+			row.PayloadOffset = long.start
+			long.start += size
+			continue
+		}
+		d.flows[t.flowIndex].addPrefix((*[prefixSize]byte)(restored[shortOffset:]), (*[prefixSize]byte)(differences[shortOffset:]), size)
+		row.PayloadOffset = short.start + shortOffset
+		shortOffset += size
 	}
-	if ranges[0].start != ranges[0].end || ranges[1].start != ranges[1].end || totalSize > d.declaredSize {
+	if short.start+shortOffset != short.end || long.start != long.end || totalSize > d.declaredSize {
 		return newMalformedError("the payloads are not those of exactly %d packets of at most %d bytes", len(rows), d.declaredSize)
 	}
-	d.maxFrameSize = maxSize
 	return nil
 }
 
