@@ -91,6 +91,7 @@ func (p *Presolver) storeSlot(ctx context.Context, session *query.Session, host 
 
 func (p *Presolver) callHandlers(ctx context.Context, session *query.Session, host deployment.HostIndex,
 	slot timeline.Slot) {
+	_ = session.StoreLockIndex(ctx, host, slot) // a query scans a slot that has none
 	for _, handle := range p.Handlers {
 		handle(ctx, session, host, slot)
 	}
