@@ -79,7 +79,7 @@ func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*
 	if err := s.admitCost(ctx, limits, cost); err != nil {
 		return nil, err
 	}
-	selected, err := s.selectMessages(ctx, plan, scans, limits.MaxSelectedCount)
+	selected, err := s.selectMessages(ctx, plan, scans, limits.MaxSelectedCount, s.newSpread(plan, cost))
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (s *Session) ExecutePlan(ctx context.Context, plan *Plan, limits Limits) (*
 	if err := s.admitCost(ctx, limits, cost); err != nil {
 		return nil, err
 	}
-	return s.buildAnswer(ctx, plan, selected)
+	return s.buildAnswer(ctx, plan, selected, s.newSpread(plan, cost))
 }
 
 func (s *Session) admitCost(ctx context.Context, limits Limits, cost Cost) error {
@@ -111,8 +111,8 @@ func (s *Session) chargeWork(amount int64) {
 	}
 }
 
-// buildAnswer follows the selected messages to their traces.
-func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selection) (*trace.Answer, error) {
+// buildAnswer follows the selected messages to their traces. workers may be nil.
+func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selection, workers *spread) (*trace.Answer, error) {
 	steps := reservation{resources: s.engine.resources}
 	defer steps.release()
 	site, checker := s.engine.site, s.engine.checker
@@ -127,6 +127,9 @@ func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selectio
 	})
 	stitcher.LooksUpEveryEnd = s.engine.reproducibleReads
 	stitcher.Component = plan.filter.component
+	if workers != nil {
+		stitcher.SetRemoteSource(workers)
+	}
 	stitcher.Select(selected.probes...)
 	traces, missing, err := stitcher.Finish()
 	if err != nil {

@@ -25,6 +25,10 @@ type scan struct {
 	span timeline.Range
 }
 
+func (s scan) countTiles() int64 {
+	return int64(timeline.TileAt(s.span.End-1)-timeline.TileAt(s.span.Start)) + 1
+}
+
 // scanList is the work of a selection.
 type scanList struct {
 	scans     []scan // in time order, so that the tiles that are shared between hosts are still cached
@@ -54,7 +58,7 @@ func (s *Session) listScans(ctx context.Context, plan *Plan, maxTileCount int64)
 		for _, span := range timeline.SubtractRanges([]timeline.Range{plan.window}, removed) {
 			covered = append(covered, scan{host, span})
 			list.length += span.End - span.Start
-			list.tileCount += int64(timeline.TileAt(span.End-1)-timeline.TileAt(span.Start)) + 1
+			list.tileCount += scan{host, span}.countTiles()
 		}
 		list.skipped = append(list.skipped, uncovered[index]...)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
 	"kilntrace/internal/model/wire"
@@ -17,40 +18,73 @@ type selection struct {
 	missing []timeline.Missing
 }
 
-// selectMessages returns a Refusal as soon as more than maxCount messages are selected.
-func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList, maxCount int) (selection, error) {
+func (s *selection) addSelection(part selection) {
+	s.probes = append(s.probes, part.probes...)
+	s.missing = append(s.missing, part.missing...)
+}
+
+// selectionLimit counts selected messages. It is safe for concurrent use.
+type selectionLimit struct {
+	maxCount int
+	count    atomic.Int64
+}
+
+// addMessages returns a Refusal once the messages exceed the limit.
+func (l *selectionLimit) addMessages(count int) error {
+	if l.count.Add(int64(count)) > int64(l.maxCount) {
+		return Refusef("the query selects more than %d messages; narrow the window or add a filter", l.maxCount)
+	}
+	return nil
+}
+
+// selectMessages returns a Refusal as soon as more than maxCount messages are selected. workers may be nil.
+func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList, maxCount int,
+	workers *spread) (selection, error) {
 	scans, err := s.filterScans(ctx, plan, list.scans)
 	if err != nil {
 		return selection{}, err
 	}
+	groups, limit := workers.groupScans(scans), &selectionLimit{maxCount: maxCount}
+	parts := make([]selection, len(groups))
+	err = schedule.RunAll(ctx, len(groups), maxConcurrentScans, func(ctx context.Context, index int) (err error) {
+		if selected, found := workers.selectRemotely(ctx, plan, groups[index]); found {
+			parts[index] = selected
+			return limit.addMessages(len(selected.probes))
+		}
+		parts[index], err = s.newLoader(ctx).runScans(plan, groups[index], limit)
+		return err
+	})
+	whole := selection{missing: slices.DeleteFunc(list.skipped,
+		func(absent timeline.Missing) bool { return !plan.filter.canHideMatch(absent) })}
+	for _, part := range parts {
+		whole.addSelection(part)
+	}
+	return whole, err
+}
+
+// runScans performs each of scans in a task.
+func (l tileLoader) runScans(plan *Plan, scans []scan, limit *selectionLimit) (whole selection, err error) {
 	parts := make([]selection, len(scans))
-	var selectedCount atomic.Int64
-	err = s.runTasks(ctx, len(scans), maxConcurrentScans, func(ctx context.Context, index int) error {
+	err = l.runTasks(l.ctx, len(scans), maxConcurrentJobTasks, func(ctx context.Context, index int) error {
 		next := scans[index]
-		reader := s.newReader(ctx, next.host)
+		reader := l.withContext(ctx).newHostReader(next.host)
 		for tile := timeline.TileAt(next.span.Start); tile.Range().Start < next.span.End; tile++ {
 			probes, err := reader.selectInTile(plan, tile)
 			if err != nil {
 				return err
 			}
-			if selectedCount.Add(int64(len(probes))) > int64(maxCount) {
-				return Refusef("the query selects more than %d messages; narrow the window or add a filter", maxCount)
+			if err := limit.addMessages(len(probes)); err != nil {
+				return err
 			}
 			parts[index].probes = append(parts[index].probes, probes...)
 		}
 		parts[index].missing = reader.missing
 		return nil
 	})
-	whole := selection{missing: slices.DeleteFunc(list.skipped,
-		func(absent timeline.Missing) bool { return !plan.filter.canHideMatch(absent) })}
-	if err != nil {
-		return whole, err
-	}
 	for _, part := range parts {
-		whole.probes = append(whole.probes, part.probes...)
-		whole.missing = append(whole.missing, part.missing...)
+		whole.addSelection(part)
 	}
-	return whole, nil
+	return whole, err
 }
 
 func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stitch.Probe, err error) {

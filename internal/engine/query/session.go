@@ -31,8 +31,9 @@ type Owners interface {
 type SessionOptions struct {
 	// Pending lists the ranges that the Session treats as not flushed, even if they arrive. It is not modified.
 	Pending []PendingRange
-	Peers   Peers  // may be nil
-	Owners  Owners // may be nil
+	Peers   Peers   // may be nil
+	Owners  Owners  // may be nil
+	Workers Workers // may be nil
 }
 
 // Session reads derived tiles under one fixed view of the coverage. It is safe for concurrent use. Its exported
@@ -42,6 +43,7 @@ type Session struct {
 	view       *view
 	peers      Peers
 	owners     Owners
+	workers    Workers
 	priority   atomic.Uint32
 	workBudget atomic.Int64 // of the query in progress; see chargeWork
 	// isExecuting says that a query is in progress, and restored lists the tiles that it has restored from records.
@@ -56,7 +58,7 @@ type Session struct {
 // NewSession returns a Session of e with the priority schedule.SmallQuery.
 func (e *Engine) NewSession(options SessionOptions) *Session {
 	s := &Session{engine: e, view: newView(e.model.Deployment, e.source, options.Pending), peers: options.Peers,
-		owners: options.Owners}
+		owners: options.Owners, workers: options.Workers}
 	s.SetPriority(schedule.SmallQuery)
 	return s
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -21,33 +20,42 @@ const (
 	uniqueDatagramSkew = int64(20 * time.Millisecond)
 )
 
-// runBatch runs lookups of host in one task, and queues those that follow from them.
-func (s *Stitcher) runBatch(ctx context.Context, host deployment.HostIndex, batch []lookup) error {
-	return s.executor.RunLookups(ctx, host, func(source Source) error {
-		var unresolved []*end
-		for _, next := range batch {
-			if s.isResolved(next.origin) {
-				continue
-			}
-			match, err := source.FindRun(ctx, next.probe)
-			if err != nil {
-				return err
-			}
-			var found *end
-			if match.Run != nil && match.Run.Steps[match.Step].Event != nil {
-				found = &newVertex(host, match, s.site).ends[match.Step]
-			}
-			if unresolved, err = s.recordMatch(unresolved, &match, found, next.origin); err != nil {
-				return err
-			}
-		}
-		following := make([]lookup, len(unresolved))
-		for index, origin := range unresolved {
-			following[index] = lookup{origin.newOppositeProbe(), origin}
-		}
-		s.lookups.addLookups(following)
-		return nil
+// runBatch runs the lookups of key in one task, and queues those that follow from them.
+func (s *Stitcher) runBatch(ctx context.Context, key batchKey, batch []lookup) error {
+	if key.isRemote() {
+		return s.runRemoteBatch(ctx, batch)
+	}
+	return s.executor.RunLookups(ctx, key.host, func(source Source) error {
+		return s.recordBatch(batch, func(index int) (Match, error) { return source.FindRun(ctx, batch[index].probe) })
 	})
+}
+
+// recordBatch adds the matches of batch to the graph, and queues the lookups that follow from them.
+func (s *Stitcher) recordBatch(batch []lookup, findMatch func(index int) (Match, error)) error {
+	var unresolved []*end
+	for index, next := range batch {
+		if s.isResolved(next.origin) {
+			continue
+		}
+		match, err := findMatch(index)
+		if err != nil {
+			return err
+		}
+		var found *end
+		if match.Run != nil && match.Run.Steps[match.Step].Event != nil {
+			found = &newVertex(next.probe.Host, match, s.site).ends[match.Step]
+		}
+		unresolved, err = s.recordMatch(unresolved, &match, found, next.origin)
+		if err != nil {
+			return err
+		}
+	}
+	following := make([]lookup, len(unresolved))
+	for index, origin := range unresolved {
+		following[index] = lookup{origin.newOppositeProbe(), origin}
+	}
+	s.lookups.addLookups(following)
+	return nil
 }
 
 // isResolved reports whether the lookup of the opposite end has joined origin while its own was queued.

@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"kilntrace/internal/base/panics"
@@ -13,7 +14,7 @@ import (
 const (
 	// maxWorkers limits the batches of one query that are in progress. It exceeds the core count, since they wait for
 	// disks and other collectors.
-	maxWorkers = 32
+	maxWorkers = 48
 	// maxBatchLength keeps a batch within a few milliseconds.
 	maxBatchLength = 256
 )
@@ -24,18 +25,22 @@ type lookup struct {
 	origin *end
 }
 
-// batchKey groups the lookups that read the same tiles.
+// batchKey groups the lookups that read the same tiles, or those of one lane of a RemoteSource.
 type batchKey struct {
-	host deployment.HostIndex
+	host deployment.HostIndex // deployment.UnknownHost for a lane
+	lane int32
 	tile timeline.Tile
 }
+
+func (k batchKey) isRemote() bool { return k.host == deployment.UnknownHost }
 
 // lookupQueue runs lookups in batches, on a bounded number of goroutines. No two work on one batchKey, since the second
 // would only wait for the tiles of the first.
 type lookupQueue struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
-	runBatch func(ctx context.Context, host deployment.HostIndex, batch []lookup) error
+	runBatch func(ctx context.Context, key batchKey, batch []lookup) error
+	remote   RemoteSource // may be nil
 	workers  sync.WaitGroup
 
 	mutex   sync.Mutex
@@ -48,7 +53,7 @@ type lookupQueue struct {
 }
 
 func newLookupQueue(ctx context.Context,
-	runBatch func(context.Context, deployment.HostIndex, []lookup) error) *lookupQueue {
+	runBatch func(context.Context, batchKey, []lookup) error) *lookupQueue {
 	q := &lookupQueue{runBatch: runBatch, lookups: map[batchKey][]lookup{}}
 	q.ctx, q.cancel = context.WithCancelCause(ctx)
 	q.changed.L = &q.mutex
@@ -62,7 +67,7 @@ func (q *lookupQueue) addLookups(added []lookup) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, next := range added {
-		key := batchKey{next.probe.Host, timeline.TileAt(next.probe.Time)}
+		key := q.getKey(&next.probe)
 		queued, isKnown := q.lookups[key]
 		q.lookups[key] = append(queued, next)
 		if !isKnown {
@@ -71,9 +76,22 @@ func (q *lookupQueue) addLookups(added []lookup) {
 	}
 }
 
+func (q *lookupQueue) getKey(probe *Probe) batchKey {
+	if q.remote != nil {
+		if lane, isRemote := q.remote.FindLane(probe.Host); isRemote {
+			return batchKey{host: deployment.UnknownHost, lane: int32(lane)}
+		}
+	}
+	return batchKey{host: probe.Host, tile: timeline.TileAt(probe.Time)}
+}
+
 // markReady requires the mutex.
 func (q *lookupQueue) markReady(key batchKey) {
-	q.ready = append(q.ready, key)
+	if key.isRemote() { // other processes would idle behind the local batches
+		q.ready = slices.Insert(q.ready, 0, key)
+	} else {
+		q.ready = append(q.ready, key)
+	}
 	if q.workerCount < min(maxWorkers, q.busyCount+len(q.ready)) {
 		q.workerCount++
 		q.workers.Go(q.runWorker)
@@ -101,7 +119,7 @@ func (q *lookupQueue) tryBatch(key batchKey, batch []lookup) (err error) {
 	if err := context.Cause(q.ctx); err != nil {
 		return err
 	}
-	return q.runBatch(q.ctx, key.host, batch)
+	return q.runBatch(q.ctx, key, batch)
 }
 
 // takeBatch waits for a batch. It returns nil once there can be no more.

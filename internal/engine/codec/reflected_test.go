@@ -1,0 +1,48 @@
+package codec
+
+import (
+	"math"
+	"net/netip"
+	"reflect"
+	"testing"
+)
+
+type reflectedLeaf struct {
+	Address netip.AddrPort
+	Text    string
+}
+
+type reflectedSample struct {
+	Flag             bool
+	Small            uint8
+	Signed           int64
+	Unsigned         uint64
+	Fraction         float64
+	Absent, Present  *reflectedLeaf
+	Nil, Empty, Full []reflectedLeaf
+}
+
+func TestReflectedValueSurvivesARoundTrip(t *testing.T) {
+	leaf, code := reflectedLeaf{netip.MustParseAddrPort("[2001:db8::1]:80"), "text"}, NewReflected[reflectedSample]()
+	expected := reflectedSample{true, 255, math.MinInt64, math.MaxUint64, 0.1, nil, &leaf, nil, []reflectedLeaf{},
+		[]reflectedLeaf{leaf, {}}}
+	data := Encode(&expected, code)
+	if actual, err := Decode(data, code); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
+	}
+	for length := range len(data) {
+		if _, err := Decode(data[:length], code); err == nil {
+			t.Errorf("the first %d of %d bytes were accepted", length, len(data))
+		}
+	}
+}
+
+func TestReflectedTypeWithAnUnexportedFieldIsRejected(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("the field was silently omitted")
+		}
+	}()
+	type sample struct{ hidden int }
+	Encode(&sample{hidden: 1}, NewReflected[sample]())
+}
