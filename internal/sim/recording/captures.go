@@ -93,12 +93,18 @@ func (m *matcher) matchFile(path string, host int) (covered timeline.Range, err 
 func (m *matcher) matchPacket(captured gopacket.Packet, host int, captureTime int64) error {
 	ip, isIP := captured.NetworkLayer().(*layers.IPv4)
 	tcp, isTCP := captured.TransportLayer().(*layers.TCP)
-	if !isIP || !isTCP || !startLine.Match(tcp.Payload) {
+	if !isIP || !isTCP {
 		return nil
 	}
 	source := netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip.SrcIP)), uint16(tcp.SrcPort))
 	destination := netip.AddrPortFrom(netip.AddrFrom4([4]byte(ip.DstIP)), uint16(tcp.DstPort))
 	flow := m.internFlow(source, destination)
+	if tcp.SYN && !tcp.ACK && !slices.Contains(flow.SYNSequences, uint64(tcp.Seq)) {
+		flow.SYNSequences = append(flow.SYNSequences, uint64(tcp.Seq))
+	}
+	if !startLine.Match(tcp.Payload) {
+		return nil
+	}
 	if !slices.Contains(flow.ObservedSequences, uint64(tcp.Seq)) {
 		flow.ObservedSequences = append(flow.ObservedSequences, uint64(tcp.Seq))
 	}

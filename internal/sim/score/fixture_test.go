@@ -20,7 +20,7 @@ func newTruth() *truth.File {
 	file := &truth.File{
 		Header:  truth.Header{ComponentHosts: map[string]string{"desk": "office", "route": "a", "lock": "a", "point": "b"}},
 		Queries: []truth.Query{{File: "queries.jsonl", Selected: []truth.StepRef{{Trace: 0, Step: 7}}}},
-		Flows:   []truth.Flow{{Transport: "tcp", Source: "lock", Destination: "point", Sequences: []uint64{999}}},
+		Flows:   []truth.Flow{{Transport: "tcp", Source: "lock", Destination: "point", Sequences: []uint64{999}, SYNSequences: []uint64{500}}},
 	}
 	for id := range 2 {
 		var steps []truth.Step

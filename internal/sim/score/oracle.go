@@ -16,6 +16,7 @@ type Oracle struct {
 	links, trees   map[digest]bool
 	strides        map[truth.Wire]uint32   // of a looped workload, by the key of flows
 	flows          map[truth.Wire][]uint64 // sorted sequences, by a wire whose Sequence is 0
+	synWires       map[truth.Wire]bool     // empty if the truth does not state them
 }
 
 type trueTrace struct {
@@ -38,6 +39,7 @@ func NewOracle(file *truth.File) (*Oracle, error) {
 		componentHosts: file.Header.ComponentHosts, moves: file.Header.Moves,
 		traces: map[int]*trueTrace{}, observed: map[string]trueStep{},
 		links: map[digest]bool{}, trees: map[digest]bool{}, flows: map[truth.Wire][]uint64{}, strides: map[truth.Wire]uint32{},
+		synWires: map[truth.Wire]bool{},
 	}
 	for i := range file.Traces {
 		if err := o.addTrace(&file.Traces[i]); err != nil {
@@ -49,6 +51,10 @@ func NewOracle(file *truth.File) (*Oracle, error) {
 		o.flows[key] = append(o.flows[key], flow.Sequences...)
 		slices.Sort(o.flows[key])
 		o.strides[key] = flow.Stride
+		for _, sequence := range flow.SYNSequences {
+			key.Sequence = sequence
+			o.synWires[key] = true
+		}
 	}
 	for _, query := range file.Queries {
 		for _, reference := range slices.Concat(query.Selected, query.Optional) {

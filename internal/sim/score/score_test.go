@@ -1,6 +1,7 @@
 package score
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -150,6 +151,29 @@ func TestViolations(t *testing.T) {
 			if !slices.Equal(slices.Collect(maps.Keys(violations)), []string{expected}) {
 				t.Errorf("change %d: expected only %s, got %v", index, expected, violations)
 			}
+		}
+	}
+}
+
+func TestConnectionAttemptMustBeCapturedAndUnique(t *testing.T) {
+	for _, test := range []struct {
+		sequences []uint64
+		expected  []string
+	}{
+		{[]uint64{500}, nil},
+		{[]uint64{501}, []string{ObservedNotCaptured}},
+		{[]uint64{500, 500}, []string{MessageInTwoTraces}},
+	} {
+		answer := newRightAnswer()
+		for index, sequence := range test.sequences {
+			attempt := *findStep(answer, "Move")
+			attempt.ID = fmt.Sprint("attempt", index)
+			attempt.Wire = &trace.Wire{Transport: "tcp", Source: "lock", Destination: "point", Sequence: sequence, Ordinal: connectionErrorOrdinal}
+			answer.Traces[0].Steps = append(answer.Traces[0].Steps, attempt)
+		}
+		violations := addAnswer(t, &Scorer{}, newTruth(), answer).Violations
+		if !slices.Equal(slices.Collect(maps.Keys(violations)), test.expected) {
+			t.Errorf("SYN sequences %v: expected %v, got %v", test.sequences, test.expected, violations)
 		}
 	}
 }

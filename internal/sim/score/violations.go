@@ -125,9 +125,10 @@ func (c *comparison) checkObservedStep(step answeredStep) {
 		return
 	}
 	if isConnectionError(step.Step) {
+		c.checkConnectionAttempt(step)
 		return
 	}
-	c.checkUniqueness(step)
+	c.checkUniqueness(step, step.node.key)
 	actual, known := c.oracle.observed[step.node.key]
 	if !known {
 		if !c.oracle.isInFlow(*convertWire(step.Wire)) {
@@ -143,14 +144,24 @@ func (c *comparison) checkObservedStep(step answeredStep) {
 	}
 }
 
-func (c *comparison) checkUniqueness(step answeredStep) {
-	if earlier, found := c.observed[step.node.key]; found {
+// checkConnectionAttempt checks a step that stands for the SYN of a failed connection. Its node has the key of a lost
+// message, which does not identify it.
+func (c *comparison) checkConnectionAttempt(step answeredStep) {
+	wire := *convertWire(step.Wire)
+	c.checkUniqueness(step, "SYN "+formatWire(wire))
+	if len(c.oracle.synWires) > 0 && !c.oracle.synWires[wire] {
+		c.addStepViolation(ObservedNotCaptured, step, "no client sent the SYN "+formatWire(wire))
+	}
+}
+
+func (c *comparison) checkUniqueness(step answeredStep, wireKey string) {
+	if earlier, found := c.observed[wireKey]; found {
 		c.addStepViolation(MessageInTwoTraces, step, "this answer also has it in trace "+earlier.trace.ID)
 		return
 	}
-	c.observed[step.node.key] = step
+	c.observed[wireKey] = step
 	if c.isComplete() {
-		key := computeDigest(step.node.key)
+		key := computeDigest(wireKey)
 		if earlierID, found := c.messageTraces[key]; found && earlierID != step.trace.ID {
 			c.addStepViolation(MessageInTwoTraces, step, "an earlier answer has it in trace "+earlierID)
 		}

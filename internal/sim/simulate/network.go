@@ -28,6 +28,7 @@ type Flow struct {
 	Source, Destination netip.AddrPort
 	Hosts               [2]int   // by Side
 	ObservedSequences   []uint64 // of every observed message
+	SYNSequences        []uint64 // of every SYN without an ACK
 	Stride              uint32   // with Config.Loop: how far the sequence advances in one period
 
 	firstSequence, nextSequence uint32

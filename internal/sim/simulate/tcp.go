@@ -95,6 +95,9 @@ func (s *simulator) sendControl(direction *stream, flags tcpFlags, arrive func()
 	if flags&flagSYN != 0 {
 		control.sequence--
 	}
+	if flags == flagSYN {
+		direction.SYNSequences = append(direction.SYNSequences, uint64(control.sequence))
+	}
 	if flags&flagACK != 0 {
 		control.acknowledgment = direction.reverse.takeAcknowledgment()
 	}

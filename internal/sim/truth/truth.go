@@ -128,6 +128,9 @@ type Flow struct {
 	Source      string   `json:"source"`
 	Destination string   `json:"destination"`
 	Sequences   []uint64 `json:"sequences"`
+	// SYNSequences lists the sequence number of every SYN that the client of a connection sent. A file in which no flow
+	// has any does not state them.
+	SYNSequences []uint64 `json:"syn_sequences,omitempty"`
 	// Stride, in a looped workload, is what each iteration adds to the sequences, modulo 2^32.
 	Stride uint32 `json:"stride,omitempty"`
 }

@@ -55,10 +55,10 @@ func BuildTruth(plan *scenario.Plan, result *simulate.Result, failureQueries, wi
 		file.Traces = append(file.Traces, trace)
 	}
 	for _, flow := range result.Flows {
-		if len(flow.ObservedSequences) > 0 {
+		if len(flow.ObservedSequences)+len(flow.SYNSequences) > 0 {
 			file.Flows = append(file.Flows, truth.Flow{
 				Transport: string(flow.Transport), Source: flow.Source.String(), Destination: flow.Destination.String(),
-				Sequences: flow.ObservedSequences, Stride: flow.Stride,
+				Sequences: flow.ObservedSequences, SYNSequences: flow.SYNSequences, Stride: flow.Stride,
 			})
 		}
 	}
