@@ -2,7 +2,9 @@ package stitch
 
 import (
 	"math"
+	"slices"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/model/wire"
 )
 
@@ -30,6 +32,8 @@ func (t *tree) assignConfidences() {
 		n.confidence *= n.getView().Confidence
 		if n.primary.Kind != wire.KindReply && n.sender != nil || n.isHidden() {
 			n.confidence *= t.estimateCoverageConfidence(n.sender.vertex)
+		} else if t.hasUnreadTraffic(n.sender) || t.hasUnreadTraffic(n.receiver) {
+			n.confidence *= conflictConfidence // an unread message may be the call of this reply, or the parent of this root
 		}
 		if n.parent != nil && !n.parent.isObserved() {
 			n.confidence = min(n.confidence, n.parent.confidence)
@@ -38,6 +42,13 @@ func (t *tree) assignConfidences() {
 	for _, n := range t.nodes {
 		t.confidence = min(t.confidence, n.confidence)
 	}
+}
+
+// hasUnreadTraffic reports whether the run of e, which may be nil, depends on traffic of its host that was not understood.
+func (s *Site) hasUnreadTraffic(e *end) bool {
+	return e != nil && slices.ContainsFunc(e.vertex.match.Missing, func(absent timeline.Missing) bool {
+		return absent.Reason == timeline.NotUnderstood && absent.Host == s.deployment.Hosts[e.vertex.host].Name
+	})
 }
 
 // runRisk is the probability that a run is wrong about the steps in question.
