@@ -253,7 +253,7 @@ func (r *replayer) weighOwnFields(index int, fields []wire.Value) float64 {
 		share := unknownValueLikelihood
 		for _, binding := range r.details[index].instruction.Bindings {
 			if distribution := &r.library.ValueDistributions[binding.Source]; binding.Field == field && binding.Source != 0 {
-				share = float64(distribution.Shares[value.Number] + float32(distribution.Unseen*unknownValueLikelihood))
+				share = float64(distribution.WeighValue(value.Number, unknownValueLikelihood)) * unknownValueLikelihood
 				isCode := distribution.Unseen < maxCodeUnseenShare && binding.Slot < program.LocalSlots
 				if isCode && distribution.Shares[value.Number] == 0 {
 					r.details[index].probability = unknownConfidence // the code names a fault that this step never had

@@ -3,6 +3,7 @@ package lattice
 import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
+	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -36,8 +37,13 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
 		mayBeLate := reply.Time >= expiry-slack || reply.MayBeUndelivered
-		if (mayBeLate || b.isMissedInPause(at.frame, reply, expiry)) && expiry-slack < b.Window.Horizon {
+		var score logspace.Score
+		if !mayBeLate {
+			score = b.scoreMissInPause(at.frame, reply, expiry)
+		}
+		if score.IsPossible() && expiry-slack < b.Window.Horizon {
 			expired := *s
+			expired.addScore(score)
 			expired.expireCall(instruction, timeout)
 			label.Outcome = program.Timeout
 			result = b.addSuccessor(result, &expired, label.Event, label)
@@ -114,7 +120,9 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 			} else {
 				guessed.addScore(max(outcome.Score, unknownReplyScore)) // the profile says little about a type that it lacks
 			}
-			guessed.applyOutcome(outcome, outcome.Failure, reply.Time)
+			if guessed.applyOutcome(outcome, outcome.Failure, reply.Time) {
+				guessed.assignUnknownFields(outcome.Bindings)
+			}
 			label.Outcome = outcome.Type
 			result = b.addSuccessor(result, &guessed, label.Event, label)
 		}

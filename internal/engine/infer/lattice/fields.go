@@ -74,7 +74,7 @@ func (b *Builder) scoreEventFields(r *registers, bindings []program.Binding, eve
 			if actual >= directLimit {
 				number = event.Source.Fields[binding.Field].Number
 			}
-			ratio *= float64(distribution.Unseen + distribution.Shares[number]/b.Window.estimateFrequency(event.Type, binding.Field, actual))
+			ratio *= float64(distribution.WeighValue(number, b.Window.estimateFrequency(event.Type, binding.Field, actual)))
 		}
 	}
 	return logspace.Log(ratio)
@@ -99,6 +99,15 @@ func (r *registers) assignFields(bindings []program.Binding, fields []token) {
 		binding := &bindings[index]
 		if value := getField(fields, binding.Field); binding.Slot != program.NoSlot && value != 0 {
 			r.slots[binding.Slot] = value
+		}
+	}
+}
+
+// assignUnknownFields is assignFields for a message whose content no tap shows.
+func (r *registers) assignUnknownFields(bindings []program.Binding) {
+	for index := range bindings {
+		if slot := bindings[index].Slot; slot != program.NoSlot && slot < program.LocalSlots {
+			r.slots[slot] = -program.AnyValue
 		}
 	}
 }

@@ -15,6 +15,8 @@ import (
 // pause is a time in which a component, or its whole host, sent nothing.
 type pause struct {
 	start, end delay.Ticks
+	// firstArrival is that of the first call which waited until end. The process stopped between start and about then.
+	firstArrival delay.Ticks
 	// backlog is the time after end within which the delayed steps run.
 	backlog delay.Ticks
 	// component is an index into Host.Components, or wholeHost.
@@ -32,6 +34,7 @@ type silence struct {
 	// dueTimes holds when the first calls of the silence were long overdue.
 	dueTimes     [maxPauseWitnesses]delay.Ticks
 	witnessCount int32
+	firstArrival delay.Ticks // of those calls
 }
 
 // Interrupt states that events are absent before the next one.
@@ -79,12 +82,15 @@ func (t *silenceTracker) addInbound(message *Message, handler *program.Program) 
 	}
 	for index, waiting := range [...]*silence{&t.open[handler.ComponentPosition+1], &t.open[0]} {
 		if typical := handler.Silences[index]; typical < maxWitnessSilence {
-			waiting.addWitness(message.Time + minPause + 8*typical)
+			waiting.addWitness(message.Time, message.Time+minPause+8*typical)
 		}
 	}
 }
 
-func (s *silence) addWitness(due delay.Ticks) {
+func (s *silence) addWitness(arrival, due delay.Ticks) {
+	if s.witnessCount == 0 {
+		s.firstArrival = arrival
+	}
 	if s.witnessCount < maxPauseWitnesses {
 		s.dueTimes[s.witnessCount] = due
 		s.witnessCount++
@@ -108,7 +114,7 @@ func (s *silence) extend(later *silence, offset delay.Ticks) {
 	}
 	s.inboundCount += later.inboundCount
 	for _, due := range later.dueTimes[:later.witnessCount] {
-		s.addWitness(due + offset)
+		s.addWitness(later.firstArrival+offset, due+offset)
 	}
 }
 
@@ -132,7 +138,10 @@ func (w *Window) addPause(ended *silence, end delay.Ticks, component int) {
 		return
 	}
 	backlog := minBacklog + backlogPerMessage*delay.Ticks(min(max(ended.inboundCount, 2*ended.witnessCount), maxBacklogCount))
-	next := pause{ended.start, end, backlog, component, unwitnessedPauseScore}
+	next := pause{ended.start, end, ended.start, backlog, component, unwitnessedPauseScore}
+	if ended.witnessCount > 0 {
+		next.firstArrival = max(ended.firstArrival, ended.start)
+	}
 	for _, due := range ended.dueTimes[:ended.witnessCount] {
 		if due < end {
 			next.score = min(next.score+pauseWitnessScore, -logspace.Bit/4)
@@ -186,12 +195,17 @@ func (b *Builder) resumeAfterPause(f *frame, instruction *program.Instruction, s
 	return states
 }
 
-// isMissedInPause reports whether a reply arrived while its caller was stopped, and the call's timeout expired
-// before that ended.
-func (b *Builder) isMissedInPause(f *frame, reply *Event, expiry delay.Ticks) bool {
+// scoreMissInPause returns the log odds that a call timed out although its reply arrived in time: the caller was
+// stopped from before the reply until after expiry.
+func (b *Builder) scoreMissInPause(f *frame, reply *Event, expiry delay.Ticks) logspace.Score {
 	if !b.considersPauses() || reply.Source == nil {
-		return false
+		return logspace.Impossible
 	}
 	stop := b.findPause(f.program, reply.Time, reply.Time+reorderLimit)
-	return stop != nil && expiry <= stop.end
+	if stop == nil || expiry > stop.end {
+		return logspace.Impossible
+	}
+	stoppedShare := min(float64(reply.Time+reorderLimit-stop.start+1)/float64(stop.firstArrival-stop.start+1), 1)
+	probability := float64(stoppedShare * pausedTimeoutProbability)
+	return logspace.Log(probability / (1 - probability))
 }

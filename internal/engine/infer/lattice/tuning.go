@@ -70,6 +70,8 @@ const (
 	// that it left unserved adds.
 	unwitnessedPauseScore = -11 * logspace.Bit
 	pauseWitnessScore     = 4 * logspace.Bit
+	// pausedTimeoutProbability is the probability that a resumed process runs an expired timeout before it reads the reply.
+	pausedTimeoutProbability = 0.8
 	// maxPauseWitnesses bounds those calls. One whose handler is usually silent for maxWitnessSilence is none.
 	maxPauseWitnesses = 3
 	maxWitnessSilence = 500 * delay.Millisecond

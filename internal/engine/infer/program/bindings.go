@@ -30,13 +30,17 @@ func (l *Library) compileBinding(source *model.Binding) Binding {
 	switch {
 	case l.Disabled[ValueOrigins]:
 	case len(source.Stated) > 0:
-		binding.Source, binding.Fresh = int32(len(l.ValueDistributions)), true
-		l.ValueDistributions = append(l.ValueDistributions, estimateStatedValues(source))
+		binding.Source, binding.Fresh = l.addValueDistribution(estimateStatedValues(source)), true
 	case len(source.Values) > 0 && !source.PerInstance:
-		binding.Source = int32(len(l.ValueDistributions))
-		l.ValueDistributions = append(l.ValueDistributions, estimateValues(source.Values))
+		binding.Source = l.addValueDistribution(estimateValues(source.Values))
 	}
 	return binding
+}
+
+// addValueDistribution returns the Binding.Source of distribution.
+func (l *Library) addValueDistribution(distribution ValueDistribution) int32 {
+	l.ValueDistributions = append(l.ValueDistributions, distribution)
+	return int32(len(l.ValueDistributions) - 1)
 }
 
 // estimateMatchProbability returns the probability that a field is a copy. Code that has always copied a field probably
@@ -58,7 +62,16 @@ func estimateValues(counts map[uint64]int) ValueDistribution {
 			singletonCount++
 		}
 	}
-	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: 0.003 + (float32(singletonCount)+0.1)/float32(total+singletonCount+1)}
+	return newValueDistribution(counts, minUnseenShare+(float32(singletonCount)+0.1)/float32(total+singletonCount+1))
+}
+
+// newValueDistribution divides the probability that unseen leaves in proportion to counts.
+func newValueDistribution(counts map[uint64]int, unseen float32) ValueDistribution {
+	total := 0
+	for _, count := range counts {
+		total += count
+	}
+	distribution := ValueDistribution{Shares: map[uint64]float32{}, Unseen: unseen}
 	for value, count := range counts {
 		distribution.Shares[value] = (1 - distribution.Unseen) * float32(count) / float32(max(total, 1))
 	}

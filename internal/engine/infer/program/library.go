@@ -26,6 +26,7 @@ type Library struct {
 
 	types           map[string]wire.TypeIndex
 	handlers        map[string][]*Handler // by class
+	codes           map[string]*codeUsage // by field name
 	pooledDelay     *delay.Distribution   // for steps that the profile rarely exercised
 	unprofiledDelay *delay.Delay
 	hosts           []func() *Host
@@ -51,7 +52,7 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 		variants:           variants,
 		Model:              source,
 		Disabled:           disabled,
-		ValueDistributions: make([]ValueDistribution, 1),
+		ValueDistributions: []ValueDistribution{AnyValue: {Unseen: 1}},
 		types:              map[string]wire.TypeIndex{"": NoMessage, model.TimeoutOutcome: Timeout, model.AbortedOutcome: Aborted},
 		handlers:           map[string][]*Handler{},
 	}
@@ -59,6 +60,7 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 		library.types[messageType.Name] = wire.TypeIndex(index)
 	}
 	library.compileSharedDelays()
+	library.poolCodes()
 	for index := range source.Rules {
 		rule := &source.Rules[index]
 		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
@@ -152,7 +154,7 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	instruction.Type = l.findType(step.Message)
 	instruction.Failure = l.Model.Types[instruction.Type].Failure
 	instruction.Timeout = delay.FromNanoseconds(step.Timeout)
-	instruction.Bindings = l.compileBindings(instruction.Type, step.Fields)
+	instruction.Bindings = l.compileSentBindings(step)
 	instruction.Destination = Binding{Slot: NoSlot, KeySlot: NoSlot}
 	if step.Destination != nil && !step.FanoutAll {
 		instruction.Destination = l.compileBinding(step.Destination)

@@ -148,6 +148,21 @@ type Binding struct {
 type ValueDistribution struct {
 	Shares map[uint64]float32
 	Unseen float32 // probability of any value that the profile lacks
+	// foreign holds the codes of other failures. For those, foreignWeight replaces Unseen.
+	foreign       map[uint64]bool
+	foreignWeight float32
+}
+
+// AnyValue is the Binding.Source of a value about which nothing is known.
+const AnyValue = 1
+
+// WeighValue returns the likelihood of value relative to frequency, its share among the messages of its type.
+func (d *ValueDistribution) WeighValue(value uint64, frequency float32) float32 {
+	share, isProfiled := d.Shares[value]
+	if !isProfiled && d.foreign[value] {
+		return d.foreignWeight
+	}
+	return d.Unseen + share/frequency
 }
 
 // Program is a handler at one component.

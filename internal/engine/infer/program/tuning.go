@@ -43,6 +43,12 @@ const (
 	assumedTimeoutScore = -3 * logspace.Bit
 	// keyedJoinScore is the log probability of joining an open call with the same key.
 	keyedJoinScore = -1 * logspace.Bit
+	// minUnseenShare is the least probability of a value that the profile lacks.
+	minUnseenShare = 0.003
+	// codePriorCount is the pseudo-count of faults with a second code, and of codes with a second fault.
+	codePriorCount = 0.3
+	// maxCodeConcentration bounds the odds of a second value for a field that counts as a code.
+	maxCodeConcentration = 0.5
 	// unstatedValueProbability is the probability of a value other than those that the structure states.
 	unstatedValueProbability = 1e-4
 )
