@@ -20,7 +20,8 @@ type estimate struct {
 	totalOdds     float32   // of the chosen solution and all alternatives
 	maxConfidence float32
 	// hasGuess: the path has a step that the learner added to a mined rule without a profiled case.
-	hasGuess bool
+	hasGuess   bool
+	stepMasses []float64 // scratch of computeStepProbability
 }
 
 func (p *problem) estimateConfidence(run int) estimate {
@@ -106,22 +107,22 @@ func isSameStep(a, b *lattice.Label) bool {
 func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 	labels, chosen := e.labels[e.run], &e.assignment.Lattices[e.run]
 	step := labels[edge]
+	// A run can have equal hidden steps. The step is right if the run has at least as many as the path has up to it.
+	rank := 1
+	if step.Event == assign.None {
+		rank = e.countSameSteps(step, chosen.Path[:slices.Index(chosen.Path, edge)+1])
+	}
 	probability := e.marginals[edge]
 	var alternatives []alternative
 	if probability < 0.9999 {
-		probability = 0
-		for other, label := range labels {
-			if isSameStep(step, label) {
-				probability += e.marginals[other]
-			}
-		}
+		probability = e.computeStepProbability(step, rank)
 		if probability < 1-minAlternativeProbability {
 			alternatives = append(alternatives, e.describeOtherPath(float32(1-probability)))
 		}
 	}
 	agreeingOdds := float32(1)
 	for _, exchange := range chosen.Alternatives {
-		if slices.ContainsFunc(exchange.Path, func(other int32) bool { return isSameStep(step, labels[other]) }) {
+		if e.countSameSteps(step, exchange.Path) >= rank {
 			agreeingOdds += exchange.Odds
 		} else if share := exchange.Odds / e.totalOdds; share >= minAlternativeProbability {
 			alternatives = addAlternative(alternatives, e.describeExchange(exchange, share))
@@ -137,6 +138,50 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 	}
 	slices.SortStableFunc(alternatives, func(a, b alternative) int { return cmp.Compare(b.probability, a.probability) })
 	return confidence, alternatives[:min(len(alternatives), maxAlternatives)]
+}
+
+func (e *estimate) countSameSteps(step *lattice.Label, path []int32) (count int) {
+	for _, edge := range path {
+		if isSameStep(step, e.labels[e.run][edge]) {
+			count++
+		}
+	}
+	return count
+}
+
+// computeStepProbability returns the probability, given the run's events, that its path has step at least rank times.
+func (e *estimate) computeStepProbability(step *lattice.Label, rank int) float64 {
+	labels, source := e.labels[e.run], &e.assignment.Lattices[e.run]
+	total, edgeCount := 0.0, 0
+	for edge, label := range labels {
+		if e.marginals[edge] > 0 && isSameStep(step, label) {
+			total, edgeCount = total+e.marginals[edge], edgeCount+1
+		}
+	}
+	if edgeCount == 1 || step.Event != assign.None {
+		return total
+	}
+	// masses holds, for each node, the probability of reaching it with 0 to rank such steps, and then their sum.
+	width := rank + 2
+	e.stepMasses = append(e.stepMasses[:0], make([]float64, width*int(source.NodeCount))...)
+	getMasses := func(node int32) []float64 { return e.stepMasses[width*int(node):][:width] }
+	start := getMasses(assign.StartNode)
+	start[0], start[rank+1] = 1, 1
+	for index, edge := range source.Edges {
+		from, to := getMasses(edge.From), getMasses(edge.To)
+		if e.marginals[index] == 0 || from[rank+1] == 0 {
+			continue
+		}
+		increment := 0
+		if isSameStep(step, labels[index]) {
+			increment = 1
+		}
+		for count, mass := range from[:rank+1] {
+			to[min(count+increment, rank)] += float64(mass / from[rank+1] * e.marginals[index])
+		}
+		to[rank+1] += e.marginals[index]
+	}
+	return getMasses(assign.EndNode)[rank]
 }
 
 // boundByPrices bounds the probability that competition for events leaves the run the step on an edge, from its

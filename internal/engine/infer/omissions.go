@@ -63,16 +63,18 @@ func (p *problem) listRecentRuns(message *lattice.Event) []int {
 	return p.listPrecedingRuns(message, message.Time-staleStepDelay, func(run int) bool { return p.involvesComponent(run, message.Source.From) })
 }
 
-func (p *problem) isUnexplainedFailedCall(index int32) bool {
-	call, entry := &p.window.Events[index], &p.assignment.Events[index]
-	if call.Kind != wire.KindCall || !call.IsOutbound || call.IsFollower || entry.Owner != assign.None || call.Partner == assign.None {
+// isUnexplainedFailure reports whether no run has an event that is a sent failure, or a sent call with a failure reply.
+func (p *problem) isUnexplainedFailure(index int32) bool {
+	sent, entry := &p.window.Events[index], &p.assignment.Events[index]
+	if sent.Kind == wire.KindReply || !sent.IsOutbound || sent.IsFollower || entry.Owner != assign.None || entry.Unexplained == 0 && sent.Stream >= 0 {
 		return false
 	}
-	return (entry.Unexplained < 0 || call.Stream < 0) && p.window.Events[call.Partner].Source.Failure
+	return sent.Source.Failure || sent.Partner != assign.None && p.window.Events[sent.Partner].Source.Failure
 }
 
 // boundByUnexplainedFailures returns the highest confidence of a run in which a failure originates on this host. If
-// a failed call that no run has lies within the run, the failure may well propagate that one.
+// a failed call that no run has lies within the run, the failure may well propagate that one. A failure event that no
+// run has may report the true origin, also shortly after the run.
 func (p *problem) boundByUnexplainedFailures(run int) float32 {
 	if len(p.unexplainedFailures) == 0 || !slices.ContainsFunc(p.assignment.Lattices[run].Path, func(edge int32) bool {
 		label := p.labels[run][edge]
@@ -84,13 +86,13 @@ func (p *problem) boundByUnexplainedFailures(run int) float32 {
 	for event := range p.iterateEvents(run) {
 		last = max(last, event)
 	}
-	bound := float32(1)
+	bound, end := float32(1), p.window.Events[max(first, last)].Time
 	for _, index := range p.unexplainedFailures {
 		call := &p.window.Events[index]
-		if index < first || call.Partner > last || !p.involvesComponent(run, call.Source.From) {
+		if index < first || call.Partner > last || call.Time > end+staleStepDelay || !p.involvesComponent(run, call.Source.From) {
 			continue
 		}
-		if p.window.Events[last].Time-p.window.Events[call.Partner].Time <= staleStepDelay {
+		if call.Partner != assign.None && end-p.window.Events[call.Partner].Time <= staleStepDelay {
 			return unknownConfidence
 		}
 		bound = approximateConfidence

@@ -248,6 +248,11 @@ func (a *assembly) stateOrigins(run *Run, moves []move) error {
 		// A run that no tile saw whole has only the confidence of its steps.
 		estimate := cmp.Or(moves[more.move].origin, &originEstimate{confidence: unknownConfidence})
 		step.CauseConfidence = min(float64(estimate.confidence), run.findPathConfidence(index), run.findPathConfidence(r.findOrigin(index)))
+		if step.Event == nil && step.Failure && step.Cause == NoStep && step.SharedCause == nil {
+			// Only the failures that it explains show a hidden origin, so it is no more certain than they make it.
+			step.Confidence = min(step.Confidence, step.CauseConfidence)
+			run.Confidence = min(run.Confidence, step.Confidence)
+		}
 		if step.CauseConfidence >= maxConfidenceWithRivals {
 			continue
 		}

@@ -2,6 +2,7 @@ package infer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"kilntrace/internal/engine/infer/program"
@@ -110,7 +111,7 @@ func (r *replayer) listIntakes(index int) (intakes []intake) {
 		case next.step == NoStep:
 			continue
 		case step.TimedOut:
-			next.time += more.instruction.Timeout.Nanoseconds()
+			next.time = r.estimateSendTime(earlier) + more.instruction.Timeout.Nanoseconds()
 		case more.reply != NoStep:
 			next.time = r.steps[more.reply].ReceiveTime
 		}
@@ -129,6 +130,36 @@ func (r *replayer) listIntakes(index int) (intakes []intake) {
 	}
 	slices.SortStableFunc(intakes, func(a, b intake) int { return cmp.Compare(a.time, b.time) })
 	return intakes
+}
+
+// leaveTogether reports whether two steps are calls of one fanout whose order the tap does not show.
+func (r *replayer) leaveTogether(a, b int) bool {
+	instruction := r.details[a].instruction
+	return instruction.FanoutAll && instruction.Spread.Median <= maxAtomicSpread && r.details[b].instruction == instruction &&
+		r.steps[a].Parent == r.steps[b].Parent && r.details[a].iteration == r.details[b].iteration
+}
+
+// estimateSendTime returns when the timeout of a call started. A tap only delays a packet, so the calls that leave
+// together do so at the time of the first captured one. They are 1 ns apart, in the order of the peers.
+func (r *replayer) estimateSendTime(call int) int64 {
+	step := &r.steps[call]
+	if !r.leaveTogether(call, call) {
+		return step.SendTime
+	}
+	earliest, earliestCaptured := step.SendTime, int64(math.MaxInt64)
+	for index := step.Parent + 1; index < len(r.steps); index++ {
+		if other := &r.steps[index]; r.leaveTogether(call, index) {
+			earliest = min(earliest, other.SendTime)
+			if other.Event != nil && other.Event.Uncertainty == 0 {
+				earliestCaptured = min(earliestCaptured, other.SendTime)
+			}
+		}
+	}
+	if earliestCaptured != math.MaxInt64 {
+		earliest = earliestCaptured
+	}
+	peers := r.details[step.Parent].receiver.Targets[r.details[call].instruction.Index].Peers
+	return earliest + int64(slices.Index(peers, step.To))
 }
 
 // linkCause chooses the cause of a failure that was sent on this host, whose fields have the given values where
@@ -219,6 +250,9 @@ func (r *replayer) estimateOvertakeOdds(first, later *intake) float64 {
 	}
 	if first.latestTime != 0 && later.time <= first.latestTime {
 		return missedAbortOdds
+	}
+	if r.steps[first.step].TimedOut && r.steps[later.step].TimedOut && r.leaveTogether(first.sender, later.sender) {
+		return laterPeerOdds
 	}
 	spread := float64(r.estimateTimeError(first) + r.estimateTimeError(later))
 	distance := float64(later.time-first.time) / spread

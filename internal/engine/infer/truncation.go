@@ -26,7 +26,7 @@ func (p *problem) findTruncations() {
 	}
 	for event := range int32(len(p.window.Events)) {
 		p.hasUnexplained = p.hasUnexplained || p.isUnexplained(event)
-		if p.isUnexplainedFailedCall(event) {
+		if p.isUnexplainedFailure(event) {
 			p.unexplainedFailures = append(p.unexplainedFailures, event)
 		}
 	}

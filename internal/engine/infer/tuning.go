@@ -122,6 +122,8 @@ const (
 	rareFaultCount = 5
 	// laterFailureOdds are the odds that an activation propagates a failure that it took in after another one.
 	laterFailureOdds = 0.002
+	// laterPeerOdds are the odds that the calls of a fanout that leave together time out against the order of the peers.
+	laterPeerOdds = 0.1
 	// toleratedFailureOdds applies to a failure if the propagating step is in the case of another call.
 	toleratedFailureOdds = 1e-4
 	// unknownValueLikelihood is that of a field value about which a cause says nothing, and mismatchLikelihood
@@ -144,6 +146,8 @@ const (
 	orderResolution = 3 * delay.Microsecond
 	// minOvertakeDistance is the least time between two messages at which tap jitter rarely explains their order.
 	minOvertakeDistance = 20 * delay.Microsecond
+	// maxAtomicSpread is the median time between the calls of a fanout up to which the tap does not show their order.
+	maxAtomicSpread = 30 * delay.Microsecond
 	// intakeJitter is the error of the time at which an activation takes in a captured message.
 	intakeJitter = int64(10 * time.Microsecond)
 )

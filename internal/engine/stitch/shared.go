@@ -58,8 +58,10 @@ func (f *follower) addSharedOrigin(other *tree, call *node) {
 	target, step := other.newExternalReference(origin, shared), f.failure.step
 	step.CauseCandidates = selectCandidates(addCandidate(step.CauseCandidates, target, probability))
 	if f.failure == f.failure.origin {
+		var risks runRisks
+		risks.addPath(call) // the link names the request of the call
 		step.Links = append(step.Links, trace.Link{
-			Relation: trace.SharedCall, Label: trace.Inferred, Rule: call.getView().Rule, Confidence: roundDown(probability),
+			Relation: trace.SharedCall, Label: trace.Inferred, Rule: call.getView().Rule, Confidence: roundDown(probability * other.combineRisks(risks)),
 			Target: target, Request: new(other.newExternalReference(other.anchor, other.anchor)),
 		})
 	}

@@ -103,6 +103,7 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 			}
 		}
 	}
+	targets.Peers = peers
 	for _, peer := range peers {
 		// A peer that moves within the window is both remote and hidden. A fanout reaches it only once.
 		isRemote := !slices.Contains(host.Components, peer) || slices.Contains(host.Variant.Departed, peer)

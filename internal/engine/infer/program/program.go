@@ -181,6 +181,7 @@ type Program struct {
 
 // Targets lists the components to which an instruction can send.
 type Targets struct {
+	Peers  []deployment.ComponentIndex // all, in the order of the peers list
 	Remote []deployment.ComponentIndex // on other hosts, in the order of the peers list
 	Hidden []*Program                  // the handlers of the receivers on the same host
 	// Stream is the index in Host.Streams of the instruction's wire messages; -1 if Remote is empty.
