@@ -73,13 +73,22 @@ func (a *assembly) isComplete(candidate part) bool {
 	for index := range candidate.moves {
 		if next := &candidate.moves[index]; isRequest(next) {
 			member := a.findMember(next.event)
-			if member == nil || !isSameEvent(member.reply, next.reply) && next.outcome != program.Timeout {
+			if member == nil || !isSameEvent(member.reply, next.reply) && !mayHaveTimedOut(next, member.reply) {
 				return false
 			}
 			count++
 		}
 	}
 	return count == len(a.members)
+}
+
+// mayHaveTimedOut reports whether call ended by a timeout that its reply, which may be nil, does not rule out.
+func mayHaveTimedOut(call *move, reply *wire.Event) bool {
+	if call.outcome != program.Timeout {
+		return false
+	}
+	timeout := call.instruction.Timeout.Nanoseconds()
+	return reply == nil || reply.Origin != wire.Captured || reply.EffectiveTime-call.event.EffectiveTime >= timeout-timeout/16
 }
 
 // parseAgain finds the best path of root through exactly the given messages, for a run that is quiet, that no

@@ -45,6 +45,7 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 	w.bursts.fanouts = fanouts
 	switch {
 	case len(fanouts) == len(senders):
+		w.groupIsolated(target, fanouts)
 		if !w.groupInOrder(target, fanouts, reorderLimit) {
 			w.groupInOrder(target, fanouts, maxReorder)
 		}
@@ -54,6 +55,30 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 			w.groupNearest(target, fanouts, radius)
 		}
 	}
+}
+
+// groupIsolated groups the messages that left together, one to each peer, with no other of the stream among them.
+// groupInOrder would give one of them to an earlier fanout that lacks a message, and so shift every later burst.
+func (w *Window) groupIsolated(target *stream, fanouts []program.Sender) {
+	peers, members := w.listFanoutPeers(&fanouts[0].Targets), w.bursts.members
+	for leader, neighbors := range w.iterateLeaders(target, peers[0], w.boundSpread(fanouts), 0) {
+		if len(neighbors) != len(peers) || w.Events[leader.event].Uncertainty > 0 {
+			continue
+		}
+		members = append(members[:0], leader.event)
+		for _, peer := range peers[1:] {
+			index := slices.IndexFunc(neighbors, func(other candidate) bool { return other.to == peer })
+			if index < 0 || w.Events[neighbors[index].event].Uncertainty > 0 || !w.canJoin(fanouts, leader.event, neighbors[index].event) {
+				break
+			}
+			members = append(members, neighbors[index].event)
+		}
+		if len(members) == len(peers) {
+			w.linkBurst(members, fanouts)
+		}
+	}
+	w.bursts.members = members
+	w.removeFollowers(target)
 }
 
 // groupInOrder groups the messages that are in no burst yet and lie within radius of a leader, on a stream that only
