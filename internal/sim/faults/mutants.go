@@ -43,6 +43,7 @@ var mutations = map[string]mutation{
 		for _, t := range byID { answer.Traces = append(answer.Traces, t) }`,
 	},
 	"forget-spool":        {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
+	"forget-awaited":      {"kilntrace/internal/engine/observe", `r\.takeAwaited\(tile\)`, `$0[:0]`},
 	"other-model-records": {"kilntrace/internal/engine/query", `Decisions, e\.version\)`, `Decisions)`},
 	"stale-records": {"kilntrace/internal/engine/query",
 		`l\.view\.hasGaps\(l\.ctx, decoded\.spans, decoded\.gaps\)`, `true`},
