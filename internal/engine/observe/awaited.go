@@ -48,6 +48,9 @@ func (r *reader) takeAwaited(tile timeline.Tile) []timeline.Missing {
 	if r.isUncovered(tile) {
 		return nil
 	}
+	if own := selectTransient(r.readPackets(tile).Missing); len(own) > 0 {
+		return own // what else the tile awaits is known once it is whole
+	}
 	awaited := slices.DeleteFunc(selectTransient(r.missing), func(absent timeline.Missing) bool {
 		return absent.Start >= tile.Range().End+Lookahead && !slices.Contains(undecidedHosts, absent.Host)
 	})

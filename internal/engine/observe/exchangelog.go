@@ -31,6 +31,11 @@ type exchangeLog struct {
 	hasDelivery bool
 }
 
+// newExchangeLogs returns empty logs for the two taps of a pair of hosts.
+func newExchangeLogs() [2]*exchangeLog {
+	return [2]*exchangeLog{{sendTimes: map[packetKey][]int64{}}, {sendTimes: map[packetKey][]int64{}}}
+}
+
 func (l *exchangeLog) isEmpty() bool { return len(l.sendTimes)+len(l.received) == 0 }
 
 func (l *exchangeLog) addPackets(packets *decode.Packets) {

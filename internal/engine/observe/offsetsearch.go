@@ -8,9 +8,12 @@ import (
 	"kilntrace/internal/model/deployment"
 )
 
-// offsetSearches holds the growing ranges around an instant in which a packet of both taps is searched. Only the
-// last one waits for coverage.
-var offsetSearches = [...]struct{ before, after time.Duration }{{8 * time.Second, 0}, {32 * time.Second, 0}, {32 * time.Second, 10 * time.Second}}
+// offsetSearches holds the growing ranges around an instant in which a packet of both taps is searched. Only those that
+// reach past the instant wait for coverage.
+var offsetSearches = [...]struct{ before, after time.Duration }{
+	{8 * time.Second, 0}, {32 * time.Second, 0},
+	{32 * time.Second, 2 * time.Second}, {32 * time.Second, 5 * time.Second}, {32 * time.Second, 10 * time.Second},
+}
 
 // searchOffset returns the verdict of the packet nearest to t.instant that the taps of a and b both hold. The search
 // is long, so the instants of one slot share it.
@@ -28,27 +31,39 @@ func (t *skewTest) searchOffset(a, b deployment.HostIndex) skewVerdict {
 	return result.verdict
 }
 
+// findNearestCopy reads each tile once. It reads no further ahead than the first range with an unflushed tile, since
+// every use of the result has to confirm that each such tile is still absent.
 func (t *skewTest) findNearestCopy(a, b deployment.HostIndex) skewVerdict {
+	taps, center := newExchangeLogs(), timeline.TileAt(t.instant)
+	first, last := center+1, center // of the tiles in taps
 	for _, search := range offsetSearches {
-		taps := t.readTaps(a, b, timeline.TileAt(t.instant-int64(search.before)), timeline.TileAt(t.instant+int64(search.after))+1)
-		verdict, nearest := skewUnknown, int64(0)
-		for index, receiver := range taps {
-			for _, received := range receiver.received {
-				sendTimes, distance := taps[1-index].sendTimes[received.packetKey], measureDistance(received.time, t.instant)
-				if len(sendTimes) == 0 || verdict != skewUnknown && distance >= nearest {
-					continue
-				}
-				verdict, nearest = skewBeyondLimit, distance
-				if slices.ContainsFunc(sendTimes, newRangeAround(received.time, maxAgreedDistance).Contains) {
-					verdict = skewWithinLimit
-				}
-			}
-		}
-		if verdict != skewUnknown {
+		nextFirst, nextLast := timeline.TileAt(t.instant-int64(search.before)), timeline.TileAt(t.instant+int64(search.after))+1
+		earlierCount := len(t.missing)
+		t.addTaps(taps, appendPairRequests(appendPairRequests(nil, a, b, nextFirst, first-1), a, b, last+1, nextLast))
+		first, last = nextFirst, nextLast
+		verdict := t.judgeNearestCopy(taps)
+		if verdict != skewUnknown || search.after > 0 && timeline.HasTransient(t.missing[earlierCount:]) {
 			return verdict
 		}
 	}
 	return skewUnknown
+}
+
+func (t *skewTest) judgeNearestCopy(taps [2]*exchangeLog) (verdict skewVerdict) {
+	var nearest int64
+	for index, receiver := range taps {
+		for _, received := range receiver.received {
+			sendTimes, distance := taps[1-index].sendTimes[received.packetKey], measureDistance(received.time, t.instant)
+			if len(sendTimes) == 0 || verdict != skewUnknown && distance >= nearest {
+				continue
+			}
+			verdict, nearest = skewBeyondLimit, distance
+			if slices.ContainsFunc(sendTimes, newRangeAround(received.time, maxAgreedDistance).Contains) {
+				verdict = skewWithinLimit
+			}
+		}
+	}
+	return verdict
 }
 
 // searchReferences is searchOffset for host and the first of its neighbours, other than peer, that shares a packet with it.

@@ -228,21 +228,30 @@ func (t *skewTest) compareLogs(taps [2]*exchangeLog) (sides [2]skewSide) {
 
 // readTaps returns the logs of a and of b, from one batch of reads.
 func (t *skewTest) readTaps(a, b deployment.HostIndex, first, last timeline.Tile) [2]*exchangeLog {
-	logs := [2]*exchangeLog{{sendTimes: map[packetKey][]int64{}}, {sendTimes: map[packetKey][]int64{}}}
+	logs := newExchangeLogs()
+	t.addTaps(logs, appendPairRequests(nil, a, b, first, last))
+	return logs
+}
+
+// addTaps adds the exchanges of requests, a result of appendPairRequests, to the logs of their taps.
+func (t *skewTest) addTaps(logs [2]*exchangeLog, requests []ExchangeRequest) {
 	if t.err != nil {
-		return logs
-	}
-	var requests []ExchangeRequest
-	for tile := first; tile <= last; tile++ {
-		requests = append(requests, ExchangeRequest{Host: a, Peer: b, Tile: tile}, ExchangeRequest{Host: b, Peer: a, Tile: tile})
+		return
 	}
 	exchanges, err := t.store.ReadExchanges(requests)
 	if t.err = err; err != nil {
-		return logs
+		return
 	}
 	for index, exchange := range exchanges {
 		logs[index%2].addPackets(exchange)
 		t.missing = append(t.missing, exchange.Missing...)
 	}
-	return logs
+}
+
+// appendPairRequests appends, for each tile from first to last, the request for the tap of a and then that for b.
+func appendPairRequests(requests []ExchangeRequest, a, b deployment.HostIndex, first, last timeline.Tile) []ExchangeRequest {
+	for tile := first; tile <= last; tile++ {
+		requests = append(requests, ExchangeRequest{Host: a, Peer: b, Tile: tile}, ExchangeRequest{Host: b, Peer: a, Tile: tile})
+	}
+	return requests
 }
