@@ -56,6 +56,7 @@ type Decoder struct {
 	description        *protocol.Description
 	site               *deployment.Deployment
 	types              []wire.Type
+	pairsByOrder       bool
 	codecs             []codec // parallel to description.Protocols
 	componentByID      idTable[deployment.ComponentIndex]
 	addresses          addressTable // valid only with site
@@ -69,6 +70,7 @@ func NewDecoder(description *protocol.Description, site *deployment.Deployment) 
 	d.connectionDecoders.New = func() any { return &connectionDecoder{Decoder: d} }
 	for i := range description.Protocols {
 		d.codecs = append(d.codecs, newCodec(&description.Protocols[i], d.types))
+		d.pairsByOrder = d.pairsByOrder || description.Protocols[i].Codec != protocol.Binary
 	}
 	d.componentByID.absent = deployment.UnknownComponent
 	if site != nil {
@@ -94,7 +96,7 @@ func newCodec(p *protocol.Protocol, types []wire.Type) codec {
 // PairsByOrder reports whether a protocol has no call ids, so that a message's CallID depends on the
 // packets of tiles that are not adjacent to its own.
 func (d *Decoder) PairsByOrder() bool {
-	return slices.ContainsFunc(d.description.Protocols, func(p protocol.Protocol) bool { return p.Codec != protocol.Binary })
+	return d.pairsByOrder
 }
 
 // PacketReader returns the packets of one host in tile. It never returns nil.
@@ -139,12 +141,14 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 	return d.DecodeFilteredTile(host, tile, read, nil)
 }
 
-// DecodeFilteredTile is DecodeTile, but it reads a tile that is more than 16 s earlier only if readFilter admits it.
+// DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that readFilter excludes. Only if PairsByOrder holds
+// may read give recovered segments in a tile that is more than 1 s earlier.
 func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader, readFilter FilterReader) *Tap {
 	packets := read(tile)
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
-	c.tap.Counters, c.readFilter = packets.Counters, readFilter
+	c.tap.Counters = packets.Counters
+	c.sparseReader = sparseReader{readFilter: readFilter, isFilterExact: !d.PairsByOrder()}
 	c.prefetched = packets.prefetchConnections() + packets.prefetchSegments()
 	if len(packets.Connections) > 0 {
 		c.prefetched += c.readTile(-1).prefetchConnections()

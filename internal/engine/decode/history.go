@@ -1,7 +1,6 @@
 package decode
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,19 +10,10 @@ import (
 )
 
 const (
-	// maxLookback is how long a sender may be blocked within a message. Earlier tiles are distant: they are read only
-	// for the earlier transmission of a segment, and only if their PortFilter admits its connection.
+	// maxLookback is how long a sender may be blocked within a message. Only a retransmission is decoded from earlier tiles.
 	maxLookback = int64(16 * time.Second)
-	// maxBackoff is the longest time between two transmissions of a segment: the largest retransmission timeout of Linux.
-	maxBackoff = int64(125 * time.Second)
-	// maxOutage is how long Linux retransmits a segment before it closes the connection.
-	maxOutage = int64(1000 * time.Second)
-	// contextLookback is how long the search continues among other segments that are not acknowledged.
-	contextLookback = int64(time.Second)
 	// maxAbortDelay is how long before the close of a connection its open calls are searched.
 	maxAbortDelay = int64(5 * time.Second)
-	// retransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.
-	retransmissionBurst = int64(10 * time.Millisecond)
 )
 
 const nearTileRadius = 8
@@ -34,9 +24,7 @@ type history struct {
 	current *Connection
 	tile    timeline.Tile
 	read    PacketReader
-	// readFilter is nil if every tile must be read. It is used only while skipsDistantTiles is set.
-	readFilter        FilterReader
-	skipsDistantTiles bool
+	sparseReader
 	// nearTiles caches the results of read, by offset plus nearTileRadius.
 	nearTiles [2*nearTileRadius + 1]*Packets
 	isAlone   bool // read gives no packets for other tiles
@@ -45,7 +33,8 @@ type history struct {
 	earlier, later []*Connection
 	// earliest and latest are the outermost parts of the current incarnation in those tiles.
 	earliest, latest *incarnation
-	earliestNear     *incarnation // the value of earliest before the first distant tile
+	// earliestParts holds the value of earliest before each element of earlier was read.
+	earliestParts []*incarnation
 	// incarnations holds those of the current flow by tile offset, if its current tile has several.
 	incarnations map[int][]incarnation
 	// soleIncarnations is the storage of those that are the only one of their tile.
@@ -58,8 +47,7 @@ type history struct {
 func (h *history) visitIncarnations(connection *Connection, visit func()) {
 	h.current, h.incarnations = connection, nil
 	h.soleIncarnations, h.flags = h.soleIncarnations[:0], 0
-	h.skipsDistantTiles = false
-	h.earlier, h.later = h.earlier[:0], h.later[:0]
+	h.forgetOtherTiles()
 	if connection.Flow.Transport != wire.TCP {
 		h.current = h.removeLateCopies(connection, 0)
 		visit()
@@ -72,10 +60,14 @@ func (h *history) visitIncarnations(connection *Connection, visit func()) {
 	for i := range incarnations {
 		h.current, h.flags = incarnations[i].connection, incarnations[i].flags
 		h.earliest, h.latest = &incarnations[i], &incarnations[i]
-		h.earlier, h.later = h.earlier[:0], h.later[:0]
-		h.skipsDistantTiles = false
+		h.forgetOtherTiles()
 		visit()
 	}
+}
+
+func (h *history) forgetOtherTiles() {
+	h.earlier, h.later, h.earliestParts = h.earlier[:0], h.later[:0], h.earliestParts[:0]
+	h.sparseCount = 0
 }
 
 // listIncarnations is splitIncarnations, without allocation in the usual case.
@@ -98,6 +90,7 @@ func (h *history) listIncarnations(connection *Connection) []incarnation {
 // getConnection returns the packets of the tile at offset from the current one.
 func (h *history) getConnection(offset int) *Connection {
 	for len(h.earlier) < -offset {
+		h.earliestParts = append(h.earliestParts, h.earliest)
 		h.earlier = append(h.earlier, h.followConnection(-len(h.earlier)-1))
 	}
 	for len(h.later) < offset {
@@ -112,17 +105,9 @@ func (h *history) getConnection(offset int) *Connection {
 	return h.current
 }
 
-// skippedTile stands for a distant tile that is wholly covered and holds no payload of the current connection.
-var skippedTile = &Packets{}
-
-func isDistant(offset int) bool { return offset < -timeline.CountTiles(maxLookback) }
-
 // readTile returns the packets of the tile at offset.
 func (h *history) readTile(offset int) *Packets {
 	if max(offset, -offset) > nearTileRadius {
-		if isDistant(offset) && h.skipsDistantTiles && h.readFilter(h.tile+timeline.Tile(offset)).excludesFlow(h.current.Flow) {
-			return skippedTile
-		}
 		return h.read(h.tile + timeline.Tile(offset))
 	}
 	cached := &h.nearTiles[offset+nearTileRadius]
@@ -136,14 +121,18 @@ func (h *history) readTile(offset int) *Packets {
 func (h *history) resetHistory(tile timeline.Tile, read PacketReader) {
 	clear(h.soleIncarnations[:cap(h.soleIncarnations)])
 	if cap(h.earlier) > timeline.CountTiles(maxLookback) { // too long to clear for every tile
-		h.earlier = nil
+		h.earlier, h.earliestParts = nil, nil
 	}
 	clear(h.earlier[:cap(h.earlier)])
+	clear(h.earliestParts[:cap(h.earliestParts)])
 	clear(h.later[:cap(h.later)])
-	*h = history{tile: tile, read: read, earlier: h.earlier, later: h.later, soleIncarnations: h.soleIncarnations}
+	*h = history{tile: tile, read: read, earlier: h.earlier, later: h.later, earliestParts: h.earliestParts, soleIncarnations: h.soleIncarnations}
 }
 
 func (h *history) readConnection(offset int) *Connection {
+	if (h.isFilterExact || h.isSearching) && h.isExcluded(offset) {
+		return &emptyConnection
+	}
 	return h.readTile(offset).FindConnection(h.current.Flow)
 }
 
@@ -151,9 +140,6 @@ func (h *history) readConnection(offset int) *Connection {
 func (h *history) followConnection(offset int) *Connection {
 	if h.current.Flow.Transport != wire.TCP {
 		return h.removeLateCopies(h.readConnection(offset), offset)
-	}
-	if isDistant(offset) && !isDistant(offset+1) {
-		h.earliestNear = h.earliest
 	}
 	candidates, found := h.incarnations[offset]
 	if !found {
@@ -261,108 +247,4 @@ func (h *history) isAcknowledged(direction Direction, end uint32) bool {
 		}
 	}
 	return false
-}
-
-// findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
-// sequence on, or of the nearest tile before it that holds the segments from which framing starts.
-// It is at most -1. isRepeated is set in the first case.
-func (h *history) findFirstTransmission(direction Direction, sequence uint32) (first int, isRepeated bool) {
-	if h.isAlone || h.continuesPreviousTile(direction, sequence) {
-		return -1, false
-	}
-	hasDistantCopy := h.skipsDistantTiles // in the other direction
-	h.skipsDistantTiles = h.readFilter != nil
-	first, earliestCopy := h.searchTransmissions(direction, sequence)
-	if earliestCopy < 0 && isDistant(first) {
-		return first, true
-	}
-	// Only a retransmission gives a reason to decode from distant tiles, so the search leaves no trace of them.
-	h.skipsDistantTiles = hasDistantCopy
-	if nearCount := timeline.CountTiles(maxLookback); len(h.earlier) > nearCount && !hasDistantCopy {
-		h.earlier, h.earliest = h.earlier[:nearCount], h.earliestNear
-		maps.DeleteFunc(h.incarnations, func(offset int, _ []incarnation) bool { return isDistant(offset) })
-	}
-	if isDistant(first) {
-		first = -1
-	}
-	return first, earliestCopy < 0
-}
-
-// searchTransmissions is findFirstTransmission. earliestCopy is the offset of the earliest tile with bytes from sequence
-// on, or 0. Nothing in a segment marks it as a retransmission, so the search reaches the previous activity of the flow.
-func (h *history) searchTransmissions(direction Direction, sequence uint32) (first, earliestCopy int) {
-	first, hasContext, earliestActivity := -1, false, 0
-	isAcknowledged, isTested := false, false
-	// In the usual case, the first tile with a segment ends the search.
-	for offset := -1; offset >= -timeline.CountTiles(maxOutage); offset-- {
-		segments := h.getSegments(offset, direction)
-		if len(segments) > 0 {
-			earliestActivity = offset
-		}
-		switch {
-		case len(segments) > 0 && !h.getConnection(offset).endsAt(direction, sequence) && hasBytesFrom(segments, sequence):
-			first, earliestCopy = offset, offset
-			hasContext = Subtract(segments[0].GetEnd(), sequence) <= 0
-		case len(segments) > 0:
-			if !hasContext {
-				first, hasContext = offset, true
-			}
-			if h.precedesFirstTransmission(offset, direction, sequence) {
-				return first, earliestCopy
-			}
-		}
-		if h.isOpenedAt(0) || h.isOpenedAt(offset) {
-			break
-		}
-		if earliestCopy-offset < timeline.CountTiles(contextLookback) {
-			continue
-		}
-		if !isTested {
-			isAcknowledged, isTested = h.isAcknowledged(direction, sequence+1), true
-		}
-		// When an outage ends, the sender also repeats the segments that it last sent before the outage.
-		silence := -offset
-		if isAcknowledged {
-			silence = earliestActivity - offset
-		}
-		if silence >= timeline.CountTiles(maxBackoff) || hasContext && (earliestCopy < 0 || !isAcknowledged) || h.lacksWholeTile(offset) {
-			break
-		}
-	}
-	return first, earliestCopy
-}
-
-// lacksWholeTile reports whether the tap was not capturing in the tile at offset.
-func (h *history) lacksWholeTile(offset int) bool {
-	span := h.getSpan(offset)
-	return slices.ContainsFunc(h.readTile(offset).Missing, func(m timeline.Missing) bool { return m.Intersect(span) == span })
-}
-
-// hasBytesFrom reports whether one of segments ends after sequence.
-func hasBytesFrom(segments []Segment, sequence uint32) bool {
-	for i := range segments {
-		if distance := Subtract(segments[i].GetEnd(), sequence); distance > 0 && distance <= maxStreamHole {
-			return true
-		}
-	}
-	return false
-}
-
-// precedesFirstTransmission reports whether the segments of the tile at offset, which all end at or before
-// sequence, show that the byte at sequence had not been sent. They may be retransmissions themselves
-// if they are not acknowledged, if later bytes are, or if they are one burst with the current tile.
-func (h *history) precedesFirstTransmission(offset int, direction Direction, sequence uint32) bool {
-	earliest, reverse := &h.getSegments(offset, direction)[0], h.getSegments(offset, direction.Reverse())
-	isAcknowledged := false
-	mayAcknowledgeLater := !h.getConnection(offset).endsAt(direction, sequence)
-	for i := 0; i < len(reverse) && (mayAcknowledgeLater || !isAcknowledged); i++ {
-		if reverse[i].Acknowledges(sequence + 1) {
-			return false
-		}
-		isAcknowledged = isAcknowledged || reverse[i].Acknowledges(earliest.GetEnd())
-	}
-	if !isAcknowledged {
-		_, isAcknowledged = h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *Segment) bool { return s.Acknowledges(earliest.GetEnd()) })
-	}
-	return isAcknowledged && earliest.Time < h.tile.Range().Start-retransmissionBurst
 }

@@ -116,7 +116,7 @@ func (c *httpConnection) getMessages(direction Direction) []httpMessage {
 // the current tile, the header of a body that reaches into it, or a request that its close aborts.
 func (c *httpConnection) needsEarlierTiles(first int) bool {
 	for offset := first; offset <= 0; offset++ {
-		if c.isOpened || len(c.readTile(offset).Missing) > 0 {
+		if c.isOpened || len(c.listMissing(offset)) > 0 {
 			return false
 		}
 	}

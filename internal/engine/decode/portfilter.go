@@ -10,7 +10,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// PortFilter summarizes which TCP connections carry payload in one tile, so that a search can pass over the tile without
+// PortFilter summarizes the TCP connections of one tile, so that a search can pass over the tile without
 // its packets. It holds a 16-bit hash of the ports of each, which address translation leaves unchanged and which is the
 // same in every process. An empty filter excludes no connection.
 type PortFilter []byte
@@ -27,7 +27,7 @@ func NewPortFilter(packets *Packets) PortFilter {
 	}
 	hashes := make([]uint16, 0, len(packets.Connections)+1)
 	for i := range packets.Connections {
-		if connection := &packets.Connections[i]; connection.Flow.Transport == wire.TCP && connection.hasPayload() {
+		if connection := &packets.Connections[i]; connection.Flow.Transport == wire.TCP {
 			hashes = append(hashes, hashPorts(connection.Flow))
 		}
 	}
@@ -44,7 +44,7 @@ func hashPorts(flow wire.Flow) uint16 {
 	return uint16((uint32(flow.Source.Port())<<16 | uint32(flow.Destination.Port())) * multiplier >> 16)
 }
 
-// excludesFlow reports whether the tile is covered, and the connection with the outbound flow has no payload in it.
+// excludesFlow reports whether the tile is covered, and the connection with the outbound flow has no packet in it.
 func (f PortFilter) excludesFlow(flow wire.Flow) bool {
 	hash, count := hashPorts(flow), len(f)/portHashSize
 	_, found := sort.Find(count, func(i int) int { return cmp.Compare(hash, binary.BigEndian.Uint16(f[portHashSize*i:])) })

@@ -96,7 +96,7 @@ func (part *Part) decodeBody(table *packet.Table, use func(*decoder)) error {
 	if err := d.decodeStructure(); err != nil {
 		return err
 	}
-	if err := d.decodePayloads(); err != nil {
+	if err := d.decodePayloads(use != nil); err != nil {
 		return err
 	}
 	if use != nil && packetCount > 0 {

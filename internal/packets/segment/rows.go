@@ -104,8 +104,9 @@ func (d *decoder) addTrailer(p *storedPacket) {
 	d.trailers = append(d.trailers, d.literals.ReadBytes(int(max(0, size))))
 }
 
-// decodePayloads locates and restores the payload of each row, and checks the sizes of the frames.
-func (d *decoder) decodePayloads() error {
+// decodePayloads locates the payload of each row, and checks the sizes of the frames. Restoring the prefixes of the
+// payloads cannot fail, so it is done only if isUsed is set.
+func (d *decoder) decodePayloads(isUsed bool) error {
 	short, long := d.payloadRanges[0], d.payloadRanges[1]
 	d.table.Payloads = slices.Grow(d.table.Payloads, prefixSize)
 	payloads := d.table.Payloads[:len(d.table.Payloads)+prefixSize]
@@ -137,7 +138,9 @@ func (d *decoder) decodePayloads() error {
 			long.start += size
 			continue
 		}
-		d.flows[t.flowIndex].addPrefix((*[prefixSize]byte)(restored[shortOffset:]), (*[prefixSize]byte)(differences[shortOffset:]), size)
+		if isUsed {
+			d.flows[t.flowIndex].addPrefix((*[prefixSize]byte)(restored[shortOffset:]), (*[prefixSize]byte)(differences[shortOffset:]), size)
+		}
 		row.PayloadOffset = short.start + shortOffset
 		shortOffset += size
 	}

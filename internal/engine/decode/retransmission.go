@@ -1,0 +1,108 @@
+package decode
+
+import (
+	"time"
+
+	"kilntrace/internal/base/timeline"
+)
+
+const (
+	// maxBackoff is the longest time between two transmissions of a segment: the largest retransmission timeout of Linux.
+	maxBackoff = int64(125 * time.Second)
+	// maxOutage is how long Linux retransmits a segment before it closes the connection.
+	maxOutage = int64(1000 * time.Second)
+	// contextLookback is how long the search continues among other segments that are not acknowledged.
+	contextLookback = int64(time.Second)
+	// retransmissionBurst is how long a sender takes to retransmit its outstanding segments after an outage.
+	retransmissionBurst = int64(10 * time.Millisecond)
+)
+
+// findFirstTransmission returns the offset of the earliest tile that holds a TCP segment with bytes from
+// sequence on, or of the nearest tile before it that holds the segments from which framing starts.
+// It is at most -1. isRepeated is set in the first case.
+func (h *history) findFirstTransmission(direction Direction, sequence uint32) (first int, isRepeated bool) {
+	if h.isAlone || h.continuesPreviousTile(direction, sequence) {
+		return -1, false
+	}
+	h.isSearching = true
+	first, earliestCopy := h.searchTransmissions(direction, sequence)
+	isRepeated = earliestCopy < 0
+	if !isRepeated && first < -timeline.CountTiles(maxLookback) {
+		first = -1
+	}
+	h.finishSearch(first, isRepeated)
+	return first, isRepeated
+}
+
+// searchTransmissions is findFirstTransmission. earliestCopy is the offset of the earliest tile with bytes from sequence
+// on, or 0. Nothing in a segment marks it as a retransmission, so the search reaches the previous activity of the flow.
+func (h *history) searchTransmissions(direction Direction, sequence uint32) (first, earliestCopy int) {
+	first, hasContext, earliestActivity := -1, false, 0
+	isAcknowledged, isTested := false, false
+	// In the usual case, the first tile with a segment ends the search.
+	for offset := -1; offset >= -timeline.CountTiles(maxOutage); offset-- {
+		segments := h.getSegments(offset, direction)
+		if len(segments) > 0 {
+			earliestActivity = offset
+		}
+		switch {
+		case len(segments) > 0 && !h.getConnection(offset).endsAt(direction, sequence) && hasBytesFrom(segments, sequence):
+			first, earliestCopy = offset, offset
+			hasContext = Subtract(segments[0].GetEnd(), sequence) <= 0
+		case len(segments) > 0:
+			if !hasContext {
+				first, hasContext = offset, true
+			}
+			if h.precedesFirstTransmission(offset, direction, sequence) {
+				return first, earliestCopy
+			}
+		}
+		if h.isOpenedAt(0) || h.isOpenedAt(offset) {
+			break
+		}
+		if earliestCopy-offset < timeline.CountTiles(contextLookback) {
+			continue
+		}
+		if !isTested {
+			isAcknowledged, isTested = h.isAcknowledged(direction, sequence+1), true
+		}
+		// When an outage ends, the sender also repeats the segments that it last sent before the outage.
+		silence := -offset
+		if isAcknowledged {
+			silence = earliestActivity - offset
+		}
+		if silence >= timeline.CountTiles(maxBackoff) || hasContext && (earliestCopy < 0 || !isAcknowledged) || h.lacksWholeTile(offset) {
+			break
+		}
+	}
+	return first, earliestCopy
+}
+
+// hasBytesFrom reports whether one of segments ends after sequence.
+func hasBytesFrom(segments []Segment, sequence uint32) bool {
+	for i := range segments {
+		if distance := Subtract(segments[i].GetEnd(), sequence); distance > 0 && distance <= maxStreamHole {
+			return true
+		}
+	}
+	return false
+}
+
+// precedesFirstTransmission reports whether the segments of the tile at offset, which all end at or before
+// sequence, show that the byte at sequence had not been sent. They may be retransmissions themselves
+// if they are not acknowledged, if later bytes are, or if they are one burst with the current tile.
+func (h *history) precedesFirstTransmission(offset int, direction Direction, sequence uint32) bool {
+	earliest, reverse := &h.getSegments(offset, direction)[0], h.getSegments(offset, direction.Reverse())
+	isAcknowledged := false
+	mayAcknowledgeLater := !h.getConnection(offset).endsAt(direction, sequence)
+	for i := 0; i < len(reverse) && (mayAcknowledgeLater || !isAcknowledged); i++ {
+		if reverse[i].Acknowledges(sequence + 1) {
+			return false
+		}
+		isAcknowledged = isAcknowledged || reverse[i].Acknowledges(earliest.GetEnd())
+	}
+	if !isAcknowledged {
+		_, isAcknowledged = h.findSegment(direction.Reverse(), offset+1, offset+1, func(s *Segment) bool { return s.Acknowledges(earliest.GetEnd()) })
+	}
+	return isAcknowledged && earliest.Time < h.tile.Range().Start-retransmissionBurst
+}
