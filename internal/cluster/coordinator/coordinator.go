@@ -74,6 +74,7 @@ type Coordinator struct {
 	resources *query.Resources
 	exchanges *dispatch.Router
 	tiles     *dispatch.Dispatcher
+	jobs      *dispatch.Dispatcher
 	presolver *presolve.Presolver
 	admission *admission
 	metrics   *metrics
@@ -92,6 +93,7 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 	c := &Coordinator{
 		node: node, options: options, resources: query.NewResources(options.CacheSize, maxSteps),
 		exchanges: dispatch.NewDispatcher(node, exchangeService).NewRouter(node.Lifetime(), nil),
+		jobs:      dispatch.NewDispatcher(node, jobService),
 		tiles:     dispatch.NewDispatcher(node, tileService), admission: newAdmission(node.Scheduler()),
 	}
 	c.resources.Scheduler = node.Scheduler()
@@ -102,6 +104,7 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 	node.Endpoint().RegisterService(forwardService, rpc.NewService(c.serveForwarded))
 	node.Endpoint().RegisterService(exchangeService, rpc.NewService(c.serveExchanges))
 	node.Endpoint().RegisterService(tileService, c.serveTiles)
+	node.Endpoint().RegisterService(jobService, c.serveJobs)
 	return c, nil
 }
 
@@ -206,7 +209,7 @@ func (c *Coordinator) newSession(ctx context.Context, engine *query.Engine,
 	pending []query.PendingRange) *query.Session {
 	exchanges := c.newPeers(engine)
 	return engine.NewSession(query.SessionOptions{Pending: pending, Peers: exchanges,
-		Owners: c.newOwners(ctx, engine, pending, exchanges)})
+		Owners: c.newOwners(ctx, engine, pending, exchanges), Workers: c.newWorkers(ctx, pending, exchanges)})
 }
 
 // blockingSource lends the core of its task while it reads.

@@ -49,9 +49,12 @@ type owners struct {
 
 func (c *Coordinator) newOwners(ctx context.Context, engine *query.Engine, pending []query.PendingRange,
 	exchanges *peers) *owners {
-	return &owners{exchanges, c.tiles.NewRouter(ctx, func() []byte {
-		return codec.Encode(&tileHeader{engine.ModelVersion(), pending}, codeTileHeader)
-	})}
+	return &owners{exchanges, c.tiles.NewRouter(ctx, newHeaderEncoder(engine, pending))}
+}
+
+// newHeaderEncoder returns a function that encodes the argument of openSession.
+func newHeaderEncoder(engine *query.Engine, pending []query.PendingRange) func() []byte {
+	return func() []byte { return codec.Encode(&tileHeader{engine.ModelVersion(), pending}, codeTileHeader) }
 }
 
 func (o *owners) ReadTile(ctx context.Context, session *query.Session, key query.TileKey) ([]byte, error) {
@@ -70,8 +73,8 @@ func (o *owners) ReadTile(ctx context.Context, session *query.Session, key query
 	return response.record, nil
 }
 
-// serveTiles is the rpc.Service of tileService. Its Session ends with the caller's.
-func (c *Coordinator) serveTiles(ctx context.Context, encodedHeader []byte) (rpc.Handler, error) {
+// openSession returns a Session with the view of another collector's.
+func (c *Coordinator) openSession(encodedHeader []byte) (*query.Session, error) {
 	header, err := codec.Decode(encodedHeader, codeTileHeader)
 	if err != nil {
 		return nil, err
@@ -85,13 +88,21 @@ func (c *Coordinator) serveTiles(ctx context.Context, encodedHeader []byte) (rpc
 			return nil, fmt.Errorf("pending range %+v has a host out of bounds", pending)
 		}
 	}
-	session := engine.NewSession(query.SessionOptions{Pending: header.pending, Peers: c.newPeers(engine)})
+	return engine.NewSession(query.SessionOptions{Pending: header.pending, Peers: c.newPeers(engine)}), nil
+}
+
+// serveTiles is the rpc.Service of tileService. Its Session ends with the caller's.
+func (c *Coordinator) serveTiles(ctx context.Context, encodedHeader []byte) (rpc.Handler, error) {
+	session, err := c.openSession(encodedHeader)
+	if err != nil {
+		return nil, err
+	}
 	ctx = schedule.WithDueTime(ctx, time.Now())
 	return func(data []byte) ([]byte, error) {
 		request, err := codec.Decode(data, codeTileRequest)
 		if err != nil {
 			return nil, err
-		} else if !isValidTile(engine, request.Host, request.Tile) || request.Column >= query.ColumnCount ||
+		} else if !isValidTile(session.Engine(), request.Host, request.Tile) || request.Column >= query.ColumnCount ||
 			request.priority >= schedule.PriorityCount {
 			return nil, fmt.Errorf("tile request %+v is out of bounds", request)
 		}
