@@ -109,9 +109,12 @@ func (s *Service) indexBlock(ctx context.Context, block index.Block) {
 		return
 	}
 	s.queue.markIndexed(block)
-	// A call that is still open is decided only once the longest activation has passed.
-	remaining := time.Duration(store.Model.Parameters.MaxActivation) - age
-	if remaining > 0 && timeline.HasReason(stored.Missing, timeline.NotFlushed) {
+	// The search for a lost reply ends within seconds, and that for an absent one after the longest activation.
+	switch remaining := time.Duration(store.Model.Parameters.MaxActivation) - age; {
+	case remaining <= 0 || !timeline.HasReason(stored.Missing, timeline.NotFlushed):
+	case age < maxPassLag:
+		s.queue.scheduleRetry(block, minRetryDelay)
+	default:
 		s.queue.scheduleRetry(block, remaining+flushDelay)
 	}
 }

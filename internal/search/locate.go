@@ -114,6 +114,17 @@ func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.
 	return timeline.NormalizeMissing(merged)
 }
 
+// selectTransient returns the blocks that have a transient dependency.
+func selectTransient(located map[index.Block]storedBlock) map[index.Block]storedBlock {
+	selected := map[index.Block]storedBlock{}
+	for block, stored := range located {
+		if timeline.HasTransient(stored.Missing) {
+			selected[block] = stored
+		}
+	}
+	return selected
+}
+
 // markStaleBlocks returns the blocks with a missing range in reach that has changed, and applies markOutdated to them. It checks the union of each
 // host's ranges, so an agent that has been down for hours costs one check and not one per block.
 func (t task) markStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, reach timeline.Range) map[index.Block]bool {
@@ -122,7 +133,7 @@ func (t task) markStaleBlocks(ctx context.Context, located map[index.Block]store
 		hasChanged func() bool
 	}
 	unionsByHost, probe := map[string][]union{}, t.newCoverageProbe(ctx)
-	for _, merged := range mergeDependencies(located, func(index.Block) timeline.Range { return reach }) {
+	for _, merged := range mergeDependencies(selectTransient(located), func(index.Block) timeline.Range { return reach }) {
 		if merged.IsTransient() {
 			unionsByHost[merged.Host] = append(unionsByHost[merged.Host], union{merged, sync.OnceValue(func() bool { return probe.hasChanged(merged) })})
 		}

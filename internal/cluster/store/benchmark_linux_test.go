@@ -34,28 +34,31 @@ func BenchmarkAppend(b *testing.B) {
 	})
 }
 
-// retainedShape describes what a collector holds after 72 h at full load.
+// retainedShape describes what one of three collectors holds at full load.
 type retainedShape struct {
 	name                    string
 	hostCount, variantCount int
 	recordLength            int64
 	rangesPerPartition      int
+	retention               time.Duration
 }
 
 var retainedShapes = []retainedShape{
-	{"segments", 150, 1, segmentLength, 44},      // one of 12 collectors, which fills a partition every 11 s
-	{"derived", 600, 3, timeline.SlotLength, 72}, // one of 3 collectors
+	{"segments", 600, 1, segmentLength, 28, time.Hour}, // a partition fills in 7 s
+	{"segments", 600, 1, segmentLength, 28, 72 * time.Hour},
+	{"derived", 600, 5, timeline.SlotLength, 43, time.Hour}, // a partition reaches maxPartitionEntries
+	{"derived", 600, 5, timeline.SlotLength, 43, 72 * time.Hour},
 }
 
-// sampleStride is the distance of the partitions that have files of their own. The others link to them, which saves 19
-// GB.
-const sampleStride = 120
+// sampleStride is the distance of the partitions that have files of their own. The others link to them, which saves
+// about 100 GB.
+const sampleStride = 400
 
 var retainedDirectory = flag.String("retained-store", "",
 	"keep the segments of BenchmarkFullRetention in `DIR`, for tests/ingest")
 
 func (r retainedShape) countPartitions() int {
-	return int(int64(72*time.Hour)/r.recordLength) / r.rangesPerPartition
+	return int(int64(r.retention)/r.recordLength) / r.rangesPerPartition
 }
 
 func (r retainedShape) getRange(index int) timeline.Range {
@@ -77,10 +80,23 @@ func (r retainedShape) listEntries(entries []Entry, id PartitionID) []Entry {
 	return entries
 }
 
+// addSummary accounts for the entries of p. Only the last partition lists them all, for the watermarks; one host gives the
+// others their masks.
+func (r retainedShape) addSummary(s *Store, p *partition, buffer []Entry) []Entry {
+	listed, entryCount := r, r.rangesPerPartition*r.hostCount*r.variantCount
+	if int(p.ID) < r.countPartitions()-1 {
+		listed.hostCount = 1
+	}
+	entries := listed.listEntries(buffer, p.ID)
+	s.addEntries(p, entries)
+	p.EntryCount, p.Size = entryCount, int64(entryCount)*recordHeaderSize
+	return entries
+}
+
 // createStore writes the manifest and the files.
 func (r retainedShape) createStore(b *testing.B) fileutil.Directory {
 	directory := b.TempDir()
-	if r.name == "segments" {
+	if r.name == "segments" && r.retention > time.Hour {
 		directory = cmp.Or(*retainedDirectory, directory)
 	}
 	files, err := fileutil.CreateDirectory(directory)
@@ -88,15 +104,15 @@ func (r retainedShape) createStore(b *testing.B) fileutil.Directory {
 	s := openStore(b, files, Options{})
 	var entries []Entry
 	for id := range PartitionID(r.countPartitions()) {
-		entries = r.listEntries(entries, id)
 		s.partitions[id], s.manifestStale = &partition{ID: id}, true
-		s.addEntries(s.partitions[id], entries)
+		entries = r.addSummary(s, s.partitions[id], entries)
 		dataPath, indexPath := filepath.Join(directory, id.dataName()), filepath.Join(directory, id.indexName())
 		if sample := id - id%sampleStride; id != sample {
 			testutil.NoError(b, os.Link(filepath.Join(directory, sample.dataName()), dataPath))
 			testutil.NoError(b, os.Link(filepath.Join(directory, sample.indexName()), indexPath))
 			continue
 		}
+		entries = r.listEntries(entries, id)
 		var data []byte
 		for _, entry := range entries {
 			data = appendRecord(data, Record{Descriptor: entry.Descriptor})
@@ -116,10 +132,10 @@ func measureHeap() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-// BenchmarkFullRetention measures start-up, memory and lookups with 72 h of index entries.
+// BenchmarkFullRetention measures start-up, memory, lookups and periodic work with 1 h and with 72 h of index entries.
 func BenchmarkFullRetention(b *testing.B) {
 	for _, shape := range retainedShapes {
-		b.Run(shape.name, func(b *testing.B) {
+		b.Run(fmt.Sprintf("%s of %g h", shape.name, shape.retention.Hours()), func(b *testing.B) {
 			files := shape.createStore(b)
 			b.Run("open", func(b *testing.B) { measureOpen(b, files) })
 			for _, hostCount := range []int{1, 50, shape.hostCount} {
@@ -128,6 +144,8 @@ func BenchmarkFullRetention(b *testing.B) {
 				})
 			}
 			b.Run("50 hosts, cold", func(b *testing.B) { shape.measureReads(b, files, 50, true) })
+			b.Run("retention step", func(b *testing.B) { measureRetentionStep(b, files) })
+			b.Run("status", func(b *testing.B) { shape.measureStatusScan(b, files) })
 		})
 	}
 }
@@ -142,11 +160,39 @@ func measureOpen(b *testing.B, files fileutil.Directory) {
 	b.ReportMetric(float64(s.GetUsage().SegmentCount), "records")
 }
 
+// measureRetentionStep measures what a collector does once a minute.
+func measureRetentionStep(b *testing.B, files fileutil.Directory) {
+	s := openStore(b, files, Options{})
+	for b.Loop() {
+		if expired := s.ListExpired(time.Now(), time.Unix(0, 0)); len(expired) > 0 {
+			b.Fatalf("%d partitions have expired, expected none", len(expired))
+		}
+		s.manifestStale = true
+		testutil.NoError(b, s.Checkpoint())
+	}
+}
+
+// measureStatusScan lists the entries of all hosts in the first 24 ranges, which share no bucket with the second partition.
+func (r retainedShape) measureStatusScan(b *testing.B, files fileutil.Directory) {
+	const rangeCount = 24
+	s, span := openStore(b, files, Options{}), r.getRange(0).Hull(r.getRange(rangeCount-1))
+	for b.Loop() {
+		count := 0
+		testutil.NoError(b, s.Scan(span, func(entries []Entry) error {
+			count += len(entries)
+			return nil
+		}))
+		if expected := rangeCount * r.hostCount * r.variantCount; count != expected {
+			b.Fatalf("the scan lists %d entries, expected %d", count, expected)
+		}
+	}
+}
+
 // measureReads reads the records of one time and hostCount hosts, as a query does, with no file open at first.
 func (r retainedShape) measureReads(b *testing.B, files fileutil.Directory, hostCount int, isCold bool) {
 	s, random := openStore(b, files, Options{}), rand.New(rand.NewPCG(1, 1))
 	for b.Loop() {
-		id := PartitionID(random.IntN(r.countPartitions()/sampleStride) * sampleStride)
+		id := PartitionID(random.IntN(max(1, r.countPartitions()/sampleStride)) * sampleStride)
 		if isCold {
 			evictFile(b, filepath.Join(string(files), id.indexName()))
 			evictFile(b, filepath.Join(string(files), id.dataName()))

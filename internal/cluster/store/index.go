@@ -15,7 +15,8 @@ const (
 	indexEntrySize = descriptorSize + 12 // descriptor, payload size, offset, checksum
 	// searchBlockEntries is the number of entries at which a binary search switches to a sequential read.
 	searchBlockEntries = 64
-	maxBlockEntries    = 4096
+	// maxBlockEntries is the number of entries in one read.
+	maxBlockEntries = 1024
 )
 
 // encodeIndex returns the content of the index file of entries.
@@ -43,23 +44,25 @@ func encodeIndex(entries []Entry) []byte {
 
 // readIndexEntries reads and verifies count entries from position.
 func readIndexEntries(file io.ReaderAt, position, count int) ([]Entry, error) {
-	data := make([]byte, count*indexEntrySize)
-	_, err := file.ReadAt(data, int64(position)*indexEntrySize)
-	if errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) {
-		return nil, ErrCorrupt
-	} else if err != nil {
-		return nil, err
-	}
-	entries := make([]Entry, 0, count)
-	for encoded := range slices.Chunk(data, indexEntrySize) {
-		if crc32.Checksum(encoded[:indexEntrySize-4], checksumTable) != byteOrder.Uint32(encoded[indexEntrySize-4:]) {
+	entries, buffer := make([]Entry, 0, count), make([]byte, min(count, maxBlockEntries)*indexEntrySize)
+	for offset, end := position*indexEntrySize, (position+count)*indexEntrySize; offset < end; offset += len(buffer) {
+		data := buffer[:min(len(buffer), end-offset)]
+		_, err := file.ReadAt(data, int64(offset))
+		if errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) {
 			return nil, ErrCorrupt
+		} else if err != nil {
+			return nil, err
 		}
-		entries = append(entries, Entry{
-			Descriptor: decodeDescriptor(encoded),
-			Size:       byteOrder.Uint32(encoded[descriptorSize:]),
-			offset:     byteOrder.Uint32(encoded[descriptorSize+4:]),
-		})
+		for encoded := range slices.Chunk(data, indexEntrySize) {
+			if crc32.Checksum(encoded[:indexEntrySize-4], checksumTable) != byteOrder.Uint32(encoded[indexEntrySize-4:]) {
+				return nil, ErrCorrupt
+			}
+			entries = append(entries, Entry{
+				Descriptor: decodeDescriptor(encoded),
+				Size:       byteOrder.Uint32(encoded[descriptorSize:]),
+				offset:     byteOrder.Uint32(encoded[descriptorSize+4:]),
+			})
+		}
 	}
 	return entries, nil
 }
@@ -85,37 +88,52 @@ func searchIndex(file *openFile, entryCount int, keys keyRange) ([]Entry, error)
 	if file.size != int64(entryCount)*indexEntrySize {
 		return nil, ErrCorrupt
 	}
-	position, err := findBlock(file, entryCount, keys.first)
+	position, err := findBlock(file, entryCount, func(key indexKey) bool { return key.compare(keys.first) < 0 })
 	if err != nil {
 		return nil, err
 	}
+	if keys.first != keys.last {
+		return readKeyRange(file, position, entryCount, keys)
+	}
 	var entries []Entry
-	for blockSize := searchBlockEntries; position < entryCount; {
-		var block []Entry
-		if count := min(blockSize, entryCount-position); keys.first == keys.last {
-			block, err = file.readCachedEntries(position, count)
-		} else {
-			block, err = readIndexEntries(file, position, count)
-			blockSize = min(2*blockSize, maxBlockEntries)
-		}
+	for ; position < entryCount; position += searchBlockEntries {
+		block, err := file.readCachedEntries(position, min(searchBlockEntries, entryCount-position))
 		if err != nil {
 			return nil, err
 		}
-		first := sort.Search(len(block), func(i int) bool {
-			return makeIndexKey(block[i].Key).compare(keys.first) >= 0
-		})
-		end := sort.Search(len(block), func(i int) bool { return makeIndexKey(block[i].Key).compare(keys.last) > 0 })
+		first, end := findKeys(block, keys)
 		entries = append(entries, block[first:end]...)
 		if end < len(block) {
 			break
 		}
-		position += len(block)
 	}
 	return entries, nil
 }
 
-// findBlock returns the position of the last block of searchBlockEntries that starts before key, or 0.
-func findBlock(file *openFile, entryCount int, key indexKey) (position int, err error) {
+// readKeyRange returns the entries in keys, which start at or after position. It finds their end first, and so
+// allocates once.
+func readKeyRange(file *openFile, position, entryCount int, keys keyRange) ([]Entry, error) {
+	lastBlock, err := findBlock(file, entryCount, func(key indexKey) bool { return key.compare(keys.last) <= 0 })
+	if err != nil {
+		return nil, err
+	}
+	entries, err := readIndexEntries(file, position, min(lastBlock+searchBlockEntries, entryCount)-position)
+	if err != nil {
+		return nil, err
+	}
+	first, end := findKeys(entries, keys)
+	return entries[first:end], nil
+}
+
+// findKeys returns the indexes [first, end) of the sorted entries that are in keys.
+func findKeys(entries []Entry, keys keyRange) (first, end int) {
+	first = sort.Search(len(entries), func(i int) bool { return makeIndexKey(entries[i].Key).compare(keys.first) >= 0 })
+	end = sort.Search(len(entries), func(i int) bool { return makeIndexKey(entries[i].Key).compare(keys.last) > 0 })
+	return first, end
+}
+
+// findBlock returns the position of the last block of searchBlockEntries whose first key satisfies isBefore, or 0.
+func findBlock(file *openFile, entryCount int, isBefore func(indexKey) bool) (position int, err error) {
 	low, high := 0, (entryCount+searchBlockEntries-1)/searchBlockEntries
 	for high-low > 1 {
 		middle := (low + high) / 2
@@ -123,7 +141,7 @@ func findBlock(file *openFile, entryCount int, key indexKey) (position int, err 
 		if err != nil {
 			return 0, err
 		}
-		if makeIndexKey(probe[0].Key).compare(key) < 0 {
+		if isBefore(makeIndexKey(probe[0].Key)) {
 			low = middle
 		} else {
 			high = middle

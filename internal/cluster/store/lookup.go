@@ -220,6 +220,9 @@ func (s *Store) searchPartition(p *partition, keys keyRange) ([]Entry, error) {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if len(p.CorruptOffsets) == 0 {
+		return entries, nil
+	}
 	return slices.DeleteFunc(entries, func(entry Entry) bool { return p.CorruptOffsets[entry.offset] }), nil
 }
 

@@ -173,7 +173,8 @@ func (s *Store) Checkpoint() error {
 	return err
 }
 
-// takeManifest returns a deep copy of the summaries if the manifest is stale, and clears that flag.
+// takeManifest returns a copy of the summaries if the manifest is stale, and clears that flag. The caller holds
+// s.maintenanceMutex, without which the masks of an indexed partition do not change.
 func (s *Store) takeManifest() (content manifest, stale bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -181,12 +182,12 @@ func (s *Store) takeManifest() (content manifest, stale bool) {
 		return content, false
 	}
 	s.manifestStale = false
-	content.Watermarks = maps.Clone(s.watermarks)
+	content.Watermarks, content.Partitions = maps.Clone(s.watermarks), make([]partition, 0, len(s.partitions))
 	for _, p := range s.partitions {
 		content.NextID = max(content.NextID, p.ID+1)
 		if !p.isUnindexed {
 			summary := *p
-			summary.Masks, summary.CorruptOffsets = slices.Clone(p.Masks), maps.Clone(p.CorruptOffsets)
+			summary.CorruptOffsets = maps.Clone(p.CorruptOffsets)
 			content.Partitions = append(content.Partitions, summary)
 		}
 	}

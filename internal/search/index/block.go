@@ -92,10 +92,9 @@ func (f *Finding) getGroup() Group {
 	return Group{f.Kind, f.Type, *responsible, f.Origin.Cause}
 }
 
-func (g Group) compare(other Group) int {
-	a, b := g.Cause, other.Cause
-	return cmp.Or(cmp.Compare(g.Kind, other.Kind), cmp.Compare(g.Type, other.Type), cmp.Compare(g.Component, other.Component),
-		cmp.Compare(a.Type, b.Type), cmp.Compare(a.CallType, b.CallType), cmp.Compare(a.Component, b.Component), cmp.Compare(a.Outcome, b.Outcome))
+// getKey returns the members of g, in the order in which they are sorted and stored.
+func (g Group) getKey() [7]int32 {
+	return [...]int32{int32(g.Kind), int32(g.Type), int32(g.Component), int32(g.Cause.Type), int32(g.Cause.CallType), int32(g.Cause.Component), int32(g.Cause.Outcome)}
 }
 
 // Content is what the index holds about one block.

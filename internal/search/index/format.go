@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -70,7 +69,7 @@ func (d *decoder) readLength() int { return d.CheckCount(d.ReadSigned(), 1) }
 
 func (d *decoder) readString() string { return string(d.ReadBytes(d.readLength())) }
 
-// encodeContent returns the sections of a block file. It reorders content.Findings.
+// encodeContent returns the sections of a block file.
 func encodeContent(content *Content) [][]byte {
 	start := content.Block.Range().Start
 	var rows []byte
@@ -78,18 +77,36 @@ func encodeContent(content *Content) [][]byte {
 	for _, traffic := range content.Traffic {
 		summary = appendTraffic(summary, traffic, start)
 	}
-	slices.SortFunc(content.Findings, func(a, b Finding) int {
-		return cmp.Or(a.getGroup().compare(b.getGroup()), a.Position().Compare(b.Position()))
-	})
-	for findings := content.Findings; len(findings) > 0; {
-		group, rowCount, offset := findings[0].getGroup(), 0, len(rows)
-		for ; rowCount < len(findings) && findings[rowCount].getGroup() == group; rowCount++ {
-			rows = appendRow(rows, &findings[rowCount], start)
+	for sorted := sortByGroup(content.Findings); len(sorted) > 0; {
+		first, rowCount, offset := sorted[0], 0, len(rows)
+		for ; rowCount < len(sorted) && sorted[rowCount].groupKey == first.groupKey; rowCount++ {
+			rows = appendRow(rows, sorted[rowCount].Finding, start)
 		}
-		summary = appendIntegers(appendGroup(summary, group), int64(rowCount), int64(len(rows)-offset), findings[0].Time-start, findings[rowCount-1].Time-start)
-		findings = findings[rowCount:]
+		summary = appendIntegers(appendGroup(summary, first.getGroup()), int64(rowCount), int64(len(rows)-offset), first.Time-start, sorted[rowCount-1].Time-start)
+		sorted = sorted[rowCount:]
 	}
 	return [][]byte{dependencySection: appendDependencies(nil, content.Dependencies, start), summarySection: summary, rowSection: rows}
+}
+
+// keyedFinding repeats the group of a finding, so that sorting moves and reads few bytes.
+type keyedFinding struct {
+	groupKey [7]int32
+	*Finding
+}
+
+// sortByGroup returns findings in the order of their groups, and then of their positions.
+func sortByGroup(findings []Finding) []keyedFinding {
+	sorted := make([]keyedFinding, len(findings))
+	for index := range findings {
+		sorted[index] = keyedFinding{findings[index].getGroup().getKey(), &findings[index]}
+	}
+	slices.SortFunc(sorted, func(a, b keyedFinding) int {
+		if order := slices.Compare(a.groupKey[:], b.groupKey[:]); order != 0 {
+			return order
+		}
+		return a.Position().Compare(b.Position())
+	})
+	return sorted
 }
 
 func appendDependencies(buffer []byte, dependencies Dependencies, start int64) []byte {
@@ -133,8 +150,10 @@ func (d *decoder) readTraffic(start int64) Traffic {
 }
 
 func appendGroup(buffer []byte, group Group) []byte {
-	return appendIntegers(buffer, int64(group.Kind), int64(group.Type), int64(group.Component),
-		int64(group.Cause.Type), int64(group.Cause.CallType), int64(group.Cause.Component), int64(group.Cause.Outcome))
+	for _, member := range group.getKey() {
+		buffer = appendIntegers(buffer, int64(member))
+	}
+	return buffer
 }
 
 func (d *decoder) readGroup(limits *dimensions) Group {

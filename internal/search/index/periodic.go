@@ -17,10 +17,10 @@ func (r *rollup) listStopped() []Finding {
 			continue
 		}
 		var previous, next *Activity
-		if index > 0 && compareStreams(activities[index-1], activity) == 0 {
+		if index > 0 && activities[index-1].getStream() == activity.getStream() {
 			previous = activities[index-1]
 		}
-		if index+1 < len(activities) && compareStreams(activities[index+1], activity) == 0 {
+		if index+1 < len(activities) && activities[index+1].getStream() == activity.getStream() {
 			next = activities[index+1]
 		}
 		finding := Finding{activity.Last, Stopped}
@@ -48,23 +48,31 @@ func (r *rollup) hasStopped(previous, activity, next *Activity, period int64) bo
 
 // mergeActivities returns the union over all taps, sorted by stream and time.
 func (r *rollup) mergeActivities() []*Activity {
-	var activities []*Activity
+	type keyedActivity struct {
+		stream uint64
+		start  int64
+		*Activity
+	}
+	var activities []keyedActivity
 	for _, history := range r.histories {
 		if history == nil {
 			continue
 		}
 		for _, entry := range history.entries {
 			for index := range entry.Activities {
-				activities = append(activities, &entry.Activities[index])
+				activity := &entry.Activities[index]
+				activities = append(activities, keyedActivity{activity.getStream(), activity.Start, activity})
 			}
 		}
 	}
-	slices.SortFunc(activities, func(a, b *Activity) int { return cmp.Or(compareStreams(a, b), cmp.Compare(a.Start, b.Start)) })
+	slices.SortFunc(activities, func(a, b keyedActivity) int {
+		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.start, b.start))
+	})
 	var merged []*Activity
 	for _, activity := range activities {
 		last := len(merged) - 1
-		if last < 0 || compareStreams(merged[last], activity) != 0 || activity.Start-merged[last].Last.Time > maxActivityGap {
-			merged = append(merged, new(*activity))
+		if last < 0 || merged[last].getStream() != activity.stream || activity.Start-merged[last].Last.Time > maxActivityGap {
+			merged = append(merged, new(*activity.Activity))
 		} else if compareRecords(&activity.Last, &merged[last].Last) > 0 {
 			merged[last].Last = activity.Last
 		}
@@ -72,6 +80,7 @@ func (r *rollup) mergeActivities() []*Activity {
 	return merged
 }
 
-func compareStreams(a, b *Activity) int {
-	return cmp.Or(cmp.Compare(a.Last.From, b.Last.From), cmp.Compare(a.Last.Type, b.Last.Type))
+// getStream returns a number that identifies the sender and the type of a.
+func (a *Activity) getStream() uint64 {
+	return uint64(uint32(a.Last.From))<<32 | uint64(uint32(a.Last.Type))
 }

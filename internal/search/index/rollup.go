@@ -158,7 +158,8 @@ func (r *rollup) listSightings() (sightings, recovered []*Finding) {
 func (r *rollup) mergeSightings() (findings []Finding) {
 	sightings, recovered := r.listSightings()
 	sent := newSentFailures(slices.Concat(sightings, recovered))
-	sendTimes := map[uint64][]int64{}
+	sendTimes := make(map[uint64][]int64, len(sightings)/2)
+	findings = make([]Finding, 0, len(sightings)/2)
 	// A call that one tap finds late and the other unanswered is one finding.
 	getKey := func(sighting *Finding) uint64 {
 		if sighting.Kind == Timeout {
