@@ -31,7 +31,7 @@ type CaptureConfig struct {
 	Tap     capture.Tap
 	Filter  capture.Filter // the one that Tap was opened with
 	Spool   *spool.Spool
-	Archive *spool.Archive
+	Archive *spool.Archive // nil discards rejected segments
 	// FlushTimeout is how long to continue uploading at shutdown. The rest stays in the spool.
 	FlushTimeout time.Duration
 
@@ -194,6 +194,9 @@ func (a *liveAgent) uploadLease(ctx context.Context, lease *spool.Lease, isBackl
 }
 
 func (a *liveAgent) archiveSegment(encoded []byte) {
+	if a.Archive == nil {
+		return
+	}
 	err := a.Archive.AddSegment(encoded)
 	a.archiveWarning.Do(func() {
 		if err != nil {
