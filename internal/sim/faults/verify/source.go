@@ -20,7 +20,7 @@ type piece struct {
 // files that they imported. It takes no packet from a collector.
 type agentSource struct {
 	pieces     map[string][]piece // by host; sorted and disjoint
-	uncaptured hostRanges         // before the first segment, and the acknowledged downtime
+	uncaptured hostRanges         // before the first segment, and the stored downtime
 	files      capture.Source
 }
 
@@ -30,7 +30,8 @@ func (c *checker) buildSource(files capture.Source) *agentSource {
 		if len(c.listReplayed(host)) > 0 {
 			source.pieces[host] = c.listPieces(host)
 			source.uncaptured[host] = c.listRanges(host, func(e *entry) bool {
-				return e.Uncovered && e.storedAt != never
+				// As in listPieces, the audit decides about a segment that was never acknowledged.
+				return e.Uncovered && (e.storedAt != never || e.holderCount > 0)
 			})
 			if stored := c.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
 				source.uncaptured[host] = append(source.uncaptured[host], timeline.Range{End: stored[0].Start})
