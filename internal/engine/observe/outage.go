@@ -12,13 +12,13 @@ import (
 )
 
 // A capture that stops for seconds, as on a paused mirror port, has no frame until its connections resume with later
-// sequence numbers. That proof can lie maxOutage ahead, and an idle host must not wait for it. So a silence is searched
+// sequence numbers. That proof can lie seconds ahead, and an idle host must not wait for it. So a silence is searched
 // that far only after a sign that the host is not idle, which is known at once. A silence without such a sign is
 // tested only in the tiles next to its end. In both cases later packets change no verdict that did not await them.
 
 const (
-	// maxOutage is how far from a tile without frames the traffic before and after it is searched.
-	maxOutage = int64(10 * time.Second)
+	// maxOutageTiles is how far from a tile without frames the traffic before and after it is searched.
+	maxOutageTiles = timeline.Tile(int64(10*time.Second) / timeline.TileLength)
 	// minBusyPacketCount is the number of packets in two tiles after which silence is worth a search of later tiles.
 	minBusyPacketCount = 20
 	// maxOutageJump tells the bytes of an outage from the random first sequence number of a new connection.
@@ -30,7 +30,8 @@ const outageCause = "its capture has no frame here, although its connections res
 // silenceStart describes the traffic before a tile without frames.
 type silenceStart struct {
 	before   timeline.Tile // the last tile with frames
-	isBusy   bool          // before has an open TCP connection, and ends two tiles with minBusyPacketCount packets
+	isOpen   bool          // before exists, and has a TCP connection that can resume
+	isBusy   bool          // before ends two tiles with minBusyPacketCount packets
 	isAbrupt bool          // a TCP payload is unacknowledged, so an acknowledgement or a retransmission is due
 }
 
@@ -39,24 +40,19 @@ func (*silenceStart) Size() int { return 0 }
 // listOutages returns the interruptions of the host's capture that reach into the neighbourhood of tile.
 func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 	for silent := tile - 1; silent <= tile+1; silent++ {
-		if own := r.readPackets(silent); own.PacketCount > 0 || len(own.Missing)+len(own.Drops) > 0 {
+		if !r.isSilent(silent) {
 			continue
 		}
 		start := readStage(r, outageStage, silent, findSilenceStart)
-		if !start.isBusy {
+		if !start.isOpen || !start.isBusy {
 			continue
 		}
 		last := tile + 1
 		if start.isAbrupt || r.hasFrequentTimer() || len(r.readRepaired(tile).changedFlows) > 0 {
-			last = silent + timeline.Tile(timeline.CountTiles(maxOutage))
+			last = silent + maxOutageTiles
 		}
-		search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the observation
-		search.err = r.err
-		var span timeline.Range
-		if after, found := search.findResumption(silent+1, last, tile.Range()); found {
-			span = search.measureOutage(start.before, after)
-		}
-		r.missing, r.err = append(r.missing, selectTransient(search.missing)...), search.err
+		span, pending := r.searchOutage(start.before, silent, last)
+		r.awaitCoverage(pending, tile.Range())
 		if !span.IsEmpty() {
 			missing = append(missing, timeline.Missing{Host: r.model.Deployment.Hosts[r.host].Name, Range: span, Reason: timeline.NotUnderstood, Detail: outageCause})
 		}
@@ -64,18 +60,26 @@ func (r *reader) listOutages(tile timeline.Tile) (missing []timeline.Missing) {
 	return missing
 }
 
-// findSilenceStart searches the maxOutage before tile, up to the first absent coverage.
+// isSilent reports whether tile is covered, and has neither a frame nor a drop.
+func (r *reader) isSilent(tile timeline.Tile) bool {
+	own := r.readPackets(tile)
+	return own.PacketCount == 0 && len(own.Missing)+len(own.Drops) == 0
+}
+
+// findSilenceStart searches the maxOutageTiles before tile, up to the first absent coverage.
 func findSilenceStart(r *reader, tile timeline.Tile) *silenceStart {
 	defer func() { r.missing = selectTransient(r.missing) }()
-	for before := tile - 1; before >= tile-timeline.Tile(timeline.CountTiles(maxOutage)) && r.err == nil; before-- {
+	for before := tile - 1; before >= tile-maxOutageTiles && r.err == nil; before-- {
 		last := r.readPackets(before)
 		if len(last.Missing) > 0 {
 			break
 		}
 		if last.PacketCount > 0 {
 			previous := r.readPackets(before - 1)
-			isBusy := last.PacketCount+previous.PacketCount >= minBusyPacketCount && slices.ContainsFunc(last.Connections, canResume)
-			return &silenceStart{before, isBusy, endsUnacknowledged(previous, last)}
+			return &silenceStart{
+				before: before, isOpen: slices.ContainsFunc(last.Connections, canResume),
+				isBusy: last.PacketCount+previous.PacketCount >= minBusyPacketCount, isAbrupt: endsUnacknowledged(previous, last),
+			}
 		}
 	}
 	return &silenceStart{}
@@ -117,19 +121,26 @@ func (r *reader) hasFrequentTimer() bool {
 	})
 }
 
-// findResumption returns the first tile from first to last that has frames, unless absent coverage comes first. If that
-// coverage is transient, span is undecided.
-func (r *reader) findResumption(first, last timeline.Tile, span timeline.Range) (after timeline.Tile, found bool) {
-	for after = first; after <= last && r.err == nil; after++ {
-		own := r.readPackets(after)
-		if r.awaitTile(after, span) || len(own.Missing) > 0 {
+// searchOutage returns the interruption that follows before and contains silent, if the frames resume by last. Without
+// one, pending is the transient absent coverage that may yet show it.
+func (r *reader) searchOutage(before, silent, last timeline.Tile) (span timeline.Range, pending []timeline.Missing) {
+	search := r.newReader(r.store, r.host) // the final ranges in distant tiles do not concern the caller
+	search.err = r.err
+	for after := silent + 1; after <= last && search.err == nil; after++ {
+		own := search.readPackets(after)
+		if len(own.Missing) > 0 {
 			break
 		}
 		if own.PacketCount > 0 {
-			return after, !r.awaitTile(after+1, span)
+			span = search.measureOutage(before, after)
+			break
 		}
 	}
-	return 0, false
+	r.err, pending = search.err, selectTransient(search.missing)
+	if len(pending) > 0 {
+		return timeline.Range{}, pending
+	}
+	return span, nil
 }
 
 // measureOutage returns the range without frames between two tiles if the host was sending in it, or else an empty one.

@@ -71,7 +71,9 @@ func (r *reader) computeSkew(peer deployment.HostIndex, instant int64) *skewResu
 		test.first, test.last = tile-2*maxSkewTiles-1, tile+2*maxSkewTiles+1
 		verdict = test.testPair(r.host, peer)
 	}
-	if verdict == skewUnknown || verdict == skewUnproved {
+	if verdict == skewBeyondLimit {
+		verdict = test.excludeOutage(r.host, peer)
+	} else if verdict == skewUnknown || verdict == skewUnproved {
 		verdict = cmp.Or(test.searchOffset(r.host, peer), verdict)
 	}
 	if verdict == skewUnknown {
@@ -115,6 +117,49 @@ func (t *skewTest) testPair(host, peer deployment.HostIndex) skewVerdict {
 		return cmp.Or(second, skewWithinLimit)
 	}
 	return min(first, second)
+}
+
+// excludeOutage reviews the verdict skewBeyondLimit for a and b. An interrupted tap lacks the other's packets as one does
+// whose clock has stepped forward, so near an interruption the nearest packet in both taps decides.
+func (t *skewTest) excludeOutage(a, b deployment.HostIndex) skewVerdict {
+	earlierCount := len(t.missing)
+	if t.hasOutage(a, b) || t.hasOutage(b, a) {
+		return cmp.Or(t.searchOffset(a, b), skewUnproved)
+	}
+	if timeline.HasTransient(t.missing[earlierCount:]) {
+		return max(t.searchOffset(a, b), skewUnproved)
+	}
+	return skewBeyondLimit
+}
+
+// hasOutage reports whether the capture of host was interrupted between t.first and t.last. It tests only the tiles
+// without traffic with peer, since the others need not be read.
+func (t *skewTest) hasOutage(host, peer deployment.HostIndex) bool {
+	r := t.newReader(t.store, host)
+	r.err = t.err
+	defer func() { t.missing, t.err = append(t.missing, selectTransient(r.missing)...), r.err }()
+	var requests []ExchangeRequest
+	for tile := t.first; tile <= t.last; tile++ {
+		requests = append(requests, ExchangeRequest{Host: host, Peer: peer, Tile: tile})
+	}
+	wasSilent := false
+	for i, exchange := range r.readExchanges(requests) {
+		tile := requests[i].Tile
+		isSilent := len(exchange.Connections)+len(exchange.Missing) == 0 && r.isSilent(tile)
+		isFirst := isSilent && !wasSilent
+		wasSilent = isSilent
+		if !isFirst {
+			continue
+		}
+		if start := findSilenceStart(r, tile); start.isOpen {
+			span, pending := r.searchOutage(start.before, tile, tile+maxOutageTiles)
+			r.missing = append(r.missing, pending...)
+			if !span.IsEmpty() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // testHost tests whether the tap of host shares a packet with those of its most recent peers.

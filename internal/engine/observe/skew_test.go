@@ -130,3 +130,45 @@ func TestAbsentCoverageIsNotTakenForSkew(t *testing.T) {
 		t.Error("host 0 has no message")
 	}
 }
+
+// An interrupted tap lacks its peers' packets as a skewed one does. Only a clock beyond the limit may be named.
+func TestInterruptionIsNotTakenForSkew(t *testing.T) {
+	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 200, Duration: 8 * time.Second, Seed: 2, ProfileMessages: 3000})
+	for _, skew := range []time.Duration{0, 1900 * time.Millisecond, 2500 * time.Millisecond} {
+		for _, interruptedCount := range []int{1, 6} {
+			t.Run(fmt.Sprint("skew ", skew, " interrupted hosts ", interruptedCount), func(t *testing.T) {
+				t.Parallel()
+				s := newSite(t, w)
+				s.shiftClock(0, skew)
+				outage := timeline.Range{Start: s.coverage.Start + int64(3500*time.Millisecond), End: s.coverage.Start + int64(6500*time.Millisecond)}
+				s.interruptCaptures(outage, s.listCapturedHosts()[:interruptedCount]...)
+				isNamed := s.namesSkew(s, timeline.Range{Start: outage.Start - int64(time.Second), End: outage.End + int64(time.Second)})
+				watermark := timeline.TileAt(outage.End) - 1
+				isNamedEarly := s.namesSkew(s.maskTiles(func(_ string, tile timeline.Tile) bool { return tile >= watermark }), outage)
+				if isBeyond := skew > 2*time.Second; isNamed != isBeyond || isNamedEarly && !isBeyond {
+					t.Errorf("skew is named: %t, and before the resumption: %t", isNamed, isNamedEarly)
+				}
+			})
+		}
+	}
+}
+
+// namesSkew reports whether the absence at host 0 of a message that a peer captured in span is explained by clock skew.
+func (s *site) namesSkew(source capture.Source, span timeline.Range) bool {
+	observer := observe.NewObserver(s.model)
+	store := observe.NewMemoryStore(s.Context(), observer, source)
+	for _, peer := range s.listCapturedHosts()[1:] {
+		for _, observation := range readObservations(s, observer, store, peer, span) {
+			index := slices.IndexFunc(observation.Events, func(event wire.Event) bool { return event.Peer == 0 })
+			if index < 0 {
+				continue
+			}
+			event := &observation.Events[index]
+			missing := requireValue(observer.ExplainAbsence(store, 0, event.ID.Flow, !event.Outbound, event.Time))(s)
+			if timeline.HasReason(missing, timeline.ClockSkew) {
+				return true
+			}
+		}
+	}
+	return false
+}
