@@ -35,12 +35,14 @@ var mutations = map[string]mutation{
 		`$0; absent.End = min(absent.End, absent.Start+trace.Time(timeline.TileLength))`,
 	},
 	"map-order": {
-		"kilntrace/internal/cluster/api", `w\.Header\(\)\.Set\(StatusHeader, string\(answer\.Status\)\)`,
+		"kilntrace/internal/cluster/api", `w\.Header\(\)\.Set\(StatusHeader, string\(response\.GetStatus\(\)\)\)`,
 		`$0
-		byID := map[string]trace.Trace{}
-		for _, t := range answer.Traces { byID[t.ID] = t }
-		answer.Traces = answer.Traces[:0:0]
-		for _, t := range byID { answer.Traces = append(answer.Traces, t) }`,
+		if answer := response.Answer; answer != nil {
+			byID := map[string]trace.Trace{}
+			for _, t := range answer.Traces { byID[t.ID] = t }
+			answer.Traces = answer.Traces[:0:0]
+			for _, t := range byID { answer.Traces = append(answer.Traces, t) }
+		}`,
 	},
 	"forget-spool":        {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
 	"forget-awaited":      {"kilntrace/internal/engine/observe", `r\.takeAwaited\(tile\)`, `$0[:0]`},
