@@ -1,6 +1,10 @@
 package model
 
-import "kilntrace/internal/model/wire"
+import (
+	"slices"
+
+	"kilntrace/internal/model/wire"
+)
 
 // ResourceKind says how the uses of a Resource relate.
 type ResourceKind string
@@ -27,6 +31,11 @@ type Resource struct {
 	// OwnerField, if not empty, is a field of a lock's acquisitions that identifies the holder. A release
 	// that has the field with another value has no effect.
 	OwnerField string `json:"owner_field,omitempty"`
+	// OpposingKeys, if not empty, lists the pairs of keys that exclude each other. A key then conflicts only with
+	// those that it is paired with, and requests with equal keys share the lock.
+	OpposingKeys [][2]uint64 `json:"opposing_keys,omitempty"`
+	// Expiry, if not 0, is the time in nanoseconds after its latest acquisition at which a lock releases itself.
+	Expiry int64 `json:"expiry,omitempty"`
 
 	// Conflicts, Acquisitions and Releases describe calls and events that the component receives.
 	Conflicts    []ResourceUse `json:"conflicts"`
@@ -42,6 +51,19 @@ type Resource struct {
 	ExplainedCount int `json:"explained_count,omitempty"`
 	// Age runs from the acquisition, or the latest failure, to each explained conflict.
 	Age Histogram `json:"age,omitempty"`
+}
+
+// ListExcludedKeys returns the keys whose holder makes a request for key fail.
+func (r *Resource) ListExcludedKeys(key uint64) (keys []uint64) {
+	if len(r.OpposingKeys) == 0 {
+		return []uint64{key}
+	}
+	for _, pair := range r.OpposingKeys {
+		if index := slices.Index(pair[:], key); index >= 0 {
+			keys = append(keys, pair[1-index])
+		}
+	}
+	return keys
 }
 
 // ResourceUse selects calls or events by their type and outcome.
@@ -70,6 +92,7 @@ func (v *validator) checkResource(resource *Resource) {
 	default:
 		v.require(false, "kind %q is neither %s nor %s", resource.Kind, Lock, Breaker)
 	}
+	v.require(resource.Expiry >= 0 && (len(resource.OpposingKeys) == 0 || resource.KeyField != ""), "the expiry %d is negative, or opposing keys lack a key field", resource.Expiry)
 	v.checkCounts(resource.ConflictCount, resource.ExplainedCount, resource.ConflictCount-resource.ExplainedCount)
 	v.checkHistograms(resource.Age)
 	v.checkUses(resource.Conflicts, resource.KeyField)

@@ -34,7 +34,7 @@ type history struct {
 	ctx      context.Context
 	stitcher *Stitcher
 	host     deployment.HostIndex
-	// scanned is the range that the scan has covered, and holes lists what the host's tap lacks in it.
+	// scanned is the range that the scans have covered, up to the end of the first, and holes lists what the host's tap lacks in it.
 	scanned timeline.Range
 	holes   []timeline.Missing
 	// missing lists the absent coverage that makes the answer partial. A range that was never captured does not,
@@ -77,10 +77,12 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 	return func(yield func(*wire.Event, error) bool) {
 		timeLimit, cancel := shortenDeadline(h.ctx)
 		defer cancel()
-		h.scanned = timeline.Range{Start: end, End: end}
+		if h.scanned.IsEmpty() {
+			h.scanned = timeline.Range{Start: end, End: end}
+		}
 		s := &scan{history: h, start: start, accept: filter.Accept, tile: timeline.TileAt(end - 1)}
-		if filter.Lock != nil {
-			s.slots = &slotFilter{history: h, lock: *filter.Lock}
+		if len(filter.Locks) > 0 {
+			s.slots = &slotFilter{history: h, locks: filter.Locks}
 		}
 		for s.tile.Range().End > *start && s.uncapturedCount < maxUncapturedTiles {
 			if len(s.batch) == 0 && s.readCount >= maxScanBatch && timeLimit.Err() != nil {
@@ -119,7 +121,7 @@ func (s *scan) advance() ([]wire.Event, error) {
 	if slices.ContainsFunc(current.holes, func(hole timeline.Missing) bool { return hole.Range == span }) {
 		s.uncapturedCount++
 	} else {
-		s.scanned.Start, s.uncapturedCount = max(span.Start, *s.start), 0
+		s.scanned.Start, s.uncapturedCount = min(s.scanned.Start, max(span.Start, *s.start)), 0
 	}
 	return current.events, nil
 }
@@ -132,7 +134,8 @@ func (s *scan) skipSlot() (hasSkipped bool, err error) {
 	slot := timeline.SlotAt(s.tile.Range().Start)
 	hasSkipped, err = s.slots.skipsSlot(slot, timeline.SlotAt(*s.start))
 	if hasSkipped {
-		s.tile, s.scanned.Start, s.uncapturedCount = timeline.TileAt(slot.Range().Start)-1, max(slot.Range().Start, *s.start), 0
+		s.tile, s.uncapturedCount = timeline.TileAt(slot.Range().Start)-1, 0
+		s.scanned.Start = min(s.scanned.Start, max(slot.Range().Start, *s.start))
 	}
 	return hasSkipped, err
 }

@@ -97,6 +97,22 @@ func TestConflictLeadsToTheHolderOfTheLock(t *testing.T) {
 	}
 }
 
+func TestConflictLeadsToTheHolderOfAnOpposingKeyUntilItsLockExpires(t *testing.T) {
+	for age, expected := range map[int64]string{100: "held_by owner 2 from desk, 110ms earlier, 1.00, 0 holes", 400: "held_by nobody"} {
+		f := newLockFixture()
+		f.model.Resources[0].OpposingKeys, f.model.Resources[0].Expiry = [][2]uint64{{7, 17}, {27, 7}, {8, 18}}, 250e6
+		f.addRelayedCall(27, 1, doneType)
+		f.count += 300
+		f.addRelayedCall(17, 2, doneType)
+		f.addRelayedCall(7, 3, doneType)
+		f.addRelayedCall(18, 4, doneType)
+		f.count += age
+		if actual := f.describeLinks(t, f.addRelayedCall(7, 9, refusedType)); actual != expected {
+			t.Errorf("after %d ms: links %q, expected %q", age, actual, expected)
+		}
+	}
+}
+
 func TestLongSearchNearTheDeadlineMakesTheAnswerPartial(t *testing.T) {
 	f := newLockFixture()
 	f.addRelayedCall(7, 1, doneType)
@@ -180,11 +196,11 @@ func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
 		overtakingKey uint64 // of a later call that is answered at once
 		expected      string
 	}{
-		{7, false, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.95, 0 holes"},
+		{7, false, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
 		{7, true, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.47, 0 holes"},
-		{8, false, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.95, 0 holes"},
+		{8, false, noCall, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
 		{8, true, noCall, ""},
-		{7, false, 8, "queued_behind owner 1 from desk, 3ms earlier, 0.95, 0 holes"},
+		{7, false, 8, "queued_behind owner 1 from desk, 3ms earlier, 0.81, 0 holes"},
 		{7, false, 7, ""},
 		{8, false, 9, ""},
 	} {
@@ -194,14 +210,16 @@ func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
 		waiter := f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, 6, 2))
 		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
 		call := f.newKeyedMessage(alpha, beta, requestType, 7, 1)
-		f.count += 40
+		f.count++
 		if test.overtakingKey != noCall {
 			f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, test.overtakingKey, 1)).addStep(0, f.newMessage(beta, desk, doneType))
 		}
-		if !test.isPaused {
-			f.startRun(beta, f.newMessage(beta, desk, noticeType))
+		for range 6 {
+			f.count += 9
+			if !test.isPaused {
+				f.startRun(beta, f.newMessage(beta, desk, noticeType))
+			}
 		}
-		f.count += 60
 		blocker.addStep(0, f.newMessage(beta, desk, doneType))
 		waiter.addStep(0, f.newMessage(beta, desk, doneType))
 		reply := f.newMessage(beta, alpha, doneType)
@@ -228,7 +246,7 @@ func TestHiddenTimeoutLeadsToTheFirstOfASeriesOfTimeouts(t *testing.T) {
 	}
 	f.count += 25
 	f.startRun(alpha, f.newMessage(alpha, desk, noticeType))
-	expected := "queued_behind owner 2 from desk, 4ms earlier, 0.81, 0 holes"
+	expected := "queued_behind owner 2 from desk, 4ms earlier, 0.28, 0 holes"
 	if actual := f.describeLinks(t, last); actual != expected {
 		t.Errorf("links %q, expected %q", actual, expected)
 	}

@@ -67,26 +67,26 @@ func (s *Site) BuildLockIndex(ctx context.Context, source Source, host deploymen
 	return index, true, nil
 }
 
-func containsLock(index []byte, id resource.LockID) bool {
+func containsAnyLock(index []byte, locks []resource.LockID) bool {
 	for entry := range slices.Chunk(index, lockIDSize) {
-		if len(entry) < lockIDSize || resource.LockID(binary.LittleEndian.Uint32(entry)) == id {
+		if len(entry) < lockIDSize || slices.Contains(locks, resource.LockID(binary.LittleEndian.Uint32(entry))) {
 			return true
 		}
 	}
 	return false
 }
 
-// slotFilter tells a scan for one lock which slots it can skip. It reads their indexes in growing batches, backward.
+// slotFilter tells a scan for some locks which slots it can skip. It reads their indexes in growing batches, backward.
 type slotFilter struct {
 	history *history
-	lock    resource.LockID
+	locks   []resource.LockID
 	// isSkipped holds the slots from latest backward.
 	isSkipped []bool
 	latest    timeline.Slot
 	hasIndex  bool // some slot of the scan has one
 }
 
-// skipsSlot reports whether the index of slot shows that it has no use of the lock. The scan ends at firstSlot.
+// skipsSlot reports whether the index of slot shows that it has no use of the locks. The scan ends at firstSlot.
 func (f *slotFilter) skipsSlot(slot, firstSlot timeline.Slot) (bool, error) {
 	if len(f.isSkipped) == 0 || int(f.latest-slot) >= len(f.isSkipped) {
 		slotCount := min(max(minIndexBatch, indexBatchFactor*len(f.isSkipped)), maxIndexBatch, int(slot-firstSlot)+1)
@@ -107,7 +107,7 @@ func (f *slotFilter) readIndexes(latest timeline.Slot, slotCount int) error {
 				indexes, canRead := source.(LockIndexes)
 				for offset := first; canRead && offset < min(first+indexesPerTask, slotCount); offset++ {
 					index, found := indexes.ReadLockIndex(latest - timeline.Slot(offset))
-					isFound[offset], f.isSkipped[offset] = found, found && !containsLock(index, f.lock)
+					isFound[offset], f.isSkipped[offset] = found, found && !containsAnyLock(index, f.locks)
 				}
 				return nil
 			})

@@ -92,6 +92,12 @@ func TestDeclaredResourceIsReplayed(t *testing.T) {
 	if len(result.Resources) != 1 || result.Resources[0].ConflictCount != 2 || result.Resources[0].ExplainedCount != 1 {
 		t.Errorf("resources are %+v, expected one that explains 1 of 2 conflicts", result.Resources)
 	}
+	writeFile(t, files.Structure, `resources: [{name: routes, kind: lock, class: M, key: route, acquire: [Start], opposing: [[2, 1], [1, 1]],
+    expiry_ms: 60000, conflict: [{message: Start, outcome: Refused}]}]`)
+	result, _ = buildModel(t, files)
+	if lock := result.Resources[0]; lock.ExplainedCount != 2 || lock.Expiry != 60e9 {
+		t.Errorf("the lock is %+v, expected an expiry of a minute and that route 1 explains both conflicts", lock)
+	}
 }
 
 // BenchmarkOptionalCalls builds a handler of nearly model.MaxRuleSteps steps.

@@ -6,13 +6,16 @@ import (
 	"strings"
 )
 
-// FormatResources returns the resources key of structure.yaml: the locks that a request releases, and the
-// circuit breakers. It is empty if there are none.
+// opposingBlockCount is the number of blocks of Lock.Count pairs that hold every requested key.
+const opposingBlockCount = 3
+
+// FormatResources returns the resources key of structure.yaml: the locks and the circuit breakers.
+// It is empty if there are none.
 func (s *System) FormatResources() []byte {
 	var declarations []string
 	s.WalkSteps(func(handler *Handler, step *Step) {
 		switch {
-		case step.Condition == OnConflict && step.Lock.Count == 0:
+		case step.Condition == OnConflict:
 			declarations = append(declarations, s.formatLock(handler, step))
 		case step.Condition == OnOpenBreaker:
 			declarations = append(declarations, s.formatBreaker(handler, step))
@@ -47,9 +50,18 @@ func (s *System) formatLock(handler *Handler, choice *Step) string {
 		}
 	})
 	trigger := s.FindType(handler.Trigger)
-	return fmt.Sprintf("{name: %s-lock, kind: lock, class: %s, key: %s, owner: %s, acquire: [%s], release: [%s], conflict: [{message: %[5]s, outcome: %[7]s}]}",
-		trigger.findFieldName(KeyVariable), handler.Class, trigger.findFieldName(KeyVariable), trigger.findFieldName(FirstFreeVariable),
-		handler.Trigger, strings.Join(releases, ", "), choice.Branches[1][0].Message)
+	details := fmt.Sprintf("owner: %s, release: [%s]", trigger.findFieldName(FirstFreeVariable), strings.Join(releases, ", "))
+	if lock := choice.Lock; lock.Count > 0 {
+		var pairs []string
+		for block := uint64(0); block < opposingBlockCount; block++ {
+			for key := 2 * lock.Count * block; key < lock.Count*(2*block+1); key++ {
+				pairs = append(pairs, fmt.Sprintf("[%d, %d]", key, key+lock.Count))
+			}
+		}
+		details = fmt.Sprintf("expiry_ms: %d, opposing: [%s]", lock.Hold.Milliseconds(), strings.Join(pairs, ", "))
+	}
+	return fmt.Sprintf("{name: %s-lock, kind: lock, class: %s, key: %[1]s, acquire: [%[3]s], conflict: [{message: %[3]s, outcome: %[4]s}], %[5]s}",
+		trigger.findFieldName(KeyVariable), handler.Class, handler.Trigger, choice.Branches[1][0].Message, details)
 }
 
 func (s *System) formatBreaker(handler *Handler, choice *Step) string {

@@ -12,8 +12,8 @@ import (
 // Filter selects the events of a scan.
 type Filter struct {
 	Accept func(*wire.Event) bool // called concurrently
-	// Lock, if not nil, lets the scan omit the events whose runs neither acquire nor release that lock.
-	Lock *LockID
+	// Locks, if not empty, lets the scan omit the events whose runs neither acquire nor release any of them.
+	Locks []LockID
 }
 
 // History is the past of one host.

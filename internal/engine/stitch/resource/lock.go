@@ -17,35 +17,48 @@ const (
 	missedUseOdds = 0.002
 )
 
-// lockUse is an acquisition or a release with the key of a conflict.
+// lockUse is an acquisition or a release with a key that excludes that of a conflict.
 type lockUse struct {
 	use
 	instant
-	owner wire.Value
+	key, owner wire.Value
 }
 
 // findHolder searches back to the last use of the lock that certainly precedes the conflict. The conflict proves
 // that the lock was held, so the holder is the latest acquisition that no release has undone.
 func (c *Conflict) findHolder(history History) ([]Reason, error) {
 	var acquisitions, releases []lockUse
-	now := c.findInstant()
+	now, keys := c.findInstant(), c.Resource.ListExcludedKeys(c.key.Number)
 	margin := reorderMargin + 2*(now.estimate-c.run.Steps[0].ReceiveTime)
 	start := now.earliest - MaxLockAge
-	filter := Filter{Accept: c.newKeyFilter(), Lock: new(newLockID(c.component, c.key))}
-	err := scanRuns(history, &start, now.latest+1, filter, func(run *infer.Run) {
+	if c.Resource.Expiry > 0 {
+		start = max(start, now.earliest-c.Resource.Expiry-margin)
+	}
+	decidedKeys := map[uint64]bool{}
+	err := scanRuns(history, &start, now.latest+1, c.newKeyFilter(keys), func(run *infer.Run) {
 		for index := range run.Steps {
 			candidate, isAcquisition, isUse := c.catalog.findLockUse(c.Resource, run, index)
-			if !isUse || run.Steps[index].To != c.component || !c.hasKey(candidate) {
+			if !isUse || run.Steps[index].To != c.component {
 				continue
 			}
-			found := lockUse{candidate, candidate.findInstant(), c.catalog.findValue(candidate, c.Resource.OwnerField)}
+			key := c.catalog.findValue(candidate, c.Resource.KeyField)
+			if key.Present != c.key.Present || !slices.Contains(keys, key.Number) {
+				continue
+			}
+			found := lockUse{candidate, candidate.findInstant(), key, c.catalog.findValue(candidate, c.Resource.OwnerField)}
 			if isAcquisition {
 				acquisitions = append(acquisitions, found)
 			} else {
 				releases = append(releases, found)
 			}
 			// A release by another owner has no effect, so only an acquisition proves the lock's state then.
-			if found.latest <= now.earliest && (isAcquisition || !found.owner.Present) {
+			if found.latest > now.earliest || !isAcquisition && found.owner.Present {
+				continue
+			}
+			// An acquisition whose key has no later use is a holder.
+			isHolder := isAcquisition && !slices.ContainsFunc(releases, func(release lockUse) bool { return release.key == key })
+			decidedKeys[key.Number] = true
+			if isHolder || len(decidedKeys) == len(keys) {
 				start = max(start, found.earliest-margin)
 			}
 		}
@@ -56,28 +69,29 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 	return c.chooseHolder(acquisitions, releases, now), nil
 }
 
-// newKeyFilter accepts the events that carry the key, in its own field or in one that carries it in the conflict's run.
-func (c *Conflict) newKeyFilter() func(*wire.Event) bool {
+// newKeyFilter accepts the events that carry one of keys, in the key's field or in one that carries the key of the
+// conflict in its run.
+func (c *Conflict) newKeyFilter(keys []uint64) (filter Filter) {
 	types, names := c.catalog.model.Types, []string{c.Resource.KeyField}
-	listNames := func(event *wire.Event, yield func(string) bool) bool {
+	for _, step := range c.run.Steps {
+		for index := 0; step.Event != nil && step.Kind != wire.KindReply && index < len(step.Event.Fields); index++ {
+			if value := step.Event.Fields[index]; value.Present && value.Number == c.key.Number {
+				names = append(names, types[step.Event.Type].Fields[index].Name)
+			}
+		}
+	}
+	filter.Accept = func(event *wire.Event) bool {
 		for index, value := range event.Fields {
-			if value.Present && value.Number == c.key.Number && yield(types[event.Type].Fields[index].Name) {
+			if c.key.Present && value.Present && slices.Contains(keys, value.Number) && slices.Contains(names, types[event.Type].Fields[index].Name) {
 				return true
 			}
 		}
-		return false
+		return !c.key.Present && event.Kind != wire.KindReply
 	}
-	for _, step := range c.run.Steps {
-		if step.Event != nil && step.Kind != wire.KindReply {
-			listNames(step.Event, func(name string) bool { names = append(names, name); return false })
-		}
+	for index := 0; isIndexed(c.Resource) && index < len(keys); index++ {
+		filter.Locks = append(filter.Locks, newLockID(c.component, keys[index]))
 	}
-	return func(event *wire.Event) bool {
-		if !c.key.Present {
-			return event.Kind != wire.KindReply
-		}
-		return listNames(event, func(name string) bool { return slices.Contains(names, name) })
-	}
+	return filter
 }
 
 func (c *Conflict) chooseHolder(acquisitions, releases []lockUse, now instant) []Reason {
@@ -88,6 +102,9 @@ func (c *Conflict) chooseHolder(acquisitions, releases []lockUse, now instant) [
 		weight := candidate.estimatePrecedence(now)
 		if end, found := candidate.findEnd(acquisitions, releases); found {
 			weight *= 1 - end.estimatePrecedence(now)
+		}
+		if expiry := c.Resource.Expiry; expiry > 0 {
+			weight *= max(now.estimatePrecedence(instant{candidate.earliest + expiry, candidate.estimate + expiry, candidate.latest + expiry}), missedUseOdds)
 		}
 		totalWeight += weight
 		if weight > holderWeight {
@@ -104,7 +121,7 @@ func (c *Conflict) chooseHolder(acquisitions, releases []lockUse, now instant) [
 func (u *lockUse) findEnd(acquisitions, releases []lockUse) (end instant, found bool) {
 	for index, other := range slices.Concat(acquisitions, releases) {
 		isOtherOwner := index >= len(acquisitions) && u.owner.Present && other.owner.Present && u.owner.Number != other.owner.Number
-		if other.estimate > u.estimate && !isOtherOwner && (!found || other.estimate < end.estimate) {
+		if other.key == u.key && other.estimate > u.estimate && !isOtherOwner && (!found || other.estimate < end.estimate) {
 			end, found = other.instant, true
 		}
 	}

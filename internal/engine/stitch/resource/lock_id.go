@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -15,13 +16,18 @@ import (
 // LockID is a hash of the component and the key of a lock.
 type LockID uint32
 
-func newLockID(component deployment.ComponentIndex, key wire.Value) LockID {
-	return LockID(xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(component)), key.Number)))
+func newLockID(component deployment.ComponentIndex, key uint64) LockID {
+	return LockID(xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(component)), key)))
 }
 
-// HasLocks reports whether a component with a lock may run on host.
+// isIndexed reports whether resource is a lock that can be held for long enough to need the lock indexes.
+func isIndexed(resource *model.Resource) bool {
+	return resource.Kind == model.Lock && (resource.Expiry == 0 || resource.Expiry > timeline.SlotLength)
+}
+
+// HasLocks reports whether a component with an indexed lock may run on host.
 func (c *Catalog) HasLocks(host deployment.HostIndex) bool {
-	return slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return lock.Kind == model.Lock && c.hasClass(host, lock.Class) })
+	return slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return isIndexed(&lock) && c.hasClass(host, lock.Class) })
 }
 
 // MayCarryLockKey reports whether the search for the holder of some lock can examine the run of event.
@@ -36,7 +42,7 @@ func (c *Catalog) AddLockIDs(locks map[LockID]bool, run *infer.Run) {
 		lock := &c.model.Resources[position]
 		for index := range run.Steps {
 			if candidate, _, isUse := c.findLockUse(lock, run, index); isUse {
-				locks[newLockID(run.Steps[index].To, c.findValue(candidate, lock.KeyField))] = true
+				locks[newLockID(run.Steps[index].To, c.findValue(candidate, lock.KeyField).Number)] = true
 			}
 		}
 	}

@@ -19,12 +19,15 @@ const (
 	// The probability that the call which Wait.FindBlocker chooses is the reason for the wait, if a packet shows the end
 	// of the wait, and otherwise. journal/request-links.md has the measured rates.
 	answeredBlockerProbability   = 0.95
-	unansweredBlockerProbability = 0.85
-	// silentFactor applies if the callee's host sent nothing at all, since its calls may all have waited for a pause.
-	silentFactor = 0.5
+	unansweredBlockerProbability = 0.6
+	// A reply is prompt if it takes less than a wait divided by promptDivisor.
+	promptDivisor = 8
 	// notAnswered is the end of a call whose reply is unknown.
 	notAnswered = math.MaxInt64
 )
+
+// activityFactors holds the probability that the callee's calls did not all wait for a pause or for processor time.
+var activityFactors = [...]float64{silentHost: 0.5, interruptedHost: 0.5, activeHost: 0.85, responsiveCallee: 1}
 
 // Wait is the time during which the receiver of a call did nothing visible for it.
 type Wait struct {
@@ -54,7 +57,7 @@ type rival struct {
 // FindBlocker returns the call behind which the waiting one was queued, or nothing. It takes the receiver to handle
 // the calls of one type, or else those with equal fields, in the order of their arrival.
 func (w *Wait) FindBlocker(history History) ([]Reason, error) {
-	isPaused, err := w.isHostSilent(history)
+	seen, err := w.findActivity(history)
 	if err != nil {
 		return nil, err
 	}
@@ -66,27 +69,47 @@ func (w *Wait) FindBlocker(history History) ([]Reason, error) {
 	if blocker == nil {
 		blocker = w.chooseBlocker(slices.DeleteFunc(rivals, func(other rival) bool { return !other.hasSameKey }))
 	}
-	if blocker == nil || isPaused && !blocker.hasSameKey {
+	if blocker == nil || seen == silentHost && !blocker.hasSameKey {
 		return nil, nil
 	}
 	probability := answeredBlockerProbability
 	if !w.isAnswered {
 		probability = unansweredBlockerProbability * blocker.run.Steps[blocker.request].Confidence
 	}
-	if isPaused {
-		probability *= silentFactor
-	}
-	return []Reason{{blocker.run, blocker.request, probability}}, nil
+	return []Reason{{blocker.run, blocker.request, probability * activityFactors[seen]}}, nil
 }
 
-// isHostSilent reports whether the host sent nothing in the middle half of the wait.
-func (w *Wait) isHostSilent(history History) (bool, error) {
-	quarter := (w.end - w.start) / 4
-	start := w.start + quarter
-	for _, err := range history.ScanBackward(&start, w.end-quarter, Filter{Accept: func(event *wire.Event) bool { return event.Outbound }}) {
-		return false, err
+// activity is what shows that the callee as a whole was not paused or starved during a wait.
+type activity uint8
+
+const (
+	silentHost       activity = iota // the host sent nothing for three quarters of the wait
+	interruptedHost                  // or for a fifth of it
+	activeHost                       // it sent messages throughout
+	responsiveCallee                 // the callee answered another call promptly, in the middle half of the wait
+)
+
+func (w *Wait) findActivity(history History) (activity, error) {
+	duration, start := w.end-w.start, w.start
+	nextTime, longestGap := w.end, int64(0)
+	isSent := func(event *wire.Event) bool { return event.Outbound && event.Origin == wire.Captured }
+	for event, err := range history.ScanBackward(&start, w.end, Filter{Accept: isSent}) {
+		if err != nil {
+			return silentHost, err
+		}
+		isPrompt := event.From == w.call.To && event.Call != nil && event.Time-event.Call.Time < duration/promptDivisor
+		if isPrompt && event.Time >= w.start+duration/4 && event.Time < w.end-duration/4 {
+			return responsiveCallee, nil
+		}
+		nextTime, longestGap = event.Time, max(longestGap, nextTime-event.Time)
 	}
-	return true, nil
+	switch longestGap = max(longestGap, nextTime-w.start); {
+	case longestGap > duration*3/4:
+		return silentHost, nil
+	case longestGap > duration/5:
+		return interruptedHost, nil
+	}
+	return activeHost, nil
 }
 
 // listRivals returns the rivals that arrived until the middle of the wait, in the order of their arrival.

@@ -46,6 +46,12 @@ func (p *printer) printResource(resource model.Resource) {
 			p.printLine(2, "%s: %s", entry[0], entry[1])
 		}
 	}
+	if len(resource.OpposingKeys) > 0 {
+		p.printLine(2, "opposing: %s", strings.ReplaceAll(fmt.Sprint(resource.OpposingKeys), " ", ", "))
+	}
+	if resource.Expiry > 0 {
+		p.printLine(2, "expiry_ms: %g", float64(resource.Expiry)/1e6)
+	}
 	if resource.Threshold > 0 {
 		p.printLine(2, "threshold: %d", resource.Threshold)
 	}

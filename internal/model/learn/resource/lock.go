@@ -3,6 +3,7 @@ package resource
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"kilntrace/internal/model"
 )
@@ -12,6 +13,8 @@ const (
 	violationRatio = 4
 	// ownerPercent is the share of releases that must repeat a field of the acquisition for it to be the owner.
 	ownerPercent = 90
+	// expiryTolerance allows for the time that a handler takes to reach its lock.
+	expiryTolerance = int64(10 * time.Millisecond)
 )
 
 // lockReplay counts what contradicts or supports a lock, beside its conflicts.
@@ -30,7 +33,7 @@ func (h history) replayLock(lock *model.Resource) lockReplay {
 		for index := range events {
 			e := &events[index]
 			key, _ := e.FindField(lock.KeyField)
-			switch holder := holders[key]; {
+			switch holder := findHolder(lock, holders, key, e.time); {
 			case e.matchesAny(lock.Conflicts, false) && !e.hasFailedCall:
 				lock.ConflictCount++
 				if holder != nil {
@@ -42,13 +45,24 @@ func (h history) replayLock(lock *model.Resource) lockReplay {
 					result.violationCount++
 				}
 				holders[key] = e
-			case holder != nil && e.matchesAny(lock.Releases, false) && !hasOtherOwner(e, holder, lock.OwnerField):
-				result.countRelease(e, holder)
+			case holders[key] != nil && e.matchesAny(lock.Releases, false) && !hasOtherOwner(e, holders[key], lock.OwnerField):
+				result.countRelease(e, holders[key])
 				delete(holders, key)
 			}
 		}
 	}
 	return result
+}
+
+// findHolder returns the latest of holders that excludes a request for key at now, or nil.
+func findHolder(lock *model.Resource, holders map[uint64]*event, key uint64, now int64) (latest *event) {
+	for _, excluded := range lock.ListExcludedKeys(key) {
+		holder := holders[excluded]
+		if holder != nil && (lock.Expiry == 0 || now-holder.time <= lock.Expiry+expiryTolerance) && (latest == nil || holder.time > latest.time) {
+			latest = holder
+		}
+	}
+	return latest
 }
 
 func hasOtherOwner(e, holder *event, ownerField string) bool {

@@ -9,6 +9,9 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
+// maxExpiryMS limits the key expiry_ms to a day.
+const maxExpiryMS = 86_400_000
+
 // resource is an entry of the key resources.
 type resource struct {
 	Name      string        `json:"name" input:"required"`
@@ -17,6 +20,8 @@ type resource struct {
 	Key       string        `json:"key"`
 	Owner     string        `json:"owner"`
 	Threshold int           `json:"threshold"`
+	Opposing  [][]uint64    `json:"opposing"`
+	ExpiryMS  float64       `json:"expiry_ms"`
 	Acquire   []resourceUse `json:"acquire"`
 	Release   []resourceUse `json:"release"`
 	Conflict  []resourceUse `json:"conflict" input:"required"`
@@ -51,10 +56,22 @@ func (c *converter) convertResources(sources []resource) (resources []model.Reso
 			Conflicts:    c.convertUses(node+".conflict", source.Conflict, source.Key),
 			Failures:     c.convertUses(node+".failure", source.Failure, source.Key),
 		}
+		result.OpposingKeys, result.Expiry = c.convertPairs(node+".opposing", source.Opposing), int64(source.ExpiryMS*1e6)
+		c.Require(source.ExpiryMS >= 0 && source.ExpiryMS <= maxExpiryMS, node+".expiry_ms", "expiry_ms %v is outside [0, %d]", source.ExpiryMS, maxExpiryMS)
 		c.checkResource(node, &result)
 		resources = append(resources, result)
 	}
 	return resources
+}
+
+func (c *converter) convertPairs(node string, sources [][]uint64) (pairs [][2]uint64) {
+	for index, keys := range sources {
+		c.Require(len(keys) == 2, fmt.Sprintf("%s[%d]", node, index), "%v has %d keys; expected a pair", keys, len(keys))
+		if len(keys) == 2 {
+			pairs = append(pairs, [2]uint64(keys))
+		}
+	}
+	return pairs
 }
 
 func (c *converter) checkResource(node string, r *model.Resource) {
@@ -66,9 +83,11 @@ func (c *converter) checkResource(node string, r *model.Resource) {
 	case model.Lock:
 		c.Require(len(r.Acquisitions) > 0, node, "a lock needs the key acquire")
 		c.Require(len(r.Failures) == 0 && r.Threshold == 0, node, "a lock takes neither failure nor threshold")
+		c.Require(len(r.OpposingKeys) == 0 || r.KeyField != "", node+".opposing", "opposing lists values of the key field, so the lock needs the key key")
 	case model.Breaker:
 		c.Require(len(r.Failures) > 0, node, "a breaker needs the key failure")
 		c.Require(len(r.Acquisitions)+len(r.Releases) == 0 && r.OwnerField == "", node, "a breaker takes none of acquire, release and owner")
+		c.Require(len(r.OpposingKeys) == 0 && r.Expiry == 0, node, "a breaker takes neither opposing nor expiry_ms")
 		c.Require(r.Threshold >= 0 && r.Threshold <= model.MaxBreakerThreshold, node+".threshold", "threshold %d is outside [1, %d]", r.Threshold, model.MaxBreakerThreshold)
 	default:
 		c.Require(false, node+".kind", "kind %q is neither %s nor %s", r.Kind, model.Lock, model.Breaker)
