@@ -75,3 +75,35 @@ enough to keep with their segments, so any collector rebuilds a block without de
 to the next collector.
 
 One result changed: a reply that the network lost makes its call `unanswered`, as in `explain`.
+
+## The live edge at 600 hosts
+
+After a restart of all collectors, the last seconds stayed `not_indexed` for minutes. Reading the code gave four causes; none was isolated on the
+600-host cluster. The runs below are replays of 60 hosts (seed 77) on three local collectors, with one agent stopped and all three killed for 5 s.
+
+| cause | change |
+|---|---|
+| A search built its blocks oldest first, two at a time, and each solved the restart's gap. The newest block never got a turn. | Blocks of the last 30 s have a class of their own, which waits for the passes and solves at most 8 entries of a slot. |
+| That solving ran above the passes, which then skipped tiles and made the next gap. | Older blocks are solved at the priority of the backfill. |
+| "Now" lay 5 s behind the clock, but the entries of its lookahead came up to 1 s later, so each search computed them for all hosts. | "Now" is the last slot boundary 4.5 s behind the clock. |
+| A collector that stopped between a slot's decisions and its entry left an entry that no background build computed. | An entry whose decisions are stored is computed, and a block that lacks entries is retried. |
+
+The first search after the restart then took 3.9 s, waiting for the backfill, and lacked only the stopped agent. The next eleven took 49 to 100 ms.
+
+- **Validity.** An entry carried the version of the whole site for 42 s either way. One agent that registered therefore outdated 25,000 entries, and
+  each step of expiry 12,000. It now carries the spans that it read, from the engine's recorder. Blocks keep the wide version, since rebuilding one from
+  entries takes 70 ms for 8 s of 600 hosts.
+- **Open calls.** On four real collectors the index cost 1.03 cores, of which 0.37 was entries computed a second time. We suspected runs that had not
+  ended. A log showed lost replies instead: the search for one looks seconds ahead, so one entry in seven was born stale. An entry now lists its open
+  calls, and an update repeats only their searches. In 20 s profiles of one collector, that work fell from 0.36 and 0.27 s to 0.09 s of about 12.
+- **A wrong first version** renamed every transient range of a stale entry to `not_indexed`, also those of the stopped agent, and so made two searches
+  in twelve name time that was indexed. Only the ranges that have changed are renamed.
+- **The silence shortcut** is gone. One poll of the watermarks for each request answers for running and stopped agents alike.
+- **Not done.** A quarter of a core still decodes the decisions that the pass has just encoded, to find the causes. A search of 72 h reads every block's
+  summary, which takes 40 s of processor time; merged summaries of half an hour would remove that.
+
+## The first page of capture files
+
+Indexing 8 s of 600 hosts takes 40 s of processor time, so no tuning gives a whole first block in 1 s. One slot with its lookahead is still half of
+that. A search with a short wait therefore first rolls up one tile, and stores it as a block that lacks the rest: 0.9 s instead of 10.9 s on eight
+cores. An exact first page would need 1 s more of every host for stopped messages, and 2 s of some peers for the other tap's copy; it is provisional instead.

@@ -65,3 +65,11 @@ partition, so a collector that restarted daily never checked its newer data. It 
 Both remaining holders of a segment used to send it to its new holder. They now split the segments, and each checks the other's share
 afterwards. Refilling an emptied collector of three with 493 MB, in alternating runs: 48, 47 and 46 MB/s before, and 127, 195 and 122 MB/s after,
 with 4 to 5% sent twice.
+
+## Listing entries
+
+`BenchmarkFullRetention` now compares 1 h with 72 h on one of three collectors. Lookups and listings are flat. Opening, the heap and the manifest grow
+with the 37,000 partitions, to 131 ms, 5.5 MB and 39 ms a minute. A listing of a key range grew its result block by block and then filtered it against the
+corrupt offsets: 0.7 µs an entry. It now finds its end first and allocates once: 0.07 µs. Status, repair and expiry all use it.
+
+The count of copies after a restart is what still grows: 104 minutes for 622 million segments.
