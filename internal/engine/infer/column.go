@@ -62,14 +62,16 @@ var errTruncated = errors.New("data ends inside a run")
 
 var decoders = sync.Pool{New: func() any { return new(columnCoder) }}
 
-// encodeDecisions returns the stored form of source. events are the window's copies of source.events.
-func (c *columnCoder) encodeDecisions(library *program.Library, source *decisions, events []lattice.Event) ([]byte, error) {
+// encodeDecisions returns the stored form of source. window holds source.events from the index first on.
+func (c *columnCoder) encodeDecisions(library *program.Library, source *decisions, window *lattice.Window, first int32) ([]byte, error) {
 	c.StartEncoding()
 	c.decisions, c.library = source, library
 	c.codeHeader(0)
-	for index := range events {
-		if event := &events[index]; event.Kind != wire.KindReply && event.Type >= 0 {
-			c.addRequest(int32(index), event.Type, event.IsOutbound, event.Handler)
+	for _, list := range [...][]int32{window.Requests, window.Triggers} {
+		for _, index := range lattice.SelectIndexes(list, first, first+int32(len(source.events))) {
+			if event := &window.Events[index]; event.Type >= 0 {
+				c.addRequest(index-first, event.Type, event.IsOutbound, event.Handler)
+			}
 		}
 	}
 	for index := range source.runs {

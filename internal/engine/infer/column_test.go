@@ -57,7 +57,7 @@ func TestDecodedDecisionsEqualTheSolvers(t *testing.T) {
 			p.extractDecisions(tile, events)
 			expected := decisions{runs: slices.Clone(p.decisions.runs), resumptions: slices.Clone(p.decisions.resumptions)}
 			expectedMoves, expectedNotes := expandNotes(&p.decisions)
-			data, err := p.encoder.encodeDecisions(h.solver.library, &p.decisions, p.window.Events[p.coreStart:p.coreEnd])
+			data, err := p.encoder.encodeDecisions(h.solver.library, &p.decisions, &p.window, p.coreStart)
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}

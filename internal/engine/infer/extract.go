@@ -54,7 +54,7 @@ type alternative struct {
 func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 	d := &p.decisions
 	d.reset(p.window.Host, tile, events)
-	d.partners = p.tiles.selectEntry(tile).index.Partners
+	d.partners = p.tiles.getCore().Partners
 	runs := p.extractedRuns[:0]
 	for run := range p.roots {
 		if p.overlapsCore(run) {

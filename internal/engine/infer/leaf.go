@@ -29,8 +29,13 @@ func findLeafReply(handler *program.Program, trigger, reply *wire.Event) *progra
 	if reply == nil || reply.Origin == wire.Lost || reply.EffectiveTime < trigger.EffectiveTime {
 		return nil
 	}
+	return findMessage(handler, reply.Type)
+}
+
+// findMessage returns the first instruction of handler that sends messageType, or nil.
+func findMessage(handler *program.Program, messageType wire.TypeIndex) *program.Instruction {
 	for _, instruction := range handler.Messages {
-		if instruction.Type == reply.Type {
+		if instruction.Type == messageType {
 			return instruction
 		}
 	}
@@ -98,9 +103,15 @@ func lacksRule(host *program.Host, event *wire.Event) bool {
 
 // isLeaf reports whether findLeafRun finds the run of a trigger, which then needs no partial run.
 func (p *problem) isLeaf(trigger *lattice.Event, handler *program.Program) bool {
-	if !handler.IsLeaf || p.hasUnmodeled || trigger.Source.Origin == wire.Lost || trigger.Source.DeliveryUnknown {
+	if !handler.IsLeaf || p.hasUnmodeled || trigger.Origin == wire.Lost || trigger.DeliveryUnknown {
 		return false
 	}
-	return trigger.Source.Kind != wire.KindCall ||
-		trigger.Partner != assign.None && findLeafReply(handler, trigger.Source, p.window.Events[trigger.Partner].Source) != nil
+	if trigger.Kind != wire.KindCall || trigger.Partner == assign.None {
+		return trigger.Kind != wire.KindCall
+	}
+	reply := &p.window.Events[trigger.Partner]
+	if reply.Origin != wire.Lost && reply.Time > trigger.Time {
+		return findMessage(handler, reply.Type) != nil // as findLeafReply, without reading the wire events
+	}
+	return findLeafReply(handler, trigger.Source, reply.Source) != nil
 }

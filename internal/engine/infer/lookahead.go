@@ -15,8 +15,8 @@ import (
 func (s *scope) readAhead(window *lattice.Window) error {
 	var open []*wire.Event
 	start, end := window.FindRange(timeline.Range{Start: s.core.Start - competingCallDistance, End: s.core.End})
-	for _, call := range window.Events[start:end] {
-		if call.Kind == wire.KindCall && !call.IsOutbound && call.Partner == assign.None && s.host.GetTraits(call.Type).IsActive {
+	for _, index := range lattice.SelectIndexes(window.Triggers, start, end) {
+		if call := &window.Events[index]; call.Kind == wire.KindCall && call.Partner == assign.None && s.host.GetTraits(call.Type).IsActive {
 			open = append(open, call.Source)
 		}
 	}

@@ -19,7 +19,7 @@ func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
 			omissionProbabilities[run] = max(omissionProbabilities[run], probability/float32(1+4*rank))
 		}
 	}
-	for index := p.coreStart; index < p.coreEnd; index++ {
+	for _, index := range p.coreRequests {
 		switch event := &p.window.Events[index]; {
 		case event.Kind == wire.KindEvent && event.IsOutbound && event.Source.Failure && p.assignment.Events[index].Owner != assign.None:
 			addSuspects(slices.DeleteFunc(p.listRecentRuns(event), func(run int) bool { return !p.ignoresFailure(run) }), staleOmissionProbability)

@@ -1,6 +1,9 @@
 package infer
 
 import (
+	"math/bits"
+	"slices"
+
 	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/logspace"
@@ -36,9 +39,6 @@ func (p *problem) countOvertakes() []overlapCounts {
 	components := p.window.Host.Components
 	counts, latest := make([]overlapCounts, len(components)), make([]*lattice.Label, len(components))
 	for _, label := range p.listCertainLabels() {
-		if label == nil {
-			continue
-		}
 		component := label.Program.ComponentPosition
 		previous := latest[component]
 		latest[component] = label
@@ -60,16 +60,23 @@ func (p *problem) countOvertakes() []overlapCounts {
 // shareQueues reports whether two chains that end in one component pass through the same components.
 func shareQueues(a, b *delay.Chain) bool { return a == b || max(a.Depth(), b.Depth()) <= 1 }
 
-// listCertainLabels returns, by event, the label that almost certainly sends it after short steps, or nil.
+// listCertainLabels returns the labels that almost certainly send an event after short steps, in the order of the events.
 func (p *problem) listCertainLabels() []*lattice.Label {
-	p.certainLabels = append(p.certainLabels[:0], make([]*lattice.Label, len(p.window.Events))...)
-	certain := p.certainLabels
+	byEvent := slices.Grow(p.labelsByEvent[:0], len(p.window.Events))[:len(p.window.Events)]
+	hasLabel := append(p.hasLabel[:0], make([]uint64, len(byEvent)/64+1)...)
 	for run, labels := range p.labels {
 		for index, posterior := range p.assignment.Lattices[run].Posterior {
 			if label := labels[index]; posterior > 1-minOrderUncertainty && label != nil && label.Timing.IsExact() && label.Timing.Chain().LongestStep <= maxQueuedStep {
-				certain[label.Event] = label
+				byEvent[label.Event] = label
+				hasLabel[label.Event>>6] |= 1 << (label.Event & 63)
 			}
 		}
 	}
-	return certain
+	p.labelsByEvent, p.hasLabel, p.certainLabels = byEvent, hasLabel, p.certainLabels[:0]
+	for word, events := range hasLabel {
+		for ; events != 0; events &= events - 1 {
+			p.certainLabels = append(p.certainLabels, byEvent[word<<6+bits.TrailingZeros64(events)])
+		}
+	}
+	return p.certainLabels
 }

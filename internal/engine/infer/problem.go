@@ -23,13 +23,15 @@ type problem struct {
 	indexer     lattice.Indexer
 	// coreStart and coreEnd bound the indexes of the events in core.
 	coreStart, coreEnd int32
-	trie               *delay.Trie
-	conditions         lattice.Conditions
-	builders           [batchCount]lattice.Builder
-	jobs               []job // scratch
-	assignment         assign.Problem
-	roots              []lattice.Root
-	labels             [][]*lattice.Label
+	// contestedRequests holds the sent messages that need a run, and coreRequests those of them in core.
+	contestedRequests, coreRequests []int32
+	trie                            *delay.Trie
+	conditions                      lattice.Conditions
+	builders                        [batchCount]lattice.Builder
+	jobs                            []job // scratch
+	assignment                      assign.Problem
+	roots                           []lattice.Root
+	labels                          [][]*lattice.Label
 	// widened holds the triggers and unexplained events for which lattices were rebuilt.
 	widened map[int32]bool
 	// eventRuns holds the run of each event. listSuspects fills it if it is empty.
@@ -55,14 +57,16 @@ type problem struct {
 	decisions            decisions
 	encoder              columnCoder
 	// The rest is scratch memory.
-	extractedRuns         []int
-	queuedEdges           []queuedEdge
-	queueOrder            []int64
-	certainLabels         []*lattice.Label
-	isSuspect, isRequired []bool
-	calibration           calibration
-	eventCopies           []wire.Event
-	looseEvents           lattice.Tile
+	extractedRuns                []int
+	queuedEdges                  []queuedEdge
+	queueOrder                   []int64
+	hasLabel                     []uint64
+	certainLabels, labelsByEvent []*lattice.Label
+	timerStarts                  []int32
+	isSuspect, isRequired        []bool
+	calibration                  calibration
+	eventCopies                  []wire.Event
+	looseEvents                  lattice.Tile
 }
 
 // fillWindow indexes the events of a scope.
@@ -84,7 +88,7 @@ func (p *problem) fillWindow(extent *scope) {
 // listRoots resets the problem for its window, and lists the runs that have a trigger.
 func (p *problem) listRoots(extent *scope) {
 	p.resetForWindow(extent.core, extent.contested, int64(len(extent.tiles))*timeline.TileLength)
-	p.addActiveRoots(extent, func(_ int32, event *lattice.Event) bool { return !event.IsOutbound })
+	p.addActiveRoots(extent, p.window.Triggers)
 }
 
 // addTimerRoots adds the runs of timers once the other runs have their lattices. Many timers share a stream with
@@ -95,21 +99,28 @@ func (p *problem) addTimerRoots(extent *scope) {
 	}
 	p.isRequired = append(p.isRequired[:0], make([]bool, len(p.window.Events))...)
 	p.assignment.MarkRequiredEvents(p.isRequired, p.isCut)
-	p.addActiveRoots(extent, func(index int32, event *lattice.Event) bool { return event.Stream >= 0 && !p.isRequired[index] })
+	p.timerStarts = p.timerStarts[:0]
+	for _, index := range p.window.Requests {
+		if stream := p.window.Events[index].Stream; stream >= 0 && !p.isRequired[index] && canStartTimer(p.window.Host, stream) {
+			p.timerStarts = append(p.timerStarts, index)
+		}
+	}
+	p.addActiveRoots(extent, p.timerStarts)
 }
 
-// addActiveRoots adds the runs that start with a selected event and can be active in the contested range.
-func (p *problem) addActiveRoots(extent *scope, isSelected func(int32, *lattice.Event) bool) {
+func canStartTimer(host *program.Host, stream int32) bool {
+	return slices.ContainsFunc(host.Timers, func(timer *program.Program) bool { return timer.Summary.StartDelay[stream] != 0 })
+}
+
+// addActiveRoots adds the runs that start with one of starts, which ascend, and can be active in the contested range.
+func (p *problem) addActiveRoots(extent *scope, starts []int32) {
 	firstVisible, _ := p.window.FindRange(extent.visible)
 	firstContested, end := p.window.FindRange(extent.contested)
-	for index := range end {
+	for _, index := range lattice.SelectIndexes(starts, 0, end) {
 		event := &p.window.Events[index]
-		if event.Kind == wire.KindReply || !isSelected(index, event) {
-			continue
-		}
 		if isCause := index < firstContested && len(extent.causes) > 0 && extent.causes[event.Source]; isCause || index >= firstVisible {
 			p.addRoots(index, func(handler *program.Program) bool {
-				return !p.isLeaf(event, handler) && !p.isQuiet(event, handler) && (p.isInCore(index) || p.window.CanSendInFocus(event, handler, isCause))
+				return (p.isInCore(index) || p.window.CanSendInFocus(event, handler, isCause)) && !p.isLeaf(event, handler) && !p.isQuiet(event, handler)
 			})
 		}
 	}
@@ -125,16 +136,20 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 	p.coreStart, p.coreEnd = p.window.FindRange(core)
 	start, end := p.window.FindRange(contested)
 	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, !p.window.Host.Variant.IsZero()
-	for index := start; index < end; index++ {
+	p.contestedRequests = p.contestedRequests[:0]
+	for _, index := range lattice.SelectIndexes(p.window.Requests, start, end) {
 		event, entry := &p.window.Events[index], &p.assignment.Events[index]
-		if event.IsOutbound && event.Kind != wire.KindReply && !event.IsFollower {
-			entry.Unexplained = unmodeledScore
-			p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && isSentRequest(event.Source)
-			if event.Kind == wire.UnknownKind {
-				entry.Unexplained = unknownLossScore
-			}
+		if event.IsFollower {
+			continue
 		}
+		entry.Unexplained = unmodeledScore
+		if event.Kind == wire.UnknownKind {
+			entry.Unexplained = unknownLossScore
+		}
+		entry.Price, p.contestedRequests = -entry.Unexplained, append(p.contestedRequests, index)
+		p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && isSentRequest(event.Source)
 	}
+	p.coreRequests = lattice.SelectIndexes(p.contestedRequests, p.coreStart, p.coreEnd)
 	p.trie = p.solver.loadTrie()
 	p.conditions = append(p.conditions[:0], make(lattice.Conditions, len(p.window.Host.Components))...)
 }
@@ -179,7 +194,7 @@ func (p *problem) canReceiveLost(receiver *program.Program, lost *wire.Event) bo
 // and the replies of long runs that could not be followed.
 func (p *problem) listUnexplained() []*wire.Event {
 	var unexplained []*wire.Event
-	for index := p.coreStart; index < p.coreEnd; index++ {
+	for _, index := range p.coreRequests {
 		if p.isUnexplained(index) {
 			unexplained = append(unexplained, p.window.Events[index].Source)
 		}
@@ -200,16 +215,12 @@ func (p *problem) isUnexplained(event int32) bool {
 
 // countUnexplained is Solution.CountUnexplained.
 func (p *problem) countUnexplained() (checkedCount, unexplainedCount int) {
-	for index := p.coreStart; index < p.coreEnd; index++ {
-		event := &p.window.Events[index]
-		if event.Kind == wire.KindReply || event.Origin != wire.Captured || event.HasConnectionError {
-			continue
-		}
-		checkedCount++
-		entry := &p.assignment.Events[index]
-		if entry.Owner == assign.None && entry.Unexplained < 0 || !event.IsOutbound && event.Handler < 0 {
+	tile := p.tiles.getCore()
+	unexplainedCount = tile.UnhandledCount
+	for _, index := range p.coreRequests {
+		if p.assignment.Events[index].Owner == assign.None && p.window.Events[index].IsChecked() {
 			unexplainedCount++
 		}
 	}
-	return checkedCount, unexplainedCount
+	return tile.CheckedCount, unexplainedCount
 }

@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
@@ -107,28 +106,25 @@ func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile 
 	return s, nil
 }
 
+// listLateReplies returns the replies that show a run which is open in the contested range, and may have started
+// before the visible one.
 func (s *scope) listLateReplies(window *lattice.Window) (replies []*wire.Event) {
-	start, _ := window.FindRange(s.contested)
-	earliestCall := window.ToTicks(s.core.Start - visibility/4)
-	for index := int(start); index < len(window.Events); index++ {
-		reply := &window.Events[index]
-		if reply.Kind != wire.KindReply || reply.Partner != assign.None && window.Events[reply.Partner].Time > earliestCall {
+	start, end := window.FindRange(s.contested)
+	coreStart, _ := window.FindRange(s.core)
+	for _, slow := range window.SlowReplies {
+		if slow.Event < start || slow.CallTime >= s.core.Start-visibility/2 {
 			continue
 		}
-		if reply.Source.Call != nil && s.isLate(reply.Source) && s.host.CanSendNear(reply.Source) {
+		reply := &window.Events[slow.Event]
+		isLate := slow.Event < end
+		if reply.IsOutbound {
+			isLate = slow.CallTime < s.visible.Start && slow.Event >= coreStart
+		}
+		if isLate && s.host.CanSendNear(reply.Source) {
 			replies = append(replies, reply.Source)
 		}
 	}
 	return replies
-}
-
-// isLate reports whether a reply shows a run that is open in the contested range and may have started
-// before the visible one.
-func (s *scope) isLate(reply *wire.Event) bool {
-	if reply.Outbound {
-		return reply.Call.Time < s.visible.Start && reply.Time >= s.core.Start
-	}
-	return reply.Call.Time < s.core.Start-visibility/2 && s.contested.Contains(reply.Time)
 }
 
 // readTile returns the events of a tile, and adds it to the scope. A tile beyond the limits of the search has none.

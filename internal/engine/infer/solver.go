@@ -65,7 +65,7 @@ func (s *Solver) SolveTile(host deployment.HostIndex, tile timeline.Tile, observ
 	}
 	events := extent.getCoreEvents()
 	p.extractDecisions(tile, events)
-	data, err := p.encoder.encodeDecisions(s.library, &p.decisions, p.window.Events[p.coreStart:p.coreEnd])
+	data, err := p.encoder.encodeDecisions(s.library, &p.decisions, &p.window, p.coreStart)
 	if err != nil {
 		return nil, err
 	}

@@ -77,6 +77,8 @@ func (c *tileCache) selectEntry(tile timeline.Tile) *indexedTile {
 	return spare
 }
 
+func (c *tileCache) getCore() *lattice.Tile { return &c.selectEntry(c.core).index }
+
 // releaseTiles leaves the latest tiles of p.tiles to the next solve of host.
 func (p *problem) releaseTiles(host deployment.HostIndex) {
 	cache := p.tiles

@@ -24,7 +24,7 @@ func (p *problem) findTruncations() {
 			p.blockedRuns = append(p.blockedRuns, run)
 		}
 	}
-	for event := range int32(len(p.window.Events)) {
+	for _, event := range p.window.Requests {
 		p.hasUnexplained = p.hasUnexplained || p.isUnexplained(event)
 		if p.isUnexplainedFailure(event) {
 			p.unexplainedFailures = append(p.unexplainedFailures, event)

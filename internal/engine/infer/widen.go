@@ -21,7 +21,7 @@ func (p *problem) rebuildSuspects() bool {
 	p.isSuspect = append(p.isSuspect[:0], make([]bool, len(p.roots))...)
 	isSuspect := p.isSuspect
 	p.eventRuns = p.eventRuns[:0]
-	for index := p.coreStart; index < p.coreEnd; index++ {
+	for _, index := range p.coreRequests {
 		if p.isUnexplained(index) && !p.widened[index] {
 			p.widened[index] = true
 			for _, run := range p.listSuspects(&p.window.Events[index]) {

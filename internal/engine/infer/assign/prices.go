@@ -9,10 +9,11 @@ import (
 // priceTolerance is the deviation of an event's expected use from 1 that needs no correction.
 const priceTolerance = logspace.Bit / 16
 
-// ResetPrices gives each event the price at which the best edge for it gains a little.
+// ResetPrices gives each event the price at which the best edge for it gains a little. An event that BalancePrices
+// has not seen must have the price -Event.Unexplained.
 func (p *Problem) ResetPrices() {
 	const initialGain = 4 * logspace.Bit
-	for index := range p.Events {
+	for _, index := range p.offered {
 		p.Events[index].Price = -p.Events[index].Unexplained
 	}
 	for index := range p.Lattices {
@@ -28,6 +29,7 @@ func (p *Problem) ResetPrices() {
 type market struct {
 	// quotes holds the contested events. quotes[0] stands for every other event.
 	quotes  []quote
+	offered []int32 // the events that some edge consumes
 	bidders []bidder
 	bids    []bids // by quote
 	edges   []weightedEdge
@@ -123,9 +125,10 @@ func (p *Problem) computePosterior(lattice *Lattice) {
 // quoteContestedEvents creates a quote for each event of several lattices, and gives the others their exact
 // price. It returns the number of edges of all lattices.
 func (p *Problem) quoteContestedEvents() (edgeCount int) {
-	for index := range p.Events {
-		p.Events[index].lastBidder, p.Events[index].quote = None, 0
+	for _, index := range p.offered {
+		p.Events[index].lastBidder, p.Events[index].quote = 0, 0
 	}
+	p.offered = p.offered[:0]
 	p.quotes = append(p.quotes[:0], quote{factor: 1})
 	for index := range p.Lattices {
 		edgeCount += len(p.Lattices[index].Edges)
@@ -135,17 +138,19 @@ func (p *Problem) quoteContestedEvents() (edgeCount int) {
 				continue
 			}
 			event := &p.Events[edge.Event]
-			if event.lastBidder != None && event.lastBidder != int32(index) {
-				p.Lattices[index].IsContested, p.Lattices[event.lastBidder].IsContested = true, true
+			if event.lastBidder == 0 {
+				p.offered = append(p.offered, edge.Event)
+			} else if event.lastBidder != int32(index+1) {
+				p.Lattices[index].IsContested, p.Lattices[event.lastBidder-1].IsContested = true, true
 				if event.quote == 0 {
 					event.quote = int32(len(p.quotes))
 					p.quotes = append(p.quotes, quote{factor: 1, event: edge.Event, stepSize: 0.5})
 				}
 			}
-			event.lastBidder = int32(index)
+			event.lastBidder = int32(index + 1)
 		}
 	}
-	for index := range p.Events {
+	for _, index := range p.offered {
 		if event := &p.Events[index]; event.quote == 0 {
 			event.Price = -event.Unexplained
 		}

@@ -50,7 +50,7 @@ type Event struct {
 	Owner int32
 
 	quote      int32 // index into market.quotes
-	lastBidder int32
+	lastBidder int32 // 1 + the latest lattice with an edge for the event, or 0
 	lockedAt   int32 // exchange in which the event was last claimed
 	seenAt     int32 // path on which the event was last seen
 }
@@ -96,6 +96,7 @@ func (p *Problem) Reset(eventCount int) {
 		p.Events[index].Owner = None
 	}
 	p.exchangeCount, p.pathCount, p.alternatives = 0, 0, p.alternatives[:0]
+	p.offered = p.offered[:0]
 }
 
 // resizeZeroed returns buffer with the given length and zeroed content.

@@ -54,8 +54,8 @@ func getField(fields []token, field int) token {
 	return fields[field]
 }
 
-// scoreEventFields returns the log likelihood of an event's fields in a state, relative to their frequency.
-func (b *Builder) scoreEventFields(r *registers, bindings []program.Binding, event *Event) logspace.Score {
+// scoreFields returns the log likelihood of an event's fields in a state, relative to their frequency.
+func (b *Builder) scoreFields(r *registers, bindings []program.Binding, event *Event) logspace.Score {
 	ratio, fields := 1.0, b.Window.getTokens(&event.Message)
 	for index := range bindings {
 		binding := &bindings[index]
@@ -206,9 +206,4 @@ func (r *registers) findAssociation(at *site, to deployment.ComponentIndex, fiel
 		}
 	}
 	return associate(at.instruction.Destination.KeySlot, token(to+1))
-}
-
-// scoreFields is scoreEventFields for the source of an event.
-func (b *Builder) scoreFields(r *registers, bindings []program.Binding, source *wire.Event) logspace.Score {
-	return b.scoreEventFields(r, bindings, &b.Window.Events[b.Window.FindEvent(source.Ref())])
 }

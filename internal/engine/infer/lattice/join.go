@@ -47,8 +47,8 @@ func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, sta
 				continue
 			}
 			reply := &b.Window.Events[call.Partner]
-			if reply.IsSuccess || reply.Time < earliest || reply.Time > b.deadline || !reply.Source.Failure ||
-				b.scoreFields(&s.registers, instruction.Bindings, call.Source) <= 0 {
+			if reply.IsSuccess || reply.Time < earliest || reply.Time > b.deadline || !reply.IsFailure ||
+				b.scoreFields(&s.registers, instruction.Bindings, call) <= 0 {
 				continue
 			}
 			if result == nil {
@@ -74,7 +74,7 @@ func (b *Builder) joinWireCall(at *site, s *state, result []state) []state {
 			return
 		}
 		// Equal fields are a condition here, and no evidence: the call exists whether or not this run joins it.
-		score += min(b.scoreFields(&s.registers, at.instruction.Bindings, call.Source), 0)
+		score += min(b.scoreFields(&s.registers, at.instruction.Bindings, call), 0)
 		if score < -b.Beam.Margin {
 			return
 		}

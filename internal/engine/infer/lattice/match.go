@@ -100,7 +100,7 @@ func (b *Builder) scoreContent(at *site, s *state, found *match) logspace.Score 
 	}
 	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))
 	if len(instruction.Bindings) > 0 {
-		score += b.scoreEventFields(&s.registers, instruction.Bindings, event)
+		score += b.scoreFields(&s.registers, instruction.Bindings, event)
 	}
 	return score
 }

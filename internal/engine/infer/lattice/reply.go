@@ -26,7 +26,7 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		if s := &states[index]; reply.Time+2*reply.Uncertainty >= s.clock.findEarliest(b.reorder) {
 			timing := s.clock.measureTiming(reply)
 			found := match{state: int32(index), timing: timing.Score(f.conditions.At(s.clock[0].anchor))}
-			found.score = replyBonus + found.timing + b.scoreEventFields(&s.registers, instruction.Bindings, reply)
+			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply)
 			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
 		} else if reply.Origin == wire.Lost {
 			unreplied = append(unreplied, *s) // a later loss holds the reply

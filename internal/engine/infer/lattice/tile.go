@@ -2,6 +2,7 @@ package lattice
 
 import (
 	"slices"
+	"time"
 
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
@@ -58,6 +59,9 @@ func (m *Message) HasUniformOutcome() bool { return m.lastAnswered != assign.Non
 type Tile struct {
 	// Partners is Pairing.Partners.
 	Partners []int32
+	// CheckedCount is the number of captured calls and events, and UnhandledCount that of the received ones among
+	// them that trigger no program.
+	CheckedCount, UnhandledCount int
 
 	origin                         int64
 	messages                       []Message
@@ -67,11 +71,23 @@ type Tile struct {
 	typeCounts                     []int32  // of the messages with those fields, by 1 + type
 	streams                        []streamEvents
 	lost                           []int32 // outbound lost messages that may be calls or events
+	requests, triggers             []int32 // as in Window
+	activeTriggers                 []int32 // those that can start a run which sends a call or an event
+	slowReplies                    []SlowReply
 	unmatched                      []int32 // as Window.Unmatched
 	unpairedCalls, unpairedReplies []unpairedEvent
 	faults                         faultCounts
 	silences                       silenceTracker
 }
+
+// SlowReply is a reply that follows its call by at least MinSlowCall.
+type SlowReply struct {
+	CallTime int64
+	Event    int32
+}
+
+// MinSlowCall is the least duration, in nanoseconds, of a call with a SlowReply.
+const MinSlowCall = int64(90 * time.Millisecond)
 
 // Indexer fills tiles. It is not safe for concurrent use.
 type Indexer struct {
@@ -114,6 +130,8 @@ func (t *Tile) reset(library *program.Library, host *program.Host, start int64, 
 	t.messages, t.times = slices.Grow(t.messages[:0], eventCount)[:eventCount], slices.Grow(t.times[:0], eventCount)[:eventCount]
 	t.tokens, t.valueHashes = slices.Grow(t.tokens[:0], 2*eventCount), slices.Grow(t.valueHashes[:0], eventCount)
 	t.lost, t.unmatched, t.unpairedCalls, t.unpairedReplies = t.lost[:0], t.unmatched[:0], t.unpairedCalls[:0], t.unpairedReplies[:0]
+	t.requests, t.triggers, t.activeTriggers, t.slowReplies = t.requests[:0], t.triggers[:0], t.activeTriggers[:0], t.slowReplies[:0]
+	t.CheckedCount, t.UnhandledCount = 0, 0
 	t.typeCounts = resizeFilled(t.typeCounts, int32(len(library.Model.Types)+1), 0)
 	t.streams = slices.Grow(t.streams[:0], len(host.Streams))[:len(host.Streams)]
 	for index := range t.streams {
@@ -138,45 +156,84 @@ func (x *Indexer) addMessage(source *wire.Event, m *Message, index int32) {
 	for field := range source.Fields {
 		x.tokens = append(x.tokens, makeToken(&source.Fields[field]))
 	}
-	traits, tokens := x.host.GetTraits(source.Type), x.tokens[m.firstToken:]
-	if !m.IsOutbound && m.Kind != wire.KindReply {
-		handler := x.host.FindProgram(m.To, m.Type)
-		if handler != nil {
-			m.Handler = int32(handler.Index)
-		}
-		x.silences.addInbound(m, handler)
-		return
-	}
-	if traits.HasBindings {
-		x.typeCounts[m.Type+1]++
-		for field, value := range tokens {
-			x.valueHashes = append(x.valueHashes, hashField(m.Type, field, value))
-		}
-	}
-	if !m.IsOutbound {
-		x.silences.addInbound(m, nil)
-		return
-	}
-	x.silences.addOutbound(m, x.host)
 	switch {
 	case m.Kind == wire.KindReply:
-	case m.Origin == wire.Lost:
-		x.addLost(source, m, index)
+		x.addReply(source, m, index)
+	case m.IsOutbound:
+		x.addRequest(source, m, index)
 	default:
-		x.addToStreams(source, m, index, traits)
-		if m.Stream < 0 {
-			x.unmatched = append(x.unmatched, index)
-		}
+		x.addTrigger(m, index)
+	}
+}
+
+// IsChecked reports whether a call or an event counts toward Tile.CheckedCount.
+func (m *Message) IsChecked() bool { return m.Origin == wire.Captured && !m.HasConnectionError }
+
+func (x *Indexer) addTrigger(m *Message, index int32) {
+	handler := x.host.FindProgram(m.To, m.Type)
+	x.silences.addInbound(m, handler)
+	if handler != nil {
+		m.Handler = int32(handler.Index)
+	}
+	if m.IsChecked() {
+		x.CheckedCount++
+	}
+	switch {
+	case m.Origin == wire.Lost || handler != nil && handler.Summary.Streams != 0:
+		x.triggers, x.activeTriggers = append(x.triggers, index), append(x.activeTriggers, index)
+	case handler != nil:
+		x.triggers = append(x.triggers, index)
+	case m.IsChecked():
+		x.UnhandledCount++
+	}
+}
+
+func (x *Indexer) addReply(source *wire.Event, m *Message, index int32) {
+	x.countValues(m)
+	if m.IsOutbound {
+		x.silences.addOutbound(m, x.host)
+	} else {
+		x.silences.addInbound(m, nil)
+	}
+	if source.Call != nil && source.Time-source.Call.Time >= MinSlowCall {
+		x.slowReplies = append(x.slowReplies, SlowReply{source.Call.Time, index})
+	}
+}
+
+func (x *Indexer) addRequest(source *wire.Event, m *Message, index int32) {
+	x.countValues(m)
+	x.silences.addOutbound(m, x.host)
+	x.requests = append(x.requests, index)
+	if m.IsChecked() {
+		x.CheckedCount++
+	}
+	if m.Origin == wire.Lost {
+		x.addLost(source, m, index)
+		return
+	}
+	x.addToStreams(source, m, index)
+	if m.Stream < 0 {
+		x.unmatched = append(x.unmatched, index)
+	}
+}
+
+func (x *Indexer) countValues(m *Message) {
+	if !x.host.GetTraits(m.Type).HasBindings {
+		return
+	}
+	x.typeCounts[m.Type+1]++
+	for field, value := range x.tokens[m.firstToken:] {
+		x.valueHashes = append(x.valueHashes, hashField(m.Type, field, value))
 	}
 }
 
 // addToStreams makes a sent call or event a candidate of each stream that can hold it. A connection attempt can
 // stand for a message of any type.
-func (x *Indexer) addToStreams(source *wire.Event, message *Message, index int32, traits *program.TypeTraits) {
+func (x *Indexer) addToStreams(source *wire.Event, message *Message, index int32) {
 	if message.Type < 0 && !message.IsConnectionAttempt() {
 		return
 	}
-	for _, streamIndex := range traits.Streams {
+	for _, streamIndex := range x.host.GetTraits(message.Type).Streams {
 		if x.host.Streams[streamIndex].From != message.From && message.From != deployment.UnknownComponent {
 			continue
 		}

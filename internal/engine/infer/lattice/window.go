@@ -39,6 +39,10 @@ type Window struct {
 	// beam is narrower there.
 	FocusStart, FocusEnd delay.Ticks
 	Events               []Event
+	// Requests holds the sent calls and events. Triggers holds the received ones that can start a run; outside the
+	// tile of Core, only if that can send a call or an event. Both ascend.
+	Requests, Triggers []int32
+	SlowReplies        []SlowReply
 	// Unmatched holds the captured calls and events that were sent and belong to no stream.
 	Unmatched []*wire.Event
 
@@ -66,6 +70,7 @@ func (w *Window) Reset(library *program.Library, host *program.Host, core timeli
 	w.Interrupt()
 	w.Horizon = w.ToTicks(horizon)
 	w.Events, w.parts, w.tokens, w.failureStreams = slices.Grow(w.Events[:0], eventCount), w.parts[:0], w.tokens[:0], w.failureStreams[:0]
+	w.Requests, w.Triggers, w.SlowReplies = w.Requests[:0], w.Triggers[:0], w.SlowReplies[:0]
 	w.Unmatched, w.faults = w.Unmatched[:0], faultCounts{}
 	size := 256
 	for size < 4*eventCount {
@@ -109,9 +114,32 @@ func (w *Window) Append(tile *Tile, events []wire.Event) {
 	for _, index := range tile.unmatched {
 		w.Unmatched = append(w.Unmatched, &events[index])
 	}
+	triggers := tile.activeTriggers
+	if tile.origin == w.Origin {
+		triggers = tile.triggers
+	}
+	w.Requests, w.Triggers = appendIndexes(w.Requests, tile.requests, first), appendIndexes(w.Triggers, triggers, first)
+	for _, reply := range tile.slowReplies {
+		w.SlowReplies = append(w.SlowReplies, SlowReply{reply.CallTime, first + reply.Event})
+	}
 	w.countValues(tile)
 	w.faults.addCounts(tile.faults)
 	w.appendSilences(&tile.silences, offset)
+}
+
+func appendIndexes(list, indexes []int32, offset int32) []int32 {
+	list = append(list, indexes...)
+	for position := len(list) - len(indexes); position < len(list); position++ {
+		list[position] += offset
+	}
+	return list
+}
+
+// SelectIndexes returns the elements of an ascending list that lie from start to before end.
+func SelectIndexes(list []int32, start, end int32) []int32 {
+	first, _ := slices.BinarySearch(list, start)
+	count, _ := slices.BinarySearch(list[first:], end)
+	return list[first : first+count]
 }
 
 // findPart returns the first part that has an event at or after time, or nil.
