@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -36,58 +37,81 @@ type job struct {
 	isCut         bool // the beam dropped states for its width
 }
 
+// batch is every batchCount-th job. It has its own share of the budget.
+type batch struct {
+	nextJob, work int
+}
+
 // buildLattices completes p.jobs, in parallel if they are much work, and returns that work.
-func (p *problem) buildLattices(beams beamPair, budget int) int {
-	var lastBatch, total atomic.Int64
+func (p *problem) buildLattices(beams beamPair, budget int) (work int) {
+	var batches [batchCount]batch
+	for index := range batches {
+		batches[index].nextJob = index
+	}
+	// In the order of the jobs, each lattice finds the events of the previous one in the processor's cache.
+	for index := 0; index < len(p.jobs) && (p.parallelism <= 1 || work < minParallelWork); index++ {
+		work += p.buildNext(&p.builders[0], &batches[index%batchCount], beams, budget)
+	}
+	if !slices.ContainsFunc(batches[:], func(next batch) bool { return next.nextJob < len(p.jobs) }) {
+		return work
+	}
+	return p.buildInParallel(batches, beams, budget)
+}
+
+// buildInParallel completes batches, and returns their work.
+func (p *problem) buildInParallel(batches [batchCount]batch, beams beamPair, budget int) (work int) {
+	var startedCount atomic.Int64
 	buildRemaining := func(builder *lattice.Builder) {
-		for batch := lastBatch.Add(1); batch < batchCount; batch = lastBatch.Add(1) {
-			total.Add(int64(p.buildBatch(builder, int(batch), beams, budget, func() {})))
+		for index := startedCount.Add(1) - 1; index < batchCount; index = startedCount.Add(1) - 1 {
+			for batches[index].nextJob < len(p.jobs) {
+				p.buildNext(builder, &batches[index], beams, budget)
+			}
 		}
 	}
 	var group sync.WaitGroup
-	startWorkers := sync.OnceFunc(func() {
-		for worker := 1; worker < min(p.parallelism, len(p.builders), len(p.jobs)); worker++ {
-			group.Go(func() { buildRemaining(&p.builders[worker]) })
-		}
-	})
-	total.Add(int64(p.buildBatch(&p.builders[0], 0, beams, budget, startWorkers)))
+	for worker := 1; worker < min(p.parallelism, len(p.builders)); worker++ {
+		group.Go(func() { buildRemaining(&p.builders[worker]) })
+	}
 	buildRemaining(&p.builders[0])
 	group.Wait()
-	return int(total.Load())
+	for _, done := range batches {
+		work += done.work
+	}
+	return work
 }
 
-// buildBatch completes every batchCount-th job within its share of budget, and returns the work. It calls
-// onBusy once that has reached minParallelWork.
-func (p *problem) buildBatch(builder *lattice.Builder, batch int, beams beamPair, budget int, onBusy func()) (total int) {
-	builder.Window, builder.Trie, builder.Conditions = &p.window, p.trie, p.conditions
-	for index := batch; index < len(p.jobs); index += batchCount {
-		next, share := &p.jobs[index], budget/min(batchCount, len(p.jobs))
-		// Half of the share is available at once, and the rest in proportion to the progress.
-		available := share * (len(p.jobs) + index) / (2 * len(p.jobs))
-		builder.Beam, builder.Preference, next.maxConfidence = beams.full, next.preference, 1
-		if total > available {
-			builder.Beam, next.maxConfidence = beams.reduced, approximateConfidence
-		}
-		next.lattice, next.labels = builder.Build(p.roots[next.run], min(max(maxOverrun*available-total, budgetPerEvent), maxLatticeWork))
-		work, isCut, isExhausted := builder.GetWork()
-		next.isCut = isCut
-		if total += work; isExhausted {
-			next.maxConfidence = unknownConfidence
-		} else if !isCut {
-			next.maxConfidence = 1
-		}
-		if total >= minParallelWork {
-			onBusy()
-		}
+// buildNext completes the next job of a batch within its share of budget, and returns the work.
+func (p *problem) buildNext(builder *lattice.Builder, source *batch, beams beamPair, budget int) int {
+	next, share := &p.jobs[source.nextJob], budget/min(batchCount, len(p.jobs))
+	// Half of the share is available at once, and the rest in proportion to the progress.
+	available := share * (len(p.jobs) + source.nextJob) / (2 * len(p.jobs))
+	builder.Beam, builder.Preference, next.maxConfidence = beams.full, next.preference, 1
+	if source.work > available {
+		builder.Beam, next.maxConfidence = beams.reduced, approximateConfidence
 	}
-	return total
+	next.lattice, next.labels = builder.Build(p.roots[next.run], min(max(maxOverrun*available-source.work, budgetPerEvent), maxLatticeWork))
+	work, isCut, isExhausted := builder.GetWork()
+	next.isCut = isCut
+	if isExhausted {
+		next.maxConfidence = unknownConfidence
+	} else if !isCut {
+		next.maxConfidence = 1
+	}
+	source.nextJob, source.work = source.nextJob+batchCount, source.work+work
+	return work
+}
+
+// resetBuilders invalidates every lattice, and prepares the builders for the window.
+func (p *problem) resetBuilders() {
+	for index := range p.builders {
+		p.builders[index].Reset()
+		p.builders[index].Window, p.builders[index].Trie, p.builders[index].Conditions = &p.window, p.trie, p.conditions
+	}
 }
 
 // buildAll replaces every lattice.
 func (p *problem) buildAll(beams beamPair) {
-	for index := range p.builders {
-		p.builders[index].Reset()
-	}
+	p.resetBuilders()
 	p.assignment.Lattices, p.labels, p.maxConfidences = p.assignment.Lattices[:0], p.labels[:0], p.maxConfidences[:0]
 	p.isCut = p.isCut[:0]
 	p.buildMissing(beams)

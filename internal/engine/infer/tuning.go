@@ -26,8 +26,8 @@ const (
 	// batchCount is the number of batches that share the budget. It is fixed, so that results do not depend
 	// on the number of goroutines.
 	batchCount = 8
-	// minParallelWork is the work within the first batch at which the others get goroutines of their own.
-	minParallelWork = 1000
+	// minParallelWork is the work after which the batches get goroutines of their own.
+	minParallelWork = 3000
 	// maxCalibrationSamples bounds the delays to which one condition is fitted.
 	maxCalibrationSamples = 96
 	// maxDelayClasses bounds the classes whose samples are counted.

@@ -129,6 +129,7 @@ func TestBuildingLatticesStopsAtItsBudget(t *testing.T) {
 	if _, err := p.loadScope(0, timeline.TileAt(h.events[0].Time), h); err != nil {
 		t.Fatal(err)
 	}
+	p.resetBuilders()
 	for run := range p.roots {
 		p.jobs = append(p.jobs, job{run: run})
 	}

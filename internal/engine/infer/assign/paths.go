@@ -1,6 +1,7 @@
 package assign
 
 import (
+	"math"
 	"slices"
 
 	"kilntrace/internal/engine/infer/logspace"
@@ -19,11 +20,15 @@ func (p *Problem) scoreEdges(lattice *Lattice, gain func(*Event) logspace.Score)
 	return scores
 }
 
-// bestPath is the score and the last edge of the best path to a node.
-type bestPath struct {
-	score logspace.Score
-	edge  int32
-}
+// bestPath holds the score of the best path to a node in its upper half, and the complement of its last edge in the
+// lower one. The maximum of two is then the better path, or the earlier edge, and takes no branch.
+type bestPath int64
+
+const noPath = bestPath(logspace.Impossible)<<32 | math.MaxUint32
+
+func (b bestPath) getScore() logspace.Score { return logspace.Score(b >> 32) }
+
+func (b bestPath) getEdge() int32 { return ^int32(b) }
 
 // pathSums is the total weight of the paths to a node, and of those from it.
 type pathSums struct{ forward, backward float64 }
@@ -33,13 +38,13 @@ func (p *Problem) runViterbi(lattice *Lattice, scores []logspace.Score) []bestPa
 	p.best = slices.Grow(p.best[:0], int(lattice.NodeCount))
 	best := p.best[:lattice.NodeCount]
 	for node := range best {
-		best[node] = bestPath{score: logspace.Impossible}
+		best[node] = noPath
 	}
-	best[StartNode].score = 0
-	for index, edge := range lattice.Edges {
-		if score := best[edge.From].score + scores[index]; score > best[edge.To].score {
-			best[edge.To] = bestPath{score, int32(index)}
-		}
+	best[StartNode] = 0
+	scores = scores[:len(lattice.Edges)]
+	for index := range lattice.Edges {
+		edge := &lattice.Edges[index]
+		best[edge.To] = max(best[edge.To], bestPath(best[edge.From].getScore()+scores[index])<<32|bestPath(^uint32(index)))
 	}
 	return best
 }
@@ -52,7 +57,7 @@ func (p *Problem) computeMarginals(lattice *Lattice, scores []logspace.Score) (e
 	sums[StartNode].forward = 1
 	for index, edge := range lattice.Edges {
 		if prefix := sums[edge.From].forward; prefix > 0 {
-			weights[index] = (best[edge.From].score + scores[index] - best[edge.To].score).Exp()
+			weights[index] = (best[edge.From].getScore() + scores[index] - best[edge.To].getScore()).Exp()
 			sums[edge.To].forward += float64(prefix * weights[index])
 		}
 	}
@@ -76,8 +81,8 @@ func (p *Problem) findBestPath(lattice *Lattice, scores []logspace.Score) []int3
 	for range maxRepeatRetries {
 		p.Budget -= len(scores)
 		best := p.runViterbi(lattice, scores)
-		for node := EndNode; node != StartNode; node = lattice.Edges[best[node].edge].From {
-			p.paths = append(p.paths, best[node].edge)
+		for node := EndNode; node != StartNode; node = lattice.Edges[best[node].getEdge()].From {
+			p.paths = append(p.paths, best[node].getEdge())
 		}
 		path := slices.Clip(p.paths[start:])
 		slices.Reverse(path)

@@ -199,7 +199,7 @@ func (p *Problem) weighEdges(lattice *Lattice, edges []weightedEdge, quoted []qu
 	scores := p.scoreEdges(lattice, func(event *Event) logspace.Score { return event.Price })
 	best := p.runViterbi(lattice, scores)
 	for index, edge := range lattice.Edges {
-		edges[index] = weightedEdge{edge.From, edge.To, (best[edge.From].score + scores[index] - best[edge.To].score).Exp()}
+		edges[index] = weightedEdge{edge.From, edge.To, (best[edge.From].getScore() + scores[index] - best[edge.To].getScore()).Exp()}
 	}
 	for index := range quoted {
 		next := &quoted[index]

@@ -1,7 +1,7 @@
 package delay
 
 import (
-	"slices"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 )
@@ -23,7 +23,7 @@ type Chain struct {
 	// overheadMask has all bits set if the chain starts at a received message, and otherwise none.
 	overheadMask Ticks
 	trie         *Trie
-	children     atomic.Pointer[[]*Chain]
+	children     atomic.Pointer[childTable]
 	sum          atomic.Pointer[Distribution]
 	tables       [noiseLevels + 1]atomic.Pointer[table]
 }
@@ -40,12 +40,17 @@ type Delay struct {
 	// Spread is the interquartile range, and Lead how far below 0 the delay can be.
 	Spread, Lead Ticks
 	distribution *Distribution
+	hash         uint32
 }
+
+// delayCount gives each Delay another hash. No result depends on it.
+var delayCount atomic.Uint32
 
 // NewDelay wraps distribution.
 func NewDelay(distribution *Distribution) *Delay {
 	return &Delay{
 		Median: distribution.Quantile(0.5), Longest: distribution.Quantile(0.998), distribution: distribution,
+		hash:   delayCount.Add(1) * 0x9e3779b1 >> 8,
 		Spread: distribution.Quantile(0.75) - distribution.Quantile(0.25), Lead: max(-distribution.Quantile(0.002), 0),
 	}
 }
@@ -76,7 +81,12 @@ func (c *Chain) IsEmpty() bool { return c.parent == nil }
 func (c *Chain) IsAfterInbound() bool { return c.overheadMask != 0 }
 
 // Append returns c followed by delay.
-func (c *Chain) Append(delay *Delay) *Chain { return c.appendLink(link{delay: delay}) }
+func (c *Chain) Append(delay *Delay) *Chain {
+	if child := c.children.Load().findChild(delay); child != nil {
+		return child
+	}
+	return c.appendLink(link{delay: delay})
+}
 
 // Depth returns the number of delays in c.
 func (c *Chain) Depth() int32 { return c.depth }
@@ -110,25 +120,68 @@ func (c *Chain) split(depth int32) (prefix, suffix *Chain) {
 	return prefix, suffix.appendLink(c.link)
 }
 
-func (c *Chain) findChild(next link) (child *Chain, siblings []*Chain) {
-	if children := c.children.Load(); children != nil {
-		siblings = *children
+// childTable holds the children of a chain. It is immutable, and may be nil.
+type childTable struct {
+	// slots is a hash table of those that add a delay, with linear probing. At least half of it is empty.
+	slots []childSlot
+	all   []*Chain
+}
+
+type childSlot struct {
+	delay *Delay
+	child *Chain
+}
+
+func (t *childTable) findChild(delay *Delay) *Chain {
+	if t == nil {
+		return nil
 	}
-	for _, child := range siblings {
-		if child.link == next {
-			return child, nil
+	for position := int(delay.hash); ; position++ {
+		if slot := &t.slots[position&(len(t.slots)-1)]; slot.delay == delay || slot.delay == nil {
+			return slot.child
 		}
 	}
-	return nil, siblings
+}
+
+func (t *childTable) findLink(next link) *Chain {
+	if t == nil || next.delay != nil {
+		return t.findChild(next.delay)
+	}
+	for _, child := range t.all {
+		if child.link == next {
+			return child
+		}
+	}
+	return nil
+}
+
+// copyWithChild returns a table that also holds child.
+func (t *childTable) copyWithChild(child *Chain) *childTable {
+	result := &childTable{all: []*Chain{child}}
+	if t != nil {
+		result.all = append(result.all, t.all...)
+	}
+	result.slots = make([]childSlot, 2<<bits.Len(uint(len(result.all))))
+	for _, next := range result.all {
+		if next.link.delay == nil {
+			continue
+		}
+		position, mask := int(next.link.delay.hash), len(result.slots)-1
+		for result.slots[position&mask].delay != nil {
+			position++
+		}
+		result.slots[position&mask] = childSlot{next.link.delay, next}
+	}
+	return result
 }
 
 func (c *Chain) appendLink(next link) *Chain {
-	if child, _ := c.findChild(next); child != nil {
+	if child := c.children.Load().findLink(next); child != nil {
 		return child
 	}
 	c.trie.mutex.Lock()
 	defer c.trie.mutex.Unlock()
-	child, siblings := c.findChild(next)
+	child := c.children.Load().findLink(next)
 	if child != nil {
 		return child
 	}
@@ -142,8 +195,8 @@ func (c *Chain) appendLink(next link) *Chain {
 		child.Typical = min(c.Typical+max(next.left.Typical, next.right.Typical), MaxTicks)
 		child.LongestStep = max(c.LongestStep, next.left.LongestStep, next.right.LongestStep)
 	}
-	c.children.Store(new(append(slices.Clip(siblings), child)))
-	c.trie.size.Add(160)
+	c.children.Store(c.children.Load().copyWithChild(child))
+	c.trie.size.Add(256)
 	return child
 }
 

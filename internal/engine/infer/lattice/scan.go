@@ -2,6 +2,7 @@ package lattice
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"kilntrace/internal/engine/infer/delay"
@@ -50,18 +51,22 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 	threshold, best := b.thresholds[b.findStratum(s)]-s.score, logspace.Impossible
 	// No timing scores above peak, which falls once the scan has passed the typical delay.
 	peak, content := under.findPeak(), b.boundContentScore(at, s)
-	for position, entry := range stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))] {
-		if entry.time > latest+stream.maxUncertainty || entry.time > softLimit && best > plausibleScore && !b.Beam.Exhaustive ||
-			normalizer+peak+content.highest < threshold {
+	candidates := stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))]
+	limit := latest + stream.maxUncertainty
+	for position := 0; position < len(candidates) && normalizer+peak+content.highest >= threshold; position++ {
+		if normalizer+peak+content.mismatch < threshold {
+			// Only an event with the expected values can stay in the beam. A few others are timed, so that peak keeps falling.
+			skipped := countMismatches(candidates[position:min(position+maxUntimedEvents, len(candidates)-1)], content.expected, limit)
+			position, b.scanCount = position+skipped, b.scanCount+skipped/4
+		}
+		entry := &candidates[position]
+		if entry.time > limit {
 			break
 		}
 		b.scanCount++
 		event, fieldLimit := &b.Window.Events[entry.event], content.highest
 		if entry.values&content.expected != content.expected {
-			// Every eighth event is timed in any case, so that peak keeps falling.
-			if fieldLimit = content.mismatch; normalizer+peak+fieldLimit < threshold && position%8 != 0 {
-				continue
-			}
+			fieldLimit = content.mismatch
 		}
 		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
 			continue
@@ -86,8 +91,21 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 		b.scanned = append(b.scanned, found)
 		if total > best && !slices.Contains(b.listUsed(s), found.event) {
 			best, threshold = total, max(threshold, total+preference-b.Beam.Margin)
+			if best > plausibleScore && !b.Beam.Exhaustive {
+				limit = min(limit, softLimit)
+			}
 		}
 	}
+}
+
+// countMismatches returns the number of leading candidates up to limit that lack an expected value.
+func countMismatches(candidates []candidate, expected valueFilter, limit delay.Ticks) int {
+	for index := range candidates {
+		if entry := &candidates[index]; entry.values&expected == expected || entry.time > limit {
+			return index
+		}
+	}
+	return len(candidates)
 }
 
 // scanLosses is scanStream for the messages that every tap missed. The score of one is the probability of sending to
@@ -140,15 +158,15 @@ func (b *Builder) boundContentScore(at *site, s *state) (bound contentBound) {
 }
 
 func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
-	low, high := 0, len(candidates)
-	for low < high {
-		if middle := (low + high) / 2; candidates[middle].time < time {
-			low = middle + 1
-		} else {
-			high = middle
-		}
+	if len(candidates) == 0 {
+		return 0
 	}
-	return low
+	// Masks take the place of branches, half of which would be mispredicted.
+	low := 0
+	for count := len(candidates); count > 1; count -= count / 2 {
+		low += count / 2 & ((int(candidates[low+count/2].time) - int(time)) >> (bits.UintSize - 1))
+	}
+	return low - (int(candidates[low].time)-int(time))>>(bits.UintSize-1)
 }
 
 // IterateTwins yields the other messages of a label's stream that have the same values in its copied fields, and are

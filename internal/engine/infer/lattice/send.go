@@ -18,7 +18,7 @@ func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to depl
 	b.work, b.scanCount = b.work+b.scanCount/4, 0
 	result, forkMark, excess := b.allocateStates(), len(b.forks), b.findExcess(states)
 	width := b.Beam.Width
-	if !slices.ContainsFunc(b.matches, b.isInFocus) {
+	if len(b.ranking) > b.Beam.OuterWidth && !slices.ContainsFunc(b.matches, b.isInFocus) {
 		width = b.Beam.OuterWidth
 	}
 	for _, entry := range b.applyBeam(width) {

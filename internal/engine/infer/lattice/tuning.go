@@ -18,6 +18,8 @@ const (
 	maxJoinCandidates = 4
 	// maxScan bounds the events that one state examines at one instruction.
 	maxScan = 256
+	// maxUntimedEvents bounds the consecutive events that a scan rejects by their values alone.
+	maxUntimedEvents = 32
 	// maxFieldScore is about the most that equal fields add to a match.
 	maxFieldScore = 12 * logspace.Bit
 	// plausibleScore is the score of a match that makes a search of the far tail unnecessary.
