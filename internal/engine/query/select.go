@@ -9,6 +9,7 @@ import (
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/stitch"
+	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
 
@@ -87,7 +88,42 @@ func (l tileLoader) runScans(plan *Plan, scans []scan, limit *selectionLimit) (w
 	return whole, err
 }
 
+// selectInTile returns the selected messages of tile. In a query of all hosts, a tile that its tap excludes has none,
+// and makes the answer depend on no coverage. That test is cheaper than an observation, but dearer than a delta.
 func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stitch.Probe, err error) {
+	if r.engine.records == nil {
+		if isExcluded, err := r.excludeByTap(plan, tile); isExcluded || err != nil {
+			return nil, err
+		}
+		return r.selectObserved(plan, tile)
+	}
+	missingCount := len(r.missing)
+	probes, err = r.selectObserved(plan, tile)
+	if err != nil || len(probes) > 0 || len(r.missing) == missingCount {
+		return probes, err
+	}
+	isExcluded, err := r.excludeByTap(plan, tile)
+	if isExcluded {
+		r.missing = r.missing[:missingCount]
+	}
+	return nil, err
+}
+
+func (r *hostReader) excludeByTap(plan *Plan, tile timeline.Tile) (isExcluded bool, err error) {
+	filter := plan.filter
+	if len(plan.hosts) == 1 || filter.component == deployment.UnknownComponent && filter.messageType == wire.UnknownType {
+		return false, nil // nearly every tile has a match, or a call that may be unanswered
+	}
+	canMatch := func(event *wire.Event) bool {
+		return (!filter.failures || event.Failure || event.Kind == wire.KindCall) &&
+			filter.canMatchContent(filter.widenComponent(r.host, &event.Message))
+	}
+	return r.engine.observer.ExcludeByTap(r.tileLoader, r.host, plan.window.Intersect(tile.Range()), canMatch,
+		filter.messageType == wire.UnknownType)
+}
+
+// selectObserved is selectInTile by the delta or the observation.
+func (r *hostReader) selectObserved(plan *Plan, tile timeline.Tile) (probes []stitch.Probe, err error) {
 	if plan.locator == nil {
 		isPossible, tapMissing, err := r.engine.observer.ScreenTile(r.tileLoader, r.host,
 			plan.window.Intersect(tile.Range()), plan.filter.screen)

@@ -1,0 +1,98 @@
+package observe
+
+import (
+	"math"
+	"slices"
+
+	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/model/wire"
+	"kilntrace/internal/packets/packet"
+)
+
+// An observation reads about five tiles of its host and those of its peers. Most tiles are ordinary: their packets
+// are whole messages, and show no fault of the tap. One such tile suffices to tell that a range holds no match.
+
+// ordinaryTile holds the messages of an ordinary tile. For any other tile, span is empty.
+type ordinaryTile struct {
+	span timeline.Range // from its first packet to its last
+	// events includes every captured message of the observation, other than the connection errors.
+	events []wire.Event
+	// errorSpans holds the ranges in which the observation can have a connection error.
+	errorSpans []timeline.Range
+}
+
+func (t *ordinaryTile) Size() int { return wire.MeasureEvents(t.events) + 16*len(t.errorSpans) }
+
+// ordinaryPart is the Key.Part of an ordinaryTile, whose stage is tapStage.
+const ordinaryPart = 1
+
+// ExcludeByTap reports whether span, which lies in one tile, is ordinary and has no captured message for which canMatch
+// holds. It usually reads one tile of host, and the same one of a few peers. A false result proves nothing.
+// canMatchError says whether a connection error can match.
+func (o *Observer) ExcludeByTap(store Store, host deployment.HostIndex, span timeline.Range,
+	canMatch func(*wire.Event) bool, canMatchError bool) (isExcluded bool, err error) {
+	if o.hasSecondaryAddresses || o.decoder.PairsByOrder() {
+		return false, nil // other tiles decide the components or the types of the messages
+	}
+	r, tile := o.newReader(store, host), timeline.TileAt(span.Start)
+	ordinary := readPart(r, Key{Tile: tile, Host: host, Stage: tapStage, Part: ordinaryPart}, readOrdinaryTile)
+	if r.err != nil || ordinary.span.IsEmpty() || canMatchError && slices.ContainsFunc(ordinary.errorSpans, span.Overlaps) {
+		return false, r.err
+	}
+	for i := range ordinary.events {
+		if event := &ordinary.events[i]; span.Contains(event.Time) && canMatch(event) {
+			return false, nil
+		}
+	}
+	// An interruption of the capture takes at least one whole tile, and reaches to the nearest packets.
+	isInterrupted := span.Start < ordinary.span.Start && r.readPackets(tile-1).PacketCount == 0 ||
+		span.End > ordinary.span.End && r.readPackets(tile+1).PacketCount == 0
+	return !isInterrupted && r.err == nil, r.err
+}
+
+// uncapturedPackets stands for the tiles around an ordinary one.
+var uncapturedPackets = &decode.Packets{Missing: []timeline.Missing{{Range: timeline.Range{End: math.MaxInt64}, Reason: timeline.NotCaptured}}}
+
+func readOrdinaryTile(r *reader, tile timeline.Tile) *ordinaryTile {
+	own, tested := r.readPackets(tile), newRepair(r, tile)
+	if len(own.Missing)+len(own.Causes)+len(own.Drops)+own.CutPacketCount > 0 || tested.isQuiet() {
+		return &ordinaryTile{}
+	}
+	tap := r.decoder.DecodeTile(r.host, tile, func(other timeline.Tile) *decode.Packets {
+		if other == tile {
+			return own
+		}
+		return uncapturedPackets
+	})
+	isLost := func(event wire.Event) bool { return event.Origin == wire.Lost }
+	if len(tap.Causes)+tap.UndecodedByteCount+tap.UnknownComponentCount > 0 || slices.ContainsFunc(tap.Events, isLost) {
+		return &ordinaryTile{}
+	}
+	pairs := pairEvents(tap.Events)
+	defer pairs.returnToPool()
+	isFaulty := r.diagnoseRequirements(tile, tap.Events, pairs.callIndexes) != "" || r.diagnoseControlFilter(tile) != "" ||
+		tested.diagnoseOneWayTraffic() != "" || len(r.readAudit(tile).unmatchedPeers) > 0
+	if isFaulty || len(selectTransient(r.missing)) > 0 {
+		return &ordinaryTile{}
+	}
+	ordinary := &ordinaryTile{events: tap.Events}
+	for i := range own.Connections {
+		connection := &own.Connections[i]
+		span := measureConnection(connection)
+		ordinary.span = ordinary.span.Hull(span)
+		if len(connection.Rejections) > 0 {
+			ordinary.errorSpans = append(ordinary.errorSpans, tile.Range())
+		} else if isOpenedOrClosed(connection) {
+			ordinary.errorSpans = append(ordinary.errorSpans, span.Widen(1)) // a failure follows its call
+		}
+	}
+	return ordinary
+}
+
+func isOpenedOrClosed(connection *decode.Connection) bool {
+	isControl := func(segment decode.Segment) bool { return segment.Flags&(packet.SYN|packet.FIN|packet.RST) != 0 }
+	return slices.ContainsFunc(connection.Segments[decode.Inbound], isControl) ||
+		slices.ContainsFunc(connection.Segments[decode.Outbound], isControl)
+}
