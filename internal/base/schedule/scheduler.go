@@ -225,3 +225,18 @@ func (s *Scheduler) GetStatistics(priority Priority) Statistics {
 	defer s.mutex.Unlock()
 	return Statistics{s.classes[priority].queue.Len(), s.classes[priority].busyTime}
 }
+
+// GetPassTime returns the total time for which the live passes have held cores, divided by the number of cores.
+func (s *Scheduler) GetPassTime() (total time.Duration) {
+	for _, priority := range []Priority{LateDelta, Delta, LateDecisions, Decisions} {
+		total += s.GetStatistics(priority).BusyTime
+	}
+	return total / time.Duration(s.coreCount)
+}
+
+// GetTimeSinceQuery returns the time since a task of a query last took a core.
+func (s *Scheduler) GetTimeSinceQuery() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(time.Since(s.classes[SmallQuery].startedAt), time.Since(s.classes[LargeQuery].startedAt))
+}

@@ -56,6 +56,8 @@ type CollectorStatus struct {
 	RepairBacklog  int            `json:"repair_backlog"`  // partitions whose copies are unchecked or too few
 	CorruptRecords int64          `json:"corrupt_records"` // found since the process started
 	CatalogError   string         `json:"catalog_error,omitempty"`
+	// PassSeconds is the time of all its cores that the live passes have taken since the process started.
+	PassSeconds float64 `json:"pass_seconds,omitempty"`
 }
 
 // AgentState summarizes the uploads of a host.

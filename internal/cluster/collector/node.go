@@ -73,6 +73,7 @@ type Node struct {
 	replica   *replica.Replica
 	ingest    *ingest.Service
 	reader    *read.Reader
+	relay     *read.Relay
 	derived   *derived.Store
 	repair    *repair.Service
 	retention *retention.Service
@@ -133,6 +134,7 @@ func (n *Node) openServices() error {
 	n.replica = replica.New(n.cluster, segments, retention.GetMargin(n.config.Retention), metrics)
 	n.ingest = ingest.New(n.cluster, n.replica, metrics)
 	n.reader = read.New(n.cluster, n.replica, metrics)
+	n.relay = read.NewRelay(n.reader)
 	n.repair = repair.New(n.cluster, n.replica, n.derived, n.config.Retention, n.scheduler, metrics)
 	n.retention = retention.New(n.cluster, retention.Config{
 		Period: n.config.Retention, Segments: segments, Derived: n.derived.Records, OnDeleted: n.repair.CheckPartitions,
@@ -164,6 +166,7 @@ func (n *Node) openSegments() (*store.Store, error) {
 func (n *Node) describeStorage() api.CollectorStatus {
 	description := n.replica.DescribeStorage()
 	description.RepairBacklog = n.repair.CountBacklog()
+	description.PassSeconds = n.scheduler.GetPassTime().Seconds()
 	return description
 }
 

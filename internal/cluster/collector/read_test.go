@@ -24,16 +24,25 @@ func TestPendingRangesStartAtTheWatermarks(t *testing.T) {
 		Host: "host", Range: timeline.Range{Start: getTileStart(12), End: api.OpenEnd}, Reason: timeline.NotFlushed,
 	}
 	requireSuccess(t, f.Nodes[0].SyncCatalog(t.Context()))
+	requireSuccess(t, f.Nodes[1].SyncCatalog(t.Context()))
 	for _, stoppedIndex := range []int{4, 3} { // with two collectors down, nothing is known to be pending
 		pending, err := f.Nodes[0].ListPending(t.Context(), 0)
 		if err != nil || len(pending) != 1 || pending[0].Missing != expected || pending[0].Silence > time.Hour {
 			t.Fatalf("pending ranges %v and error %v, expected %v", pending, err, expected)
+		}
+		relayed, err := f.Nodes[1].ListRecentPending(t.Context(), 0)
+		if err != nil || len(relayed) != 1 || relayed[0].Missing != expected || relayed[0].Silence > time.Hour {
+			t.Fatalf("relayed pending ranges %v and error %v, expected %v", relayed, err, expected)
 		}
 		f.Stop(stoppedIndex)
 	}
 	if pending, err := f.Nodes[0].ListPending(t.Context(), 0); err != nil || len(pending) > 0 {
 		t.Errorf("with two collectors down: pending ranges %v and error %v", pending, err)
 	}
+	collectortest.WaitUntil(t, "no range is relayed as pending", func() bool {
+		relayed, err := f.Nodes[1].ListRecentPending(t.Context(), 0)
+		return err == nil && len(relayed) == 0
+	})
 }
 
 func TestTimeThatAClockPassedTwiceIsMissingButKeepsItsFrames(t *testing.T) {

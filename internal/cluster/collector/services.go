@@ -96,6 +96,11 @@ func (n *Node) ListPending(ctx context.Context, maxAge time.Duration) ([]api.Pen
 	return n.reader.ListPending(ctx, maxAge)
 }
 
+// ListRecentPending is read.Relay.ListPending.
+func (n *Node) ListRecentPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
+	return n.relay.ListPending(ctx, maxAge)
+}
+
 // GetExtents is status.Reporter.GetExtents.
 func (n *Node) GetExtents(ctx context.Context) map[string]timeline.Range {
 	return n.status.GetExtents(ctx)

@@ -46,7 +46,11 @@ type presolveCluster struct {
 }
 
 func (c presolveCluster) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
-	return c.pollPending(ctx, maxAge)
+	pending, err := c.ListRecentPending(ctx, maxAge)
+	if err == nil {
+		c.keepPending(pending)
+	}
+	return pending, err
 }
 
 func (c presolveCluster) NewPresolveSession(engine *query.Engine, pending []api.PendingRange,

@@ -47,6 +47,7 @@ type Node interface {
 	dispatch.Cluster
 	SyncCatalog(ctx context.Context) error
 	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
+	ListRecentPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 	FindModelVersion(at int64) string
 	LoadModel(version string, at int64) (*models.Loaded, error)
 	RankOwners(host string, at int64) []api.Member
@@ -69,15 +70,16 @@ type Options struct {
 
 // Coordinator answers queries, and runs the tasks of other collectors.
 type Coordinator struct {
-	node      Node
-	options   Options
-	resources *query.Resources
-	exchanges *dispatch.Router
-	tiles     *dispatch.Dispatcher
-	jobs      *dispatch.Dispatcher
-	presolver *presolve.Presolver
-	admission *admission
-	metrics   *metrics
+	node            Node
+	options         Options
+	resources       *query.Resources
+	exchanges       *dispatch.Router
+	exchangeBatcher *exchangeBatcher // of the live passes
+	tiles           *dispatch.Dispatcher
+	jobs            *dispatch.Dispatcher
+	presolver       *presolve.Presolver
+	admission       *admission
+	metrics         *metrics
 	// declinedAt is when a peer last declined a forwarded query.
 	declinedAt atomic.Pointer[time.Time]
 	// latestPending is the latest result of Node.ListPending.
@@ -96,6 +98,7 @@ func Attach(node Node, options Options) (*Coordinator, error) {
 		jobs:      dispatch.NewDispatcher(node, jobService),
 		tiles:     dispatch.NewDispatcher(node, tileService), admission: newAdmission(node.Scheduler()),
 	}
+	c.exchangeBatcher = c.newExchangeBatcher(node.Lifetime(), exchangeBatchDelay)
 	c.resources.Scheduler = node.Scheduler()
 	c.metrics = newMetrics(node.Metrics(), c.resources)
 	c.presolver = presolve.New(presolveCluster{node, c})

@@ -4,12 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
+	"kilntrace/internal/cluster/coordinator/presolve"
 	"kilntrace/internal/cluster/dispatch"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/observe"
@@ -21,8 +21,12 @@ import (
 // exchangeService changes with its encoding, so that collectors of two releases never misread each other.
 const exchangeService = "exchanges-v4"
 
-// maxExchangeBatch bounds the exchanges of one call.
-const maxExchangeBatch = 64
+const (
+	// maxExchangeBatch bounds the exchanges of one call, which one task serves.
+	maxExchangeBatch = 32
+	// exchangeBatchDelay is how long the exchanges of a live pass wait for those of others.
+	exchangeBatchDelay = 10 * time.Millisecond
+)
 
 // backfillExchangeTime is how long an exchange of the backfill may wait for a core before it counts as slow.
 const backfillExchangeTime = time.Second
@@ -39,59 +43,56 @@ func (p *peers) rankOwners(host deployment.HostIndex, tile timeline.Tile) []api.
 	return p.node.RankOwners(p.engine.Model().Deployment.Hosts[host].Name, tile.Range().Start)
 }
 
-// exchangeBatch is the requests that go to one collector, with their indexes among all.
-type exchangeBatch struct {
-	targets  []api.Member
-	requests []observe.ExchangeRequest
-	indexes  []int
-}
-
 func (p *peers) ReadExchanges(ctx context.Context, requests []observe.ExchangeRequest) [][]byte {
-	results, batches := make([][]byte, len(requests)), p.groupExchanges(requests)
-	if len(batches) == 0 {
-		return results
+	if len(requests) == 0 {
+		return nil
 	}
 	header := exchangeHeader{modelVersion: p.engine.ModelVersion()}
-	var expectedTime time.Duration
 	if schedule.GetPriority(ctx) == schedule.Backlog {
 		header.backfillSender, header.backfillPosition = p.node.Self().ID, p.presolver.GetPosition()
-		expectedTime = backfillExchangeTime
 	}
-	defer schedule.Block(ctx)()
-	ctx = dispatch.StartRound(schedule.Detach(ctx))
-	_ = schedule.RunAll(ctx, len(batches), len(batches), func(ctx context.Context, index int) error { // no call fails
-		batch := batches[index]
-		request := codec.Encode(&exchangeCall{header, batch.requests}, codeExchangeCall)
-		exchanges, err := codec.Decode(p.exchanges.RunTask(ctx, batch.targets, request, expectedTime), codeByteSlices)
-		if err == nil && len(exchanges) == len(batch.indexes) {
-			for position, exchange := range exchanges {
-				results[batch.indexes[position]] = exchange
-			}
+	// A caller that can wait shares its calls with the others. If an owner fails, this collector reads the segments
+	// itself: another would have to read most of them too.
+	batcher, isShared := p.exchangeBatcher, presolve.TakeBatchedRound(ctx)
+	if !isShared {
+		batcher = p.newExchangeBatcher(schedule.Detach(ctx), 0)
+	}
+	promises := make([]dispatch.Promise[[]byte], len(requests))
+	for index, request := range requests {
+		if targets := p.exchanges.ListTargets(p.rankOwners(request.Host, request.Tile)); len(targets) > 0 {
+			promises[index] = batcher.Add(exchangeTarget{targets[0], header}, request)
 		}
-		return nil
-	})
-	return results
+	}
+	if !isShared {
+		batcher.Flush()
+	}
+	return dispatch.WaitForAll(ctx, promises)
 }
 
-// groupExchanges omits the requests that this collector should serve.
-func (p *peers) groupExchanges(requests []observe.ExchangeRequest) (batches []*exchangeBatch) {
-	for index, request := range requests {
-		targets := p.exchanges.ListTargets(p.rankOwners(request.Host, request.Tile))
-		if len(targets) == 0 {
-			continue
+// exchangeTarget is what the requests of one call share.
+type exchangeTarget struct {
+	member api.Member
+	header exchangeHeader
+}
+
+type exchangeBatcher = dispatch.Batcher[exchangeTarget, observe.ExchangeRequest, []byte]
+
+// newExchangeBatcher returns a Batcher whose calls end with ctx.
+func (c *Coordinator) newExchangeBatcher(ctx context.Context, delay time.Duration) *exchangeBatcher {
+	return dispatch.NewBatcher(maxExchangeBatch, delay, func(target exchangeTarget,
+		requests []observe.ExchangeRequest) [][]byte {
+		var expectedTime time.Duration
+		if target.header.backfillSender != "" {
+			expectedTime = backfillExchangeTime
 		}
-		position := slices.IndexFunc(batches, func(batch *exchangeBatch) bool {
-			return batch.targets[0].ID == targets[0].ID && len(batch.requests) < maxExchangeBatch
-		})
-		if position < 0 {
-			// If the owner fails, this collector reads the segments itself: another would have to read most of them
-			// too.
-			position, batches = len(batches), append(batches, &exchangeBatch{targets: targets[:1]})
+		request := codec.Encode(&exchangeCall{target.header, requests}, codeExchangeCall)
+		exchanges, err := codec.Decode(c.exchanges.RunTask(ctx, []api.Member{target.member}, request, expectedTime),
+			codeByteSlices)
+		if err != nil {
+			return nil
 		}
-		batch := batches[position]
-		batch.requests, batch.indexes = append(batch.requests, request), append(batch.indexes, index)
-	}
-	return batches
+		return exchanges
+	})
 }
 
 // exchangeCall is a request of exchangeService.

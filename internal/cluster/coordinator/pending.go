@@ -25,7 +25,10 @@ const (
 func (c *Coordinator) listPending(ctx context.Context, maxAge time.Duration) []api.PendingRange {
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
 	defer cancel()
-	pending, _ := c.pollPending(ctx, maxAge)
+	pending, err := c.node.ListPending(ctx, maxAge)
+	if err == nil {
+		c.keepPending(pending)
+	}
 	return pending
 }
 
@@ -34,13 +37,9 @@ type pendingList struct {
 	listedAt time.Time
 }
 
-// pollPending is Node.ListPending, and keeps the result.
-func (c *Coordinator) pollPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
-	pending, err := c.node.ListPending(ctx, maxAge)
-	if err == nil {
-		c.latestPending.Store(&pendingList{pending, time.Now()})
-	}
-	return pending, err
+// keepPending makes pending the start of later queries, until they have confirmed it.
+func (c *Coordinator) keepPending(pending []api.PendingRange) {
+	c.latestPending.Store(&pendingList{pending, time.Now()})
 }
 
 // haveEqualWatermarks reports whether a and b agree on every host of which missing names unflushed time.

@@ -2,24 +2,107 @@ package dispatch
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
+	"sync"
+	"time"
 
-	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/base/schedule"
 )
 
-type roundsKey struct{}
+// Batcher joins the requests for one target into few calls. It is safe for concurrent use.
+type Batcher[Target comparable, Request, Response any] struct {
+	maxCount int
+	delay    time.Duration
+	call     func(Target, []Request) []Response
 
-// WithBatchedRounds returns a context whose first roundCount rounds of calls use rpc.WithBatching.
-func WithBatchedRounds(ctx context.Context, roundCount int32) context.Context {
-	remaining := new(atomic.Int32)
-	remaining.Store(roundCount)
-	return context.WithValue(ctx, roundsKey{}, remaining)
+	mutex sync.Mutex
+	open  map[Target]*batch[Request, Response]
 }
 
-// StartRound returns the context for one round of concurrent calls.
-func StartRound(ctx context.Context) context.Context {
-	if remaining, found := ctx.Value(roundsKey{}).(*atomic.Int32); found && remaining.Add(-1) >= 0 {
-		return rpc.WithBatching(ctx)
+type batch[Request, Response any] struct {
+	requests []Request
+	result   batchResult[Response]
+}
+
+// batchResult holds responses once done is closed.
+type batchResult[Response any] struct {
+	done      chan struct{}
+	responses []Response
+}
+
+// Promise is the future response to one request. The zero value yields the zero Response.
+type Promise[Response any] struct {
+	result *batchResult[Response]
+	index  int
+}
+
+// NewBatcher returns a Batcher that passes call at most maxCount requests. call returns a response for each, or nil. A
+// request waits for others for at most delay, or until Flush if that is 0.
+func NewBatcher[Target comparable, Request, Response any](maxCount int, delay time.Duration,
+	call func(Target, []Request) []Response) *Batcher[Target, Request, Response] {
+	return &Batcher[Target, Request, Response]{maxCount: maxCount, delay: delay, call: call,
+		open: map[Target]*batch[Request, Response]{}}
+}
+
+// Add queues request. It never blocks.
+func (b *Batcher[Target, Request, Response]) Add(target Target, request Request) Promise[Response] {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.open) == 0 && b.delay > 0 {
+		time.AfterFunc(b.delay, b.Flush)
 	}
-	return ctx
+	current := b.open[target]
+	if current == nil {
+		current = &batch[Request, Response]{result: batchResult[Response]{done: make(chan struct{})}}
+		b.open[target] = current
+	}
+	current.requests = append(current.requests, request)
+	if len(current.requests) == b.maxCount {
+		b.startCall(target)
+	}
+	return Promise[Response]{&current.result, len(current.requests) - 1}
+}
+
+// Flush starts the calls of all queued requests.
+func (b *Batcher[Target, Request, Response]) Flush() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for target := range b.open {
+		b.startCall(target)
+	}
+}
+
+// startCall requires the mutex.
+func (b *Batcher[Target, Request, Response]) startCall(target Target) {
+	started := b.open[target]
+	delete(b.open, target)
+	go func() {
+		defer close(started.result.done)
+		if responses := b.call(target, started.requests); len(responses) == len(started.requests) {
+			started.result.responses = responses
+		}
+	}()
+}
+
+// WaitForAll returns the response of each promise, or the zero value where its call fails or ctx ends first.
+func WaitForAll[Response any](ctx context.Context, promises []Promise[Response]) []Response {
+	responses := make([]Response, len(promises))
+	if !slices.ContainsFunc(promises, func(promise Promise[Response]) bool { return promise.result != nil }) {
+		return responses
+	}
+	defer schedule.Block(ctx)()
+	for index, promise := range promises {
+		if promise.result == nil {
+			continue
+		}
+		select {
+		case <-promise.result.done:
+		case <-ctx.Done():
+			return responses
+		}
+		if promise.result.responses != nil {
+			responses[index] = promise.result.responses[promise.index]
+		}
+	}
+	return responses
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -50,58 +51,76 @@ func ChooseDefaultOwner(members []Member, host string) Member { return Rank(memb
 const (
 	startImbalance = 1.12
 	endImbalance   = 1.03
+	// minGainDivisor gives the least share of a collector's load that is worth a move.
+	minGainDivisor = 1000
 )
 
+// ownerShare is the hosts of one member.
+type ownerShare struct {
+	hosts []string
+	load  float64
+	speed float64
+}
+
+// getTime returns how long the member takes for its load.
+func (s *ownerShare) getTime() float64 { return s.load / s.speed }
+
 // BalanceOwners returns the id of an owner among members for each host of loads. It keeps the owners in current, by
-// host, except for the few moves that even out the load.
-func BalanceOwners(members []Member, loads map[string]float64, current map[string]Assignment) map[string]string {
-	owners, totals, mean := map[string]string{}, make([]float64, len(members)), 0.0
-	hostsByMember := make([][]string, len(members))
+// host, except for the few moves that even out the time that each takes. speeds holds, by id, the relative speed of the
+// members for which it is not 1.
+func BalanceOwners(members []Member, speeds, loads map[string]float64, current map[string]Assignment) map[string]string {
+	shares := make([]*ownerShare, len(members))
+	var totalLoad, totalSpeed float64
+	for index, member := range members {
+		shares[index] = &ownerShare{speed: cmp.Or(speeds[member.ID], 1)}
+		totalSpeed += shares[index].speed
+	}
 	for _, host := range slices.Sorted(maps.Keys(loads)) {
 		index := slices.IndexFunc(members, func(member Member) bool { return member.ID == current[host].CollectorID })
 		if index < 0 {
 			index = slices.Index(members, ChooseDefaultOwner(members, host))
 		}
-		hostsByMember[index] = append(hostsByMember[index], host)
-		totals[index] += loads[host]
-		mean += loads[host] / float64(len(members))
+		shares[index].hosts = append(shares[index].hosts, host)
+		shares[index].load += loads[host]
+		totalLoad += loads[host]
 	}
-	for limit := startImbalance * mean; moveOneHost(hostsByMember, totals, loads, limit); {
-		limit = endImbalance * mean
+	meanTime := totalLoad / totalSpeed
+	for limit := startImbalance * meanTime; moveOneHost(shares, loads, limit); {
+		limit = endImbalance * meanTime
 	}
-	for index, hosts := range hostsByMember {
-		for _, host := range hosts {
+	owners := map[string]string{}
+	for index, share := range shares {
+		for _, host := range share.hosts {
 			owners[host] = members[index].ID
 		}
 	}
 	return owners
 }
 
-// moveOneHost moves a host to the least loaded member, from the busiest one above limit that has a suitable host. It
-// reports whether it found one.
-func moveOneHost(hostsByMember [][]string, totals []float64, loads map[string]float64, limit float64) bool {
-	target := slices.Index(totals, slices.Min(totals))
-	source, best := -1, -1
-	for member, hosts := range hostsByMember {
-		if totals[member] <= limit || source >= 0 && totals[member] <= totals[source] {
+// moveOneHost moves a host to the share that takes the least time, from the slowest one above limit that has a suitable
+// host. It reports whether it found one.
+func moveOneHost(shares []*ownerShare, loads map[string]float64, limit float64) bool {
+	target := slices.MinFunc(shares, func(a, b *ownerShare) int { return cmp.Compare(a.getTime(), b.getTime()) })
+	var source *ownerShare
+	var best int
+	for _, share := range shares {
+		if share.getTime() <= limit || source != nil && share.getTime() <= source.getTime() {
 			continue
 		}
-		// The gain is by how much the larger of the two totals falls. It must be worth a move.
-		bestGain := limit / 100
-		for index, host := range hosts {
-			if gain := min(loads[host], totals[member]-totals[target]-loads[host]); gain > bestGain {
-				source, best = member, index
-				bestGain = gain
+		// The gain is by how much the longer of the two times falls. It must be worth a move.
+		bestGain := limit / minGainDivisor
+		for index, host := range share.hosts {
+			gain := min(loads[host]/share.speed, share.getTime()-(target.load+loads[host])/target.speed)
+			if gain > bestGain {
+				source, best, bestGain = share, index, gain
 			}
 		}
 	}
-	if source < 0 {
+	if source == nil {
 		return false
 	}
-	host := hostsByMember[source][best]
-	hostsByMember[source] = slices.Delete(hostsByMember[source], best, best+1)
-	hostsByMember[target] = append(hostsByMember[target], host)
-	totals[source] -= loads[host]
-	totals[target] += loads[host]
+	host := source.hosts[best]
+	source.hosts, source.load = slices.Delete(source.hosts, best, best+1), source.load-loads[host]
+	target.hosts, target.load = append(target.hosts, host), target.load+loads[host]
 	return true
 }

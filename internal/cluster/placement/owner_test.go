@@ -62,16 +62,16 @@ func measureOwnerImbalance(members []Member, loads map[string]float64,
 func TestOwnersAreBalancedAndStable(t *testing.T) {
 	for _, memberCount := range []int{3, 8, 12} {
 		members, loads := makeMembers(memberCount+1), makeZipfLoads(600)
-		owners := BalanceOwners(members[1:], loads, nil)
+		owners := BalanceOwners(members[1:], nil, loads, nil)
 		imbalance, assignments := measureOwnerImbalance(members[1:], loads, owners)
 		if imbalance > startImbalance || len(owners) != len(loads) {
 			t.Errorf("%d members: imbalance %.2f with %d of %d hosts", memberCount, imbalance, len(owners), len(loads))
 		}
-		if again := BalanceOwners(members[1:], loads, assignments); !maps.Equal(again, owners) {
+		if again := BalanceOwners(members[1:], nil, loads, assignments); !maps.Equal(again, owners) {
 			t.Errorf("%d members: hosts moved under unchanged loads", memberCount)
 		}
 		for _, changed := range [][]Member{members[2:], members} {
-			moved := BalanceOwners(changed, loads, assignments)
+			moved := BalanceOwners(changed, nil, loads, assignments)
 			imbalance, _ := measureOwnerImbalance(changed, loads, moved)
 			maps.DeleteFunc(moved, func(host, owner string) bool { return owners[host] == owner })
 			if imbalance > startImbalance || len(moved) > 2*len(loads)/memberCount {
@@ -79,5 +79,18 @@ func TestOwnersAreBalancedAndStable(t *testing.T) {
 					len(moved))
 			}
 		}
+	}
+}
+
+func TestSlowOwnerKeepsAShareOfHostsThatFitsItsSpeed(t *testing.T) {
+	members, loads := makeMembers(4), map[string]float64{}
+	for i := range 1000 { // each is below 1% of an owner's load
+		loads[fmt.Sprint("host-", i)] = 1
+	}
+	_, assignments := measureOwnerImbalance(members, loads, BalanceOwners(members, nil, loads, nil))
+	owners := BalanceOwners(members, map[string]float64{members[0].ID: 1.0 / 3}, loads, assignments)
+	maps.DeleteFunc(owners, func(_, owner string) bool { return owner != members[0].ID })
+	if expected := len(loads) / 10; len(owners) < expected*9/10 || len(owners) > expected*11/10 {
+		t.Errorf("the member with a third of the speed owns %d hosts, expected about %d", len(owners), expected)
 	}
 }

@@ -13,10 +13,9 @@ var errQueueFull = errors.New("the queue of unsent calls is full")
 
 // call is a request that awaits its response.
 type call struct {
-	session   *Session
-	request   []byte
-	isBatched bool
-	response  chan response // receives at most one
+	session  *Session
+	request  []byte
+	response chan response // receives at most one
 
 	// peer.mutex guards these fields.
 	connection *clientConnection
@@ -102,11 +101,7 @@ func (c *clientConnection) enqueueCall(next *call) {
 		return
 	}
 	c.calls[next.id] = next
-	kind := callFrame
-	if next.isBatched {
-		kind = batchedCallFrame
-	}
-	c.writer.enqueueFrame(frame{kind, next.id, c.getSessionID(next.session), next.request}, next.isBatched)
+	c.writer.enqueueFrame(frame{callFrame, next.id, c.getSessionID(next.session), next.request})
 }
 
 // getSessionID opens session on this connection if necessary. It requires peer.mutex.
@@ -118,7 +113,7 @@ func (c *clientConnection) getSessionID(session *Session) uint32 {
 	c.sessions[session] = openSession{c.lastSessionID, context.AfterFunc(session.ctx, func() {
 		c.closeSession(session)
 	})}
-	c.writer.enqueueFrame(session.encodeOpenFrame(c.lastSessionID), true)
+	c.writer.enqueueFrame(session.encodeOpenFrame(c.lastSessionID))
 	return c.lastSessionID
 }
 
@@ -127,7 +122,7 @@ func (c *clientConnection) closeSession(session *Session) {
 	defer c.peer.mutex.Unlock()
 	if open, found := c.sessions[session]; found {
 		delete(c.sessions, session)
-		c.writer.enqueueFrame(frame{kind: closeFrame, argument: open.id}, true)
+		c.writer.enqueueFrame(frame{kind: closeFrame, argument: open.id})
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	openFrame        frameKind = iota // argument: session id; data: service name, a zero byte, session header
 	closeFrame                        // argument: session id
 	callFrame                         // argument: session id; data: request
-	batchedCallFrame                  // a callFrame whose response may wait for batchDelay
+	batchedCallFrame                  // a callFrame from a collector of protocol 1
 	resultFrame                       // data: result
 	errorFrame                        // argument: HTTP status; data: message
 )

@@ -44,19 +44,18 @@ func runConcurrently(count int, run func(index int)) {
 func TestCallsShareWritesAndGetTheirOwnResults(t *testing.T) {
 	const callCount = rpc.MaxCallsInProgress
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // with idle processors, the number of writes depends on timing
-	for _, ctx := range []context.Context{t.Context(), rpc.WithBatching(t.Context())} {
-		endpoint, session := newSession(ctx, t)
-		target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, echoService))
-		runConcurrently(callCount, func(index int) {
-			result, err := session.Call(ctx, target,
-				[]byte(strconv.Itoa(index)))
-			if string(result) != strconv.Itoa(index) {
-				t.Errorf("call %d has result %q and error %v", index, result, err)
-			}
-		})
-		if writeCount := endpoint.WriteCount.Load(); writeCount > callCount/10 {
-			t.Errorf("%d calls took %d writes", callCount, writeCount)
+	ctx := t.Context()
+	endpoint, session := newSession(ctx, t)
+	target := rpctest.StartPeer(t, rpctest.NewEndpoint(t, echoService))
+	runConcurrently(callCount, func(index int) {
+		result, err := session.Call(ctx, target,
+			[]byte(strconv.Itoa(index)))
+		if string(result) != strconv.Itoa(index) {
+			t.Errorf("call %d has result %q and error %v", index, result, err)
 		}
+	})
+	if writeCount := endpoint.WriteCount.Load(); writeCount > callCount/10 {
+		t.Errorf("%d calls took %d writes", callCount, writeCount)
 	}
 }
 

@@ -115,7 +115,7 @@ func (c *serverConnection) sendResponse(session *serverSession, call frame, resu
 	}
 	c.writer.waitUntilNotFull()
 	if session.ctx.Err() == nil {
-		c.writer.enqueueFrame(response, call.kind == batchedCallFrame)
+		c.writer.enqueueFrame(response)
 	}
 }
 

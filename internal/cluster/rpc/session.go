@@ -40,7 +40,7 @@ func (s *Session) Call(ctx context.Context, target api.Member, request []byte) (
 	}
 	s.endpoint.CallCount.Add(1)
 	peer, next := s.endpoint.findPeer(target), &call{
-		session: s, request: request, isBatched: hasBatching(ctx), response: make(chan response, 1),
+		session: s, request: request, response: make(chan response, 1),
 	}
 	peer.sendCall(next)
 	select {

@@ -6,27 +6,14 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 const (
-	// batchDelay is how long a batched frame waits for other frames.
-	batchDelay = 10 * time.Millisecond
 	// maxQueueSize is the size of the unsent frames, in bytes, at which responses block and new calls fail.
 	maxQueueSize = 16 << 20
 	// maxSpareSize is the capacity, in bytes, above which a written buffer is not reused.
 	maxSpareSize = 4 << 20
 )
-
-type batchingKey struct{}
-
-// WithBatching returns a context for background work. Its calls and their responses each wait up to
-// batchDelay, so that they share network packets.
-func WithBatching(ctx context.Context) context.Context {
-	return context.WithValue(ctx, batchingKey{}, true)
-}
-
-func hasBatching(ctx context.Context) bool { return ctx.Value(batchingKey{}) != nil }
 
 // signal wakes one goroutine. Notifications that it has not yet received count as one.
 type signal chan struct{}
@@ -43,7 +30,6 @@ func (s signal) notify() {
 // frameWriter coalesces the frames of many goroutines into few writes.
 type frameWriter struct {
 	flushRequests signal
-	batchTimer    *time.Timer
 
 	mutex    sync.Mutex
 	notFull  sync.Cond
@@ -54,7 +40,7 @@ type frameWriter struct {
 // newFrameWriter returns a frameWriter that discards every frame once ctx has ended.
 func newFrameWriter(ctx context.Context) *frameWriter {
 	w := &frameWriter{flushRequests: newSignal()}
-	w.notFull.L, w.batchTimer = &w.mutex, time.AfterFunc(batchDelay, w.flushRequests.notify)
+	w.notFull.L = &w.mutex
 	context.AfterFunc(ctx, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
@@ -80,19 +66,14 @@ func (w *frameWriter) waitUntilNotFull() {
 	}
 }
 
-// enqueueFrame never blocks. With isBatched, next waits for another frame's write or for batchDelay.
-func (w *frameWriter) enqueueFrame(next frame, isBatched bool) {
+// enqueueFrame never blocks.
+func (w *frameWriter) enqueueFrame(next frame) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	switch {
-	case w.isClosed:
-		return
-	case !isBatched:
+	if !w.isClosed {
+		w.queue = appendFrame(w.queue, next)
 		w.flushRequests.notify()
-	case len(w.queue) == 0:
-		w.batchTimer.Reset(batchDelay)
 	}
-	w.queue = appendFrame(w.queue, next)
 }
 
 // swapQueue returns the queued bytes, and reuses spare for the next ones.
@@ -106,7 +87,6 @@ func (w *frameWriter) swapQueue(spare []byte) (queued []byte) {
 	case <-w.flushRequests:
 	default:
 	}
-	w.batchTimer.Stop()
 	queued, w.queue = w.queue, spare[:0]
 	w.notFull.Broadcast()
 	return queued

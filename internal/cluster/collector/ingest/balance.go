@@ -80,6 +80,7 @@ func (s *Service) balanceOwners(ctx context.Context) {
 		candidates := slices.DeleteFunc(state.ListStorageMembers(), func(member api.Member) bool {
 			return s.cluster.GetPeer(member.ID).GetDowntime() > ownerReplacementDelay
 		})
+		history.speeds.addSamples(s.listPassSamples(candidates, history.loads))
 		changes := history.planAssignments(candidates, state.Owners)
 		if len(changes) == 0 {
 			continue
@@ -92,8 +93,9 @@ func (s *Service) balanceOwners(ctx context.Context) {
 
 // loadHistory is the leader's moving average of the traffic of each host that has uploaded recently.
 type loadHistory struct {
-	loads map[string]float64
-	ends  map[string]int64
+	loads  map[string]float64
+	ends   map[string]int64
+	speeds speedHistory
 }
 
 func (h *loadHistory) addReports(reports []trafficReport) {
@@ -129,7 +131,7 @@ func (h *loadHistory) planAssignments(candidates []api.Member,
 		meanLoad += load / float64(len(candidates))
 	}
 	changes := map[string]placement.Assignment{}
-	for host, owner := range placement.BalanceOwners(candidates, h.loads, current) {
+	for host, owner := range placement.BalanceOwners(candidates, h.speeds.getSpeeds(), h.loads, current) {
 		previous := current[host]
 		isHeavy := h.loads[host] > startHeavyShare*meanLoad ||
 			previous.IsHeavy && h.loads[host] > endHeavyShare*meanLoad

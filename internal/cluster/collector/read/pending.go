@@ -24,9 +24,11 @@ const (
 	liveEdgeLength = 3 * time.Second
 )
 
-// watermarkPoller lets all callers share one request to each collector for the watermarks of all unfinished epochs. Its
-// zero value is ready for use.
+// watermarkPoller lets all callers share one poll of the watermarks of all unfinished epochs. Its zero value is ready for
+// use.
 type watermarkPoller struct {
+	relay *Relay // if nil, each round asks every collector
+
 	mutex        sync.Mutex
 	latest, next *pollRound // next has not started
 
@@ -37,26 +39,33 @@ type watermarkPoller struct {
 
 // pollRound is one poll. Its other fields may be read once done is closed.
 type pollRound struct {
-	startedAt   time.Time
-	done        chan struct{}
-	watermarks  map[store.EpochKey]epochWatermark // merged
-	silentCount int
-	pending     []api.PendingRange
+	startedAt    time.Time
+	done         chan struct{}
+	watermarks   map[store.EpochKey]mergedWatermark
+	catalogIndex uint64 // of this collector, which no collector that has confirmed an end exceeds
+	silentCount  int
+	pending      []api.PendingRange
+}
+
+// mergedWatermark is the latest watermark of all responses, and the end that two collectors confirm.
+type mergedWatermark struct {
+	epochWatermark
+	confirmedEnd int64
 }
 
 // ListPending returns, sorted by host and time, what each epoch owns above its watermark, by a poll that started at
 // most maxAge ago. The list is empty if two collectors did not respond, since those could hold an acknowledged segment.
 // Callers must not modify it.
 func (r *Reader) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
-	round, err := r.waitForRound(ctx, maxAge)
+	round, err := r.waitForRound(ctx, &r.poller, maxAge)
 	if err != nil {
 		return nil, err
 	}
 	return round.pending, nil
 }
 
-func (r *Reader) waitForRound(ctx context.Context, maxAge time.Duration) (*pollRound, error) {
-	round := r.joinRound(maxAge)
+func (r *Reader) waitForRound(ctx context.Context, p *watermarkPoller, maxAge time.Duration) (*pollRound, error) {
+	round := r.joinRound(p, maxAge)
 	select {
 	case <-round.done:
 		return round, nil
@@ -65,8 +74,7 @@ func (r *Reader) waitForRound(ctx context.Context, maxAge time.Duration) (*pollR
 	}
 }
 
-func (r *Reader) joinRound(maxAge time.Duration) *pollRound {
-	p := &r.poller
+func (r *Reader) joinRound(p *watermarkPoller, maxAge time.Duration) *pollRound {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.latest != nil && time.Since(p.latest.startedAt) < maxAge {
@@ -74,13 +82,12 @@ func (r *Reader) joinRound(maxAge time.Duration) *pollRound {
 	}
 	if p.next == nil {
 		p.next = &pollRound{done: make(chan struct{})}
-		go r.runNextRound()
+		go r.runNextRound(p)
 	}
 	return p.next
 }
 
-func (r *Reader) runNextRound() {
-	p := &r.poller
+func (r *Reader) runNextRound(p *watermarkPoller) {
 	p.runMutex.Lock()
 	defer p.runMutex.Unlock()
 	p.mutex.Lock()
@@ -88,7 +95,7 @@ func (r *Reader) runNextRound() {
 	round.startedAt = time.Now()
 	p.latest, p.next = round, nil
 	p.mutex.Unlock()
-	r.pollWatermarks(round)
+	r.pollWatermarks(p, round)
 	close(round.done)
 	time.Sleep(minPollInterval - time.Since(round.startedAt))
 }
@@ -99,22 +106,29 @@ type openSpan struct {
 	host string
 }
 
-// pollWatermarks fills in round. The caller holds poller.runMutex.
-func (r *Reader) pollWatermarks(round *pollRound) {
+// pollWatermarks fills in round. The caller holds p.runMutex.
+func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 	state := r.cluster.GetState()
-	spans, epochs := r.listOpenSpans(state)
-	responses := r.fetchWatermarks(state, epochs)
-	round.silentCount = len(state.Roster.Members) - len(responses)
-	round.watermarks = make(map[store.EpochKey]epochWatermark, len(epochs))
+	spans, epochs := p.listOpenSpans(state)
+	var responses []watermarkResponse
+	if p.relay != nil {
+		responses = p.relay.fetchWatermarks(state, epochs)
+	}
+	if responses == nil {
+		responses = r.fetchWatermarks(state, epochs)
+		round.silentCount = len(state.Roster.Members) - len(responses)
+	}
 	current := r.cluster.GetState()
+	round.watermarks, round.catalogIndex = make(map[store.EpochKey]mergedWatermark, len(epochs)), current.Index
+	round.pending = make([]api.PendingRange, 0, len(spans))
 	for i, span := range spans {
 		merged, confirmedEnd := mergeWatermarks(responses, i, current.Index)
-		round.watermarks[epochs[i]] = merged
+		round.watermarks[epochs[i]] = mergedWatermark{merged, confirmedEnd}
 		if !current.Hosts[span.host].Fenced {
 			r.replica.Confirmations.RaiseConfirmedEnd(epochs[i], confirmedEnd)
 		}
 		if confirmedEnd >= span.End {
-			r.poller.finishedEnds[epochs[i]] = confirmedEnd
+			p.finishedEnds[epochs[i]] = confirmedEnd
 		}
 		span.Start = max(span.Start, merged.End)
 		if !span.IsEmpty() && round.silentCount < placement.AcknowledgeCount {
@@ -125,15 +139,15 @@ func (r *Reader) pollWatermarks(round *pollRound) {
 }
 
 // listOpenSpans returns the spans to poll, sorted by host and time, and the epoch of each.
-func (r *Reader) listOpenSpans(state *catalog.State) (spans []openSpan, epochs []store.EpochKey) {
-	if r.poller.finishedEnds == nil {
-		r.poller.finishedEnds = map[store.EpochKey]int64{}
+func (p *watermarkPoller) listOpenSpans(state *catalog.State) (spans []openSpan, epochs []store.EpochKey) {
+	if p.finishedEnds == nil {
+		p.finishedEnds = map[store.EpochKey]int64{}
 	}
 	for _, host := range state.ListHostNames() {
 		hostKey := store.HashHost(host)
 		for _, span := range state.Hosts[host].ListReadable(timeline.Range{End: api.OpenEnd}) {
 			key := store.EpochKey{Host: hostKey, Epoch: span.Epoch}
-			if !span.Settled && r.poller.finishedEnds[key] < span.End {
+			if !span.Settled && p.finishedEnds[key] < span.End {
 				spans, epochs = append(spans, openSpan{span.Range, host}), append(epochs, key)
 			}
 		}
@@ -192,7 +206,7 @@ func (r *Reader) concludeNotFlushed(ctx context.Context, builder *windowBuilder)
 		r.replica.Confirmations.GetConfirmedEnd(request.Epochs[0]) > request.Span.Start {
 		return false
 	}
-	round, err := r.waitForRound(ctx, 0)
+	round, err := r.waitForRound(ctx, &r.poller, 0)
 	if err != nil {
 		return false
 	}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/store"
@@ -19,6 +21,14 @@ const FindPath = "/peer/v1/find"
 
 // maxBatchesInFlight lets one batch travel while the target syncs another.
 const maxBatchesInFlight = 2
+
+// For queryPresence after a query, batches travel one at a time, each followed by a pause of pauseFactor times its
+// duration. Whatever limits the repair, the network or the target's disk, then has capacity left for queries.
+const (
+	queryPresence = 2 * time.Second
+	pauseFactor   = 2
+	maxPause      = time.Second
+)
 
 // recheckedKeyCount is how many keys of the other holders are sent after one check.
 const recheckedKeyCount = 512
@@ -109,14 +119,22 @@ func (s *Service) sendCopies(ctx context.Context, member api.Member, keys []stor
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchesInFlight)
 	readErr := s.replica.ReadBatches(entries, func(records []store.Record) error {
-		group.Go(func() error {
-			err := s.replica.SendCopies(ctx, member, records)
-			if err == nil {
-				s.derived.CopyRecords(ctx, member, records)
-			}
-			return err
-		})
-		return ctx.Err()
+		if s.scheduler.GetTimeSinceQuery() > queryPresence {
+			group.Go(func() error { return s.sendBatch(ctx, member, records) })
+			return ctx.Err()
+		}
+		start := time.Now()
+		err := s.sendBatch(ctx, member, records)
+		wait.Sleep(ctx, min(pauseFactor*time.Since(start), maxPause))
+		return cmp.Or(err, ctx.Err())
 	})
 	return cmp.Or(group.Wait(), readErr)
+}
+
+func (s *Service) sendBatch(ctx context.Context, member api.Member, records []store.Record) error {
+	err := s.replica.SendCopies(ctx, member, records)
+	if err == nil {
+		s.derived.CopyRecords(ctx, member, records)
+	}
+	return err
 }

@@ -8,7 +8,6 @@ import (
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
-	"kilntrace/internal/cluster/dispatch"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/model/deployment"
@@ -20,9 +19,6 @@ const (
 	maxPeerLag = 5 * time.Second
 	// usualLag is how far behind its watermark the decisions of a host usually are.
 	usualLag = 6 * timeline.TileLength
-	// maxBatchedRounds is the number of round trips that a tile usually needs. One that needs more, as under a large
-	// skew, no longer delays its calls, since queries may be waiting for it.
-	maxBatchedRounds = 3
 	// maxFailureCount is the number of errors after which a pass leaves a slot to the backfill.
 	maxFailureCount = 3
 	// handlerDelay is the tile of the next slot after which a slot's handlers run. Most of its runs have ended then.
@@ -138,7 +134,7 @@ func (p *pass) tryTile(ctx context.Context, state hostState) bool {
 	if p.needed != nil && session.IsAwaited(p.needed) {
 		return false
 	}
-	err = p.deriveTile(dispatch.WithBatchedRounds(ctx, maxBatchedRounds), current, session, host)
+	err = p.deriveTile(withBatchedRounds(ctx), current, session, host)
 	p.needed, _ = errors.AsType[*query.PendingError](err)
 	if err == nil {
 		p.moveTo(p.tile + 1)

@@ -1,0 +1,23 @@
+package presolve
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// maxBatchedRounds is the number of round trips that a tile usually needs. One that needs more, as under a large skew,
+// no longer delays its calls, since queries may be waiting for it.
+const maxBatchedRounds = 3
+
+type roundsKey struct{}
+
+// withBatchedRounds returns the context of one tile of a pass.
+func withBatchedRounds(ctx context.Context) context.Context {
+	return context.WithValue(ctx, roundsKey{}, new(atomic.Int32))
+}
+
+// TakeBatchedRound counts one round of calls to other collectors, and reports whether they may wait for other calls.
+func TakeBatchedRound(ctx context.Context) bool {
+	count, found := ctx.Value(roundsKey{}).(*atomic.Int32)
+	return found && count.Add(1) <= maxBatchedRounds
+}
