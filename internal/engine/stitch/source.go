@@ -25,17 +25,32 @@ type Probe struct {
 	Radius   int64 // the greatest distance from Time
 	Outbound bool
 	Lost     bool
+	// Digest is 0, or the result of digestDatagram. It tells apart the datagrams of two VLANs that have one ID.
+	Digest uint32
+}
+
+// digestDatagram returns a hash of the header of a captured or recovered UDP message, or else 0.
+func digestDatagram(event *wire.Event) uint32 {
+	if event.ID.Flow.Transport != wire.UDP || event.Origin == wire.Lost {
+		return 0
+	}
+	const multiplier = 0x9e3779b97f4a7c15
+	route := uint64(uint32(event.From))<<32 | uint64(uint32(event.To))
+	return uint32(((route*multiplier+event.CallID)*multiplier+uint64(event.Type))*multiplier>>32) | 1
 }
 
 // NewProbe returns the probe that finds exactly event, of host.
 func NewProbe(host deployment.HostIndex, event *wire.Event) Probe {
-	return Probe{Host: host, ID: event.ID, Time: event.Time, Outbound: event.Outbound, Lost: event.Origin == wire.Lost}
+	return Probe{
+		Host: host, ID: event.ID, Time: event.Time, Outbound: event.Outbound, Lost: event.Origin == wire.Lost,
+		Digest: digestDatagram(event),
+	}
 }
 
 // Accepts reports whether event has the probe's ID and flags.
 func (p *Probe) Accepts(event *wire.Event) bool {
 	return event.ID.Sequence == p.ID.Sequence && event.ID == p.ID && event.Outbound == p.Outbound &&
-		(event.Origin == wire.Lost) == p.Lost
+		(event.Origin == wire.Lost) == p.Lost && (p.Digest == 0 || p.Digest == digestDatagram(event))
 }
 
 func (p *Probe) getDistance(event *wire.Event) int64 {
