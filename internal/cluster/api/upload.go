@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"time"
 
 	"kilntrace/internal/base/timeline"
 )
@@ -79,6 +80,8 @@ type UploadResult struct {
 	Outcomes      []Outcome `json:"outcomes"`
 	RosterVersion uint64    `json:"roster_version"`
 	ClusterTime   int64     `json:"cluster_time,omitempty"` // the median of the collectors' clocks, in Unix nanoseconds
+	// BacklogDelay is how long the agent should wait before it sends more backlog.
+	BacklogDelay time.Duration `json:"backlog_delay,omitempty"`
 }
 
 // Roster lists the collectors of a cluster.

@@ -42,6 +42,7 @@ type Uploader struct {
 	client  *Client
 	seeds   []Member // the configured addresses, without ids
 	latency hedge.Latency
+	backlog backlogWindow
 	clusterClock
 
 	mutex         sync.Mutex
@@ -90,8 +91,14 @@ func (u *Uploader) Upload(ctx context.Context, epoch Epoch, segments [][]byte, r
 	}
 	group, untilError := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelBatches)
+	if report.Backlog {
+		group.SetLimit(u.backlog.getSize())
+	}
 	for _, batch := range batches {
 		group.Go(func() error {
+			if report.Backlog {
+				u.backlog.waitUntilOpen(untilError)
+			}
 			if err := untilError.Err(); err != nil {
 				return err
 			}
@@ -145,6 +152,9 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.S
 				len(result.Value.Outcomes), len(segments))
 		case result.Err == nil:
 			u.recordResponse(ctx, targets[:slices.Index(targets, result.Target)], result.Value.RosterVersion)
+			if upload.Report.Backlog {
+				u.backlog.recordSuccess(result.Value.BacklogDelay)
+			}
 			return result.Value.Outcomes, nil
 		case IsPermanent(result.Err) &&
 			GetStatusCode(result.Err) != 0, GetStatusCode(result.Err) == http.StatusConflict:
@@ -153,6 +163,7 @@ func (u *Uploader) sendBatch(ctx context.Context, upload Upload, slot timeline.S
 		failure = selectError(failure, result.Err)
 	}
 	u.recordResponse(ctx, targets, 0)
+	u.backlog.reset()
 	if permanent, found := errors.AsType[*input.Error](failure); found {
 		failure = permanent.Err // one collector with wrong credentials must not stop the agent
 	}
