@@ -232,6 +232,25 @@ func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
 	}
 }
 
+func TestTimeoutLeadsToTheLongestOfParallelCalls(t *testing.T) {
+	f := newFixture()
+	f.model.Rules = []model.Rule{{Steps: []model.Step{{Operation: model.Call, Name: "rule", Timeout: 100e6}}}}
+	caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
+	call := f.newMessage(alpha, beta, requestType)
+	caller.addStep(0, call).TimedOut = true
+	callee := f.startRun(beta, call)
+	callee.addStep(0, f.newMessage(beta, desk, requestType))
+	callee.addStep(0, f.newKeyedMessage(beta, desk, requestType, 7, 1))
+	for parent := 1; parent <= 2; parent++ {
+		f.count += 40
+		callee.addStep(parent, f.newMessage(desk, beta, doneType))
+	}
+	links := f.stitchAll(t)[0].Steps[1].Links
+	if len(links) != 1 || links[0].Relation != trace.WaitingFor || links[0].Target.Fields["key"] == nil || links[0].DurationNS < 80e6 {
+		t.Errorf("links %+v, expected a wait of over 80 ms for the second call", links)
+	}
+}
+
 func TestHiddenTimeoutLeadsToTheFirstOfASeriesOfTimeouts(t *testing.T) {
 	f := newBreakerFixture("alpha", false)
 	f.model.Resources, f.model.Rules[0].Trigger = nil, "Notice"

@@ -137,7 +137,7 @@ func (t *tree) findLongestWait(call *node, deadline int64) (longest wait) {
 			return longest
 		}
 		if end, last := t.findCallEnd(n); end > now {
-			considerWait(wait{message: n, start: now, end: end, isNested: true})
+			considerWait(wait{message: n, start: n.times.Send, end: end, isNested: true})
 			latest, now = last, end
 		}
 	}

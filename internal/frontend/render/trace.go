@@ -110,16 +110,34 @@ func (t *tracePrinter) printHeading() {
 		len(t.trace.Steps)-observedCount, FormatCount(gapCount, "gap"), FormatCount(len(hosts), "host"))
 }
 
+// groupPlacements joins the placements without a switch that differ only in their component.
+func groupPlacements(placements []trace.Placement) (groups []trace.Placement, components [][]string) {
+	for _, placement := range placements {
+		name := Escape(placement.Component)
+		placement.Component = ""
+		index := slices.Index(groups, placement)
+		if index < 0 {
+			index, groups, components = len(groups), append(groups, placement), append(components, nil)
+		}
+		components[index] = append(components[index], name)
+	}
+	return groups, components
+}
+
 func (t *tracePrinter) printPlacements() {
-	for _, placement := range t.trace.Placements {
-		component, host := Escape(placement.Component), Escape(placement.Host)
-		title, text := "Failover:", fmt.Sprintf("%s ran on %s; its primary host is %s", component, host, Escape(placement.PrimaryHost))
+	groups, components := groupPlacements(t.trace.Placements)
+	for index, placement := range groups {
+		component, host, pronoun := strings.Join(components[index], ", "), Escape(placement.Host), "its"
+		if len(components[index]) > 1 {
+			pronoun = "their"
+		}
+		title, text := "Failover:", fmt.Sprintf("%s ran on %s; %s primary host is %s", component, host, pronoun, Escape(placement.PrimaryHost))
 		if change := placement.Switch; change != nil {
 			text = fmt.Sprintf("%s moved from %s to %s between +%s and +%s",
 				component, Escape(change.FromHost), host, formatMilliseconds(change.Start-t.start), formatMilliseconds(change.End-t.start))
 		}
 		if !placement.Declared {
-			title, text = "Moved:", text+"; the deployment does not list "+host+" for it"
+			title, text = "Moved:", text+"; the deployment does not list "+host+" as a standby"
 		}
 		t.printLine("  %s %s", t.applyStyle(styleWarning, title), text)
 	}

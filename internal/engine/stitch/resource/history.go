@@ -59,8 +59,10 @@ func MarkEvents(visited map[wire.Ref]bool, run *infer.Run) {
 // instant is an estimated time with the bounds that wire messages give it.
 type instant struct{ earliest, estimate, latest int64 }
 
-// unorderedProbability is the probability that two instants whose bounds overlap have their estimated order.
-const unorderedProbability = 0.8
+// reorderProbability is the probability that two instants whose bounds overlap, and whose estimates are as close as
+// they are uncertain, do not have their estimated order. Delays have heavy tails, so it falls only with the inverse of
+// the distance.
+const reorderProbability = 0.2
 
 // estimatePrecedence returns the probability that a is before b.
 func (a instant) estimatePrecedence(b instant) float64 {
@@ -69,10 +71,14 @@ func (a instant) estimatePrecedence(b instant) float64 {
 		return 1
 	case a.earliest >= b.latest:
 		return 0
-	case a.estimate <= b.estimate:
-		return unorderedProbability
 	}
-	return 1 - unorderedProbability
+	uncertainty := max(a.estimate-a.earliest+b.estimate-b.earliest, 1)
+	distance := max(a.estimate-b.estimate, b.estimate-a.estimate, uncertainty)
+	probability := float64(reorderProbability*float64(uncertainty)) / float64(distance)
+	if a.estimate <= b.estimate {
+		return 1 - probability
+	}
+	return probability
 }
 
 // findInstant returns when the receiver handled the request: after the last wire message on which it depends, and

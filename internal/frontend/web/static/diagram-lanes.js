@@ -6,6 +6,12 @@ import { createBlock, createElement, createSpan, setPixels } from "./dom.js";
 const maxLaneWidth = 190;
 /** Narrower lanes have only the names of their hosts, and narrower hosts a vertical name. */
 const minHeadingWidth = 64;
+/** A narrower host is named only by its tooltip. */
+const minVerticalWidth = 9;
+
+/** Among narrow lanes, those on the path to the cause get this width, and at most this share of the diagram. */
+const causalLaneWidth = 26;
+const maxCausalShare = 0.4;
 
 /**
  * @typedef {object} LaneLayout
@@ -13,28 +19,48 @@ const minHeadingWidth = 64;
  * @property {Map<Lane, number>} centers in pixels
  * @property {Map<string, number>} hostWidths
  * @property {number} laneWidth on average
- * @property {boolean} showsComponents otherwise all hosts are equally wide, and only they have headings
+ * @property {boolean} showsComponents otherwise only the hosts have headings
  * @property {number} availableWidth
  */
 
 /**
- * Fits the lanes that nodes use into availableWidth.
- * @param {TraceNode[]} nodes
+ * Returns the width of each host. The hosts of causalLanes are wider, so that the arrows within them remain visible.
+ * @param {Map<string, Lane[]>} lanesByHost
+ * @param {Set<Lane>} causalLanes
+ * @param {number} availableWidth
+ */
+function divideWidth(lanesByHost, causalLanes, availableWidth) {
+  const laneWidth = Math.min(causalLaneWidth, (maxCausalShare * availableWidth) / Math.max(1, causalLanes.size));
+  const commonWidth = (availableWidth - laneWidth * causalLanes.size) / lanesByHost.size;
+  const countCausal = (/** @type {Lane[]} */ lanes) => lanes.filter((lane) => causalLanes.has(lane)).length;
+  return new Map([...lanesByHost].map(([host, lanes]) => [host, commonWidth + laneWidth * countCausal(lanes)]));
+}
+
+/** @param {{ node: TraceNode }[]} rows */
+function listLanes(rows) {
+  return new Set(rows.flatMap(({ node }) => [node.from, node.to]));
+}
+
+/**
+ * Fits the lanes that rows use into availableWidth.
+ * @param {{ node: TraceNode, isCausal: boolean }[]} rows
  * @param {number} availableWidth
  * @returns {LaneLayout}
  */
-export function computeLayout(nodes, availableWidth) {
-  const lanesByHost = Map.groupBy(new Set(nodes.flatMap((node) => [node.from, node.to])), (lane) => lane.host);
+export function computeLayout(rows, availableWidth) {
+  const lanesByHost = Map.groupBy(listLanes(rows), (lane) => lane.host);
   const lanes = [...lanesByHost.values()].flat();
   const laneWidth = Math.min(maxLaneWidth, availableWidth / Math.max(1, lanes.length));
   const showsComponents = laneWidth >= minHeadingWidth;
-  const [centers, hostWidths] = [new Map(), new Map()];
+  const hostWidths = showsComponents
+    ? new Map([...lanesByHost].map(([host, hostLanes]) => [host, hostLanes.length * laneWidth]))
+    : divideWidth(lanesByHost, listLanes(rows.filter((row) => row.isCausal)), availableWidth);
+  const centers = new Map();
   let left = 0;
   for (const [host, hostLanes] of lanesByHost) {
-    const width = showsComponents ? hostLanes.length * laneWidth : availableWidth / lanesByHost.size;
+    const width = hostWidths.get(host) ?? 0;
     for (const [index, lane] of hostLanes.entries())
       centers.set(lane, left + ((index + 0.5) * width) / hostLanes.length);
-    hostWidths.set(host, width);
     left += width;
   }
   return { lanesByHost, hostWidths, centers, laneWidth, showsComponents, availableWidth };
@@ -59,7 +85,8 @@ export function createLaneHeadings({ lanesByHost, hostWidths, showsComponents },
     ];
     const title = `${host}: ${lanes.map((lane) => lane.component).join(", ")}`;
     const attributes = { class: classes.filter(Boolean).join(" "), title };
-    const hostName = createElement("div", attributes, createSpan("", host || "other hosts"));
+    const name = width >= minVerticalWidth ? host || "other hosts" : "";
+    const hostName = createElement("div", attributes, createSpan("", name));
     const components = showsComponents && createBlock("components", ...lanes.map(createHeading));
     return setPixels(createBlock("host", hostName, components), { width });
   });

@@ -84,8 +84,7 @@ export class Diagram {
     const { rowHeight, waterfallDuration } = this.#geometry;
     const width = this.#isPrinting ? printWidth : this.element.clientWidth;
     const summaryWidth = Math.min(maxSummaryWidth, Math.floor(0.55 * width));
-    const nodes = this.#rows.map((row) => row.node);
-    this.#layout = computeLayout(nodes, width - summaryWidth);
+    this.#layout = computeLayout(this.#rows, width - summaryWidth);
     const corner = createBlock("summary", createSpan("offset", "ms"), createSpan("muted", "Step"));
     const columns = waterfallDuration
       ? createBlock("waterfall-heading muted", createSpan("", "0"), createSpan("", formatDuration(waterfallDuration)))

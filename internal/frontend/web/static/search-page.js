@@ -76,17 +76,20 @@ function createResults(result) {
   const components = result.components.map(({ component, count }) =>
     createFacetEntry({ responsible: component }, count, component),
   );
-  const facets = Object.entries({ "By type": types, "By component": components }).flatMap(([title, entries]) => [
-    createElement("h3", {}, title),
-    ...entries.slice(0, maxFacetEntries),
-    entries.length > maxFacetEntries &&
-      createElement(
-        "details",
-        {},
-        createElement("summary", { class: "muted" }, `${entries.length - maxFacetEntries} more`),
-        ...entries.slice(maxFacetEntries),
-      ),
-  ]);
+  const facets = Object.entries({ "By type": types, "By component": components }).map(([title, entries]) =>
+    createBlock(
+      "facet",
+      createElement("h3", {}, title),
+      ...entries.slice(0, maxFacetEntries),
+      entries.length > maxFacetEntries &&
+        createElement(
+          "details",
+          {},
+          createElement("summary", { class: "muted" }, `${entries.length - maxFacetEntries} more`),
+          ...entries.slice(maxFacetEntries),
+        ),
+    ),
+  );
   const rows = result.findings.map((finding) => createFindingCells(finding, result.model_version));
   const table = createTable(["Captured", "Kind", "Message", "From → to", "Details"], rows);
   return [

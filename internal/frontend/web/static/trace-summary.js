@@ -114,7 +114,8 @@ export class References {
    */
   #describeLink({ relation, target, request, host, key_field, duration_ns }) {
     const age = formatDuration(duration_ns ?? 0);
-    if (!target) return [`No request that took this lock or opened this breaker is in the preceding ${age} of ${host}`];
+    const action = relation === "held_by" ? "took this lock" : "opened this breaker";
+    if (!target) return [`No request that ${action} is in the preceding ${age} of ${host}`];
     const since = target.send_time && `${formatTime(target.send_time, this.#options.timeZone)} (${age} earlier)`;
     const message = this.createLink(target, `${target.type} ${formatFields(target)}`.trim());
     const duration = duration_ns ? ` for ${formatDuration(duration_ns)}` : "";
@@ -126,7 +127,12 @@ export class References {
         return [`${lock} has been held since ${since} by `, other];
       }
       case "opened_by":
-        return ["The breaker opened after ", this.createLink(target, describeMessage(target)), `, sent at ${since}`];
+        return [
+          "The breaker opened after ",
+          this.createLink(target, describeMessage(target)),
+          `, sent at ${since} for `,
+          other,
+        ];
       case "queued_behind":
         return [`${target.to} was still handling `, message, ` since ${since} for `, other];
       case "shared_call":
@@ -185,16 +191,24 @@ function createFacts({ trace, nodes, failure, cause, duration }, timeZone) {
 }
 
 /**
- * @param {Placement} placement
+ * Returns one line for each switch, and one for the other components that share a primary and a present host.
+ * @param {Placement[]} placements
  * @param {string} timeZone
  */
-function createPlacement({ component, host, primary_host, declared, switch: change }, timeZone) {
-  const [start, end] = change ? [change.start, change.end].map((time) => formatTime(time, timeZone).slice(11)) : [];
-  const text = change
-    ? `${component} moved from ${change.from_host} to ${host} between ${start} and ${end}`
-    : `${component} ran on ${host}; its primary host is ${primary_host}`;
-  const badge = createSpan("badge warning", declared ? "failover" : "moved");
-  return createBlock("reason", badge, text, !declared && `; the deployment does not list ${host} for it`);
+function createPlacements(placements, timeZone) {
+  const groups = Map.groupBy(placements, (placement) =>
+    placement.switch ? placement : JSON.stringify([placement.primary_host, placement.host, placement.declared]),
+  );
+  return [...groups.values()].map((group) => {
+    const { host, primary_host, declared, switch: change } = group[0];
+    const components = group.map((placement) => placement.component).join(", ");
+    const [start, end] = change ? [change.start, change.end].map((time) => formatTime(time, timeZone).slice(11)) : [];
+    const text = change
+      ? `${components} moved from ${change.from_host} to ${host} between ${start} and ${end}`
+      : `${components} ran on ${host}; ${group.length > 1 ? "their" : "its"} primary host is ${primary_host}`;
+    const badge = createSpan("badge warning", declared ? "failover" : "moved");
+    return createBlock("reason", badge, text, !declared && `; the deployment does not list ${host} as a standby`);
+  });
 }
 
 /**
@@ -219,7 +233,7 @@ export function createTraceSummary(tree, references, { timeZone, actions }) {
     headline,
     ...(tree.cause?.step?.links ?? []).map((link) => references.createReason(link)),
     ...(candidates.length > 1 ? candidates.map((candidate) => references.createCandidate(candidate)) : []),
-    ...(tree.trace.placements ?? []).map((placement) => createPlacement(placement, timeZone)),
+    ...createPlacements(tree.trace.placements ?? [], timeZone),
     createFacts(tree, timeZone),
   );
   return createBlock(tree.failure ? "trace-summary has-cause" : "trace-summary", text, actions);
