@@ -38,6 +38,7 @@ type Service struct {
 	latency          hedge.Latency // of the remote writes that acknowledgements waited for
 	decodeSlots      *semaphore.Weighted
 	claims           singleflight.Group
+	pacer            backlogPacer
 	traffic          trafficCounter
 	trafficMethod    *rpc.Method[struct{}, trafficReport]
 

@@ -80,7 +80,7 @@ func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
 		if err == nil {
 			api.WriteJSON(w, api.UploadResult{
 				Outcomes: outcomes, RosterVersion: s.cluster.GetState().Roster.Version,
-				ClusterTime: s.cluster.GetTime().UnixNano(),
+				ClusterTime: s.cluster.GetTime().UnixNano(), BacklogDelay: s.pacer.chargeUpload(frames, upload.Report.Backlog),
 			})
 		}
 		return err
