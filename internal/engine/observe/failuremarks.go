@@ -16,6 +16,8 @@ const (
 	markSize = 4
 	// anyPart, in place of a tile part, makes a mark match every screen.
 	anyPart = tilePartCount
+	// lackingPart is the tile part of the first mark if the tile has a TapMissing or an Awaited. It matches no screen.
+	lackingPart = tilePartCount + 1
 	// anyHash stands for an unknown component, and as a type for any call that may lack a reply.
 	anyHash = 0
 )
@@ -38,8 +40,11 @@ func (o *Observer) ListFailureMarks(store Store, host deployment.HostIndex,
 		return matchAll, false, r.err
 	}
 	decoded, isValid := decodePart(o, stored.summary, tile, (*deltaCoder).codeSummary)
-	if !isValid || len(decoded.tapMissing) > 0 || decoded.isAwaiting {
-		return matchAll, isValid, nil
+	if !isValid {
+		return matchAll, false, nil
+	}
+	if len(decoded.tapMissing) > 0 || decoded.isAwaiting {
+		marks = marks.addMark(lackingPart, anyHash, anyHash, anyHash)
 	}
 	for _, failure := range decoded.failures {
 		marks = marks.addMark(failure.part, hashIndex(failure.messageType), hashIndex(failure.from), hashIndex(failure.to))
@@ -61,8 +66,11 @@ func (m FailureMarks) addMark(part, messageType, from, to byte) FailureMarks {
 	return append(m, mark[:]...)
 }
 
-// MatchFailureMarks reports whether ScreenTile can return true or any tapMissing for span and screen, which must select
-// failures. marks are those of the tile of span.
+// LacksCoverage reports whether a selection in the tile of m depends on absent coverage.
+func (m FailureMarks) LacksCoverage() bool { return len(m) > 0 && m[0] == lackingPart }
+
+// MatchFailureMarks reports whether span can hold a match of screen, which must select failures. marks are those of the
+// tile of span.
 func (o *Observer) MatchFailureMarks(marks FailureMarks, span timeline.Range, screen Screen) bool {
 	first, last := getTilePart(span.Start), getTilePart(span.End-1)
 	typeHash, componentHash := hashIndex(screen.Type), hashIndex(screen.Component)

@@ -87,7 +87,8 @@ func (l tileLoader) filterSlot(plan *Plan, scans []scan) []scan {
 		}
 		span := window.Intersect(tile.Range())
 		for host, marks := range indexed.marks {
-			isMatched[host] = isMatched[host] || l.engine.observer.MatchFailureMarks(marks, span, plan.filter.screen)
+			isMatched[host] = isMatched[host] || l.engine.observer.MatchFailureMarks(marks, span, plan.filter.screen) ||
+				marks.LacksCoverage() && plan.filter.needsCoverage(deployment.HostIndex(host))
 		}
 	}
 	return slices.DeleteFunc(scans, func(next scan) bool { return !isMatched[next.host] })

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/base/input"
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/observe"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
@@ -143,15 +142,14 @@ func (f *Filter) Hosts() []deployment.HostIndex {
 	return hosts
 }
 
-// canHideMatch reports whether absent can hold a match that the query would not find otherwise. A host that can neither
-// run the filter's component nor one of its peers has a message of it only if the deployment is stale. The tap at the
-// other end then selects that message, and its trace names the host.
-func (f *Filter) canHideMatch(absent timeline.Missing) bool {
-	if f.component == deployment.UnknownComponent || f.host != deployment.UnknownHost ||
-		absent.Reason == timeline.NotUnderstood {
+// needsCoverage reports whether what the tap of host lacks can hold a match that the query would not find otherwise. A
+// host that can neither run the filter's component nor one of its peers has a message of it only if the deployment is
+// stale. The tap at the other end then selects that message, and its trace names the host. The reason for the lack
+// does not matter, since absent data can arrive and then not be understood.
+func (f *Filter) needsCoverage(host deployment.HostIndex) bool {
+	if f.component == deployment.UnknownComponent || f.host != deployment.UnknownHost {
 		return true
 	}
-	host, _ := f.site.FindHost(absent.Host)
 	return slices.ContainsFunc(slices.Concat(f.site.ListHostComponents(host), f.site.ListStandbyComponents(host)),
 		func(other deployment.ComponentIndex) bool {
 			return other == f.component || f.site.HasPeer(other, f.component) || f.site.HasPeer(f.component, other)

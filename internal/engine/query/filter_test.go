@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
@@ -76,17 +75,16 @@ func TestFilterHosts(t *testing.T) {
 func TestAbsentRangeHidesAMatchOnlyNearTheComponent(t *testing.T) {
 	for _, test := range []struct {
 		query    trace.Query
-		absent   timeline.Missing
+		host     deployment.HostIndex
 		expected bool
 	}{
-		{trace.Query{Type: "Move"}, timeline.Missing{Host: "c", Reason: timeline.NotFlushed}, true},
-		{trace.Query{Component: "point"}, timeline.Missing{Host: "a", Reason: timeline.NotFlushed}, true},
-		{trace.Query{Component: "point"}, timeline.Missing{Host: "c", Reason: timeline.NotFlushed}, false},
-		{trace.Query{Component: "point"}, timeline.Missing{Host: "c", Reason: timeline.NotUnderstood}, true},
-		{trace.Query{Component: "point", Host: "c"}, timeline.Missing{Host: "c", Reason: timeline.NotCaptured}, true},
+		{trace.Query{Type: "Move"}, 2, true},
+		{trace.Query{Component: "point"}, 0, true},
+		{trace.Query{Component: "point"}, 2, false},
+		{trace.Query{Component: "point", Host: "c"}, 2, true},
 	} {
-		if actual := newTestFilter(t, test.query).canHideMatch(test.absent); actual != test.expected {
-			t.Errorf("%+v without %+v: %t, expected %t", test.query, test.absent, actual, test.expected)
+		if actual := newTestFilter(t, test.query).needsCoverage(test.host); actual != test.expected {
+			t.Errorf("%+v without host %d: %t, expected %t", test.query, test.host, actual, test.expected)
 		}
 	}
 }

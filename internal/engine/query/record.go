@@ -45,7 +45,7 @@ type RecordFetcher interface {
 }
 
 // recordFormat changes with the encoding of a record, so that none is read by another release.
-const recordFormat = 1
+const recordFormat = 2
 
 // tilesPerSlot is the number of tiles in a stored record.
 const tilesPerSlot = timeline.Tile(timeline.SlotLength / timeline.TileLength)

@@ -34,7 +34,7 @@ type scanList struct {
 	scans     []scan // in time order, so that the tiles that are shared between hosts are still cached
 	tileCount int64
 	length    int64              // of all scans, in nanoseconds
-	skipped   []timeline.Missing // the whole tiles without coverage
+	skipped   []timeline.Missing // the whole tiles without coverage that can hide a match
 }
 
 // listScans returns a Refusal if plan would scan more than maxTileCount tiles.
@@ -60,7 +60,9 @@ func (s *Session) listScans(ctx context.Context, plan *Plan, maxTileCount int64)
 			list.length += span.End - span.Start
 			list.tileCount += scan{host, span}.countTiles()
 		}
-		list.skipped = append(list.skipped, uncovered[index]...)
+		if len(uncovered[index]) > 0 && plan.filter.needsCoverage(host) {
+			list.skipped = append(list.skipped, uncovered[index]...)
+		}
 	}
 	if list.tileCount > maxTileCount {
 		const tilesPerSecond = 1e9 / timeline.TileLength

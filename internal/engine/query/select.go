@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"kilntrace/internal/base/schedule"
@@ -55,8 +54,7 @@ func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList,
 		parts[index], err = s.newLoader(ctx).runScans(plan, groups[index], limit)
 		return err
 	})
-	whole := selection{missing: slices.DeleteFunc(list.skipped,
-		func(absent timeline.Missing) bool { return !plan.filter.canHideMatch(absent) })}
+	whole := selection{missing: list.skipped}
 	for _, part := range parts {
 		whole.addSelection(part)
 	}
@@ -146,8 +144,9 @@ func (r *hostReader) selectObserved(plan *Plan, tile timeline.Tile) (probes []st
 		}
 	}
 	r.addTapMissing(observation.TapMissing, plan)
-	// The tile may yet turn out not to be understood, which counts under every filter.
-	r.missing = append(r.missing, observation.Awaited...)
+	if len(observation.Awaited) > 0 && plan.filter.needsCoverage(r.host) {
+		r.missing = append(r.missing, observation.Awaited...) // the tile may yet turn out not to be understood
+	}
 	if plan.locator != nil && len(probes) == 0 { // only a peer's tap may hold the message
 		r.addMissing(observation.Missing, false)
 	}
@@ -156,7 +155,7 @@ func (r *hostReader) selectObserved(plan *Plan, tile timeline.Tile) (probes []st
 
 func (r *hostReader) addTapMissing(missing []timeline.Missing, plan *Plan) {
 	for _, absent := range missing {
-		if absent.Overlaps(plan.window) && plan.filter.canHideMatch(absent) {
+		if absent.Overlaps(plan.window) && plan.filter.needsCoverage(r.host) {
 			absent.Range = absent.Intersect(plan.window)
 			r.missing = append(r.missing, absent)
 		}
