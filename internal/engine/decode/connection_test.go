@@ -297,6 +297,7 @@ func TestHTTPFramingOfOrdinaryVariants(t *testing.T) {
 		{"body completed after 20 s", one, newSlowResponse(10*time.Second, resetServer, sized, "b", "c")},
 		{"chunks completed after 20 s", one, newSlowResponse(10*time.Second, closeServer, chunked, "1\r\na\r\n", "0\r\n\r\n")},
 		{"chunks completed by a trailer", one, newSlowResponse(2*time.Second, closeServer, chunked, "0\r\nSum: a\r\n\r\n")},
+		{"event stream that ends after 10 s", one, newSlowResponse(5*time.Second, closeServer, strings.Replace(chunked, "OK", "OK\r\nContent-Type: text/event-stream; charset=utf-8", 1), "1\r\na\r\n")},
 		{"cut header", "call:aborted", newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Le")},
 		{"cut body of an error", one, newDialogue(get, "HTTP/1.1 500 Error\r\nContent-Length: 900\r\n\r\nabc")},
 		{"slow body", one, newDialogue(get, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\na", "", "b")},

@@ -69,6 +69,10 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 		return 0, false
 	}
 	response, base := &c.responses[len(c.responses)-1], c.responseStream.base
+	isReceived := func(s *Segment) bool { return response.hasEnd && s.Acknowledges(base+uint32(response.end)) }
+	if _, hasArrived := c.findSegment(c.toServer, 0, last, isReceived); hasArrived || response.isEventStream() {
+		return 0, false
+	}
 	isPastLimit := func(s Segment) bool { return Subtract(s.GetEnd(), base)-response.start > maxAwaitedBodySize }
 	for offset = last + 1; offset <= timeline.CountTiles(c.MaxReplyDelay) && !c.lacksWholeTile(offset); offset++ {
 		connection := c.getConnection(offset)
@@ -82,12 +86,19 @@ func (c *httpConnection) findBodyEnd(last int) (offset int, found bool) {
 			if direction == c.toServer && segment.isClosing() {
 				return 0, false // the caller ended the exchange
 			}
-			if direction == c.toServer && (segment.Length > 0 || response.hasEnd && segment.Acknowledges(base+uint32(response.end))) {
+			if direction == c.toServer && (segment.Length > 0 || isReceived(segment)) {
 				return offset, true
 			}
 		}
 	}
 	return 0, false
+}
+
+// isEventStream reports whether m starts server-sent events. Its body has no end that would be a success.
+func (m *httpMessage) isEventStream() bool {
+	mediaType, _ := m.findHeader("Content-Type")
+	mediaType, _, _ = bytes.Cut(mediaType, []byte(";"))
+	return bytes.EqualFold(bytes.TrimSpace(mediaType), []byte("text/event-stream"))
 }
 
 // mayEndWith reports whether segment, of connection, can hold the last byte of m, whose stream starts at base.
