@@ -32,9 +32,9 @@ type decoder struct {
 	headers     []byte // of the templates
 	flows       []flowState
 
-	declaredSize int // of all frames
-	maxFrameSize int // of the packets with a template and with a long payload or a trailer
-	frameBuffer  []byte
+	declaredSize                   int // of all frames
+	maxPayloadSize, maxTrailerSize int // upper bounds
+	frameBuffer                    []byte
 }
 
 type byteRange struct{ start, end int }
@@ -42,6 +42,7 @@ type byteRange struct{ start, end int }
 // storedPacket is what the columns hold about one frame, besides its packet.Row.
 type storedPacket struct {
 	template      int32 // index into decoder.templates, or noTemplate
+	flowIndex     int32 // that of the template
 	mask          uint32
 	residualIndex int32 // of its first residual
 	literalIndex  int32 // into decoder.wholeFrames without a template, and into decoder.trailers with trailerBit
@@ -53,9 +54,20 @@ const noTemplate = -1
 // that an index needs no bounds check.
 type residualWindow [16]uint64
 
+// bitCounts holds the number of bits of each mask. Without GOAMD64=v2, bits.OnesCount32 may call a function, which makes
+// the compiler spill the registers of a loop.
+var bitCounts = func() (counts [2 * trailerBit]uint8) {
+	for mask := range counts {
+		counts[mask] = uint8(bits.OnesCount(uint(mask)))
+	}
+	return counts
+}()
+
+func countBits(mask uint32) int { return int(bitCounts[mask%uint32(len(bitCounts))]) }
+
 // getResidual returns the residual of bit, or 0 if mask lacks it. earlierBits are those that are stored first.
 func (w *residualWindow) getResidual(mask, bit, earlierBits uint32) uint32 {
-	zigzag := w[bits.OnesCount32(mask&earlierBits)%len(w)]
+	zigzag := w[countBits(mask&earlierBits)%len(w)]
 	return uint32(zigzag>>1^-(zigzag&1)) & -(mask & bit / bit)
 }
 
@@ -65,9 +77,9 @@ func (d *decoder) getResiduals(p *storedPacket) *residualWindow {
 
 var decoders = sync.Pool{New: func() any { return &decoder{decompressor: newDecompressor()} }}
 
-// decodeBody validates the whole body of part, and then calls use unless it has no packets. The payloads are appended
+// decodeBody validates the body of part, other than by checkFrameSizes, and then calls use unless it has no packets. The payloads are appended
 // to table, or to a temporary one if that is nil. The decoder is valid during the call.
-func (part *Part) decodeBody(table *packet.Table, use func(*decoder)) error {
+func (part *Part) decodeBody(table *packet.Table, use func(*decoder) error) error {
 	if part.PacketCount == 0 && len(part.body) == 0 {
 		return nil
 	}
@@ -96,13 +108,10 @@ func (part *Part) decodeBody(table *packet.Table, use func(*decoder)) error {
 	if err := d.decodeStructure(); err != nil {
 		return err
 	}
-	if err := d.decodePayloads(use != nil); err != nil {
+	if err := d.checkPayloadSizes(); err != nil || packetCount == 0 {
 		return err
 	}
-	if use != nil && packetCount > 0 {
-		use(d)
-	}
-	return nil
+	return use(d)
 }
 
 func (d *decoder) returnToPool() {
@@ -111,6 +120,7 @@ func (d *decoder) returnToPool() {
 	clear(d.wholeFrames)
 	clear(d.trailers)
 	d.wholeFrames, d.trailers = d.wholeFrames[:0], d.trailers[:0]
+	d.maxTrailerSize = 0
 	d.templates, d.headers, d.flows = d.templates[:0], d.headers[:0], d.flows[:0]
 	decoders.Put(d)
 }

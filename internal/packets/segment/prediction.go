@@ -61,9 +61,9 @@ const (
 // Opposite flows have indexes that differ in the lowest bit only.
 type flowState struct {
 	nextSequence    uint32
-	timestamp       uint32           // the latest TCP timestamp
-	timestampOffset uint32           // timestamp minus the capture time in milliseconds
-	prefix          [prefixSize]byte // the first whole 32-bit words of the latest short payloads
+	timestamp       uint32    // the latest TCP timestamp
+	timestampOffset uint32    // timestamp minus the capture time in milliseconds
+	prefix          [3]uint64 // the first whole 32-bit words of the latest short payloads, little-endian
 	latestTemplate  int32
 	nextID          uint16
 	window          uint16
@@ -111,32 +111,24 @@ func (f *flowState) updateOptions(reverse *flowState, time int64, fields *tcpFie
 // previous payload, which turns the constants and counters of an application header into repetitions.
 func (f *flowState) subtractPrefix(payload []byte) {
 	for index := 0; index+4 <= min(len(payload), prefixSize); index += 4 {
-		word, previous := binary.LittleEndian.Uint32(payload[index:]), binary.LittleEndian.Uint32(f.prefix[index:])
+		stored, shift := &f.prefix[index/8], 8*(index%8)
+		word, previous := binary.LittleEndian.Uint32(payload[index:]), uint32(*stored>>shift)
 		const high = highBits >> 32
 		binary.LittleEndian.PutUint32(payload[index:], ((word|high)-previous&^high)^(word^^previous)&high)
-		binary.LittleEndian.PutUint32(f.prefix[index:], word)
+		*stored ^= uint64(word^previous) << shift
 	}
 }
 
-// addBytes adds each byte of a to that of b.
-func addBytes(a, b uint64) uint64 { return (a&^highBits + b&^highBits) ^ (a^b)&highBits }
+// prefixMasks holds, by the number of predicted 32-bit words, their masks within flowState.prefix.
+var prefixMasks = [8][4]uint64{{}, {1<<32 - 1}, {1<<64 - 1}, {1<<64 - 1, 1<<32 - 1}, {1<<64 - 1, 1<<64 - 1}, {1<<64 - 1, 1<<64 - 1, 1<<32 - 1}}
 
-// prefixMasks holds, by the number of predicted 32-bit words, their masks within the three loads of addPrefix.
-var prefixMasks = [8][3]uint64{{}, {1<<32 - 1}, {1<<64 - 1}, {1<<64 - 1, 1<<32 - 1}, {1<<64 - 1, 1<<64 - 1}, {1<<64 - 1, 1<<64 - 1, 1<<32 - 1}}
-
-// addPrefix is the inverse of subtractPrefix, from data to target, for the payload of size bytes that starts with data.
-// It copies the bytes of data after the payload.
-func (f *flowState) addPrefix(target, data *[prefixSize]byte, size int) {
-	order, masks := binary.LittleEndian, &prefixMasks[uint(min(size, prefixSize))/4%8]
-	first, second, third := order.Uint64(f.prefix[:]), order.Uint64(f.prefix[8:]), uint64(order.Uint32(f.prefix[16:]))
-	low, middle := addBytes(order.Uint64(data[:]), first&masks[0]), addBytes(order.Uint64(data[8:]), second&masks[1])
-	high := addBytes(uint64(order.Uint32(data[16:])), third&masks[2])
-	order.PutUint64(target[:], low)
-	order.PutUint64(target[8:], middle)
-	order.PutUint32(target[16:], uint32(high))
-	order.PutUint64(f.prefix[:], first^(first^low)&masks[0])
-	order.PutUint64(f.prefix[8:], second^(second^middle)&masks[1])
-	order.PutUint32(f.prefix[16:], uint32(third^(third^high)&masks[2]))
+// restoreWord is the inverse of subtractPrefix for the bytes of mask in one element of flowState.prefix. It returns the
+// other bytes of difference unchanged.
+func restoreWord(prefix *uint64, difference, mask uint64) uint64 {
+	previous := *prefix & mask
+	word := (difference&^highBits + previous&^highBits) ^ (difference^previous)&highBits
+	*prefix ^= previous ^ word&mask
+	return word
 }
 
 func readTCPFields(header []byte, hasTimestamps bool, fields *tcpFields) {

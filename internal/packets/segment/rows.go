@@ -2,7 +2,6 @@ package segment
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"kilntrace/internal/base/timeline"
@@ -72,9 +71,9 @@ func (d *decoder) decodeStructure() error {
 		d.flows[previousFlow].latestTemplate = int32(templateIndex)
 		mask := uint32(masks[maskIndex]) & uint32(t.maskBits)
 		mask &^= mask & zeroPaddingBit * (trailerBit / zeroPaddingBit)
-		*p = storedPacket{template: int32(templateIndex), mask: mask, residualIndex: int32(residualIndex)}
+		*p = storedPacket{template: int32(templateIndex), flowIndex: t.flowIndex, mask: mask, residualIndex: int32(residualIndex)}
 		maskIndex++
-		residualIndex += bits.OnesCount32(mask &^ zeroPaddingBit)
+		residualIndex += countBits(mask &^ zeroPaddingBit)
 		if mask&trailerBit != 0 {
 			d.addTrailer(p)
 		}
@@ -102,52 +101,81 @@ func (d *decoder) addTrailer(p *storedPacket) {
 	size := int32(d.getResiduals(p).getResidual(p.mask, trailerBit, beforeTrailer))
 	p.literalIndex = int32(len(d.trailers))
 	d.trailers = append(d.trailers, d.literals.ReadBytes(int(max(0, size))))
+	d.maxTrailerSize = max(d.maxTrailerSize, int(size))
 }
 
-// decodePayloads locates the payload of each row, and checks the sizes of the frames. Restoring the prefixes of the
-// payloads cannot fail, so it is done only if isUsed is set.
-func (d *decoder) decodePayloads(isUsed bool) error {
+// checkPayloadSizes checks that the lengths add up to the sizes of the payload columns. It sets d.maxPayloadSize.
+func (d *decoder) checkPayloadSizes() error {
+	var totalSize, longSize, allBits uint64
+	for _, size := range d.numbers[lengthColumn] {
+		totalSize, allBits = totalSize+size, allBits|size
+		if size > maxShortPayloadSize {
+			longSize += size
+		}
+	}
 	short, long := d.payloadRanges[0], d.payloadRanges[1]
-	d.table.Payloads = slices.Grow(d.table.Payloads, prefixSize)
-	payloads := d.table.Payloads[:len(d.table.Payloads)+prefixSize]
-	// A prefix is written beyond the end of a shorter payload. Loading the next one from there would wait for that store.
-	d.buffers[shortPayloadColumn] = append(d.buffers[shortPayloadColumn][:0], payloads[short.start:short.end+prefixSize]...)
-	differences, restored := d.buffers[shortPayloadColumn], payloads[short.start:]
-	rows, lengths := d.rows[:len(d.packets)], d.numbers[lengthColumn]
-	shortOffset, totalSize := 0, 0
-	d.maxFrameSize = 0
+	if allBits >= 2*MaxSize || totalSize-longSize != uint64(short.end-short.start) || longSize != uint64(long.end-long.start) {
+		return newMalformedError("the payloads are not those of exactly %d packets", len(d.rows))
+	}
+	d.maxPayloadSize = int(allBits)
+	return nil
+}
+
+// checkFrameSizes checks that each frame holds its payload, and that all have at most the declared size.
+func (d *decoder) checkFrameSizes() error {
+	lengths, totalSize := d.numbers[lengthColumn], 0
 	for index := range d.packets {
-		p, row := &d.packets[index], &rows[index]
+		p := &d.packets[index]
 		if p.template == noTemplate {
 			totalSize += len(d.wholeFrames[p.literalIndex].Data)
 			continue
 		}
-		t, size := &d.templates[p.template], int(min(lengths[0], MaxSize+1))
+		t, size := &d.templates[p.template], int(lengths[0])
 		lengths = lengths[1:]
 		frameSize := d.measureFrame(p, t, size)
-		if frameSize < int(t.headerSize)+size || size <= maxShortPayloadSize && shortOffset+size > short.end-short.start {
+		if frameSize < int(t.headerSize)+size {
 			return newPacketError(index)
 		}
 		totalSize += frameSize
-		row.PayloadLength = uint32(size)
-		if size > maxShortPayloadSize || p.mask&trailerBit != 0 {
-			d.maxFrameSize = max(d.maxFrameSize, frameSize)
-		}
-		if size > maxShortPayloadSize {
-			row.PayloadOffset = long.start
-			long.start += size
-			continue
-		}
-		if isUsed {
-			d.flows[t.flowIndex].addPrefix((*[prefixSize]byte)(restored[shortOffset:]), (*[prefixSize]byte)(differences[shortOffset:]), size)
-		}
-		row.PayloadOffset = short.start + shortOffset
-		shortOffset += size
 	}
-	if short.start+shortOffset != short.end || long.start != long.end || totalSize > d.declaredSize {
-		return newMalformedError("the payloads are not those of exactly %d packets of at most %d bytes", len(rows), d.declaredSize)
+	if totalSize > d.declaredSize {
+		return newMalformedError("the frames have %d bytes, which exceeds the declared %d", totalSize, d.declaredSize)
 	}
 	return nil
+}
+
+// decodePayloads locates and restores the payload of each row.
+func (d *decoder) decodePayloads() {
+	short, longOffset := d.payloadRanges[0], d.payloadRanges[1].start
+	d.table.Payloads = slices.Grow(d.table.Payloads, prefixSize)
+	restored := d.table.Payloads[short.start : short.end+prefixSize]
+	// A prefix is written beyond the end of a shorter payload. Loading the next one from there would wait for that store.
+	d.buffers[shortPayloadColumn] = append(d.buffers[shortPayloadColumn][:0], restored...)
+	differences := d.buffers[shortPayloadColumn][:len(restored)]
+	packets, lengths, flows := d.packets, d.numbers[lengthColumn], d.flows
+	rows, lengthIndex, offset := d.rows[:len(packets)], 0, 0
+	for index := range packets {
+		if packets[index].template == noTemplate {
+			continue
+		}
+		row, size := &rows[index], int(lengths[lengthIndex])
+		lengthIndex++
+		row.PayloadLength = uint32(size)
+		if size > maxShortPayloadSize {
+			row.PayloadOffset = longOffset
+			longOffset += size
+			continue
+		}
+		row.PayloadOffset = short.start + offset
+		end := offset + prefixSize
+		target, source := (*[prefixSize]byte)(restored[offset:end:end]), (*[prefixSize]byte)(differences[offset:end:end])
+		prefix, masks := &flows[packets[index].flowIndex].prefix, &prefixMasks[uint(min(size, prefixSize))/4%8]
+		offset += size
+		order := binary.LittleEndian
+		order.PutUint64(target[:], restoreWord(&prefix[0], order.Uint64(source[:]), masks[0]))
+		order.PutUint64(target[8:], restoreWord(&prefix[1], order.Uint64(source[8:]), masks[1]))
+		order.PutUint32(target[16:], uint32(restoreWord(&prefix[2], uint64(order.Uint32(source[16:])), masks[2])))
+	}
 }
 
 // measureFrame returns the size of the frame of p, which has the template t.
@@ -178,11 +206,12 @@ func (d *decoder) decodeStreams() {
 		if p.template == noTemplate {
 			continue
 		}
-		t, residuals := &templates[p.template], d.getResiduals(p)
+		t := &templates[p.template]
 		flow, reverse := &flows[t.streamIndex], &flows[t.streamIndex^1]
 		sequence, acknowledgement, flags := flow.predictStream(reverse, row.PayloadLength)
-		acknowledgement += residuals.getResidual(p.mask, acknowledgementBit, beforeAcknowledgement)
-		if p.mask&(sequenceBit|flagsBit) != 0 {
+		if p.mask&(sequenceBit|acknowledgementBit|flagsBit) != 0 {
+			residuals := d.getResiduals(p)
+			acknowledgement += residuals.getResidual(p.mask, acknowledgementBit, beforeAcknowledgement)
 			sequence += residuals.getResidual(p.mask, sequenceBit, beforeSequence)
 			flags ^= packet.Flags(residuals.getResidual(p.mask, flagsBit, beforeFlags))
 		}

@@ -64,7 +64,7 @@ func Verify(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	return part.decodeBody(nil, nil)
+	return part.decodeBody(nil, (*decoder).checkFrameSizes)
 }
 
 func newTimeError(index int, time int64, expected timeline.Range) error {

@@ -28,7 +28,11 @@ type Parts []Part
 func (parts Parts) ReadFrames() (frames []packet.Frame, err error) {
 	for index := range parts {
 		part := &parts[index]
-		if err := part.decodeBody(nil, func(d *decoder) { frames = d.appendFrames(frames, part.span) }); err != nil {
+		err := part.decodeBody(nil, func(d *decoder) (err error) {
+			frames, err = d.appendFrames(frames, part.span)
+			return err
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -36,7 +40,11 @@ func (parts Parts) ReadFrames() (frames []packet.Frame, err error) {
 }
 
 // appendFrames appends the frames whose time lies in span.
-func (d *decoder) appendFrames(frames []packet.Frame, span timeline.Range) []packet.Frame {
+func (d *decoder) appendFrames(frames []packet.Frame, span timeline.Range) ([]packet.Frame, error) {
+	if err := d.checkFrameSizes(); err != nil {
+		return nil, err
+	}
+	d.decodePayloads()
 	d.decodeStreams()
 	for index := range d.flows {
 		d.flows[index].hasPacket = false
@@ -50,7 +58,7 @@ func (d *decoder) appendFrames(frames []packet.Frame, span timeline.Range) []pac
 			storage = storage[size:]
 		}
 	}
-	return frames
+	return frames, nil
 }
 
 // ParseInto implements packet.FrameSequence. It parses each template once, and reconstructs only the frames
@@ -58,7 +66,7 @@ func (d *decoder) appendFrames(frames []packet.Frame, span timeline.Range) []pac
 func (parts Parts) ParseInto(table *packet.Table) error {
 	for index := range parts {
 		part := &parts[index]
-		if err := part.decodeBody(table, func(d *decoder) { d.addRows(part.span) }); err != nil {
+		if err := part.decodeBody(table, func(d *decoder) error { return d.addRows(part.span) }); err != nil {
 			return err
 		}
 	}
@@ -87,17 +95,22 @@ const (
 // maxTemplatedFrameSize is the size above which the length fields of a frame may have overflowed.
 const maxTemplatedFrameSize = math.MaxUint16
 
-// addRows adds the packets whose time lies in span to d.table.
-func (d *decoder) addRows(span timeline.Range) {
+// addRows adds the packets whose time lies in span to d.table. It checks the sizes of the frames only if it builds any.
+func (d *decoder) addRows(span timeline.Range) error {
 	table, rows := d.table, d.rows
-	isRegular := len(d.wholeFrames) == 0 && d.maxFrameSize <= maxTemplatedFrameSize && span.Contains(rows[0].Time) && span.Contains(rows[len(rows)-1].Time)
+	isSmall := maxTemplateSize+d.maxPayloadSize+d.maxTrailerSize <= maxTemplatedFrameSize
+	isRegular := len(d.wholeFrames) == 0 && isSmall && span.Contains(rows[0].Time) && span.Contains(rows[len(rows)-1].Time)
 	for index := 0; index < len(d.templates) && isRegular; index++ {
 		isRegular = d.parseTemplate(&d.templates[index])
 	}
+	d.decodePayloads()
 	d.decodeStreams()
 	if isRegular {
 		table.Rows, table.FrameCount = table.Rows[:len(table.Rows)+len(rows)], table.FrameCount+len(rows)
-		return
+		return nil
+	}
+	if err := d.checkFrameSizes(); err != nil {
+		return err
 	}
 	// A packet adds at most one row, so it overwrites no later element of rows.
 	for index, row := range rows {
@@ -113,6 +126,7 @@ func (d *decoder) addRows(span timeline.Range) {
 		row.Flow, row.Network = d.templates[templateIndex].tableFlow, d.templates[templateIndex].network
 		table.AddRow(row)
 	}
+	return nil
 }
 
 // parseTemplate adds the flow of t to d.table, once. It reports whether t alone gives the rows of its packets.
