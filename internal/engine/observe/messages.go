@@ -24,6 +24,9 @@ func (m *messages) Size() int { return m.Tap.Size() + m.unpairedEvents.Size() }
 func (r *reader) readMessages(tile timeline.Tile) *messages {
 	return readStage(r, messageStage, tile, func(r *reader, tile timeline.Tile) *messages {
 		tap := r.decodeTile(tile, func(other timeline.Tile) *decode.Packets {
+			if other.Range().Start >= tile.Range().End+Lookahead { // as for the end of a long HTTP body
+				r.awaitTile(other, tile.Range())
+			}
 			if (other < tile-1 || other > tile+1) && !r.decoder.PairsByOrder() {
 				return r.readPackets(other) // searched only for retransmissions, which is not worth a repair
 			}
