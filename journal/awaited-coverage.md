@@ -1,0 +1,71 @@
+# A complete answer never changes
+
+## Problem
+
+A selection named only the missing ranges of its own tiles. Whether a tile is understood, and even which events it has, depends on other
+tiles and on peers. While those were unflushed, an answer could be `complete` and later `partial`. One case was known: an interrupted
+capture. `c85761f` had patched a second, the wrong filter, by stretching the unflushed range back over stored time, which broke another promise.
+A test that delivers tiles in four orders (in order, peers late, own backlog, own hole) covers the kind. The others of it were a wrong tap
+whose peers are late, a hole before a silence, a RaSTA silence, and an HTTP body that is cut seconds after its header.
+
+## Naming what is awaited
+
+| Option | Result |
+|---|---|
+| A reason `undecided` on the stored range | Not built. It needs an exemption in the checker, and a search cannot probe such a range to see whether its entry is stale. |
+| Name every transient range of the observation | Not built. The search for a time-shifted copy reads 2.25 s ahead in 2% of the tiles, so most fresh queries over 600 hosts would be partial. |
+| Name those within the usual lookahead, and later ones only where a diagnosis marks them (chosen) | No new reason, and the rule `wrong-missing` is unchanged. |
+
+A partly flushed tile first named all that it awaited. The checker then failed three schedules, because it masks only the named part of
+a tile (8014, 8016, 5272). Such a tile now names only its own rest, which suffices to keep the answer partial.
+
+## Interrupted or idle
+
+If every tap stops between two exchanges, no past packet tells an interruption from an idle site.
+
+| Option | Result |
+|---|---|
+| The agent attests that its tap was running | Not built. A mirror port cannot attest it, and a capture file does not keep the flag, so a cluster and its export would differ (P7). |
+| Every silence after traffic awaits its end | Not built. One request on a quiet host would make answers partial for 10 s. |
+| Never name a silence, only its end | Loses the detection on files. |
+| Await only after a sign that the host is not idle (chosen) | Below. |
+
+Hosts that name the middle of a 3 s interruption, of 12 for one tap and 72 for all taps (seeds 41 to 44, on which the signs were chosen):
+
+| Messages a second | Before, waiting for nothing | Unacknowledged payload, or packets at peers | Also a frequent timer |
+|---|---|---|---|
+| 100, one tap; all taps | 10; 47 | 10; 38 | 10; 47 |
+| 400 | 12; 70 | 12; 69 | 12; 70 |
+| 1,500 | 12; 72 | 12; 72 | 12; 72 |
+
+An application without timers, whose taps all stop while every payload is acknowledged, now has only the end of the silence named.
+
+The new fault `mirror-pause` found that an interrupted tap was also taken for clock skew (8029, 8032, 8037). Treating every silence as absent
+coverage was rejected unbuilt, since a forward clock step leaves one too. A sequence jump tells them apart.
+The mutant `forget-awaited` was caught in 4 of 4 schedules.
+
+## Round trips under skew
+
+The 9 s refusals were blamed on the offset search. A test with 20 ms for each batch of exchanges showed otherwise: at 1.9 s most rounds came from
+`findClock` and from the search for a message's other end, one tile at a time. Six queries on each of the three fault workloads:
+
+| Skew | Rounds before | Time before | Rounds with a prefetch of the slots around a skewed peer | Time |
+|---|---|---|---|---|
+| 0 | 20 to 58 | 0.19 to 0.36 s | the same | the same |
+| 1.9 s | 55 to 227 | 0.34 to 1.67 s | 21 to 73 | 0.13 to 0.54 s |
+| 2.5 s | 37 to 179 | 0.25 to 1.56 s | 26 to 68 | 0.17 to 0.72 s |
+
+Prefetching the offset searches of the reference hosts saved no round, and was removed. In a real schedule (5272) the offset search had another
+cost: its result lacked 10 s of future tiles, and each use confirmed them with one round of watermarks a tile. It now stops at the first range with
+an unflushed tile. The longest query on a healthy collector fell from 4.3 and 3.6 s to under 2.8 s in one run.
+
+## A segment across a takeover
+
+Sealing idle time tile by tile would let the cluster accept or reject each segment whole. It was built and removed: an hour's pause became
+14,400 segments, and a test bounds their number. The collector now answers `partly_owned`, and the agent keeps the packets as rejected.
+
+The checker changed in three ways, by the author of these fixes, so they need another reader:
+
+- A `partly_owned` segment must be as durable as a stored one, and needs a competing epoch. It promises only the time that no other epoch has.
+- `not_understood` may name acknowledged time of a host within 250 ms of its paused mirror.
+- An uncovered segment that is on a disk, and was never acknowledged, makes its range `not_captured` for the oracle too (8024).
