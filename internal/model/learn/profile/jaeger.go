@@ -45,7 +45,7 @@ type jaegerTag struct {
 
 func (r *spanReader) parseJaegerTrace(document json.RawMessage) error {
 	var trace jaegerTrace
-	if err := json.Unmarshal(document, &trace); err != nil {
+	if err := decodeJSON(document, &trace); err != nil {
 		return fmt.Errorf("invalid Jaeger JSON: %w", err)
 	}
 	for _, source := range trace.Spans {

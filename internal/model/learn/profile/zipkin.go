@@ -29,7 +29,7 @@ type zipkinEndpoint struct {
 
 func (r *spanReader) parseZipkinSpan(document json.RawMessage) error {
 	var source zipkinSpan
-	if err := json.Unmarshal(document, &source); err != nil {
+	if err := decodeJSON(document, &source); err != nil {
 		return fmt.Errorf("invalid Zipkin JSON: %w", err)
 	}
 	if source.ID == "" {

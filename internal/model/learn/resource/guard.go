@@ -16,9 +16,12 @@ func listGuards(source *model.Model, rule *model.Rule, steps []model.Step) (brea
 	for index := range steps {
 		guard := &steps[index]
 		precedesCall := guard.Operation == model.Choice && index+1 < len(steps) && steps[index+1].Operation == model.Call
-		for _, branch := range guard.Branches {
+		for position, branch := range guard.Branches {
 			breakers = append(breakers, listGuards(source, rule, branch)...)
 			if !precedesCall || len(branch) != 2 || !isFailureReply(source, &branch[0]) || branch[1].Operation != model.Return {
+				continue
+			}
+			if propagatesFailures(guard, position) {
 				continue
 			}
 			breakers = append(breakers, model.Resource{
@@ -28,6 +31,11 @@ func listGuards(source *model.Model, rule *model.Rule, steps []model.Step) (brea
 		}
 	}
 	return breakers
+}
+
+// propagatesFailures reports whether the profile took the branch at position of choice after a failure.
+func propagatesFailures(choice *model.Step, position int) bool {
+	return slices.ContainsFunc(choice.Decisions, func(decision model.Decision) bool { return decision.Failed && decision.Counts[position] > 0 })
 }
 
 func isFailureReply(source *model.Model, step *model.Step) bool {
