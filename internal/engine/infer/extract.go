@@ -173,11 +173,11 @@ func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice
 	if label.Outcome != program.Timeout && p.window.Events[label.Event].HasUniformOutcome() {
 		return p.window.Events[event.Partner].Type
 	}
-	hasReply := event.Partner != assign.None
-	if label.Outcome == program.Timeout && (!hasReply || p.window.MayLackReply(event) || event.Partner > p.window.Events[p.roots[run].Event].Partner) {
+	hasReply, runReply := event.Partner != assign.None, p.window.Events[p.roots[run].Event].Partner
+	if label.Outcome == program.Timeout && (!hasReply || p.window.MayLackReply(event) || runReply != assign.None && event.Partner > runReply) {
 		return program.Timeout // the reply was not delivered, or the call outlasts the run's reply
 	}
-	if outcome, _ := p.window.FindOutcome(event, label.Instruction); outcome != nil && (hasReply || label.Outcome != wire.UnknownType) {
+	if outcome := p.window.FindOutcome(event, label.Instruction, label.Latest); outcome != nil && (hasReply || label.Outcome != wire.UnknownType) {
 		return outcome.Type
 	}
 	return program.NoMessage

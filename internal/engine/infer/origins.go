@@ -44,13 +44,13 @@ func (p *problem) hashFailure(label *lattice.Label) uint64 {
 	isFailure := label.Instruction.Failure || label.Action == lattice.Expire || label.Action == lattice.Abort ||
 		label.Outcome == program.Timeout || label.Outcome == program.Aborted || label.Outcome >= 0 && p.solver.library.Model.Types[label.Outcome].Failure
 	for index := label.FindCall(); index != assign.None && !isFailure; index = p.window.Events[index].Next {
-		isFailure = p.window.HasFailed(index, label.Instruction)
+		isFailure = p.window.HasFailed(index, label)
 	}
 	if !isFailure {
 		return 0
 	}
 	identity := uint64(label.Signature)<<32 | uint64(label.Instruction.Index)<<20 | uint64(uint16(label.Outcome))<<4 | uint64(label.Action)
-	return mixHash(assign.HashEvent(label.FindCall()), identity)
+	return mixHash(assign.HashEvent(label.FindCall())+uint64(label.Latest), identity)
 }
 
 func mixHash(hash, value uint64) uint64 {

@@ -39,7 +39,8 @@ type Label struct {
 	To          deployment.ComponentIndex
 	Outcome     wire.TypeIndex // of a wire call
 	// Signature identifies the step within its run: its ancestors, type, receiver and loop iterations.
-	Signature        uint32
+	Signature uint32
+	// Earliest and Latest are those of Suspend. For a burst of calls, a reply after Latest was too late.
 	Earliest, Latest delay.Ticks
 	Action           Action
 	Depth, Iteration uint8

@@ -234,17 +234,23 @@ func (w *Window) findLastAnswered(members []int32, senders []program.Sender) int
 	}
 	reply := &w.Events[w.Events[last].Partner]
 	for _, sender := range senders {
-		if sender.FindOutcome(reply.Type) == nil || sender.Timeout > 0 && reply.Time >= earliest+sender.Timeout-findTimeoutSlack(sender.Instruction) {
+		if sender.FindOutcome(reply.Type) == nil || sender.Timeout > 0 && reply.Time >= earliest+sender.Timeout-boundEarlyReply(sender.Instruction) {
 			return assign.None
 		}
 	}
 	return last
 }
 
+// haveCertainOutcomes reports whether each of members has an outcome that only the cutoff of awaitBurst can change.
 func (w *Window) haveCertainOutcomes(members []int32, senders []program.Sender) bool {
 	for _, sender := range senders {
 		for _, member := range members {
-			if _, isCertain := w.FindOutcome(&w.Events[member], sender.Instruction); !isCertain {
+			call := &w.Events[member]
+			if call.Partner == assign.None {
+				continue
+			}
+			reply := &w.Events[call.Partner]
+			if reply.Origin == wire.Lost || reply.MayBeUndelivered || w.FindOutcome(call, sender.Instruction, delay.MaxTicks) == nil {
 				return false
 			}
 		}
@@ -252,30 +258,26 @@ func (w *Window) haveCertainOutcomes(members []int32, senders []program.Sender) 
 	return true
 }
 
-// FindOutcome returns how a wire message ended if instruction sent it: nil for an event, and for a call that
-// is open at the horizon. It is not certain if the reply is lost, or arrived near the timeout.
-func (w *Window) FindOutcome(message *Event, instruction *program.Instruction) (outcome *program.Outcome, isCertain bool) {
-	if instruction.Operation == program.Send {
-		return nil, true
-	}
-	expiry, slack := message.Time+instruction.Timeout, findTimeoutSlack(instruction)
-	if message.Partner == assign.None {
-		if instruction.Timeout == 0 || expiry-slack >= w.Horizon {
-			return nil, true
+// FindOutcome returns how a wire message ended if instruction sent it, and a reply after cutoff was too late. It
+// returns nil for an event, and for a call that is open at the horizon.
+func (w *Window) FindOutcome(message *Event, instruction *program.Instruction, cutoff delay.Ticks) *program.Outcome {
+	switch {
+	case instruction.Operation == program.Send:
+		return nil
+	case message.Partner == assign.None:
+		if instruction.Timeout == 0 || message.Time+instruction.Timeout-findTimeoutSlack(instruction) >= w.Horizon {
+			return nil
 		}
-		outcome = instruction.FindOutcome(program.Timeout)
-		return outcome, outcome != nil
+		return instruction.FindOutcome(program.Timeout)
 	}
 	reply := &w.Events[message.Partner]
-	switch isInTime := instruction.Timeout == 0 || reply.Time < expiry-slack; {
-	case isInTime && reply.IsConnectionFailure():
-		outcome = &instruction.Aborts[0]
-	case isInTime:
-		outcome = instruction.FindOutcome(reply.Type)
-	case reply.Time > expiry+slack:
-		outcome = instruction.FindOutcome(program.Timeout)
+	switch {
+	case reply.Time > cutoff:
+		return instruction.FindOutcome(program.Timeout)
+	case reply.IsConnectionFailure():
+		return &instruction.Aborts[0]
 	}
-	return outcome, outcome != nil && reply.Origin != wire.Lost && !reply.MayBeUndelivered
+	return instruction.FindOutcome(reply.Type)
 }
 
 // MayLackReply reports whether the reply to call may be undelivered.
@@ -306,7 +308,7 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 	}
 	for member := first; member != limit; member = b.Window.Events[member].Next {
 		event := &b.Window.Events[member]
-		outcome, _ := b.Window.FindOutcome(event, call)
+		outcome := b.Window.FindOutcome(event, call, label.Latest)
 		if dropsReplies && b.Window.MayLackReply(event) {
 			outcome, label.Outcome = call.FindOutcome(program.Timeout), program.Timeout
 		}
@@ -338,12 +340,15 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 	return !s.bounded || end[0].anchor-2*end[0].uncertainty <= b.deadline
 }
 
-// HasFailed reports whether a sent message is a failure, or would be a failed call of instruction.
-func (w *Window) HasFailed(index int32, instruction *program.Instruction) bool {
+// HasFailed reports whether a sent message is a failure, or a failed call of label.
+func (w *Window) HasFailed(index int32, label *Label) bool {
 	message := &w.Events[index]
 	if message.Kind == wire.KindReply || message.lastAnswered != assign.None {
 		return message.IsFailure
 	}
-	outcome, _ := w.FindOutcome(message, instruction)
+	var outcome *program.Outcome
+	if message.Next != assign.None || message.IsFollower {
+		outcome = w.FindOutcome(message, label.Instruction, label.Latest)
+	}
 	return message.IsFailure || outcome != nil && outcome.Failure || message.Partner != assign.None && w.Events[message.Partner].IsFailure
 }

@@ -3,7 +3,6 @@ package lattice
 import (
 	"kilntrace/internal/engine/infer/assign"
 	"kilntrace/internal/engine/infer/delay"
-	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -35,22 +34,18 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result []state) []state {
 	call, instruction := &b.Window.Events[label.FindCall()], at.instruction
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
-		expiry, slack := call.Time+instruction.Timeout, findTimeoutSlack(instruction)+call.Uncertainty+reply.Uncertainty
-		mayBeLate := reply.Time >= expiry-slack || reply.MayBeUndelivered
-		var score logspace.Score
-		if !mayBeLate {
-			score = b.scoreMissInPause(at.frame, reply, expiry)
-		}
-		if score.IsPossible() && expiry-slack < b.Window.Horizon {
+		timeoutScore, replyScore := b.scoreTimeout(at, call, reply)
+		if timeoutScore.IsPossible() {
 			expired := *s
-			expired.addScore(score)
+			expired.addScore(timeoutScore)
 			expired.expireCall(instruction, timeout)
 			label.Outcome = program.Timeout
 			result = b.addSuccessor(result, &expired, label.Event, label)
-			if reply.Time > expiry+slack && (reply.Source != nil || !b.Beam.Exhaustive) {
-				return result
-			}
 		}
+		if !replyScore.IsPossible() {
+			return result
+		}
+		s.addScore(replyScore)
 	}
 	if s.bounded && reply.Time > b.deadline && b.canAssumeTimeout(instruction, call) {
 		b.assumeTimeout(s, instruction, call)

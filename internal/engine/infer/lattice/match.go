@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
-	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/logspace"
 	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
@@ -127,9 +126,4 @@ func (b *Builder) endsBeforeDeadline(call *Event, instruction *program.Instructi
 	}
 	reply := &b.Window.Events[call.Partner]
 	return reply.Time-2*reply.Uncertainty <= b.deadline
-}
-
-// findTimeoutSlack returns how near to a call's timeout a reply may or may not be in time.
-func findTimeoutSlack(call *program.Instruction) delay.Ticks {
-	return 500*delay.Microsecond + call.Timeout/32
 }

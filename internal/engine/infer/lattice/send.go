@@ -109,15 +109,7 @@ func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, r
 	if !s.sentBurst {
 		return b.awaitReply(at, s, &label, result)
 	}
-	if b.mayDropReplies(&label) {
-		if expired, expiredLabel := *s, label; b.consumeBurst(&expired, &expiredLabel, true) {
-			result = b.addSuccessor(result, &expired, label.Event, &expiredLabel)
-		}
-	}
-	if b.consumeBurst(s, &label, false) {
-		return b.addSuccessor(result, s, label.Event, &label)
-	}
-	return result
+	return b.awaitBurst(s, &label, result)
 }
 
 // addSuccessor adds the edge that consumes event, to the node of an equal state if result has one.

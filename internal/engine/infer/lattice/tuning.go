@@ -101,6 +101,10 @@ const (
 	maxReorder   = 3 * delay.Millisecond
 	// timerUncertainty is the least error with which a timeout fires.
 	timerUncertainty = 40 * delay.Microsecond
+	// A reply can precede a timeout that fired by Timeout/earlyReplyDivisor, and be read although it is late by
+	// Timeout/lateReplyDivisor. The width divisors give the distances at which that has the probability 1/4.
+	earlyReplyDivisor, lateReplyDivisor = 4, 2
+	earlyWidthDivisor, lateWidthDivisor = 256, 32
 	// minPause is the shortest silence that is taken for a stopped process. Shorter ones count as queueing.
 	minPause = 20 * delay.Millisecond
 	// minBacklog and backlogPerMessage give the time in which a process catches up.
