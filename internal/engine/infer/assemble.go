@@ -5,6 +5,7 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/infer/lattice"
+	"kilntrace/internal/engine/infer/program"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
 )
@@ -242,6 +243,9 @@ func (a *assembly) buildRun() (*Run, error) {
 	for index := range moves {
 		if next := &moves[index]; isRequest(next) {
 			member := a.findMember(next.event)
+			if next.outcome == program.Timeout && !isSameEvent(member.reply, next.reply) && !mayHaveTimedOut(next, member.reply) {
+				next.outcome = member.reply.Type // the tile of this path had not read the reply
+			}
 			next.reply, next.confidence, next.alternatives = member.reply, member.confidence, member.alternatives
 			confidence = min(confidence, member.confidence)
 		}

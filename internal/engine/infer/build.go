@@ -88,6 +88,8 @@ func (p *problem) buildNext(builder *lattice.Builder, source *batch, beams beamP
 	builder.Beam, builder.Preference, next.maxConfidence = beams.full, next.preference, 1
 	if source.work > available {
 		builder.Beam, next.maxConfidence = beams.reduced, approximateConfidence
+	} else if p.isNearFailure(next.run) {
+		builder.Beam.Width = failureBeamWidth
 	}
 	next.lattice, next.labels = builder.Build(p.roots[next.run], min(max(maxOverrun*available-source.work, budgetPerEvent), maxLatticeWork))
 	work, isCut, isExhausted := builder.GetWork()
@@ -99,6 +101,12 @@ func (p *problem) buildNext(builder *lattice.Builder, source *batch, beams beamP
 	}
 	source.nextJob, source.work = source.nextJob+batchCount, source.work+work
 	return work
+}
+
+// isNearFailure reports whether a run has a failure reply or lies in a fault storm, so that users may ask about it.
+func (p *problem) isNearFailure(run int) bool {
+	start := &p.window.Events[p.roots[run].Event]
+	return p.window.IsInFaultStorm() || start.Partner != assign.None && p.window.Events[start.Partner].IsFailure
 }
 
 // resetBuilders invalidates every lattice, and prepares the builders for the window.

@@ -39,9 +39,6 @@ func (p *problem) estimateConfidence(run int) estimate {
 		result.path = min(result.path, approximateConfidence)
 	}
 	result.maxConfidence = min(result.maxConfidence, p.boundByUnexplainedFailures(run))
-	if p.overlapsBlockedRun(run) {
-		result.maxConfidence = min(result.maxConfidence, blockedNeighborConfidence)
-	}
 	if !chosen.Examined || p.deviatesFromRule(run) {
 		result.maxConfidence = unknownConfidence
 	} else if p.hasTimingBelow(run, extremeTimingScore-5*logspace.Bit) || p.hasLateRareFault(run) {

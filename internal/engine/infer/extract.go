@@ -70,6 +70,9 @@ func (p *problem) extractDecisions(tile timeline.Tile, events []wire.Event) {
 		if omissionProbabilities[run] == 0 && p.isDecidedEarlier(run) {
 			continue
 		}
+		if p.solver.library.HasSharing {
+			p.weighHiddenJoins(run)
+		}
 		extracted := p.extractPartialRun(run)
 		if len(extracted.moves) == 0 || extracted.moves[0].action != lattice.Start {
 			continue // no path through its own events is better than leaving all of them unexplained
@@ -204,8 +207,7 @@ func (p *problem) extractPartialRun(run int) partialRun {
 
 // mayHaveFailed reports whether a move is a failure or ends in one.
 func (p *problem) mayHaveFailed(m *move) bool {
-	isFailedOutcome := m.outcome == program.Timeout || m.outcome == program.Aborted || m.outcome >= 0 && p.solver.library.Model.Types[m.outcome].Failure
-	return m.action == lattice.Expire || m.action == lattice.Abort || m.instruction != nil && (m.instruction.Failure || isFailedOutcome) ||
+	return m.action == lattice.Expire || m.action == lattice.Abort || m.instruction != nil && (m.instruction.Failure || p.isFailedOutcome(m.outcome)) ||
 		m.event != nil && p.isOrGetsFailure(&p.window.Events[m.index])
 }
 

@@ -41,8 +41,7 @@ func (p *problem) hashFailure(label *lattice.Label) uint64 {
 	if label == nil || label.Instruction == nil || label.Action == lattice.Suspend {
 		return 0
 	}
-	isFailure := label.Instruction.Failure || label.Action == lattice.Expire || label.Action == lattice.Abort ||
-		label.Outcome == program.Timeout || label.Outcome == program.Aborted || label.Outcome >= 0 && p.solver.library.Model.Types[label.Outcome].Failure
+	isFailure := label.Instruction.Failure || label.Action == lattice.Expire || label.Action == lattice.Abort || p.isFailedOutcome(label.Outcome)
 	for index := label.FindCall(); index != assign.None && !isFailure; index = p.window.Events[index].Next {
 		isFailure = p.window.HasFailed(index, label)
 	}
@@ -126,6 +125,9 @@ func (e *estimate) countVotes(votes []originVote, failure, origin uint64) *origi
 	}
 	share := float32(min(total, 1) / temperedTotal)
 	result.confidence = share * e.maxConfidence
+	if e.isCut[e.run] && chosen.description.event == nil {
+		result.confidence = min(result.confidence, cutOriginConfidence)
+	}
 	if chosen.isGuess {
 		result.confidence = min(result.confidence, chosen.description.getGuessConfidence())
 	}

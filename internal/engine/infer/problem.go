@@ -45,8 +45,6 @@ type problem struct {
 	// deviatingRuns holds the runs without a path through their rule. hasUnexplained: a rule could have sent a
 	// message that no run has.
 	deviatingRuns []int
-	// blockedRuns holds those whose cut search found no path through free events.
-	blockedRuns []int
 	// unexplainedFailures holds the sent calls with a failure reply that no run has.
 	unexplainedFailures []int32
 	hasUnexplained      bool
@@ -132,7 +130,7 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
 	p.assignment.Reset(len(p.window.Events))
 	p.eventRuns, p.deviatingRuns = p.eventRuns[:0], p.deviatingRuns[:0]
-	p.hasUnexplained, p.blockedRuns, p.unexplainedFailures = false, p.blockedRuns[:0], p.unexplainedFailures[:0]
+	p.hasUnexplained, p.unexplainedFailures = false, p.unexplainedFailures[:0]
 	p.coreStart, p.coreEnd = p.window.FindRange(core)
 	start, end := p.window.FindRange(contested)
 	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, !p.window.Host.Variant.IsZero()

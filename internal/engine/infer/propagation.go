@@ -176,6 +176,9 @@ func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
 		if r.followsUnexplainedSilence(index) {
 			link.probability = doubtfulGuessConfidence
 		}
+		if r.details[index].instruction.IsReaction {
+			link.probability = unknownConfidence // the run probably lacks the failure that it reacts to
+		}
 		return r.weighOwnFields(index, fields)
 	}
 	r.weighOrder(index, intakes)
@@ -192,6 +195,8 @@ func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
 		step.SharedCause = shared.shared
 		if shared.shared == nil {
 			link.probability = min(link.probability, unknownConfidence) // the origin is hidden in another run
+		} else if !shared.shared.Outbound || shared.shared.Failure {
+			link.probability = min(link.probability, approximateConfidence) // only its time names the leader of a hidden call
 		}
 	}
 	if len(intakes) > 1 {
@@ -289,7 +294,7 @@ func (r *replayer) weighOwnFields(index int, fields []wire.Value) float64 {
 			if distribution := &r.library.ValueDistributions[binding.Source]; binding.Field == field && binding.Source != 0 {
 				share = float64(distribution.WeighValue(value.Number, unknownValueLikelihood)) * unknownValueLikelihood
 				isCode := distribution.Unseen < maxCodeUnseenShare && binding.Slot < program.LocalSlots
-				if isCode && distribution.Shares[value.Number] == 0 {
+				if isCode && distribution.Shares[value.Number] == 0 || distribution.IsForeign(value.Number) {
 					r.details[index].probability = unknownConfidence // the code names a fault that this step never had
 				}
 			}

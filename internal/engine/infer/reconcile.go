@@ -56,7 +56,7 @@ func (a *assembly) spliceParts() partialRun {
 		if index := slices.IndexFunc(moves, func(m move) bool { return isSibling(m) && m.instruction == member.instruction && isForeign(m) }); index >= 0 {
 			moves[index] = member
 		} else if index := slices.IndexFunc(moves, isSibling); index >= 0 {
-			moves = slices.Insert(moves, index, member)
+			moves = slices.Insert(moves, findProgramPosition(moves, index, &member), member)
 		}
 	}
 	moves = slices.DeleteFunc(moves, isForeign)
@@ -65,6 +65,17 @@ func (a *assembly) spliceParts() partialRun {
 		moves[index].origin = nil
 	}
 	return partialRun{moves: moves, pathConfidence: unknownConfidence * unknownConfidence}
+}
+
+// findProgramPosition returns the index at which member follows the earlier instructions of the activation whose first
+// move has the index first.
+func findProgramPosition(moves []move, first int, member *move) int {
+	for index := first; index < len(moves); index++ {
+		if next := &moves[index]; next.depth < member.depth || next.depth == member.depth && next.instruction != nil && next.instruction.Index > member.instruction.Index {
+			return index
+		}
+	}
+	return len(moves)
 }
 
 // isComplete reports whether a partial run has exactly the members, and saw all their replies.

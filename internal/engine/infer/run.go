@@ -48,7 +48,8 @@ type Step struct {
 	// Cause, on a failure sent from this host, is the failure message, or the timed-out or aborted call, of this
 	// run that it propagates. It is NoStep if the failure originates here, and on every other step.
 	Cause int
-	// SharedCause, on a failure without a Cause, is the failed call of another run for which this one waited.
+	// SharedCause, on a failure without a Cause, is the failed call of another run for which this one waited. If that
+	// call is hidden, it is the failure event that the other run then sent, or the trigger that it answered with a failure.
 	SharedCause *wire.Event
 	// CauseConfidence, on a failure or a failed call sent from this host, is the probability that the step has this
 	// position in the run, and that its chain of causes within the run ends at the true origin by the true path.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kilntrace/internal/engine/infer/assign"
-	"kilntrace/internal/engine/infer/delay"
 	"kilntrace/internal/engine/infer/lattice"
 	"kilntrace/internal/engine/infer/program"
 )
@@ -16,12 +15,8 @@ import (
 // findTruncations sets the fields of p that describe what the search left undone.
 func (p *problem) findTruncations() {
 	for run := range p.roots {
-		deviates := p.deviatesFromRule(run)
-		if deviates {
+		if p.deviatesFromRule(run) {
 			p.deviatingRuns = append(p.deviatingRuns, run)
-		}
-		if deviates && p.isCut[run] || p.maxConfidences[run] == repairedConfidence {
-			p.blockedRuns = append(p.blockedRuns, run)
 		}
 	}
 	for _, event := range p.window.Requests {
@@ -30,24 +25,6 @@ func (p *problem) findTruncations() {
 			p.unexplainedFailures = append(p.unexplainedFailures, event)
 		}
 	}
-}
-
-// overlapsBlockedRun reports whether a run with a cut search is open together with one of p.blockedRuns, and both can send on one stream.
-func (p *problem) overlapsBlockedRun(run int) bool {
-	if len(p.blockedRuns) == 0 || !p.isCut[run] {
-		return false
-	}
-	findEnd := func(start *lattice.Event) delay.Ticks {
-		if start.Partner == assign.None {
-			return start.Time + staleStepDelay
-		}
-		return p.window.Events[start.Partner].Time
-	}
-	start, streams := &p.window.Events[p.roots[run].Event], program.ListStreams(p.roots[run].Programs)
-	return slices.ContainsFunc(p.blockedRuns, func(blocked int) bool {
-		other := &p.window.Events[p.roots[blocked].Event]
-		return program.ListStreams(p.roots[blocked].Programs)&streams != 0 && other.Time <= findEnd(start) && start.Time <= findEnd(other)
-	})
 }
 
 // boundByTruncation returns the highest confidence of a step that truncated searches justify.

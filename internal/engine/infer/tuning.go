@@ -21,6 +21,8 @@ const (
 	maxOverrun = 2
 	// stormWideningFactor multiplies the budget of widening in a fault storm, whose tiles are the ones that users ask about.
 	stormWideningFactor = 4
+	// failureBeamWidth replaces the width of a full beam for a run that fails or lies in a fault storm.
+	failureBeamWidth = 160
 	// maxLatticeWork bounds the work of one lattice.
 	maxLatticeWork = 400_000
 	// batchCount is the number of batches that share the budget. It is fixed, so that results do not depend
@@ -88,11 +90,11 @@ const (
 	// originOddsExponent and guessOddsExponent, in percent, temper the odds of a rival origin. The second applies if
 	// the profile lacks either origin.
 	originOddsExponent = 85
-	guessOddsExponent  = 55
-	// blockedNeighborConfidence is the most for a run with a cut search that overlaps one which found no free path.
-	blockedNeighborConfidence = 0.95
+	guessOddsExponent  = 75
 	// truncatedRivalConfidence is the most that is stated for a message that a run with a truncated search may have sent.
 	truncatedRivalConfidence = 0.85
+	// cutOriginConfidence is the most for a hidden origin in a lattice that the beam cut, which may lack other hidden failures.
+	cutOriginConfidence = 0.95
 	// repairedConfidence is the most that is stated for a run that was given the events which the others left.
 	repairedConfidence = 0.6
 	// reassignmentPenalty makes a wide search prefer the run's own events and unexplained ones.
@@ -120,6 +122,11 @@ const (
 	minSilence              = int64(time.Millisecond) // shorter delays are usual for a scheduler
 	// rareFaultCount is the number of profiled cases below which the delay and the fields of a fault are mostly assumed.
 	rareFaultCount = 5
+	// sharedFailureRadius is the time within which the runs that share a failed call send their failures.
+	// sharedFailureScore is the log odds that such a coincidence gives a join, and loneFailureScore that of its absence.
+	sharedFailureRadius = 2 * delay.Millisecond
+	sharedFailureScore  = 8 * logspace.Bit
+	loneFailureScore    = -4 * logspace.Bit
 	// laterFailureOdds are the odds that an activation propagates a failure that it took in after another one.
 	laterFailureOdds = 0.002
 	// laterPeerOdds are the odds that the calls of a fanout that leave together time out against the order of the peers.

@@ -130,7 +130,7 @@ func (b *Builder) predictReplyBias(f *frame, block []program.Instruction) logspa
 	case f.call == nil:
 		return logspace.Impossible
 	}
-	return recoveryBias
+	return min(recoveryBias+b.Window.ScoreFault(&block[0]), 0)
 }
 
 // executeLoop repeats the body while a state stays within the beam's margin of the best that has left the loop, or

@@ -65,6 +65,9 @@ func (b *Builder) scoreFields(r *registers, bindings []program.Binding, event *E
 		}
 		switch expected, matchProbability := r.predictField(binding); {
 		case expected == 0:
+			if binding.Dependent != nil {
+				ratio *= b.weighDependent(r, binding, event, actual)
+			}
 		case expected == actual:
 			ratio *= float64(1 - matchProbability + matchProbability/b.Window.estimateFrequency(event.Type, binding.Field, actual))
 		case expected > 0:
@@ -78,6 +81,19 @@ func (b *Builder) scoreFields(r *registers, bindings []program.Binding, event *E
 		}
 	}
 	return logspace.Log(ratio)
+}
+
+// weighDependent is the likelihood ratio of the first value of a variable, given another variable that it determines.
+func (b *Builder) weighDependent(r *registers, binding *program.Binding, event *Event, actual token) float64 {
+	known := r.slots[binding.Dependent.Slot]
+	value, found := binding.Dependent.Lookup[uint64(actual-1)]
+	switch {
+	case known <= 0 || !found:
+		return 1
+	case known != makeToken(&wire.Value{Number: value, Present: true}):
+		return 1 - lookupMatchProbability
+	}
+	return float64(1 - lookupMatchProbability + lookupMatchProbability/b.Window.estimateFrequency(event.Type, binding.Field, actual))
 }
 
 // predictField returns what is known about a field that is about to be sent.

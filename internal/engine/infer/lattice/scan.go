@@ -145,7 +145,7 @@ func (b *Builder) boundContentScore(at *site, s *state) (bound contentBound) {
 	}
 	for index := range at.instruction.Bindings {
 		binding := &at.instruction.Bindings[index]
-		if expected, matchProbability := s.predictField(binding); expected < 0 {
+		if expected, matchProbability := s.predictField(binding); expected < 0 || expected == 0 && binding.Dependent != nil {
 			return contentBound{highest: maxFieldScore}
 		} else if expected > 0 {
 			frequency := b.Window.estimateFrequency(at.instruction.Type, binding.Field, expected)

@@ -43,6 +43,31 @@ func (l *Library) addValueDistribution(distribution ValueDistribution) int32 {
 	return int32(len(l.ValueDistributions) - 1)
 }
 
+// linkDependents sets Binding.Dependent in the failure messages. They are rare, so their own profiled cases show no function.
+func (l *Library) linkDependents() {
+	var dependents [SlotCount]*Binding
+	var failures []*Binding
+	for _, rule := range l.Model.Rules {
+		for _, message := range l.findHandler(rule.Class, l.findType(rule.Trigger)).Messages {
+			for index := range message.Bindings {
+				binding := &message.Bindings[index]
+				if message.Failure && binding.Slot >= LocalSlots {
+					failures = append(failures, binding)
+				}
+				if binding.Slot < LocalSlots || binding.KeySlot < LocalSlots {
+					continue
+				}
+				if other := dependents[binding.KeySlot]; other == nil || len(binding.Lookup) > len(other.Lookup) {
+					dependents[binding.KeySlot] = binding
+				}
+			}
+		}
+	}
+	for _, binding := range failures {
+		binding.Dependent = dependents[binding.Slot]
+	}
+}
+
 // estimateMatchProbability returns the probability that a field is a copy. Code that has always copied a field probably
 // does so unconditionally, so the probability of a mismatch then falls with the square of the trials.
 func estimateMatchProbability(matches, trials int) float32 {

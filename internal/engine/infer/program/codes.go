@@ -136,7 +136,7 @@ func (u *codeUsage) estimateCodes(counts map[uint64]int) ValueDistribution {
 	concentration := u.estimateConcentration() + float64(max(len(counts)-1, 0))
 	unseen := min(minUnseenShare+float32(concentration/(float64(total)+concentration)), 1)
 	distribution := newValueDistribution(counts, unseen)
-	distribution.foreign, distribution.foreignWeight = map[uint64]bool{}, max(unseen*u.estimateReuse(), minUnseenShare)
+	distribution.foreign, distribution.foreignShare = map[uint64]bool{}, unseen*u.estimateReuse()/float32(max(len(u.faultCounts), 1))
 	for value := range u.faultCounts {
 		distribution.foreign[value] = !u.reactionValues[value] || !isReaction
 	}

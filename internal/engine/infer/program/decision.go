@@ -113,7 +113,8 @@ func (l *Library) compileDecisions(handler *Handler, step *model.Step, instructi
 				// The branch was taken only after a failure, or is the first to react to one, so that is probably its condition.
 				shared[branch], canOriginate = shared[branch]*unconditionalExitShare, false
 				for index := range instruction.Branches[branch] {
-					instruction.Branches[branch][index].MaxFaultScore = 0
+					message := &instruction.Branches[branch][index]
+					message.MaxFaultScore, message.IsReaction = 0, message.Failure
 				}
 			}
 			floors[branch] = shared[branch] / float64(pooled[branch]+1)

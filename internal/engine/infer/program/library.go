@@ -23,6 +23,8 @@ type Library struct {
 	ValueDistributions []ValueDistribution
 	// FailureShares holds, by the type of a call, the share of its profiled replies that are failures.
 	FailureShares []float32
+	// HasSharing: some call has an Instruction.Sharing.
+	HasSharing bool
 
 	types           map[string]wire.TypeIndex
 	handlers        map[string][]*Handler // by class
@@ -65,6 +67,7 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 		rule := &source.Rules[index]
 		library.handlers[rule.Class] = append(library.handlers[rule.Class], library.compileRule(rule))
 	}
+	library.linkDependents()
 	library.boundAssumedTimeouts()
 	library.estimateFailureShares()
 	for index := range source.Deployment.Hosts {
@@ -170,5 +173,6 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	if instruction.Operation == Call {
 		l.compileOutcomes(handler, step, instruction)
 		instruction.Sharing = compileSharing(step)
+		l.HasSharing = l.HasSharing || step.Sharing != nil
 	}
 }

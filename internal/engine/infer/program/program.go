@@ -57,10 +57,12 @@ type Handler struct {
 
 // Instruction is a compiled model.Step.
 type Instruction struct {
-	Operation  Operation
-	FanoutAll  bool
-	Failure    bool // the message type is a failure
-	Replies    bool // it is a Reply, or one of its branches holds one
+	Operation Operation
+	FanoutAll bool
+	Failure   bool // the message type is a failure
+	Replies   bool // it is a Reply, or one of its branches holds one
+	// IsReaction: the message is a failure in a branch that seems to be taken only after another failure.
+	IsReaction bool
 	IsProfiled bool // the profile has the message
 	Index      int  // into Handler.Messages
 	Name       string
@@ -142,15 +144,17 @@ type Binding struct {
 	// Source identifies Values among all bindings; it is 0 if the distribution of values is not known.
 	Source int32
 	Lookup map[uint64]uint64
+	// Dependent, unless nil, binds a trace-wide variable whose Lookup has this one as its key.
+	Dependent *Binding
 }
 
 // ValueDistribution is the distribution of a field with few values, such as a reason code.
 type ValueDistribution struct {
 	Shares map[uint64]float32
 	Unseen float32 // probability of any value that the profile lacks
-	// foreign holds the codes of other failures. For those, foreignWeight replaces Unseen.
-	foreign       map[uint64]bool
-	foreignWeight float32
+	// foreign holds the codes of other failures. Each has the probability foreignShare.
+	foreign      map[uint64]bool
+	foreignShare float32
 }
 
 // AnyValue is the Binding.Source of a value about which nothing is known.
@@ -158,11 +162,15 @@ const AnyValue = 1
 
 // WeighValue returns the likelihood of value relative to frequency, its share among the messages of its type.
 func (d *ValueDistribution) WeighValue(value uint64, frequency float32) float32 {
-	share, isProfiled := d.Shares[value]
-	if !isProfiled && d.foreign[value] {
-		return d.foreignWeight
+	if d.IsForeign(value) {
+		return min(max(d.foreignShare/frequency, minUnseenShare), d.Unseen)
 	}
-	return d.Unseen + share/frequency
+	return d.Unseen + d.Shares[value]/frequency
+}
+
+// IsForeign reports whether the profile has value only as the code of another failure.
+func (d *ValueDistribution) IsForeign(value uint64) bool {
+	return d.foreign[value] && d.Shares[value] == 0
 }
 
 // Program is a handler at one component.
