@@ -34,7 +34,7 @@ func (s *Stitcher) runBatch(ctx context.Context, key batchKey, batch []lookup) e
 func (s *Stitcher) recordBatch(batch []lookup, findMatch func(index int) (Match, error)) error {
 	var unresolved []*end
 	for index, next := range batch {
-		if s.isResolved(next.origin) {
+		if s.isResolved(&batch[index]) {
 			continue
 		}
 		match, err := findMatch(index)
@@ -58,14 +58,17 @@ func (s *Stitcher) recordBatch(batch []lookup, findMatch func(index int) (Match,
 	return nil
 }
 
-// isResolved reports whether the lookup of the opposite end has joined origin while its own was queued.
-func (s *Stitcher) isResolved(origin *end) bool {
-	if origin == nil || s.LooksUpEveryEnd {
+// isResolved reports whether another lookup has found the result of queued meanwhile.
+func (s *Stitcher) isResolved(queued *lookup) bool {
+	if s.LooksUpEveryEnd {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return origin.choice != nil && !origin.counterpart.needsLookup()
+	if queued.origin == nil {
+		return s.sought.hasFound(&queued.probe)
+	}
+	return queued.origin.choice != nil && !queued.origin.counterpart.needsLookup()
 }
 
 // recordMatch adds a match to the graph, and appends the ends that now need a lookup to unresolved. found is the
@@ -111,6 +114,9 @@ func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *e
 
 func (s *Stitcher) addVertex(v *vertex) error {
 	s.versions[v.runKey], s.vertices = v, append(s.vertices, v)
+	if len(v.match.Missing) == 0 { // otherwise another event may yield another version
+		s.selected = s.sought.appendFound(s.selected, v)
+	}
 	return s.reserveSteps(len(v.ends))
 }
 

@@ -21,7 +21,7 @@ func (s *Stitcher) SetRemoteSource(remote RemoteSource) { s.lookups.remote = rem
 
 // runRemoteBatch is runBatch for the lookups of a lane.
 func (s *Stitcher) runRemoteBatch(ctx context.Context, batch []lookup) error {
-	batch = slices.DeleteFunc(slices.Clone(batch), func(next lookup) bool { return s.isResolved(next.origin) })
+	batch = slices.DeleteFunc(slices.Clone(batch), func(next lookup) bool { return s.isResolved(&next) })
 	if len(batch) == 0 {
 		return nil
 	}

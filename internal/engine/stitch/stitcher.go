@@ -29,7 +29,8 @@ type Stitcher struct {
 	mutex         sync.Mutex // guards the fields below, and the choice of every end
 	vertices      []*vertex
 	versions      map[runKey]*vertex // the latest version of each run
-	selected      []*end
+	selected      []*end             // may repeat an end
+	sought        selectedEvents
 	missing       []timeline.Missing
 	lacksCoverage bool // some lookup did
 }
@@ -50,9 +51,14 @@ func New(ctx context.Context, site *Site, source Source, reserveSteps func(count
 // Select starts to collect the traces of the messages that probes find. It is safe for concurrent use.
 func (s *Stitcher) Select(probes ...Probe) {
 	selected := make([]lookup, len(probes))
-	for index, probe := range probes {
-		selected[index].probe = probe
+	s.mutex.Lock()
+	for index := range probes {
+		selected[index].probe = probes[index]
+		if !s.LooksUpEveryEnd {
+			s.sought.addProbe(&probes[index])
+		}
 	}
+	s.mutex.Unlock()
 	s.lookups.addLookups(selected)
 }
 
