@@ -9,13 +9,13 @@ import (
 // opposingBlockCount is the number of blocks of Lock.Count pairs that hold every requested key.
 const opposingBlockCount = 3
 
-// FormatResources returns the resources key of structure.yaml: the locks and the circuit breakers.
-// It is empty if there are none.
+// FormatResources returns the resources key of structure.yaml: the locks whose key is a described field, and the
+// circuit breakers. It is empty if there are none.
 func (s *System) FormatResources() []byte {
 	var declarations []string
 	s.WalkSteps(func(handler *Handler, step *Step) {
 		switch {
-		case step.Condition == OnConflict:
+		case step.Condition == OnConflict && s.FindType(handler.Trigger).findFieldName(KeyVariable) != "":
 			declarations = append(declarations, s.formatLock(handler, step))
 		case step.Condition == OnOpenBreaker:
 			declarations = append(declarations, s.formatBreaker(handler, step))

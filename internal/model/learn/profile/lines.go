@@ -105,7 +105,7 @@ func parseBatch(batch []parsedLine) {
 // decodeRecord accepts additional keys only beside all documented ones, so a misspelt key is an error.
 func decodeRecord(line []byte) (*record, error) {
 	r := &record{}
-	if err := json.Unmarshal(line, r); err != nil {
+	if err := decodeJSON(line, r); err != nil {
 		return nil, err
 	}
 	var absent error
