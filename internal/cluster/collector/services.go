@@ -15,6 +15,7 @@ import (
 	"kilntrace/internal/cluster/collector/models"
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/rpc"
+	"kilntrace/internal/cluster/store"
 	"kilntrace/internal/model"
 	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/packets/segment"
@@ -83,6 +84,12 @@ func (n *Node) FindModel(version string, at int64) (*model.Model, error) {
 // host's clock passed twice it returns the frames of the first pass, and also lists the range as missing.
 func (n *Node) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
 	return n.reader.ReadWindow(ctx, host, span)
+}
+
+// HoldsSegments reports whether this collector's disk has any segment of host that overlaps span.
+func (n *Node) HoldsSegments(host string, span timeline.Range) bool {
+	entries, _ := n.replica.Lookup(store.HashHost(host), span) // an unreadable index has none
+	return len(entries) > 0
 }
 
 // ListUncovered returns the time in span that no epoch of host owns or that has expired. It reads only the local

@@ -69,3 +69,8 @@ func (c presolveCluster) OwnsSlot(host string, slot timeline.Slot) bool {
 func (c presolveCluster) ListRecords(host string, span timeline.Range, variant uint64) []timeline.Range {
 	return c.Derived().List(host, span, variant)
 }
+
+func (c presolveCluster) CopyRecord(ctx context.Context, host string, slot timeline.Slot, variant uint64) bool {
+	_, found := c.Derived().Fetch(ctx, host, slot.Range(), variant)
+	return found
+}

@@ -48,6 +48,7 @@ type Node interface {
 	SyncCatalog(ctx context.Context) error
 	ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
 	ListRecentPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error)
+	HoldsSegments(host string, span timeline.Range) bool
 	FindModelVersion(at int64) string
 	LoadModel(version string, at int64) (*models.Loaded, error)
 	RankOwners(host string, at int64) []api.Member

@@ -35,6 +35,10 @@ type Cluster interface {
 	OwnsSlot(host string, slot timeline.Slot) bool
 	// ListRecords returns the spans of the records on this collector's disk that overlap span.
 	ListRecords(host string, span timeline.Range, variant uint64) []timeline.Range
+	// CopyRecord takes a record that this collector lacks from another holder, and reports whether either has it.
+	CopyRecord(ctx context.Context, host string, slot timeline.Slot, variant uint64) bool
+	// HoldsSegments reports whether this collector's disk has any segment of host that overlaps span.
+	HoldsSegments(host string, span timeline.Range) bool
 	Logger() *slog.Logger
 }
 

@@ -36,14 +36,16 @@ type liveCluster struct {
 	engine   *query.Engine
 	captured timeline.Range
 
-	mutex      sync.Mutex
-	stoppedAt  map[string]int64 // the watermarks of the silent agents
-	records    map[recordKey][]byte
-	isLost     bool                      // every range is a hole
-	backlogs   map[string]timeline.Range // by host: a hole below its watermark
-	expiredEnd int64
-	putCount   int
-	readCounts map[recordKey]int
+	mutex         sync.Mutex
+	stoppedAt     map[string]int64 // the watermarks of the silent agents
+	records       map[recordKey][]byte
+	remoteRecords map[recordKey][]byte      // of the other holders
+	isEmpty       bool                      // other collectors hold all segments
+	isLost        bool                      // every range is a hole
+	backlogs      map[string]timeline.Range // by host: a hole below its watermark
+	expiredEnd    int64
+	putCount      int
+	readCounts    map[recordKey]int
 }
 
 func newLiveCluster(t *testing.T, w *workloadtest.Workload, resources *query.Resources) *liveCluster {
@@ -100,6 +102,18 @@ func (c *liveCluster) ListRecords(host string, span timeline.Range, variant uint
 	}
 	return spans
 }
+
+func (c *liveCluster) CopyRecord(_ context.Context, host string, slot timeline.Slot, variant uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := recordKey{host, slot.Range(), variant}
+	if data, found := c.remoteRecords[key]; found {
+		c.records[key] = data
+	}
+	return c.records[key] != nil
+}
+
+func (c *liveCluster) HoldsSegments(string, timeline.Range) bool { return !c.isEmpty }
 
 func (c *liveCluster) ListPending(context.Context, time.Duration) (pending []api.PendingRange, _ error) {
 	c.mutex.Lock()
@@ -264,6 +278,31 @@ func TestBackfillAfterARestartDerivesOnlyWhatIsAbsent(t *testing.T) {
 			t.Errorf("%d writes restored %d of %d records, expected one write", c.putCount, len(c.records), recordCount)
 		}
 		c.expectStoredAnswers(t, w)
+	})
+}
+
+func TestEmptyCollectorDerivesNothingThatOthersHold(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
+		runForAMinute := func(offset time.Duration) {
+			c.sleepUntil(offset)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			c.putCount, c.engine = 0, w.NewEngine(t, c, query.Options{Records: c})
+			New(c).Run(ctx)
+		}
+		runForAMinute(time.Minute)
+		c.remoteRecords, c.isEmpty = c.records, true
+		for _, test := range []struct {
+			age           time.Duration
+			expectedCount int
+		}{{3 * time.Minute, len(c.records)}, {time.Hour, 0}} {
+			c.records = map[recordKey][]byte{}
+			runForAMinute(test.age)
+			if c.putCount > 0 || len(c.records) != test.expectedCount {
+				t.Errorf("data of age %s: %d records derived and %d held, expected 0 and %d", test.age, c.putCount,
+					len(c.records), test.expectedCount)
+			}
+		}
 	})
 }
 

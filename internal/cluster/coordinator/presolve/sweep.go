@@ -9,8 +9,8 @@ import (
 	"kilntrace/internal/engine/query"
 )
 
-// sweepTasksPerCore bounds the tasks of one step of a sweep. Most wait for the exchanges of other collectors.
-const sweepTasksPerCore = 4
+// tasksPerCore bounds the tasks of a visit that are in progress. Most wait for other collectors.
+const tasksPerCore = 4
 
 // derivePlans stores the absent records of plans, each tile in a task of its own.
 //
@@ -44,7 +44,7 @@ func (v *visit) sweepHosts(ctx context.Context, session *query.Session, plans []
 		return nil
 	}
 	defer v.pace.setPosition(NoPosition)
-	maxTaskCount := sweepTasksPerCore * session.Engine().Scheduler().CoreCount()
+	maxTaskCount := tasksPerCore * session.Engine().Scheduler().CoreCount()
 	for tile := timeline.TileAt(v.span.Start); tile <= timeline.TileAt(v.span.End); tile++ {
 		start := time.Now()
 		v.pace.setPosition(min(tile, timeline.TileAt(v.span.End-1)))

@@ -29,6 +29,16 @@ type visit struct {
 	snapshot                 *snapshot
 	hasDerived, isUnfinished atomic.Bool
 	isPostponed              bool
+	hasAbsentRecord          [slotsPerBlock]atomic.Bool // by slot
+}
+
+// getCompleteEnd returns the start of the first slot in which planHost has found a record absent.
+func (v *visit) getCompleteEnd() int64 {
+	end := v.span.Start
+	for index := 0; index < slotsPerBlock && !v.hasAbsentRecord[index].Load(); index++ {
+		end += timeline.SlotLength
+	}
+	return end
 }
 
 // hostPlan is the records that a visit derives for one host.
@@ -49,9 +59,11 @@ func (v *visit) visitEngine(ctx context.Context, engine *query.Engine) {
 		err = v.derivePlans(ctx, session, plans)
 	}
 	if err == nil {
-		v.visitFailureIndexes(ctx, session)
+		v.visitFailureIndexes(ctx, session, v.span.End)
+	} else if errors.Is(err, errBacklogArriving) {
+		v.isPostponed = true
+		v.visitFailureIndexes(ctx, session, v.getCompleteEnd())
 	}
-	v.isPostponed = v.isPostponed || errors.Is(err, errBacklogArriving)
 	// A hole can close without a change of the signature.
 	if err != nil || session.CountHoles() > 0 {
 		v.isUnfinished.Store(true)
@@ -73,7 +85,7 @@ func (v *visit) planHosts(ctx context.Context, session *query.Session) ([]hostPl
 	hosts := session.Engine().Model().Deployment.Hosts
 	plans := make([]hostPlan, len(hosts))
 	var arrivingCount atomic.Int64
-	err := schedule.RunAll(ctx, len(hosts), session.Engine().Scheduler().CoreCount(),
+	err := schedule.RunAll(ctx, len(hosts), tasksPerCore*session.Engine().Scheduler().CoreCount(),
 		func(ctx context.Context, index int) error {
 			plans[index].host = deployment.HostIndex(index)
 			hasBacklog := hosts[index].IsCaptured() && v.planHost(ctx, session, &plans[index])
@@ -108,6 +120,8 @@ func (v *visit) planHost(ctx context.Context, session *query.Session, plan *host
 			if len(absent) == 0 {
 				continue
 			}
+			index := slot - timeline.SlotAt(v.span.Start)
+			v.hasAbsentRecord[index].Store(true)
 			holeEnd, reason := v.findHoleEnd(ctx, name, slot, covered.End)
 			if holeEnd >= min(slot.Range().End, covered.End) {
 				v.isUnfinished.Store(true)
@@ -116,7 +130,7 @@ func (v *visit) planHost(ctx context.Context, session *query.Session, plan *host
 				continue
 			}
 			for _, column := range absent {
-				plan.isAbsent[column][slot-timeline.SlotAt(v.span.Start)] = true
+				plan.isAbsent[column][index] = true
 			}
 		}
 	}
@@ -124,15 +138,27 @@ func (v *visit) planHost(ctx context.Context, session *query.Session, plan *host
 }
 
 // listAbsentColumns returns the columns of slot that this collector should derive. The records in trusted are not read.
+//
+// A collector that is new, or was down, ranks first for slots that others have derived. It takes their records, and
+// leaves the trusted slots of which it holds no segment alone.
 func (v *visit) listAbsentColumns(ctx context.Context, session *query.Session, host deployment.HostIndex,
 	slot timeline.Slot, trusted [query.ColumnCount][]timeline.Range) (absent []query.Column) {
 	engine := session.Engine()
+	name := engine.Model().Deployment.Hosts[host].Name
+	isUntrusted := func(spans []timeline.Range) bool { return !slices.Contains(spans, slot.Range()) }
+	if !slices.ContainsFunc(trusted[:], isUntrusted) || !v.isResponsible(engine, name, slot) ||
+		v.isTrusted && !v.cluster.HoldsSegments(name, slot.Range()) {
+		return nil
+	}
 	for column := range query.ColumnCount {
-		if slices.Contains(trusted[column], slot.Range()) ||
-			!v.isResponsible(engine, engine.Model().Deployment.Hosts[host].Name, slot) {
+		hasSlot := func() bool {
+			found, _ := session.HasSlot(ctx, host, slot, column) // deriveTile returns the same error
+			return found
+		}
+		if !isUntrusted(trusted[column]) || hasSlot() {
 			continue
 		}
-		if found, _ := session.HasSlot(ctx, host, slot, column); !found { // deriveSlot returns the same error
+		if !v.cluster.CopyRecord(ctx, name, slot, engine.GetVariant(column)) || !hasSlot() {
 			absent = append(absent, column)
 		}
 	}
