@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -84,8 +83,7 @@ func prepareCampaign(ctx context.Context, campaign *faults.Campaign, mutant stri
 		campaign.Kilntrace, err = testbed.FindKilntrace(ctx, campaign.Directory)
 	}
 	if err == nil && len(campaign.Fixtures) == 0 {
-		campaign.Fixtures, err = faults.WriteDefaultFixtures(ctx, cmp.Or(campaign.Previous, campaign.Kilntrace),
-			campaign.Directory)
+		campaign.Fixtures, err = faults.WriteDefaultFixtures(ctx, campaign.Kilntrace, campaign.Previous, campaign.Directory)
 	}
 	if err == nil && mutant != "" {
 		campaign.Kilntrace, err = faults.BuildMutant(ctx, mutant, campaign.Directory)

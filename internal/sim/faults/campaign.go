@@ -35,14 +35,19 @@ var defaultWorkloads = []scenario.Options{
 }
 
 // WriteDefaultFixtures writes the fixtures of the seeded schedules into directory and returns their paths.
-func WriteDefaultFixtures(ctx context.Context, kilntrace testbed.Program,
+// previous, unless it is empty, builds the models in place of kilntrace.
+func WriteDefaultFixtures(ctx context.Context, kilntrace, previous testbed.Program,
 	directory string) (paths []string, err error) {
+	writeFixture := fixture.Write
+	if previous != "" {
+		writeFixture, kilntrace = fixture.WriteForUpgrade, previous
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, options := range defaultWorkloads {
 		options.HostCount, options.ProfileMessages = 6, 20_000
 		path := filepath.Join(directory, "fixture-"+options.Scenario)
 		paths = append(paths, path)
-		group.Go(func() error { return fixture.Write(ctx, kilntrace, options, path) })
+		group.Go(func() error { return writeFixture(ctx, kilntrace, options, path) })
 	}
 	return paths, group.Wait()
 }
