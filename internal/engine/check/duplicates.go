@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"kilntrace/internal/engine/trace"
@@ -30,13 +31,26 @@ func listSightings(current *trace.Trace) iter.Seq2[string, sighting] {
 	}
 }
 
+// hasRepeatedHash reports whether two of hashes, which are uniformly distributed, agree in all but their lowest bit.
+func hasRepeatedHash(hashes []uint64) bool {
+	table := make([]uint64, 2<<bits.Len(uint(len(hashes)))) // open addressing; 0 is a free slot
+	mask := uint64(len(table) - 1)
+	for _, hash := range hashes {
+		hash |= 1
+		slot := hash >> 1 & mask
+		for ; table[slot] != 0; slot = (slot + 1) & mask {
+			if table[slot] == hash {
+				return true
+			}
+		}
+		table[slot] = hash
+	}
+	return false
+}
+
 // checkUniqueMessages compares whole sightings only if two of their hashes are equal.
 func checkUniqueMessages(traces []trace.Trace, hashes []uint64) *Violation {
-	distinct := make(map[uint64]struct{}, len(hashes))
-	for _, hash := range hashes {
-		distinct[hash] = struct{}{}
-	}
-	if len(distinct) == len(hashes) {
+	if !hasRepeatedHash(hashes) {
 		return nil
 	}
 	seen := make(map[sighting]bool, len(hashes))

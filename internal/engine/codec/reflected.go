@@ -54,24 +54,15 @@ func compileType(t reflect.Type) valueCoder {
 	}
 	switch t.Kind() {
 	case reflect.Bool:
-		return newScalarCoder(reflect.Value.Bool, reflect.Value.SetBool, func(c *Coder, value bool) bool {
-			c.CodeBool(&value)
-			return value
-		})
+		return codeBoolValue
 	case reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64:
-		return newScalarCoder(reflect.Value.Int, reflect.Value.SetInt, passInteger[int64])
+		return codeSignedValue
 	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
-		return newScalarCoder(reflect.Value.Uint, reflect.Value.SetUint, passInteger[uint64])
+		return codeUnsignedValue
 	case reflect.Float32, reflect.Float64:
-		return newScalarCoder(reflect.Value.Float, reflect.Value.SetFloat, func(c *Coder, value float64) float64 {
-			// The low bits of a round number are zero.
-			return math.Float64frombits(bits.ReverseBytes64(passInteger(c, bits.ReverseBytes64(math.Float64bits(value)))))
-		})
+		return codeFloatValue
 	case reflect.String:
-		return newScalarCoder(reflect.Value.String, reflect.Value.SetString, func(c *Coder, value string) string {
-			CodeString(c, &value)
-			return value
-		})
+		return codeStringValue
 	case reflect.Pointer:
 		return newPointerCoder(t)
 	case reflect.Slice:
@@ -82,21 +73,47 @@ func compileType(t reflect.Type) valueCoder {
 	panic(fmt.Sprintf("codec: type %s has the unsupported kind %s", t, t.Kind()))
 }
 
-// passInteger encodes value, or returns the decoded one.
-func passInteger[Integer integer](c *Coder, value Integer) Integer {
-	CodeInteger(c, &value)
-	return value
+// A new value is zero, so these functions decode a zero without a store.
+
+func codeBoolValue(c *Coder, value reflect.Value) {
+	if !c.isDecoding {
+		flag := value.Bool()
+		c.CodeBool(&flag)
+	} else if c.input.ReadUnsigned() != 0 {
+		value.SetBool(true)
+	}
 }
 
-func newScalarCoder[Scalar any](get func(reflect.Value) Scalar, set func(reflect.Value, Scalar),
-	pass func(*Coder, Scalar) Scalar) valueCoder {
-	return func(c *Coder, value reflect.Value) {
-		if !c.isDecoding {
-			pass(c, get(value))
-			return
-		}
-		var zero Scalar
-		set(value, pass(c, zero))
+func codeSignedValue(c *Coder, value reflect.Value) {
+	if !c.isDecoding {
+		c.output = binary.AppendVarint(c.output, value.Int())
+	} else if number := c.input.ReadSigned(); number != 0 {
+		value.SetInt(number)
+	}
+}
+
+func codeUnsignedValue(c *Coder, value reflect.Value) {
+	if !c.isDecoding {
+		c.output = binary.AppendUvarint(c.output, value.Uint())
+	} else if number := c.input.ReadUnsigned(); number != 0 {
+		value.SetUint(number)
+	}
+}
+
+// codeFloatValue reverses the bytes, since the low bits of a round number are zero.
+func codeFloatValue(c *Coder, value reflect.Value) {
+	if !c.isDecoding {
+		c.output = binary.AppendUvarint(c.output, bits.ReverseBytes64(math.Float64bits(value.Float())))
+	} else if number := c.input.ReadUnsigned(); number != 0 {
+		value.SetFloat(math.Float64frombits(bits.ReverseBytes64(number)))
+	}
+}
+
+func codeStringValue(c *Coder, value reflect.Value) {
+	text := value.String()
+	CodeString(c, &text)
+	if c.isDecoding && text != "" {
+		value.SetString(text)
 	}
 }
 
