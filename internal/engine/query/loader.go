@@ -75,7 +75,7 @@ func (l tileLoader) withContext(ctx context.Context) tileLoader {
 
 func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (capture.Window, error) {
 	l.recorder.addSpans(tileSpan{host, tile, tile})
-	if l.window != nil && l.window.hostTile == (hostTile{host, tile}) {
+	if l.isPrefetched(hostTile{host, tile}) {
 		return l.window.Window, nil
 	}
 	window, err := l.view.readWindow(l.ctx, host, tile)

@@ -12,6 +12,16 @@ import (
 type prefetchedWindow struct {
 	hostTile
 	capture.Window
+	// The generation and the session's number of holes before the read.
+	generation uint64
+	holeCount  int
+}
+
+// isPrefetched reports whether l.window holds key, and the coverage has not changed since its read. A nested computation
+// that starts after a change would otherwise be cached with the old packets under the new version.
+func (l tileLoader) isPrefetched(key hostTile) bool {
+	return l.window != nil && l.window.hostTile == key && l.window.generation == l.engine.getGeneration() &&
+		l.window.holeCount == l.CountHoles()
 }
 
 // prefetchTile reads the segments of a tile and both its records at once, and returns the former, or nil. Each read can
@@ -31,9 +41,10 @@ func (l tileLoader) prefetchTile(host deployment.HostIndex, tile timeline.Tile) 
 			_, _ = detached.callGuarded(func(inner tileLoader) (sized, error) { return inner.fetchRecord(key), nil })
 		}()
 	}
+	generation, holeCount := l.engine.getGeneration(), l.CountHoles()
 	window, err := l.view.readWindow(l.ctx, host, tile)
 	if err != nil {
 		return nil // the computation reads it again
 	}
-	return &prefetchedWindow{hostTile{host, tile}, window}
+	return &prefetchedWindow{hostTile{host, tile}, window, generation, holeCount}
 }
