@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxConcurrentSearches limits the searches for other requests that one query runs at once.
-	maxConcurrentSearches = 8
+	// maxConcurrentSearches limits the searches for other requests that one query runs at once. They mostly wait for reads.
+	maxConcurrentSearches = 32
 	// maxRequestDepth limits the runs through which the start of another request is followed.
 	maxRequestDepth = 32
 )
