@@ -104,3 +104,13 @@ module was deleted afterwards, since its `go.sum` broke with every new dependenc
   costs a goroutine for each call, which the earlier design avoided because a query made 8,000 of them; queries now make a few.
 - **Failure detection.** The pings, the suspicion timers and the 25 ms monitor of each connection are gone. A peer is suspect after 350 ms without a
   heartbeat, where pings took 300 ms. A stalled connection is still replaced by `TCP_USER_TIMEOUT`.
+
+## Costs that grew with the cluster
+
+Sixteen local collectors took 5.9 cores for 120 hosts (seed 77), where three took 3.0, and made 7,400 calls a second instead of 800.
+
+| Source | Growth | Change |
+|---|---|---|
+| Each collector asked every other for all watermarks, 14 times a second: 3,400 calls | collectors² × hosts | From five collectors on, the passes take the poll of one collector. Queries still poll themselves, since theirs must start after them. |
+| Each tile made a call to every collector that owns one of its peers, with two goroutines and a timer: about 3,000 calls | collectors × hosts, up to ten calls a tile | The passes share one call for each peer and 10 ms. The frames of package `rpc` no longer wait for each other, which nothing else used. |
+

@@ -33,3 +33,32 @@ A task holds a core, and lends it while it waits. Holding it through a wait dead
 | Lagging decisions should catch up for 15 s | Their observations had left the memory, so catching up cost more than keeping up. | They skip after 6 s. Not measured alone. |
 
 Leaving three quarters of the cores to a small query while the passes have slack was not measured alone either.
+
+## Floods of small queries
+
+On four real collectors at 600 hosts, 400 queries a second gave a goodput of 100 to 130 on 22 of 32 cores. The flood starved the passes, which skipped
+tiles. Queries of the skipped time then cost 1,000 tiles each, so that 100 a second kept the passes starved.
+
+The rows below are single runs of two local collectors with `GOMAXPROCS=4`, 120 hosts (seed 77) and 700 queries a second for 12 s. Other jobs kept the
+machine at a load average of 19 to 26 and changed the cost of a query between the rows, so only the lag and the shape of the waits compare.
+
+| Build | Cores in use, of 8 | Answered a second | Their p50 / p99 / longest, ms | Lag of deltas; of decisions |
+|---|--:|--:|--:|--:|
+| A share for late deltas, chosen when the task is submitted | 7.1 | 356 | 74 / 1,574 / 3,035 | 9 s; 9 s |
+| Tasks ordered by the age of their query, and promoted while they wait | 5.0 | 156 | 203 / 989 / 1,141 | 2 s; 13 s |
+| Half of the cores for both late passes; short blocks resume at once | 7.7 | 171 | 199 / 675 / 758 | 1.75 s; 2 s |
+
+The goodput of the first row is higher because the passes had stopped.
+
+| Finding | Change |
+|---|---|
+| A pass chose its priority when it submitted a tile. Under a flood it waited forever at the normal one, and the share of the late one stayed unused. | The scheduler promotes a task 0.75 s after its due time. |
+| A query that resolves links makes hundreds of lookups in sequence. Each went to the end of a queue of 120, so it took 3 to 4 s and held its turn. | The queues are heaps by due time. |
+| Tasks held cores for 2.2 times their processor time. Each read from the page cache gave the core away and queued for it again, and the core was idle during each wake-up. | A block under 0.5 ms resumes at once, and small queries may run one task more than there are cores. |
+| Resuming tasks and late deltas ignored the cores that a small query reserves, and the reservation lapsed between two of its tasks. | The reservation lasts from admission to the answer, and applies to resumption. |
+| The passes of all hosts start together every 250 ms, and took every core for 40% of the time. | Work with slack keeps to two thirds of the cores. Not measured alone. |
+| A refused query had already confirmed the catalog and built a session. | It is refused first: 2 ms at the median. |
+| With a target of 250 ms, the newest-first order left the oldest queries waiting for a second. | That order needs a mean latency of 1 s. |
+
+Running background work on threads of a lower kernel priority would give true preemption. It needs more Go processors than cores, which also doubles the garbage
+collector's share, and such a thread can hold the cache's mutex. Not built.
