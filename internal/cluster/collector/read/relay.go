@@ -21,7 +21,8 @@ const (
 	// maxRelayedAge is the age up to which a poll is passed on to another collector.
 	maxRelayedAge = 30 * time.Millisecond
 	// relayTimeout is how long a collector waits for a relayed poll before it asks every collector itself.
-	relayTimeout = 250 * time.Millisecond
+	// A shorter one would make all do that when the cluster is overloaded.
+	relayTimeout = time.Second
 )
 
 var errIncompletePoll = errors.New("the latest poll lacks an epoch, or the responses of two collectors")
@@ -69,7 +70,7 @@ func (r *Relay) fetchWatermarks(state *catalog.State, epochs []store.EpochKey) [
 	if index < 0 || len(epochs) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
+	ctx, cancel := r.reader.cluster.BindToPromptPeer(context.Background(), members[index], relayTimeout)
 	defer cancel()
 	poll, err := r.method.Call(ctx, members[index], epochs)
 	if err != nil || len(poll.watermarks) != len(epochs) {

@@ -20,6 +20,10 @@ const (
 	// maxWatermarkStep is the most that a watermark advances between two polls without leaving a backlog below it. An
 	// agent that reconnects sends its latest two seconds first.
 	maxWatermarkStep = int64(2500 * time.Millisecond)
+	// The passes are behind if more than one in behindDivisor is overdue by more than maxOverdueTime. A flood of queries
+	// alone delays them by less.
+	behindDivisor  = 4
+	maxOverdueTime = int64(1500 * time.Millisecond)
 )
 
 // hostState is what the polls have shown of a live host.
@@ -89,7 +93,6 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 			f.recordWatermark(next.Host, next.Start)
 		}
 	}
-	var lags [query.ColumnCount]int64
 	for name, host := range f.hosts {
 		isLive := host.pollCount == f.pollCount
 		if !isLive {
@@ -102,12 +105,28 @@ func (f *follower) applyPoll(ctx context.Context, pending []api.PendingRange) {
 		}
 		for _, running := range host.passes {
 			running.notify(host.hostState)
+		}
+	}
+	f.measureLags()
+}
+
+// measureLags sets lags and isBehind.
+func (f *follower) measureLags() {
+	var lags [query.ColumnCount]int64
+	var passCount, overdueCount int
+	for _, host := range f.hosts {
+		for _, running := range host.passes {
 			lags[running.column] = max(lags[running.column], running.getLag(host.hostState), 1)
+			passCount++
+			if running.getOverdueTime(host.hostState) > maxOverdueTime {
+				overdueCount++
+			}
 		}
 	}
 	for column, lag := range lags {
 		f.lags[column].Store(lag)
 	}
+	f.isBehind.Store(overdueCount*behindDivisor > passCount)
 }
 
 func (f *follower) recordWatermark(name string, watermark int64) {

@@ -6,11 +6,16 @@ import (
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/base/wait"
 	"kilntrace/internal/engine/query"
 )
 
 // tasksPerCore bounds the tasks of a visit that are in progress. Most wait for other collectors.
 const tasksPerCore = 4
+
+// behindPause precedes each tile while the live passes are behind. Their priority is not enough: they also wait for other
+// collectors, so a collector that is short of processor time can still have idle cores in its scheduler.
+const behindPause = time.Second
 
 // derivePlans stores the absent records of plans, each tile in a task of its own.
 //
@@ -71,6 +76,9 @@ func (v *visit) deriveTile(ctx context.Context, session *query.Session, plan *ho
 		return
 	}
 	v.hasDerived.Store(true)
+	if v.isBehind.Load() {
+		wait.Sleep(ctx, behindPause)
+	}
 	isLast := tile+1 == getFirstTile(slot+1)
 	err := session.DeriveTile(ctx, query.TileKey{Host: plan.host, Tile: tile, Column: column})
 	if err == nil && isLast {
