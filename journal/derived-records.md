@@ -18,7 +18,7 @@ times. Tuned on `kilnsim simulate` seeds 11 (60 hosts), 21 (120), 22 (60) and 77
 | The same, but ask the owner for a record that is absent | Chosen. A record is about 1 KB a tile, and is the only remote result besides a peer's packets. Cold queries still use the cores of all owners. |
 
 The price is that one collector decodes all 1,400 tiles of a window. Spreading its lookups over three would shorten it by about 40%
-(estimated from the profile, in which they are 70%), at the cost of the second protocol. Not built.
+(estimated from the profile, in which they are 70%), at the cost of the second protocol. [spread-queries.md](spread-queries.md) has since built that.
 
 ## One rule of validity
 
@@ -91,7 +91,7 @@ Files have no records, so they show the cost of the new engine alone. These are 
 | 200 failures | 4.6 s, 33 CPU s | 4.3 s, 29 CPU s |
 | Two windows | 4.1 s, 29 CPU s | 2.2 s, 15 CPU s |
 
-One query without `--host` became slower, from 0.2 s to between 0.5 and 0.7 s on a tuning seed, because every host's tile is now observed before it is screened.
+One query without `--host` became slower, from 0.2 s to between 0.5 and 0.7 s on a tuning seed, because every host's tile is now observed before it is screened. See [query-execution.md](query-execution.md#excluding-a-tile-by-its-tap).
 
 ## Waits
 

@@ -70,3 +70,21 @@ results among the queries that started before their reads would be correct, and 
 On 12 collectors of 8 cores at 1.5 million messages a second, a build without the bound on tiles in progress refused 97% of 20
 queries a second at the timeout. Admission counted scanned tiles, which say little about the work of a trace, and let 64 queries
 run on each collector. It now drops to four once a query has computed for 2 s. The gain of that rule was not measured apart.
+
+## Excluding a tile by its tap
+
+Without records, a query of all hosts observed one tile of each, which parses about five. The screen of `90afa06` had been dropped because only an observation
+says whether a tile is understood, and files and cluster must agree on that.
+
+Now both apply one rule: an *ordinary* tile without a match adds no missing range. Ordinary means whole binary messages, and no diagnosis from the
+host's own tile or from the audit of the same tile of its peers. Files test that first. A cluster tests it only before it would name a range. The rule gives up
+one diagnosis for hosts without a match: a kind of traffic that only a loss burst reveals as absent.
+
+| One cold query without `--host`, 600 hosts, seed 77, CPU s | `90afa06` | Before | After |
+|---|--:|--:|--:|
+| In a process that has indexed the files, 11 queries | | 1.8 to 2.4 | 0.6 to 1.0 |
+| Whole process, user time, by type | 1.6 to 1.9 | 3.1 to 3.2 | 1.7 to 1.9 |
+| Whole process, user time, by component | 0.5 to 1.0 | 2.9 to 3.2 | 1.6 to 1.8 |
+
+`90afa06` opened only the files of the component and its peers. Indexing all 1.8 GB is half of what remains. A query with `--failures` alone, and
+HTTP, RaSTA or service addresses, still observe every tile. The first version took a connection error to have the time of its RST; it follows its call by 1 ns.
