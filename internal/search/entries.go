@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kilntrace/internal/base/schedule"
@@ -16,7 +17,7 @@ const (
 	entryPollInterval = 100 * time.Millisecond
 	// maxLiveSolves is the number of entries without decisions, of one slot and collector, that a live search computes.
 	maxLiveSolves = 8
-	// expiryReach is the distance from expired time within which each step of expiry outdates the decisions of every host.
+	// expiryReach is the distance from expired time within which each step of expiry outdates the entries of every host.
 	expiryReach  = 2 * timeline.SlotLength
 	expiryDetail = "the runs in this range may depend on time that has expired"
 )
@@ -149,18 +150,30 @@ func (a *entryAttempt) addPlaceholder(host deployment.HostIndex, reason timeline
 // capture whose decisions it stores, unless it stops first.
 func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostIndex, isStored bool) {
 	name, span := a.getHostName(host), a.slot.Range()
+	isNearExpiry := a.IsPresolving && len(a.node.ListExpired(ctx, name, span.Widen(expiryReach))) > 0
 	switch {
+	case isNearExpiry && isStored:
+		a.addExpired(ctx, host)
 	case !a.IsPresolving || a.updatable[host] != nil || !a.probe.hasCapture(name, span):
 		a.computable = append(a.computable, host)
 	case !isStored && isRecent(span.End, maxPassLag) && a.probe.isUploading(name):
 		a.awaited = append(a.awaited, host)
 	case a.hasDecisions(ctx, host):
 		a.computable = append(a.computable, host)
-	case len(a.node.ListExpired(ctx, name, span.Widen(expiryReach))) > 0:
-		a.addPlaceholder(host, timeline.Expired, expiryDetail)
+	case isNearExpiry:
+		a.addExpired(ctx, host)
 	default:
 		a.unsolved = append(a.unsolved, host)
 	}
+}
+
+// addExpired names the slot as expired, with expiryDetail unless all of it is.
+func (a *entryAttempt) addExpired(ctx context.Context, host deployment.HostIndex) {
+	detail, span := expiryDetail, a.slot.Range()
+	if slices.Contains(a.node.ListExpired(ctx, a.getHostName(host), span), span) {
+		detail = ""
+	}
+	a.addPlaceholder(host, timeline.Expired, detail)
 }
 
 func (a *entryAttempt) hasDecisions(ctx context.Context, host deployment.HostIndex) bool {

@@ -22,9 +22,6 @@ import (
 var retainedStore = flag.String("retained-store", "",
 	"`DIR` that BenchmarkFullRetention of internal/cluster/store kept; without it the stores start empty")
 
-// siteCollectorCount is the size of the cluster of which each collector here holds one share.
-const siteCollectorCount = 12
-
 func linkFile(b *testing.B, source, target string) {
 	testutil.NoError(b, os.MkdirAll(filepath.Dir(target), 0o700))
 	testutil.NoError(b, os.Link(source, target))
@@ -51,8 +48,8 @@ func linkBlocks(b *testing.B, cluster *testbed.Cluster, span timeline.Range) {
 	}
 }
 
-// BenchmarkFullRetention measures collectors that each hold as many segments and search blocks as one of
-// siteCollectorCount does after 72 h. Run it with -benchtime 1x.
+// BenchmarkFullRetention measures collectors that hold the segments and the search blocks of 72 h.
+// Run it with -benchtime 1x.
 func BenchmarkFullRetention(b *testing.B) {
 	hosts, span := listCaptures(b)
 	cluster := startCluster(b, hosts)
@@ -91,9 +88,7 @@ func BenchmarkFullRetention(b *testing.B) {
 		return
 	}
 
-	history := timeline.Range{
-		Start: span.Start - int64(72*time.Hour)*int64(*collectorCount)/siteCollectorCount, End: span.Start,
-	}
+	history := timeline.Range{Start: span.Start - int64(72*time.Hour), End: span.Start}
 	for _, host := range hosts {
 		// A linked block is valid where the coverage around it equals that around its source.
 		agent := prepareAgent(b, cluster, host, history.Start-warmUpLength,
@@ -118,6 +113,7 @@ func BenchmarkFullRetention(b *testing.B) {
 	linkBlocks(b, cluster, history)
 	search := []string{"search", "--format", "json", "--end", formatTime(history.End - int64(time.Minute)), "--start"}
 	measureCommand("search-1h", append(search, formatTime(history.End-int64(time.Hour)))...)
+	measureCommand("search-1h-by-host", append(search, formatTime(history.End-int64(time.Hour)), "--host", hosts[0])...)
 	measureCommand("search-all", append(search, formatTime(history.Start))...)
 	measureCommand("search-all-by-host", append(search, formatTime(history.Start), "--host", hosts[0])...)
 	measureCommand("status", "status")

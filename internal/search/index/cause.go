@@ -83,7 +83,7 @@ func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, 
 			return Origin{}, err
 		}
 		if other != nil {
-			run, index = other, findCallFailure(other, call)
+			run, index = other, stitch.FindLocalOrigin(other, findCallFailure(other, call))
 		}
 	}
 	return b.describeOrigin(run, index), nil
