@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	entryPollInterval = 100 * time.Millisecond
+	entryPollInterval    = 100 * time.Millisecond
+	maxConcurrentFetches = 32
 	// maxLiveSolves is the number of entries without decisions, of one slot and collector, that a live search computes.
 	maxLiveSolves = 8
 	// expiryReach is the distance from expired time within which each step of expiry outdates the entries of every host.
@@ -25,7 +26,8 @@ const (
 // readEntries returns stored entries where they are current, computes and stores others, and waits for the rest.
 func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedEntries, error) {
 	entries, deadline := make(encodedEntries, len(request.Hosts)), time.Now().Add(request.Limits.Wait)
-	for hosts := request.Hosts; ; {
+	mayFetch := !isRecent(request.Slot.Range().End, entryDelay)
+	for hosts := request.Hosts; ; mayFetch = false {
 		session, err := t.node.NewSession(ctx, t.store.Model)
 		if err != nil {
 			return nil, err
@@ -33,7 +35,7 @@ func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedE
 		session.SetPriority(t.getPriority())
 		attempt := &entryAttempt{
 			task: t, session: session, probe: t.newCoverageProbe(ctx), entries: entries, updatable: index.EntrySet{},
-			slot: request.Slot, span: request.Slot.Range().Intersect(request.Limits.Span),
+			slot: request.Slot, span: request.Slot.Range().Intersect(request.Limits.Span), mayFetch: mayFetch,
 		}
 		hosts, err = attempt.addEntries(ctx, hosts)
 		if err != nil || len(hosts) == 0 || time.Until(deadline) < entryPollInterval || !wait.Sleep(ctx, entryPollInterval) {
@@ -50,6 +52,8 @@ type entryAttempt struct {
 	slot    timeline.Slot
 	span    timeline.Range // the part of slot that is worth computing
 	entries encodedEntries
+	// mayFetch is false in later rounds, and for entries that the passes have yet to supply.
+	mayFetch bool
 
 	// These list the hosts without a current entry.
 	computable, unsolved, awaited []deployment.HostIndex
@@ -59,8 +63,13 @@ type entryAttempt struct {
 
 // addEntries sets the entry of each of hosts. It returns the hosts whose entry is a placeholder that the presolver will replace.
 func (a *entryAttempt) addEntries(ctx context.Context, hosts []deployment.HostIndex) ([]deployment.HostIndex, error) {
-	for _, host := range hosts {
-		isStored, isCurrent := a.addStoredEntry(host)
+	stored, err := a.loadEntries(ctx, hosts)
+	if err != nil {
+		return nil, err
+	}
+	for position, host := range hosts {
+		data, isStored := stored[position], stored[position] != nil
+		isCurrent := a.addStoredEntry(host, data)
 		if !isCurrent && !a.span.IsEmpty() {
 			a.classifyHost(ctx, host, isStored)
 		}
@@ -71,7 +80,7 @@ func (a *entryAttempt) addEntries(ctx context.Context, hosts []deployment.HostIn
 		a.awaited = append(a.awaited, a.unsolved...)
 	}
 	computed := make([][]byte, len(a.computable))
-	err := schedule.RunAll(ctx, len(computed), 2*a.session.Engine().Scheduler().CoreCount(), func(ctx context.Context, position int) (err error) {
+	err = schedule.RunAll(ctx, len(computed), 2*a.session.Engine().Scheduler().CoreCount(), func(ctx context.Context, position int) (err error) {
 		computed[position], err = a.supplyEntry(ctx, a.computable[position])
 		return err
 	})
@@ -79,6 +88,23 @@ func (a *entryAttempt) addEntries(ctx context.Context, hosts []deployment.HostIn
 		a.entries[host] = computed[position]
 	}
 	return a.awaited, err
+}
+
+// loadEntries returns the stored entry of each of hosts, or nil. A collector that is new or was down owns slots whose
+// entries only the other holders have.
+func (a *entryAttempt) loadEntries(ctx context.Context, hosts []deployment.HostIndex) ([][]byte, error) {
+	stored := make([][]byte, len(hosts))
+	var absent []int // positions in hosts
+	for position, host := range hosts {
+		stored[position], _ = a.Entries.Get(a.getEntryKey(host, a.slot))
+		if stored[position] == nil && a.mayFetch {
+			absent = append(absent, position)
+		}
+	}
+	return stored, schedule.RunAll(ctx, len(absent), maxConcurrentFetches, func(ctx context.Context, index int) error {
+		stored[absent[index]], _ = a.Entries.Fetch(ctx, a.getEntryKey(hosts[absent[index]], a.slot))
+		return nil
+	})
 }
 
 func (a *entryAttempt) supplyEntry(ctx context.Context, host deployment.HostIndex) ([]byte, error) {
@@ -108,31 +134,30 @@ func (a *entryAttempt) updateEntry(ctx context.Context, host deployment.HostInde
 	return data, nil
 }
 
-// addStoredEntry sets the entry of host to the stored one if that is current, and otherwise to a placeholder. The
-// placeholder keeps the findings of an entry whose only defect is that some of its missing coverage has arrived.
-func (a *entryAttempt) addStoredEntry(host deployment.HostIndex) (isStored, isCurrent bool) {
-	data, isStored := a.Entries.Get(a.getEntryKey(host, a.slot))
+// addStoredEntry sets the entry of host to data if that is current, and otherwise to a placeholder. The placeholder
+// keeps the findings of an entry whose only defect is that some of its missing coverage has arrived.
+func (a *entryAttempt) addStoredEntry(host deployment.HostIndex, data []byte) (isCurrent bool) {
 	header, err := index.DecodeEntryHeader(data, a.slot)
 	if err != nil || !a.hasCurrentProvenance(header) {
 		a.addPlaceholder(host, NotIndexed, "")
-		return isStored, false
+		return false
 	}
 	missing, isOutdated := markOutdated(header.Missing, a.probe.hasChanged)
 	if !isOutdated {
 		a.entries[host] = data
-		return true, true
+		return true
 	}
 	entry, err := a.store.DecodeEntry(data, a.slot)
 	if err != nil {
 		a.addPlaceholder(host, NotIndexed, "")
-		return true, false
+		return false
 	}
 	if len(entry.OpenCalls) > 0 && !a.probe.hasAnyChanged(entry.BaseMissing) {
 		a.updatable[host] = entry
 	}
 	entry.Missing = missing
 	a.entries[host] = index.EncodeEntry(entry, a.slot)
-	return true, false
+	return false
 }
 
 func (a *entryAttempt) hasCurrentProvenance(header index.EntryHeader) bool {

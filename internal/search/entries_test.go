@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"math"
+	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -36,6 +37,14 @@ func (m *memoryRecords) Get(host string, span timeline.Range, variant uint64) ([
 type countedEntries struct {
 	memoryEntries
 	putCount atomic.Int64
+	remote   EntryStore // of another holder; may be nil
+}
+
+func (c *countedEntries) Fetch(_ context.Context, key EntryKey) ([]byte, bool) {
+	if c.remote == nil {
+		return c.Get(key)
+	}
+	return c.remote.Get(key)
 }
 
 func (c *countedEntries) Put(key EntryKey, data []byte) {
@@ -129,6 +138,18 @@ func TestBackgroundBuildComputesTheEntriesOfStoredDecisions(t *testing.T) {
 		t.Fatalf("the block lacks %v, expected no range that is not indexed", missing)
 	}
 	f.checkSearch(t)
+}
+
+func TestEntriesOfAnotherHolderAreNotComputedAgain(t *testing.T) {
+	f := newPresolvingFixture(t)
+	f.checkSearch(t)
+	f.entries.remote, f.entries.memoryEntries = f.entries.memoryEntries, newMemoryEntries()
+	f.entries.putCount.Store(0)
+	testutil.NoError(t, os.RemoveAll(f.Directory))
+	f.checkSearch(t)
+	if count := f.entries.putCount.Load(); count != 0 {
+		t.Errorf("%d entries are computed, expected none", count)
+	}
 }
 
 func TestBuildWaitsForThePresolver(t *testing.T) {

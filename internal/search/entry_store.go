@@ -1,6 +1,8 @@
 package search
 
 import (
+	"context"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"kilntrace/internal/base/timeline"
@@ -19,6 +21,8 @@ type EntryKey struct {
 // EntryStore keeps encoded entries. It may lose any of them, and is safe for concurrent use.
 type EntryStore interface {
 	Get(key EntryKey) (data []byte, found bool)
+	// Fetch is Get, but also asks another holder.
+	Fetch(ctx context.Context, key EntryKey) (data []byte, found bool)
 	Put(key EntryKey, data []byte)
 }
 
@@ -30,3 +34,5 @@ func newMemoryEntries() memoryEntries {
 }
 
 func (m memoryEntries) Put(key EntryKey, data []byte) { m.Add(key, data) }
+
+func (m memoryEntries) Fetch(_ context.Context, key EntryKey) ([]byte, bool) { return m.Get(key) }

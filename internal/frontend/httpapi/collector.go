@@ -75,6 +75,10 @@ func (e derivedEntries) Get(key search.EntryKey) ([]byte, bool) {
 	return e.store.Get(key.Host, key.Slot.Range(), key.Variant)
 }
 
+func (e derivedEntries) Fetch(ctx context.Context, key search.EntryKey) ([]byte, bool) {
+	return e.store.Fetch(ctx, key.Host, key.Slot.Range(), key.Variant)
+}
+
 func (e derivedEntries) Put(key search.EntryKey, data []byte) {
 	e.store.Put(key.Host, key.Slot.Range(), key.Variant, data)
 }
