@@ -72,10 +72,10 @@ func (p *problem) drawSamples(samples []sample) []sample {
 	return samples
 }
 
-// fitSelected fits a condition to the first samples for which isSelected holds.
-func (c *calibration) fitSelected(start delay.Condition, isSelected func(*sample) bool) delay.Condition {
+// fitSelected fits a condition to the first maxCount samples for which isSelected holds.
+func (c *calibration) fitSelected(start delay.Condition, maxCount int, isSelected func(*sample) bool) delay.Condition {
 	c.selected = c.selected[:0]
-	for index := 0; index < len(c.samples) && len(c.selected) < maxCalibrationSamples; index++ {
+	for index := 0; index < len(c.samples) && len(c.selected) < maxCount; index++ {
 		if isSelected(&c.samples[index]) {
 			c.selected = append(c.selected, c.samples[index].Sample)
 		}
@@ -92,10 +92,10 @@ func (p *problem) calibrateDelays() bool {
 	if len(c.samples) < minCalibrationSamples {
 		return false
 	}
-	shared, exceeded := c.fitSelected(initialCondition, func(*sample) bool { return true }), false
+	shared, exceeded := c.fitSelected(initialCondition, maxHostSamples, func(*sample) bool { return true }), false
 	c.baselines = c.baselines[:0]
 	for component := range p.conditions {
-		baseline := c.fitSelected(shared, func(s *sample) bool { return int(s.component) == component })
+		baseline := c.fitSelected(shared, maxCalibrationSamples, func(s *sample) bool { return int(s.component) == component })
 		c.baselines = append(c.baselines, baseline)
 		exceeded = exceeded || baseline.Exceeds(p.conditions[component][lattice.IntervalCount-1])
 		p.conditions[component : component+1].Fill(baseline)
@@ -124,7 +124,7 @@ func (c *calibration) fitCongestedIntervals(component int32, conditions *lattice
 	}
 	for interval := range int32(lattice.IntervalCount) {
 		if longCounts[interval] >= max(minCongestedSamples, counts[interval]/3) {
-			conditions[interval] = c.fitSelected(baseline, func(s *sample) bool { return s.interval == interval && s.component == component })
+			conditions[interval] = c.fitSelected(baseline, maxCalibrationSamples, func(s *sample) bool { return s.interval == interval && s.component == component })
 			c.hasCongestion = c.hasCongestion || isUnforeseen(conditions[interval], baseline)
 		}
 	}
@@ -181,7 +181,7 @@ func (c *calibration) fitClasses() {
 	c.classes = slices.DeleteFunc(c.classes, func(class classCondition) bool { return class.sampleCount < minClassSamples })
 	for index := range c.classes {
 		class := &c.classes[index]
-		class.condition = c.fitSelected(c.baselines[class.component], func(s *sample) bool { return s.Chain == class.chain && int(s.component) == class.component })
+		class.condition = c.fitSelected(c.baselines[class.component], maxCalibrationSamples, func(s *sample) bool { return s.Chain == class.chain && int(s.component) == class.component })
 	}
 }
 

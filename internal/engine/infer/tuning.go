@@ -31,7 +31,9 @@ const (
 	// minParallelWork is the work after which the batches get goroutines of their own.
 	minParallelWork = 3000
 	// maxCalibrationSamples bounds the delays to which one condition is fitted.
-	maxCalibrationSamples = 96
+	maxCalibrationSamples = 64
+	// maxHostSamples is the same for the condition of the host, from which those of its components start.
+	maxHostSamples = 32
 	// maxDelayClasses bounds the classes whose samples are counted.
 	maxDelayClasses = 32
 	// maxLookback bounds the search for the start of a long run.

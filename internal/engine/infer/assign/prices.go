@@ -113,12 +113,7 @@ func (p *Problem) computePosterior(lattice *Lattice) {
 	lattice.Posterior, p.freePosteriors = p.freePosteriors[:count], p.freePosteriors[count:]
 	p.edges = slices.Grow(p.edges, count)[:start+count]
 	firstQuoted := len(p.quoted)
-	for index := 0; lattice.IsContested && index < count; index++ {
-		if event := lattice.Edges[index].Event; event != None && p.Events[event].quote != 0 {
-			p.quoted = append(p.quoted, quotedEdge{edge: int32(index), quote: p.Events[event].quote})
-		}
-	}
-	p.weighEdges(lattice, p.edges[start:], p.quoted[firstQuoted:])
+	p.weighEdges(lattice, p.edges[start:])
 	p.updatePosterior(lattice, p.edges[start:], p.quoted[firstQuoted:])
 }
 
@@ -193,13 +188,30 @@ func (p *Problem) updatePrices() bool {
 	return changed
 }
 
-// weighEdges fills the weights of edges and quoted from lattice. They are relative to the best path to each node
-// under the present prices, so that their products cannot overflow.
-func (p *Problem) weighEdges(lattice *Lattice, edges []weightedEdge, quoted []quotedEdge) {
+// weighEdges fills edges from lattice, under the present prices, and appends to p.quoted.
+func (p *Problem) weighEdges(lattice *Lattice, edges []weightedEdge) {
+	edges = edges[:len(lattice.Edges)]
+	for index := range lattice.Edges {
+		edge := &lattice.Edges[index]
+		if edge.Event == None {
+			edges[index] = weightedEdge{edge.From, edge.To, edge.Score.Exp()}
+			continue
+		}
+		event := &p.Events[edge.Event]
+		weight := (edge.Score + event.Price).Exp()
+		edges[index] = weightedEdge{edge.From, edge.To, weight}
+		if event.quote != 0 {
+			p.quoted = append(p.quoted, quotedEdge{edge: int32(index), quote: event.quote, weight: weight / p.quotes[event.quote].factor})
+		}
+	}
+}
+
+// normalizeWeights makes the weights relative to the best path to each node, so that their products cannot overflow.
+func (p *Problem) normalizeWeights(lattice *Lattice, edges []weightedEdge, quoted []quotedEdge) {
 	scores := p.scoreEdges(lattice, func(event *Event) logspace.Score { return event.Price })
 	best := p.runViterbi(lattice, scores)
 	for index, edge := range lattice.Edges {
-		edges[index] = weightedEdge{edge.From, edge.To, (best[edge.From].getScore() + scores[index] - best[edge.To].getScore()).Exp()}
+		edges[index].weight = (best[edge.From].getScore() + scores[index] - best[edge.To].getScore()).Exp()
 	}
 	for index := range quoted {
 		next := &quoted[index]
@@ -217,7 +229,8 @@ func (p *Problem) sumForward(nodeCount int32, edges []weightedEdge, quoted []quo
 	p.sums = resizeZeroed(p.sums, int(nodeCount))
 	sums := p.sums
 	sums[StartNode].forward = 1
-	for _, edge := range edges {
+	for index := range edges {
+		edge := &edges[index]
 		sums[edge.to].forward += float64(sums[edge.from].forward * edge.weight)
 	}
 	return sums
@@ -226,7 +239,7 @@ func (p *Problem) sumForward(nodeCount int32, edges []weightedEdge, quoted []quo
 func (p *Problem) updatePosterior(lattice *Lattice, edges []weightedEdge, quoted []quotedEdge) {
 	sums, posteriors := p.sumForward(lattice.NodeCount, edges, quoted), lattice.Posterior[:len(edges)]
 	if total := sums[EndNode].forward; !(total > 1e-100 && total < 1e100) {
-		p.weighEdges(lattice, edges, quoted)
+		p.normalizeWeights(lattice, edges, quoted)
 		sums = p.sumForward(lattice.NodeCount, edges, quoted)
 	}
 	sums[EndNode].backward = 1 / sums[EndNode].forward

@@ -144,17 +144,12 @@ type Curve struct {
 }
 
 // Curve returns the distribution of c under condition.
-func (c *Chain) Curve(condition Condition) Curve { return c.findCurve(condition, condition.getSpeed()) }
-
-func (c *Chain) findCurve(condition Condition, speed float32) Curve {
-	return Curve{c.getTable(condition.Noise), speed, condition.Overhead & c.overheadMask}
-}
-
-func (c *Chain) getTable(noise int8) *table {
-	if built := c.tables[noise].Load(); built != nil {
-		return built
+func (c *Chain) Curve(condition Condition) Curve {
+	built := c.tables[condition.Noise].Load()
+	if built == nil {
+		built = c.buildTable(condition.Noise)
 	}
-	return c.buildTable(noise)
+	return Curve{built, condition.getSpeed(), condition.Overhead & c.overheadMask}
 }
 
 // normalize returns the delay of the table that corresponds to t, clamped to the centers of the axis.

@@ -61,8 +61,14 @@ func scoreSamples(samples []Sample, condition Condition) (total logspace.Score) 
 	speed := condition.getSpeed()
 	for ; len(samples) > 0; samples = samples[min(groupSize, len(samples)):] {
 		product := 1.0
-		for _, sample := range samples[:min(groupSize, len(samples))] {
-			product *= float64(sample.Chain.findCurve(condition, speed).findExactDensity(sample.Delay)) + MinDensity
+		group := samples[:min(groupSize, len(samples))]
+		for index := range group {
+			sample := &group[index]
+			curve := Curve{sample.Chain.tables[condition.Noise].Load(), speed, condition.Overhead & sample.Chain.overheadMask}
+			if curve.table == nil {
+				curve = sample.Chain.Curve(condition)
+			}
+			product *= float64(curve.findExactDensity(sample.Delay)) + MinDensity
 		}
 		total += logspace.Log(product)
 	}

@@ -120,6 +120,12 @@ func (b *Builder) mergeStates(states []state) []state {
 // findEquivalentState returns the state with the configuration of s, or nil, in which case the caller must append s.
 // b.hashes is parallel to states.
 func (b *Builder) findEquivalentState(states []state, s *state) *state {
+	if len(states) == 0 {
+		return nil // most lists have one state, so its hash is computed only when the second arrives
+	}
+	if len(states) == 1 {
+		b.hashes = append(b.hashes[:0], states[0].computeHash()+states[0].usedHash)
+	}
 	hash := s.computeHash() + s.usedHash
 	for index, other := range b.hashes[:len(states)] {
 		if other == hash && states[index].hasConfiguration(s) {

@@ -135,12 +135,10 @@ func (f front) estimateLate(factor int64) int64 {
 type Timing clock
 
 func (c *clock) measureTiming(event *Event) Timing {
-	timing := Timing(*c)
-	for index := range timing {
-		timing[index].anchor = event.Time - timing[index].anchor
-		timing[index].uncertainty += event.Uncertainty
+	return Timing{
+		{c[0].chain, event.Time - c[0].anchor, c[0].uncertainty + event.Uncertainty},
+		{c[1].chain, event.Time - c[1].anchor, c[1].uncertainty + event.Uncertainty},
 	}
-	return timing
 }
 
 // IsExact reports whether both ends of the delay were captured on this host.

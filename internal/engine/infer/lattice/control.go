@@ -10,6 +10,15 @@ import (
 
 func isStopped(s *state) bool { return s.status != running }
 
+func hasStopped(states []state) bool {
+	for index := range states {
+		if isStopped(&states[index]) {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *Builder) executeBlock(f *frame, block []program.Instruction, states []state) []state {
 	var stopped []state
 	for index := range block {
@@ -20,7 +29,7 @@ func (b *Builder) executeBlock(f *frame, block []program.Instruction, states []s
 			break
 		}
 		states = b.executeInstruction(f, &block[index], states)
-		if index < len(block)-1 {
+		if index < len(block)-1 && hasStopped(states) {
 			states, stopped = b.extractStates(states, stopped, isStopped)
 		}
 	}
