@@ -20,8 +20,16 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 	}
 	s.traced = map[*wire.Event]bool{}
 	s.scanBudget = maxScans
+	// sendCounts holds, for each event of queue, the calls and events that its run would have sent after it.
+	sendCounts, maxSendCount := make([]int, seedCount), countMaxSends(s.host)
 	for position := 0; position < len(queue); position++ {
-		event := queue[position]
+		event, sendCount := queue[position], sendCounts[position]
+		if event.Outbound && event.Kind != wire.KindReply {
+			sendCount++
+		}
+		if sendCount > maxSendCount {
+			continue // on a busy host, some earlier reply fits each call of a loop
+		}
 		if s.traced[event] || s.explained[event] && position >= seedCount {
 			continue
 		}
@@ -45,8 +53,24 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 			}
 			queue = append(queue, causes...)
 		}
+		for len(sendCounts) < len(queue) {
+			sendCounts = append(sendCounts, sendCount)
+		}
 	}
 	return added, nil
+}
+
+// countMaxSends returns the most calls and events that one run of host can send. It allows for retries of a
+// library and for recursive rules, which Summary.Sends does not count in full.
+func countMaxSends(host *program.Host) (maxCount int) {
+	for _, handler := range host.Programs {
+		count := program.MaxDepth / 2
+		for _, sends := range handler.Summary.Sends {
+			count += sends
+		}
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
 }
 
 // findCauses returns the events that probably precede a sent one in its run: a trigger, a reply, a sent event,
