@@ -46,9 +46,7 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 	switch {
 	case len(fanouts) == len(senders):
 		w.groupIsolated(target, fanouts)
-		if !w.groupInOrder(target, fanouts, reorderLimit) {
-			w.groupInOrder(target, fanouts, maxReorder)
-		}
+		w.groupInOrder(target, fanouts)
 	case len(fanouts) > 0:
 		spread := w.boundSpread(fanouts)
 		for _, radius := range [...]delay.Ticks{spread / 2, spread, reorderLimit} {
@@ -81,13 +79,11 @@ func (w *Window) groupIsolated(target *stream, fanouts []program.Sender) {
 	w.removeFollowers(target)
 }
 
-// groupInOrder groups the messages that are in no burst yet and lie within radius of a leader, on a stream that only
+// groupInOrder groups the messages that are in no burst yet and lie within maxSendDelay of a leader, on a stream that only
 // fanouts send on. Since a fanout is atomic, the n-th message to one peer belongs with the n-th to every other.
-// It reports whether each message to the first peer now leads a burst.
-func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius delay.Ticks) (isComplete bool) {
+func (w *Window) groupInOrder(target *stream, fanouts []program.Sender) {
 	peers, members := w.listFanoutPeers(&fanouts[0].Targets), w.bursts.members
-	isComplete = true
-	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius, maxBurstStall) {
+	for leader, neighbors := range w.iterateLeaders(target, peers[0], maxSendDelay, maxBurstStall) {
 		members = append(members[:0], leader.event)
 		for _, peer := range peers[1:] {
 			for index := range neighbors {
@@ -100,11 +96,9 @@ func (w *Window) groupInOrder(target *stream, fanouts []program.Sender, radius d
 		if len(members) == len(peers) {
 			w.linkBurst(members, fanouts)
 		}
-		isComplete = isComplete && w.Events[leader.event].Next != assign.None
 	}
 	w.bursts.members = members
 	w.removeFollowers(target)
-	return isComplete
 }
 
 // groupNearest is groupInOrder for a stream that also holds single messages. It groups the messages that are

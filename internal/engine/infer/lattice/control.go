@@ -138,6 +138,8 @@ func (b *Builder) predictReplyBias(f *frame, block []program.Instruction) logspa
 		return 0
 	case f.call == nil:
 		return logspace.Impossible
+	case b.canHoldRetry(f.call):
+		return 0
 	}
 	return min(recoveryBias+b.Window.ScoreFault(&block[0]), 0)
 }

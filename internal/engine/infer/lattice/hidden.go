@@ -127,6 +127,11 @@ func (b *Builder) executeReply(f *frame, instruction *program.Instruction, state
 	return b.concatenateStates(repeated, b.replyHidden(f, instruction, states))
 }
 
+// canHoldRetry reports whether a case of call repeats it, and the run took long enough for the wait before that.
+func (b *Builder) canHoldRetry(call *program.Instruction) bool {
+	return call.Retry != nil && b.reply != assign.None && b.Window.Events[b.reply].Time-b.Window.Events[b.trigger].Time > call.Retry.Delay.Median/2
+}
+
 // replyHidden prepares the registers with which the caller resumes: after the reply, or after its timeout.
 func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states []state) []state {
 	outcome, timeout := f.call.FindOutcome(instruction.Type), f.call.FindOutcome(program.Timeout)
@@ -146,7 +151,7 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 	}
 	for index := range len(states) {
 		s := &states[index]
-		if outcome.Failure && !s.failed && b.callers[s.caller].bounded && !b.mayFail {
+		if outcome.Failure && !s.failed && b.callers[s.caller].bounded && !b.mayFail && !b.canHoldRetry(f.call) {
 			s.addBias(recoveryBias)
 		}
 		s.hasHiddenFailure = s.hasHiddenFailure || outcome.Failure && !s.failed

@@ -93,6 +93,8 @@ const (
 const (
 	// maxBurstSpread is the median spread of a fanout up to which it is taken to be atomic.
 	maxBurstSpread = 30 * delay.Microsecond
+	// maxSendDelay is the longest time for which one flow is taken to hold back its messages.
+	maxSendDelay = 5 * delay.Millisecond
 	// maxBurstStall is the longest time for which a process is taken to be suspended in the middle of a fanout.
 	maxBurstStall = 30 * delay.Millisecond
 	// reorderLimit is how much earlier than its predecessor a sent message usually can reach the tap, and

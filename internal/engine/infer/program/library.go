@@ -168,6 +168,9 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	}
 	for _, callCase := range step.Cases {
 		instruction.Branches = append(instruction.Branches, l.compileBlock(handler, callCase.Steps))
+		if block := instruction.Branches[len(instruction.Branches)-1]; len(block) > 0 && block[0].Operation == Call && block[0].Type == instruction.Type {
+			instruction.Retry = &block[0]
+		}
 	}
 	instruction.endIndex = len(handler.Messages)
 	if instruction.Operation == Call {
