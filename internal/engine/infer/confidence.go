@@ -130,6 +130,9 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 	if e.hasGuess && step.Event == assign.None {
 		confidence = min(confidence, approximateConfidence) // the true path may have hidden steps that the model lacks
 	}
+	if step.Action == lattice.Transmit && step.Event == assign.None && step.Instruction.MayBeShared() {
+		confidence = min(confidence, unsharedConfidence)
+	}
 	if len(alternatives) == 0 {
 		return confidence, nil
 	}

@@ -97,6 +97,8 @@ const (
 	truncatedRivalConfidence = 0.85
 	// cutOriginConfidence is the most for a hidden origin in a lattice that the beam cut, which may lack other hidden failures.
 	cutOriginConfidence = 0.95
+	// unsharedConfidence is the most for a hidden message that another run may have sent for both.
+	unsharedConfidence = 0.95
 	// repairedConfidence is the most that is stated for a run that was given the events which the others left.
 	repairedConfidence = 0.6
 	// reassignmentPenalty makes a wide search prefer the run's own events and unexplained ones.

@@ -73,8 +73,10 @@ func (b *Builder) joinWireCall(at *site, s *state, result []state) []state {
 		if call.Next != assign.None || s.bounded && !b.endsBeforeDeadline(call, at.instruction) {
 			return
 		}
-		// Equal fields are a condition here, and no evidence: the call exists whether or not this run joins it.
-		score += min(b.scoreFields(&s.registers, at.instruction.Bindings, call), 0)
+		if sharing.IsKeyed {
+			// Equal fields are a condition here, and no evidence: the call exists whether or not this run joins it.
+			score += min(b.scoreFields(&s.registers, at.instruction.Bindings, call), 0)
+		}
 		if score < -b.Beam.Margin {
 			return
 		}

@@ -195,17 +195,15 @@ func (b *Builder) resumeAfterPause(f *frame, instruction *program.Instruction, s
 	return states
 }
 
-// scoreMissInPause returns the log odds that a call timed out although its reply arrived in time: the caller was
-// stopped from before the reply until after expiry.
-func (b *Builder) scoreMissInPause(f *frame, reply *Event, expiry delay.Ticks) logspace.Score {
-	if !b.considersPauses() || reply.Source == nil {
-		return logspace.Impossible
+// estimateMissInPause returns the probability that a call timed out although its reply arrived in time: the caller was
+// stopped from before replyTime until after expiry.
+func (b *Builder) estimateMissInPause(f *frame, replyTime, expiry delay.Ticks) float64 {
+	if !b.considersPauses() {
+		return 0
 	}
-	stop := b.findPause(f.program, reply.Time, reply.Time+reorderLimit)
+	stop := b.findPause(f.program, replyTime, replyTime+reorderLimit)
 	if stop == nil || expiry > stop.end {
-		return logspace.Impossible
+		return 0
 	}
-	stoppedShare := min(float64(reply.Time+reorderLimit-stop.start+1)/float64(stop.firstArrival-stop.start+1), 1)
-	probability := float64(stoppedShare * pausedTimeoutProbability)
-	return logspace.Log(probability / (1 - probability))
+	return pausedTimeoutProbability * min(float64(replyTime+reorderLimit-stop.start+1)/float64(stop.firstArrival-stop.start+1), 1)
 }

@@ -109,7 +109,7 @@ func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, r
 	if !s.sentBurst {
 		return b.awaitReply(at, s, &label, result)
 	}
-	return b.awaitBurst(s, &label, result)
+	return b.awaitBurst(at.frame, s, &label, result)
 }
 
 // addSuccessor adds the edge that consumes event, to the node of an equal state if result has one.

@@ -52,24 +52,25 @@ func (b *Builder) scoreTimeout(at *site, call, reply *Event) (timeoutScore, repl
 		return 0, 0
 	case reply.Source == nil:
 		return 0, logspace.Impossible
-	case reply.Time < expiry-boundEarlyReply(instruction)-uncertainty && !reply.MayBeUndelivered:
-		return b.scoreMissInPause(at.frame, reply, expiry), 0
-	}
-	probability := b.estimateTimeoutProbability(instruction, reply.Time-expiry, uncertainty)
-	switch {
-	case probability == 1:
-		return 0, logspace.Impossible
 	case reply.MayBeUndelivered || reply.Origin == wire.Lost && reply.Time >= expiry-slack:
+		if b.estimateTimeoutProbability(instruction, reply.Time-expiry, uncertainty) == 1 {
+			return 0, logspace.Impossible
+		}
 		return 0, 0
-	case probability == 0:
-		return b.scoreMissInPause(at.frame, reply, expiry), 0
 	}
-	return max(logspace.Log(probability), b.scoreMissInPause(at.frame, reply, expiry)), logspace.Log(1 - probability)
+	probability := max(b.estimateTimeoutProbability(instruction, reply.Time-expiry, uncertainty), b.estimateMissInPause(at.frame, reply.Time, expiry))
+	switch probability {
+	case 0:
+		return logspace.Impossible, 0
+	case 1:
+		return 0, logspace.Impossible
+	}
+	return logspace.Log(probability), logspace.Log(1 - probability)
 }
 
 // awaitBurst appends the states in which all calls of the burst of label have ended. Their timers fire together, so the
 // replies after one cutoff are too late. Each interval between two replies that can hold it yields a state.
-func (b *Builder) awaitBurst(s *state, label *Label, result []state) []state {
+func (b *Builder) awaitBurst(f *frame, s *state, label *Label, result []state) []state {
 	leader, call := &b.Window.Events[label.Event], label.Instruction
 	label.Latest = delay.MaxTicks
 	if leader.HasUniformOutcome() || call.Timeout == 0 || call.FindOutcome(program.Timeout) == nil {
@@ -86,6 +87,9 @@ func (b *Builder) awaitBurst(s *state, label *Label, result []state) []state {
 	mayDropReplies, earlierProbability := b.mayDropReplies(label), 0.0
 	for _, time := range append(replyTimes, delay.MaxTicks) {
 		probability := b.estimateTimeoutProbability(call, min(time, expiry+2*call.Timeout+delay.Millisecond)-expiry, leader.Uncertainty)
+		if b.mayFail && time <= expiry {
+			probability = max(probability, b.estimateMissInPause(f, time, expiry))
+		}
 		if probability <= earlierProbability {
 			continue
 		}

@@ -89,6 +89,14 @@ type Sharing struct {
 	SendScore, OpenScore, EarlyScore logspace.Score
 	// MaxWait bounds the wait for the next call.
 	MaxWait delay.Ticks
+	// IsKeyed: only activations with equal fields share a call. A batch has those of its first member.
+	IsKeyed bool
+}
+
+// MayBeShared reports whether another activation may send a call or an event in place of this one. A long wait before
+// it is typical of a batch, which a profile at low load need not show.
+func (i *Instruction) MayBeShared() bool {
+	return i.Sharing != nil || i.Operation != Reply && i.Delay.Median >= slowDelay
 }
 
 func compileSharing(step *model.Step) *Sharing {
@@ -103,8 +111,9 @@ func compileSharing(step *model.Step) *Sharing {
 		OpenScore:  scoreShare(max(source.Count-source.EarlyCount, 0), 0.3),
 		EarlyScore: scoreShare(source.EarlyCount, 0.1),
 		MaxWait:    2*delay.FromNanoseconds(source.Wait.Percentile(99)) + delay.Millisecond,
+		IsKeyed:    source.KeyField != "",
 	}
-	if source.KeyField != "" {
+	if sharing.IsKeyed {
 		// An open call with the same key is nearly always joined, however rare it was in the profile.
 		sharing.OpenScore = max(sharing.OpenScore, keyedJoinScore)
 	}
