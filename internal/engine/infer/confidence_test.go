@@ -74,3 +74,19 @@ func TestSimultaneousFailuresShareTheHiddenCallOfTheEarliestRun(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberOfABatchHasAnotherKeyThanItsCall(t *testing.T) {
+	h := newOriginHost(t, func(front, _ *model.Rule) {
+		move := front.Steps[1]
+		move.Count, move.Delay = 400, makeDelay(5*time.Millisecond)
+		move.Sharing = &model.Sharing{Count: 40, EarlyCount: 40, Wait: makeDelay(3 * time.Millisecond)}
+		front.Steps = []model.Step{move, front.Steps[2]}
+	})
+	leader, member, call := h.addEvent(0, request, nil, 7), h.addEvent(500, request, nil, 8), h.addEvent(5000, movePoint, nil, 7)
+	reply := h.addEvent(9000, moved, call)
+	leaderEnd, memberEnd := h.addEvent(9200, granted, leader), h.addEvent(9210, granted, member)
+	h.expectRun(t, "Request Move Moved Granted", leader, call, reply, leaderEnd)
+	if run := h.expectRun(t, "Request Granted", member, memberEnd); run.Confidence < 0.9 {
+		t.Errorf("the member's run has the confidence %v, expected at least 0.9", run.Confidence)
+	}
+}

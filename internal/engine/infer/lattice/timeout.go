@@ -88,7 +88,7 @@ func (b *Builder) awaitBurst(f *frame, s *state, label *Label, result []state) [
 	for _, time := range append(replyTimes, delay.MaxTicks) {
 		probability := b.estimateTimeoutProbability(call, min(time, expiry+2*call.Timeout+delay.Millisecond)-expiry, leader.Uncertainty)
 		if b.mayFail && time <= expiry {
-			probability = max(probability, b.estimateMissInPause(f, time, expiry))
+			probability = max(probability, b.estimateMissInPause(f, time, expiry)*pausedBurstShare)
 		}
 		if probability <= earlierProbability {
 			continue

@@ -74,6 +74,8 @@ const (
 	pauseWitnessScore     = 4 * logspace.Bit
 	// pausedTimeoutProbability is the probability that a resumed process runs an expired timeout before it reads the reply.
 	pausedTimeoutProbability = 0.8
+	// pausedBurstShare scales it for the calls of a burst, of which usually only the latest times out.
+	pausedBurstShare = 0.25
 	// maxPauseWitnesses bounds those calls. One whose handler is usually silent for maxWitnessSilence is none.
 	maxPauseWitnesses = 3
 	maxWitnessSilence = 500 * delay.Millisecond
