@@ -56,6 +56,13 @@ func (p Priority) afterWait(dueTime time.Time) Priority {
 	return p
 }
 
+// Queries precede late passes while they use less than queryPercent of the cores, apart from a burst of maxQueryCredit on
+// each core. Beyond that, late passes precede them.
+const (
+	queryPercent   = 40
+	maxQueryCredit = 250 * time.Millisecond
+)
+
 // minSharedCoreCount is the least core count of which small queries can spare one.
 const minSharedCoreCount = 4
 
@@ -71,6 +78,8 @@ type Scheduler struct {
 	waitingCount     int // of the tasks in all queues
 	lastSequence     uint64
 	reservationCount int
+	queryCredit      time.Duration // of one core, as of creditedAt
+	creditedAt       time.Time
 	classes          [PriorityCount]class
 }
 
@@ -138,16 +147,14 @@ func (s *Scheduler) isReserved() bool {
 // canResume reports whether a task of priority fits. It requires the mutex.
 func (s *Scheduler) canResume(priority Priority) bool {
 	ownCount := s.classes[priority].runningCount
-	// Late passes have a share that no query takes. A tile costs them a fraction of what it costs on demand, so without
-	// it a flood of queries would make later queries dearer, and outlast its cause.
 	lateCount := s.classes[LateDelta].runningCount + s.classes[LateDecisions].runningCount
-	lateShare := (s.coreCount + 1) / 2
+	lateShare := s.getLateShare()
 	switch {
 	case priority == PeerRead:
 		return ownCount < s.coreCount
 	case priority == SmallQuery:
-		// Its tasks are so short that one of them is always being woken.
-		return ownCount+min(lateCount, lateShare) <= s.coreCount
+		// Its tasks are so short that some are always being woken.
+		return ownCount+min(lateCount, lateShare) <= s.coreCount+s.coreCount/4
 	case (priority == LateDelta || priority == LateDecisions) && lateCount < lateShare:
 		return true
 	case s.isOwedCore(priority):
@@ -158,6 +165,23 @@ func (s *Scheduler) canResume(priority Priority) bool {
 		return s.runningCount < s.coreCount-s.coreCount/3
 	}
 	return s.runningCount < s.coreCount
+}
+
+// getLateShare returns the cores that no query takes from late passes. A tile costs them a fraction of what it costs on
+// demand, so a flood of queries that starved them would make later queries dearer, and outlast its cause.
+func (s *Scheduler) getLateShare() int {
+	if s.queryCredit > 0 {
+		return (s.coreCount + 2) / 4
+	}
+	return s.coreCount
+}
+
+// chargeQueries adds the credit of the time up to now, and subtracts busyTime. It requires the mutex.
+func (s *Scheduler) chargeQueries(now time.Time, busyTime time.Duration) {
+	cores := time.Duration(s.coreCount)
+	earned := min(now.Sub(s.creditedAt), time.Minute) * cores * queryPercent / 100
+	s.queryCredit = min(max(s.queryCredit+earned-busyTime, -maxQueryCredit*cores), maxQueryCredit*cores)
+	s.creditedAt = now
 }
 
 // isOwedCore reports whether priority may exceed the core count, so that a flood of small queries stops neither the large

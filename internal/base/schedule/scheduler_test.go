@@ -177,6 +177,29 @@ func TestSequentialTasksOfAnOlderQueryPrecedeNewerOnes(t *testing.T) {
 	})
 }
 
+func TestOccasionalQueryPrecedesLatePasses(t *testing.T) {
+	for _, priority := range []Priority{SmallQuery, LargeQuery} {
+		synctest.Test(t, func(t *testing.T) {
+			const taskCount, taskTime = 50, 10 * time.Millisecond
+			s := New(7)
+			var passes, query sync.WaitGroup
+			for range 2000 {
+				passes.Go(func() { runFor(t, s, Decisions, taskTime, func() {}) })
+			}
+			time.Sleep(2 * passSlack)
+			start := time.Now()
+			for range taskCount {
+				query.Go(func() { runFor(t, s, priority, taskTime, func() {}) })
+			}
+			query.Wait()
+			if elapsed, limit := time.Since(start), (taskCount/5+1)*taskTime; elapsed > limit {
+				t.Errorf("%s took %s, expected at most %s on five cores", priority, elapsed, limit)
+			}
+			passes.Wait()
+		})
+	}
+}
+
 func TestFloodOfSmallQueriesLeavesEveryOtherPriorityItsShare(t *testing.T) {
 	for priority, coreCount := range map[Priority]int{Delta: 4, Decisions: 4, LargeQuery: 1, Backlog: 1} {
 		synctest.Test(t, func(t *testing.T) {

@@ -130,7 +130,12 @@ func (t *task) releaseCore() {
 	t.isRunning = false
 	current := &t.scheduler.classes[t.priority]
 	now := time.Now()
-	current.busyTime += now.Sub(t.changedAt)
+	busyTime := now.Sub(t.changedAt)
+	current.busyTime += busyTime
+	if !t.priority.IsQuery() {
+		busyTime = 0
+	}
+	t.scheduler.chargeQueries(now, busyTime)
 	t.changedAt = now
 	current.runningCount--
 	t.scheduler.runningCount--

@@ -35,6 +35,7 @@ const (
 
 // admission limits the queries that one collector coordinates.
 type admission struct {
+	coreCount    int
 	gates        [costClassCount]*queryGate
 	pace         atomic.Pointer[pace]
 	scheduler    *schedule.Scheduler
@@ -50,7 +51,7 @@ type pace struct {
 func newAdmission(scheduler *schedule.Scheduler) *admission {
 	coreCount := runtime.GOMAXPROCS(0)
 	smallCount, largeCount := max(coreCount, 8), max(coreCount/4, 1)
-	return &admission{scheduler: scheduler, gates: [...]*queryGate{
+	return &admission{coreCount: coreCount, scheduler: scheduler, gates: [...]*queryGate{
 		smallClass:  newQueryGate(smallCount, smallCount*3/2, 4*smallCount, 150*time.Millisecond),
 		mediumClass: newQueryGate(2, max(2, coreCount/2), max(2, coreCount), 2*time.Second),
 		largeClass:  newQueryGate(1, largeCount, largeCount, 4*time.Second),
@@ -76,7 +77,7 @@ type ticket struct {
 
 // newTicket assumes that each of collectorCount collectors has this one's core count.
 func (a *admission) newTicket(collectorCount int) *ticket {
-	return &ticket{admission: a, maxTileCount: int64(collectorCount * runtime.GOMAXPROCS(0) * maxTilesPerCore),
+	return &ticket{admission: a, maxTileCount: int64(collectorCount * a.coreCount * maxTilesPerCore),
 		leaveGate: func() {}}
 }
 

@@ -15,6 +15,10 @@ const (
 	maxBurstTime          = 200 * time.Millisecond
 	maxQueueLength        = 64
 	overloadedQueueLength = 8
+	// For sheddingTime after a refusal, a gate whose queries are fast needs no reserve to stay busy. It then takes at most
+	// sheddingQueueLength, and its limit may fall to half of minLimit.
+	sheddingTime        = time.Second
+	sheddingQueueLength = 2
 	// maxQueueTime leaves an admitted query most of queryTimeout, so that overload wastes little work.
 	maxQueueTime = 4 * time.Second
 	// minSlowLatency is the least mean latency at which the queries at the end of a queue risk maxQueueTime.
@@ -34,6 +38,7 @@ type queryGate struct {
 	limit, runningCount    int
 	queue                  []chan struct{} // each is closed when its query may start
 	queuedSince            time.Time       // when queue was last empty
+	refusedAt              time.Time       // when the queue was last too long
 	meanLatency            time.Duration   // a moving average; 0 before the first result
 	startedAt, decreasedAt time.Time       // of the latest start of a query, and the latest decrease of limit
 }
@@ -107,12 +112,18 @@ func (g *queryGate) checkQueue() error {
 // findRefusal implements checkQueue. It requires the mutex.
 func (g *queryGate) findRefusal() error {
 	isOverloaded := len(g.queue) >= overloadedQueueLength && time.Since(g.queuedSince) > maxBurstTime
-	if isOverloaded || len(g.queue) >= maxQueueLength ||
+	if isOverloaded || len(g.queue) >= maxQueueLength || len(g.queue) >= sheddingQueueLength && g.isShedding() ||
 		len(g.queue) >= 2*g.initialLimit && g.estimateWait() > maxQueueTime {
+		g.refusedAt = time.Now()
 		return query.Refusef("the collector is overloaded: %d queries are waiting; repeat the query later",
 			len(g.queue))
 	}
 	return nil
+}
+
+// isShedding reports whether the gate is under a flood of fast queries. It requires the mutex.
+func (g *queryGate) isShedding() bool {
+	return time.Since(g.refusedAt) < sheddingTime && g.meanLatency > 0 && g.meanLatency < minSlowLatency
 }
 
 // hasSpareCapacity reports whether fewer than half of the permitted queries are running.
@@ -157,13 +168,18 @@ func (g *queryGate) finishQuery(start time.Time) {
 	defer g.mutex.Unlock()
 	latency := time.Since(start)
 	g.meanLatency += (latency - g.meanLatency) / 4
+	minLimit := g.minLimit
+	if g.isShedding() {
+		minLimit = (minLimit + 1) / 2
+	}
 	switch {
 	case latency > g.targetLatency && !start.Before(g.decreasedAt): // earlier queries ran under the previous limit
-		g.limit, g.decreasedAt = max(g.limit/2, g.minLimit), time.Now()
+		g.limit, g.decreasedAt = g.limit/2, time.Now()
 	case latency < g.targetLatency/2 && g.limit < g.initialLimit,
 		latency < g.targetLatency/4 && len(g.queue) > 0 && g.limit < g.maxLimit:
 		g.limit++
 	}
+	g.limit = max(g.limit, minLimit)
 	g.runningCount--
 	g.startQueries()
 	if g.runningCount == 0 {

@@ -84,3 +84,36 @@ func TestGoodputStaysNearCapacityUnderTenfoldOverload(t *testing.T) {
 		}
 	})
 }
+
+func TestQueriesThatAreAdmittedDuringAFloodStayFast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost, interval, queryCount = 25 * time.Millisecond, 2 * time.Millisecond, 10_000
+		gate := newQueryGate(8, 12, 32, 150*time.Millisecond)
+		processor, floodStart := make(chan struct{}, 1), time.Now()
+		var answeredCount, slowCount atomic.Int64
+		var queries sync.WaitGroup
+		for range queryCount {
+			time.Sleep(interval)
+			queries.Go(func() {
+				start := time.Now()
+				release, err := gate.admitQuery(t.Context())
+				if err != nil {
+					return
+				}
+				processor <- struct{}{}
+				time.Sleep(cost)
+				<-processor
+				release()
+				answeredCount.Add(1)
+				if time.Since(start) > 250*time.Millisecond && start.Sub(floodStart) > 3*time.Second {
+					slowCount.Add(1)
+				}
+			})
+		}
+		queries.Wait()
+		if capacity := int64(queryCount * interval / cost); answeredCount.Load() < capacity*9/10 || slowCount.Load() > 0 {
+			t.Errorf("%d answers with a capacity of %d, of which %d were slow", answeredCount.Load(), capacity,
+				slowCount.Load())
+		}
+	})
+}

@@ -7,10 +7,16 @@ import (
 )
 
 const (
-	// speedTolerance is the factor by which a collector may be slower than the median one and keep its whole share.
-	speedTolerance = 1.25
+	// speedTolerance is the factor by which a collector may differ from the median one and keep an equal share.
+	speedTolerance = 1.1
 	// minSpeed leaves the slowest collector enough hosts to measure its recovery.
 	minSpeed = 0.15
+	// maxSpeed bounds the imbalance of the disks, since an owner holds a copy.
+	maxSpeed = 1.3
+	// A collector whose passes take saturatedUtilization of its cores may be skipping tiles, so its need counts as
+	// saturationFactor times that.
+	saturatedUtilization = 0.85
+	saturationFactor     = 1.2
 	// minUtilization is the share of its cores that the passes must take on the median collector for speeds to matter.
 	minUtilization = 0.1
 )
@@ -51,6 +57,9 @@ func (h *speedHistory) addSamples(samples map[string]passSample) {
 		average, found := (*h)[id]
 		if found && sample.seconds >= average.latestSeconds {
 			utilization := (sample.seconds - average.latestSeconds) / balanceInterval.Seconds()
+			if utilization > saturatedUtilization {
+				utilization *= saturationFactor
+			}
 			average.load += loadSmoothing * (sample.load - average.load)
 			average.utilization += loadSmoothing * (utilization - average.utilization)
 		} else {
@@ -80,7 +89,9 @@ func (h speedHistory) getSpeeds() map[string]float64 {
 	speeds := map[string]float64{}
 	for id, average := range h {
 		if average.utilization > 0 {
-			speeds[id] = min(1, max(minSpeed, speedTolerance*average.load/average.utilization/capacities[middle]))
+			ratio := average.load / average.utilization / capacities[middle]
+			nearestToOne := min(max(1, ratio/speedTolerance), ratio*speedTolerance)
+			speeds[id] = min(max(nearestToOne, minSpeed), maxSpeed)
 		}
 	}
 	return speeds

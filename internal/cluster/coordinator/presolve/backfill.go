@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/base/wait"
 	"kilntrace/internal/cluster/api"
 	"kilntrace/internal/engine/query"
@@ -21,6 +22,8 @@ const (
 	// A block that is not done is visited again after minRetryDelay, which then quadruples.
 	minRetryDelay = 5 * time.Second
 	maxRetryDelay = time.Hour
+	// postponedRetryDelay is the time between visits while agents deliver their backlog of a block.
+	postponedRetryDelay = 2 * time.Second
 	// idleFactor is the pause after a listing or a visit that derived nothing, as a multiple of its duration.
 	idleFactor = 20
 )
@@ -28,7 +31,7 @@ const (
 // runBackfill derives what the passes have not: imports, skipped tiles, the time around a restart or a collector's
 // death, and the records that late data, an import or a new model has outdated.
 func (p *Presolver) runBackfill(ctx context.Context) {
-	list := &blockList{cluster: p.cluster, trustedEnd: time.Now().Add(-recheckedLength).UnixNano()}
+	list := &blockList{cluster: p.cluster, startSlot: timeline.SlotAt(time.Now().UnixNano()), trustedEnd: time.Now().Add(-recheckedLength).UnixNano()}
 	for pause := listInterval; wait.Sleep(ctx, pause); {
 		engine, err := p.cluster.FindEngine("", time.Now().UnixNano())
 		if err != nil {
@@ -57,7 +60,7 @@ func (p *Presolver) visitDueBlocks(ctx context.Context, list *blockList, pending
 		if time.Since(start) > maxRoundTime || ctx.Err() != nil {
 			return false
 		}
-		p.visitBlock(ctx, p.newSnapshot(pending), next)
+		p.visitBlock(ctx, p.newSnapshot(pending), next, list.getDueSpan(next))
 		if !next.isTrusted {
 			p.backlogCount.Add(-1)
 		}
@@ -65,19 +68,20 @@ func (p *Presolver) visitDueBlocks(ctx context.Context, list *blockList, pending
 	return true
 }
 
-func (p *Presolver) visitBlock(ctx context.Context, current *snapshot, next *block) {
-	v, start := &visit{Presolver: p, block: next, snapshot: current}, time.Now()
+func (p *Presolver) visitBlock(ctx context.Context, current *snapshot, next *block, span timeline.Range) {
+	v, start := &visit{Presolver: p, block: next, span: span, snapshot: current}, time.Now()
 	var visited *query.Engine
-	for _, instant := range []int64{next.span.Start, next.span.End - 1} {
+	for _, instant := range []int64{span.Start, span.End - 1} {
 		if engine, err := p.cluster.FindEngine("", instant); err == nil && engine != visited {
 			v.visitEngine(ctx, engine)
 			visited = engine
 		}
 	}
-	next.isDone = !v.isUnfinished.Load()
+	next.isDone = !v.isUnfinished.Load() && span == next.span
+	next.hasEarlyVisit = next.hasEarlyVisit || !next.isSettled && !v.isPostponed
 	next.retryDelay = min(max(minRetryDelay, 4*next.retryDelay), maxRetryDelay)
 	if v.isPostponed {
-		next.retryDelay = minRetryDelay
+		next.retryDelay = postponedRetryDelay
 	}
 	next.retryAt = time.Now().Add(next.retryDelay)
 	if !v.hasDerived.Load() {

@@ -33,12 +33,15 @@ type block struct {
 	signature uint64
 	isSettled bool // signature was the same at the previous listing
 	// isTrusted says that a record which exists is probably valid, so that it need not be read.
-	isTrusted  bool
-	isDone     bool
-	retryAt    time.Time
-	retryDelay time.Duration
+	isTrusted bool
+	isDone    bool
+	// hasEarlyVisit says that its time before the start of this collector was visited while it was not settled.
+	hasEarlyVisit bool
+	retryAt       time.Time
+	retryDelay    time.Duration
 	// arrivingCount is the number of running agents whose backlog the latest visit has found.
-	arrivingCount int64
+	arrivingCount    int64
+	arrivalChangedAt time.Time
 
 	version, generation uint64 // of the coverage
 }
@@ -49,6 +52,7 @@ type blockList struct {
 	blocks  []*block // the newest first
 	// trustedEnd is the time before which the records that the first listing finds are trusted.
 	trustedEnd int64
+	startSlot  timeline.Slot // in which this collector has started
 }
 
 // updateBlocks lists the blocks of the hosts of engine again.
@@ -78,11 +82,24 @@ func (l *blockList) updateBlocks(ctx context.Context, engine *query.Engine, pend
 	}
 }
 
+// getDueSpan returns the part of a block that is worth a visit. A block is not settled until 20 s after its start. A crash
+// loses the records of its last seconds, so the time just before this collector's start does not wait for that.
+func (l *blockList) getDueSpan(next *block) timeline.Range {
+	start := l.startSlot.Range().Start
+	switch {
+	case next.isSettled:
+		return next.span
+	case next.hasEarlyVisit || next.span.End+blockMargin < start:
+		return timeline.Range{}
+	}
+	return next.span.Intersect(timeline.Range{End: start - timeline.SlotLength})
+}
+
 // listDue returns the blocks that need a visit at now, the newest first.
 func (l *blockList) listDue(now time.Time) (changed, trusted []*block) {
 	for _, next := range l.blocks {
 		switch {
-		case next.isDone || !next.isSettled || now.Before(next.retryAt):
+		case next.isDone || l.getDueSpan(next).IsEmpty() || now.Before(next.retryAt):
 		case next.isTrusted:
 			trusted = append(trusted, next)
 		default:

@@ -8,15 +8,14 @@ import (
 	"kilntrace/internal/engine/query"
 )
 
-// visitFailureIndexes stores the failure indexes of the slots of the block before end for which this collector is
-// responsible.
-func (v *visit) visitFailureIndexes(ctx context.Context, session *query.Session, end int64) {
+// visitFailureIndexes stores the failure indexes of the slots of the visit for which this collector is responsible.
+func (v *visit) visitFailureIndexes(ctx context.Context, session *query.Session) {
 	engine := session.Engine()
 	var trusted []timeline.Range
 	if v.isTrusted {
 		trusted = v.cluster.ListRecords(query.SiteName, v.span, engine.GetVariant(query.FailureIndex))
 	}
-	for slot := timeline.SlotAt(v.span.Start); slot.Range().Start < end; slot++ {
+	for slot := timeline.SlotAt(v.span.Start); slot.Range().Start < v.span.End; slot++ {
 		if slices.Contains(trusted, slot.Range()) || !v.isResponsible(engine, query.SiteName, slot) {
 			continue
 		}

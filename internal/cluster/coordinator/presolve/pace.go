@@ -59,16 +59,16 @@ func (p *pace) waitForPeers(ctx context.Context, timeout time.Duration) {
 	}
 }
 
-// isAhead reports whether another sweep is behind in the same block, or in the next newer one, which is visited first.
+// isAhead reports whether another sweep is behind in the same block.
 func (p *pace) isAhead() bool {
 	own := timeline.Tile(p.position.Load())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for id, peer := range p.peers {
-		blockDistance := peer.tile.Range().Start/blockLength - own.Range().Start/blockLength
+		isInBlock := peer.tile.Range().Start/blockLength == own.Range().Start/blockLength
 		if time.Since(peer.receivedAt) > positionLifetime {
 			delete(p.peers, id)
-		} else if blockDistance == 1 || blockDistance == 0 && peer.tile+maxLead <= own {
+		} else if isInBlock && peer.tile+maxLead <= own {
 			return true
 		}
 	}

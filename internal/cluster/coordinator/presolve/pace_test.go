@@ -19,7 +19,7 @@ func TestSweepWaitsOnlyForAPeerThatIsShortlyBehind(t *testing.T) {
 		"in step":           {own - 1, 0, 0},
 		"ahead":             {own + 5, 0, 0},
 		"behind":            {own - 5, 0, timeout},
-		"in the last block": {own + tilesPerBlock, 0, timeout},
+		"in the last block": {own + tilesPerBlock, 0, 0},
 		"in the next block": {own - tilesPerBlock, 0, 0},
 		"far behind":        {own + 5*tilesPerBlock, 0, 0},
 		"silent":            {own - 5, 2 * positionLifetime, 0},

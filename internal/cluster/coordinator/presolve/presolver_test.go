@@ -281,6 +281,17 @@ func TestBackfillAfterARestartDerivesOnlyWhatIsAbsent(t *testing.T) {
 	})
 }
 
+func TestTimeBeforeACrashIsDerivedAtOnceAfterTheRestart(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(8 * time.Second)
+		startPresolver(t, c)
+		c.sleepUntil(10 * time.Second)
+		if count := c.countValidSlots(t, 4*time.Second); count != len(c.Hosts()) {
+			t.Errorf("2 s after the start, %d of %d hosts have the decisions of an earlier slot", count, len(c.Hosts()))
+		}
+	})
+}
+
 func TestEmptyCollectorDerivesNothingThatOthersHold(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
 		runForAMinute := func(offset time.Duration) {

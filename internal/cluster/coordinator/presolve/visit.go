@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timeline"
@@ -16,6 +17,9 @@ import (
 // maxArrivingDivisor gives the share of all hosts whose backlog postpones a block for as long as it takes.
 const maxArrivingDivisor = 32
 
+// stragglerTimeout is how long fewer hosts postpone it after the latest change of their number.
+const stragglerTimeout = 10 * time.Second
+
 // The errors that end a visit early.
 var (
 	errCoverageChanged = errors.New("the coverage of the block has changed, as during an import")
@@ -26,19 +30,20 @@ var (
 type visit struct {
 	*Presolver
 	*block
+	span                     timeline.Range // the block's, or a start of it
 	snapshot                 *snapshot
 	hasDerived, isUnfinished atomic.Bool
 	isPostponed              bool
-	hasAbsentRecord          [slotsPerBlock]atomic.Bool // by slot
+	hasBacklog               [slotsPerBlock]atomic.Bool // by slot: some host has yet to deliver it
 }
 
-// getCompleteEnd returns the start of the first slot in which planHost has found a record absent.
-func (v *visit) getCompleteEnd() int64 {
-	end := v.span.Start
-	for index := 0; index < slotsPerBlock && !v.hasAbsentRecord[index].Load(); index++ {
-		end += timeline.SlotLength
+// cutBeforeBacklog ends the span of v one slot before the first with a backlog, since a slot reads into the next.
+func (v *visit) cutBeforeBacklog() {
+	for index := range slotsPerBlock {
+		if v.hasBacklog[index].Load() {
+			v.span.End = min(v.span.End, v.span.Start+int64(max(index-1, 0))*timeline.SlotLength)
+		}
 	}
-	return end
 }
 
 // hostPlan is the records that a visit derives for one host.
@@ -54,15 +59,22 @@ func (p *hostPlan) lacksColumn(column query.Column) bool {
 // visitEngine derives the absent records of the slots to which engine applies.
 func (v *visit) visitEngine(ctx context.Context, engine *query.Engine) {
 	session := v.snapshot.getSession(engine, schedule.Backlog, 0)
-	plans, err := v.planHosts(ctx, session)
+	plans, arrivingCount, err := v.planHosts(ctx, session)
+	if arrivingCount != v.arrivingCount {
+		v.arrivingCount, v.arrivalChangedAt = arrivingCount, time.Now()
+	}
+	// A backlog outdates the records of all its host's peers when it arrives.
+	if errors.Is(err, errBacklogArriving) || arrivingCount > 0 && time.Since(v.arrivalChangedAt) < stragglerTimeout {
+		v.isPostponed = true
+		v.isUnfinished.Store(true)
+		v.cutBeforeBacklog()
+		plans, _, err = v.planHosts(ctx, session)
+	}
 	if err == nil {
 		err = v.derivePlans(ctx, session, plans)
 	}
 	if err == nil {
-		v.visitFailureIndexes(ctx, session, v.span.End)
-	} else if errors.Is(err, errBacklogArriving) {
-		v.isPostponed = true
-		v.visitFailureIndexes(ctx, session, v.getCompleteEnd())
+		v.visitFailureIndexes(ctx, session)
 	}
 	// A hole can close without a change of the signature.
 	if err != nil || session.CountHoles() > 0 {
@@ -73,15 +85,18 @@ func (v *visit) visitEngine(ctx context.Context, engine *query.Engine) {
 // checkCoverage returns an error if the visit should end.
 func (v *visit) checkCoverage(ctx context.Context) error {
 	if v.cluster.CoverageGeneration() != v.generation &&
-		v.cluster.GetCoverageVersion(v.span.Widen(blockMargin)) != v.version {
+		v.cluster.GetCoverageVersion(v.block.span.Widen(blockMargin)) != v.version {
 		return errCoverageChanged
 	}
 	return context.Cause(ctx)
 }
 
-// planHosts returns a plan for each host. A backlog outdates the records of all its host's peers when it arrives, so it
-// returns errBacklogArriving while many running agents have one in the block, or fewer than at the previous visit.
-func (v *visit) planHosts(ctx context.Context, session *query.Session) ([]hostPlan, error) {
+// planHosts returns a plan for each host, and the number of running agents that have a backlog in the span. It returns
+// errBacklogArriving as soon as those are many.
+func (v *visit) planHosts(ctx context.Context, session *query.Session) ([]hostPlan, int64, error) {
+	if v.span.IsEmpty() {
+		return nil, 0, nil
+	}
 	hosts := session.Engine().Model().Deployment.Hosts
 	plans := make([]hostPlan, len(hosts))
 	var arrivingCount atomic.Int64
@@ -94,12 +109,7 @@ func (v *visit) planHosts(ctx context.Context, session *query.Session) ([]hostPl
 			}
 			return v.checkCoverage(ctx)
 		})
-	previousCount := v.arrivingCount
-	v.arrivingCount = arrivingCount.Load()
-	if err == nil && v.arrivingCount > 0 && v.arrivingCount != previousCount {
-		return nil, errBacklogArriving
-	}
-	return plans, err
+	return plans, arrivingCount.Load(), err
 }
 
 // planHost fills in plan, and reports whether it has left out a slot that a running agent has yet to deliver.
@@ -121,11 +131,13 @@ func (v *visit) planHost(ctx context.Context, session *query.Session, plan *host
 				continue
 			}
 			index := slot - timeline.SlotAt(v.span.Start)
-			v.hasAbsentRecord[index].Store(true)
 			holeEnd, reason := v.findHoleEnd(ctx, name, slot, covered.End)
 			if holeEnd >= min(slot.Range().End, covered.End) {
 				v.isUnfinished.Store(true)
-				hasBacklog = hasBacklog || isRunning && reason == timeline.NotFlushed
+				if isRunning && reason == timeline.NotFlushed {
+					hasBacklog = true
+					v.hasBacklog[index].Store(true)
+				}
 				slot = max(slot, timeline.SlotAt(holeEnd)-1)
 				continue
 			}
