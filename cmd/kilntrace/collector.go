@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kilntrace/internal/base/input"
+	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/base/timespec"
 	"kilntrace/internal/cluster/collector"
 	"kilntrace/internal/cluster/credentials"
@@ -44,6 +45,7 @@ func newCollectorCommand() *cobra.Command {
 			if err := attachServices(command.Context(), node, queryOptions); err != nil {
 				return err
 			}
+			schedule.AddSpareProcessors()
 			return node.Run(command.Context())
 		},
 	}
