@@ -205,6 +205,24 @@ func (p *Packets) FindConnection(flow wire.Flow) *Connection {
 	return &emptyConnection
 }
 
+// IteratePeers yields the Peer of each connection.
+func (p *Packets) IteratePeers() iter.Seq[deployment.HostIndex] {
+	return func(yield func(deployment.HostIndex) bool) {
+		for i := range p.Connections {
+			peer := anyPeer
+			if p.peers != nil {
+				peer = p.peers[i]
+			}
+			if peer == anyPeer {
+				peer = p.Connections[i].Peer
+			}
+			if !yield(peer) {
+				return
+			}
+		}
+	}
+}
+
 // SelectPeer returns the connections with peer, and the coverage of p.
 func (p *Packets) SelectPeer(peer deployment.HostIndex) *Packets {
 	peers := p.peers
@@ -240,7 +258,10 @@ func (p *Packets) ReplaceConnections(replacements []Connection) *Packets {
 			connections = append(connections, replacement)
 		}
 	}
-	replaced := NewPackets(connections)
+	replaced := &Packets{Connections: connections, index: p.index}
+	if len(connections) > len(p.Connections) {
+		replaced = NewPackets(connections)
+	}
 	replaced.Drops, replaced.Missing = p.Drops, p.Missing
 	replaced.Causes, replaced.Counters = p.Causes, p.Counters
 	return replaced

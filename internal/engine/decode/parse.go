@@ -120,7 +120,7 @@ func (w *windowParser) copyPayloads(connections []Connection) {
 	}
 	if usedSize < len(w.table.Payloads)*3/4 {
 		for i := range connections {
-			connections[i].compactPayloads()
+			connections[i].compactPayloads(0)
 		}
 		return
 	}

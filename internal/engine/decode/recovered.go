@@ -24,18 +24,23 @@ const (
 	recoverySize      = 12
 )
 
+// spareSegmentCount is the number of segments that a loss burst usually takes from one connection.
+const spareSegmentCount = 3
+
 // Clone returns a copy of c whose segments may be modified, and to which InsertRecovered may add.
 func (c *Connection) Clone() Connection {
 	clone := *c
-	clone.Segments = [2][]Segment{slices.Clone(c.Segments[Inbound]), slices.Clone(c.Segments[Outbound])}
+	for direction, segments := range c.Segments {
+		clone.Segments[direction] = append(make([]Segment, 0, len(segments)+spareSegmentCount), segments...)
+	}
 	clone.summary = plainSummary{}
-	clone.compactPayloads()
+	clone.compactPayloads(spareSegmentCount * (recoverySize + c.payloadSize/max(1, c.countSegments())))
 	return clone
 }
 
-// compactPayloads gives c a copy of its own payloads.
-func (c *Connection) compactPayloads() {
-	payloads := make([]byte, 0, c.payloadSize)
+// compactPayloads gives c a copy of its own payloads, with capacity for spareSize more bytes.
+func (c *Connection) compactPayloads(spareSize int) {
+	payloads := make([]byte, 0, c.payloadSize+spareSize)
 	for _, segments := range c.Segments {
 		for i := range segments {
 			segment := &segments[i]

@@ -68,9 +68,8 @@ func explainHoles(r *reader, tile timeline.Tile) *losses {
 	result := &losses{}
 	claimed := map[*wire.Event]bool{}
 	holes := r.readMessages(tile).Holes
-	eventsByPeer := r.groupEventsByPeer(holes, tile)
-	for _, hole := range holes {
-		traffic := r.summarizeFlow(hole, eventsByPeer[hole.Peer])
+	for i, traffic := range r.summarizeFlows(holes, tile) {
+		hole := holes[i]
 		proved := r.findLostCalls(hole, tile)
 		// The latest calls come first: an older one without a reply is more probably still running.
 		for _, call := range slices.Backward(r.listUnansweredCalls(hole, &traffic, tile)) {

@@ -2,7 +2,6 @@ package observe
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -46,15 +45,38 @@ type recoveredSegment struct {
 // repair finds the packets of one tile that the host's tap missed.
 type repair struct {
 	*reader
-	tile                  timeline.Tile
-	span                  timeline.Range // of the tile, widened by burstRadius
-	peers                 map[deployment.HostIndex]*peerTap
-	recovered             []recoveredSegment // those in span
-	localIndex, peerIndex segmentIndex       // buffers of compareTaps
+	tile      timeline.Tile
+	span      timeline.Range // of the tile, widened by burstRadius
+	peers     map[deployment.HostIndex]*peerTap
+	recovered []recoveredSegment // those in span
+	segmentIndexes
 }
 
-// suspectedLosses holds, by peer, the ranges in which the tap may have missed packets.
-type suspectedLosses map[deployment.HostIndex][]timeline.Range
+// suspectedLosses holds, sorted by peer, the ranges in which the tap may have missed packets.
+type suspectedLosses []peerLosses
+
+type peerLosses struct {
+	peer  deployment.HostIndex
+	spans []timeline.Range
+}
+
+func (s suspectedLosses) findPeer(peer deployment.HostIndex) (index int, found bool) {
+	return slices.BinarySearchFunc(s, peer, func(losses peerLosses, peer deployment.HostIndex) int { return cmp.Compare(losses.peer, peer) })
+}
+
+func (s *suspectedLosses) addSpan(peer deployment.HostIndex, span timeline.Range) {
+	index, found := s.findPeer(peer)
+	if !found {
+		*s = slices.Insert(*s, index, peerLosses{peer: peer})
+	}
+	(*s)[index].spans = append((*s)[index].spans, span)
+}
+
+// getSpans returns the ranges of peer, which s must hold.
+func (s suspectedLosses) getSpans(peer deployment.HostIndex) []timeline.Range {
+	index, _ := s.findPeer(peer)
+	return s[index].spans
+}
 
 func (r *reader) readRepaired(tile timeline.Tile) *repairedPackets {
 	return readStage(r, repairStage, tile, repairTile)
@@ -83,6 +105,7 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 	if r.isUncovered(tile) {
 		return &repairedPackets{Packets: *own}
 	}
+	defer r.borrowBuffers()()
 	holes := selectHoles(slices.Concat(r.readTapHoles(tile), r.readTapHoles(tile+1)), r.span)
 	detected := r.findSuspectedLosses(holes)
 	r.prefetchExchanges(detected)
@@ -108,13 +131,13 @@ func repairTile(source *reader, tile timeline.Tile) *repairedPackets {
 // findSuspectedLosses returns the ranges of holes, those before an ACK that is the first sign of its connection, and the
 // whole tile for the peers that the audit has not matched.
 func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
-	found := suspectedLosses{}
+	var found suspectedLosses
 	for _, hole := range holes {
-		found[hole.Peer] = append(found[hole.Peer], hole.Span)
+		found.addSpan(hole.Peer, hole.Span)
 	}
 	if !r.isQuiet() {
 		for _, peer := range r.listUnmatchedPeers(r.tile) {
-			found[peer] = append(found[peer], r.tile.Range())
+			found.addSpan(peer, r.tile.Range())
 		}
 	}
 	for tile := r.tile; tile <= r.tile+1; tile++ {
@@ -126,7 +149,7 @@ func (r *repair) findSuspectedLosses(holes []decode.Hole) suspectedLosses {
 			}
 			span := timeline.Range{Start: first.Time - maxAcknowledgementDelay, End: first.Time}
 			if span.Overlaps(r.span) && r.readPackets(tile-1).FindConnection(connections[i].Flow).FindFirstSegment() == nil {
-				found[connections[i].Peer] = append(found[connections[i].Peer], span)
+				found.addSpan(connections[i].Peer, span)
 			}
 		}
 	}
@@ -157,15 +180,17 @@ func (r *repair) propagateSuspectedLosses(spans []timeline.Range) suspectedLosse
 	if spans = timeline.MergeRanges(spans); len(spans) == 0 {
 		return nil
 	}
-	spread := suspectedLosses{}
-	for _, peer := range r.listConsultedNeighbours() {
-		spread[peer] = spans
-	}
+	peers := slices.Clip(r.listConsultedNeighbours()) // so that an insertion copies them
 	for tile := r.tile - 1; tile <= r.tile+1; tile++ {
-		connections := r.readPackets(tile).Connections
-		for i := range connections {
-			spread[connections[i].Peer] = spans
+		for peer := range r.readPackets(tile).IteratePeers() {
+			if index, found := slices.BinarySearch(peers, peer); !found {
+				peers = slices.Insert(peers, index, peer)
+			}
 		}
+	}
+	spread := make(suspectedLosses, len(peers))
+	for i, peer := range peers {
+		spread[i] = peerLosses{peer, spans}
 	}
 	return spread
 }
@@ -175,8 +200,8 @@ func (r *repair) prefetchExchanges(detected suspectedLosses) {
 	certain := slices.Clone(r.readPackets(r.tile).Drops) // ranges whose loss cannot lie in another tile
 	var tiles []peerTile
 	for _, same := range r.listSameTiles(detected) {
-		tiles = append(append(tiles, same), same.tap.coverSpans(detected[same.tap.peer], 0, 0)...)
-		for _, span := range detected[same.tap.peer] {
+		tiles = append(append(tiles, same), same.tap.coverSpans(detected.getSpans(same.tap.peer), 0, 0)...)
+		for _, span := range detected.getSpans(same.tap.peer) {
 			if span.Intersect(r.span) == span {
 				certain = append(certain, span)
 			}
@@ -187,9 +212,10 @@ func (r *repair) prefetchExchanges(detected suspectedLosses) {
 
 // listSameTiles returns r.tile of each captured one of the suspected peers, in index order.
 func (r *repair) listSameTiles(suspected suspectedLosses) (tiles []peerTile) {
-	for _, peer := range slices.Sorted(maps.Keys(suspected)) {
-		if r.isCaptured(peer) {
-			tiles = append(tiles, peerTile{r.getPeerTap(peer), r.tile})
+	tiles = make([]peerTile, 0, len(suspected))
+	for _, losses := range suspected {
+		if r.isCaptured(losses.peer) {
+			tiles = append(tiles, peerTile{r.getPeerTap(losses.peer), r.tile})
 		}
 	}
 	return tiles
@@ -202,7 +228,7 @@ func (r *repair) consultPeers(suspected suspectedLosses) {
 	sameTiles := r.listSameTiles(suspected)
 	r.fetchExchanges(sameTiles)
 	for _, same := range sameTiles {
-		coveringTiles = append(coveringTiles, same.tap.listTiles(suspected[same.tap.peer])...)
+		coveringTiles = append(coveringTiles, same.tap.listTiles(suspected.getSpans(same.tap.peer))...)
 	}
 	r.fetchExchanges(coveringTiles)
 	for _, covering := range coveringTiles {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"kilntrace/internal/engine/decode"
 	"kilntrace/internal/model/wire"
@@ -121,4 +122,19 @@ func (x *segmentIndex) containsPayload(connection *decode.Connection, segment *d
 		covered = max(covered, x.entries[i].covered)
 	}
 	return covered >= end
+}
+
+// segmentIndexes holds the indexes of the two taps that a repair compares.
+type segmentIndexes struct{ localIndex, peerIndex segmentIndex }
+
+var indexBuffers = sync.Pool{New: func() any { return new([2][]indexEntry) }}
+
+// borrowBuffers gives x the storage of an earlier repair. The caller must call returnBuffers after its last use of x.
+func (x *segmentIndexes) borrowBuffers() (returnBuffers func()) {
+	buffers := indexBuffers.Get().(*[2][]indexEntry)
+	x.localIndex.entries, x.peerIndex.entries = buffers[0], buffers[1]
+	return func() {
+		*buffers = [2][]indexEntry{x.localIndex.entries, x.peerIndex.entries}
+		indexBuffers.Put(buffers)
+	}
 }

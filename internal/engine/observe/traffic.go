@@ -32,35 +32,45 @@ type flowTraffic struct {
 
 type componentPair struct{ from, to deployment.ComponentIndex }
 
-// groupEventsByPeer returns the messages with the peers of holes, in tile, which revealed them, and the tile before it.
-func (r *reader) groupEventsByPeer(holes []decode.Hole, tile timeline.Tile) map[deployment.HostIndex][]*wire.Event {
-	groups, hasHole := map[deployment.HostIndex][]*wire.Event{}, make([]bool, len(r.model.Deployment.Hosts))
-	for _, hole := range holes {
-		hasHole[hole.Peer] = true
+// summarizeFlows returns the traffic around each of holes, in tile, which revealed them, and the tile before it.
+func (r *reader) summarizeFlows(holes []decode.Hole, tile timeline.Tile) []flowTraffic {
+	if len(holes) == 0 {
+		return nil
 	}
-	for next := tile - 1; next <= tile && len(holes) > 0; next++ {
+	var hasPorts [1 << portHashBits]bool
+	for _, hole := range holes {
+		hasPorts[hashPorts(hole.Flow)] = true
+	}
+	eventsByPorts := map[int][]*wire.Event{}
+	for next := tile - 1; next <= tile; next++ {
 		events := r.readMessages(next).Events
 		for i := range events {
-			if event := &events[i]; hasHole[event.Peer] && event.ConnectionError == wire.NoConnectionError {
-				groups[event.Peer] = append(groups[event.Peer], event)
+			if ports := hashPorts(events[i].ID.Flow); hasPorts[ports] && events[i].ConnectionError == wire.NoConnectionError {
+				eventsByPorts[ports] = append(eventsByPorts[ports], &events[i])
 			}
 		}
 	}
-	return groups
+	traffic := make([]flowTraffic, len(holes))
+	for i, hole := range holes {
+		traffic[i] = r.summarizeFlow(hole, eventsByPorts[hashPorts(hole.Flow)])
+	}
+	return traffic
 }
 
 // summarizeFlow summarizes those of events that belong to the connection of hole.
 func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic flowTraffic) {
-	var senders, receivers []deployment.ComponentIndex
-	var sizes, oppositeSizes []uint32
+	senders, receivers := make([]deployment.ComponentIndex, 0, len(events)), make([]deployment.ComponentIndex, 0, len(events))
+	var sizes, oppositeSizes sizeSum
 	opposite := hole.Flow.Reverse()
 	for _, event := range events {
 		pair, kind := componentPair{event.From, event.To}, event.Kind
 		switch {
+		case event.Peer != hole.Peer:
+			continue
 		case event.ID.Flow == hole.Flow:
-			sizes = append(sizes, event.Size)
+			sizes.addSize(event.Size)
 		case event.ID.Flow == opposite && kind != wire.KindEvent:
-			oppositeSizes = append(oppositeSizes, event.Size)
+			oppositeSizes.addSize(event.Size)
 			pair, kind = componentPair{event.To, event.From}, wire.KindCall+wire.KindReply-kind
 		default:
 			continue
@@ -70,13 +80,10 @@ func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic 
 			senders, receivers = append(senders, pair.from), append(receivers, pair.to)
 		}
 	}
-	if len(sizes) == 0 {
+	if sizes.count == 0 {
 		sizes = oppositeSizes
 	}
-	for _, size := range sizes {
-		traffic.meanSize += int(size)
-	}
-	traffic.meanSize /= max(len(sizes), 1)
+	traffic.meanSize = sizes.total / max(sizes.count, 1)
 	traffic.hasOnlyReplies = traffic.callCount+traffic.eventCount == 0 && traffic.replyCount >= 2
 	if described := r.findProtocol(hole.Flow); described.Codec == protocol.HTTP1 {
 		traffic.hasOnlyReplies = described.PortRanges.Contains(hole.Flow.Source.Port())
@@ -84,6 +91,13 @@ func (r *reader) summarizeFlow(hole decode.Hole, events []*wire.Event) (traffic 
 	traffic.from = r.findSoleComponent(senders, hole.Flow, hole.Flow.Source)
 	traffic.to = r.findSoleComponent(receivers, hole.Flow, hole.Flow.Destination)
 	return traffic
+}
+
+type sizeSum struct{ count, total int }
+
+func (s *sizeSum) addSize(size uint32) {
+	s.count++
+	s.total += int(size)
 }
 
 func (t *flowTraffic) countMessage(pair componentPair, kind wire.Kind) {
