@@ -55,7 +55,11 @@ many times over.
 |---|---|
 | Mark the tiles that hold a retransmission or an unacknowledged segment, and search only those | A receiver whose ACK is lost at the start of the outage holds neither. |
 | Cache a summary of each tile's flows | The cache holds seconds, so a flow with one message a minute would parse that minute again. |
-| Store 2 bytes for each TCP connection with payload in the delta, and skip by them beyond 16 s | Chosen. Without deltas, as on capture files, the tiles are parsed. |
+| Store 2 bytes for each TCP connection in the delta, and skip by them | Chosen. Without deltas, as on capture files, the tiles are parsed. |
+
+The first version skipped only beyond 16 s. A profile of the cluster then showed that the earlier guess, that the look-back is nearly free,
+came from captures too short to leave the cache: it was 5.5 of 292 CPU s at ingest, and a third of all parsing. Skipping beyond 1 s left 1.2 s of 255.
+With HTTP, a skipped tile can hold recovered segments, so the skip is kept only if the sequence numbers of both directions adjoin across it.
 
 The search records only the tile of such a delta as its input. With the delta's own inputs, each delta of an idle flow would depend
 on all earlier ones, and the expiry of the oldest would invalidate them all.
@@ -65,10 +69,11 @@ on all earlier ones, and the expiry of the oldest would invalidate them all.
 The look-ahead for the close ended 1 s after the header, so a body that stalled and was then cut counted as a success. A second event in the
 closing tile would have given one call two replies. The header's tile now waits until the body ends, for at most `MaxActivation`, and
 reassembles only when a segment can be the last. A caller that closes within a body is left as answered: a health check does that on purpose.
+A `text/event-stream` is not awaited, since each would keep its tile partial for the whole limit.
 
 ## UDP on two VLANs
 
 Two counters in one flow gave false holes. Holes are now found for each VLAN, after merging the VLANs that share a datagram in the tile.
-Duplicates are still removed across VLANs. If both counters have the same value within the clock skew, the two messages share an id.
+Duplicates are still removed across VLANs. If both counters have the same value within the clock skew, the two messages share an id, and only their headers tell them apart.
 
 Tuning inputs: the field cases, the capture corpus, and the generated tests (seeds 0 to 59).

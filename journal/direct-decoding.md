@@ -55,7 +55,7 @@ bytes a packet for a whole collector is missed: ingest's decoding alone allocate
 
 | idea | reason |
 |---|---|
-| Events without pointers | The solver, the index and the answers all read `Fields` and `Call`. Writing an event takes about 35 ns, of which a smaller one would save perhaps half. Keeping fewer tiles in the cache saves more garbage collection |
+| Events without pointers | The solver, the index and the answers all read `Fields` and `Call`. Writing an event takes about 35 ns, of which a smaller one would save perhaps half. Keeping fewer tiles in the cache saves more garbage collection. See [event memory](event-memory.md) |
 | Reusing the buffers of ingest | Its packets and events are shared through a cache, so that needs reference counts |
 | Storing columns with a cheaper compression | Equal packets would no longer give the bytes of a stored segment |
 | Verifying only the hash of an upload | It would save 0.3 cores at full load, but a collector could then acknowledge a segment that no query can read |
