@@ -56,11 +56,12 @@ func (s *Service) IndexSlot(ctx context.Context, session *query.Session, host de
 	s.scheduleChangedBlock(index.BlockAt(reach.End - 1))
 }
 
-// scheduleChangedBlock builds block once it has settled. A live block is due when its last entries are expected.
+// scheduleChangedBlock builds block once it has settled. A new block is due when its last entries are expected, and its
+// build waits for them.
 func (s *Service) scheduleChangedBlock(block index.Block) {
 	delay := settleDelay
-	if isLiveBlock(block) {
-		delay = max(delay, flushDelay-measureAge(block.Range().End))
+	if end := block.Range().End; isRecent(end, flushDelay+passWait) {
+		delay = flushDelay - measureAge(end)
 	}
 	s.queue.scheduleBlock(block, delay)
 }

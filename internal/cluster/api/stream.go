@@ -2,9 +2,12 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 
 	"kilntrace/internal/base/input"
 )
@@ -17,12 +20,25 @@ func (c *Client) NewStreamPool() *Client {
 	pool, transport := c.cloneTransport(streamDialer)
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := streamDialer.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &coalescingConnection{Conn: connection}, nil
+	}
 	return pool
 }
 
 // OpenStream returns a connection of its own to the handler of path, which calls AcceptStream. ctx limits
 // only the time to connect.
 func (c *Client) OpenStream(ctx context.Context, path string) (io.ReadWriteCloser, error) {
+	var transport *coalescingConnection // nil without TLS
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if secured, isTLS := info.Conn.(*tls.Conn); isTLS {
+			transport, _ = secured.NetConn().(*coalescingConnection)
+		}
+	}})
 	request, err := c.NewRequest(ctx, http.MethodPost, path, nil)
 	if err != nil {
 		return nil, err
@@ -37,6 +53,9 @@ func (c *Client) OpenStream(ctx context.Context, path string) (io.ReadWriteClose
 		response.Body.Close()
 		return nil, fmt.Errorf("collector %s: status %d, expected %d", c.address, response.StatusCode,
 			http.StatusSwitchingProtocols)
+	}
+	if transport != nil {
+		return coalescedStream{stream, transport}, nil
 	}
 	return stream, nil
 }

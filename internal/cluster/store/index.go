@@ -97,13 +97,13 @@ func searchIndex(file *openFile, entryCount int, keys keyRange) ([]Entry, error)
 	}
 	var entries []Entry
 	for ; position < entryCount; position += searchBlockEntries {
-		block, err := file.readCachedEntries(position, min(searchBlockEntries, entryCount-position))
+		block, err := file.loadBlock(position, min(searchBlockEntries, entryCount-position))
 		if err != nil {
 			return nil, err
 		}
-		first, end := findKeys(block, keys)
-		entries = append(entries, block[first:end]...)
-		if end < len(block) {
+		first, end := findKeys(block.entries, keys)
+		entries = append(entries, block.entries[first:end]...)
+		if end < len(block.entries) {
 			break
 		}
 	}
@@ -128,8 +128,8 @@ func readKeyRange(file *openFile, position, entryCount int, keys keyRange) ([]En
 // findKeys returns the indexes [first, end) of the sorted entries that are in keys.
 func findKeys(entries []Entry, keys keyRange) (first, end int) {
 	first = sort.Search(len(entries), func(i int) bool { return makeIndexKey(entries[i].Key).compare(keys.first) >= 0 })
-	end = sort.Search(len(entries), func(i int) bool { return makeIndexKey(entries[i].Key).compare(keys.last) > 0 })
-	return first, end
+	rest := entries[first:]
+	return first, first + sort.Search(len(rest), func(i int) bool { return makeIndexKey(rest[i].Key).compare(keys.last) > 0 })
 }
 
 // findBlock returns the position of the last block of searchBlockEntries whose first key satisfies isBefore, or 0.
@@ -137,11 +137,11 @@ func findBlock(file *openFile, entryCount int, isBefore func(indexKey) bool) (po
 	low, high := 0, (entryCount+searchBlockEntries-1)/searchBlockEntries
 	for high-low > 1 {
 		middle := (low + high) / 2
-		probe, err := file.readCachedEntries(middle*searchBlockEntries, 1)
+		probe, err := file.loadBlock(middle*searchBlockEntries, 1)
 		if err != nil {
 			return 0, err
 		}
-		if isBefore(makeIndexKey(probe[0].Key)) {
+		if isBefore(probe.firstKey) {
 			low = middle
 		} else {
 			high = middle
@@ -150,26 +150,26 @@ func findBlock(file *openFile, entryCount int, isBefore func(indexKey) bool) (po
 	return low * searchBlockEntries, nil
 }
 
-// readCachedEntries is readIndexEntries, with the results kept while the file is open. The lookups of one query are
-// neighbours in the index, so most then need no system call. Callers must not modify the result.
-func (f *openFile) readCachedEntries(position, count int) ([]Entry, error) {
-	f.mutex.RLock()
-	cached := f.entries[position]
-	f.mutex.RUnlock()
-	if len(cached) >= count {
-		return cached[:count], nil
+// indexBlock is the first or all entries of a block of an index file.
+type indexBlock struct {
+	firstKey indexKey
+	entries  []Entry
+}
+
+// loadBlock returns at least count entries from position, which starts a block, and keeps them while the file is open. The
+// lookups of one query are neighbours in the index, so most then need no system call.
+func (f *openFile) loadBlock(position, count int) (*indexBlock, error) {
+	cached := &f.blocks[position/searchBlockEntries]
+	if block := cached.Load(); block != nil && len(block.entries) >= count {
+		return block, nil
 	}
 	entries, err := readIndexEntries(f, position, count)
 	if err != nil {
 		return nil, err
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.entries == nil {
-		f.entries = map[int][]Entry{}
-	}
-	f.entries[position] = entries
-	return entries, nil
+	block := &indexBlock{makeIndexKey(entries[0].Key), entries}
+	cached.Store(block)
+	return block, nil
 }
 
 // memoryIndex is the index of a partition that has no index file yet, or was sealed last.

@@ -17,12 +17,21 @@ var allKeys = bucketRange{0, math.MaxUint64}.selectAllHosts()
 // the length of span, which callers bound.
 func (s *Store) Lookup(host HostKey, span timeline.Range) ([]Entry, error) {
 	var entries []Entry
-	for _, buckets := range listBucketRanges(span) {
-		found, err := s.searchHost(host, buckets)
-		if err != nil {
-			return nil, err
+	ranges := listBucketRanges(span)
+	for _, match := range s.matchPartitions(ranges[:]...) {
+		for remaining := match.Bits; remaining != 0; remaining &= remaining - 1 {
+			key := indexKey{bucket(match.Group*bucketsPerMask) + bucket(bits.TrailingZeros64(remaining)), host}
+			found, err := s.searchPartition(match.partition, keyRange{key, key})
+			if err != nil {
+				return nil, err
+			}
+			found = slices.DeleteFunc(found, func(entry Entry) bool { return !entry.Overlaps(span) })
+			if entries == nil {
+				entries = found
+			} else {
+				entries = append(entries, found...)
+			}
 		}
-		entries = append(entries, slices.DeleteFunc(found, func(entry Entry) bool { return !entry.Overlaps(span) })...)
 	}
 	return removeDuplicates(entries), nil
 }
@@ -170,33 +179,21 @@ type partitionMatch struct {
 	bucketMask
 }
 
-// matchPartitions returns the partitions that have entries in buckets, and in which of them.
-func (s *Store) matchPartitions(buckets bucketRange) (matches []partitionMatch) {
+// matchPartitions returns the partitions that have entries in the buckets of ranges, and in which of them.
+func (s *Store) matchPartitions(ranges ...bucketRange) (matches []partitionMatch) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for group := uint64(buckets.first / bucketsPerMask); group <= uint64(buckets.last/bucketsPerMask); group++ {
-		for _, p := range s.byGroup[group] {
-			index, _ := p.findMask(group)
-			if bits := p.Masks[index].Bits & maskRange(group, buckets); bits != 0 {
-				matches = append(matches, partitionMatch{p, bucketMask{group, bits}})
+	for _, buckets := range ranges {
+		for group := uint64(buckets.first / bucketsPerMask); group <= uint64(buckets.last/bucketsPerMask); group++ {
+			for _, p := range s.byGroup[group] {
+				index, _ := p.findMask(group)
+				if bits := p.Masks[index].Bits & maskRange(group, buckets); bits != 0 {
+					matches = append(matches, partitionMatch{p, bucketMask{group, bits}})
+				}
 			}
 		}
 	}
 	return matches
-}
-
-func (s *Store) searchHost(host HostKey, buckets bucketRange) (entries []Entry, err error) {
-	for _, match := range s.matchPartitions(buckets) {
-		for remaining := match.Bits; remaining != 0; remaining &= remaining - 1 {
-			key := indexKey{bucket(match.Group*bucketsPerMask) + bucket(bits.TrailingZeros64(remaining)), host}
-			found, err := s.searchPartition(match.partition, keyRange{key, key})
-			if err != nil {
-				return nil, err
-			}
-			entries = append(entries, found...)
-		}
-	}
-	return entries, nil
 }
 
 // searchPartition returns the intact entries of p in keys. It rebuilds a corrupt index file.

@@ -39,8 +39,8 @@ type openFile struct {
 	size     int64 // when it was opened
 	useCount atomic.Int32
 
-	mutex   sync.RWMutex
-	entries map[int][]Entry // of an index file, by the position of the first
+	// blocks holds what has been read of each searchBlockEntries of an index file. Callers must not modify the entries.
+	blocks []atomic.Pointer[indexBlock]
 }
 
 func (f *openFile) release() {
@@ -59,6 +59,9 @@ func (o *openFiles) acquireFile(files fileutil.FileSystem, key fileKey) (*openFi
 		return nil, err
 	}
 	opened := &openFile{File: file, size: size}
+	if key.isIndex {
+		opened.blocks = make([]atomic.Pointer[indexBlock], size/(searchBlockEntries*indexEntrySize)+1)
+	}
 	opened.useCount.Add(1)
 	o.shareFile(key, opened)
 	return opened, nil

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -37,6 +38,7 @@ type Service struct {
 	targets          sync.Map      // from api.Member to *copyTarget
 	latency          hedge.Latency // of the remote writes that acknowledgements waited for
 	decodeSlots      *semaphore.Weighted
+	headers          *lru.Cache[string, api.Upload] // by their text
 	claims           singleflight.Group
 	pacer            backlogPacer
 	traffic          trafficCounter
@@ -64,6 +66,7 @@ func New(cluster *membership.Cluster, local *replica.Replica, metrics promauto.F
 			Buckets: replica.DurationBuckets,
 		}),
 	}
+	s.headers, _ = lru.New[string, api.Upload](maxCachedHeaders) // fails only for a size below 1
 	s.replication = rpc.NewMethod(s.Endpoint, "replicate", uploadCodec, outcomeCodec, s.storeCopy)
 	s.batchReplication = rpc.NewMethod(s.Endpoint, "replicate-batch", batchCodec, resultCodec, s.storeBatch)
 	s.trafficMethod = rpc.NewJSONMethod(cluster.Endpoint, "traffic", s.traffic.takeReport)

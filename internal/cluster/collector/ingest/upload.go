@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"kilntrace/internal/base/input"
@@ -14,6 +15,11 @@ import (
 	"kilntrace/internal/cluster/collector/replica"
 	"kilntrace/internal/cluster/credentials"
 	"kilntrace/internal/packets/segment"
+)
+
+const (
+	maxCachedHeaders    = 4096
+	maxCachedHeaderSize = 1024 // in bytes
 )
 
 func parseUploadHeader(text string) (upload api.Upload, err error) {
@@ -25,6 +31,18 @@ func parseUploadHeader(text string) (upload api.Upload, err error) {
 			epoch.Host, epoch.Start, epoch.End)
 	}
 	return upload, nil
+}
+
+// loadUploadHeader is parseUploadHeader with a cache. The header of a live agent rarely changes.
+func (s *Service) loadUploadHeader(text string) (api.Upload, error) {
+	if upload, found := s.headers.Get(text); found {
+		return upload, nil
+	}
+	upload, err := parseUploadHeader(text)
+	if err == nil && len(text) <= maxCachedHeaderSize {
+		s.headers.Add(strings.Clone(text), upload)
+	}
+	return upload, err
 }
 
 // parseSegments verifies that each frame is a segment of the upload's epoch.
@@ -60,7 +78,7 @@ func (s *Service) ServeUpload(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Service) takeUpload(w http.ResponseWriter, r *http.Request) error {
-	upload, err := parseUploadHeader(r.Header.Get(api.UploadHeader))
+	upload, err := s.loadUploadHeader(r.Header.Get(api.UploadHeader))
 	if err != nil {
 		return err
 	}
