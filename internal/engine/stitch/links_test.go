@@ -154,13 +154,13 @@ func TestOpenBreakerLeadsToTheFailuresThatOpenedIt(t *testing.T) {
 	}{
 		"declared": {
 			replyTypes: []wire.TypeIndex{refusedType, doneType, refusedType, refusedType},
-			expected:   "opened_by owner 3 from desk, 3ms earlier, 0.98, 0 holes; opened_by owner 2 from desk, 6ms earlier, 0.78, 0 holes",
+			expected:   "opened_by owner 3 from desk, 3ms earlier, 0.90, 0 holes; opened_by owner 2 from desk, 6ms earlier, 0.72, 0 holes",
 		},
-		"declared, with a later success": {replyTypes: []wire.TypeIndex{refusedType, doneType}, expected: "opened_by owner 0 from desk, 6ms earlier, 0.29, 0 holes"},
+		"declared, with a later success": {replyTypes: []wire.TypeIndex{refusedType, doneType}, expected: "opened_by owner 0 from desk, 6ms earlier, 0.27, 0 holes"},
 		"declared, without a failure":    {replyTypes: []wire.TypeIndex{doneType}, expected: "opened_by nobody"},
 		"presumed and half open": {
 			replyTypes: []wire.TypeIndex{refusedType, refusedType}, isPresumed: true, hasTrialCall: true,
-			expected: "opened_by owner 1 from desk, 5ms earlier, 0.88, 0 holes; opened_by owner 0 from desk, 8ms earlier, 0.71, 0 holes",
+			expected: "opened_by owner 1 from desk, 5ms earlier, 0.81, 0 holes; opened_by owner 0 from desk, 8ms earlier, 0.65, 0 holes",
 		},
 		"presumed, with one failure":     {replyTypes: []wire.TypeIndex{doneType, refusedType}, isPresumed: true},
 		"presumed, with a later success": {replyTypes: []wire.TypeIndex{refusedType, refusedType, doneType}, isPresumed: true},
@@ -182,7 +182,32 @@ func TestOpenBreakerLeadsToAFailureWhoseHiddenCallIsInNoRun(t *testing.T) {
 	f := newBreakerFixture("alpha", false)
 	failed := f.addRefusal(1, doneType)
 	failed.Run.Steps[1].Failure = true
-	expected := "opened_by owner 1 from desk, 2ms earlier, 0.83, 0 holes"
+	expected := "opened_by owner 1 from desk, 2ms earlier, 0.77, 0 holes"
+	if actual := f.describeLinks(t, f.addRefusal(9, refusedType)); actual != expected {
+		t.Errorf("links %q, expected %q", actual, expected)
+	}
+}
+
+func TestOpenBreakerLeadsToAFailureThatMayOriginateInItsCall(t *testing.T) {
+	f := newBreakerFixture("alpha", false)
+	failed := f.startRun(alpha, f.newKeyedMessage(desk, alpha, requestType, 7, 1))
+	alarm := failed.addStep(0, f.newMessage(alpha, desk, noticeType))
+	alarm.Rivals = []infer.Origin{{Step: infer.NoStep, From: deployment.ComponentIndex(alpha), Rule: "rule", Aborted: true, Probability: 0.2}}
+	expected := "opened_by owner 1 from desk, 2ms earlier, 0.54, 0 holes"
+	if actual := f.describeLinks(t, f.addRefusal(9, refusedType)); actual != expected {
+		t.Errorf("links %q, expected %q", actual, expected)
+	}
+}
+
+func TestFanoutIsOneAttemptOfABreaker(t *testing.T) {
+	f := newBreakerFixture("beta", false)
+	f.model.Rules[0].Steps[0].FanoutAll = true
+	failed := f.startRun(alpha, f.newKeyedMessage(desk, alpha, requestType, 7, 1))
+	for callee, replyType := range []wire.TypeIndex{refusedType, doneType} {
+		failed.addStep(0, f.newMessage(alpha, beta+deployment.HostIndex(callee), requestType))
+		failed.addStep(2*callee+1, f.newMessage(beta+deployment.HostIndex(callee), alpha, replyType))
+	}
+	expected := "opened_by owner 1 from desk, 5ms earlier, 0.90, 0 holes"
 	if actual := f.describeLinks(t, f.addRefusal(9, refusedType)); actual != expected {
 		t.Errorf("links %q, expected %q", actual, expected)
 	}

@@ -7,8 +7,6 @@ import (
 
 	"kilntrace/internal/engine/infer"
 	"kilntrace/internal/model"
-	"kilntrace/internal/model/deployment"
-	"kilntrace/internal/model/wire"
 )
 
 const (
@@ -18,26 +16,32 @@ const (
 	maxBreakerAge    = int64(2 * time.Minute)
 	// maxOpenerCount limits the failures that are listed for one conflict.
 	maxOpenerCount = 3
-	// tripProbability is the probability that the breaker opened at the failure that findOpeners takes as the last.
-	tripProbability = 0.98
-	// otherOpenerProbability is the probability of an earlier failure among the openers, relative to the last one.
+	// tripProbability is the probability that the breaker opened at the first failure after its last admission, or just
+	// after it. A call that has passed the breaker can be sent after it has opened.
+	tripProbability = 0.9
+	// otherOpenerProbability is the probability of each further failure among the openers, relative to the previous one.
 	otherOpenerProbability = 0.8
 	// contradictedFactor applies if a call appears to have passed the breaker after its last failure.
 	contradictedFactor = 0.3
 	// omittedCallProbability is the probability that a failure reply of a guarded handler propagates the failure of a
 	// hidden call which its run lacks.
 	omittedCallProbability = 0.85
+	// rivalCallProbability is the same for a failure in which the solver gives such a call minRivalProbability or more.
+	rivalCallProbability = 0.6
+	minRivalProbability  = 0.05
 	// minAdmissionConfidence is the confidence from which a successful call shows that the breaker was closed.
 	minAdmissionConfidence = 0.9
 )
 
-// attempt is a call that the breaker admitted. If the run lacks that hidden call, step is the failure reply of its handler.
+// attempt is a call that the breaker admitted, with the others of its fanout.
 type attempt struct {
 	run               *infer.Run
 	step              int
 	sendTime, endTime int64
 	hasFailed         bool
-	confidence        float64
+	// isPresumed says that the run lacks the hidden call, and that step is a failure which it may have caused.
+	isPresumed bool
+	confidence float64
 }
 
 // breakerSearch finds the attempts before one conflict.
@@ -47,189 +51,88 @@ type breakerSearch struct {
 	handlers       []string               // the triggers of the rules with guardedSteps
 	longestTimeout int64
 	mayBeHidden    bool
+
+	failures []attempt
+	// lastAdmission is the send time of the last attempt that certainly found the breaker closed, and lastSuccess the end
+	// of the last one that succeeded.
+	lastAdmission, lastSuccess int64
 }
 
-// findOpeners returns the failed calls that opened the breaker, the last first. A breaker admits no call while it is
-// open, so it opened after the last call that it admitted, and the first failure after that call is among its openers.
+// findOpeners returns the failed calls that opened the breaker, the most probable first. A breaker admits no call while
+// it is open, so it opened after the last call that it admitted, and the first failure after that call is among its
+// openers.
 func (c *Conflict) findOpeners(history History) ([]Reason, error) {
 	search := c.newBreakerSearch()
-	failures, lastAdmission, err := search.listFailures(history)
-	if err != nil || len(failures) == 0 {
+	if err := search.findAttempts(history); err != nil || len(search.failures) == 0 {
 		return nil, err
 	}
-	slices.SortStableFunc(failures, func(a, b attempt) int { return cmp.Compare(b.endTime, a.endTime) })
-	isContradicted := failures[0].endTime < lastAdmission
-	if c.Resource.Presumed && (isContradicted || len(failures) < c.Resource.Threshold) {
-		return nil, nil
-	}
-	for len(failures) > 1 && failures[1].endTime >= lastAdmission {
-		failures = failures[1:]
-	}
+	failures := search.failures
+	slices.SortStableFunc(failures, func(a, b attempt) int { return cmp.Compare(a.endTime, b.endTime) })
 	probability := tripProbability * c.estimateReliability()
-	if isContradicted {
-		probability *= contradictedFactor
+	first := slices.IndexFunc(failures, func(failure attempt) bool { return failure.endTime >= search.lastAdmission })
+	if c.Resource.Presumed && (first < 0 || len(failures) < c.Resource.Threshold) {
+		return nil, nil
+	} else if first < 0 {
+		first, probability = len(failures)-1, probability*contradictedFactor
 	}
 	var reasons []Reason
-	for _, failure := range failures[:min(len(failures), c.Resource.Threshold, maxOpenerCount)] {
+	for _, failure := range search.listOpeners(first) {
 		reasons = append(reasons, Reason{failure.run, failure.step, probability * failure.confidence})
 		probability *= otherOpenerProbability
 	}
 	return reasons, nil
 }
 
-// listFailures returns the failed attempts before the conflict, and the send time of the last attempt that found the
-// breaker closed.
-func (s *breakerSearch) listFailures(history History) (failures []attempt, lastAdmission int64, err error) {
+// listOpeners returns the failure at first, and those that complete the threshold: the earlier ones since the last
+// success, then the later ones, and then any earlier ones.
+func (s *breakerSearch) listOpeners(first int) []attempt {
+	earlier := slices.Clone(s.failures[:first+1])
+	slices.Reverse(earlier)
+	consecutiveCount := 1
+	for consecutiveCount < len(earlier) && earlier[consecutiveCount].endTime >= s.lastSuccess {
+		consecutiveCount++
+	}
+	openers := slices.Concat(earlier[:consecutiveCount], s.failures[first+1:], earlier[consecutiveCount:])
+	return openers[:min(len(openers), s.Resource.Threshold, maxOpenerCount)]
+}
+
+// findAttempts sets failures, lastAdmission and lastSuccess.
+func (s *breakerSearch) findAttempts(history History) error {
 	now := s.findInstant()
 	// A run is found by its trigger, which precedes a hidden call by about as much as it did the conflict.
 	margin := s.longestTimeout + 2*(now.estimate-s.run.Steps[0].ReceiveTime)
 	earliestStart := now.earliest - min(max(breakerAgeFactor*s.Resource.Age.Percentile(100), minBreakerAge), maxBreakerAge)
 	start := earliestStart
 	var lastOpenAdmission, lastFailureEnd int64
-	err = scanRuns(history, &start, now.latest+1, Filter{Accept: s.newCallFilter()}, func(run *infer.Run) {
-		for index := range run.Steps {
-			switch found, isAttempt := s.findAttempt(run, index); {
-			case !isAttempt || found.sendTime > now.estimate:
+	err := scanRuns(history, &start, now.latest+1, Filter{Accept: s.newCallFilter()}, func(run *infer.Run) {
+		for _, found := range s.listAttempts(run) {
+			switch {
+			case found.sendTime > now.estimate:
+				continue
 			case found.endTime > now.latest:
 				lastOpenAdmission = max(lastOpenAdmission, found.sendTime)
+				continue
 			case found.hasFailed:
-				failures, lastFailureEnd = append(failures, found), max(lastFailureEnd, found.endTime)
-				fallthrough
+				s.failures, lastFailureEnd = append(s.failures, found), max(lastFailureEnd, found.endTime)
 			default:
-				lastAdmission = max(lastAdmission, found.sendTime)
+				s.lastSuccess = max(s.lastSuccess, found.endTime)
+			}
+			if !found.isPresumed {
+				s.lastAdmission = max(s.lastAdmission, found.sendTime)
 			}
 		}
 		switch {
-		case len(failures) >= s.Resource.Threshold:
-			start = max(start, failures[s.Resource.Threshold-1].sendTime-margin)
-		case len(failures) > 0:
+		case len(s.failures) >= s.Resource.Threshold:
+			start = max(earliestStart, min(s.lastAdmission, s.failures[s.Resource.Threshold-1].sendTime)-margin)
+		case len(s.failures) > 0:
 			start = earliestStart
 		case s.Resource.Presumed:
-			start = max(start, lastAdmission-margin)
+			start = max(start, s.lastAdmission-margin)
 		}
 	})
 	// A call that follows the last failure and is still open is the trial of a half-open breaker, which refuses others.
 	if lastOpenAdmission <= lastFailureEnd {
-		lastAdmission = max(lastAdmission, lastOpenAdmission)
+		s.lastAdmission = max(s.lastAdmission, lastOpenAdmission)
 	}
-	return failures, lastAdmission, err
-}
-
-// newBreakerSearch finds the call steps that the breaker guards: those of the handlers in which it refuses. Where it
-// has refused, it guards only the steps that the refusal skipped.
-func (c *Conflict) newBreakerSearch() *breakerSearch {
-	search := &breakerSearch{Conflict: c, guardedSteps: map[string]*model.Step{}}
-	for _, pattern := range c.Resource.Failures {
-		for _, sender := range c.catalog.handoffs[pattern.Message] {
-			if sender.rule.Class != c.Resource.Class || !c.isGuarded(sender) {
-				continue
-			}
-			search.guardedSteps[sender.step.Name], search.handlers = sender.step, append(search.handlers, sender.rule.Trigger)
-			search.longestTimeout = max(search.longestTimeout, sender.step.Timeout)
-			search.mayBeHidden = search.mayBeHidden || c.catalog.isLocalClass(c.host, c.run, sender.step.To)
-		}
-	}
-	return search
-}
-
-func (c *Conflict) isGuarded(call handoff) bool {
-	if call.rule.Trigger == c.catalog.getTypeName(&c.run.Steps[c.request]) {
-		return !c.isBeforeRefusal(call)
-	}
-	return slices.ContainsFunc(c.catalog.model.Resources, func(other model.Resource) bool {
-		return other.Class == c.Resource.Class && slices.Contains(other.Failures, c.findFailurePattern(call.step.Message)) &&
-			slices.ContainsFunc(other.Conflicts, func(conflict model.ResourceUse) bool { return conflict.Message == call.rule.Trigger })
-	})
-}
-
-func (c *Conflict) findFailurePattern(message string) model.ResourceUse {
-	return c.Resource.Failures[slices.IndexFunc(c.Resource.Failures, func(pattern model.ResourceUse) bool { return pattern.Message == message })]
-}
-
-// isBeforeRefusal reports whether the refused activation made call, or its rule has a later one of that type after
-// the refusal.
-func (c *Conflict) isBeforeRefusal(call handoff) bool {
-	if slices.ContainsFunc(c.run.Steps, func(step infer.Step) bool {
-		return step.Parent == c.request && step.Kind == wire.KindCall && step.Rule == call.step.Name && step.Confidence >= minAdmissionConfidence
-	}) {
-		return true
-	}
-	hasPassedCall, hasPassedRefusal := false, false
-	for step := range model.WalkSteps(call.rule.Steps) {
-		switch {
-		case step == call.step:
-			hasPassedCall = !hasPassedRefusal
-		case step.Name == c.run.Steps[c.reply].Rule:
-			hasPassedRefusal = true
-		case hasPassedCall && hasPassedRefusal && step.Message == call.step.Message:
-			return true
-		}
-	}
-	return false
-}
-
-// newCallFilter accepts the guarded calls of the component, and the triggers of hidden ones.
-func (s *breakerSearch) newCallFilter() func(*wire.Event) bool {
-	var messages []string
-	for _, pattern := range s.Resource.Failures {
-		messages = append(messages, pattern.Message)
-	}
-	leadsToHiddenCall := s.catalog.newTriggerFilter(s.host, s.run, messages...)
-	return func(event *wire.Event) bool {
-		if !event.Outbound {
-			return leadsToHiddenCall(event)
-		}
-		return event.Kind == wire.KindCall && (event.From == s.component || event.From == deployment.UnknownComponent) &&
-			(event.Type < 0 || slices.Contains(messages, s.catalog.model.Types[event.Type].Name))
-	}
-}
-
-// findAttempt returns the attempt that the step at index of run shows.
-func (s *breakerSearch) findAttempt(run *infer.Run, index int) (found attempt, isAttempt bool) {
-	step := &run.Steps[index]
-	if step.From != s.component {
-		return found, false
-	}
-	if step.Kind == wire.KindReply {
-		return attempt{run, index, step.SendTime, step.SendTime, true, omittedCallProbability}, s.omitsFailedCall(run, index)
-	}
-	guarded := s.guardedSteps[step.Rule]
-	call := newUse(run, index)
-	if guarded == nil || !s.hasKey(call) || step.Event == nil && s.isRefused(newUse(run, step.Parent)) {
-		return found, false
-	}
-	found = attempt{run, index, step.SendTime, call.findEndTime(guarded.Timeout), s.catalog.matchesAny(s.Resource.Failures, call), call.getConfidence()}
-	return found, found.hasFailed || step.Event != nil || step.Confidence >= minAdmissionConfidence
-}
-
-// isRefused reports whether activation ends in a conflict, whose reason code excludes any call.
-func (s *breakerSearch) isRefused(activation use) bool {
-	return slices.ContainsFunc(s.Resource.Conflicts, func(pattern model.ResourceUse) bool {
-		return pattern.ReplyField != "" && s.catalog.matchesAny([]model.ResourceUse{pattern}, activation) &&
-			s.catalog.getField(&activation.run.Steps[activation.reply], pattern.ReplyField).Present
-	})
-}
-
-// omitsFailedCall reports whether the step at index of run is a failure reply of a guarded handler that is no conflict,
-// and that neither a guarded call nor a packet explains. A hidden call that fails at once leaves no other evidence.
-func (s *breakerSearch) omitsFailedCall(run *infer.Run, index int) bool {
-	reply := &run.Steps[index]
-	if !s.mayBeHidden || !reply.Failure || reply.Parent == infer.NoStep || reply.Cause != infer.NoStep && reply.CauseConfidence >= minAdmissionConfidence {
-		return false
-	}
-	activation := use{run, reply.Parent, index}
-	hasGuardedCall := slices.ContainsFunc(run.Steps, func(step infer.Step) bool {
-		return step.Parent == reply.Parent && step.Kind == wire.KindCall && s.guardedSteps[step.Rule] != nil
-	})
-	return !hasGuardedCall && slices.Contains(s.handlers, s.catalog.getTypeName(&run.Steps[reply.Parent])) &&
-		!s.catalog.matchesAny(s.Resource.Conflicts, activation) && s.hasKey(activation)
-}
-
-// findEndTime returns when the caller learned the outcome of the call.
-func (u use) findEndTime(timeout int64) int64 {
-	call := &u.run.Steps[u.request]
-	if call.TimedOut || u.reply == infer.NoStep && !call.Aborted {
-		return call.SendTime + timeout
-	}
-	return u.run.Steps[max(u.request, u.reply)].ReceiveTime
+	return err
 }
