@@ -49,7 +49,7 @@ type columnModels struct {
 	runConfidence                                    [2][2]entropy.Number
 	shape                                            [shapeFields]entropy.Number
 	moveConfidence                                   [4]entropy.Number
-	hasNote                                          [4]entropy.Bit
+	isChanged, hasNote                               [4]entropy.Bit
 	note                                             [noteFields]entropy.Number
 	isNew                                            [2][3]entropy.Bit
 	rank                                             [4]entropy.Number

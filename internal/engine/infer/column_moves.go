@@ -303,6 +303,10 @@ func (c *columnCoder) codeConfidence(next *storedMove) {
 	} else if next.event != noEvent && next.action != lattice.Start {
 		situation = 1
 	}
+	if previous.note == 0 && !c.CodeBit(&c.models.isChanged[situation], next.confidence != previous.confidence || next.note != 0) {
+		next.confidence = previous.confidence
+		return
+	}
 	next.confidence = c.codeLevel(&c.models.moveConfidence[situation], next.confidence, previous.confidence)
 	c.cursor.lowestConfidence = max(c.cursor.lowestConfidence, next.confidence)
 	noteSituation := 0

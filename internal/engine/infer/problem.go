@@ -92,22 +92,24 @@ func (p *problem) listRoots(extent *scope) {
 // addTimerRoots adds the runs of timers once the other runs have their lattices. Many timers share a stream with
 // other rules, and one cannot have sent a message that such a run requires.
 func (p *problem) addTimerRoots(extent *scope) {
-	if len(p.window.Host.Timers) == 0 {
+	var streams program.StreamSet
+	for _, timer := range p.window.Host.Timers {
+		for stream, startDelay := range timer.Summary.StartDelay {
+			if startDelay != 0 {
+				streams |= 1 << (stream & 63)
+			}
+		}
+	}
+	_, end := p.window.FindRange(extent.contested)
+	p.timerStarts = p.window.AppendCandidates(p.timerStarts[:0], streams, end)
+	if len(p.timerStarts) == 0 {
 		return
 	}
 	p.isRequired = append(p.isRequired[:0], make([]bool, len(p.window.Events))...)
 	p.assignment.MarkRequiredEvents(p.isRequired, p.isCut)
-	p.timerStarts = p.timerStarts[:0]
-	for _, index := range p.window.Requests {
-		if stream := p.window.Events[index].Stream; stream >= 0 && !p.isRequired[index] && canStartTimer(p.window.Host, stream) {
-			p.timerStarts = append(p.timerStarts, index)
-		}
-	}
-	p.addActiveRoots(extent, p.timerStarts)
-}
-
-func canStartTimer(host *program.Host, stream int32) bool {
-	return slices.ContainsFunc(host.Timers, func(timer *program.Program) bool { return timer.Summary.StartDelay[stream] != 0 })
+	p.timerStarts = slices.DeleteFunc(p.timerStarts, func(index int32) bool { return p.isRequired[index] })
+	slices.Sort(p.timerStarts)
+	p.addActiveRoots(extent, slices.Compact(p.timerStarts))
 }
 
 // addActiveRoots adds the runs that start with one of starts, which ascend, and can be active in the contested range.

@@ -11,6 +11,10 @@ const (
 	// minAlternativePosterior is the posterior under the prices below which an edge is not tried. The odds of an
 	// exchange between two lattices are about the square of this posterior.
 	minAlternativePosterior = 5e-4
+	// minExchangeOdds is the estimate of an exchange's odds, from the posteriors of both lattices, below which it is not
+	// tried. It applies to a lattice whose own events all have at least minSettledPosterior.
+	minExchangeOdds     = 1e-4
+	minSettledPosterior = 0.5
 	// minAlternativeGain is the change of the objective below which an exchange is not recorded.
 	minAlternativeGain = -15 * logspace.Bit
 	maxSweeps          = 4
@@ -82,13 +86,40 @@ func (p *Problem) listAlternativeEdges(lattice *Lattice, owner int32) []int32 {
 			p.candidates = append(p.candidates, int32(index))
 		}
 	}
-	if lattice.Posterior == nil {
+	if lattice.Posterior == nil || len(p.candidates) == 0 {
 		return p.candidates
+	}
+	if lattice.isSettled() {
+		p.candidates = slices.DeleteFunc(p.candidates, func(edge int32) bool {
+			kept := p.findOwnerPosterior(lattice.Edges[edge].Event)
+			return lattice.Posterior[edge]*(1-kept) < minExchangeOdds*kept
+		})
 	}
 	slices.SortFunc(p.candidates, func(a, b int32) int {
 		return cmp.Or(cmp.Compare(lattice.Posterior[b], lattice.Posterior[a]), cmp.Compare(a, b))
 	})
 	return p.candidates
+}
+
+// isSettled reports whether the prices favor each event of the chosen path.
+func (l *Lattice) isSettled() bool {
+	for _, edge := range l.Path {
+		if (edge == 0 || l.Edges[edge].Event != None) && l.Posterior[edge] < minSettledPosterior {
+			return false
+		}
+	}
+	return true
+}
+
+// findOwnerPosterior returns the highest posterior of an edge for event in the lattice that owns it, or 0.
+func (p *Problem) findOwnerPosterior(event int32) float32 {
+	entry := &p.Events[event]
+	for _, next := range p.bids[entry.quote] {
+		if next.lattice == entry.Owner {
+			return next.posterior
+		}
+	}
+	return 0
 }
 
 // recordAlternatives adds the undone exchange to the lattices that it changed. It reports whether any of them

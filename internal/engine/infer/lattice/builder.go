@@ -254,7 +254,8 @@ func (b *Builder) addStateEdge(s *state, to, event, label int32) {
 }
 
 func (b *Builder) addLabel(label *Label) int32 {
-	b.labels = append(b.labels, *label)
+	b.labels = extendSlice(b.labels)
+	b.labels[len(b.labels)-1] = *label
 	return int32(len(b.labels) - 1)
 }
 

@@ -54,15 +54,18 @@ func (c *clock) findEarliest(reorder delay.Ticks) delay.Ticks {
 }
 
 // findLimits returns the times that correspond to delay.Curve.Limits.
-func (c *clock) findLimits(condition delay.Condition) (softLimit, latest delay.Ticks) {
-	softLimit, latest = -delay.MaxTicks, -delay.MaxTicks
-	for _, next := range c {
-		if next.chain != nil {
-			long, tail := next.chain.Curve(condition).Limits()
-			softLimit, latest = max(softLimit, next.anchor+next.uncertainty+long), max(latest, next.anchor+next.uncertainty+tail)
-		}
+func (c *clock) findLimits(under *curves) (softLimit, latest delay.Ticks) {
+	softLimit, latest = c[0].findLimits(under[0])
+	if c[1].chain != nil {
+		long, tail := c[1].findLimits(under[1])
+		softLimit, latest = max(softLimit, long), max(latest, tail)
 	}
 	return softLimit, latest
+}
+
+func (f *front) findLimits(under delay.Curve) (softLimit, latest delay.Ticks) {
+	long, tail := under.Limits()
+	return f.anchor + f.uncertainty + long, f.anchor + f.uncertainty + tail
 }
 
 // canReach reports whether c can be as late as time without a stall. It needs no table.

@@ -58,7 +58,9 @@ func (b *Builder) compactLattice() (assign.Lattice, []*Label) {
 		var label *Label
 		if edge.label != noLabel {
 			if edge.label != lastLabel {
-				out.labels, lastLabel = append(out.labels, b.labels[edge.label]), edge.label
+				out.labels = extendSlice(out.labels)
+				out.labels[len(out.labels)-1] = b.labels[edge.label]
+				lastLabel = edge.label
 			}
 			label = &out.labels[len(out.labels)-1]
 		}

@@ -72,18 +72,23 @@ type decision struct {
 	bests       [stratumCount]logspace.Score
 }
 
-// scoreBranch returns the score of a branch for a state, and whether that stays within the beam. bias applies to
-// a state that has not failed, and that the run's reply waits for.
-func (b *Builder) scoreBranch(at *decision, s *state, branch int, bias logspace.Score) (logspace.Score, bool) {
-	threshold := at.bests[b.findStratum(s)] - b.Beam.Margin
+// findLowestBranchScore returns the score, relative to the best state, below which a branch leaves the beam. bias
+// applies to a state that has not failed, and that the run's reply waits for.
+func (b *Builder) findLowestBranchScore(s *state, bias logspace.Score) logspace.Score {
+	threshold := -b.Beam.Margin
 	if b.mayFail {
 		threshold -= failureMargin
 	}
 	if s.bounded && !s.failed {
 		threshold -= bias
 	}
+	return threshold
+}
+
+// scoreBranch returns the score of a branch for a state, and whether that stays within the beam.
+func (b *Builder) scoreBranch(at *decision, s *state, branch int, bias logspace.Score) (logspace.Score, bool) {
 	score := at.instruction.ScoreBranches(s.failed, s.previous, at.iteration)[branch]
-	return score, s.score+score >= threshold
+	return score, s.score+score >= at.bests[b.findStratum(s)]+b.findLowestBranchScore(s, bias)
 }
 
 // enterBranch returns copies of the states that take a branch, or nil if none does.
@@ -93,14 +98,35 @@ func (b *Builder) enterBranch(at *decision, branch int, bias logspace.Score) (ta
 			if taken == nil {
 				taken = b.allocateStates()
 			}
-			taken = append(taken, at.states[index])
+			taken = appendState(taken, &at.states[index])
 			taken[len(taken)-1].addScore(score)
 		}
 	}
 	return taken
 }
 
+// findOnlyBranch returns the branch of a choice that a lone state takes, with its score, or -1 unless that is one.
+func (b *Builder) findOnlyBranch(f *frame, instruction *program.Instruction, s *state) (only int, score logspace.Score) {
+	only = -1
+	for branch, next := range instruction.ScoreBranches(s.failed, s.previous, 0) {
+		if next < b.findLowestBranchScore(s, b.predictReplyBias(f, instruction.Branches[branch])) {
+			continue
+		}
+		if only >= 0 {
+			return -1, 0
+		}
+		only, score = branch, next
+	}
+	return only, score
+}
+
 func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, states []state) []state {
+	if len(states) == 1 {
+		if branch, score := b.findOnlyBranch(f, instruction, &states[0]); branch >= 0 {
+			states[0].addScore(score)
+			return b.mergeStates(b.executeBlock(f, instruction.Branches[branch], states))
+		}
+	}
 	var result []state
 	choice := decision{instruction, 0, states, b.findStratumBests(states)}
 	for branch, block := range instruction.Branches {

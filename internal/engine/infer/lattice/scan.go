@@ -31,8 +31,8 @@ func (b *Builder) findScan(s *state, stratum int) *scan {
 }
 
 // findSendRange returns the times between which a state can send, and the one before which it usually does.
-func (b *Builder) findSendRange(at *site, s *state) (earliest, softLimit, latest delay.Ticks) {
-	softLimit, latest = s.clock.findLimits(at.conditions.At(s.clock[0].anchor))
+func (b *Builder) findSendRange(s *state, under *curves) (earliest, softLimit, latest delay.Ticks) {
+	softLimit, latest = s.clock.findLimits(under)
 	if s.bounded {
 		latest = min(latest, b.deadline)
 	}
@@ -46,8 +46,11 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 	if first == len(stream.candidates) {
 		return
 	}
-	earliest, softLimit, latest := b.findSendRange(at, s)
 	typical, under := s.clock.estimateTime(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
+	earliest, softLimit, latest := b.findSendRange(s, &under)
+	if stream.candidates[first].time > latest+stream.maxUncertainty {
+		return
+	}
 	threshold, best := b.thresholds[b.findStratum(s)]-s.score, logspace.Impossible
 	// No timing scores above peak, which falls once the scan has passed the typical delay.
 	peak, content := under.findPeak(), b.boundContentScore(at, s)
@@ -115,7 +118,8 @@ func (b *Builder) scanLosses(at *site, s *state) {
 	if len(losses) == 0 {
 		return
 	}
-	earliest, _, latest := b.findSendRange(at, s)
+	under := s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
+	earliest, _, latest := b.findSendRange(s, &under)
 	b.scanCount += len(losses) / 4
 	for _, lost := range losses {
 		if lost.latest < earliest || lost.earliest > latest || at.to != deployment.UnknownComponent && at.to != lost.to ||
@@ -123,7 +127,7 @@ func (b *Builder) scanLosses(at *site, s *state) {
 			continue
 		}
 		timing := s.clock.measureTiming(&b.Window.Events[lost.event])
-		found := match{event: lost.event, to: lost.to, timing: timing.Score(at.conditions.At(s.clock[0].anchor))}
+		found := match{event: lost.event, to: lost.to, timing: timing.scoreWithCurves(&under)}
 		found.score = logspace.Log(float64(lost.latest-lost.earliest+delay.Microsecond)) + b.scoreContent(at, s, &found)
 		if at.to == deployment.UnknownComponent {
 			found.score -= logspace.Log(float64(len(at.targets.Remote)))

@@ -63,7 +63,7 @@ func (b *Builder) suspendThread(f *frame, instruction *program.Instruction, s *s
 	}
 	label := f.newLabel(Suspend, instruction, deployment.UnknownComponent)
 	label.Earliest = s.clock[0].anchor
-	label.Latest, _ = s.clock.findLimits(f.conditions.At(s.clock[0].anchor))
+	label.Latest, _ = s.clock.findLimits(new(s.clock.findCurves(f.conditions.At(s.clock[0].anchor))))
 	label.Latest = min(label.Latest, delay.Ticks(min(s.clock[0].estimateLate(4), int64(delay.MaxTicks))))
 	s.status = suspended
 	s.addScore(logspace.Log(float64(probability)))
@@ -121,5 +121,5 @@ func (b *Builder) addSuccessor(result []state, s *state, event int32, label *Lab
 		return result
 	}
 	b.advanceState(s, event, b.addLabel(label))
-	return append(result, *s)
+	return appendState(result, s)
 }

@@ -129,6 +129,7 @@ func (b *Builder) saveCaller(mark int, saved *registers) int32 {
 			return int32(mark + offset)
 		}
 	}
-	b.callers, b.callerHashes = append(b.callers, *saved), append(b.callerHashes, hash)
+	b.callers, b.callerHashes = extendSlice(b.callers), append(b.callerHashes, hash)
+	b.callers[len(b.callers)-1] = *saved
 	return int32(len(b.callers) - 1)
 }

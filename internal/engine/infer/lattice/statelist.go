@@ -12,6 +12,23 @@ func (b *Builder) allocateStates() []state {
 
 func (b *Builder) releaseStates(list []state) { b.freeLists = append(b.freeLists, list) }
 
+// extendSlice appends an element with any content. Assigning that afterwards copies a large value once; append copies
+// it twice.
+func extendSlice[T any](list []T) []T {
+	if len(list) < cap(list) {
+		return list[:len(list)+1]
+	}
+	var zero T
+	return append(list, zero)
+}
+
+// appendState appends a copy of s.
+func appendState(states []state, s *state) []state {
+	states = extendSlice(states)
+	states[len(states)-1] = *s
+	return states
+}
+
 // concatenateStates appends more to states and releases more. states may be nil.
 func (b *Builder) concatenateStates(states, more []state) []state {
 	if states == nil {
@@ -33,7 +50,7 @@ func (b *Builder) extractStates(states, extracted []state, predicate func(*state
 			if extracted == nil {
 				extracted = b.allocateStates()
 			}
-			extracted = append(extracted, states[index])
+			extracted = appendState(extracted, &states[index])
 			continue
 		}
 		if count != index {

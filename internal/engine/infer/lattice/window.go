@@ -104,7 +104,8 @@ func (w *Window) Append(tile *Tile, events []wire.Event) {
 	added, messages := w.Events[first:][:len(events)], tile.messages[:len(events)]
 	for index := range added {
 		event, message := &added[index], &messages[index]
-		event.Source, event.Message = &events[index], *message
+		event.Source = &events[index]
+		event.Message = *message
 		event.Time, event.firstToken = message.Time+offset, message.firstToken+firstToken
 		event.Partner = message.Partner + first&^(message.Partner>>31) // assign.None stays, without a branch
 	}
@@ -140,6 +141,21 @@ func SelectIndexes(list []int32, start, end int32) []int32 {
 	first, _ := slices.BinarySearch(list, start)
 	count, _ := slices.BinarySearch(list[first:], end)
 	return list[first : first+count]
+}
+
+// AppendCandidates appends the events of streams, other than the followers of bursts, that precede the index end.
+func (w *Window) AppendCandidates(events []int32, streams program.StreamSet, end int32) []int32 {
+	for index := range w.streams {
+		if !streams.Contains(index) {
+			continue
+		}
+		for _, entry := range w.streams[index].candidates {
+			if entry.event < end {
+				events = append(events, entry.event)
+			}
+		}
+	}
+	return events
 }
 
 // findPart returns the first part that has an event at or after time, or nil.
