@@ -165,3 +165,21 @@ func TestFanoutAndSingleCallShareAStream(t *testing.T) {
 		t.Fatalf("the single call does not follow the fanout: %+v", single)
 	}
 }
+
+func TestSearchForCausesEndsAtTheLongestRun(t *testing.T) {
+	h := &recordingHost{testHost: newEditedHost(t, func(_ *model.Model, steps []model.Step) []model.Step {
+		return []model.Step{{Operation: model.Loop, MaxIterations: 2, Branches: [][]model.Step{steps[1:2]}}, steps[2]}
+	})}
+	// Each call follows the previous reply as an iteration would, for 10 s.
+	var last *wire.Event
+	for index := range int64(50) {
+		last = h.addGrant(200_100*index, 200, 199_700, 1)[2]
+	}
+	tile := timeline.TileAt(last.Time)
+	if _, err := h.solver.SolveTile(0, tile, h, 1); err != nil {
+		t.Fatal(err)
+	}
+	if distance := tile - slices.Min(h.observed); distance > 10 {
+		t.Errorf("the search read back %d tiles, although a run has at most two calls", distance)
+	}
+}
