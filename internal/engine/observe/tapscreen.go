@@ -3,6 +3,7 @@ package observe
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/decode"
@@ -41,8 +42,10 @@ func (o *Observer) ExcludeByTap(store Store, host deployment.HostIndex, span tim
 	if r.err != nil || ordinary.span.IsEmpty() || canMatchError && slices.ContainsFunc(ordinary.errorSpans, span.Overlaps) {
 		return false, r.err
 	}
-	for i := range ordinary.events {
-		if event := &ordinary.events[i]; span.Contains(event.Time) && canMatch(event) {
+	events := ordinary.events
+	first := sort.Search(len(events), func(i int) bool { return events[i].Time >= span.Start })
+	for i := first; i < len(events) && events[i].Time < span.End; i++ {
+		if canMatch(&events[i]) {
 			return false, nil
 		}
 	}
