@@ -15,7 +15,6 @@ import (
 	"kilntrace/internal/engine/query"
 	"kilntrace/internal/engine/trace"
 	"kilntrace/internal/model"
-	"kilntrace/internal/packets/capture"
 	"kilntrace/internal/sim/faults/fixture"
 	"kilntrace/internal/sim/faults/history"
 	"kilntrace/internal/sim/score"
@@ -27,11 +26,11 @@ import (
 type oracle struct {
 	model    *model.Model
 	versions []string // of model, in each solver revision
-	source   capture.Source
+	source   *agentSource
 	engine   *query.Engine
 }
 
-func newOracle(modelPath string, source capture.Source) (o *oracle, err error) {
+func newOracle(modelPath string, source *agentSource) (o *oracle, err error) {
 	o = &oracle{source: source}
 	if o.model, err = model.Load(modelPath); err != nil {
 		return nil, err

@@ -61,7 +61,8 @@ func (c *checker) checkPartial(ctx context.Context, o *oracle, event history.Que
 		return nil
 	}
 	omitted := findNeeded(expected, subtractByHost(unsent, named))
-	return c.checkDependenciesNamed(ctx, o, partialAnswer{event, missing, encoded, unsent, named}, omitted)
+	transient := groupMissing(missing, timeline.ClockSkew, timeline.NotUnderstood, timeline.NotCaptured)
+	return c.checkDependenciesNamed(ctx, o, partialAnswer{event, missing, encoded, unsent, transient}, omitted)
 }
 
 // checkNamedRanges checks that no named range was acknowledged before the query and within reach.
@@ -133,9 +134,9 @@ func (o *oracle) explainWithout(ctx context.Context, request trace.Query, masks 
 }
 
 func (o *oracle) maskSource(masks ...hostRanges) capture.Source {
-	source := o.source
+	var source capture.Source = o.source
 	for _, mask := range masks {
-		source = maskedSource{source, mask}
+		source = maskedSource{source, mask, o.source.downtime}
 	}
 	return source
 }

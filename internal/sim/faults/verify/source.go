@@ -21,18 +21,20 @@ type piece struct {
 type agentSource struct {
 	pieces     map[string][]piece // by host; sorted and disjoint
 	uncaptured hostRanges         // before the first segment, and the stored downtime
+	downtime   hostRanges         // the part of uncaptured that an agent declared in a segment
 	files      capture.Source
 }
 
 func (c *checker) buildSource(files capture.Source) *agentSource {
-	source := &agentSource{map[string][]piece{}, hostRanges{}, files}
+	source := &agentSource{map[string][]piece{}, hostRanges{}, hostRanges{}, files}
 	for host := range c.byHost {
 		if len(c.listReplayed(host)) > 0 {
 			source.pieces[host] = c.listPieces(host)
-			source.uncaptured[host] = c.listRanges(host, func(e *entry) bool {
+			source.downtime[host] = c.listRanges(host, func(e *entry) bool {
 				// As in listPieces, the audit decides about a segment that was never acknowledged.
 				return e.Uncovered && (e.storedAt != never || e.holderCount > 0)
 			})
+			source.uncaptured[host] = slices.Clone(source.downtime[host])
 			if stored := c.listRanges(host, func(e *entry) bool { return e.storedAt != never }); len(stored) > 0 {
 				source.uncaptured[host] = append(source.uncaptured[host], timeline.Range{End: stored[0].Start})
 			}
@@ -116,16 +118,27 @@ func appendFrames(frames packet.Frames, e *entry, part timeline.Range) packet.Fr
 // maskedSource is a Source in which some ranges are not flushed.
 type maskedSource struct {
 	source capture.Source
-	masks  map[string][]timeline.Range // by host
+	masks  hostRanges
+	// downtime is the uncaptured time that a mask hides too: a query knows of it only once its segment has arrived.
+	downtime hostRanges
 }
 
 // ReadWindow implements capture.Source.
 func (s maskedSource) ReadWindow(ctx context.Context, host string, span timeline.Range) (capture.Window, error) {
 	window, err := s.source.ReadWindow(ctx, host, span)
 	masks := intersectRanges(span, s.masks[host])
-	for _, missing := range window.Missing {
-		masks = timeline.SubtractRanges(masks, []timeline.Range{missing.Range})
+	var hiddenDowntime []timeline.Range
+	for _, mask := range masks {
+		hiddenDowntime = append(hiddenDowntime, intersectRanges(mask, s.downtime[host])...)
 	}
+	var remaining []timeline.Missing
+	for _, missing := range window.Missing {
+		for _, missing.Range = range subtractFrom(missing.Range, hiddenDowntime) {
+			remaining = append(remaining, missing)
+			masks = timeline.SubtractRanges(masks, []timeline.Range{missing.Range})
+		}
+	}
+	window.Missing = remaining
 	for _, mask := range masks {
 		frames, err := window.ReadFrames()
 		if err != nil {
