@@ -86,5 +86,6 @@ one diagnosis for hosts without a match: a kind of traffic that only a loss burs
 | Whole process, user time, by type | 1.6 to 1.9 | 3.1 to 3.2 | 1.7 to 1.9 |
 | Whole process, user time, by component | 0.5 to 1.0 | 2.9 to 3.2 | 1.6 to 1.8 |
 
+A file of 200 failure queries in 3.5 s observes most tiles anyway, and became dearer: 23 to 26 s of user time.
 `90afa06` opened only the files of the component and its peers. Indexing all 1.8 GB is half of what remains. A query with `--failures` alone, and
 HTTP, RaSTA or service addresses, still observe every tile. The first version took a connection error to have the time of its RST; it follows its call by 1 ns.

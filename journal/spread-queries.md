@@ -33,5 +33,16 @@ At a load average of 46 the spread query took 1.2 s. The phases at 23 were: sele
 20 to 57, checker 15, JSON and zstd 70. Coding the runs costs about 150 CPU ms on each side, so the total did not fall to the 1 s that we aimed for.
 The links read tiles that only a worker has cached.
 
+| Tried, with two runs of 12 queries each | Median wall ms | CPU ms |
+|---|--:|--:|
+| As built | 387, 421 | 2,307, 2,443 |
+| Ten lanes for each worker | 420, 421 | 2,611, 2,722 |
+| No host for the collector that has the query | 415, 484 | 2,720, 3,018 |
+| Both | 376, 612 | 2,660, 3,421 |
+
+On four separate collectors, windows went from 0.9 s to 0.55 s at the median and 0.73 s at most (seed 77, one run), so the target is missed.
+At 5M messages/s on eight, 23 of 26 missed the deadline. A worker then counted as slow after 150 ms, and we suspect that one busy collector
+took all hosts back. That limit is now 2 s; the run has no profile of its windows.
+
 A dense selection assembled a run once for each of its selected events. Skipping those that a known run holds took a `timeline` of a busy
 host from 5.7 to 2.3 s of user time, with the same output.
