@@ -276,11 +276,12 @@ func TestTimeoutLeadsToTheLongestOfParallelCalls(t *testing.T) {
 	}
 }
 
+// One prompt reply within the series, which the solver may have misplaced, does not end it.
 func TestHiddenTimeoutLeadsToTheFirstOfASeriesOfTimeouts(t *testing.T) {
 	f := newBreakerFixture("alpha", false)
 	f.model.Resources, f.model.Rules[0].Trigger = nil, "Notice"
 	var last *testRun
-	for owner, isAnswered := range []bool{false, true, false, false, false} {
+	for owner, isAnswered := range []bool{false, true, true, false, true, false, false} {
 		last = f.startRun(alpha, f.newKeyedMessage(desk, alpha, noticeType, 7, uint64(owner)))
 		last.addStep(0, f.newMessage(alpha, alpha, requestType)).TimedOut = !isAnswered
 		if isAnswered {
@@ -290,7 +291,7 @@ func TestHiddenTimeoutLeadsToTheFirstOfASeriesOfTimeouts(t *testing.T) {
 	}
 	f.count += 25
 	f.startRun(alpha, f.newMessage(alpha, desk, noticeType))
-	expected := "queued_behind owner 2 from desk, 4ms earlier, 0.28, 0 holes"
+	expected := "queued_behind owner 3 from desk, 8ms earlier, 0.28, 0 holes"
 	if actual := f.describeLinks(t, last); actual != expected {
 		t.Errorf("links %q, expected %q", actual, expected)
 	}

@@ -118,7 +118,7 @@ func (w *Wait) listRivals(history History) ([]rival, error) {
 	duration, lead := w.end-w.start, 2*(w.start-w.run.Steps[0].ReceiveTime)
 	earliestStart := w.start - maxBlockerAge
 	start := max(w.start-blockerAgeFactor*duration, earliestStart)
-	isQueueEmpty := false
+	isQueueEmpty, hasHiddenReply := false, false // the evidence is as in listServiceEnds
 	err := scanRuns(history, &start, w.start+duration/2, Filter{Accept: w.newRivalFilter()}, func(run *infer.Run) {
 		for index := range run.Steps {
 			if !w.isRival(run, index) {
@@ -130,8 +130,12 @@ func (w *Wait) listRivals(history History) ([]rival, error) {
 			case isQueueEmpty:
 			case found.end > w.start:
 				start = max(min(start, found.start-blockerAgeFactor*duration), earliestStart)
-			case found.hasSameKey || w.call.Event == nil:
+			case found.isReplyCaptured() && (found.hasSameKey || w.call.Event == nil):
 				start, isQueueEmpty = max(start, found.start-lead), true
+			case w.call.Event == nil && hasHiddenReply:
+				start, isQueueEmpty = max(start, found.start-lead), true
+			default:
+				hasHiddenReply = hasHiddenReply || !found.isReplyCaptured()
 			}
 		}
 	})
@@ -170,8 +174,7 @@ func (w *Wait) newRival(call use) rival {
 // wait. It returns nil if they and the waiting call do not form one queue, or if that was not busy for most of the wait.
 func (w *Wait) chooseBlocker(rivals []rival) *rival {
 	duration := w.end - w.start
-	isOvertaking := func(other rival) bool { return other.start > w.start && other.end < w.end-duration/4 }
-	if slices.ContainsFunc(rivals, isOvertaking) {
+	if w.isOvertaken(rivals) {
 		return nil
 	}
 	var blocker *rival
@@ -193,15 +196,44 @@ func (w *Wait) chooseBlocker(rivals []rival) *rival {
 	return nil
 }
 
-// listServiceEnds returns the end of each of rivals. One whose reply was not captured has ended once a later one has.
-func listServiceEnds(rivals []rival) []int64 {
-	ends, nextEnd := make([]int64, len(rivals)), int64(notAnswered)
-	for index, current := range slices.Backward(rivals) {
-		nextEnd = min(nextEnd, current.end)
-		ends[index] = nextEnd
-		if current.reply != infer.NoStep && current.run.Steps[current.reply].Event != nil {
-			ends[index] = current.end
+// isOvertaken reports whether the receiver answered later calls well before the waiting one. A captured reply proves
+// that, whereas the solver can take a few hidden calls of a queue for prompt ones.
+func (w *Wait) isOvertaken(rivals []rival) bool {
+	balance := 0
+	for _, other := range rivals {
+		switch {
+		case other.start <= w.start:
+		case other.end >= w.end-(w.end-w.start)/4:
+			balance--
+		case other.isReplyCaptured():
+			return true
+		default:
+			balance++
 		}
+	}
+	return balance > 0
+}
+
+func (r *rival) isReplyCaptured() bool {
+	return r.reply != infer.NoStep && r.run.Steps[r.reply].Event != nil
+}
+
+// listServiceEnds returns the end of each of rivals. One whose reply was not captured has ended once a later one has.
+// The solver may have given a hidden reply to the wrong call, so it takes two of those, and no captured one, to show that.
+func listServiceEnds(rivals []rival) []int64 {
+	ends := make([]int64, len(rivals))
+	var capturedEnd, firstHiddenEnd, secondHiddenEnd int64 = notAnswered, notAnswered, notAnswered // among the later rivals
+	for index, current := range slices.Backward(rivals) {
+		switch {
+		case current.isReplyCaptured():
+			ends[index], capturedEnd = current.end, min(capturedEnd, current.end)
+			continue
+		case capturedEnd != notAnswered:
+			ends[index] = min(current.end, capturedEnd)
+		default:
+			ends[index] = min(current.end, secondHiddenEnd)
+		}
+		firstHiddenEnd, secondHiddenEnd = min(firstHiddenEnd, current.end), min(secondHiddenEnd, max(firstHiddenEnd, current.end))
 	}
 	return ends
 }
