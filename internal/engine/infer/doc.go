@@ -17,8 +17,9 @@
 //     exchanges between runs improve the result.
 //  5. Widening (widen.go). Runs without a plausible path, and runs near an unexplained message, are searched again.
 //     What is left is unmodeled.
-//  6. Confidence (confidence.go, origins.go, omissions.go, truncation.go). The other paths of a run and the rejected
-//     exchanges give each step's probability. It is capped where alternatives may exist that nothing weighed.
+//  6. Confidence (confidence.go, origins.go, followers.go, omissions.go, truncation.go). The other paths of a run and
+//     the rejected exchanges give each step's probability. It is capped where alternatives may exist that nothing
+//     weighed.
 //  7. Decisions (extract.go, column.go). The chosen paths are encoded against the tile's events.
 //
 // Leaf runs (leaf.go) and quiet runs (quiet.go) compete for no event, so the tile skips them and FindRun solves them alone.

@@ -91,6 +91,17 @@ func TestCauseConfidenceFallsOnlyForWhatCanChangeIt(t *testing.T) {
 	}
 }
 
+func TestNoStepIsConfidentInTrafficThatIsNotUnderstood(t *testing.T) {
+	runs := newRefusalRuns()
+	runs.caller.Missing = newMissing("alpha", -100, 100)
+	runs.caller.Missing[0].Reason = timeline.NotUnderstood
+	for _, step := range runs.stitchProbes(t, NewProbe(alpha, runs.caller.Run.Steps[refusalIndex].Event))[0].Steps {
+		if step.Confidence > conflictConfidence {
+			t.Errorf("%s %s>%s has the confidence %v, expected at most %v", step.Type, step.From, step.To, step.Confidence, conflictConfidence)
+		}
+	}
+}
+
 func describeCandidates(step trace.Step) string {
 	var parts []string
 	for _, candidate := range step.CauseCandidates {
