@@ -199,6 +199,9 @@ func (p *problem) extractPartialRun(run int) partialRun {
 			next.confidence, next.alternatives = estimate.computeStepConfidence(next.edge)
 		}
 	}
+	if p.isCut[run] {
+		estimate.boundByAnchors(p.moves)
+	}
 	if hasFailure {
 		estimate.estimateOrigins(p.moves)
 	}

@@ -54,6 +54,29 @@ func (e *estimate) boundByTruncation(step *lattice.Label) float32 {
 	return 1
 }
 
+// boundByAnchors lowers the confidence of each call or event among moves, which are those of a cut lattice, to that of
+// the message from which its delay counts. If that message belongs to another run, so does everything that only its
+// time attaches, and the other run's lattice may lack that path.
+func (e *estimate) boundByAnchors(moves []move) {
+	events := e.window.Events
+	for index := range moves {
+		next := &moves[index]
+		step := e.labels[e.run][next.edge]
+		if !isRequest(next) || step.Action != lattice.Transmit || step.Timing.Chain() == nil || isPinnedByVariable(step) {
+			continue
+		}
+		anchor := events[step.Event].Time - step.Timing.Delay()
+		for _, earlier := range moves[:index] {
+			if !isRequest(&earlier) || earlier.action != lattice.Transmit {
+				continue
+			}
+			if sent := &events[earlier.index]; sent.Time == anchor || sent.Partner != assign.None && events[sent.Partner].Time == anchor {
+				next.confidence = min(next.confidence, earlier.confidence)
+			}
+		}
+	}
+}
+
 // isPinnedByVariable reports whether a step of a run's outermost activation carries one of its variables, so that
 // a dropped path seldom could exchange it.
 func isPinnedByVariable(step *lattice.Label) bool {

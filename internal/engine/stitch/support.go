@@ -11,7 +11,7 @@ import (
 // explanation is not among them, and the run makes up for that with a hidden timeout or an unexplained wait. These
 // bounds apply to such origins, which no packet supports; journal/stated-cause.md has the error rates.
 const (
-	// unsupportedConfidence is the most for a hidden timeout, or for the order of two failures of which one is hidden.
+	// unsupportedConfidence is the most for a hidden timeout or abort, or for the order of two failures of which one is hidden.
 	unsupportedConfidence = 0.95
 	// stalledConfidence is the most for a failure that originates after a wait which no rule explains.
 	stalledConfidence = 0.5
@@ -28,6 +28,8 @@ func (t *tree) estimateSupport(chain []*node) float64 {
 		return stalledConfidence
 	case sender.TimedOut && origin.isHidden() && !t.hasLateDescendant(origin):
 		return unsupportedConfidence
+	case sender.Aborted && origin.isHidden() && t.hasContinuation(origin): // one of the callee's own calls may have been aborted
+		return unsupportedConfidence
 	}
 	for index, n := range chain {
 		if entersRun(chain, index) && t.hasUnorderedFailures(n.sender.vertex, chain) {
@@ -35,6 +37,12 @@ func (t *tree) estimateSupport(chain []*node) float64 {
 		}
 	}
 	return 1
+}
+
+// hasContinuation reports whether the rule that n triggers sends anything but a reply.
+func (s *Site) hasContinuation(n *node) bool {
+	continues, _ := s.findFlag(s.continuations, n.to, n.primary.Type)
+	return continues
 }
 
 // estimateOwnCalls returns the probability that the hidden calls on the path to origin belong to this request.
