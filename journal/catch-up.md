@@ -16,6 +16,7 @@ real collectors used 22 cores instead of 17 for over 40 s. Local figures are sin
 | A tile left the memory after 3.75 s, so any lag of the decisions made them parse again, and lag more. | The lifetime follows the lag, and decisions skip at 4 s. | Not measured alone. |
 | A collector that is new or was down ranks first for slots that others have derived, and looked only at its own disk. A new one would have solved its share of all 72 hours. | It copies the records of the last 15 minutes, and leaves older slots without local segments alone. | After 20 s of downtime, 0.5 cores of backfill for 5 s. |
 | On a machine at a load average of 85, sixteen collectors spent twice as much on the backfill as on the live passes, which kept skipping. Those waited for exchanges, so the scheduler saw idle cores. | The backfill pauses before each tile while the passes are behind. | Not measured alone. |
+| A crash loses the records of its last 4 s, and their block was not visited for up to 20 s. On four real collectors, single queries of that time took 1 to 2.8 s. | The time before the start, and before an arriving backlog, is visited at once. | `TestTimeBeforeACrashIsDerivedAtOnceAfterTheRestart`. |
 | Agents send backlog at 10 MB/s each. Collectors spent all cores on it outside the scheduler, and refused the rest, which was sent again. | Responses carry a delay. | A 30 s backlog arrived in 10 s, at the floor of 8 MiB/s a collector. |
 
 After a 30 s outage, the backfill took 4.4 CPU ms and 15.0 computed results a tile. The live passes take about 3.9 ms and 15.4.

@@ -62,3 +62,12 @@ The goodput of the first row is higher because the passes had stopped.
 
 Running background work on threads of a lower kernel priority would give true preemption. It needs more Go processors than cores, which also doubles the garbage
 collector's share, and such a thread can hold the cache's mutex. Not built.
+
+### The share of the passes
+
+With half of the cores for late passes, four real collectors answered 135 of 500 queries a second without a collapse, but skipped a third of the decisions, and admitted
+queries waited 0.23 s in the queue. The share counts tasks, and a granted task also waits for a processor, so late deltas held cores for five times their processor time. At
+5M messages/s on eight collectors the same half was too much: decisions were always late, and 23 of 26 windows reached their deadline.
+
+The share now follows a token bucket of the queries' busy time, and a flooded gate keeps two queries waiting instead of eight. The runtime has a quarter more processors than
+cores. More would let the garbage collector's idle workers take processor time from queries. These three were not measured apart.

@@ -28,6 +28,9 @@ outlier. Tasks for an owner keep their order: their fallback is to parse the pee
 The balancer only made moves that gained 1% of an owner's load, which few of 600 hosts do. The threshold is now 0.1%. It also divides each load by the collector's speed,
 measured as owned packets for each second that the passes hold its cores. That is wall time, so it includes stolen time and follows unequal core counts.
 
+A tolerance of 1.25 was too wide: among eight real collectors, a saturated one skipped tiles and kept its hosts, since its time cannot exceed 100%. It is now 1.1, and
+saturation counts as a fifth more.
+
 Shedding hosts only while a collector's passes lag was considered. It has no signal for giving them back, and so must oscillate.
 
 One local run, four collectors, 120 hosts (seed 77), one collector sharing one core with a busy loop: no query failed, up to 2.6 of its 3 queries a second were

@@ -19,6 +19,8 @@ const (
 	minPollInterval = 10 * time.Millisecond
 	// stragglerTimeout is how long a round waits for the last collector, which it does not need.
 	stragglerTimeout = 25 * time.Millisecond
+	// maxReplicationTime is how long after an upload its second copy is usually written.
+	maxReplicationTime = 200 * time.Millisecond
 	// liveEdgeLength is the age up to which a range is probably not flushed yet. It selects between
 	// two ways to the same result, so a wrong clock costs only time.
 	liveEdgeLength = 3 * time.Second
@@ -129,6 +131,10 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 		}
 		if confirmedEnd >= span.End {
 			p.finishedEnds[epochs[i]] = confirmedEnd
+		}
+		isReplicating := merged.Silence < maxReplicationTime && merged.End-confirmedEnd <= timeline.SlotLength
+		if p.relay != nil && isReplicating {
+			merged.End = confirmedEnd
 		}
 		span.Start = max(span.Start, merged.End)
 		if !span.IsEmpty() && round.silentCount < placement.AcknowledgeCount {

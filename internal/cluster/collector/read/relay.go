@@ -50,11 +50,9 @@ func NewRelay(reader *Reader) *Relay {
 	return r
 }
 
-// ListPending is Reader.ListPending for a caller that tolerates watermarks which are older than maxAge.
+// ListPending is Reader.ListPending for a caller that tolerates watermarks which are older than maxAge. A segment
+// whose copies are still being written counts as pending, since its read would have to ask other collectors.
 func (r *Relay) ListPending(ctx context.Context, maxAge time.Duration) ([]api.PendingRange, error) {
-	if len(r.reader.cluster.GetState().Roster.Members) < minRelayedCount {
-		return r.reader.ListPending(ctx, maxAge)
-	}
 	round, err := r.reader.waitForRound(ctx, &r.poller, maxAge)
 	if err != nil {
 		return nil, err
@@ -63,11 +61,11 @@ func (r *Relay) ListPending(ctx context.Context, maxAge time.Duration) ([]api.Pe
 }
 
 // fetchWatermarks returns the poll of the first prompt collector, as two responses that merge to the same result. It
-// returns nil if that collector has none.
+// returns nil if that collector has none, or the cluster is small.
 func (r *Relay) fetchWatermarks(state *catalog.State, epochs []store.EpochKey) []watermarkResponse {
 	members := state.Roster.Members
 	index := slices.IndexFunc(members, func(member api.Member) bool { return !r.reader.cluster.IsSuspect(member) })
-	if index < 0 || len(epochs) == 0 {
+	if index < 0 || len(epochs) == 0 || len(members) < minRelayedCount {
 		return nil
 	}
 	ctx, cancel := r.reader.cluster.BindToPromptPeer(context.Background(), members[index], relayTimeout)
