@@ -20,6 +20,10 @@ import (
 // jobService changes with the encoding of jobs, so that collectors of two releases never misread each other.
 var jobService = fmt.Sprintf("jobs-%x", xxhash.Sum64String(tileService+query.JobFormat()))
 
+// expectedJobTime is how long a job may take before its worker can count as slow. Jobs vary in size, and where every
+// collector is busy, one that took back the hosts of the others would miss its deadline.
+const expectedJobTime = 2 * time.Second
+
 // workers implements query.Workers.
 type workers struct {
 	*peers
@@ -49,7 +53,7 @@ func (w *workers) AssignHosts(tile timeline.Tile) []int {
 }
 
 func (w *workers) RunJob(ctx context.Context, worker int, request []byte) []byte {
-	return w.jobs.RunTask(ctx, w.listMembers()[worker-1:worker], request, 0)
+	return w.jobs.RunTask(ctx, w.listMembers()[worker-1:worker], request, expectedJobTime)
 }
 
 // serveJobs is the rpc.Service of jobService. Its Session ends with the caller's.

@@ -70,6 +70,7 @@ func New(cluster Cluster) *Presolver { return &Presolver{cluster: cluster} }
 func (p *Presolver) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { p.followLiveHosts(ctx) })
+	loops.Go(func() { p.followFailureIndexes(ctx) })
 	loops.Go(func() { p.runBackfill(ctx) })
 	loops.Wait()
 }
