@@ -233,6 +233,8 @@ func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
 		f.model.Rules = []model.Rule{{Steps: []model.Step{{Operation: model.Call, Name: "rule", Timeout: 50e6}}}}
 		blocker := f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, test.blockerKey, 1))
 		waiter := f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, 6, 2))
+		arrival := &waiter.Run.Steps[0] // in the packet of the blocker
+		arrival.ReceiveTime = blocker.Run.Steps[0].ReceiveTime
 		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
 		call := f.newKeyedMessage(alpha, beta, requestType, 7, 1)
 		f.count++

@@ -139,7 +139,8 @@ func (w *Wait) listRivals(history History) ([]rival, error) {
 			}
 		}
 	})
-	slices.SortStableFunc(rivals, func(a, b rival) int { return cmp.Compare(a.start, b.start) })
+	// Calls that share a packet arrive at one time, and are answered in their order.
+	slices.SortStableFunc(rivals, func(a, b rival) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
 	return rivals, err
 }
 
