@@ -29,14 +29,25 @@ const (
 	// forwardTimeout bounds the wait for a peer, which may have stopped, after this collector has refused the query.
 	forwardTimeout = 2 * time.Second
 	// declinePause is how long a collector forwards nothing after a peer has declined a query.
-	declinePause = 100 * time.Millisecond
+	declinePause = 30 * time.Millisecond
 	// minSpeedup is the factor by which a peer's recent queries must be faster than the offered one.
 	minSpeedup = 2
 )
 
 var (
-	errDeclined = api.Errorf(http.StatusTooManyRequests, "the collector would not answer the query sooner")
-	errNotSmall = errors.New("the forwarded query is not small")
+	errDeclined    = api.Errorf(http.StatusTooManyRequests, "the collector would not answer the query sooner")
+	errNoPeer      = errors.New("no peer is prompt, or the query has ended")
+	errUnavailable = errors.New("the answer lacks a range that the sender may be able to read")
+	errNotSmall    = errors.New("the forwarded query is not small")
+)
+
+// route is one way to an answer.
+type route int
+
+const (
+	localRoute      route = iota
+	firstOfferRoute       // to a peer, before this collector starts
+	laterOfferRoute       // to peers, while this collector works or after it has refused
 )
 
 // forwardRequest is a request of forwardService, in JSON. The response is a result of api.EncodeForRelay.
@@ -57,32 +68,32 @@ func (e *execution) isWorthForwarding() bool {
 // answerAnywhere returns the first result of this collector or a peer. The peer starts first while this collector's
 // queries are slow, and otherwise after forwardDelay or a refusal.
 func (e *execution) answerAnywhere(ctx context.Context) (api.Response, error) {
-	self := e.node.Self()
-	peers := slices.DeleteFunc(e.node.LiveMembers(), func(member api.Member) bool {
-		return member.ID == self.ID || e.node.Endpoint().IsSuspect(member)
-	})
-	if len(peers) == 0 || !e.isWorthForwarding() {
+	if !e.isWorthForwarding() {
 		return e.answerLocally(ctx)
-	}
-	targets := []api.Member{self, peers[rand.IntN(len(peers))]}
-	latency := max(e.admission.smallLatency.getMedian(), forwardDelay)
-	if latency > forwardDelay {
-		slices.Reverse(targets)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	start, localEnd := time.Now(), make(chan struct{})
+	routes := []route{localRoute, laterOfferRoute}
+	if e.admission.smallLatency.getMedian() > forwardDelay {
+		routes = []route{firstOfferRoute, localRoute, laterOfferRoute}
+	}
 	var localErr error
-	for result := range hedge.Run(ctx, targets, 1, forwardDelay, func(target api.Member) (api.Response, error) {
-		if target == self {
-			return e.answerLocally(ctx)
+	for result := range hedge.Run(ctx, routes, 1, forwardDelay, func(next route) (api.Response, error) {
+		switch next {
+		case firstOfferRoute:
+			return e.offerQuery(ctx, 0)
+		case laterOfferRoute:
+			return e.repeatOffers(ctx, start, localEnd)
 		}
-		return e.forwardQuery(ctx, target, latency)
+		defer close(localEnd)
+		return e.answerLocally(ctx)
 	}) {
 		_, isRefusal := errors.AsType[*query.Refusal](result.Err)
 		switch {
-		case result.Target == self && !isRefusal:
+		case result.Target == localRoute && !isRefusal:
 			return result.Value, result.Err
-		case result.Target == self:
+		case result.Target == localRoute:
 			localErr = result.Err
 		case result.Err == nil:
 			e.metrics.forwarded.Inc()
@@ -92,8 +103,35 @@ func (e *execution) answerAnywhere(ctx context.Context) (api.Response, error) {
 	return api.Response{}, cmp.Or(localErr, context.Cause(ctx))
 }
 
-// forwardQuery returns the answer of target, which stops working on it when ctx ends.
-func (e *execution) forwardQuery(ctx context.Context, target api.Member, latency time.Duration) (api.Response, error) {
+// repeatOffers offers the query at doubling intervals while peers decline it, since it is ever more likely to be stuck
+// here. It makes a last offer once localEnd is closed.
+func (e *execution) repeatOffers(ctx context.Context, start time.Time, localEnd <-chan struct{}) (api.Response, error) {
+	for delay := time.Duration(0); ; delay = max(2*delay, forwardDelay/2) {
+		select {
+		case <-localEnd:
+			return e.offerQuery(ctx, queryTimeout)
+		case <-ctx.Done():
+			return api.Response{}, context.Cause(ctx)
+		case <-time.After(delay):
+		}
+		response, err := e.offerQuery(ctx, time.Since(start))
+		if !isDeclined(err) {
+			return response, err
+		}
+	}
+}
+
+func isDeclined(err error) bool { return api.GetStatusCode(err) == http.StatusTooManyRequests }
+
+// offerQuery returns the answer of a random peer, which stops working on it when ctx ends. The query takes at least
+// latency on this collector.
+func (e *execution) offerQuery(ctx context.Context, latency time.Duration) (api.Response, error) {
+	peers := e.listPromptPeers()
+	if len(peers) == 0 || ctx.Err() != nil {
+		return api.Response{}, errNoPeer
+	}
+	target := peers[rand.IntN(len(peers))]
+	latency = max(latency, e.admission.smallLatency.getMedian())
 	if declinedAt := e.declinedAt.Load(); declinedAt != nil && time.Since(*declinedAt) < declinePause {
 		return api.Response{}, errDeclined
 	}
@@ -104,7 +142,7 @@ func (e *execution) forwardQuery(ctx context.Context, target api.Member, latency
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	data, err := e.node.Endpoint().NewSession(ctx, forwardService, nil).Call(ctx, target, request)
-	if api.GetStatusCode(err) == http.StatusTooManyRequests {
+	if isDeclined(err) {
 		e.declinedAt.Store(new(time.Now()))
 	}
 	return api.ParseRelayed(data), err
@@ -132,9 +170,16 @@ func (c *Coordinator) serveForwarded(ctx context.Context, data []byte) ([]byte, 
 		return nil, err
 	}
 	if slices.ContainsFunc(response.Answer.Missing, isUnavailable) {
-		return nil, errDeclined
+		return nil, errUnavailable
 	}
 	return api.EncodeForRelay(response.Answer)
 }
 
 func isUnavailable(missing trace.Missing) bool { return missing.Reason == string(timeline.Unavailable) }
+
+// listPromptPeers returns the other collectors that may answer queries and are not suspect.
+func (c *Coordinator) listPromptPeers() []api.Member {
+	return slices.DeleteFunc(c.node.LiveMembers(), func(member api.Member) bool {
+		return member.ID == c.node.Self().ID || c.node.Endpoint().IsSuspect(member)
+	})
+}

@@ -35,6 +35,9 @@ func TestBlockedCollectorRelaysTheAnswersOfAPeer(t *testing.T) {
 
 	offline, queries := w.NewEngine(t, w.Captures, query.Options{}), w.ReadQueries(t, workload.QueriesFile)
 	for _, request := range queries {
+		for range latencySampleCount { // so that the peer declines the first offer
+			coordinators[1].admission.smallLatency.addSample(forwardDelay)
+		}
 		expected := append(workloadtest.Explain(t, offline, request).AppendJSON(nil), '\n')
 		actual, _, err := cluster.Client(0).ExplainJSON(t.Context(), request, "")
 		if !bytes.Equal(actual, expected) {

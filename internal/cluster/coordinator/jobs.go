@@ -33,11 +33,7 @@ type workers struct {
 }
 
 func (c *Coordinator) newWorkers(ctx context.Context, pending []query.PendingRange, exchanges *peers) *workers {
-	listMembers := sync.OnceValue(func() []api.Member {
-		return slices.DeleteFunc(slices.Clone(c.node.LiveMembers()), func(member api.Member) bool {
-			return member.ID == c.node.Self().ID || c.node.Endpoint().IsSuspect(member)
-		})
-	})
+	listMembers := sync.OnceValue(c.listPromptPeers)
 	return &workers{exchanges, c.jobs.NewRouter(ctx, newHeaderEncoder(exchanges.engine, pending)), listMembers}
 }
 
