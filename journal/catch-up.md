@@ -21,6 +21,14 @@ real collectors used 22 cores instead of 17 for over 40 s. Local figures are sin
 
 After a 30 s outage, the backfill took 4.4 CPU ms and 15.0 computed results a tile. The live passes take about 3.9 ms and 15.4.
 
+## On four real collectors
+
+200 s of backlog at twice the live rate arrived in 95 s, with a p99 of 1.2 s at first and 230 to 340 ms from 30 s on. The factor is now 1.25. The backfill had not visibly
+advanced three minutes later, with 12 of 32 cores idle. It may now use one more core, and a long one derives all deltas first, at the price of a second parse.
+
+For about 30 s after the reconnection there were 10,000 peer reads a second, probably since the passes look back into the backlog's hole, where each read asks every collector. Not
+fixed. Masking the hole needs its moving start, which the watermarks do not carry.
+
 ## Not chosen
 
 - **Catching up in order**, without skipping. It needs no backfill for an outage, but the newest data, which people ask about after an outage, would come last.

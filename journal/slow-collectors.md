@@ -14,7 +14,10 @@ share of all reads. The product's client waited 9.8 s for a collector that pause
 | Gossip latencies in heartbeats, and route by them | Stale by 200 ms, and does nothing for a single stall. |
 | The collector offers the query to a peer, which may decline | Chosen. The receiver knows its own load exactly, so a slow cluster needs no budget for hedges. The answer is relayed without being parsed. |
 
-Under a flood, asking a peer before each refusal raised the refusal's median from 2 to 9 ms. A decline now suspends forwarding for 100 ms.
+On four real collectors, a third of the CPU on one gave a p99 of 148 ms, but a disk of 100 IOPS gave 1.7 to 2.9 s. The likely cause: peers with a median over 40 ms
+declined the single offer at 80 ms. Offers now repeat with the time that has passed.
+
+Under a flood, asking a peer before each refusal raised the refusal's median from 2 to 9 ms. A decline now suspends forwarding for 30 ms.
 
 The client only has to detect a collector that does nothing, which it does with `/readyz`. The first request stays open, so a false alarm costs a duplicate and no time.
 

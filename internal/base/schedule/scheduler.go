@@ -169,8 +169,10 @@ func (s *Scheduler) canResume(priority Priority) bool {
 		return true
 	case s.isOwedCore(priority):
 		return true
-	case priority == Backlog && ownCount >= max(s.coreCount/2, 1):
+	case priority == Backlog && ownCount >= (s.coreCount+1)/2:
 		return false
+	case priority == Backlog && !s.isReserved(): // beside passes that take their two thirds, it would never catch up
+		return s.runningCount < s.coreCount-s.coreCount/6
 	case priority.hasSlack() || s.isReserved(): // a query that arrives finds idle cores
 		return s.runningCount < s.coreCount-s.coreCount/3
 	}

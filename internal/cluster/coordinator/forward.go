@@ -18,7 +18,7 @@ import (
 )
 
 // Every collector gives the same answer, so one that is slow or overloaded offers its small queries to a peer. The
-// peer accepts only if it is much faster and has spare capacity, so a cluster that is slow everywhere duplicates nothing.
+// peer accepts only if it is much faster and has spare capacity, so a cluster that is slow everywhere duplicates little.
 
 // forwardService changes with its encoding, so that collectors of two releases never misread each other.
 const forwardService = "explain-v1"

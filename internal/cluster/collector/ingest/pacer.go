@@ -10,9 +10,9 @@ import (
 
 // Rates are in bytes a second.
 const (
-	// backlogFactor is the rate of all backlogs, as a multiple of the live rate. An outage is thus made up in half its
-	// length, with the processor, network and disk time that a collector can spare.
-	backlogFactor  = 2
+	// backlogFactor is the rate of all backlogs, as a multiple of the live rate. An outage is thus made up in less than
+	// its length, with the processor, network and disk time that a collector can spare.
+	backlogFactor  = 1.25
 	minBacklogRate = 8 << 20
 	// minPacedLiveRate is the live rate below which a collector has capacity for any backlog or import.
 	minPacedLiveRate = 1 << 20

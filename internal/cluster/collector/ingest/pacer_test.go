@@ -14,7 +14,7 @@ import (
 func TestBacklogsOfAllAgentsShareAMultipleOfTheLiveRate(t *testing.T) {
 	const agentCount, batchSize, uploadTime, duration = 100, 100 << 10, 10 * time.Millisecond, time.Minute
 	const unpacedRate = agentCount * batchSize * int(time.Second/uploadTime)
-	for liveRate, expectedRate := range map[int]int{0: unpacedRate, 2 << 20: minBacklogRate, 10 << 20: backlogFactor * 10 << 20} {
+	for liveRate, expectedRate := range map[int]int{0: unpacedRate, 2 << 20: minBacklogRate, 10 << 20: backlogFactor * (10 << 20)} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), duration)
 			defer cancel()

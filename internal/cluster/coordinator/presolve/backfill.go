@@ -83,6 +83,9 @@ func (p *Presolver) visitBlock(ctx context.Context, current *snapshot, next *blo
 	if v.isPostponed {
 		next.retryDelay = postponedRetryDelay
 	}
+	if v.hasDeferred && !v.isPostponed {
+		next.awaitsDecisions, next.retryDelay = true, 0
+	}
 	next.retryAt = time.Now().Add(next.retryDelay)
 	if !v.hasDerived.Load() {
 		wait.Sleep(ctx, min(idleFactor*time.Since(start), time.Second))

@@ -35,6 +35,8 @@ type block struct {
 	// isTrusted says that a record which exists is probably valid, so that it need not be read.
 	isTrusted bool
 	isDone    bool
+	// awaitsDecisions says that a visit has derived only its deltas.
+	awaitsDecisions bool
 	// hasEarlyVisit says that its time before the start of this collector was visited while it was not settled.
 	hasEarlyVisit bool
 	retryAt       time.Time
@@ -95,18 +97,21 @@ func (l *blockList) getDueSpan(next *block) timeline.Range {
 	return next.span.Intersect(timeline.Range{End: start - timeline.SlotLength})
 }
 
-// listDue returns the blocks that need a visit at now, the newest first.
+// listDue returns the blocks that need a visit at now, the newest first, but those that lack only decisions last.
 func (l *blockList) listDue(now time.Time) (changed, trusted []*block) {
+	var deferred []*block
 	for _, next := range l.blocks {
 		switch {
 		case next.isDone || l.getDueSpan(next).IsEmpty() || now.Before(next.retryAt):
+		case next.awaitsDecisions:
+			deferred = append(deferred, next)
 		case next.isTrusted:
 			trusted = append(trusted, next)
 		default:
 			changed = append(changed, next)
 		}
 	}
-	return changed, trusted
+	return append(changed, deferred...), trusted
 }
 
 // listCovered returns the time that some host has delivered, widened to whole blocks.
@@ -157,6 +162,7 @@ func (l *blockList) updateSignature(current *block, pending []api.PendingRange) 
 	}
 	current.isSettled = signature == current.signature
 	if !current.isSettled {
+		current.awaitsDecisions = false
 		current.isTrusted = current.isTrusted && current.signature == 0
 		current.signature, current.isDone, current.retryAt, current.retryDelay = signature, false, time.Time{}, 0
 	}

@@ -292,6 +292,28 @@ func TestTimeBeforeACrashIsDerivedAtOnceAfterTheRestart(t *testing.T) {
 	})
 }
 
+func TestLongBackfillDerivesTheDeltasOfABlockFirst(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, _ *workloadtest.Workload, c *liveCluster) {
+		c.sleepUntil(time.Hour)
+		p, next := New(c), &block{span: timeline.Range{Start: c.captured.Start / blockLength * blockLength}}
+		next.span.End = next.span.Start + blockLength
+		p.backlogCount.Store(maxUndeferredCount + 1)
+		countRecords := func(column query.Column) int {
+			return len(c.ListRecords(c.Hosts()[0], next.span, c.engine.GetVariant(column)))
+		}
+		p.visitBlock(t.Context(), p.newSnapshot(nil), next, next.span)
+		if countRecords(query.Deltas) == 0 || countRecords(query.Decisions) > 0 || next.isDone {
+			t.Errorf("%d deltas and %d decisions after the first visit; done: %t", countRecords(query.Deltas),
+				countRecords(query.Decisions), next.isDone)
+		}
+		p.visitBlock(t.Context(), p.newSnapshot(nil), next, next.span)
+		if countRecords(query.Decisions) != countRecords(query.Deltas) || !next.isDone {
+			t.Errorf("%d deltas and %d decisions after the second visit; done: %t", countRecords(query.Deltas),
+				countRecords(query.Decisions), next.isDone)
+		}
+	})
+}
+
 func TestEmptyCollectorDerivesNothingThatOthersHold(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, w *workloadtest.Workload, c *liveCluster) {
 		runForAMinute := func(offset time.Duration) {

@@ -13,6 +13,10 @@ import (
 // tasksPerCore bounds the tasks of a visit that are in progress. Most wait for other collectors.
 const tasksPerCore = 4
 
+// With more than maxUndeferredCount blocks to visit, all get their deltas before any gets decisions. Deltas take a third of
+// the time, and save a query nine tenths of its tiles. The decisions then parse each tile a second time.
+const maxUndeferredCount = 3
+
 // behindPause precedes each tile while the live passes are behind. Their priority is not enough: they also wait for other
 // collectors, so a collector that is short of processor time can still have idle cores in its scheduler.
 const behindPause = time.Second
@@ -30,6 +34,9 @@ func (v *visit) derivePlans(ctx context.Context, session *query.Session, plans [
 			alone = append(alone, plan)
 		}
 	}
+	if len(together) > 0 && !v.awaitsDecisions && v.backlogCount.Load() > maxUndeferredCount {
+		return v.sweepDeltas(ctx, session, together)
+	}
 	if err := v.sweepHosts(ctx, session, together); err != nil {
 		return err
 	}
@@ -40,6 +47,16 @@ func (v *visit) derivePlans(ctx context.Context, session *query.Session, plans [
 			}
 			return v.checkCoverage(ctx)
 		})
+}
+
+// sweepDeltas is sweepHosts that leaves the decisions to a later visit.
+func (v *visit) sweepDeltas(ctx context.Context, session *query.Session, plans []*hostPlan) error {
+	for _, plan := range plans {
+		clear(plan.isAbsent[query.Decisions][:])
+	}
+	v.isUnfinished.Store(true)
+	v.hasDeferred = true
+	return v.sweepHosts(ctx, session, plans)
 }
 
 // sweepHosts derives one tile of all plans after another. Decisions follow one tile behind, since they read the next

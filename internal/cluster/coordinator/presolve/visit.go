@@ -34,6 +34,7 @@ type visit struct {
 	snapshot                 *snapshot
 	hasDerived, isUnfinished atomic.Bool
 	isPostponed              bool
+	hasDeferred              bool                       // the decisions of the deltas that it has derived
 	hasBacklog               [slotsPerBlock]atomic.Bool // by slot: some host has yet to deliver it
 }
 
