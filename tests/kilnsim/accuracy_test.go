@@ -43,7 +43,7 @@ func measureAccuracy(t *testing.T, args ...string) (rows []accuracyRow) {
 
 // checkLimits accepts allowedErrors wrong confident statements even where that exceeds their ceiling, since
 // one error in a small sample does.
-func (r accuracyRow) checkLimits(t *testing.T, floors, raisedCeilings limits, allowedErrors int) {
+func (r accuracyRow) checkLimits(t *testing.T, floors limits, allowedErrors int) {
 	t.Helper()
 	metrics := r.Accuracy.Metrics
 	if count := metrics[score.StatedCause].Total; count < minGatedFailures {
@@ -56,7 +56,6 @@ func (r accuracyRow) checkLimits(t *testing.T, floors, raisedCeilings limits, al
 		}
 	}
 	for metric, ceiling := range calibrationCeilings {
-		ceiling = max(ceiling, raisedCeilings[metric])
 		t.Logf("%s: %s %v", r.Name, metric, metrics[metric])
 		if ratio := metrics[metric]; ratio.Share() > ceiling && ratio.Count > allowedErrors {
 			t.Errorf("%s: %s is %v, above the ceiling of %g", r.Name, metric, ratio, ceiling)
@@ -69,27 +68,24 @@ func TestAccuracyOfSimulatedApplications(t *testing.T) {
 	for _, test := range []struct {
 		application, scenario, seeds string
 		floors                       limits
-		// raisedCeilings records where the product misses calibrationCeilings, so that it gets no worse.
-		raisedCeilings limits
 	}{
-		{"signalling", "full", "101,102", limits{score.StatedCause: 0.975, score.ConfidentCauses: 0.84, score.Exact: 0.74}, nil},
-		{"signalling", "storm", "101", limits{score.StatedCause: 0.96, score.ConfidentCauses: 0.1, score.Exact: 0.27}, nil},
-		{"signalling", "stale-model", "101,102", limits{score.StatedCause: 0.84}, nil},
-		{"signalling", "controller-death", "101,102", limits{score.StatedCause: 0.88}, limits{score.ConfidentCausesWrong: 0.03}},
-		{
-			"signalling", "real-program", "101", limits{score.StatedCause: 0.93, score.LockHolder: 0.95, score.BreakerOpener: 0.97},
-			limits{score.ConfidentTracesWrong: 0.03},
-		},
-		{"signalling", "failover", "101", limits{score.StatedCauseOutsideSwitch: 0.97}, nil},
-		{"random", "full", "101,102,103", limits{score.StatedCause: 0.9, score.ConfidentCauses: 0.75, score.Exact: 0.6}, nil},
-		{"random", "storm", "101,102,103", limits{score.StatedCause: 0.83, score.ConfidentCauses: 0.24}, nil},
-		{"random", "real-program", "101", limits{score.StatedCause: 0.61}, limits{score.ConfidentStepsWrong: 0.008}},
+		{"signalling", "full", "101,102", limits{score.StatedCause: 0.98, score.ConfidentCauses: 0.9, score.Exact: 0.77}},
+		{"signalling", "storm", "101", limits{score.StatedCause: 0.96, score.ConfidentCauses: 0.65, score.Exact: 0.28}},
+		{"signalling", "stale-model", "101,102", limits{score.StatedCause: 0.85}},
+		{"signalling", "controller-death", "101,102", limits{score.StatedCause: 0.94}},
+		{"signalling", "real-program", "101", limits{score.StatedCause: 0.95, score.ConfidentCauses: 0.85, score.LockHolder: 0.95, score.BreakerOpener: 0.97}},
+		{"signalling", "failover", "101", limits{score.StatedCauseOutsideSwitch: 0.97}},
+		{"signalling", "single-flight", "102", limits{score.StatedCause: 0.72}},
+		{"signalling", "batches", "101,102", limits{score.StatedCause: 0.87}},
+		{"random", "full", "101,102,103", limits{score.StatedCause: 0.92, score.ConfidentCauses: 0.77, score.Exact: 0.63}},
+		{"random", "storm", "101,102,103", limits{score.StatedCause: 0.84, score.ConfidentCauses: 0.35}},
+		{"random", "real-program", "101", limits{score.StatedCause: 0.69}},
 	} {
 		t.Run(test.application+"/"+test.scenario, func(t *testing.T) {
 			t.Parallel()
 			rows := measureAccuracy(t, "--applications", test.application, "--scenarios", test.scenario, "--seeds", test.seeds,
 				"--hosts", "12", "--queries", "80", "--jobs", "1")
-			rows[0].checkLimits(t, test.floors, test.raisedCeilings, 1)
+			rows[0].checkLimits(t, test.floors, 1)
 		})
 	}
 }
@@ -110,6 +106,6 @@ func TestAccuracyOfRealApplication(t *testing.T) {
 		t.Fatalf("got %d rows, expected one for profile.jsonl and one for the spans", len(rows))
 	}
 	for _, row := range rows {
-		row.checkLimits(t, limits{score.StatedCause: 0.93, score.ConfidentCauses: 0.65, score.Exact: 0.85, score.LockHolder: 0.9}, nil, 20)
+		row.checkLimits(t, limits{score.StatedCause: 0.93, score.ConfidentCauses: 0.65, score.Exact: 0.85, score.LockHolder: 0.9}, 20)
 	}
 }

@@ -41,7 +41,8 @@ type problem struct {
 	// maxConfidences holds the highest confidence that the search for each run justifies.
 	maxConfidences []float32
 	// isCut holds whether the beam dropped states of each run for its width.
-	isCut []bool
+	isCut  []bool
+	hasCut bool // some element of isCut is set
 	// deviatingRuns holds the runs without a path through their rule. hasUnexplained: a rule could have sent a
 	// message that no run has.
 	deviatingRuns []int

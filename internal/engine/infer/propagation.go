@@ -118,7 +118,7 @@ func (r *replayer) listIntakes(index int) (intakes []intake) {
 		// Without a known reaction to an abort, an activation that outlasted the call's timeout may have missed it.
 		if expiry := step.SendTime + more.instruction.Timeout.Nanoseconds(); step.Aborted && more.instruction.Timeout > 0 &&
 			more.instruction.FindOutcome(program.Aborted) == nil && expiry <= r.steps[index].SendTime {
-			next.latestTime = expiry
+			next.latestTime = expiry + intakeJitter
 		}
 		intakes = append(intakes, next)
 	}

@@ -14,6 +14,7 @@ import (
 
 // findTruncations sets the fields of p that describe what the search left undone.
 func (p *problem) findTruncations() {
+	p.hasCut = slices.Contains(p.isCut, true)
 	for run := range p.roots {
 		if p.deviatesFromRule(run) {
 			p.deviatingRuns = append(p.deviatingRuns, run)
@@ -42,12 +43,12 @@ func (e *estimate) boundByTruncation(step *lattice.Label) float32 {
 			return truncatedRivalConfidence
 		}
 	}
-	if !e.isCut[e.run] && !e.hasUnexplained {
+	if !e.hasCut && !e.hasUnexplained {
 		return 1
 	}
 	for twin := range e.window.IterateTwins(step) {
 		owner := e.assignment.Events[twin].Owner
-		if e.isUnexplained(twin) || owner != assign.None && owner != int32(e.run) && e.isCut[e.run] && e.isCut[owner] && !isPinnedByVariable(step) {
+		if e.isUnexplained(twin) || owner != assign.None && owner != int32(e.run) && (e.isCut[e.run] || e.isCut[owner]) && !isPinnedByVariable(step) {
 			return truncatedRivalConfidence
 		}
 	}
