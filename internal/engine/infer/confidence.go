@@ -141,8 +141,9 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 }
 
 func (e *estimate) countSameSteps(step *lattice.Label, path []int32) (count int) {
+	labels := e.labels[e.run]
 	for _, edge := range path {
-		if isSameStep(step, e.labels[e.run][edge]) {
+		if isSameStep(step, labels[edge]) {
 			count++
 		}
 	}

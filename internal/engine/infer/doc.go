@@ -8,7 +8,7 @@
 //
 //  1. Scope (scope.go, lookahead.go, lookback.go). The window holds the tile and its two neighbors, later tiles while
 //     competing calls are open, and earlier ones from which a long run can reach it. Package program links the rules
-//     for the components and peers that the packets show.
+//     for the components and peers that the packets show. Each tile is indexed once for its three windows (tilecache.go).
 //  2. Lattices (build.go, package lattice). A beam search executes the handler of each trigger over the window and
 //     records its legal runs, scored by branch probabilities, delays, field values and receivers.
 //  3. Calibration (calibrate.go, faults.go, associate.go, order.go). The probable edges fit the tile's own delays,

@@ -40,7 +40,7 @@ type ranked struct {
 // applyBeam reduces b.ranking to the best entries of each stratum, at most width, and returns it. It selects
 // by a histogram of scores, keeps the order, and raises b.thresholds to the lowest scores kept.
 func (b *Builder) applyBeam(width int) []ranked {
-	if len(b.ranking) <= 1 {
+	if len(b.ranking) <= 1 || len(b.ranking) <= width && b.isWithinMargin() {
 		return b.ranking
 	}
 	best := noScores
@@ -59,6 +59,15 @@ func (b *Builder) applyBeam(width int) []ranked {
 		b.cutRanking(width, &best)
 	}
 	return b.ranking
+}
+
+// isWithinMargin reports whether the margin keeps every entry of b.ranking, whatever their strata.
+func (b *Builder) isWithinMargin() bool {
+	lowest, highest := b.ranking[0].score, b.ranking[0].score
+	for _, entry := range b.ranking[1:] {
+		lowest, highest = min(lowest, entry.score), max(highest, entry.score)
+	}
+	return lowest >= highest-b.Beam.Margin
 }
 
 // cutRanking is the part of applyBeam that enforces the width.

@@ -51,7 +51,7 @@ func (b *Builder) findMatches(at *site, states []state) {
 }
 
 func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspace.Score) {
-	stratum, used := b.findStratum(s), b.listUsed(s)
+	stratum := b.findStratum(s)
 	matches := b.findScan(s, stratum)
 	if matches == nil {
 		start := len(b.scanned)
@@ -61,7 +61,7 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 		matches = &b.scans[len(b.scans)-1]
 	}
 	for _, found := range b.scanned[matches.start:matches.end] {
-		if s.score+found.score+found.timing >= b.thresholds[stratum] && !slices.Contains(used, found.event) {
+		if s.score+found.score+found.timing >= b.thresholds[stratum] && !b.hasUsed(s, found.event) {
 			found.state = index
 			b.scanCount++
 			b.rankMatch(s, found)
@@ -85,7 +85,7 @@ func (b *Builder) scorePreference(event int32) logspace.Score {
 }
 
 func (b *Builder) addMatch(at *site, s *state, found match) {
-	if !slices.Contains(b.listUsed(s), found.event) {
+	if !b.hasUsed(s, found.event) {
 		found.score += b.scoreContent(at, s, &found)
 		b.rankMatch(s, found)
 	}

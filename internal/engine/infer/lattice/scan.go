@@ -92,7 +92,7 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 			continue
 		}
 		b.scanned = append(b.scanned, found)
-		if total > best && !slices.Contains(b.listUsed(s), found.event) {
+		if total > best && !b.hasUsed(s, found.event) {
 			best, threshold = total, max(threshold, total+preference-b.Beam.Margin)
 			if best > plausibleScore && !b.Beam.Exhaustive {
 				limit = min(limit, softLimit)

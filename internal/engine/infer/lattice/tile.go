@@ -28,7 +28,7 @@ type Message struct {
 	// Type, From, To, Kind, Origin, IsOutbound, IsFailure and DeliveryUnknown are those of the wire.Event.
 	Type     wire.TypeIndex
 	From, To deployment.ComponentIndex
-	// firstToken and tokenCount locate the values of the fields.
+	// firstToken and tokenCount locate the values of the fields. A reply or a trigger lacks them if no rule binds any.
 	firstToken                             int32
 	tokenCount                             uint16
 	Kind                                   wire.Kind
@@ -130,7 +130,8 @@ func (t *Tile) reset(library *program.Library, host *program.Host, start int64, 
 	t.messages, t.times = slices.Grow(t.messages[:0], eventCount)[:eventCount], slices.Grow(t.times[:0], eventCount)[:eventCount]
 	t.tokens, t.valueHashes = slices.Grow(t.tokens[:0], 2*eventCount), slices.Grow(t.valueHashes[:0], eventCount)
 	t.lost, t.unmatched, t.unpairedCalls, t.unpairedReplies = t.lost[:0], t.unmatched[:0], t.unpairedCalls[:0], t.unpairedReplies[:0]
-	t.requests, t.triggers, t.activeTriggers, t.slowReplies = t.requests[:0], t.triggers[:0], t.activeTriggers[:0], t.slowReplies[:0]
+	t.requests, t.triggers = slices.Grow(t.requests[:0], eventCount/4), slices.Grow(t.triggers[:0], eventCount/4)
+	t.activeTriggers, t.slowReplies = t.activeTriggers[:0], t.slowReplies[:0]
 	t.CheckedCount, t.UnhandledCount = 0, 0
 	t.typeCounts = resizeFilled(t.typeCounts, int32(len(library.Model.Types)+1), 0)
 	t.streams = slices.Grow(t.streams[:0], len(host.Streams))[:len(host.Streams)]
@@ -152,28 +153,28 @@ func (x *Indexer) addMessage(source *wire.Event, m *Message, index int32) {
 		m.MayBeUndelivered = source.Origin == wire.Recovered && !source.Outbound && source.ID.Flow.Transport != wire.TCP
 		m.IsSuccess = !source.Failure && source.Origin != wire.Lost && !m.MayBeUndelivered
 	}
-	m.firstToken, m.tokenCount = int32(len(x.tokens)), uint16(len(source.Fields))
-	for field := range source.Fields {
-		x.tokens = append(x.tokens, makeToken(&source.Fields[field]))
-	}
+	m.firstToken, m.tokenCount = int32(len(x.tokens)), 0
 	switch {
 	case m.Kind == wire.KindReply:
 		x.addReply(source, m, index)
 	case m.IsOutbound:
 		x.addRequest(source, m, index)
 	default:
-		x.addTrigger(m, index)
+		x.addTrigger(source, m, index)
 	}
 }
 
 // IsChecked reports whether a call or an event counts toward Tile.CheckedCount.
 func (m *Message) IsChecked() bool { return m.Origin == wire.Captured && !m.HasConnectionError }
 
-func (x *Indexer) addTrigger(m *Message, index int32) {
+func (x *Indexer) addTrigger(source *wire.Event, m *Message, index int32) {
 	handler := x.host.FindProgram(m.To, m.Type)
 	x.silences.addInbound(m, handler)
 	if handler != nil {
 		m.Handler = int32(handler.Index)
+	}
+	if handler != nil && len(handler.Bindings) > 0 {
+		x.addTokens(source, m)
 	}
 	if m.IsChecked() {
 		x.CheckedCount++
@@ -189,7 +190,10 @@ func (x *Indexer) addTrigger(m *Message, index int32) {
 }
 
 func (x *Indexer) addReply(source *wire.Event, m *Message, index int32) {
-	x.countValues(m)
+	if x.host.GetTraits(m.Type).HasBindings {
+		x.addTokens(source, m)
+		x.countValues(m)
+	}
 	if m.IsOutbound {
 		x.silences.addOutbound(m, x.host)
 	} else {
@@ -201,7 +205,10 @@ func (x *Indexer) addReply(source *wire.Event, m *Message, index int32) {
 }
 
 func (x *Indexer) addRequest(source *wire.Event, m *Message, index int32) {
-	x.countValues(m)
+	x.addTokens(source, m)
+	if x.host.GetTraits(m.Type).HasBindings {
+		x.countValues(m)
+	}
 	x.silences.addOutbound(m, x.host)
 	x.requests = append(x.requests, index)
 	if m.IsChecked() {
@@ -217,10 +224,16 @@ func (x *Indexer) addRequest(source *wire.Event, m *Message, index int32) {
 	}
 }
 
-func (x *Indexer) countValues(m *Message) {
-	if !x.host.GetTraits(m.Type).HasBindings {
-		return
+// addTokens stores the fields of the latest message.
+func (x *Indexer) addTokens(source *wire.Event, m *Message) {
+	tokens := x.tokens
+	for field := range source.Fields {
+		tokens = append(tokens, makeToken(&source.Fields[field]))
 	}
+	x.tokens, m.tokenCount = tokens, uint16(len(source.Fields))
+}
+
+func (x *Indexer) countValues(m *Message) {
 	x.typeCounts[m.Type+1]++
 	for field, value := range x.tokens[m.firstToken:] {
 		x.valueHashes = append(x.valueHashes, hashField(m.Type, field, value))
