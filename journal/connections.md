@@ -55,7 +55,7 @@ many times over.
 |---|---|
 | Mark the tiles that hold a retransmission or an unacknowledged segment, and search only those | A receiver whose ACK is lost at the start of the outage holds neither. |
 | Cache a summary of each tile's flows | The cache holds seconds, so a flow with one message a minute would parse that minute again. |
-| Store 2 bytes for each TCP connection in the delta, and skip by them | Chosen. Without deltas, as on capture files, the tiles are parsed. |
+| Store 2 bytes for each TCP connection in the delta, and skip by them | Chosen. |
 
 The first version skipped only beyond 16 s. A profile of the cluster then showed that the earlier guess, that the look-back is nearly free,
 came from captures too short to leave the cache: it was 5.5 of 292 CPU s at ingest, and a third of all parsing. Skipping beyond 1 s left 1.2 s of 255.
@@ -63,6 +63,10 @@ With HTTP, a skipped tile can hold recovered segments, so the skip is kept only 
 
 The search records only the tile of such a delta as its input. With the delta's own inputs, each delta of an idle flow would depend
 on all earlier ones, and the expiry of the oldest would invalidate them all.
+
+Capture files have no deltas, so their search parsed every tile. With an eighth of the connections of 24 hosts idle for 126 s (seed 77), one query took
+3.6, 3.2 and 2.3 CPU s instead of 0.8. The index of a file now keeps the same hashes for each 512 KiB, and the query takes 1.0, 0.9 and 0.9 s. Indexing
+costs about 6 ns a packet more. The index only spares the filter of a tile that would exclude the connection too, so files and cluster read the same tiles.
 
 ## Cut HTTP bodies
 

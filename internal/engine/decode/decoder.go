@@ -141,14 +141,14 @@ func (d *Decoder) DecodeTile(host deployment.HostIndex, tile timeline.Tile, read
 	return d.DecodeFilteredTile(host, tile, read, nil)
 }
 
-// DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that readFilter excludes. Only if PairsByOrder holds
+// DecodeFilteredTile is DecodeTile, but it skips the earlier tiles that filter excludes. Only if PairsByOrder holds
 // may read give recovered segments in a tile that is more than 1 s earlier.
-func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader, readFilter FilterReader) *Tap {
+func (d *Decoder) DecodeFilteredTile(host deployment.HostIndex, tile timeline.Tile, read PacketReader, filter TileFilter) *Tap {
 	packets := read(tile)
 	c := d.newConnectionDecoder(host, tile, read)
 	defer c.returnToPool()
 	c.tap.Counters = packets.Counters
-	c.sparseReader = sparseReader{readFilter: readFilter, isFilterExact: !d.PairsByOrder()}
+	c.sparseReader = sparseReader{filter: filter, isFilterExact: !d.PairsByOrder()}
 	c.prefetched = packets.prefetchConnections() + packets.prefetchSegments()
 	if len(packets.Connections) > 0 {
 		c.prefetched += c.readTile(-1).prefetchConnections()

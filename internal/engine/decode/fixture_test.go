@@ -101,9 +101,9 @@ func (s *serverTap) decodeAll() (all Tap) {
 		}
 		return parsed[tile]
 	}
-	readFilter := func(tile timeline.Tile) PortFilter { return NewPortFilter(read(tile)) }
+	filter := func(tile timeline.Tile, hash packet.PortHash) bool { return NewPortFilter(read(tile)).Excludes(hash) }
 	for _, tile := range tiles {
-		tap := s.decoder.DecodeFilteredTile(s.host, tile, read, readFilter)
+		tap := s.decoder.DecodeFilteredTile(s.host, tile, read, filter)
 		s.checkDecodeAlone(tile, read(tile), tap)
 		all.Events, all.Holes = append(all.Events, tap.Events...), append(all.Holes, tap.Holes...)
 		all.Signals = append(all.Signals, tap.Signals...)

@@ -14,8 +14,7 @@ const unfilteredTileCount = 4
 // sparseReader is the part of a history that skips the earlier tiles without the current TCP connection. A search
 // passes over all tiles in which a connection was idle, and most of those are no longer cached.
 type sparseReader struct {
-	readFilter FilterReader       // nil if every tile must be read
-	filters    map[int]PortFilter // the results of readFilter, by offset
+	filter TileFilter // nil if every tile must be read
 	// isFilterExact says that an excluded tile has no segment of the connection. Otherwise it may have recovered ones,
 	// so a tile is skipped only while isSearching is set.
 	isFilterExact, isSearching bool
@@ -25,18 +24,10 @@ type sparseReader struct {
 // isExcluded reports whether the PortFilter of the tile at offset shows that it is wholly covered, and that the tap
 // captured nothing of the current connection in it.
 func (h *history) isExcluded(offset int) bool {
-	if offset >= -unfilteredTileCount || h.readFilter == nil || h.current.Flow.Transport != wire.TCP {
+	if offset >= -unfilteredTileCount || h.filter == nil || h.current.Flow.Transport != wire.TCP {
 		return false
 	}
-	filter, found := h.filters[offset]
-	if !found {
-		filter = h.readFilter(h.tile + timeline.Tile(offset))
-		if h.filters == nil {
-			h.filters = map[int]PortFilter{}
-		}
-		h.filters[offset] = filter
-	}
-	return filter.excludesFlow(h.current.Flow)
+	return h.filter(h.tile+timeline.Tile(offset), hashPorts(h.current.Flow))
 }
 
 // listMissing returns the parts of the tile at offset without coverage.

@@ -20,13 +20,13 @@ func (s *serverTap) decodeLastTile(hiddenTile timeline.Tile) (tap *Tap, readCoun
 		isRead[tile] = true
 		return s.parseFrames(windows[tile])
 	}
-	readFilter := func(tile timeline.Tile) PortFilter {
+	filter := func(tile timeline.Tile, hash packet.PortHash) bool {
 		if tile == hiddenTile {
-			return NewPortFilter(&Packets{})
+			return NewPortFilter(&Packets{}).Excludes(hash)
 		}
-		return NewPortFilter(s.parseFrames(windows[tile]))
+		return NewPortFilter(s.parseFrames(windows[tile])).Excludes(hash)
 	}
-	return s.decoder.DecodeFilteredTile(s.host, timeline.TileAt(s.frames[len(s.frames)-1].Time), read, readFilter), len(isRead)
+	return s.decoder.DecodeFilteredTile(s.host, timeline.TileAt(s.frames[len(s.frames)-1].Time), read, filter), len(isRead)
 }
 
 func TestIdleConnectionReadsOnlyTheTileOfItsPreviousActivity(t *testing.T) {

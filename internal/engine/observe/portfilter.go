@@ -4,12 +4,36 @@ import (
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/engine/codec"
 	"kilntrace/internal/engine/decode"
+	"kilntrace/internal/model/deployment"
+	"kilntrace/internal/packets/packet"
 )
 
 // portFilter is the result of portFilterStage.
 type portFilter decode.PortFilter
 
 func (f *portFilter) Size() int { return len(*f) }
+
+// PortIndex is a Store that can exclude a TCP connection from a tile without its packets or its delta.
+type PortIndex interface {
+	// ExcludesPorts is capture.Recording.ExcludesPorts for the capture of host.
+	ExcludesPorts(host deployment.HostIndex, tile timeline.Tile, hash packet.PortHash) bool
+}
+
+// excludesPorts implements decode.TileFilter. What a PortIndex excludes, the filter of the tile excludes too.
+func (r *reader) excludesPorts(tile timeline.Tile, hash packet.PortHash) bool {
+	filter, found := r.portFilters[tile]
+	if found {
+		return filter.Excludes(hash)
+	}
+	if index, hasIndex := r.store.(PortIndex); hasIndex && hash != decode.PlaceholderHash && index.ExcludesPorts(r.host, tile, hash) {
+		return true
+	}
+	if r.portFilters == nil {
+		r.portFilters = map[timeline.Tile]decode.PortFilter{}
+	}
+	r.portFilters[tile] = r.readPortFilter(tile)
+	return r.portFilters[tile].Excludes(hash)
+}
 
 // readPortFilter returns the filter of the host's own packets of tile, from its delta if that is stored. It adds no
 // absent coverage, since the filter of a tile that lacks any makes the caller read its packets.

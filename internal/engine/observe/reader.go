@@ -19,7 +19,8 @@ type reader struct {
 	store       Store
 	host        deployment.HostIndex
 	results     resultTable
-	aloneEvents map[peerTileKey][]wire.Event // see decodePeerAlone
+	aloneEvents map[peerTileKey][]wire.Event        // see decodePeerAlone
+	portFilters map[timeline.Tile]decode.PortFilter // the results of readPortFilter
 	missing     []timeline.Missing
 	// unrecovered holds the ranges of suspected loss for which a peer's tap has no coverage. Unlike missing, each can
 	// change only the messages at its own time.
@@ -170,7 +171,7 @@ func (r *reader) readTap(tile timeline.Tile) *decode.Tap {
 
 // decodeTile returns the messages of tile, and records what it does not understand of them.
 func (r *reader) decodeTile(tile timeline.Tile, read decode.PacketReader) *decode.Tap {
-	tap := r.decoder.DecodeFilteredTile(r.host, tile, read, r.readPortFilter)
+	tap := r.decoder.DecodeFilteredTile(r.host, tile, read, r.excludesPorts)
 	r.missing = append(r.missing, r.convertCauses(r.host, tile, tap.Causes...)...)
 	return tap
 }

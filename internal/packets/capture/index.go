@@ -28,6 +28,7 @@ type chunk struct {
 	size        int
 	packetCount int
 	format      fileFormat // the state before the first record
+	ports       *portSet   // shared with adjacent chunks
 }
 
 // fileStorage reads the file at a path without keeping a descriptor, since a site has thousands of files.
@@ -61,6 +62,7 @@ type fileIndexer struct {
 	spill   *spillStore // nil if the file itself allows random access
 	current chunk
 	records []byte // of current, if they are to be spilled
+	ports   portCollector
 
 	latestTime, lastTime int64 // the greatest and the last time of the packets so far
 }
@@ -74,7 +76,7 @@ func indexFile(path string, spill *spillStore) (*fileIndex, error) {
 		return nil, err
 	}
 	defer reader.Close()
-	indexer := fileIndexer{reader: reader}
+	indexer := fileIndexer{reader: reader, ports: portCollector{current: &portSet{}}}
 	indexer.name = filepath.Base(path)
 	if !isRegularFile(reader.source) {
 		indexer.spill = spill
@@ -82,6 +84,7 @@ func indexFile(path string, spill *spillStore) (*fileIndex, error) {
 	if err := indexer.readRecords(); err != nil {
 		return nil, err
 	}
+	indexer.ports.finishSet()
 	if reader.metadata.hasUntimedPacket {
 		return nil, input.Errorf("%s: Simple Packet Blocks have no timestamps; capture again with tcpdump or dumpcap", path)
 	}
@@ -120,6 +123,7 @@ func (x *fileIndexer) readRecords() error {
 			x.latestTime, x.lastTime = x.recordSilence(time), time
 			x.current.span = x.current.span.Hull(timeline.Range{Start: time, End: time + 1})
 			x.current.packetCount++
+			x.ports.addFrame(&x.reader.packet)
 			if !tileRange.Contains(time) {
 				tileRange = timeline.TileAt(time).Range()
 				x.busyTiles = append(x.busyTiles, tileRange)
@@ -167,7 +171,11 @@ func (x *fileIndexer) finishChunk() (err error) {
 	if x.spill != nil {
 		x.current.storage, x.current.offset, err = x.spill.storeChunk(x.records)
 	}
+	x.current.ports = x.ports.current
 	x.chunks = append(x.chunks, x.current)
+	if len(x.chunks)%chunksPerPortSet == 0 {
+		x.ports.finishSet()
+	}
 	x.covered = x.covered.Hull(x.current.span)
 	return err
 }

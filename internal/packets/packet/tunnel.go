@@ -34,8 +34,10 @@ var TunnelPorts = []uint16{gtpPort, greInUDPPort, vxlanPort, vxlanGPEPort, genev
 
 // MayBeTunnel reports whether it depends on the payload of a packet of f that Parser yields f itself.
 func (f Flow) MayBeTunnel() bool {
-	return f.Protocol == UDP && slices.Contains(TunnelPorts, f.Destination.Port())
+	return f.Protocol == UDP && isTunnelPort(f.Destination.Port())
 }
+
+func isTunnelPort(port uint16) bool { return slices.Contains(TunnelPorts, port) }
 
 // tunnelHeader describes the header of a tunnel. The zero value stands for bytes that are no such header.
 type tunnelHeader struct {
