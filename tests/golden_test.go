@@ -53,7 +53,11 @@ func TestAnswersChangeOnlyWithTheSolverRevision(t *testing.T) {
 }
 
 func writeGoldenBundle(t *testing.T, path string, options scenario.Options) {
-	options.HostCount, options.HostRate, options.Seed, options.QueryCount, options.ProfileMessages = 6, 200, 1, 4, 10_000
+	options.HostCount = 6
+	options.HostRate = 200
+	options.Seed = 1
+	options.QueryCount = 4
+	options.ProfileMessages = 10_000
 	w := workloadtest.Simulate(t, options)
 	subject := &export.Subject{Model: w.Model, Source: w.Captures, Queries: w.ReadQueries(t, workload.QueriesFile)}
 	engine := w.NewEngine(t, w.Captures, query.Options{})

@@ -34,12 +34,14 @@ func newAccuracyCommand() *cobra.Command {
 	addWorkspaceFlags(command, &options.location.Kilntrace, &options.location.Directory)
 	addFormatFlag(command, &options.format)
 	flags := command.Flags()
-	flags.StringSliceVar(&options.matrix.Scenarios, "scenarios", nil, "scenario `NAMES`, or all (default: full,storm,few-fields if there is no WORKLOAD)")
+	flags.StringSliceVar(&options.matrix.Scenarios, "scenarios", nil,
+		"scenario `NAMES`, or all (default: full,storm,few-fields if there is no WORKLOAD)")
 	flags.StringSliceVar(&options.matrix.Applications, "applications", []string{"signalling", "random"}, "application `NAMES`")
 	flags.UintSliceVar(&options.matrix.Seeds, "seeds", []uint{1}, "`SEEDS`, whose counts are summed")
 	flags.IntVar(&options.matrix.Concurrency, "jobs", 2, "number of workloads to measure at once")
 	flags.StringVar(&options.plotPath, "plot", "", "write a calibration plot of all answers to this SVG `FILE`")
-	flags.BoolVar(&options.wrongCauses, "wrong-causes", false, "print the true (-) and the stated (+) path of each wrong cause to standard error")
+	flags.BoolVar(&options.wrongCauses, "wrong-causes", false,
+		"print the true (-) and the stated (+) path of each wrong cause to standard error")
 	return command
 }
 

@@ -28,7 +28,8 @@ func newDemoCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Options.Scenario, "scenario", "locks", "`NAME` of a scenario that can run live")
 	addWorkspaceFlags(command, &config.Kilntrace, &config.Directory)
 	addScheduleFlags(command, &config.Load, load.DefaultSchedule)
-	command.Flags().BoolVar(&config.Simulated, "simulated", false, "feed simulated captures to the cluster, as where user namespaces are unavailable")
+	command.Flags().BoolVar(&config.Simulated, "simulated", false,
+		"feed simulated captures to the cluster, as where user namespaces are unavailable")
 	command.Flags().DurationVar(&config.Load.Duration, "load", 0, "afterwards run the queries of kilnsim load for this long")
 	return command
 }

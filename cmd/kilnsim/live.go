@@ -35,7 +35,8 @@ A captured host gets the interface tap-HOST for its agent, which requires CAP_NE
 	flags.StringSliceVar(&hostNames, "host", nil, "`NAME`s of the hosts (default: those whose address this machine has)")
 	flags.StringVar(&options.Bridge, "bridge", "", "give each host a network namespace attached to this `BRIDGE`")
 	flags.DurationVar(&options.StartDelay, "start-delay", 0, "time until requests and timers start, for the other hosts to start listening")
-	flags.DurationVar(&options.Duration, "duration", 20*time.Minute, "time for which requests and timers run; the truth log grows in memory")
+	flags.DurationVar(&options.Duration, "duration", 20*time.Minute,
+		"time for which requests and timers run; the truth log grows in memory")
 	flags.DurationVar(&options.ProvokeInterval, "provoke-every", 0, "provoke a refusal by a lock with this period")
 	return command
 }

@@ -37,7 +37,8 @@ func newPrepareCommand() *cobra.Command {
 	addScenarioFlags(command, &options)
 	addFailoverFlag(command, &options)
 	command.Flags().StringVar(&outputDirectory, "output", "", "`DIR` for site.json and the model inputs")
-	command.Flags().StringVar(&addressesPath, "addresses", "", "`FILE` with an IPv4 address for each host, one a line (default: from 10.20.0.1)")
+	command.Flags().StringVar(&addressesPath, "addresses", "",
+		"`FILE` with an IPv4 address for each host, one a line (default: from 10.20.0.1)")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
 }

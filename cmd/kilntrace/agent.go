@@ -57,14 +57,18 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.spoolDirectory, "spool-dir", "", "`DIR` for unacknowledged segments; unused with --read")
 	flags.StringSliceVar(&options.tap.Interfaces, "interface", nil, "`NAME` of a network interface to capture; repeat it for several")
 	flags.StringVar(&options.readPath, "read", "", "upload this capture `FILE`, or directory of rotated files, and exit")
-	flags.BoolVar(&options.skipsHostCheck, "force", false, "with --read, upload a capture that the published model does not attribute to --host")
-	flags.StringSliceVar(&options.ports, "ports", nil, "capture only these TCP and UDP `PORTS`, such as 7000-7063,7100 (default: all traffic)")
+	flags.BoolVar(&options.skipsHostCheck, "force", false,
+		"with --read, upload a capture that the published model does not attribute to --host")
+	flags.StringSliceVar(&options.ports, "ports", nil,
+		"capture only these TCP and UDP `PORTS`, such as 7000-7063,7100 (default: all traffic)")
 	flags.BoolVar(&options.tap.Promiscuous, "promiscuous", false, "also capture frames addressed to other hosts, as on a mirror port")
 	flags.StringVar(&options.spoolSize, "spool-size", "1GiB", "`SIZE` limit of the spool; when it is full, new packets are dropped")
 	flags.StringVar(&options.bufferSize, "buffer-size", "16MiB", "`SIZE` of the kernel's packet ring for each interface")
-	flags.StringVar(&options.uploadRate, "upload-rate", "", "limit of the uploaded `SIZE` per second; 0 is unlimited (default: 10MB, or 0 with --read)")
+	flags.StringVar(&options.uploadRate, "upload-rate", "",
+		"limit of the uploaded `SIZE` per second; 0 is unlimited (default: 10MB, or 0 with --read)")
 	flags.DurationVar(&options.flushTimeout, "flush-timeout", 3*time.Second, "how long to continue uploading after SIGINT or SIGTERM")
-	flags.DurationVar(&options.connectTimeout, "connect-timeout", 0, "with --read, fail if no collector has ever responded after this long (default: no limit)")
+	flags.DurationVar(&options.connectTimeout, "connect-timeout", 0,
+		"with --read, fail if no collector has ever responded after this long (default: no limit)")
 	flags.StringVar(&options.metricsAddress, "metrics-listen", "", "loopback `ADDRESS` at which to serve Prometheus metrics")
 	options.log.registerFlags(command)
 	addCredentialsFlag(command, &options.credentialsPath)
@@ -137,7 +141,11 @@ func (f *agentFlags) importFiles(command *cobra.Command, config agent.Config, up
 	}
 	defer recording.Close()
 	progress := cli.NewProgressBar(command.ErrOrStderr(), "uploading packets", int64(recording.PacketCount()))
-	importConfig := agent.ImportConfig{Config: config, ConnectTimeout: f.connectTimeout, OnProgress: func(packetCount int) { _ = progress.Add(packetCount) }}
+	importConfig := agent.ImportConfig{
+		Config:         config,
+		ConnectTimeout: f.connectTimeout,
+		OnProgress:     func(packetCount int) { _ = progress.Add(packetCount) },
+	}
 	if !f.skipsHostCheck {
 		importConfig.DescribeHost = uploader.DescribeHost
 	}
@@ -173,6 +181,11 @@ func (f *agentFlags) captureInterface(ctx context.Context, config agent.Config) 
 	}
 	defer tap.Close()
 	return agent.Capture(ctx, agent.CaptureConfig{
-		Config: config, Tap: tap, Filter: f.tap.Filter, Spool: segments, Archive: directory.OpenArchive(spoolSize), FlushTimeout: f.flushTimeout,
+		Config:       config,
+		Tap:          tap,
+		Filter:       f.tap.Filter,
+		Spool:        segments,
+		Archive:      directory.OpenArchive(spoolSize),
+		FlushTimeout: f.flushTimeout,
 	})
 }

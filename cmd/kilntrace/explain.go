@@ -48,7 +48,8 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 	options.source.registerFlags(command)
 	options.queries.registerFlags(command)
 	options.format.Register(command)
-	command.Flags().BoolVar(&options.text.ObservedOnly, "observed-only", false, "print what the taps captured and nothing that was inferred")
+	command.Flags().BoolVar(&options.text.ObservedOnly, "observed-only", false,
+		"print what the taps captured and nothing that was inferred")
 	return command
 }
 
@@ -72,9 +73,10 @@ func (f *explainFlags) explainFromFiles(command *cobra.Command) error {
 		return err
 	}
 	defer source.captures.Close()
-	return f.writeAnswers(command, runtime.GOMAXPROCS(0), source.findEnd, func(ctx context.Context, request trace.Query) ([]byte, trace.Status, error) {
-		return f.formatAnswer(source.Explain(ctx, request))
-	})
+	return f.writeAnswers(command, runtime.GOMAXPROCS(0), source.findEnd,
+		func(ctx context.Context, request trace.Query) ([]byte, trace.Status, error) {
+			return f.formatAnswer(source.Explain(ctx, request))
+		})
 }
 
 func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, findNow func() (time.Time, error),
@@ -85,10 +87,11 @@ func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, fin
 	}
 	output := command.OutOrStdout()
 	f.text.Location, f.text.Color = location, render.SupportsColor(output)
-	statuses, err := query.WriteAnswers(command.Context(), output, queries, concurrency, func(ctx context.Context, index int) ([]byte, trace.Status, error) {
-		text, status, err := explain(ctx, queries[index])
-		return text, status, f.queries.locateError(index, err)
-	})
+	statuses, err := query.WriteAnswers(command.Context(), output, queries, concurrency,
+		func(ctx context.Context, index int) ([]byte, trace.Status, error) {
+			text, status, err := explain(ctx, queries[index])
+			return text, status, f.queries.locateError(index, err)
+		})
 	switch {
 	case statuses[trace.Refused]:
 		return cli.ExitRefused

@@ -29,7 +29,8 @@ type exportFlags struct {
 func newExportCommand() *cobra.Command {
 	var options exportFlags
 	command := &cobra.Command{
-		Use:   "export (--server ADDRESS | --model FILE --captures DIR) (--trace ID | --start TIME --end TIME [FILTERS] | --queries FILE) --output FILE",
+		Use: "export (--server ADDRESS | --model FILE --captures DIR) (--trace ID | --start TIME --end TIME " +
+			"[FILTERS] | --queries FILE) --output FILE",
 		Short: "Write an answer as an evidence bundle, an HTML report, pcapng or OTLP",
 		Example: `  kilntrace export --server 127.0.0.1:7400 --trace ID --output incident.zip
   kilntrace export --model site.model --captures captures --around 03:12:07 --failures --output report.html`,
@@ -50,7 +51,8 @@ func newExportCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.path, "output", "", "`FILE` to write")
 	flags.StringVar(&options.formatName, "format", "",
-		"`FORMAT`: "+strings.Join(export.ListFormatNames(), ", ")+" (default: by the extension .html, .pcapng, .otlp.json or .otlp.pb; else bundle)")
+		"`FORMAT`: "+strings.Join(export.ListFormatNames(), ", ")+
+			" (default: by the extension .html, .pcapng, .otlp.json or .otlp.pb; else bundle)")
 	flags.BoolVar(&options.replace, "force", false, "replace an existing file that has other content")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("output"),
 		command.RegisterFlagCompletionFunc("format", completeWords(export.ListFormatNames()...))))
@@ -94,7 +96,9 @@ func (f *exportFlags) exportFromFiles(command *cobra.Command, format export.Form
 }
 
 // answerQueries fills in the queries and answers of subject, all under the model of the first.
-func (f *exportFlags) answerQueries(command *cobra.Command, subject *export.Subject, findNow func() (time.Time, error), explain api.ExplainFunc) (err error) {
+func (f *exportFlags) answerQueries(
+	command *cobra.Command, subject *export.Subject, findNow func() (time.Time, error), explain api.ExplainFunc,
+) (err error) {
 	if subject.Queries, _, err = f.queries.resolveQueries(findNow); err != nil {
 		return err
 	} else if len(subject.Queries) == 0 {
@@ -118,7 +122,8 @@ func (f *exportFlags) writeFile(command *cobra.Command, format export.Format, su
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%s): %s\nSHA-256 %s\n", render.Escape(f.path), format.Name, summarizeAnswers(subject.Answers), digest)
+	fmt.Fprintf(command.OutOrStdout(), "Wrote %s (%s): %s\nSHA-256 %s\n", render.Escape(f.path), format.Name,
+		summarizeAnswers(subject.Answers), digest)
 	if export.MergeAnswers(subject.Answers).Status == trace.Partial {
 		return cli.ExitPartial
 	}

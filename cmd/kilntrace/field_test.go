@@ -58,8 +58,15 @@ func TestFieldInputsGiveTheirExpectedResults(t *testing.T) {
 			testutil.NoError(t, err)
 			modelPath := filepath.Join(t.TempDir(), "site.model")
 			_, warnings := runFieldCommand(t, slices.Concat([]string{
-				"model", "build", "--protocol", filepath.Join(directory, "protocol.yaml"), "--deployment", filepath.Join(directory, "deployment.yaml"),
-				"--output", modelPath, "--profile",
+				"model",
+				"build",
+				"--protocol",
+				filepath.Join(directory, "protocol.yaml"),
+				"--deployment",
+				filepath.Join(directory, "deployment.yaml"),
+				"--output",
+				modelPath,
+				"--profile",
 			}, profiles, expected.BuildFlags), 0)
 			if expected.Traces != nil {
 				checkFieldAnswer(t, modelPath, filepath.Join(directory, "captures"), &expected)
@@ -81,11 +88,15 @@ func checkFieldRules(t *testing.T, modelPath string, expected *fieldExpectation)
 
 func checkFieldAnswer(t *testing.T, modelPath, captureDirectory string, expected *fieldExpectation) {
 	const partialStatus = 3
-	arguments := slices.Concat([]string{"explain", "--model", modelPath, "--captures", captureDirectory, "--format", "json"}, expected.ExplainFlags)
+	arguments := slices.Concat([]string{
+		"explain", "--model", modelPath, "--captures", captureDirectory, "--format", "json",
+	}, expected.ExplainFlags)
 	output, _ := runFieldCommand(t, arguments, 0, partialStatus)
 	var answer trace.Answer
 	testutil.NoError(t, json.Unmarshal([]byte(output), &answer))
-	reportsLoss := slices.ContainsFunc(answer.Traces, func(explained trace.Trace) bool { return len(explained.Gaps)+len(explained.PossibleLoss) > 0 })
+	reportsLoss := slices.ContainsFunc(answer.Traces, func(explained trace.Trace) bool {
+		return len(explained.Gaps)+len(explained.PossibleLoss) > 0
+	})
 	if expected.PartialSuffices && answer.Status == trace.Partial || expected.LossReportSuffices && reportsLoss {
 		return
 	}

@@ -42,7 +42,8 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 		if err != nil {
 			return err
 		}
-		hold.Start, hold.End = time.Unix(0, span.Start).Add(-margin.Abs()), time.Unix(0, span.End).Add(margin.Abs())
+		hold.Start = time.Unix(0, span.Start).Add(-margin.Abs())
+		hold.End = time.Unix(0, span.End).Add(margin.Abs())
 		created, err := client.AddHold(command.Context(), hold)
 		if err != nil {
 			return err
@@ -70,7 +71,8 @@ still created, the missing ranges are listed, and the exit status is 3.`,
 func reportHoldGaps(output io.Writer, missing []trace.Missing, window timeline.Range) error {
 	var gaps []trace.Missing
 	for _, absent := range missing {
-		absent.Start, absent.End = max(absent.Start, trace.Time(window.Start)), min(absent.End, trace.Time(window.End))
+		absent.Start = max(absent.Start, trace.Time(window.Start))
+		absent.End = min(absent.End, trace.Time(window.End))
 		if absent.Start < absent.End {
 			gaps = append(gaps, absent)
 		}

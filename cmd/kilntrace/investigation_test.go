@@ -42,7 +42,14 @@ func TestSearchKeepsEveryDigitOfAField(t *testing.T) {
 
 // TestInvestigation goes from a local time to a verified bundle, from capture files and from a cluster.
 func TestInvestigation(t *testing.T) {
-	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 400, Seed: 2, QueryCount: 1, ProfileMessages: 20_000, Provoke: true})
+	w := workloadtest.Simulate(t, scenario.Options{
+		HostCount:       6,
+		HostRate:        400,
+		Seed:            2,
+		QueryCount:      1,
+		ProfileMessages: 20_000,
+		Provoke:         true,
+	})
 	t.Chdir(w.Directory)
 	modelData, err := w.Model.Marshal()
 	if err == nil {
@@ -61,7 +68,8 @@ func TestInvestigation(t *testing.T) {
 
 	const window = " --around 2027-01-08T01:00:01.6 --radius 300ms --timezone Europe/Berlin"
 	for _, source := range []string{" --model model --captures captures", server} {
-		found := runCommand(t, "search --type RouteRefused --field route=501"+window+source, 0, "1 of 1 finding from 2027-01-08T01:00:01.300000+01:00")
+		found := runCommand(t, "search --type RouteRefused --field route=501"+window+source, 0,
+			"1 of 1 finding from 2027-01-08T01:00:01.300000+01:00")
 		selection := " --trace " + regexp.MustCompile(`[0-9a-f]{32}`).FindString(found) + source
 		runCommand(t, "explain"+selection, 0, "Path to the cause")
 		runCommand(t, "timeline --component lock-table-01"+window+source, 0, "ReserveRoute route=401")

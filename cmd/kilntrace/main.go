@@ -23,7 +23,8 @@ func newRootCommand() *cobra.Command {
 	if build, found := debug.ReadBuildInfo(); found {
 		root.Version = fmt.Sprintf("%s, solver revision %d", cmp.Or(releaseVersion, build.Main.Version), model.SolverRevision)
 	}
-	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newEpochCommand(), newDecommissionCommand())
+	root.AddCommand(newCollectorCommand(), newInitCommand(), newStatusCommand(), newHoldCommand(), newEpochCommand(),
+		newDecommissionCommand())
 	root.AddCommand(newModelCommand())
 	root.AddCommand(newAgentCommand(), newCaptureCommand())
 	root.AddCommand(newExplainCommand())

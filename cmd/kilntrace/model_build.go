@@ -40,8 +40,10 @@ func newModelBuildCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.files.Protocol, "protocol", "", "protocol description `FILE`")
 	flags.StringVar(&options.files.Deployment, "deployment", "", "production deployment `FILE`")
-	flags.StringVar(&options.files.Structure, "structure", "", "`FILE` of static handlers (YAML) or a call graph (.dot, .gv); absent handlers are mined")
-	flags.StringArrayVar(&options.files.Profiles, "profile", nil, "profile `FILE` or directory: JSON lines, or OTLP, Jaeger, Tempo or Zipkin spans; also .gz or .zst; repeatable")
+	flags.StringVar(&options.files.Structure, "structure", "",
+		"`FILE` of static handlers (YAML) or a call graph (.dot, .gv); absent handlers are mined")
+	flags.StringArrayVar(&options.files.Profiles, "profile", nil,
+		"profile `FILE` or directory: JSON lines, or OTLP, Jaeger, Tempo or Zipkin spans; also .gz or .zst; repeatable")
 	flags.StringVar(&options.outputPath, "output", "", "`MODEL` file to write")
 	flags.DurationVar(&options.maxActivation, "max-activation", learn.DefaultMaxActivation, "longest time from a call to its reply")
 	for _, name := range []string{"protocol", "deployment", "profile", "output"} {

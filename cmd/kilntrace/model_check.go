@@ -59,7 +59,8 @@ The default window is all of the capture files, or the last minute of a cluster.
 	options.format.Register(command)
 	options.window.AddFlags(command.Flags(), "30s")
 	command.Flags().StringSliceVar(&options.hosts, "host", nil, "check only the hosts with these `NAMES`")
-	command.Flags().DurationVar(&options.sample, "sample", 0, "capture time to check on each host, spread over the window (default 5s, or 150s divided by the hosts if that is less)")
+	command.Flags().DurationVar(&options.sample, "sample", 0,
+		"capture time to check on each host, spread over the window (default 5s, or 150s divided by the hosts if that is less)")
 	command.Flags().BoolVar(&options.strict, "strict", false, "exit with status 1 if there is a finding")
 	command.MarkFlagsMutuallyExclusive("server", "captures")
 	command.MarkFlagsMutuallyExclusive("model", "model-version")
@@ -134,7 +135,8 @@ func (f *modelCheckFlags) checkModel(command *cobra.Command, engine *query.Engin
 	progress := cli.NewProgressBar(command.ErrOrStderr(), "checking", int64(len(samples)))
 	report, err := drift.Check(command.Context(), engine, source, samples, func() { _ = progress.Add(1) })
 	if errors.Is(err, drift.ErrNoTraffic) {
-		return input.Errorf("window %s to %s: %w; choose another with --start and --end, or raise --sample", trace.Time(span.Start), trace.Time(span.End), err)
+		return input.Errorf("window %s to %s: %w; choose another with --start and --end, or raise --sample",
+			trace.Time(span.Start), trace.Time(span.End), err)
 	} else if err != nil {
 		return err
 	}

@@ -35,7 +35,8 @@ func TestModelCommandsOnTheSampleWorkload(t *testing.T) {
 		{nil, []string{"show", sample + "protocol.yaml"}, 2, "not a file from 'kilntrace model build'"},
 		{check, []string{"--host", "psd-006", "--format", "json"}, 0, `"rule":"Motor/RunMotor/1"`},
 		{check, []string{"--host", "absent"}, 2, `--host "absent"`},
-		{check, []string{"--start", "2027-01-09T00:00:00Z", "--end", "2027-01-09T00:01:00Z"}, 2, "2027-01-09T00:00:00.000000000Z to 2027-01-09T00:01:00"},
+		{check, []string{"--start", "2027-01-09T00:00:00Z", "--end", "2027-01-09T00:01:00Z"}, 2,
+			"2027-01-09T00:00:00.000000000Z to 2027-01-09T00:01:00"},
 	} {
 		var output strings.Builder
 		root, arguments := newRootCommand(), slices.Concat([]string{"model"}, test.base, test.extra)

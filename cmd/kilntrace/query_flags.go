@@ -27,7 +27,8 @@ func (f *queryFlags) registerFlags(command *cobra.Command) {
 	flags.StringVar(&f.query.Host, "host", "", "select the messages that the tap of host `NAME` captured")
 	flags.StringVar(&f.query.Component, "component", "", "select the messages that component `NAME` sent or received")
 	flags.StringVar(&f.query.Type, "type", "", "select the messages of type `NAME`")
-	flags.StringArrayVar(&f.fields, "field", nil, "select by field, as `NAME=VALUE`; a reply without the field matches on its call's (repeatable)")
+	flags.StringArrayVar(&f.fields, "field", nil,
+		"select by field, as `NAME=VALUE`; a reply without the field matches on its call's (repeatable)")
 	flags.BoolVar(&f.query.Failures, "failures", false, "select failure messages and calls that were never answered")
 	flags.StringVar(&f.query.Trace, "trace", "", "open the trace with this `ID`, from explain or search")
 	flags.StringVar(&f.queriesPath, "queries", "", "`FILE` with one query in JSON on each line")

@@ -24,7 +24,8 @@ type sourceFlags struct {
 
 func (f *sourceFlags) registerFlags(command *cobra.Command) {
 	f.server.registerFlags(command)
-	command.Flags().StringVar(&f.modelVersion, "model-version", "", "published model `VERSION` (default: the one that applies at the start of the window)")
+	command.Flags().StringVar(&f.modelVersion, "model-version", "",
+		"published model `VERSION` (default: the one that applies at the start of the window)")
 	f.files.registerFlags(command)
 }
 
@@ -42,7 +43,8 @@ type fileFlags struct{ modelPath, capturesPath string }
 
 func (f *fileFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.modelPath, "model", "", "model `FILE` from 'kilntrace model build'")
-	command.Flags().StringVar(&f.capturesPath, "captures", "", "`DIR` with one capture file, or one subdirectory of rotated files, per host")
+	command.Flags().StringVar(&f.capturesPath, "captures", "",
+		"`DIR` with one capture file, or one subdirectory of rotated files, per host")
 }
 
 // fileSource is an engine over capture files. The caller closes captures.

@@ -39,7 +39,8 @@ func printVerification(output io.Writer, name string, result *export.Verificatio
 	summary := render.Escape(summarizeAnswers(result.Answers))
 	captures := render.FormatCount(result.PacketCount, "packet") + " of " + render.FormatCount(result.HostCount, "host")
 	if result.SolverRevision == model.SolverRevision {
-		_, err := fmt.Fprintf(output, "Verified %s: %s\nRecomputed byte for byte from %s\nSHA-256 %s\n", name, summary, captures, result.Digest)
+		_, err := fmt.Fprintf(output, "Verified %s: %s\nRecomputed byte for byte from %s\nSHA-256 %s\n", name, summary,
+			captures, result.Digest)
 		return err
 	}
 	_, err := fmt.Fprintf(output, `Partly verified %s: %s

@@ -51,7 +51,10 @@ func TestKnownClassesOfWrongCauses(t *testing.T) {
 	kilntrace := string(program)
 
 	for name, expected := range map[string]expectation{
-		"cause-confidence":  {`^Cause: Refused .*\n +observed, confidence 0\.[56]\d\d, UNCERTAIN`: 1, `^ +0\.[34]\d\d  Conflict from Locks`: 1},
+		"cause-confidence": {
+			`^Cause: Refused .*\n +observed, confidence 0\.[56]\d\d, UNCERTAIN`: 1,
+			`^ +0\.[34]\d\d  Conflict from Locks`:                               1,
+		},
 		"false-timeout":     {`^Cause: `: 40, `^Cause: Conflict from Locks`: 40},
 		"queue-wait":        {`├ Front → Store  Read`: 2, `\[unmodeled\]`: 0},
 		"work-after-reply":  {`1000 activations\]\n +1\. reply Done .*\n +2\. send Audit.*\n\n`: 1},
@@ -63,19 +66,26 @@ func TestKnownClassesOfWrongCauses(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expected.checkOutput(t, runCommand(t, t.TempDir(), "python3", filepath.Join(cases, "causes/reproduce.py"), kilntrace, ".", name))
+			expected.checkOutput(t,
+				runCommand(t, t.TempDir(), "python3", filepath.Join(cases, "causes/reproduce.py"), kilntrace, ".", name))
 		})
 	}
 
 	explainFailures := func(t *testing.T, site, profile, start, end string) string {
 		model := filepath.Join(t.TempDir(), "site.model")
-		runCommand(t, site, kilntrace, "model", "build", "--protocol", "protocol.yaml", "--deployment", "deployment.yaml", "--profile", profile, "--output", model)
-		return runCommand(t, site, kilntrace, "explain", "--model", model, "--captures", "captures", "--start", start, "--end", end, "--type", "ServerError")
+		runCommand(t, site, kilntrace, "model", "build", "--protocol", "protocol.yaml", "--deployment",
+			"deployment.yaml", "--profile", profile, "--output", model)
+		return runCommand(t, site, kilntrace, "explain", "--model", model, "--captures", "captures", "--start", start,
+			"--end", end, "--type", "ServerError")
 	}
 	t.Run("dead-backend", func(t *testing.T) {
 		t.Parallel()
-		output := explainFailures(t, filepath.Join(cases, "inputs/dead-backend"), "traces.json.gz", "2027-01-08T10:07:39Z", "2027-01-08T10:07:42Z")
-		expectation{`^Cause: `: 5, `^Cause: GetTrain from gateway on app-1 to timetable on app-2 was not sent: the connection was refused`: 5}.checkOutput(t, output)
+		output := explainFailures(t, filepath.Join(cases, "inputs/dead-backend"), "traces.json.gz",
+			"2027-01-08T10:07:39Z", "2027-01-08T10:07:42Z")
+		expectation{
+			`^Cause: `: 5,
+			`^Cause: GetTrain from gateway on app-1 to timetable on app-2 was not sent: the connection was refused`: 5,
+		}.checkOutput(t, output)
 	})
 	for mode, cause := range map[string]string{
 		"refused":   `GetTrain .* the connection was refused`,

@@ -34,7 +34,9 @@ func prepareCampaign(t *testing.T) faults.Campaign {
 
 // runSchedule injects the last of kinds after presolving.
 func runSchedule(t *testing.T, campaign faults.Campaign, seed uint64, kinds ...string) *verify.Report {
-	campaign.FirstSeed, campaign.Directory, campaign.Progress = seed, t.TempDir(), t.Output()
+	campaign.FirstSeed = seed
+	campaign.Directory = t.TempDir()
+	campaign.Progress = t.Output()
 	campaign.ScheduleOptions = faults.ScheduleOptions{
 		CollectorCount: 3, Kinds: kinds[:len(kinds)-1], LateKind: kinds[len(kinds)-1],
 	}

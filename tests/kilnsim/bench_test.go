@@ -18,7 +18,9 @@ func TestBench(t *testing.T) {
 
 func TestAccuracyTableAndPlot(t *testing.T) {
 	plotPath := filepath.Join(t.TempDir(), "calibration.svg")
-	output := runKilnsim(t, append([]string{"accuracy", "--scenarios", "full", "--applications", "signalling", "--plot", plotPath}, smallWorkload...)...)
+	output := runKilnsim(t, append([]string{
+		"accuracy", "--scenarios", "full", "--applications", "signalling", "--plot", plotPath,
+	}, smallWorkload...)...)
 	requirePatterns(t, output, `\| full, signalling \| [1-9]\d* \| .* 100.00% \| 0 \|`)
 	var plot struct {
 		Points []struct{} `xml:"circle"`

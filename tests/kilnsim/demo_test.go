@@ -41,7 +41,8 @@ func checkCleanup(directory string) error {
 }
 
 func TestDemoWithSimulatedCaptures(t *testing.T) {
-	requirePatterns(t, runKilnsim(t, "demo", "--simulated"), fallbackNotice, `Cause: ReservationRefused .*from lock-table-01`, holderPattern, refusalPattern)
+	requirePatterns(t, runKilnsim(t, "demo", "--simulated"), fallbackNotice,
+		`Cause: ReservationRefused .*from lock-table-01`, holderPattern, refusalPattern)
 }
 
 // A wrong sequence number, timestamp or join in the live truth shows as a violation in the second run.
@@ -57,12 +58,16 @@ func TestLiveDemo(t *testing.T) {
 
 // A wrong instance, address or abort in the live truth shows as a violation or as a failed join.
 func TestLiveFailover(t *testing.T) {
-	output := runKilnsim(t, "demo", "--scenario", "failover", "--failover-span", "30s", "--load", "16s", "--query-rate", "5", "--window-interval", "0")
+	output := runKilnsim(t, "demo", "--scenario", "failover", "--failover-span", "30s", "--load", "16s", "--query-rate",
+		"5", "--window-interval", "0")
 	requirePatterns(t, output, `stated-cause-outside-switch +[1-9]`, "violations: 0")
 }
 
 func TestSignalEndsEveryProcessOfTheDemo(t *testing.T) {
-	for signal, checkEnd := range map[syscall.Signal]func(string) error{syscall.SIGINT: checkCleanup, syscall.SIGKILL: checkProcessesEnded} {
+	for signal, checkEnd := range map[syscall.Signal]func(string) error{
+		syscall.SIGINT:  checkCleanup,
+		syscall.SIGKILL: checkProcessesEnded,
+	} {
 		command, temporaryDirectory := kilnsim.NewCommand("demo"), t.TempDir()
 		command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
 		progress, err := command.StderrPipe()

@@ -27,7 +27,8 @@ func sendShortRequests(t *testing.T, requestCount int) {
 			client := newHTTPClient("127.0.1.1")
 			client.Transport.(*http.Transport).DisableKeepAlives = true
 			for train := index; train < requestCount; train += concurrency {
-				if status := sendRequest(client, http.MethodGet, fmt.Sprint("http://127.0.1.2:8080/timetable?train=", train), "", ""); status != http.StatusOK {
+				status := sendRequest(client, http.MethodGet, fmt.Sprint("http://127.0.1.2:8080/timetable?train=", train), "", "")
+				if status != http.StatusOK {
 					t.Errorf("request %d has status %d", train, status)
 					return
 				}
@@ -42,10 +43,42 @@ func writeProxyProfile(w *profileWriter) {
 	for train := range 200 {
 		start := capturetest.StartTime + int64(train)*int64(10*time.Millisecond)
 		step, fields := int64(50+train)*int64(time.Microsecond), map[string]any{"train": train}
-		outer := w.writeMessage(profileMessage{nil, "call", "FindTimetable", "client", "nginx", start, fields})
-		inner := w.writeMessage(profileMessage{outer, "call", "FindTimetable", "nginx", "timetable", start + step, fields})
-		w.writeMessage(profileMessage{inner, "reply", "Ok", "timetable", "nginx", start + 2*step, nil})
-		w.writeMessage(profileMessage{outer, "reply", "Ok", "nginx", "client", start + 3*step, nil})
+		outer := w.writeMessage(profileMessage{
+			parent: nil,
+			kind:   "call",
+			name:   "FindTimetable",
+			from:   "client",
+			to:     "nginx",
+			time:   start,
+			fields: fields,
+		})
+		inner := w.writeMessage(profileMessage{
+			parent: outer,
+			kind:   "call",
+			name:   "FindTimetable",
+			from:   "nginx",
+			to:     "timetable",
+			time:   start + step,
+			fields: fields,
+		})
+		w.writeMessage(profileMessage{
+			parent: inner,
+			kind:   "reply",
+			name:   "Ok",
+			from:   "timetable",
+			to:     "nginx",
+			time:   start + 2*step,
+			fields: nil,
+		})
+		w.writeMessage(profileMessage{
+			parent: outer,
+			kind:   "reply",
+			name:   "Ok",
+			from:   "nginx",
+			to:     "client",
+			time:   start + 3*step,
+			fields: nil,
+		})
 	}
 }
 
@@ -71,7 +104,8 @@ func TestHealthyShortConnectionsGiveNoFinding(t *testing.T) {
 		span := timeline.Range{Start: frames[0].Time, End: frames[len(frames)-1].Time + 1}
 		profile := newProfileWriter(t, "testdata/churn/deployment.yaml")
 		writeProxyProfile(profile)
-		engine, captures := profile.openCaptures("testdata/nginx/protocol.yaml", writeHostCaptures(t, frames, span.Widen(int64(3*time.Second))))
+		engine, captures := profile.openCaptures("testdata/nginx/protocol.yaml",
+			writeHostCaptures(t, frames, span.Widen(int64(3*time.Second))))
 
 		request := trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Failures: true}
 		if answer := workloadtest.Explain(t, engine, request); answer.Status != trace.Complete || len(answer.Traces) > 0 {

@@ -52,7 +52,9 @@ func TestCloseWithoutResponseIsAnAbortedCall(t *testing.T) {
 }
 
 func TestWorkAfterTheClientTimedOutStaysInItsTrace(t *testing.T) {
-	timetableCalled, clientClosed, fleetCalled := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	timetableCalled := make(chan struct{})
+	clientClosed := make(chan struct{})
+	fleetCalled := make(chan struct{})
 	waitForClose := func(service, id string) {
 		if id == faultRequestID && service == "timetable" {
 			close(timetableCalled)
@@ -72,6 +74,7 @@ func TestWorkAfterTheClientTimedOutStaysInItsTrace(t *testing.T) {
 			close(clientClosed)
 			<-fleetCalled
 		})
-		requireSoleTrace(t, explainRequests(t, profile, frames), []string{"GetTrain", "FindTimetable", "Ok", "ReserveVehicle", "ServerError"}, "GetTrain unanswered")
+		requireSoleTrace(t, explainRequests(t, profile, frames),
+			[]string{"GetTrain", "FindTimetable", "Ok", "ReserveVehicle", "ServerError"}, "GetTrain unanswered")
 	})
 }

@@ -42,7 +42,8 @@ func recordClients(t *testing.T, seed uint64) []capture.Packet {
 				for request := range requestsPerClient {
 					time.Sleep(time.Duration(random.IntN(5000)) * time.Microsecond)
 					train := strconv.Itoa(random.IntN(trainCount))
-					sendRequest(client, http.MethodGet, "http://127.0.1.2:8080/trains/"+train, fmt.Sprintf("%d-%d-%d/%s", seed, index, request, train), train)
+					sendRequest(client, http.MethodGet, "http://127.0.1.2:8080/trains/"+train,
+						fmt.Sprintf("%d-%d-%d/%s", seed, index, request, train), train)
 				}
 			})
 		}
@@ -64,7 +65,12 @@ func recordPackets(t *testing.T, sendTraffic func()) (frames []capture.Packet) {
 			return frames
 		}
 		testutil.NoError(t, err)
-		frames = append(frames, capture.Packet{Time: info.Timestamp.UnixNano(), Data: data, Length: uint32(info.Length), LinkType: packet.LinkEthernet})
+		frames = append(frames, capture.Packet{
+			Time:     info.Timestamp.UnixNano(),
+			Data:     data,
+			Length:   uint32(info.Length),
+			LinkType: packet.LinkEthernet,
+		})
 	}
 }
 
@@ -89,13 +95,24 @@ func labelMessages(frames []capture.Packet) (messages []labelledMessage) {
 		if !parser.Parse(&frames[i], &parsed) {
 			continue
 		}
-		key := trace.Wire{Transport: "tcp", Source: parsed.Source.String(), Destination: parsed.Destination.String(), Sequence: uint64(parsed.Sequence)}
+		key := trace.Wire{
+			Transport:   "tcp",
+			Source:      parsed.Source.String(),
+			Destination: parsed.Destination.String(),
+			Sequence:    uint64(parsed.Sequence),
+		}
 		if match := requestHeaderPattern.FindSubmatch(parsed.Payload); match != nil && !seen[key] {
 			seen[key] = true
 			train, _ := strconv.Atoi(string(match[2]))
 			messages = append(messages, labelledMessage{
-				key, frames[i].Time, string(match[1]), train, min(parsed.Source.Port(), parsed.Destination.Port()),
-				bytes.HasPrefix(parsed.Payload, []byte("HTTP/")), bytes.HasPrefix(parsed.Payload, []byte("HTTP/1.1 5")),
+				wire:       key,
+				time:       frames[i].Time,
+				requestID:  string(match[1]),
+				train:      train,
+				port:       min(parsed.Source.Port(), parsed.Destination.Port()),
+				isResponse: bytes.HasPrefix(parsed.Payload, []byte("HTTP/")),
+				isFailure: bytes.HasPrefix(parsed.Payload,
+					[]byte("HTTP/1.1 5")),
 			})
 		}
 	}
@@ -112,9 +129,25 @@ func writeServiceProfile(w *profileWriter, messages []labelledMessage) {
 		hop, id := hops[message.port], message.requestID
 		if message.isResponse {
 			name := map[bool]string{false: "Ok", true: "ServerError"}[message.isFailure]
-			w.writeMessage(profileMessage{calls[id+hop.callee], "reply", name, hop.callee, hop.caller, message.time, nil})
+			w.writeMessage(profileMessage{
+				parent: calls[id+hop.callee],
+				kind:   "reply",
+				name:   name,
+				from:   hop.callee,
+				to:     hop.caller,
+				time:   message.time,
+				fields: nil,
+			})
 		} else {
-			calls[id+hop.callee] = w.writeMessage(profileMessage{calls[id+hop.caller], "call", hop.name, hop.caller, hop.callee, message.time, map[string]any{"train": message.train}})
+			calls[id+hop.callee] = w.writeMessage(profileMessage{
+				parent: calls[id+hop.caller],
+				kind:   "call",
+				name:   hop.name,
+				from:   hop.caller,
+				to:     hop.callee,
+				time:   message.time,
+				fields: map[string]any{"train": message.train},
+			})
 		}
 	}
 }
@@ -139,7 +172,9 @@ func writeHostCaptures(t *testing.T, frames []capture.Packet, covered timeline.R
 // with the right reply, and the right cause.
 func isExactTrace(explained trace.Trace, labels map[trace.Wire]labelledMessage) bool {
 	var requestIDs, hidden []string
-	cause, expectedCause, expectedReply := "", "", "Ok"
+	cause := ""
+	expectedCause := ""
+	expectedReply := "Ok"
 	for _, step := range explained.Steps {
 		if explained.Cause != nil && explained.Cause.Step == step.ID {
 			cause = step.From
@@ -148,7 +183,8 @@ func isExactTrace(explained trace.Trace, labels map[trace.Wire]labelledMessage) 
 			hidden = append(hidden, step.Type)
 			continue
 		}
-		if requestIDs = append(requestIDs, labels[*step.Wire].requestID); labels[*step.Wire].isFailure {
+		requestIDs = append(requestIDs, labels[*step.Wire].requestID)
+		if labels[*step.Wire].isFailure {
 			expectedCause, expectedReply = "fleet", "ServerError"
 		}
 	}
@@ -200,7 +236,8 @@ func TestRequestsThroughNginxAreReconstructedWithTheirHiddenHop(t *testing.T) {
 		const requestCount = clientCount * requestsPerClient
 		t.Logf("%d of %d traces are exact", exactCount, requestCount)
 		if answer.Status != trace.Complete || len(answer.Traces) != requestCount || exactCount < requestCount*9/10 {
-			t.Errorf("answer is %s with %d traces; expected %d, at least 90%% of them exact", answer.Status, len(answer.Traces), requestCount)
+			t.Errorf("answer is %s with %d traces; expected %d, at least 90%% of them exact",
+				answer.Status, len(answer.Traces), requestCount)
 		}
 	})
 }

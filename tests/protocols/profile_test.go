@@ -49,7 +49,9 @@ func (w *profileWriter) writeMessage(message profileMessage) string {
 	}
 	for key, name := range map[string]string{"from": message.from, "to": message.to} {
 		index, _ := w.site.FindComponent(name)
-		line[key], line[key+"_class"], line[key+"_host"] = name, w.site.Components[index].Class, w.site.Components[index].Host
+		line[key] = name
+		line[key+"_class"] = w.site.Components[index].Class
+		line[key+"_host"] = w.site.Components[index].Host
 	}
 	testutil.NoError(w.t, json.NewEncoder(&w.lines).Encode(line))
 	return strconv.Itoa(w.count)
@@ -64,7 +66,11 @@ func (w *profileWriter) newEngine(protocolPath, captureDirectory string) *query.
 // openCaptures is newEngine, and also returns the captures.
 func (w *profileWriter) openCaptures(protocolPath, captureDirectory string) (*query.Engine, *capture.Directory) {
 	profilePath := capturetest.WriteFile(w.t, filepath.Join(w.t.TempDir(), "profile.jsonl"), w.lines.Bytes())
-	learned, _, err := learn.BuildFromFiles(learn.Files{Protocol: protocolPath, Deployment: w.deploymentPath, Profiles: []string{profilePath}}, model.Parameters{})
+	learned, _, err := learn.BuildFromFiles(learn.Files{
+		Protocol:   protocolPath,
+		Deployment: w.deploymentPath,
+		Profiles:   []string{profilePath},
+	}, model.Parameters{})
 	testutil.NoError(w.t, err)
 	captures, err := capture.OpenDirectory(captureDirectory)
 	testutil.NoError(w.t, err)

@@ -25,17 +25,19 @@ func writeInterlockingProfile(w *profileWriter) {
 		now := capturetest.StartTime + int64(cycle)*int64(time.Second)
 		add := func(parent any, kind, name, from, to string, fields map[string]any) string {
 			now += int64(50*time.Microsecond) + int64(random.ExpFloat64()*float64(300*time.Microsecond))
-			return w.writeMessage(profileMessage{parent, kind, name, from, to, now, fields})
+			return w.writeMessage(profileMessage{parent: parent, kind: kind, name: name, from: from, to: to, time: now, fields: fields})
 		}
 		indicateAspect := func(parent string, aspect int) {
 			fields := map[string]any{"aspect": aspect}
 			add(add(parent, "call", "IndicateAspect", "IXL01", "S04", fields), "reply", "AspectIndicated", "S04", "IXL01", fields)
 		}
-		timer, position := add(nil, "timer", "timer:cycle", "IXL01", "IXL01", nil), map[string]any{"position": 1 + cycle%2}
+		timer := add(nil, "timer", "timer:cycle", "IXL01", "IXL01", nil)
+		position := map[string]any{"position": 1 + cycle%2}
 		indicateAspect(timer, 1)
 		command := add(timer, "call", "MovePoint", "IXL01", "W17", position)
 		add(command, "reply", "MoveAccepted", "W17", "IXL01", map[string]any{"position": 3})
-		if now += int64(400 * time.Millisecond); random.IntN(6) == 0 {
+		now += int64(400 * time.Millisecond)
+		if random.IntN(6) == 0 {
 			add(command, "event", "MovementFailed", "W17", "IXL01", nil)
 		} else {
 			indicateAspect(add(command, "event", "PointPosition", "W17", "IXL01", position), 4)
@@ -48,10 +50,13 @@ func explainRecording(t *testing.T, name, checkCode string, safetyCodeSize int) 
 	directory := capturetest.FindShared(t, "captures/rasta/"+name)
 	text, err := os.ReadFile("../../examples/rasta/protocol.yaml")
 	testutil.NoError(t, err)
-	replacer := strings.NewReplacer("check_code: A", "check_code: "+checkCode, "safety_code_size: 8", fmt.Sprint("safety_code_size: ", safetyCodeSize))
+	replacer := strings.NewReplacer("check_code: A", "check_code: "+checkCode, "safety_code_size: 8",
+		fmt.Sprint("safety_code_size: ", safetyCodeSize))
 	profile := newProfileWriter(t, "../../examples/rasta/deployment.yaml")
 	writeInterlockingProfile(profile)
-	engine := profile.newEngine(capturetest.WriteFile(t, filepath.Join(t.TempDir(), "protocol.yaml"), []byte(replacer.Replace(string(text)))), directory)
+	engine := profile.newEngine(capturetest.WriteFile(t, filepath.Join(t.TempDir(), "protocol.yaml"),
+		[]byte(replacer.Replace(string(text)))),
+		directory)
 	recording, err := capture.OpenRecording(filepath.Join(directory, "interlocking.pcap"))
 	testutil.NoError(t, err)
 	defer recording.Close()
@@ -87,17 +92,21 @@ func TestRaSTATelegramIsOneStepDespiteChannelLossAndRetransmission(t *testing.T)
 	}{{"normal", "A", 8}, {"channel-loss", "C", 16}, {"retransmission", "B", 8}} {
 		t.Run(recording.name, func(t *testing.T) {
 			all, failures := explainRecording(t, recording.name, recording.checkCode, recording.safetyCodeSize)
-			observedCount, evidenceCount, gapCount := 0, 0, 0
+			observedCount := 0
+			evidenceCount := 0
+			gapCount := 0
 			for _, explained := range all.Traces {
 				gapCount += len(explained.Gaps)
 				for _, step := range explained.Steps {
-					if evidenceCount += len(step.Evidence); step.Label == trace.Observed {
+					evidenceCount += len(step.Evidence)
+					if step.Label == trace.Observed {
 						observedCount++
 					}
 				}
 			}
 			if observedCount != 52 || evidenceCount != 2*52 || gapCount != 0 {
-				t.Errorf("%d observed steps with %d records of evidence and %d gaps, expected 52 steps at both taps", observedCount, evidenceCount, gapCount)
+				t.Errorf("%d observed steps with %d records of evidence and %d gaps, expected 52 steps at both taps",
+					observedCount, evidenceCount, gapCount)
 			}
 			if actual, expected := listCausePaths(failures), "timer:cycle > MovePoint > MovementFailed"; actual != expected {
 				t.Errorf("causes are %q, expected %q", actual, expected)

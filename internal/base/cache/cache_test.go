@@ -41,7 +41,8 @@ func TestEvictsOldestUnusedBytes(t *testing.T) {
 func TestReplacesInvalidValue(t *testing.T) {
 	c := New[string, block](100)
 	loadBlock(t, c, "a", 40)
-	value, _ := c.Load(t.Context(), "a", newLoader(func(b block) bool { return b != 40 }, func() (block, bool, error) { return 7, true, nil }))
+	value, _ := c.Load(t.Context(), "a",
+		newLoader(func(b block) bool { return b != 40 }, func() (block, bool, error) { return 7, true, nil }))
 	if value != 7 || c.Statistics().Size != 7 {
 		t.Errorf("value %d and size %d, expected 7", value, c.Statistics().Size)
 	}
@@ -68,7 +69,8 @@ func TestConcurrentLoadsShareOnlySharedValues(t *testing.T) {
 					}
 				})
 			}
-			if callers.Wait(); computeCount.Load() != test.expectedCount {
+			callers.Wait()
+			if computeCount.Load() != test.expectedCount {
 				t.Errorf("%s: %d computations, expected %d", name, computeCount.Load(), test.expectedCount)
 			}
 		})
@@ -116,7 +118,8 @@ func TestRemoveOldKeepsTheLastPeriods(t *testing.T) {
 func BenchmarkLoad(b *testing.B) {
 	type key [4]int64
 	const entryCount, recentCount = 200_000, 20_000
-	c, loader := New[key, block](entryCount), newLoader(acceptAll, func() (block, bool, error) { return 1, true, nil })
+	c := New[key, block](entryCount)
+	loader := newLoader(acceptAll, func() (block, bool, error) { return 1, true, nil })
 	b.ReportAllocs()
 	for next := int64(0); b.Loop(); next++ {
 		for use := range int64(4) {

@@ -89,7 +89,9 @@ func (p Parser) parseCalendarTime(text, normalized string) (time.Time, error) {
 }
 
 func parseTimeOfDay(hourText, minuteText, secondText, fraction, meridiem string) (timeOfDay time.Duration, valid bool) {
-	hour, minute, second := parseDigits(hourText), parseDigits(minuteText), parseDigits(secondText)
+	hour := parseDigits(hourText)
+	minute := parseDigits(minuteText)
+	second := parseDigits(secondText)
 	valid = hour < 24 && minute < 60 && second < 60 && (meridiem == "" || hour >= 1 && hour <= 12)
 	switch meridiem {
 	case "AM":

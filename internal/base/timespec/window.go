@@ -32,7 +32,8 @@ func (w *Window) AddFlags(flags *pflag.FlagSet, defaultRadius string) {
 	flags.StringVar(&w.Around, "around", "", "select the window of --radius on either side of `TIME`")
 	flags.StringVar(&w.Radius, "radius", defaultRadius, "half-width of the --around window, as a `DURATION`")
 	flags.StringVar(&w.Since, "since", "", "select the last `DURATION`, such as 15m or 1d")
-	flags.StringVar(&w.Timezone, "timezone", "", "`ZONE` of times without an offset and of text output, such as Europe/Berlin (default: the system's)")
+	flags.StringVar(&w.Timezone, "timezone", "",
+		"`ZONE` of times without an offset and of text output, such as Europe/Berlin (default: the system's)")
 }
 
 // IsSet reports whether any bound of the window is given.

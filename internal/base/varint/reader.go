@@ -17,7 +17,8 @@ func (r *Reader) ReadUnsigned() (value uint64) {
 	for shift := uint(0); r.offset < len(r.data) && shift < 64; shift += 7 {
 		next := r.data[r.offset]
 		r.offset++
-		if value |= uint64(next&0x7f) << shift; next < 0x80 {
+		value |= uint64(next&0x7f) << shift
+		if next < 0x80 {
 			return value
 		}
 	}

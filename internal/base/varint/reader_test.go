@@ -10,7 +10,9 @@ import (
 func TestReaderInvertsPackageBinary(t *testing.T) {
 	for _, expected := range []int64{0, 1, -1, 63, 64, 127, 128, math.MinInt32, math.MaxInt64, math.MinInt64} {
 		r := NewReader(append(binary.AppendVarint(binary.AppendUvarint(nil, uint64(expected)), expected), "end"...))
-		unsigned, signed, text := r.ReadUnsigned(), r.ReadSigned(), string(r.ReadBytes(r.CheckCount(3, 1)))
+		unsigned := r.ReadUnsigned()
+		signed := r.ReadSigned()
+		text := string(r.ReadBytes(r.CheckCount(3, 1)))
 		if unsigned != uint64(expected) || signed != expected || text != "end" || !r.IsConsumed() {
 			t.Errorf("%d is read as %d, %d and %q, which leaves %+v", expected, unsigned, signed, text, r)
 		}
@@ -23,11 +25,14 @@ func TestReaderReturnsZeroAfterAFailure(t *testing.T) {
 		read func(*Reader) int
 	}{
 		"truncated varint": {[]byte{0x81}, func(r *Reader) int { return int(r.ReadSigned()) }},
-		"overlong varint":  {append(bytes.Repeat([]byte{0x81}, binary.MaxVarintLen64), 1, 1), func(r *Reader) int { return int(r.ReadUnsigned()) }},
-		"excessive size":   {[]byte{1, 1}, func(r *Reader) int { return len(r.ReadBytes(3)) }},
-		"negative size":    {[]byte{1, 1}, func(r *Reader) int { return len(r.ReadBytes(-1)) }},
-		"excessive count":  {[]byte{1, 1, 1}, func(r *Reader) int { return r.CheckCount(2, 2) }},
-		"negative count":   {[]byte{1, 1}, func(r *Reader) int { return r.CheckCount(-1, 1) }},
+		"overlong varint": {
+			append(bytes.Repeat([]byte{0x81}, binary.MaxVarintLen64), 1, 1),
+			func(r *Reader) int { return int(r.ReadUnsigned()) },
+		},
+		"excessive size":  {[]byte{1, 1}, func(r *Reader) int { return len(r.ReadBytes(3)) }},
+		"negative size":   {[]byte{1, 1}, func(r *Reader) int { return len(r.ReadBytes(-1)) }},
+		"excessive count": {[]byte{1, 1, 1}, func(r *Reader) int { return r.CheckCount(2, 2) }},
+		"negative count":  {[]byte{1, 1}, func(r *Reader) int { return r.CheckCount(-1, 1) }},
 	} {
 		r := NewReader(test.data)
 		if result, next := test.read(&r), r.ReadUnsigned(); result != 0 || next != 0 || !r.HasFailed() || r.IsConsumed() {

@@ -164,8 +164,9 @@ func (c *Catalog) runRaft(ctx context.Context) error {
 func (c *Catalog) startRaft() error {
 	config := raft.DefaultConfig()
 	config.LocalID = raft.ServerID(c.self.ID)
-	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = noElection, noElection,
-		heartbeatTimeout
+	config.HeartbeatTimeout = noElection
+	config.ElectionTimeout = noElection
+	config.LeaderLeaseTimeout = heartbeatTimeout
 	config.CommitTimeout, config.MaxAppendEntries = commitInterval, maxAppendEntries
 	config.SnapshotThreshold, config.TrailingLogs = math.MaxUint64, trailingEntryCount // compactLog decides by size
 	config.ShutdownOnRemove = false

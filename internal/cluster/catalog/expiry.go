@@ -129,7 +129,8 @@ func (s *State) CheckRemoval(removal Removal) error {
 		return input.Errorf("host %q has no epoch %016x; see `kilntrace epoch list`", removal.Host, removal.Epoch)
 	}
 	if spans[len(spans)-1].End == api.OpenEnd {
-		return input.Errorf("epoch %016x is the live capture of host %q; it can be removed once another agent has taken over", removal.Epoch, removal.Host)
+		return input.Errorf("epoch %016x is the live capture of host %q; it can be removed once another agent has taken over",
+			removal.Epoch, removal.Host)
 	}
 	for _, hold := range s.Holds {
 		if hold.IncludesHost(removal.Host) &&

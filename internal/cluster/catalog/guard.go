@@ -109,7 +109,8 @@ func (c *Catalog) runVoteGuard(ctx context.Context) error {
 		}
 		if time.Now().After(warnAt) {
 			warnAt = time.Now().Add(time.Minute)
-			c.config.Logger.Warn("withholding the catalog vote until more voters are reachable, since this disk may be old", "voters", voters)
+			c.config.Logger.Warn("withholding the catalog vote until more voters are reachable, since this disk may be old",
+				"voters", voters)
 		}
 		if !wait.Sleep(ctx, retryInterval) {
 			return nil

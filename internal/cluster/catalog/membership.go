@@ -170,7 +170,9 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 	isLeaving := func(member api.Member) bool {
 		return state.IsDraining(member.ID) || getDowntime(member.ID) > voterReplacementDelay
 	}
-	staying, targetCount, zoneSizes := removeMatches(voters, isLeaving), countTargetVoters(state), map[string]int{}
+	staying := removeMatches(voters, isLeaving)
+	targetCount := countTargetVoters(state)
+	zoneSizes := map[string]int{}
 	for _, voter := range staying {
 		if voter.Zone != "" {
 			zoneSizes[voter.Zone]++
@@ -195,7 +197,9 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 }
 
 func (c *Catalog) executeChange(ctx context.Context, change serverChange) error {
-	node, id, address := c.raft.Load(), raft.ServerID(change.member.ID), raft.ServerAddress(change.member.Address)
+	node := c.raft.Load()
+	id := raft.ServerID(change.member.ID)
+	address := raft.ServerAddress(change.member.Address)
 	switch change.action {
 	case addNonvoter:
 		return waitForFuture(ctx, node.AddNonvoter(id, address, 0, rpcTimeout))

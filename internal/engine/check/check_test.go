@@ -20,10 +20,14 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 	splitEnds := func(delay trace.Time) {
 		step := &current.Steps[slices.IndexFunc(current.Steps, func(step trace.Step) bool { return len(step.Evidence) == 2 })]
 		received := *step
-		received.Parent, received.After, received.Cause = nil, nil, ""
+		received.Parent = nil
+		received.After = nil
+		received.Cause = ""
 		step.Evidence, received.Evidence = step.Evidence[:1], step.Evidence[1:]
 		received.Evidence[0].CaptureTime += delay
-		answer.Status, answer.Missing, answer.Traces = trace.Partial, missing, append(answer.Traces, trace.Trace{ID: "b", Steps: []trace.Step{received}})
+		answer.Status = trace.Partial
+		answer.Missing = missing
+		answer.Traces = append(answer.Traces, trace.Trace{ID: "b", Steps: []trace.Step{received}})
 	}
 	cases := []struct {
 		name     string
@@ -32,13 +36,18 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 	}{
 		{"unchanged", "", func() {}},
 		{"refused", "", func() { *answer = trace.Answer{Status: trace.Refused, Reason: "overload"} }},
-		{"partial without a tap gap", "", func() { answer.Status, answer.Missing, current.Gaps = trace.Partial, missing, current.Gaps[:1] }},
+		{"partial without a tap gap", "", func() {
+			answer.Status = trace.Partial
+			answer.Missing = missing
+			current.Gaps = current.Gaps[:1]
+		}},
 		{"undelivered leaf", "", func() {
 			getStep(5).Delivery, getStep(5).ReceiveTime, getStep(5).Evidence = notDelivered, 0, getStep(5).Evidence[:1]
 		}},
 		{"wrapped sequence number", "", func() { getStep(3).Wire = getStep(1).Wire }},
 		{"lost root", "", func() {
-			getStep(1).Parent, current.Gaps = new("g3"), append(current.Gaps, trace.Gap{ID: "g3", Reason: "capture_loss"})
+			getStep(1).Parent = new("g3")
+			current.Gaps = append(current.Gaps, trace.Gap{ID: "g3", Reason: "capture_loss"})
 		}},
 		{"unknown status", Malformed, func() { answer.Status = "done" }},
 		{"complete with missing", Malformed, func() { answer.Missing = missing }},

@@ -23,7 +23,12 @@ func listSightings(current *trace.Trace) iter.Seq2[string, sighting] {
 		for index := range current.Steps {
 			step := &current.Steps[index]
 			for _, evidence := range step.Evidence {
-				if !yield(step.ID, sighting{*step.Wire, evidence.Host, evidence.Direction, evidence.CaptureTime}) {
+				if !yield(step.ID, sighting{
+					wire:        *step.Wire,
+					host:        evidence.Host,
+					direction:   evidence.Direction,
+					captureTime: evidence.CaptureTime,
+				}) {
 					return
 				}
 			}
@@ -57,8 +62,8 @@ func checkUniqueMessages(traces []trace.Trace, hashes []uint64) *Violation {
 	for index := range traces {
 		for stepID, current := range listSightings(&traces[index]) {
 			if seen[current] {
-				return &Violation{DuplicateMessage, traces[index].ID, stepID,
-					fmt.Sprintf("message %+v, captured by %s at %s, occurs twice", current.wire, current.host, current.captureTime)}
+				return &Violation{Kind: DuplicateMessage, TraceID: traces[index].ID, NodeID: stepID,
+					Detail: fmt.Sprintf("message %+v, captured by %s at %s, occurs twice", current.wire, current.host, current.captureTime)}
 			}
 			seen[current] = true
 		}
@@ -82,12 +87,20 @@ func (c *Checker) checkJoinedEnds(traces []trace.Trace) *Violation {
 			if len(step.Evidence) != 1 || !c.capturedHosts[step.FromHost] || !c.capturedHosts[step.ToHost] {
 				continue
 			}
-			lone := unpairedSighting{step.Evidence[0], slices.ContainsFunc(current.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID })}
+			lone := unpairedSighting{
+				step.Evidence[0],
+				slices.ContainsFunc(current.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID }),
+			}
 			for _, other := range seen[*step.Wire] {
 				distance := max(lone.CaptureTime-other.CaptureTime, other.CaptureTime-lone.CaptureTime)
 				if other.Direction != lone.Direction && distance <= trace.Time(wire.MaxCopyDistance) && (!lone.hasGap || !other.hasGap) {
-					return &Violation{DuplicateMessage, current.ID, step.ID,
-						fmt.Sprintf("message %+v occurs twice: once as %s captured it, and once as %s did", *step.Wire, lone.Host, other.Host)}
+					return &Violation{
+						Kind:    DuplicateMessage,
+						TraceID: current.ID,
+						NodeID:  step.ID,
+						Detail: fmt.Sprintf("message %+v occurs twice: once as %s captured it, and once as %s did",
+							*step.Wire, lone.Host, other.Host),
+					}
 				}
 			}
 			seen[*step.Wire] = append(seen[*step.Wire], lone)

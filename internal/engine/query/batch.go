@@ -53,7 +53,7 @@ func WriteAnswers(ctx context.Context, output io.Writer, queries []trace.Query, 
 			index := b.takeNext()
 			workers.Go(func() {
 				text, status, err := answer(ctx, index)
-				results <- batchResult{index, text, status, err}
+				results <- batchResult{index: index, text: text, status: status, err: err}
 			})
 		}
 		if err := b.addResult(output, <-results); err != nil {

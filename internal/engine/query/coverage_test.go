@@ -74,8 +74,9 @@ func TestMissingTileIsReportedOrIrrelevant(t *testing.T) {
 	w := simulateWorkload(t, "full")
 	request := w.ReadQueries(t, workload.QueriesFile)[0]
 	expected := workloadtest.Explain(t, w.NewEngine(t, w.Captures, query.Options{}), request)
-	reasons, center := []timeline.Reason{timeline.NotFlushed, timeline.NotCaptured,
-		timeline.Unavailable}, timeline.TileAt(int64(request.Start))
+	reasons := []timeline.Reason{timeline.NotFlushed, timeline.NotCaptured,
+		timeline.Unavailable}
+	center := timeline.TileAt(int64(request.Start))
 	statuses := map[trace.Status]int{}
 	for hostIndex, host := range w.Captures.Hosts()[:3] {
 		for tile := center - 5; tile <= center+5; tile++ {
@@ -127,7 +128,8 @@ func TestPartialAnswerHoldsWhatThePeersSaw(t *testing.T) {
 
 func TestSessionKeepsItsVersionOfATileAcrossAFlush(t *testing.T) {
 	w := simulateWorkload(t, "full")
-	name, tile := w.Captures.Hosts()[0], timeline.TileAt(int64(w.ReadQueries(t, workload.QueriesFile)[0].Start))
+	name := w.Captures.Hosts()[0]
+	tile := timeline.TileAt(int64(w.ReadQueries(t, workload.QueriesFile)[0].Start))
 	engine, source := newMaskedEngine(t, w,
 		timeline.Missing{Host: name, Range: tile.Range(), Reason: timeline.NotFlushed})
 	host, _ := engine.Model().Deployment.FindHost(name)
@@ -175,7 +177,8 @@ func TestAnswerDependsOnlyOnTheWatermarks(t *testing.T) {
 
 func TestAwaitedRangeEndsTheAttemptUntilItArrives(t *testing.T) {
 	w := simulateWorkload(t, "full")
-	engine, request := w.NewEngine(t, w.Captures, query.Options{}), w.ReadQueries(t, workload.WindowQueriesFile)[0]
+	engine := w.NewEngine(t, w.Captures, query.Options{})
+	request := w.ReadQueries(t, workload.WindowQueriesFile)[0]
 	pending := query.PendingRange{
 		Range: timeline.Range{Start: int64(request.Start), End: math.MaxInt64}, AwaitEnd: math.MaxInt64,
 	}
@@ -208,7 +211,8 @@ func TestSilentHostAndDistantImportInvalidateNothing(t *testing.T) {
 	for round := range 2 {
 		source.readCount.Store(0)
 		answer, err := executeQuery(t, engine.NewSession(options), request)
-		if testutil.NoError(t, err); answer.Status != trace.Partial || (source.readCount.Load() == 0) != (round == 1) {
+		testutil.NoError(t, err)
+		if answer.Status != trace.Partial || (source.readCount.Load() == 0) != (round == 1) {
 			t.Errorf("round %d: status %s after %d reads", round, answer.Status, source.readCount.Load())
 		}
 		source.setMask(timeline.Missing{Host: w.Captures.Hosts()[0], Range: timeline.Range{End: 1},
@@ -295,13 +299,15 @@ func TestHoleGivesTheSameObservationWhateverIsCached(t *testing.T) {
 		_, err = warm.NewSession(query.SessionOptions{}).ReadObservation(t.Context(), 0, center)
 		testutil.NoError(t, err)
 		source.setMask(hole)
-		store, observer := warm.NewSession(query.SessionOptions{}).NewStore(t.Context()), observe.NewObserver(w.Model)
+		store := warm.NewSession(query.SessionOptions{}).NewStore(t.Context())
+		observer := observe.NewObserver(w.Model)
 		actual, err := store.Memoize(observe.Key{Part: -1}, func(inner observe.Store) (observe.Result, error) {
 			observation, err := observer.ReadObservation(inner, 0, center)
 			_, _ = inner.ReadWindow(0, tile) // Memoize returns its error
 			return observation, err
 		})
-		if testutil.NoError(t, err); !reflect.DeepEqual(actual, expected) {
+		testutil.NoError(t, err)
+		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("with a hole %d tiles away, the observation depends on the cache", tile-center)
 		}
 	}
@@ -313,7 +319,8 @@ func TestComputationThatFailsDuringAnExpiryIsRepeated(t *testing.T) {
 	tile := timeline.TileAt(getSpan(t, w).Start + 3e9)
 	engine, source := newMaskedEngine(t, w, timeline.Missing{})
 	expired := timeline.Missing{Host: w.Captures.Hosts()[0], Range: tile.Range(), Reason: timeline.Expired}
-	store, observer := engine.NewSession(query.SessionOptions{}).NewStore(t.Context()), observe.NewObserver(w.Model)
+	store := engine.NewSession(query.SessionOptions{}).NewStore(t.Context())
+	observer := observe.NewObserver(w.Model)
 	_, err := store.Memoize(observe.Key{Part: -1}, func(inner observe.Store) (observe.Result, error) {
 		before, _ := inner.ReadWindow(0, tile) // Memoize returns its error
 		if source.masked != expired {

@@ -20,7 +20,9 @@ func detachRun(run *infer.Run) {
 	for index := range run.Steps {
 		step := &run.Steps[index]
 		step.Event, step.SharedCause = copyEvent(step.Event), copyEvent(step.SharedCause)
-		step.Fields, step.Rivals, step.Alternatives = slices.Clone(step.Fields), slices.Clone(step.Rivals), slices.Clone(step.Alternatives)
+		step.Fields = slices.Clone(step.Fields)
+		step.Rivals = slices.Clone(step.Rivals)
+		step.Alternatives = slices.Clone(step.Alternatives)
 		for rival := range step.Rivals {
 			step.Rivals[rival].Event = copyEvent(step.Rivals[rival].Event)
 		}

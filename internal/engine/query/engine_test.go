@@ -70,7 +70,8 @@ func TestAnswersDoNotDependOnCacheOrQueryOrder(t *testing.T) {
 
 func TestTraceIDOpensTheSameTrace(t *testing.T) {
 	w := simulateWorkload(t, "full")
-	engine, other := w.NewEngine(t, w.Captures, query.Options{}), w.NewEngine(t, w.Captures, query.Options{})
+	engine := w.NewEngine(t, w.Captures, query.Options{})
+	other := w.NewEngine(t, w.Captures, query.Options{})
 	traces := workloadtest.Explain(t, engine, w.ReadQueries(t, workload.WindowQueriesFile)[0]).Traces
 	if len(traces) < 50 {
 		t.Fatalf("the window holds only %d traces", len(traces))

@@ -60,7 +60,8 @@ func TestFailureIndexIsIncompleteWhileADeltaIsAbsent(t *testing.T) {
 	w := simulateWorkload(t, "loss")
 	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
 	expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
-	records, slot := presolveWorkload(t, w, source, query.SessionOptions{}), timeline.SlotAt(int64(queries[0].Start))
+	records := presolveWorkload(t, w, source, query.SessionOptions{})
+	slot := timeline.SlotAt(int64(queries[0].Start))
 	engine := w.NewEngine(t, source, query.Options{History: source, Records: records})
 	deltaKey := recordKey{w.Captures.Hosts()[0], slot.Range().Start, engine.GetVariant(query.Deltas)}
 	delta := records.records[deltaKey]

@@ -84,7 +84,7 @@ func (l tileLoader) ReadWindow(host deployment.HostIndex, tile timeline.Tile) (c
 
 func (l tileLoader) Memoize(key observe.Key,
 	compute func(observe.Store) (observe.Result, error)) (observe.Result, error) {
-	stageKey := resultKey{l.engine, key.Tile, key.Host, stageResult, int32(key.Stage), key.Part}
+	stageKey := resultKey{engine: l.engine, tile: key.Tile, host: key.Host, kind: stageResult, variant: int32(key.Stage), part: key.Part}
 	value, err := l.loadResult(stageKey, func(inner tileLoader) (sized, error) {
 		if key.IsObservation() {
 			inner.window = inner.prefetchTile(key.Host, key.Tile)

@@ -73,7 +73,8 @@ func (r *hostReader) ReadObservation(tile timeline.Tile, optional bool) (*wire.O
 }
 
 func (r *hostReader) loadObservation(tile timeline.Tile) (observation *wire.Observation, err error) {
-	if observation = r.observations[tile]; observation != nil {
+	observation = r.observations[tile]
+	if observation != nil {
 		return observation, nil
 	}
 	// The copy that a cached solution holds outlives the stages of its tile. A computation does not take it, since it

@@ -191,5 +191,10 @@ func (r *hostReader) decodeSolution(tile timeline.Tile) (*solvedTile, error) {
 	if err != nil {
 		return nil, nil
 	}
-	return &solvedTile{solution, observation, decisions.missing, decisions.optionalMissing}, nil
+	return &solvedTile{
+		Solution:        solution,
+		observation:     observation,
+		missing:         decisions.missing,
+		optionalMissing: decisions.optionalMissing,
+	}, nil
 }

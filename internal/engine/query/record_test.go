@@ -123,7 +123,8 @@ func TestDeletingOrDamagingRecordsChangesNoAnswer(t *testing.T) {
 		w := simulateWorkload(t, scenarioName)
 		source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
 		expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
-		stored, random := presolveWorkload(t, w, source, query.SessionOptions{}), rand.New(rand.NewPCG(1, 1))
+		stored := presolveWorkload(t, w, source, query.SessionOptions{})
+		random := rand.New(rand.NewPCG(1, 1))
 		keys := stored.listKeys()
 		for _, damagedShare := range []float64{0, 0.1, 0.5} {
 			damaged := &memoryRecords{records: maps.Clone(stored.records)}
@@ -183,8 +184,10 @@ func TestUnavailableSegmentUnderValidRecordsGivesNoWrongAnswer(t *testing.T) {
 	w := simulateWorkload(t, "loss")
 	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
 	whole := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
-	records, random, partialCount := presolveWorkload(t, w, source,
-		query.SessionOptions{}), rand.New(rand.NewPCG(1, 1)), 0
+	records := presolveWorkload(t, w, source,
+		query.SessionOptions{})
+	random := rand.New(rand.NewPCG(1, 1))
+	partialCount := 0
 	for index, request := range queries {
 		tile := timeline.TileAt(int64(request.Start)) + timeline.Tile(random.IntN(3)-1)
 		source.setMask(timeline.Missing{Host: w.Captures.Hosts()[random.IntN(3)], Range: tile.Range(),
@@ -207,7 +210,8 @@ func TestUnavailableSegmentUnderValidRecordsGivesNoWrongAnswer(t *testing.T) {
 func TestNewModelReusesTheDeltas(t *testing.T) {
 	w := simulateWorkload(t, "loss")
 	source, queries := &maskedSource{Source: w.Captures}, w.ReadQueries(t, workload.QueriesFile)
-	records, previous := presolveWorkload(t, w, source, query.SessionOptions{}), w.NewEngine(t, source, query.Options{})
+	records := presolveWorkload(t, w, source, query.SessionOptions{})
+	previous := w.NewEngine(t, source, query.Options{})
 	encoded, err := w.Model.Marshal()
 	testutil.NoError(t, err)
 	w.Model, err = model.Parse(encoded)

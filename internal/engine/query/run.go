@@ -68,7 +68,8 @@ func (r *hostReader) matchProbe(probe stitch.Probe) (stitch.Match, error) {
 	})
 	r.dependencies = dependencies{}
 	match, err := r.matchEvent(event)
-	match.Missing, match.SearchMissing = timeline.NormalizeMissing(r.missing), timeline.NormalizeMissing(searchMissing)
+	match.Missing = timeline.NormalizeMissing(r.missing)
+	match.SearchMissing = timeline.NormalizeMissing(searchMissing)
 	return match, err
 }
 

@@ -73,8 +73,9 @@ func TestSkewInventsNoGap(t *testing.T) {
 		2100 * time.Millisecond, -2400 * time.Millisecond, 5 * time.Second} {
 		for _, skewedHosts := range [][]string{hosts[1:2], hosts[4:7]} {
 			t.Run(fmt.Sprint(skew, skewedHosts), func(t *testing.T) {
-				engine, partialCount := w.NewEngine(t, skewedSource{w.Captures, skewedHosts, int64(skew)},
-					query.Options{}), 0
+				engine := w.NewEngine(t, skewedSource{w.Captures, skewedHosts, int64(skew)},
+					query.Options{})
+				partialCount := 0
 				for _, listed := range workloadtest.Explain(t, engine,
 					trace.Query{Start: start, End: start + 5e8}).Traces {
 					answer := workloadtest.Explain(t, engine, trace.Query{Trace: listed.ID})

@@ -60,6 +60,6 @@ func (r *hostReader) solveTile(tile timeline.Tile) (*solvedTile, error) {
 	}
 	r.chargeWork(derivedTileWork)
 	r.countForQuery(&r.engine.resources.SolvedTileCount)
-	return &solvedTile{solution, r.observations[tile], timeline.NormalizeMissing(r.missing),
-		timeline.NormalizeMissing(r.optionalMissing)}, nil
+	return &solvedTile{Solution: solution, observation: r.observations[tile], missing: timeline.NormalizeMissing(r.missing),
+		optionalMissing: timeline.NormalizeMissing(r.optionalMissing)}, nil
 }

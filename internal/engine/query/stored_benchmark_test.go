@@ -49,7 +49,8 @@ func (s *segmentSource) ReadWindow(ctx context.Context, host string, span timeli
 // BenchmarkStoredQuery times one query from segments and records to JSON, with an empty cache.
 func BenchmarkStoredQuery(b *testing.B) {
 	w := openBenchmarkWorkload(b)
-	source, records := &segmentSource{Source: w.Captures}, &memoryRecords{records: map[recordKey][]byte{}}
+	source := &segmentSource{Source: w.Captures}
+	records := &memoryRecords{records: map[recordKey][]byte{}}
 	resources := query.NewResources(4<<30, query.DefaultMaxSteps)
 	engine := w.NewEngine(b, source, query.Options{Resources: resources, Records: records})
 	storeSpan(b, engine.NewSession(query.SessionOptions{}), getSpan(b, w).Widen(timeline.SlotLength))

@@ -46,5 +46,5 @@ func (l tileLoader) prefetchTile(host deployment.HostIndex, tile timeline.Tile) 
 	if err != nil {
 		return nil // the computation reads it again
 	}
-	return &prefetchedWindow{hostTile{host, tile}, window, generation, holeCount}
+	return &prefetchedWindow{hostTile: hostTile{host, tile}, Window: window, generation: generation, holeCount: holeCount}
 }

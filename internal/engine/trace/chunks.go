@@ -34,7 +34,9 @@ func WriteChunks(output io.Writer, traces []Trace, appendChunk ChunkFunc) error 
 	var pending []*chunk
 	startedCount := 0 // of traces
 	startChunk := func() {
-		next, start, end := chunkPool.Get().(*chunk), startedCount, startedCount+countChunkTraces(traces[startedCount:])
+		next := chunkPool.Get().(*chunk)
+		start := startedCount
+		end := startedCount + countChunkTraces(traces[startedCount:])
 		pending, startedCount = append(pending, next), end
 		go func() { next.done <- next.formatRange(appendChunk, start, end) }()
 	}

@@ -36,7 +36,13 @@ func (s *Step) AddFields(messageType *wire.Type, values []wire.Value) {
 func ConvertMissing(missing []timeline.Missing) []Missing {
 	converted := make([]Missing, len(missing))
 	for index, absent := range missing {
-		converted[index] = Missing{Host: absent.Host, Start: Time(absent.Start), End: Time(absent.End), Reason: string(absent.Reason), Detail: absent.Detail}
+		converted[index] = Missing{
+			Host:   absent.Host,
+			Start:  Time(absent.Start),
+			End:    Time(absent.End),
+			Reason: string(absent.Reason),
+			Detail: absent.Detail,
+		}
 	}
 	return converted
 }

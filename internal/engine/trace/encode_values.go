@@ -119,7 +119,8 @@ func (e *encoder) addFieldValue(key string, value any) {
 }
 
 func addArray[Element any](e *encoder, key string, elements []Element, addElement func(*encoder, *Element)) {
-	if e.addLiteral(key); elements == nil {
+	e.addLiteral(key)
+	if elements == nil {
 		e.addLiteral("null")
 		return
 	}

@@ -77,7 +77,8 @@ func ParseFields(filters []string) (FieldFilters, error) {
 	fields := FieldFilters{}
 	for _, filter := range filters {
 		name, value, found := strings.Cut(filter, "=")
-		if name = strings.TrimSpace(name); !found || name == "" {
+		name = strings.TrimSpace(name)
+		if !found || name == "" {
 			return nil, input.Errorf("field filter %q is not NAME=VALUE", filter)
 		}
 		if previous, repeated := fields[name]; repeated && previous != value {

@@ -68,7 +68,12 @@ func describeCoverage(captured *hostCapture) (coverage hostCoverage) {
 		coverage.Ranges = append(coverage.Ranges, coverageRange{Start: trace.Time(span.Start), End: trace.Time(span.End)})
 	}
 	for _, missing := range captured.Missing {
-		coverage.Missing = append(coverage.Missing, coverageRange{Start: trace.Time(missing.Start), End: trace.Time(missing.End), Reason: missing.Reason, Detail: missing.Detail})
+		coverage.Missing = append(coverage.Missing, coverageRange{
+			Start:  trace.Time(missing.Start),
+			End:    trace.Time(missing.End),
+			Reason: missing.Reason,
+			Detail: missing.Detail,
+		})
 	}
 	for _, drop := range captured.Drops {
 		coverage.Drops = append(coverage.Drops, coverageRange{Start: trace.Time(drop.Start), End: trace.Time(drop.End), Count: drop.Count})
@@ -83,7 +88,12 @@ func (c hostCoverage) restoreCapture(host string) *hostCapture {
 		captured.ranges = append(captured.ranges, span.getRange())
 	}
 	for _, missing := range c.Missing {
-		captured.Missing = append(captured.Missing, timeline.Missing{Host: host, Range: missing.getRange(), Reason: missing.Reason, Detail: missing.Detail})
+		captured.Missing = append(captured.Missing, timeline.Missing{
+			Host:   host,
+			Range:  missing.getRange(),
+			Reason: missing.Reason,
+			Detail: missing.Detail,
+		})
 	}
 	for _, drop := range c.Drops {
 		captured.Drops = append(captured.Drops, capture.Drop{Range: drop.getRange(), Count: drop.Count})
@@ -146,7 +156,8 @@ func checkRecomputation(original, recomputed *trace.Answer) error {
 	}
 	for _, missing := range original.Missing {
 		if recomputed.Status == trace.Complete && timeline.Reason(missing.Reason).IsFinal() {
-			return fmt.Errorf("the answer lacks %s to %s of host %q (%s), but its recomputation is complete; if a capture was just imported, export again",
+			return fmt.Errorf("the answer lacks %s to %s of host %q (%s), but its recomputation is complete; "+
+				"if a capture was just imported, export again",
 				missing.Start, missing.End, missing.Host, missing.Reason)
 		}
 	}
@@ -169,7 +180,12 @@ func writeArchive(output io.Writer, subject *Subject, captures snapshot) error {
 	archive.addMember(modelName, modelData)
 	archive.addMember(queriesName, queries.Bytes())
 	archive.addMember(answersName, answers.Bytes())
-	description := manifest{subject.Model.Version(), model.SolverRevision, map[string]hostCoverage{}, archive.hashes}
+	description := manifest{
+		ModelVersion:   subject.Model.Version(),
+		SolverRevision: model.SolverRevision,
+		Coverage:       map[string]hostCoverage{},
+		Hashes:         archive.hashes,
+	}
 	for _, host := range slices.Sorted(maps.Keys(captures)) {
 		description.Coverage[host] = describeCoverage(captures[host])
 		data, err := encodeCapture(host, captures[host])

@@ -29,7 +29,14 @@ const syslogPort = 514
 
 // simulateSubject returns some complete answers, and a partial one at the start of the captures.
 func simulateSubject(t testing.TB) *Subject {
-	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 6, HostRate: 400, Seed: 6, QueryCount: 3, ProfileMessages: 10_000})
+	w := workloadtest.Simulate(t, scenario.Options{
+		Scenario:        "loss",
+		HostCount:       6,
+		HostRate:        400,
+		Seed:            6,
+		QueryCount:      3,
+		ProfileMessages: 10_000,
+	})
 	subject := &Subject{Model: w.Model, Source: w.Captures, Queries: w.ReadQueries(t, workload.QueriesFile)}
 	subject.Queries = append(subject.Queries, trace.Query{Start: tracetest.Start - 1e9, End: tracetest.Start + 5e7})
 	engine := w.NewEngine(t, w.Captures, query.Options{})
@@ -81,7 +88,8 @@ func TestBundle(t *testing.T) {
 
 	t.Run("reproduces the answers", func(t *testing.T) {
 		result, err := Verify(t.Context(), bundle, computeDigest(bundle))
-		if err != nil || expected.Status != trace.Partial || !bytes.Equal(MergeAnswers(result.Answers).AppendJSON(nil), expected.AppendJSON(nil)) {
+		if err != nil || expected.Status != trace.Partial ||
+			!bytes.Equal(MergeAnswers(result.Answers).AppendJSON(nil), expected.AppendJSON(nil)) {
 			t.Fatalf("the %s answers do not reproduce: %v", expected.Status, err)
 		}
 		if !bytes.Equal(exportBytes(t, "bundle", subject), bundle) {
@@ -110,9 +118,11 @@ func TestBundle(t *testing.T) {
 	})
 	t.Run("does not complete a partial answer", func(t *testing.T) {
 		partial := *subject.Answers[0]
-		partial.Status, partial.Missing = trace.Partial, []trace.Missing{{Host: "a", End: 1, Reason: string(timeline.NotCaptured)}}
+		partial.Status = trace.Partial
+		partial.Missing = []trace.Missing{{Host: "a", End: 1, Reason: string(timeline.NotCaptured)}}
 		changed := &Subject{Model: subject.Model, Source: subject.Source, Queries: subject.Queries[:1], Answers: []*trace.Answer{&partial}}
-		if err := writeBundle(t.Context(), io.Discard, changed); err == nil || !strings.Contains(err.Error(), "its recomputation is complete") {
+		err := writeBundle(t.Context(), io.Discard, changed)
+		if err == nil || !strings.Contains(err.Error(), "its recomputation is complete") {
 			t.Errorf("error is %v, expected one that names the lost range", err)
 		}
 	})
@@ -174,10 +184,17 @@ func TestBundleOfAnotherSolverRevision(t *testing.T) {
 	}
 	damaged := slices.Clone(bundle)
 	damaged[len(damaged)/2] ^= 1
-	variants := map[string][]byte{"damaged": damaged, "version": resealBundle(t, bundle, func(c *bundleContent) { c.manifest.ModelVersion = "0" })}
+	variants := map[string][]byte{
+		"damaged": damaged,
+		"version": resealBundle(t, bundle, func(c *bundleContent) { c.manifest.ModelVersion = "0" }),
+	}
 	for original, edited := range map[string]string{
-		`"route":`: `"route":9`, `"sequence":`: `"sequence":1`, `"type":"SetRoute"`: `"type":"RouteSet"`, `"label":"inferred"`: `"label":"observed"`,
-		`"capture_time":"2027`: `"capture_time":"2028`, `"to":"route-manager-01"`: `"to":"interlocking-01"`,
+		`"route":`:                `"route":9`,
+		`"sequence":`:             `"sequence":1`,
+		`"type":"SetRoute"`:       `"type":"RouteSet"`,
+		`"label":"inferred"`:      `"label":"observed"`,
+		`"capture_time":"2027`:    `"capture_time":"2028`,
+		`"to":"route-manager-01"`: `"to":"interlocking-01"`,
 	} {
 		variants[edited] = resealBundle(t, bundle, func(c *bundleContent) {
 			c.members[answersName] = bytes.Replace(c.members[answersName], []byte(original), []byte(edited), 1)
@@ -203,7 +220,8 @@ func FuzzParseBundle(f *testing.F) {
 	testutil.NoError(f, err)
 	f.Add(released[:len(released)-digestLength])
 	f.Fuzz(func(t *testing.T, sealed []byte) {
-		if _, err := parseBundle(slices.Concat(sealed, []byte(computeDigest(sealed)))); err != nil && !input.IsError(err) && !errors.Is(err, ErrMismatch) {
+		if _, err := parseBundle(slices.Concat(sealed, []byte(computeDigest(sealed)))); err != nil &&
+			!input.IsError(err) && !errors.Is(err, ErrMismatch) {
 			t.Errorf("error is %v, expected an input error or a mismatch", err)
 		}
 	})

@@ -94,7 +94,9 @@ func MergeAnswers(answers []*trace.Answer) *trace.Answer {
 		}
 		for _, missing := range answer.Missing {
 			if !seenRanges[missing] {
-				merged.Status, merged.Missing, seenRanges[missing] = trace.Partial, append(merged.Missing, missing), true
+				merged.Status = trace.Partial
+				merged.Missing = append(merged.Missing, missing)
+				seenRanges[missing] = true
 			}
 		}
 		for _, current := range answer.Traces {

@@ -48,7 +48,10 @@ func TestTsharkFindsEachStepByItsFilter(t *testing.T) {
 
 func TestOTLPKeepsLabelsRulesConfidenceAndGaps(t *testing.T) {
 	answer, _ := tracetest.NewRefusal()
-	for name, decoder := range map[string]ptrace.Unmarshaler{"otlp": &ptrace.JSONUnmarshaler{}, "otlp-protobuf": &ptrace.ProtoUnmarshaler{}} {
+	for name, decoder := range map[string]ptrace.Unmarshaler{
+		"otlp":          &ptrace.JSONUnmarshaler{},
+		"otlp-protobuf": &ptrace.ProtoUnmarshaler{},
+	} {
 		decoded, err := decoder.UnmarshalTraces(exportBytes(t, name, &Subject{Answers: []*trace.Answer{answer, answer}}))
 		if err != nil || decoded.SpanCount() != 8 {
 			t.Fatalf("%s: error %v, expected 8 spans", name, err)
@@ -62,7 +65,8 @@ func TestOTLPKeepsLabelsRulesConfidenceAndGaps(t *testing.T) {
 		for _, step := range answer.Traces[0].Steps {
 			span := spans[step.ID]
 			attributes := span.Attributes().AsRaw()
-			if attributes["kilntrace.label"] != step.Label || attributes["kilntrace.rule"] != step.Rule || attributes["kilntrace.confidence"] != step.Confidence ||
+			if attributes["kilntrace.label"] != step.Label || attributes["kilntrace.rule"] != step.Rule ||
+				attributes["kilntrace.confidence"] != step.Confidence ||
 				span.TraceID().String() != answer.Traces[0].ID || (span.Status().Code() == ptrace.StatusCodeError) != step.Failure ||
 				step.Parent != nil && span.ParentSpanID() != spans[*step.Parent].SpanID() {
 				t.Errorf("%s: the span with attributes %v differs from step %+v", name, attributes, step)

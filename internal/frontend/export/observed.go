@@ -42,7 +42,8 @@ func checkObservedSteps(ctx context.Context, content *bundleContent) ([]*trace.A
 		answers = append(answers, answer)
 	}
 	if len(answers) != len(content.queries) {
-		return nil, fmt.Errorf("%w: %s has %d lines, and %s has %d", ErrMismatch, answersName, len(answers), queriesName, len(content.queries))
+		return nil, fmt.Errorf("%w: %s has %d lines, and %s has %d",
+			ErrMismatch, answersName, len(answers), queriesName, len(content.queries))
 	}
 	return answers, nil
 }
@@ -60,7 +61,8 @@ func (c stepChecker) checkAnswer(answer *trace.Answer) error {
 				if isCaptured, err := c.isCaptured(&step, evidence); err != nil {
 					return err
 				} else if !isCaptured {
-					return fmt.Errorf("%w: step %q of trace %q is not in the capture of %q at %s", ErrMismatch, step.ID, current.ID, evidence.Host, evidence.CaptureTime)
+					return fmt.Errorf("%w: step %q of trace %q is not in the capture of %q at %s",
+						ErrMismatch, step.ID, current.ID, evidence.Host, evidence.CaptureTime)
 				}
 			}
 		}

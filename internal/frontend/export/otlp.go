@@ -70,7 +70,10 @@ func (b *otlpBuilder) addSpan(component, host string) ptrace.Span {
 	key := [2]string{component, host}
 	if _, found := b.spans[key]; !found {
 		resource := b.traces.ResourceSpans().AppendEmpty()
-		putStrings(resource.Resource().Attributes(), "", map[string]string{"service.name": cmp.Or(component, "unknown_service"), "host.name": host})
+		putStrings(resource.Resource().Attributes(), "", map[string]string{
+			"service.name": cmp.Or(component, "unknown_service"),
+			"host.name":    host,
+		})
 		scope := resource.ScopeSpans().AppendEmpty()
 		scope.Scope().SetName("kilntrace")
 		b.spans[key] = scope.Spans()
@@ -110,7 +113,11 @@ func (b *otlpBuilder) addStep(node *trace.Node) ptrace.Span {
 	}
 	for _, alternative := range step.Alternatives {
 		attributes := addEvent(span, "alternative")
-		putStrings(attributes, "kilntrace.", map[string]string{"rule": alternative.Rule, "type": alternative.Type, "from": alternative.From})
+		putStrings(attributes, "kilntrace.", map[string]string{
+			"rule": alternative.Rule,
+			"type": alternative.Type,
+			"from": alternative.From,
+		})
 		attributes.PutDouble("kilntrace.confidence", alternative.Confidence)
 	}
 	return span

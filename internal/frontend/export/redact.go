@@ -45,7 +45,8 @@ func selectRelatedFrames(frames packet.Frames, description *protocol.Description
 			fragments[number] = append(fragments[number], index)
 			members = fragments[number]
 		}
-		if isParsed && description.FindProtocolByPorts(wire.Transport(parsed.Protocol), parsed.Source.Port(), parsed.Destination.Port()) >= 0 {
+		if isParsed &&
+			description.FindProtocolByPorts(wire.Transport(parsed.Protocol), parsed.Source.Port(), parsed.Destination.Port()) >= 0 {
 			for _, member := range members {
 				isRelated[member] = true
 			}

@@ -102,7 +102,8 @@ func (r *recorder) fetchTile(key tileKey) (hostCapture, error) {
 	for _, frame := range frames {
 		size += packetOverhead + len(frame.Data)
 	}
-	return hostCapture{frames: frames, Drops: window.Drops, Missing: window.Missing}, cmp.Or(windowErr, framesErr, r.budget.consumeBytes(size))
+	return hostCapture{frames: frames, Drops: window.Drops, Missing: window.Missing},
+		cmp.Or(windowErr, framesErr, r.budget.consumeBytes(size))
 }
 
 // takeSnapshot returns every tile that was read.

@@ -66,7 +66,8 @@ func recomputeAnswers(ctx context.Context, content *bundleContent) ([]*trace.Ans
 	recorded := content.members[answersName]
 	for index, answer := range answers {
 		var matches bool
-		if recorded, matches = bytes.CutPrefix(recorded, append(answer.AppendJSON(nil), '\n')); !matches {
+		recorded, matches = bytes.CutPrefix(recorded, append(answer.AppendJSON(nil), '\n'))
+		if !matches {
 			return nil, fmt.Errorf("%w: line %d of %s differs from the answer that the captures give", ErrMismatch, index+1, answersName)
 		}
 	}
@@ -141,7 +142,8 @@ func (c *bundleContent) parseManifest() error {
 		}
 	}
 	if len(c.manifest.Hashes) != len(c.members)-1 {
-		return fmt.Errorf("%w: %s lists %d other members, and there are %d", ErrMismatch, manifestName, len(c.manifest.Hashes), len(c.members)-1)
+		return fmt.Errorf("%w: %s lists %d other members, and there are %d",
+			ErrMismatch, manifestName, len(c.manifest.Hashes), len(c.members)-1)
 	}
 	return nil
 }
@@ -149,7 +151,8 @@ func (c *bundleContent) parseManifest() error {
 func (c *bundleContent) parseModel() (err error) {
 	c.model, err = model.Parse(c.members[modelName])
 	if err != nil && c.manifest.SolverRevision > model.SolverRevision {
-		return input.Errorf("the bundle is intact, but solver revision %d wrote it, and this release (revision %d) cannot read its model: %w",
+		return input.Errorf(
+			"the bundle is intact, but solver revision %d wrote it, and this release (revision %d) cannot read its model: %w",
 			c.manifest.SolverRevision, model.SolverRevision, err)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", modelName, err)

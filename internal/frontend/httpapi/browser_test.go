@@ -30,7 +30,8 @@ func startServer(t *testing.T, mux *http.ServeMux) (url string) {
 func serveFiles(t *testing.T, w *workloadtest.Workload) (url string) {
 	node, err := search.NewFileNode(t.Context(), w.NewEngine(t, w.Captures, query.Options{}), w.Captures)
 	testutil.NoError(t, err)
-	service, mux := search.NewService(t.Context(), node, search.Options{Directory: t.TempDir()}), http.NewServeMux()
+	service := search.NewService(t.Context(), node, search.Options{Directory: t.TempDir()})
+	mux := http.NewServeMux()
 	t.Cleanup(service.Close)
 	RegisterRoutes(mux.Handle, node, service, node.Explain)
 	return startServer(t, mux)
@@ -51,7 +52,14 @@ func fetchURL(t *testing.T, url string) (status int, body []byte) {
 func TestBrowserInvestigation(t *testing.T) {
 	const lockingRoute = "401" // the provocation's first request
 	browser := browsertest.Start(t)
-	w := workloadtest.Simulate(t, scenario.Options{HostCount: 10, HostRate: 600, Seed: 2, QueryCount: 1, ProfileMessages: 20_000, Provoke: true})
+	w := workloadtest.Simulate(t, scenario.Options{
+		HostCount:       10,
+		HostRate:        600,
+		Seed:            2,
+		QueryCount:      1,
+		ProfileMessages: 20_000,
+		Provoke:         true,
+	})
 	route, url := w.ReadQueries(t, workload.QueriesFile)[0].Fields["route"], serveFiles(t, w)
 
 	browser.Open(url)
@@ -69,7 +77,8 @@ func TestBrowserInvestigation(t *testing.T) {
 	browser.Type("[name=field]", "route="+route+" reason=OpposingRouteLocked\r")
 	browser.WaitForText("h1", "1 finding ")
 	browser.WaitForText(".notice summary", "Partial result: the window reaches beyond the captures")
-	browser.Evaluate(`(zone = document.querySelector("[name=timezone]"), zone.value = "Asia/Tokyo", zone.dispatchEvent(new Event("change")))`)
+	browser.Evaluate(
+		`(zone = document.querySelector("[name=timezone]"), zone.value = "Asia/Tokyo", zone.dispatchEvent(new Event("change")))`)
 	browser.WaitForText(".findings td", "2027-01-08 09:00:0")
 
 	browser.Click(".findings td a")

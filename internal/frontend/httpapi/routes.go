@@ -41,7 +41,7 @@ type server struct {
 
 // RegisterRoutes passes each http.ServeMux pattern to handle.
 func RegisterRoutes(handle func(pattern string, handler http.Handler), node search.Node, service *search.Service, explain api.ExplainFunc) {
-	s := &server{node, service, explain, semaphore.NewWeighted(1)}
+	s := &server{node: node, search: service, explain: explain, exports: semaphore.NewWeighted(1)}
 	web.RegisterRoutes(handle)
 	handle("GET "+SitePath, api.HandlerFunc(s.serveSite))
 	handle("GET "+RulesPath, api.HandlerFunc(s.serveRules))
@@ -163,13 +163,19 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace
 		return err
 	}
 	var file bytes.Buffer // an error must not end as a truncated download
-	err = format.Write(r.Context(), &file, &export.Subject{Model: m, Source: s.node, Queries: []trace.Query{query}, Answers: []*trace.Answer{answer}})
+	err = format.Write(r.Context(), &file, &export.Subject{
+		Model:   m,
+		Source:  s.node,
+		Queries: []trace.Query{query},
+		Answers: []*trace.Answer{answer},
+	})
 	s.exports.Release(1)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", format.ContentType)
-	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": "trace-" + query.Trace + format.Extensions[0]}))
+	w.Header().Set("Content-Disposition",
+		mime.FormatMediaType("attachment", map[string]string{"filename": "trace-" + query.Trace + format.Extensions[0]}))
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file.Bytes()))
 	return nil
 }

@@ -118,7 +118,8 @@ func (d *streamDecoder) addTap(tap *decode.Tap) {
 		d.report.SignalCounts[signal.Kind.String()]++
 	}
 	for i := range tap.Events {
-		if d.report.TypeCounts[d.getTypeName(&tap.Events[i])]++; d.listMessages {
+		d.report.TypeCounts[d.getTypeName(&tap.Events[i])]++
+		if d.listMessages {
 			d.report.Messages = append(d.report.Messages, d.describeEvent(&tap.Events[i]))
 		}
 	}

@@ -41,7 +41,10 @@ type inspector struct {
 // InspectCapture reads the file or the directory of rotated files at path. After an error, the report
 // covers the packets before it.
 func InspectCapture(path string, options Options) (*Report, error) {
-	i := &inspector{report: &Report{Path: path, LinkTypes: []packet.LinkType{}, SkippedCounts: map[string]int{}}, transport: newTransportCounter()}
+	i := &inspector{
+		report:    &Report{Path: path, LinkTypes: []packet.LinkType{}, SkippedCounts: map[string]int{}},
+		transport: newTransportCounter(),
+	}
 	if options.Description != nil {
 		i.decoder = newStreamDecoder(options)
 	}
@@ -81,7 +84,8 @@ func (i *inspector) readFile(path string) error {
 
 func (i *inspector) addFrame(frame capture.Packet) {
 	report, time := i.report, trace.Time(frame.Time)
-	if report.PacketCount++; report.PacketCount == 1 {
+	report.PacketCount++
+	if report.PacketCount == 1 {
 		report.Start, report.End = time, time
 	}
 	report.Start, report.End = min(report.Start, time), max(report.End, time)

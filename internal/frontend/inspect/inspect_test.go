@@ -44,7 +44,8 @@ func inspectShared(t *testing.T, name, protocolPath string) *Report {
 	description, err := protocol.Load(protocolPath)
 	testutil.NoError(t, err)
 	report, err := InspectCapture(capturetest.FindShared(t, "captures/"+name), Options{Description: description, ListMessages: true})
-	if isBad := strings.Contains(name, "netlink") || strings.Contains(name, "last-record"); isBad != (err != nil) || isBad && !input.IsError(err) {
+	isBad := strings.Contains(name, "netlink") || strings.Contains(name, "last-record")
+	if isBad != (err != nil) || isBad && !input.IsError(err) {
 		t.Fatalf("%s: error is %v", name, err)
 	}
 	return report
@@ -80,7 +81,8 @@ func TestCorpusGivesExpectedRaSTACounts(t *testing.T) {
 			expected.SafetyCodeSize, expected.ByteOrder = 8, "little"
 		}
 		text := fmt.Sprintf(`protocols: [{name: rasta, codec: rasta, transport: udp, ports: ["1-65535"], check_code: %s,
-  safety_code_size: %v, type_byte_order: %v, messages: [{id: 1, name: Command, kind: event}]}]`, expected.CheckCode, expected.SafetyCodeSize, expected.ByteOrder)
+  safety_code_size: %v, type_byte_order: %v, messages: [{id: 1, name: Command, kind: event}]}]`,
+			expected.CheckCode, expected.SafetyCodeSize, expected.ByteOrder)
 		actual := inspectShared(t, file.File, capturetest.WriteFile(t, filepath.Join(t.TempDir(), "protocol.yaml"), []byte(text)))
 		units := map[string]int{}
 		for kind, count := range expected.PDUCounts {
@@ -132,7 +134,8 @@ func TestEveryEncodingOfTheNginxConnectionGivesItsExchanges(t *testing.T) {
 		if actual := listExchanges(report); !slices.Equal(actual, expected) {
 			t.Errorf("%s: exchanges are %q, expected %q", name, actual, expected)
 		}
-		if (report.Decoding.HoleCount == 1) != strings.Contains(name, "capture-loss") || (report.Decoding.UndecodedByteCount > 0) != strings.Contains(name, "mid-stream") {
+		if (report.Decoding.HoleCount == 1) != strings.Contains(name, "capture-loss") ||
+			(report.Decoding.UndecodedByteCount > 0) != strings.Contains(name, "mid-stream") {
 			t.Errorf("%s: %d holes and %d undecoded bytes", name, report.Decoding.HoleCount, report.Decoding.UndecodedByteCount)
 		}
 	}

@@ -30,7 +30,8 @@ func WriteReport(output io.Writer, report *Report) error {
 	for _, port := range report.Ports {
 		fmt.Fprintf(table, "  %s port %d\t%d\n", port.Transport, port.Port, port.PacketCount)
 	}
-	fmt.Fprintf(table, "TCP payload\t%d bytes, %d unique, %d never captured\n", report.TCPByteCount, report.TCPUniqueByteCount, report.TCPHoleByteCount)
+	fmt.Fprintf(table, "TCP payload\t%d bytes, %d unique, %d never captured\n", report.TCPByteCount,
+		report.TCPUniqueByteCount, report.TCPHoleByteCount)
 	fmt.Fprintf(table, "UDP payload\t%d bytes in %s\n", report.UDPByteCount, render.FormatCount(report.DatagramCount, "datagram"))
 	if report.Decoding != nil {
 		writeDecoding(table, report.Decoding)

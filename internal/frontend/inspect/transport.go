@@ -41,7 +41,8 @@ type byteSet struct {
 
 func (s *byteSet) addRange(sequence uint32, length int) {
 	s.last += int64(decode.Subtract(sequence, uint32(s.last)))
-	if s.ranges = append(s.ranges, timeline.Range{Start: s.last, End: s.last + int64(length)}); len(s.ranges) > 2*s.mergedCount+16 {
+	s.ranges = append(s.ranges, timeline.Range{Start: s.last, End: s.last + int64(length)})
+	if len(s.ranges) > 2*s.mergedCount+16 {
 		s.ranges = timeline.MergeRanges(s.ranges)
 		s.mergedCount = len(s.ranges)
 	}
@@ -62,7 +63,10 @@ func (c *transportCounter) addPacket(parsed *packet.Packet) {
 		c.report.UnreachableCount++
 		return
 	}
-	c.packetCounts[PortCount{Transport: wire.Transport(parsed.Protocol).String(), Port: min(parsed.Source.Port(), parsed.Destination.Port())}]++
+	c.packetCounts[PortCount{
+		Transport: wire.Transport(parsed.Protocol).String(),
+		Port:      min(parsed.Source.Port(), parsed.Destination.Port()),
+	}]++
 	sequence, length := parsed.Sequence, len(parsed.Payload)+parsed.CutLength
 	if parsed.Protocol == packet.UDP {
 		c.report.DatagramCount++
@@ -87,7 +91,8 @@ func (c *transportCounter) addPacket(parsed *packet.Packet) {
 func (c *transportCounter) closeFlow(flow packet.Flow) {
 	ranges := timeline.MergeRanges(c.flows[flow].ranges)
 	for i, captured := range ranges {
-		if c.report.TCPUniqueByteCount += int(captured.End - captured.Start); i > 0 {
+		c.report.TCPUniqueByteCount += int(captured.End - captured.Start)
+		if i > 0 {
 			c.report.TCPHoleByteCount += int(captured.Start - ranges[i-1].End)
 		}
 	}

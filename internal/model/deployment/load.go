@@ -27,7 +27,8 @@ func Load(path string) (*Deployment, error) {
 func (d *Deployment) CheckIDSize(size int, otherCodecs bool) error {
 	for _, component := range d.Components {
 		if bits.Len64(component.ID) > 8*size && (!otherCodecs || len(component.Ports) == 0) {
-			return input.Errorf("id %d of component %q does not fit in the %d bytes of source and destination in protocol.yaml", component.ID, component.Name, size)
+			return input.Errorf("id %d of component %q does not fit in the %d bytes of source and destination in protocol.yaml",
+				component.ID, component.Name, size)
 		}
 	}
 	return nil
@@ -79,7 +80,8 @@ func (d *Deployment) validateComponent(v *input.Validator, index ComponentIndex,
 	firstWithID, _ := d.FindComponentByID(component.ID)
 	v.Require(name != "", path, "component has no name")
 	v.Require(firstWithName == index, path, "duplicate component name %q", name)
-	v.Require(firstWithID == index, path, "id %d of component %q also belongs to component %q", component.ID, name, d.Components[firstWithID].Name)
+	v.Require(firstWithID == index, path, "id %d of component %q also belongs to component %q", component.ID, name,
+		d.Components[firstWithID].Name)
 	v.Require(component.Class != "", path, "component %q has no class", name)
 	v.Require(d.GetComponentHost(index) != UnknownHost, path, "component %q has unknown host %q", name, component.Host)
 	hosts := d.ListComponentHosts(index)

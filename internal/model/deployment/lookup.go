@@ -41,7 +41,8 @@ func (d *Deployment) buildIndex() {
 	}
 	for i, host := range d.Hosts {
 		for _, address := range host.Addresses {
-			if address = normalizeAddress(address); !slices.Contains(tables.hostsByAddress[address], HostIndex(i)) {
+			address = normalizeAddress(address)
+			if !slices.Contains(tables.hostsByAddress[address], HostIndex(i)) {
 				tables.hostsByAddress[address] = append(tables.hostsByAddress[address], HostIndex(i))
 			}
 		}
@@ -101,7 +102,9 @@ func (d *Deployment) ListAddressHosts(address netip.Addr) []HostIndex {
 
 // FindAddressIndex returns the index of address in the Addresses of host, or -1.
 func (d *Deployment) FindAddressIndex(host HostIndex, address netip.Addr) int {
-	return slices.IndexFunc(d.Hosts[host].Addresses, func(listed netip.Addr) bool { return normalizeAddress(listed) == normalizeAddress(address) })
+	return slices.IndexFunc(d.Hosts[host].Addresses, func(listed netip.Addr) bool {
+		return normalizeAddress(listed) == normalizeAddress(address)
+	})
 }
 
 // FindComponent returns the component with name, or UnknownComponent and false.

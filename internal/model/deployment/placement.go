@@ -58,7 +58,8 @@ func (d *Deployment) FindPlacement(host HostIndex, sightings []Sighting) (placem
 		if isLocal {
 			placement.Local = append(placement.Local, component)
 		}
-		if (isLocal || d.GetComponentHost(component) == host) && slices.ContainsFunc(hosts, func(other HostIndex) bool { return other != host }) {
+		if (isLocal || d.GetComponentHost(component) == host) &&
+			slices.ContainsFunc(hosts, func(other HostIndex) bool { return other != host }) {
 			placement.Departed = append(placement.Departed, component)
 		}
 	}
@@ -66,7 +67,9 @@ func (d *Deployment) FindPlacement(host HostIndex, sightings []Sighting) (placem
 }
 
 // listAssumedHosts returns the hosts of a component without a sighting: those of the first one of moves that it follows.
-func (d *Deployment) listAssumedHosts(component ComponentIndex, moves []Sighting, hostsByComponent map[ComponentIndex][]HostIndex) []HostIndex {
+func (d *Deployment) listAssumedHosts(
+	component ComponentIndex, moves []Sighting, hostsByComponent map[ComponentIndex][]HostIndex,
+) []HostIndex {
 	primary := d.GetComponentHost(component)
 	for _, move := range moves {
 		if d.GetComponentHost(move.Component) == primary && d.MayRunOn(component, move.Host) {

@@ -40,7 +40,9 @@ func TestSightingsDecideThePlacement(t *testing.T) {
 			standby, []Sighting{{manager, standby}, {lockTable, primary}}, Placement{Local: []ComponentIndex{manager, recorder}},
 		},
 		"a move to a host that is no standby": {
-			primary, []Sighting{{driver, third}}, Placement{Local: []ComponentIndex{manager, lockTable}, Departed: []ComponentIndex{driver}},
+			primary,
+			[]Sighting{{driver, third}},
+			Placement{Local: []ComponentIndex{manager, lockTable}, Departed: []ComponentIndex{driver}},
 		},
 		"a move within the range": {
 			primary, []Sighting{{manager, primary}, {manager, standby}},

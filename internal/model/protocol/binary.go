@@ -11,13 +11,15 @@ import (
 
 func (r *resolver) resolveBinary(p *Protocol, path string) messageResolver {
 	r.resolveByteOrder(&p.ByteOrder, "byte_order", path)
-	r.Require(p.HeaderSize > 0 && p.HeaderSize <= MaxFieldEnd, path+".header_size", "header_size %d is outside [1, %d]", p.HeaderSize, MaxFieldEnd)
+	r.Require(p.HeaderSize > 0 && p.HeaderSize <= MaxFieldEnd, path+".header_size", "header_size %d is outside [1, %d]",
+		p.HeaderSize, MaxFieldEnd)
 	if magic := p.Magic; magic != nil {
 		var err error
 		magic.Hex = strings.ToLower(magic.Hex)
 		magic.Bytes, err = hex.DecodeString(string(magic.Hex))
 		r.Require(err == nil && len(magic.Bytes) > 0, path+".magic", "magic hex %q is not a string of hexadecimal bytes", magic.Hex)
-		r.Require(isWithin(magic.Offset, len(magic.Bytes), p.HeaderSize), path+".magic", "magic at offset %d lies outside header_size %d", magic.Offset, p.HeaderSize)
+		r.Require(isWithin(magic.Offset, len(magic.Bytes), p.HeaderSize), path+".magic",
+			"magic at offset %d lies outside header_size %d", magic.Offset, p.HeaderSize)
 	}
 	if r.Require(p.Header != nil, path, "protocol %q has no header", p.Name) {
 		r.checkHeader(p, path+".header")
@@ -26,7 +28,8 @@ func (r *resolver) resolveBinary(p *Protocol, path string) messageResolver {
 	return func(message *Message, path string) {
 		r.Require(message.SCIProtocol == nil, path, "message %q: sci_protocol applies only to codec rasta", message.Name)
 		if r.checkFixedLayout(message, p.Header.Type.Size, path) {
-			r.Require(nameByID[*message.ID] == "", path, "id %d of message %q also belongs to message %q", *message.ID, message.Name, nameByID[*message.ID])
+			r.Require(nameByID[*message.ID] == "", path, "id %d of message %q also belongs to message %q", *message.ID,
+				message.Name, nameByID[*message.ID])
 			nameByID[*message.ID] = message.Name
 		}
 	}
@@ -57,9 +60,11 @@ func (r *resolver) checkHeader(p *Protocol, path string) {
 		}
 		entryPath := path + "." + entry.key
 		r.Require(slices.Contains([]int{1, 2, 4, 8}, entry.Size), entryPath, "size %d of %s is not 1, 2, 4 or 8", entry.Size, entry.key)
-		r.Require(isWithin(entry.Offset, entry.Size, p.HeaderSize), entryPath, "%s at offset %d lies outside header_size %d", entry.key, entry.Offset, p.HeaderSize)
+		r.Require(isWithin(entry.Offset, entry.Size, p.HeaderSize), entryPath,
+			"%s at offset %d lies outside header_size %d", entry.key, entry.Offset, p.HeaderSize)
 		r.Require(entry.Adjust == 0 || entry.key == "length", entryPath, "adjust applies only to length")
-		r.Require(entry.Adjust >= -MaxFieldEnd && entry.Adjust <= MaxFieldEnd, entryPath, "adjust %d is outside [%d, %d]", entry.Adjust, -MaxFieldEnd, MaxFieldEnd)
+		r.Require(entry.Adjust >= -MaxFieldEnd && entry.Adjust <= MaxFieldEnd, entryPath,
+			"adjust %d is outside [%d, %d]", entry.Adjust, -MaxFieldEnd, MaxFieldEnd)
 	}
 }
 
@@ -71,12 +76,14 @@ func isWithin(offset, size, limit int) bool {
 // checkFixedLayout validates a message that has an id of idSize bytes and fields at fixed offsets.
 // It reports whether the id is present.
 func (r *resolver) checkFixedLayout(message *Message, idSize int, path string) bool {
-	r.Require(message.Method == "" && message.Path == "" && len(message.Status) == 0, path, "message %q: method, path and status apply only to codec http1", message.Name)
+	r.Require(message.Method == "" && message.Path == "" && len(message.Status) == 0, path,
+		"message %q: method, path and status apply only to codec http1", message.Name)
 	for i := range message.Fields {
 		r.checkFixedField(&message.Fields[i], formatFieldPath(path, i))
 	}
 	return r.Require(message.ID != nil, path, "message %q has no id", message.Name) &&
-		r.Require(bits.Len64(*message.ID) <= 8*idSize, path, "id %d of message %q does not fit in %d bytes", *message.ID, message.Name, idSize)
+		r.Require(bits.Len64(*message.ID) <= 8*idSize, path, "id %d of message %q does not fit in %d bytes",
+			*message.ID, message.Name, idSize)
 }
 
 func (r *resolver) checkFixedField(field *Field, path string) {
@@ -85,11 +92,13 @@ func (r *resolver) checkFixedField(field *Field, path string) {
 		return
 	}
 	r.Require(isWithin(*field.Offset, field.Size, MaxFieldEnd),
-		path, "field %q with offset %d and size %d is empty or lies outside the first %d bytes", field.Name, *field.Offset, field.Size, MaxFieldEnd)
+		path, "field %q with offset %d and size %d is empty or lies outside the first %d bytes", field.Name,
+		*field.Offset, field.Size, MaxFieldEnd)
 	if field.String {
 		r.Require(!field.Signed && field.Bits == nil, path, "string field %q cannot have signed or bits", field.Name)
 		return
 	}
 	r.Require(field.Size <= 8, path, "size %d of integer field %q exceeds 8; set string: true for text", field.Size, field.Name)
-	r.Require(field.Bits == nil || isWithin(field.Bits.Offset, field.Bits.Size, 8*field.Size), path, "bits of field %q are empty or lie outside its %d bits", field.Name, 8*field.Size)
+	r.Require(field.Bits == nil || isWithin(field.Bits.Offset, field.Bits.Size, 8*field.Size), path,
+		"bits of field %q are empty or lie outside its %d bits", field.Name, 8*field.Size)
 }

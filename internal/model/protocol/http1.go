@@ -54,7 +54,8 @@ func (r *resolver) resolveHTTPMessage(message *Message, path string) {
 		}
 		r.Require(field.Offset == nil && field.Size == 0 && !field.Signed && field.Bits == nil,
 			fieldPath, "field %q: offset, size, signed and bits do not apply to codec http1", field.Name)
-		r.Require(sourceCount == 1, fieldPath, "field %q needs exactly one source: query, header or a {%s} in the path", field.Name, field.Name)
+		r.Require(sourceCount == 1, fieldPath, "field %q needs exactly one source: query, header or a {%s} in the path",
+			field.Name, field.Name)
 		r.Require(field.Query == "" || message.Kind == wire.KindCall, fieldPath, "field %q: a reply has no query", field.Name)
 	}
 }
@@ -66,7 +67,8 @@ func (r *resolver) resolvePath(message *Message, path string) (parameters []stri
 	for i, segment := range segments {
 		name, isRemainder, isParameter := parsePathParameter(segment)
 		if !isParameter {
-			r.Require(!strings.ContainsAny(segment, "{}?"), path, "segment %q of path %q is neither a literal nor a whole {parameter}", segment, message.Path)
+			r.Require(!strings.ContainsAny(segment, "{}?"), path,
+				"segment %q of path %q is neither a literal nor a whole {parameter}", segment, message.Path)
 			continue
 		}
 		r.Require(!slices.Contains(parameters, name), path, "duplicate parameter %q in path %q", name, message.Path)

@@ -54,7 +54,8 @@ func (m *RequestMatcher) MatchRequest(p *Protocol, method []byte, target string)
 	for i := range p.Messages {
 		message := &p.Messages[i]
 		m.Fields = m.Fields[:0]
-		if p.Codec == HTTP1 && message.Kind == wire.KindCall && (message.Method == "" || message.Method == string(method)) && m.matchPath(message) {
+		if p.Codec == HTTP1 && message.Kind == wire.KindCall &&
+			(message.Method == "" || message.Method == string(method)) && m.matchPath(message) {
 			m.addQueryValues(message, rawQuery)
 			return message
 		}

@@ -13,8 +13,10 @@ const sciTypeSize = 2
 func (r *resolver) resolveRaSTA(p *Protocol, path string) messageResolver {
 	p.CheckCode = strings.ToUpper(p.CheckCode)
 	r.Require(p.Transport == wire.UDP, path+".transport", "codec rasta requires transport udp")
-	r.Require(slices.Contains([]string{"A", "B", "C", "D", "E"}, p.CheckCode), path+".check_code", "check_code %q is not A, B, C, D or E", p.CheckCode)
-	r.Require(p.SafetyCodeSize != nil && slices.Contains([]int{0, 8, 16}, *p.SafetyCodeSize), path+".safety_code_size", "safety_code_size is not 0, 8 or 16")
+	r.Require(slices.Contains([]string{"A", "B", "C", "D", "E"}, p.CheckCode), path+".check_code",
+		"check_code %q is not A, B, C, D or E", p.CheckCode)
+	r.Require(p.SafetyCodeSize != nil &&
+		slices.Contains([]int{0, 8, 16}, *p.SafetyCodeSize), path+".safety_code_size", "safety_code_size is not 0, 8 or 16")
 	r.resolveByteOrder(&p.TypeByteOrder, "type_byte_order", path)
 	messagesByID := map[uint64][]*Message{}
 	return func(message *Message, path string) {

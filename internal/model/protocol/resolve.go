@@ -57,7 +57,11 @@ type messageResolver func(message *Message, path string)
 
 // resolveCodec validates the codec-specific keys of p. It returns nil if the codec is unknown.
 func (r *resolver) resolveCodec(p *Protocol, path string) messageResolver {
-	resolveKeys := map[string]func(*Protocol, string) messageResolver{Binary: r.resolveBinary, HTTP1: r.resolveHTTP1, RaSTA: r.resolveRaSTA}[p.Codec]
+	resolveKeys := map[string]func(*Protocol, string) messageResolver{
+		Binary: r.resolveBinary,
+		HTTP1:  r.resolveHTTP1,
+		RaSTA:  r.resolveRaSTA,
+	}[p.Codec]
 	if !r.Require(resolveKeys != nil, path+".codec", "codec %q of protocol %q is not binary, http1 or rasta", p.Codec, p.Name) {
 		return nil
 	}
@@ -110,7 +114,8 @@ func formatFieldPath(messagePath string, index int) string {
 }
 
 func areFieldsEqual(a, b wire.Field) bool {
-	return a.Signed == b.Signed && a.Text == b.Text && maps.Equal(a.ValueNames, b.ValueNames) && slices.Equal(a.FailureValues, b.FailureValues)
+	return a.Signed == b.Signed && a.Text == b.Text && maps.Equal(a.ValueNames, b.ValueNames) &&
+		slices.Equal(a.FailureValues, b.FailureValues)
 }
 
 func (r *resolver) describeField(field *Field, isText bool, path string) wire.Field {
@@ -123,7 +128,8 @@ func (r *resolver) describeField(field *Field, isText bool, path string) wire.Fi
 	for _, key := range slices.Sorted(maps.Keys(field.Values)) {
 		number, valid := wire.ParseInteger(key)
 		name := field.Values[key]
-		r.Require(valid && described.ValueNames[number] == "", path, "key %q in the values of field %q is not a distinct integer", key, field.Name)
+		r.Require(valid && described.ValueNames[number] == "", path,
+			"key %q in the values of field %q is not a distinct integer", key, field.Name)
 		r.Require(name != "" && !names[strings.ToLower(name)], path, "value name %q of field %q is empty or duplicate", name, field.Name)
 		described.ValueNames[number], names[strings.ToLower(name)] = name, true
 	}

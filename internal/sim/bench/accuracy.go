@@ -61,7 +61,8 @@ func MeasureAccuracy(ctx context.Context, workspace *testbed.Workspace, matrix M
 				fmt.Fprintf(matrix.WrongCauses, "# %s\n%v", current.name, &wrongCauses)
 			}
 			fmt.Fprintf(matrix.Progress, "%s: stated-cause %v, confident causes wrong %v, exact %v, violations %d\n", current.name,
-				report.Metrics[score.StatedCause], report.Metrics[score.ConfidentCausesWrong], report.Metrics[score.Exact], report.ViolationCount)
+				report.Metrics[score.StatedCause], report.Metrics[score.ConfidentCausesWrong],
+				report.Metrics[score.Exact], report.ViolationCount)
 			return nil
 		})
 	}
@@ -75,15 +76,24 @@ func (m *Matrix) listCells(parentDirectory string) (table Table, cells []cell) {
 			table = append(table, row)
 			for _, seed := range m.Seeds {
 				options, name := m.Options, fmt.Sprintf("%s-%s-%d", scenarioName, application, seed)
-				options.Scenario, options.Application, options.Seed = scenarioName, application, uint64(seed)
-				cells = append(cells, cell{row, name, filepath.Join(parentDirectory, filepath.Base(name)), workload.ProfileFile, &options})
+				options.Scenario = scenarioName
+				options.Application = application
+				options.Seed = uint64(seed)
+				cells = append(cells, cell{
+					row:         row,
+					name:        name,
+					directory:   filepath.Join(parentDirectory, filepath.Base(name)),
+					profileName: workload.ProfileFile,
+					options:     &options,
+				})
 			}
 		}
 	}
 	for _, directory := range m.Workloads {
 		addRow := func(name, profileName string) {
 			row := &Row{Name: name}
-			table, cells = append(table, row), append(cells, cell{row, name, directory, profileName, nil})
+			table = append(table, row)
+			cells = append(cells, cell{row: row, name: name, directory: directory, profileName: profileName, options: nil})
 		}
 		addRow(filepath.Base(directory), workload.ProfileFile)
 		if _, err := os.Stat(filepath.Join(directory, workload.SpanDirectory)); err == nil {
@@ -93,7 +103,9 @@ func (m *Matrix) listCells(parentDirectory string) (table Table, cells []cell) {
 	return table, cells
 }
 
-func (c cell) measureAccuracy(ctx context.Context, workspace *testbed.Workspace, modelPath string, wrongCauses io.Writer) (report score.Report, cost Cost, err error) {
+func (c cell) measureAccuracy(
+	ctx context.Context, workspace *testbed.Workspace, modelPath string, wrongCauses io.Writer,
+) (report score.Report, cost Cost, err error) {
 	if c.options != nil {
 		if err := simulateWorkload(ctx, *c.options, c.directory); err != nil {
 			return report, cost, err

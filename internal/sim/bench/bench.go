@@ -146,7 +146,8 @@ func (b *benchmark) measureQueries(ctx context.Context, cluster *testbed.Cluster
 		if err != nil {
 			return err
 		}
-		measured.Offline, measured.Identical = cost, bytes.Equal(offline, bytes.Join(measured.answers, nil))
+		measured.Offline = cost
+		measured.Identical = bytes.Equal(offline, bytes.Join(measured.answers, nil))
 		b.report.Files = append(b.report.Files, measured)
 	}
 	return nil

@@ -31,7 +31,8 @@ func PlotCalibration(report *score.Report) []byte {
 	drawLine := func(x1, y1, x2, y2 float64, color string) {
 		fmt.Fprintf(svg, `<path d="M%.1f %.1fL%.1f %.1f" stroke="%s"/>`+"\n", x1, y1, x2, y2, color)
 	}
-	fmt.Fprintf(svg, `<svg xmlns="http://www.w3.org/2000/svg" width="%[1]g" height="%[1]g" font-family="sans-serif" font-size="12" text-anchor="middle">
+	fmt.Fprintf(svg,
+		`<svg xmlns="http://www.w3.org/2000/svg" width="%[1]g" height="%[1]g" font-family="sans-serif" font-size="12" text-anchor="middle">
 <title>Stated confidence against the share that is right</title><rect width="100%%" height="100%%" fill="white"/>
 `, plotSize+1.5*plotMargin)
 	for decade := range plotDecades + 1 {

@@ -62,7 +62,9 @@ func (r *FileReport) writeSummary(text *strings.Builder) {
 
 // String returns the accuracy for each file, and then the summary.
 func (r *Report) String() string {
-	text, ingest, packetCount := &strings.Builder{}, r.Ingest, float64(r.Ingest.PacketCount)
+	text := &strings.Builder{}
+	ingest := r.Ingest
+	packetCount := float64(r.Ingest.PacketCount)
 	for _, file := range r.Files {
 		fmt.Fprintf(text, "%s\n%v\n", file.File, &file.Accuracy)
 	}
@@ -73,7 +75,8 @@ func (r *Report) String() string {
 		writeRow(text, "presolve", "CPU %.2f s beside %.2f s of ingest; import in %.2f s",
 			(cost.CollectorCPUTime - ingest.CollectorCPUTime).Seconds(), ingest.CollectorCPUTime.Seconds(), cost.Elapsed.Seconds())
 	}
-	writeRow(text, "storage", "%.1f bytes/packet; pcap + zstd %.1f", float64(ingest.StoredBytes)/packetCount, float64(ingest.CompressedBytes)/packetCount)
+	writeRow(text, "storage", "%.1f bytes/packet; pcap + zstd %.1f", float64(ingest.StoredBytes)/packetCount,
+		float64(ingest.CompressedBytes)/packetCount)
 	writeRow(text, "collector peak memory", "%d MiB", r.CollectorMemory>>20)
 	for _, file := range r.Files {
 		file.writeSummary(text)

@@ -58,7 +58,8 @@ func (t Table) SumRows() *Row {
 var (
 	// rangeMetrics are printed with their range over the seeds.
 	rangeMetrics = []string{
-		score.StatedCause, score.ConfidentCauses, score.ConfidentCausesWrong, score.Exact, score.ConfidentTracesWrong, score.ConfidentStepsWrong,
+		score.StatedCause, score.ConfidentCauses, score.ConfidentCausesWrong, score.Exact, score.ConfidentTracesWrong,
+		score.ConfidentStepsWrong,
 	}
 	tableMetrics = append(slices.Clip(rangeMetrics),
 		score.StatedOrigin, score.CandidateOrigin, score.RootCause, score.RequestLink, score.HiddenPrecision, score.HiddenRecall,
@@ -73,7 +74,8 @@ func (t Table) String() string {
 	fmt.Fprintf(&text, "| workload | failures | traces | %s | violations | CPU s |\n|%s\n",
 		strings.Join(metrics, " | "), strings.Repeat("---|", len(metrics)+5))
 	for _, row := range append(t, total) {
-		fmt.Fprintf(&text, "| %s | %d | %d |", row.Name, row.Accuracy.Metrics[score.StatedCause].Total, row.Accuracy.Metrics[score.Exact].Total)
+		fmt.Fprintf(&text, "| %s | %d | %d |", row.Name, row.Accuracy.Metrics[score.StatedCause].Total,
+			row.Accuracy.Metrics[score.Exact].Total)
 		for _, metric := range metrics {
 			fmt.Fprintf(&text, " %s |", row.formatMetric(metric))
 		}

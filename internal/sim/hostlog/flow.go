@@ -74,7 +74,8 @@ func (f *flowLog) findSighting(message *entry) Sighting {
 			break
 		}
 		if tapped.position+tapped.size > start {
-			sighting.First, sighting.Last = min(sighting.First, tapped.rawTime), max(sighting.Last, tapped.rawTime)
+			sighting.First = min(sighting.First, tapped.rawTime)
+			sighting.Last = max(sighting.Last, tapped.rawTime)
 		}
 		if tapped.position <= coveredEnd {
 			coveredEnd = max(coveredEnd, tapped.position+tapped.size)

@@ -29,7 +29,11 @@ func TestSightingOfAMessageInAStream(t *testing.T) {
 		log.AddPacket(&packet.Packet{Flow: flow, Sequence: initialSequence, Flags: packet.SYN}, 0, true)
 		log.AddEvent(Event{Message: &app.Message{Type: &app.MessageType{}, To: 1}, Key: Key{flow, 20}, Size: 20})
 		for i, sent := range test.segments {
-			log.AddPacket(&packet.Packet{Flow: flow, Sequence: initialSequence + 1 + sent.position, Payload: make([]byte, sent.size)}, int64(i+1), sent.dropped)
+			log.AddPacket(&packet.Packet{
+				Flow:     flow,
+				Sequence: initialSequence + 1 + sent.position,
+				Payload:  make([]byte, sent.size),
+			}, int64(i+1), sent.dropped)
 		}
 		records := log.ListFragments(FragmentRequest{AbsoluteKeys: []Key{{flow, initialSequence + 21}}})
 		if len(records) != 1 || records[0].Sighting != test.expected || records[0].Sequence != initialSequence+21 {

@@ -133,7 +133,8 @@ func (j *joiner) addUnreadMessage(host int, record *Record) {
 		return
 	}
 	for sender := range j.system.Hosts {
-		if step == nil && sender != host && !j.system.Hosts[sender].Captured && j.system.Hosts[sender].Address == record.Key.Flow.Source.Addr() {
+		if step == nil && sender != host && !j.system.Hosts[sender].Captured &&
+			j.system.Hosts[sender].Address == record.Key.Flow.Source.Addr() {
 			j.requests[sender].Keys = append(j.requests[sender].Keys, SizedKey{Key: *record.Key})
 		}
 	}
@@ -188,7 +189,8 @@ func (j *joiner) listFlows() []*simulate.Flow {
 	for key, step := range j.wireSteps {
 		if step.IsObserved() {
 			flow := cmp.Or(flows[key.Flow], step.Flow)
-			flows[key.Flow], flow.ObservedSequences = flow, append(flow.ObservedSequences, uint64(step.Sequence))
+			flows[key.Flow] = flow
+			flow.ObservedSequences = append(flow.ObservedSequences, uint64(step.Sequence))
 		}
 	}
 	return slices.Collect(maps.Values(flows))

@@ -120,7 +120,8 @@ func (l *Log) selectEntries(query *workload.Query) (selected []Index) {
 		if candidate.flow == 0 {
 			continue
 		}
-		if sighting := l.flows[candidate.flow-1].findSighting(candidate); sighting.First < query.Window.End && sighting.Last >= query.Window.Start {
+		sighting := l.flows[candidate.flow-1].findSighting(candidate)
+		if sighting.First < query.Window.End && sighting.Last >= query.Window.Start {
 			record, step := l.getRecord(getIndex(i)), &simulate.Step{}
 			record.fillStep(step, l.system, l.host, l.types[candidate.messageType])
 			if query.MaySelect(l.system, step) {
@@ -140,7 +141,12 @@ func (r *Record) fillStep(step *simulate.Step, system *app.System, host int, mes
 			step.Values = *r.Values
 		}
 		if r.Key != nil {
-			step.Flow = &simulate.Flow{Transport: messageType.Transport, Source: r.Key.Flow.Source, Destination: r.Key.Flow.Destination, Hosts: hosts}
+			step.Flow = &simulate.Flow{
+				Transport:   messageType.Transport,
+				Source:      r.Key.Flow.Source,
+				Destination: r.Key.Flow.Destination,
+				Hosts:       hosts,
+			}
 		}
 	}
 	if system.Hosts[host].Captured {

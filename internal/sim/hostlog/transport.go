@@ -75,7 +75,12 @@ func NewClient(system *app.System, port uint16) *Client {
 	for _, messageType := range system.Types {
 		types[messageType.Name] = messageType
 	}
-	return &Client{system, port, types, &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableCompression: true}}}
+	return &Client{
+		system: system,
+		port:   port,
+		types:  types,
+		http:   &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableCompression: true}},
+	}
 }
 
 // Close closes the idle connections.

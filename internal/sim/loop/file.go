@@ -124,7 +124,8 @@ func (r *Reader) advanceFields(frame, encodedFields []byte) error {
 	}
 	for ; len(encodedFields) > 0; encodedFields = encodedFields[fieldSize:] {
 		field := parseField(encodedFields)
-		if int(field.Counter) >= len(r.manifest.Strides) || int(field.Offset)+int(field.Size) > len(frame) || field.Offset < transportOffset {
+		if int(field.Counter) >= len(r.manifest.Strides) || int(field.Offset)+int(field.Size) > len(frame) ||
+			field.Offset < transportOffset {
 			return fmt.Errorf("field %+v is invalid for %d counters and a frame of %d bytes", field, len(r.manifest.Strides), len(frame))
 		}
 		field.writeValue(frame, field.Value+uint32(r.iteration)*r.manifest.Strides[field.Counter])

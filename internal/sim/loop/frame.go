@@ -32,7 +32,9 @@ type Field struct {
 // Clip returns the part of f, which starts at offset, that lies from start to end. It may have Size 0.
 func (f Field) Clip(offset, start, end int) Field {
 	before, after := max(0, start-offset), max(0, offset+int(f.Size)-end)
-	f.Offset, f.Size, f.Shift = uint16(offset+before), uint8(max(0, int(f.Size)-before-after)), uint8(after)
+	f.Offset = uint16(offset + before)
+	f.Size = uint8(max(0, int(f.Size)-before-after))
+	f.Shift = uint8(after)
 	if f.LittleEndian {
 		f.Shift = uint8(before)
 	}

@@ -58,8 +58,13 @@ func encodeCapture(t *testing.T) []byte {
 			tcp.SrcPort, tcp.DstPort = tcp.DstPort, tcp.SrcPort
 		}
 		buffer := gopacket.NewSerializeBuffer()
-		testutil.NoError(t, gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true}, ip, tcp, gopacket.Payload(segment.payload)))
-		info := gopacket.CaptureInfo{Timestamp: time.UnixMilli(segment.milliseconds), CaptureLength: len(buffer.Bytes()), Length: len(buffer.Bytes())}
+		testutil.NoError(t,
+			gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true}, ip, tcp, gopacket.Payload(segment.payload)))
+		info := gopacket.CaptureInfo{
+			Timestamp:     time.UnixMilli(segment.milliseconds),
+			CaptureLength: len(buffer.Bytes()),
+			Length:        len(buffer.Bytes()),
+		}
 		testutil.NoError(t, writer.WritePacket(info, buffer.Bytes()))
 	}
 	return file.Bytes()
@@ -88,7 +93,8 @@ func TestTruthJoinsLogsAndCaptures(t *testing.T) {
 		t.Fatalf("got %d queries and the traces %+v", queryCount, file.Traces)
 	}
 	failure := file.Traces[0].Steps[file.Queries[0].Selected[0].Step]
-	if cause := file.Traces[0].Steps[*failure.Cause]; failure.Wire.Sequence != 912 || failure.To != "desk" || cause.Label != truth.Lost || !cause.Aborted {
+	cause := file.Traces[0].Steps[*failure.Cause]
+	if failure.Wire.Sequence != 912 || failure.To != "desk" || cause.Label != truth.Lost || !cause.Aborted {
 		t.Errorf("the failure %+v has the cause %+v", failure, cause)
 	}
 }

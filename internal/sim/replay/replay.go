@@ -154,7 +154,8 @@ func (c *Config) runAgent(ctx context.Context, host string, tap *loopTap, durati
 	}
 	defer segments.Close()
 	if delay := time.Since(c.Start); delay > 0 {
-		return input.Errorf("the agent was ready %v after the start time %s; choose a later one", delay.Round(time.Millisecond), c.Start.Format(time.RFC3339))
+		return input.Errorf("the agent was ready %v after the start time %s; choose a later one",
+			delay.Round(time.Millisecond), c.Start.Format(time.RFC3339))
 	}
 	ctx, cancel := context.WithDeadline(ctx, c.Start.Add(duration))
 	defer cancel()

@@ -30,7 +30,9 @@ func (t *loopTap) ReadBatch() (capture.Batch, error) {
 	if !t.watermark.IsZero() {
 		t.maxDelay = max(t.maxDelay, now.Sub(t.watermark)-batchInterval)
 	}
-	t.watermark, t.buffer, t.packets = now, t.buffer[:0], t.packets[:0]
+	t.watermark = now
+	t.buffer = t.buffer[:0]
+	t.packets = t.packets[:0]
 	for {
 		extended, rawTime, err := t.reader.AppendFrame(t.buffer, now.UnixNano())
 		frame := extended[len(t.buffer):]

@@ -58,7 +58,9 @@ func (e *frameEncoder) fillTransport(p *packet) transportLayer {
 	e.ip.Protocol = layers.IPProtocolTCP
 	e.tcp.SrcPort, e.tcp.DstPort = layers.TCPPort(source), layers.TCPPort(destination)
 	e.tcp.Seq, e.tcp.Ack = p.sequence, p.acknowledgment
-	e.tcp.SYN, e.tcp.ACK, e.tcp.RST = p.flags&flagSYN != 0, p.flags&flagACK != 0, p.flags&flagRST != 0
+	e.tcp.SYN = p.flags&flagSYN != 0
+	e.tcp.ACK = p.flags&flagACK != 0
+	e.tcp.RST = p.flags&flagRST != 0
 	e.tcp.FIN, e.tcp.PSH = p.flags&flagFIN != 0, len(p.payload) > 0
 	return &e.tcp
 }

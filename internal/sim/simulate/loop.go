@@ -67,7 +67,10 @@ func (s *simulator) saveManifest() error {
 	}
 	length := time.Duration(max(s.loop.lastPacketTime, s.Span.End) - s.Span.Start)
 	manifest := loop.Manifest{
-		Start: s.Span.Start, Period: (length + loopMargin).Round(time.Millisecond), MessageCount: s.counters.allMessages, Strides: s.loop.strides,
+		Start:        s.Span.Start,
+		Period:       (length + loopMargin).Round(time.Millisecond),
+		MessageCount: s.counters.allMessages,
+		Strides:      s.loop.strides,
 	}
 	for _, host := range s.system.Hosts[:s.system.CountCapturedHosts()] {
 		manifest.Hosts = append(manifest.Hosts, host.Name)

@@ -110,7 +110,7 @@ func TestLoopContinuesEveryCounter(t *testing.T) {
 	testutil.NoError(t, err)
 	defer reader.Close()
 
-	c := &loopChecker{t, system, map[[2]gopacket.Flow]*flowState{}, map[[2]int]map[uint16]bool{}}
+	c := &loopChecker{T: t, system: system, flows: map[[2]gopacket.Flow]*flowState{}, callIDs: map[[2]int]map[uint16]bool{}}
 	for previousTime := start.UnixNano(); ; {
 		frame, rawTime, err := reader.AppendFrame(nil, start.Add(3*manifest.Period).UnixNano())
 		testutil.NoError(t, err)

@@ -141,7 +141,9 @@ func (s *simulator) measureFailures(p *Properties) {
 			hiddenCauses++
 		}
 	}
-	p.FailingTraceCount, p.HiddenCauseShare = len(stepCounts), computeShare(hiddenCauses, len(stepCounts))
-	p.FailingTraceSteps, p.FailingTraceHosts = FindQuantile(stepCounts, 0.5), FindQuantile(hostCounts, 0.5)
+	p.FailingTraceCount = len(stepCounts)
+	p.HiddenCauseShare = computeShare(hiddenCauses, len(stepCounts))
+	p.FailingTraceSteps = FindQuantile(stepCounts, 0.5)
+	p.FailingTraceHosts = FindQuantile(hostCounts, 0.5)
 	p.FailingTraceDuration = FindQuantile(durations, 0.5)
 }

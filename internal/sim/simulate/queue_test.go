@@ -9,7 +9,10 @@ import (
 func TestQueueRunsEventsInOrder(t *testing.T) {
 	const eventCount = 20000
 	queue, random := newEventQueue(1000), rand.New(rand.NewPCG(1, 1))
-	scheduledCount, runCount, lastOrdinal, lastTime := 0, 0, 0, int64(0)
+	scheduledCount := 0
+	runCount := 0
+	lastOrdinal := 0
+	lastTime := int64(0)
 	var scheduleEvent func()
 	scheduleEvent = func() {
 		if scheduledCount == eventCount {
@@ -22,7 +25,9 @@ func TestQueueRunsEventsInOrder(t *testing.T) {
 			if queue.Now() != deadline || deadline < lastTime || deadline == lastTime && ordinal < lastOrdinal {
 				t.Fatalf("event %d for %d ran at %d, after event %d at %d", ordinal, deadline, queue.Now(), lastOrdinal, lastTime)
 			}
-			runCount, lastOrdinal, lastTime = runCount+1, ordinal, deadline
+			runCount = runCount + 1
+			lastOrdinal = ordinal
+			lastTime = deadline
 			scheduleEvent()
 			scheduleEvent()
 		})

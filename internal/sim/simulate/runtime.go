@@ -47,7 +47,9 @@ func (r *hostRuntime) Pause(duration time.Duration) {
 	r.paused = true
 	r.simulator.Schedule(r.now+int64(duration), func() {
 		tasks, messages := r.dueTasks, r.receivedMessages
-		r.paused, r.dueTasks, r.receivedMessages = false, nil, nil
+		r.paused = false
+		r.dueTasks = nil
+		r.receivedMessages = nil
 		for _, task := range tasks {
 			r.runOrDefer(&r.dueTasks, task)
 		}

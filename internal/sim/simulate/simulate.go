@@ -116,7 +116,13 @@ func Run(ctx context.Context, system *app.System, config Config) (*Result, error
 		return nil, err
 	}
 	s.keepUnanswered()
-	return &Result{Traces: s.keptTraces, Flows: s.network.flows, Clocks: s.clocks, Properties: s.measureProperties(), Origin: config.Span.Start}, nil
+	return &Result{
+		Traces:     s.keptTraces,
+		Flows:      s.network.flows,
+		Clocks:     s.clocks,
+		Properties: s.measureProperties(),
+		Origin:     config.Span.Start,
+	}, nil
 }
 
 // sampleMiddleTime returns a time in the middle half of the capture, where queries lie.

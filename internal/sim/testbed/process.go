@@ -40,12 +40,14 @@ func StartProcess(command *exec.Cmd, logPath string, prepareThread func() error)
 		return nil, err
 	}
 	defer log.Close()
-	if command.Stderr = log; command.Stdout == nil {
+	command.Stderr = log
+	if command.Stdout == nil {
 		command.Stdout = log
 	}
 	// In its own process group the child misses the terminal's Ctrl-C, so the parent orders the shutdown.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	process, started := &Process{command: command, logPath: logPath, exited: make(chan struct{})}, make(chan error)
+	process := &Process{command: command, logPath: logPath, exited: make(chan struct{})}
+	started := make(chan error)
 	go func() {
 		// Pdeathsig fires when the forking thread ends, so this goroutine keeps it until the child exits.
 		runtime.LockOSThread()

@@ -52,7 +52,9 @@ func simulateProfile(plan *scenario.Plan) (*simulate.Result, error) {
 
 // WriteProfile writes every step of result to the profile of directory.
 func WriteProfile(directory string, system *app.System, result *simulate.Result) error {
-	return writeFile(filepath.Join(directory, ProfileFile), func(writer io.Writer) error { return writeProfileLines(writer, system, result) })
+	return writeFile(filepath.Join(directory, ProfileFile), func(writer io.Writer) error {
+		return writeProfileLines(writer, system, result)
+	})
 }
 
 func writeProfileLines(writer io.Writer, system *app.System, result *simulate.Result) error {

@@ -68,7 +68,13 @@ type queryGenerator struct {
 }
 
 func newQueryGenerator(plan *scenario.Plan, result *simulate.Result, span timeline.Range) *queryGenerator {
-	g := &queryGenerator{plan, result, span, rand.New(rand.NewPCG(plan.Seed, 3)), map[int64][]*simulate.Step{}}
+	g := &queryGenerator{
+		plan:         plan,
+		result:       result,
+		span:         span,
+		random:       rand.New(rand.NewPCG(plan.Seed, 3)),
+		failureIndex: map[int64][]*simulate.Step{},
+	}
 	g.visitObservedSteps(func(step *simulate.Step) {
 		if !MayBeFailure(step) {
 			return
@@ -148,7 +154,8 @@ func (g *queryGenerator) generateFailureQueries() (queries []*Query) {
 		g.visitObservedSteps(func(step *simulate.Step) {
 			if step.Type.Name == provocation.RefusalType && step.DescribeFields()[provocation.KeyField] == provocation.Second.Key {
 				q, _ := sampleWindow(step, g.random)
-				q.Type, q.Fields = provocation.RefusalType, map[string]uint64{provocation.KeyField: provocation.Second.Key}
+				q.Type = provocation.RefusalType
+				q.Fields = map[string]uint64{provocation.KeyField: provocation.Second.Key}
 				addQuery(q)
 			}
 		})

@@ -51,7 +51,9 @@ func Write(ctx context.Context, plan *scenario.Plan, directory string) (*Summary
 		CaptureDirectory: filepath.Join(directory, CaptureDirectory),
 	}
 	if plan.Loop {
-		config.Loop, config.Warmup, config.CaptureDirectory = true, 0, filepath.Join(directory, LoopDirectory)
+		config.Loop = true
+		config.Warmup = 0
+		config.CaptureDirectory = filepath.Join(directory, LoopDirectory)
 	}
 	if err := CreateEmptyDirectory(config.CaptureDirectory); err != nil {
 		return nil, err
@@ -71,9 +73,12 @@ func Write(ctx context.Context, plan *scenario.Plan, directory string) (*Summary
 
 // GenerateQueries samples the queries of a run whose captures cover span, and writes them with their truth.
 // result must hold every trace with a packet in candidateWindows.
-func GenerateQueries(directory string, plan *scenario.Plan, result *simulate.Result, span timeline.Range, candidateWindows []timeline.Range) (*Summary, error) {
+func GenerateQueries(
+	directory string, plan *scenario.Plan, result *simulate.Result, span timeline.Range, candidateWindows []timeline.Range,
+) (*Summary, error) {
 	generator := newQueryGenerator(plan, result, span)
-	failures, windows := generator.generateFailureQueries(), generator.generateWindowQueries(candidateWindows)
+	failures := generator.generateFailureQueries()
+	windows := generator.generateWindowQueries(candidateWindows)
 	summary := &Summary{result.Properties, len(failures), len(windows)}
 	return summary, WriteQueries(directory, BuildTruth(plan, result, failures, windows), failures, windows)
 }

@@ -34,7 +34,9 @@ func readFile(t *testing.T, elements ...string) []byte {
 
 func writeWorkload(t *testing.T, options scenario.Options) (*scenario.Plan, string, *truth.File) {
 	t.Helper()
-	options.HostCount, options.Duration, options.ProfileMessages = 6, scenario.MinDuration, 5000
+	options.HostCount = 6
+	options.Duration = scenario.MinDuration
+	options.ProfileMessages = 5000
 	plan, err := scenario.Build(options)
 	testutil.NoError(t, err)
 	directory := t.TempDir()
@@ -70,7 +72,8 @@ func TestProvokedRefusalHasHiddenCauseAndLockHolder(t *testing.T) {
 	}
 	steps := findSteps(selected.Trace)
 	cause := steps[*steps[selected.Step].Cause]
-	if cause.Label != truth.Inferred || cause.Link == nil || findSteps(cause.Link.Steps[0].Trace)[0].Fields["route"] != plan.Production.Provocation.First.Key {
+	if cause.Label != truth.Inferred || cause.Link == nil ||
+		findSteps(cause.Link.Steps[0].Trace)[0].Fields["route"] != plan.Production.Provocation.First.Key {
 		t.Errorf("the first query has the cause %+v", cause)
 	}
 }
@@ -157,7 +160,8 @@ func checkEvidence(t *testing.T, system *app.System, step truth.Step, host strin
 	case (message != nil) != (index >= 0), slices.Contains(step.MissedBy, host) && len(captured[*step.Wire].data) > 0:
 		t.Fatalf("%s holds %+v, but the truth is %+v", host, message, step)
 	case message == nil:
-	case message.Type.Name != step.Type || system.Components[message.From].Name != step.From || system.Components[message.To].Name != step.To ||
+	case message.Type.Name != step.Type || system.Components[message.From].Name != step.From ||
+		system.Components[message.To].Name != step.To ||
 		!maps.Equal(message.DescribeFields(), step.Fields) || captureTime != step.Evidence[index].CaptureTime:
 		t.Fatalf("%s holds %+v at %d, but the truth is %+v", host, message, captureTime, step)
 	}
@@ -176,7 +180,8 @@ func checkSelection(t *testing.T, file *truth.File, expected truth.Query, line [
 		for index, step := range trace.Steps {
 			matches := slices.ContainsFunc(step.Evidence, func(e truth.Evidence) bool {
 				return (q.Host == "" || q.Host == e.Host) && q.Start.UnixNano() <= e.CaptureTime && e.CaptureTime < q.End.UnixNano()
-			}) && slices.Contains([]string{"", step.From, step.To}, q.Component) && (q.Type == "" || q.Type == step.Type) && (!q.Failures || step.Cause != nil)
+			}) && slices.Contains([]string{"", step.From, step.To}, q.Component) &&
+				(q.Type == "" || q.Type == step.Type) && (!q.Failures || step.Cause != nil)
 			for name, value := range q.Fields {
 				matches = matches && step.Fields[name] == value
 			}

@@ -48,7 +48,9 @@ func (b *builder) addStep(parent, kind, typeName, from, to string) *trace.Step {
 		step.Parent = &parent
 	}
 	if step.FromHost != step.ToHost {
-		step.Label, step.Confidence, step.EstimatedTime = trace.Observed, 1, ""
+		step.Label = trace.Observed
+		step.Confidence = 1
+		step.EstimatedTime = ""
 		step.Wire = &trace.Wire{Transport: "tcp", Source: "192.0.2.1:40000", Destination: "192.0.2.2:7000", Sequence: uint64(index)}
 		step.Evidence = []trace.Evidence{
 			{Host: step.FromHost, Direction: "send", CaptureTime: step.SendTime, Filter: fmt.Sprint("tcp.seq_raw == ", index)},
@@ -61,12 +63,19 @@ func (b *builder) addStep(parent, kind, typeName, from, to string) *trace.Step {
 
 func (b *builder) addFailure(parent, typeName, from, to, cause string) *trace.Step {
 	step := b.addStep(parent, "reply", typeName, from, to)
-	step.Failure, step.Cause, step.CauseConfidence = true, cause, 0.9987
+	step.Failure = true
+	step.Cause = cause
+	step.CauseConfidence = 0.9987
 	return step
 }
 
 func (b *builder) buildAnswer() *trace.Answer {
-	return &trace.Answer{ModelVersion: "9f2c41d07a5be316", Status: trace.Complete, Missing: []trace.Missing{}, Traces: []trace.Trace{b.trace}}
+	return &trace.Answer{
+		ModelVersion: "9f2c41d07a5be316",
+		Status:       trace.Complete,
+		Missing:      []trace.Missing{},
+		Traces:       []trace.Trace{b.trace},
+	}
 }
 
 // NewRefusal returns the answer for a refused route, and its deployment. The steps are:
@@ -93,12 +102,31 @@ func NewRefusal() (*trace.Answer, *deployment.Deployment) {
 	b.addStep("g1", "event", "Audit", "point-17", "recorder-01")
 	cause := b.addFailure("s2", "RouteBlocked", "lock-01", "route-01", "s6")
 	cause.After = []string{"s4"}
-	cause.Fields, cause.ValueNames = map[string]any{"reason": json.Number("3")}, map[string]string{"reason": "PointLocked"}
+	cause.Fields = map[string]any{"reason": json.Number("3")}
+	cause.ValueNames = map[string]string{"reason": "PointLocked"}
 	b.addFailure("s1", "RouteRefused", "route-01", "desk-a", "s6")
 	b.trace.Cause = &trace.Cause{Step: "s6", Path: []string{"s1", "s2", "s6"}, Confidence: 0.9987, Effect: "s7"}
 	b.trace.Gaps = []trace.Gap{
-		{ID: "g1", Parent: new("s1"), Reason: "capture_loss", From: "route-01", To: "point-17", Host: "ctl-001", Start: Start + 250_000, End: Start + 350_000},
-		{ID: "g2", Step: new("s4"), Reason: "capture_loss", From: "point-17", To: "lock-01", Host: "ctl-001", Start: Start + 250_000, End: Start + 350_000},
+		{
+			ID:     "g1",
+			Parent: new("s1"),
+			Reason: "capture_loss",
+			From:   "route-01",
+			To:     "point-17",
+			Host:   "ctl-001",
+			Start:  Start + 250_000,
+			End:    Start + 350_000,
+		},
+		{
+			ID:     "g2",
+			Step:   new("s4"),
+			Reason: "capture_loss",
+			From:   "point-17",
+			To:     "lock-01",
+			Host:   "ctl-001",
+			Start:  Start + 250_000,
+			End:    Start + 350_000,
+		},
 	}
 	return b.buildAnswer(), &b.site
 }
@@ -122,7 +150,9 @@ func NewFanout(hostCount, callCount int) (*trace.Answer, *deployment.Deployment)
 		b.addStep(move, "reply", "PointState", point, "route-01")
 	}
 	origin := &b.trace.Steps[len(b.trace.Steps)-2]
-	origin.Failure, origin.Cause, origin.CauseConfidence = true, origin.ID, 1
+	origin.Failure = true
+	origin.Cause = origin.ID
+	origin.CauseConfidence = 1
 	refusal := b.addFailure("s1", "RouteRefused", "route-01", "desk-a", path[3])
 	b.trace.Cause = &trace.Cause{Step: path[3], Path: path, Confidence: refusal.CauseConfidence, Effect: refusal.ID}
 	return b.buildAnswer(), &b.site

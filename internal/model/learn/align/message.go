@@ -60,7 +60,12 @@ func (p *parser) parseJoins(step *model.Step, state thread, next func(thread)) {
 		return
 	}
 	for _, join := range p.findJoins(step, p.trigger, state.time) {
-		p.parseCall(Execution{Step: step, InParallel: state.inParallel, SendTime: state.time, Messages: []*profile.Message{join}}, state, next)
+		p.parseCall(Execution{
+			Step:       step,
+			InParallel: state.inParallel,
+			SendTime:   state.time,
+			Messages:   []*profile.Message{join},
+		}, state, next)
 	}
 }
 

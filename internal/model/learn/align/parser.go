@@ -155,7 +155,9 @@ func (p *parser) parseBranches(branches [][]model.Step, fork, joined thread, nex
 		return
 	}
 	start := fork
-	start.cost, start.inParallel, start.firstFailure = joined.cost, true, Outcome{}
+	start.cost = joined.cost
+	start.inParallel = true
+	start.firstFailure = Outcome{}
 	p.parseSteps(branches[0], start, func(end thread) {
 		merged := joined
 		merged.cost, merged.time = end.cost, max(joined.time, end.time)

@@ -28,7 +28,8 @@ func (f *ruleFlow) needsVariable(index int) bool {
 	s := f.uses[index]
 	members := f.listMembers(s.cluster)
 	if s.cluster < 0 || len(members) > 1 {
-		return s.cluster < 0 || slices.ContainsFunc(members, func(member *fieldUse) bool { return member.isSent && member.copies.holds(copyPercent) })
+		return s.cluster < 0 ||
+			slices.ContainsFunc(members, func(member *fieldUse) bool { return member.isSent && member.copies.holds(copyPercent) })
 	}
 	repeats := f.tallies[indexPair{index, index}]
 	return repeats != nil && repeats.isSignificant() && repeats.holds(copyPercent)
@@ -92,7 +93,8 @@ func (f *ruleFlow) describeOrigins(s *fieldUse, origins []*sample, pooled fieldE
 	for _, current := range origins {
 		values.addValue(current.value)
 	}
-	if shared := pooled.timeoutValues[s.field]; len(origins) == 0 && s.onTimeout && s.isFailure && shared != nil && len(shared.counts) == 1 {
+	shared := pooled.timeoutValues[s.field]
+	if len(origins) == 0 && s.onTimeout && s.isFailure && shared != nil && len(shared.counts) == 1 {
 		for value := range shared.counts {
 			values.addValue(value)
 		}
@@ -117,7 +119,8 @@ func (s *fieldUse) storeBinding(binding model.Binding, variable model.Variable) 
 			binding.Matches, binding.Trials = maxUnprovenTrials, maxUnprovenTrials
 		}
 		if binding.Trials > maxUnprovenTrials && !s.isFailure && !s.hasVariedValues() {
-			binding.Matches, binding.Trials = binding.Matches*maxUnprovenTrials/binding.Trials, maxUnprovenTrials
+			binding.Matches = binding.Matches * maxUnprovenTrials / binding.Trials
+			binding.Trials = maxUnprovenTrials
 		}
 	}
 	switch {

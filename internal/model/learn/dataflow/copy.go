@@ -25,7 +25,8 @@ func (f *ruleFlow) compareUses() {
 			target, previous := f.uses[sent.use], latest[sent.use]
 			isRepeated := previous > 0 && current.samples[previous-1].value == sent.value
 			for first, source := range f.uses {
-				if !target.isSent || latest[first] == 0 || isRepeated && latest[first] < previous || source.isDestination() != target.isDestination() {
+				if !target.isSent || latest[first] == 0 || isRepeated && latest[first] < previous ||
+					source.isDestination() != target.isDestination() {
 					continue
 				}
 				chance := computeChance(sent.value, source.byInstance[current.trigger.To], target.byInstance[current.trigger.To])
@@ -39,10 +40,14 @@ func (f *ruleFlow) compareUses() {
 // mergeProfiledUses gives one variable to the uses whose profiled values are equal.
 func (f *ruleFlow) mergeProfiledUses(aliases aliasSet) {
 	for _, pair := range sortByEvidence(f.tallies) {
-		source, target, comparison := f.uses[pair.first], f.uses[pair.second], f.tallies[pair]
-		isPlausible := comparison.isSignificant() || aliasSet(nil).areRelated(source, target) || comparison.holds(100) && f.isRenamedFailureCode(source, target)
+		source := f.uses[pair.first]
+		target := f.uses[pair.second]
+		comparison := f.tallies[pair]
+		isPlausible := comparison.isSignificant() || aliasSet(nil).areRelated(source, target) ||
+			comparison.holds(100) && f.isRenamedFailureCode(source, target)
 		if comparison.holds(50) && isPlausible && f.mergeClusters(source.cluster, target.cluster) && comparison.isSignificant() {
-			aliases[[2]string{source.field, target.field}], aliases[[2]string{target.field, source.field}] = true, true
+			aliases[[2]string{source.field, target.field}] = true
+			aliases[[2]string{target.field, source.field}] = true
 		}
 	}
 }
@@ -52,7 +57,8 @@ func (f *ruleFlow) mergeProfiledUses(aliases aliasSet) {
 func (f *ruleFlow) isRenamedFailureCode(source, target *fieldUse) bool {
 	_, sourceHasName := f.indexes[useName{source.step, slotName{source.messageType, target.field}}]
 	_, targetHasName := f.indexes[useName{target.step, slotName{target.messageType, source.field}}]
-	return source.isFailure && target.isFailure && !source.isSent && !sourceHasName && !targetHasName && !source.isTraceWide && !target.isTraceWide
+	return source.isFailure && target.isFailure && !source.isSent && !sourceHasName && !targetHasName &&
+		!source.isTraceWide && !target.isTraceWide
 }
 
 // mergeUnprofiledUses relates, by name, the uses that the profile never has in one activation.
@@ -97,7 +103,8 @@ func (f *ruleFlow) mergeClusters(first, second int) bool {
 	*kept = cluster{append(kept.members, removed.members...), kept.sampleCount + removed.sampleCount}
 	assignCluster(removed.members, keptID)
 	isInconstant := func(s *fieldUse) bool { return !s.copies.holds(tracePercent) }
-	if removed.sampleCount == 0 || f.scoreCluster(keptID) >= separateScore && (keptID >= 0 || !slices.ContainsFunc(removed.members, isInconstant)) {
+	if removed.sampleCount == 0 ||
+		f.scoreCluster(keptID) >= separateScore && (keptID >= 0 || !slices.ContainsFunc(removed.members, isInconstant)) {
 		delete(f.clusters, removedID)
 		return true
 	}

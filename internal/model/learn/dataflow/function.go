@@ -59,7 +59,9 @@ func (s *fieldUse) voteOnInstances(samples []*sample) int {
 		if previous, found := values[pair]; found {
 			repeats.addTrial(previous == current.value, overall.computeFrequency(current.value))
 		}
-		values[pair], senders[pair.sender], receivers[pair.receiver] = current.value, true, true
+		values[pair] = current.value
+		senders[pair.sender] = true
+		receivers[pair.receiver] = true
 	}
 	switch isConstant := len(overall.counts) == 1; {
 	case !repeats.holds(functionPercent), isConstant && len(senders) > 1 && (len(receivers) > 1 || s.isFailure):
@@ -132,20 +134,27 @@ func (f *ruleFlow) findKey(s *fieldUse, samples []*sample) (key int, found bool)
 	}
 	bestEvidence := significantEvidence
 	for cluster := -model.MaxVariables; cluster < len(f.uses); cluster++ {
-		if cluster == s.cluster || cluster >= 0 && (f.uses[cluster].cluster != cluster || f.uses[cluster].isDestination() || f.clusters[cluster].sampleCount == 0) {
+		if cluster == s.cluster ||
+			cluster >= 0 &&
+				(f.uses[cluster].cluster != cluster || f.uses[cluster].isDestination() || f.clusters[cluster].sampleCount == 0) {
 			continue
 		}
 		// A function that all instances share repeats its arguments more often, so it needs fewer samples.
 		for _, isShared := range []bool{true, false} {
-			if result := f.testKey(s, samples, cluster, marginals, isShared); result.holds(functionPercent) && result.evidence > bestEvidence {
-				key, found, bestEvidence = cluster, true, result.evidence
+			result := f.testKey(s, samples, cluster, marginals, isShared)
+			if result.holds(functionPercent) && result.evidence > bestEvidence {
+				key = cluster
+				found = true
+				bestEvidence = result.evidence
 			}
 		}
 	}
 	return key, found
 }
 
-func (f *ruleFlow) testKey(s *fieldUse, samples []*sample, cluster int, marginals map[instancePair]*distribution, isShared bool) (result tally) {
+func (f *ruleFlow) testKey(
+	s *fieldUse, samples []*sample, cluster int, marginals map[instancePair]*distribution, isShared bool,
+) (result tally) {
 	type argument struct {
 		instancePair
 		key uint64

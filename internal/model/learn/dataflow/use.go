@@ -148,7 +148,9 @@ func (f *ruleFlow) canPrecede(source, target *fieldUse) bool {
 
 func (f *ruleFlow) addFieldUses(template fieldUse, messageType *wire.Type) {
 	for _, field := range messageType.Fields {
-		template.slotName, template.definition, template.isFailure = slotName{messageType.Name, field.Name}, field, messageType.Failure
+		template.slotName = slotName{messageType.Name, field.Name}
+		template.definition = field
+		template.isFailure = messageType.Failure
 		f.addUse(template)
 	}
 }
@@ -185,7 +187,12 @@ func (f *ruleFlow) listSamples(path align.Path) []sample {
 			}
 			if destination, found := f.indexes[useName{step: execution.Step}]; found && message.Shared == nil {
 				f.instances[message.To] = cmp.Or(f.instances[message.To], uint64(len(f.instances)+1))
-				samples = append(samples, sample{use: destination, value: f.instances[message.To], time: message.SendTime, message: message})
+				samples = append(samples, sample{
+					use:     destination,
+					value:   f.instances[message.To],
+					time:    message.SendTime,
+					message: message,
+				})
 			}
 			if reply := execution.FindReply(message); reply != nil && (!reply.Failure || reply == firstFailure) {
 				samples = f.appendFields(samples, execution.Step, reply, reply.ReceiveTime)
@@ -209,7 +216,8 @@ func (f *ruleFlow) appendFields(samples []sample, step *model.Step, message *pro
 // which may be nil.
 func findEarliestFailure(execution *align.Execution, earliest *profile.Message) *profile.Message {
 	for _, call := range execution.Messages {
-		if reply := execution.FindReply(call); reply != nil && reply.Failure && (earliest == nil || reply.ReceiveTime < earliest.ReceiveTime) {
+		reply := execution.FindReply(call)
+		if reply != nil && reply.Failure && (earliest == nil || reply.ReceiveTime < earliest.ReceiveTime) {
 			earliest = reply
 		}
 	}

@@ -87,7 +87,8 @@ func (d *fanoutDetector) groupMessages(trigger *profile.Message) (groups [][]*pr
 		if mode != neverFanout {
 			candidate := collectDistinctReceivers(trigger.Children[index:])
 			spread := candidate[len(candidate)-1].SendTime - first.SendTime
-			isBurst := len(candidate) == d.countPeers(first) && spread/int64(max(len(candidate)-1, 1)) <= (first.SendTime-previousEvents[index])/burstRatio
+			isBurst := len(candidate) == d.countPeers(first) &&
+				spread/int64(max(len(candidate)-1, 1)) <= (first.SendTime-previousEvents[index])/burstRatio
 			if mode == alwaysFanout || isBurst {
 				group = candidate
 			}

@@ -58,7 +58,9 @@ func (b *loopBody) optimizeOrder(prefixes [][]action) {
 				trial := *b
 				trial.order = slices.Insert(slices.Delete(slices.Clone(b.order), from, from+1), to, b.order[from])
 				if count := trial.countIterations(sample); count < best {
-					*b, best, improved = trial, count, true
+					*b = trial
+					best = count
+					improved = true
 				}
 			}
 		}
@@ -146,8 +148,11 @@ func (b *loopBody) isSupported(prefixes [][]action) bool {
 		}
 	}
 	for current, count := range firstCounts {
-		isParallel := slices.ContainsFunc(b.order, func(other label) bool { return laterLabels[other] && b.concurrent.hasPair(current, other) })
-		if expected := count * repeatCount; !laterLabels[current] && (expected >= significantCount*len(prefixes) || isParallel && 2*expected >= len(prefixes)) {
+		isParallel := slices.ContainsFunc(b.order, func(other label) bool {
+			return laterLabels[other] && b.concurrent.hasPair(current, other)
+		})
+		expected := count * repeatCount
+		if !laterLabels[current] && (expected >= significantCount*len(prefixes) || isParallel && 2*expected >= len(prefixes)) {
 			return false
 		}
 	}

@@ -43,7 +43,8 @@ func (s scope) enterBlock() scope { return scope{depth: s.depth + 1} }
 func DiscoverSteps(environment *align.Environment, triggers []*profile.Message, timeouts Timeouts) []model.Step {
 	complete := slices.DeleteFunc(slices.Clone(triggers), func(trigger *profile.Message) bool {
 		return environment.MayBeTruncated(trigger) || slices.ContainsFunc(trigger.Children, func(call *profile.Message) bool {
-			return call.Kind == wire.KindCall && call.FindEndTime() == 0 && timeouts[computeSignature(call)] == 0 && !isLikelyAborted(trigger, call, 0)
+			return call.Kind == wire.KindCall && call.FindEndTime() == 0 && timeouts[computeSignature(call)] == 0 &&
+				!isLikelyAborted(trigger, call, 0)
 		})
 	})
 	if 2*len(complete) > len(triggers) {
@@ -249,7 +250,8 @@ func (m *miner) mineCases(cursors []*cursor, outcomes map[*cursor][]string, s sc
 		case len(exiting) == len(matching):
 			cases, cursors = append(cases, model.Case{When: name, Steps: m.mineExits(matching, s)}), others
 		case len(inner.selectActive(matching)) == len(matching):
-			cases, cursors = append(cases, model.Case{When: name, Steps: m.mineSequence(matching, inner)}), others
+			cases = append(cases, model.Case{When: name, Steps: m.mineSequence(matching, inner)})
+			cursors = others
 		}
 	}
 	return cases

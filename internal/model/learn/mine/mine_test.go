@@ -12,7 +12,8 @@ import (
 // TestMining mines each case without steps, and repairs the others.
 func TestMining(t *testing.T) {
 	learntest.RunCases(t, "testdata/cases.txt", func(c *learntest.Case) []string {
-		environment, timeouts := align.NewEnvironment(c.Messages), mine.InferTimeouts(c.Triggers, c.Rule.Steps)
+		environment := align.NewEnvironment(c.Messages)
+		timeouts := mine.InferTimeouts(c.Triggers, c.Rule.Steps)
 		if c.Rule.Mined {
 			c.Rule.Steps = mine.DiscoverSteps(environment, c.Triggers, timeouts)
 		} else {

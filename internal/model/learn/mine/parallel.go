@@ -23,7 +23,9 @@ func (c concurrency) hasPair(a, b label) bool {
 
 // measureConcurrency finds the labels that overlap in time, and the sends that occur in either order.
 func (m *miner) measureConcurrency(sequences [][]action) concurrency {
-	overlaps, orders, totals := map[labelPair]int{}, map[labelPair]bool{}, map[label]int{}
+	overlaps := map[labelPair]int{}
+	orders := map[labelPair]bool{}
+	totals := map[label]int{}
 	counts := make([]int, len(m.steps))
 	for _, actions := range sequences {
 		clear(counts)
@@ -33,7 +35,8 @@ func (m *miner) measureConcurrency(sequences [][]action) concurrency {
 		}
 		for index, a := range actions {
 			if index > 0 && m.racingPairs[labelPair{actions[index-1].label, a.label}] {
-				orders[labelPair{a.label, actions[index-1].label}], orders[labelPair{actions[index-1].label, a.label}] = true, true
+				orders[labelPair{a.label, actions[index-1].label}] = true
+				orders[labelPair{actions[index-1].label, a.label}] = true
 			}
 			isBurst := m.steps[a.label].Operation != model.Call
 			for _, b := range actions[index+1:] {
@@ -141,7 +144,9 @@ func (m *miner) mineParallel(labels labelSet, cursors []*cursor, s scope) model.
 	for _, branch := range listBranches(branches) {
 		projections := make([]*cursor, len(cursors))
 		for index, prefix := range prefixes {
-			projections[index] = &cursor{actions: slices.DeleteFunc(slices.Clone(prefix), func(a action) bool { return branches[a.label] != branch })}
+			projections[index] = &cursor{actions: slices.DeleteFunc(slices.Clone(prefix), func(a action) bool {
+				return branches[a.label] != branch
+			})}
 		}
 		step.Branches = append(step.Branches, m.mineSequence(projections, s.enterBlock()))
 	}

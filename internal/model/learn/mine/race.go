@@ -24,9 +24,11 @@ func (m *miner) findRacingPairs(triggers []*profile.Message, sequences [][]actio
 		previousEnd := triggers[position].ReceiveTime
 		for index := 0; index+1 < len(actions); index++ {
 			current, next := actions[index], actions[index+1]
-			if m.steps[current.label].Operation == model.Send && current.start >= previousEnd && next.label != current.label && !m.isReply(next) {
+			if m.steps[current.label].Operation == model.Send && current.start >= previousEnd &&
+				next.label != current.label && !m.isReply(next) {
 				pair := labelPair{current.label, next.label}
-				delays[pair], gaps[pair] = append(delays[pair], current.start-previousEnd), append(gaps[pair], next.start-current.end)
+				delays[pair] = append(delays[pair], current.start-previousEnd)
+				gaps[pair] = append(gaps[pair], next.start-current.end)
 			}
 			previousEnd = max(previousEnd, current.end)
 		}
@@ -41,7 +43,8 @@ func (m *miner) findRacingPairs(triggers []*profile.Message, sequences [][]actio
 
 // computeRankCorrelation returns Spearman's coefficient; ties shrink it toward 0.
 func computeRankCorrelation(first, second []int64) float64 {
-	sortedFirst, sortedSecond := slices.Sorted(slices.Values(first)), slices.Sorted(slices.Values(second))
+	sortedFirst := slices.Sorted(slices.Values(first))
+	sortedSecond := slices.Sorted(slices.Values(second))
 	sum := 0.0
 	for index := range first {
 		sum += float64(computeCenteredRank(sortedFirst, first[index]) * computeCenteredRank(sortedSecond, second[index]))

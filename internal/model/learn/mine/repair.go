@@ -22,7 +22,9 @@ func Repair(environment *align.Environment, rule *model.Rule, triggers, unparsed
 	for round, work := 0, 0; round < maxRepairRounds && work < maxRepairWork && len(unparsed) > 0; round++ {
 		sample := unparsed[:min(len(unparsed), repairSampleSize)]
 		r.listMessages(sample)
-		bestCount, bestCost, trial := 0, 0.0, *rule
+		bestCount := 0
+		bestCost := 0.0
+		trial := *rule
 		for trial.Steps = range r.listEdits(rule.Steps) {
 			result := environment.Align(&trial, sample)
 			paths, cost := result.Paths, 0.0
@@ -30,7 +32,9 @@ func Repair(environment *align.Environment, rule *model.Rule, triggers, unparsed
 				cost += path.Cost
 			}
 			if len(paths) > bestCount || len(paths) == bestCount && cost < bestCost {
-				rule.Steps, bestCount, bestCost = trial.Steps, len(paths), cost
+				rule.Steps = trial.Steps
+				bestCount = len(paths)
+				bestCost = cost
 			}
 			work += result.Work + len(rule.Steps)
 			if work >= maxRepairWork {
@@ -55,7 +59,9 @@ type repairer struct {
 }
 
 func (r *repairer) listMessages(triggers []*profile.Message) {
-	r.signatures, r.maxCounts, r.fanouts = nil, map[signature]int{}, map[signature]bool{}
+	r.signatures = nil
+	r.maxCounts = map[signature]int{}
+	r.fanouts = map[signature]bool{}
 	r.hasOpenCalls = map[signature]bool{}
 	r.canOmitReply = slices.ContainsFunc(triggers, r.detector.environment.EndsWithoutReply)
 	for _, trigger := range triggers {
@@ -63,7 +69,8 @@ func (r *repairer) listMessages(triggers []*profile.Message) {
 		for _, group := range r.detector.groupMessages(trigger) {
 			key := computeSignature(group[0])
 			r.fanouts[key] = r.fanouts[key] || r.detector.isFanout(group)
-			r.hasOpenCalls[key] = r.hasOpenCalls[key] || slices.ContainsFunc(group, func(call *profile.Message) bool { return !call.IsAnswered() })
+			r.hasOpenCalls[key] = r.hasOpenCalls[key] ||
+				slices.ContainsFunc(group, func(call *profile.Message) bool { return !call.IsAnswered() })
 			counts[key]++
 			if r.maxCounts[key] == 0 {
 				r.signatures = append(r.signatures, key)
@@ -145,7 +152,10 @@ func (r *repairer) generalizeStep(step model.Step) (variants []model.Step) {
 		return []model.Step{step}
 	case model.Parallel:
 		for _, inserted := range r.listInsertions() {
-			variants = append(variants, model.Step{Operation: model.Parallel, Branches: slices.Concat(step.Branches, [][]model.Step{{inserted}})})
+			variants = append(variants, model.Step{
+				Operation: model.Parallel,
+				Branches:  slices.Concat(step.Branches, [][]model.Step{{inserted}}),
+			})
 		}
 	case model.Call, model.Send:
 		corrected := step

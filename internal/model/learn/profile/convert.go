@@ -186,7 +186,9 @@ func (c *spanConverter) addExchange(context spanContext, sides exchange, to *End
 	isCall := message.Kind == wire.KindCall
 	isAbandoned := isCall && sides.isAbandoned()
 	if isAbandoned {
-		message.AbandonTime, message.AbandonReason, message.Received = sender.end, sender.findAbandonReason(), sides.receiver != nil
+		message.AbandonTime = sender.end
+		message.AbandonReason = sender.findAbandonReason()
+		message.Received = sides.receiver != nil
 	} else if isCall && sides.isAbortedByServer() {
 		message.AbandonTime, message.AbandonReason = sender.end, Aborted
 	}
@@ -209,7 +211,8 @@ func (c *spanConverter) addExchange(context spanContext, sides exchange, to *End
 
 func (c *spanConverter) addMessage(message *Message, sides exchange, parent *Message, fields map[string]string) error {
 	sender, receiver := cmp.Or(sides.sender, sides.receiver), cmp.Or(sides.receiver, sides.sender)
-	message.id = fmt.Sprintf("%s/%s/%d/%s/%s/%d", receiver.id.trace, receiver.id.span, receiver.kind, sender.id.trace, sender.id.span, message.Kind)
+	message.id = fmt.Sprintf("%s/%s/%d/%s/%s/%d", receiver.id.trace, receiver.id.span, receiver.kind, sender.id.trace,
+		sender.id.span, message.Kind)
 	message.Location = Location{Path: receiver.path}
 	if parent != nil {
 		message.parentID = parent.id

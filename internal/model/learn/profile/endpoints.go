@@ -37,13 +37,20 @@ type destination struct {
 }
 
 func newEndpointResolver(l *loader) *endpointResolver {
-	r := &endpointResolver{l, map[string]string{}, map[string]bool{}, map[destination]*Endpoint{}, map[string]*Endpoint{}}
+	r := &endpointResolver{
+		loader:          l,
+		classes:         map[string]string{},
+		capturedClasses: map[string]bool{},
+		receivers:       map[destination]*Endpoint{},
+		traced:          map[string]*Endpoint{},
+	}
 	for index, component := range l.deployment.Components {
 		name := NormalizeName(component.Name)
 		r.classes[name] = cmp.Or(r.classes[name], component.Class)
 		r.classes[NormalizeName(component.Class)] = component.Class
 		host := l.deployment.GetComponentHost(deployment.ComponentIndex(index))
-		r.capturedClasses[component.Class] = r.capturedClasses[component.Class] || host == deployment.UnknownHost || l.deployment.Hosts[host].IsCaptured()
+		r.capturedClasses[component.Class] = r.capturedClasses[component.Class] || host == deployment.UnknownHost ||
+			l.deployment.Hosts[host].IsCaptured()
 	}
 	return r
 }
@@ -83,7 +90,9 @@ func (r *endpointResolver) findEndpoint(s *span, enclosing *Endpoint) *Endpoint 
 	if deployed := r.findClass(class); deployed != "" {
 		class = deployed
 	} else {
-		r.warnings.addName("services that match no class or component of the deployment; name each span's component in the attribute "+componentKey, class)
+		r.warnings.addName("services that match no class or component of the deployment; name each span's component in the attribute "+
+			componentKey,
+			class)
 	}
 	host := cmp.Or(s.attributes[hostKey], findHost(s.process), service)
 	return r.internEndpoint(&Endpoint{name + "@" + cmp.Or(findInstance(s.process), host), class, host})
@@ -111,7 +120,8 @@ func findAddress(sender *span) (host, port string) {
 	if target, err := url.Parse(sender.findAttribute("url.full", "http.url")); err == nil {
 		host, port = target.Hostname(), target.Port()
 	}
-	return cmp.Or(sender.findAttribute("server.address", "net.peer.name"), host), cmp.Or(sender.findAttribute("server.port", "net.peer.port"), port)
+	return cmp.Or(sender.findAttribute("server.address", "net.peer.name"), host),
+		cmp.Or(sender.findAttribute("server.port", "net.peer.port"), port)
 }
 
 // makeDestination identifies the target of a sender span by its address, or else by its name.

@@ -68,7 +68,9 @@ func Load(paths []string, description *protocol.Description, site *deployment.De
 		return nil, err
 	}
 	if len(orphans) > 0 {
-		result.Warnings = append(result.Warnings, fmt.Sprintf("%d messages name a parent that the profile lacks and count as roots, such as %v", len(orphans), orphans[0].Location))
+		result.Warnings = append(result.Warnings,
+			fmt.Sprintf("%d messages name a parent that the profile lacks and count as roots, such as %v",
+				len(orphans), orphans[0].Location))
 	}
 	correctTimes(converted.exchanges)
 	if err := result.listTraces(slices.Concat(files...)); err != nil {
@@ -147,7 +149,9 @@ func (l *loader) registerMessage(message *Message, fields map[string]string) err
 func extendType(messageType *wire.Type, failure bool, fields map[string]string) error {
 	messageType.Failure = messageType.Failure || failure
 	for name, text := range fields {
-		index, found := slices.BinarySearchFunc(messageType.Fields, name, func(f wire.Field, name string) int { return cmp.Compare(f.Name, name) })
+		index, found := slices.BinarySearchFunc(messageType.Fields, name, func(f wire.Field, name string) int {
+			return cmp.Compare(f.Name, name)
+		})
 		if !found && len(messageType.Fields) == MaxAddedFields {
 			return fmt.Errorf("type %q exceeds the limit of %d fields", messageType.Name, MaxAddedFields)
 		} else if !found {

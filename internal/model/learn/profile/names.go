@@ -71,7 +71,12 @@ type typeResolver struct {
 }
 
 func newTypeResolver(l *loader) *typeResolver {
-	r := &typeResolver{l, map[string]*wire.Type{}, map[string]bool{}, listHeaderKeys(l.description)}
+	r := &typeResolver{
+		loader:     l,
+		triggers:   map[string]*wire.Type{},
+		fieldNames: map[string]bool{},
+		headerKeys: listHeaderKeys(l.description),
+	}
 	for index, messageType := range l.types {
 		if messageType.Kind != wire.KindReply {
 			r.triggers[NormalizeName(messageType.Name)] = &l.types[index]
@@ -99,7 +104,8 @@ func (r *typeResolver) removeInvalidFields(messageType *wire.Type, fields map[st
 	for _, field := range messageType.Fields {
 		if value, found := fields[field.Name]; found {
 			if _, err := field.ParseValue(value); err != nil {
-				r.warnings.addName("fields with span attributes that are ignored because they are no value of the field", messageType.Name+"."+field.Name)
+				r.warnings.addName("fields with span attributes that are ignored because they are no value of the field",
+					messageType.Name+"."+field.Name)
 				delete(fields, field.Name)
 			}
 		}

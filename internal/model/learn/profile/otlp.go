@@ -57,7 +57,8 @@ func (r *spanReader) parseBinary(data []byte) error {
 			return errFileTooLarge
 		}
 		if err := r.parseFrame(frame); err != nil { // protobuf does not say which signal it holds
-			r.warnings.addName("frames that are ignored because they hold metrics, logs or damaged spans", fmt.Sprintf("%s: byte %d", r.path, frameOffset))
+			r.warnings.addName("frames that are ignored because they hold metrics, logs or damaged spans",
+				fmt.Sprintf("%s: byte %d", r.path, frameOffset))
 			if firstErr == nil {
 				firstErr = fmt.Errorf("byte %d: %w", frameOffset, err)
 			}

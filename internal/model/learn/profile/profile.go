@@ -168,7 +168,8 @@ func findParent(child *Message, ownIndex map[string]*Message, indexes []map[stri
 	for _, index := range indexes {
 		if candidate := index[child.parentID]; candidate != nil {
 			if parent != nil {
-				return nil, input.Errorf("%v: parent %q is both %v and %v", child.Location, child.parentID, parent.Location, candidate.Location)
+				return nil, input.Errorf("%v: parent %q is both %v and %v",
+					child.Location, child.parentID, parent.Location, candidate.Location)
 			}
 			parent = candidate
 		}
@@ -179,13 +180,15 @@ func findParent(child *Message, ownIndex map[string]*Message, indexes []map[stri
 func attachChild(parent, child *Message) error {
 	switch {
 	case parent.Kind == wire.KindReply:
-		return input.Errorf("%v: parent %q is a reply; expected the call, event or timer that started the activation", child.Location, parent.id)
+		return input.Errorf("%v: parent %q is a reply; expected the call, event or timer that started the activation",
+			child.Location, parent.id)
 	case child.Kind == wire.KindReply && parent.Kind != wire.KindCall:
 		return input.Errorf("%v: parent %q of a reply is not a call", child.Location, parent.id)
 	case child.Kind == wire.KindTimer:
 		return input.Errorf("%v: timer has parent %q; expected null", child.Location, parent.id)
 	case child.From.Name != parent.To.Name:
-		return input.Errorf("%v: sender %q is not %q, the receiver of parent %q", child.Location, child.From.Name, parent.To.Name, parent.id)
+		return input.Errorf("%v: sender %q is not %q, the receiver of parent %q",
+			child.Location, child.From.Name, parent.To.Name, parent.id)
 	}
 	child.Parent, parent.Children = parent, append(parent.Children, child)
 	if child.Kind == wire.KindReply && (parent.Reply == nil || compareMessages(child, parent.Reply) < 0) {

@@ -74,7 +74,9 @@ const (
 func TestSpanSemantics(t *testing.T) {
 	var ordinary []string // a transit takes 100 µs
 	for trace := 1; trace <= 8; trace++ {
-		ordinary = append(ordinary, zipkinText(trace, rootSpan, "2 1 route-manager client GET 100 1300"+getTrain+statusOkay, "3 2 trains server GET 200 1200"+statusOkay))
+		ordinary = append(ordinary,
+			zipkinText(trace, rootSpan, "2 1 route-manager client GET 100 1300"+getTrain+statusOkay,
+				"3 2 trains server GET 200 1200"+statusOkay))
 	}
 	for _, test := range []struct {
 		name            string
@@ -90,18 +92,36 @@ func TestSpanSemantics(t *testing.T) {
 		{"a late server span is no timeout",
 			[]string{"2 1 route-manager client GET 100 1300 error=true http.status_code=503" + getTrain, "3 2 trains server GET 200 9000"},
 			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "ServerError Register>RM 1200-1300"}, ""},
-		{"a timeout with a late reply",
-			[]string{"2 1 route-manager client GET 100 5100 error=context~deadline~exceeded" + getTrain, "3 2 trains server GET 200 9000" + statusOkay},
-			[]string{"GetTrain RM>Register 100-200 timed out 5100 [{train 7}]", "Ok Register>RM 9000"}, ""},
+		{
+			"a timeout with a late reply",
+			[]string{
+				"2 1 route-manager client GET 100 5100 error=context~deadline~exceeded" + getTrain,
+				"3 2 trains server GET 200 9000" + statusOkay,
+			},
+			[]string{"GetTrain RM>Register 100-200 timed out 5100 [{train 7}]", "Ok Register>RM 9000"},
+			"",
+		},
 		{"a closed connection",
 			[]string{"2 1 route-manager client GET 100 900 error=EOF" + getTrain, "3 2 trains server GET 200 800" + statusOkay},
 			[]string{"GetTrain RM>Register 100-200 aborted 900 [{train 7}]"}, ""},
-		{"a refused connection goes where the address led before",
-			[]string{"2 1 route-manager client GET 100 300 error=connection~refused" + getTrain, "3 2 route-manager client http.connect 110 290"},
-			[]string{"GetTrain RM>Register 100 aborted 300 [{train 7}]"}, ""},
-		{"components of one process",
-			[]string{"2 1 route-manager client Find 100 400 train=7 thread.id=3", "3 2 route-manager server Find 110 390 kilntrace.component=trains kilntrace.reply=Found train=7 slot=2"},
-			[]string{"Find RM>Register 100-110 [{train 7}]", "Found Register>RM 390-400 [{slot 2}]"}, "no type of the protocol"},
+		{
+			"a refused connection goes where the address led before",
+			[]string{
+				"2 1 route-manager client GET 100 300 error=connection~refused" + getTrain,
+				"3 2 route-manager client http.connect 110 290",
+			},
+			[]string{"GetTrain RM>Register 100 aborted 300 [{train 7}]"},
+			"",
+		},
+		{
+			"components of one process",
+			[]string{
+				"2 1 route-manager client Find 100 400 train=7 thread.id=3",
+				"3 2 route-manager server Find 110 390 kilntrace.component=trains kilntrace.reply=Found train=7 slot=2",
+			},
+			[]string{"Find RM>Register 100-110 [{train 7}]", "Found Register>RM 390-400 [{slot 2}]"},
+			"no type of the protocol",
+		},
 		{"a span that ends before it starts",
 			[]string{"2 1 route-manager client GET 100 50" + getTrain + statusOkay, "3 2 trains server GET 200 1200"},
 			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "Ok Register>RM 1200-1100"}, "end before they start"},
@@ -112,11 +132,13 @@ func TestSpanSemantics(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			result, err := loadTexts(t, strings.Join(ordinary, "\n")+zipkinText(9, append(test.spans, rootSpan)...))
 			testutil.NoError(t, err)
-			actual, expected := formatLastTrace(result), slices.Concat([]string{rootCall}, test.expected, []string{rootReply})
+			actual := formatLastTrace(result)
+			expected := slices.Concat([]string{rootCall}, test.expected, []string{rootReply})
 			if !slices.Equal(actual, expected) {
 				t.Errorf("got %q, expected %q", actual, expected)
 			}
-			if warnings := strings.Join(result.Warnings, "\n"); !strings.Contains(warnings, test.warning) || test.warning == "" && warnings != "" {
+			warnings := strings.Join(result.Warnings, "\n")
+			if !strings.Contains(warnings, test.warning) || test.warning == "" && warnings != "" {
 				t.Errorf("warnings are %q, expected %q", warnings, test.warning)
 			}
 		})

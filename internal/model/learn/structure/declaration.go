@@ -23,13 +23,19 @@ func (r *reply) SetFromScalar(text string) error {
 }
 
 func (c *converter) convertReply(node string, source *reply) model.Step {
-	c.references = append(c.references, reference{node, source.Message, wire.KindReply, true}, reference{node, c.trigger, wire.KindCall, false})
+	c.references = append(c.references, reference{node: node, name: source.Message, kind: wire.KindReply, isSent: true},
+		reference{node: node, name: c.trigger, kind: wire.KindCall, isSent: false})
 	c.hiddenReplies[source.Message] = c.hiddenReplies[source.Message] || !c.names.IsDescribed[c.trigger]
 	if known, isKnown := c.names.Types[source.Message]; source.Failure != nil {
-		c.Require(!isKnown || known.Failure == *source.Failure, node, "failure is %t, but %t for %q in the protocol or the profile", *source.Failure, known.Failure, known.Name)
+		c.Require(!isKnown || known.Failure == *source.Failure, node,
+			"failure is %t, but %t for %q in the protocol or the profile", *source.Failure, known.Failure, known.Name)
 		c.statedFailures[source.Message] = *source.Failure
 	}
-	return model.Step{Operation: model.Reply, Message: source.Message, Fields: c.convertFields(node+".reply", source.Message, source.Fields)}
+	return model.Step{
+		Operation: model.Reply,
+		Message:   source.Message,
+		Fields:    c.convertFields(node+".reply", source.Message, source.Fields),
+	}
 }
 
 // statedFields holds the values that a step can send, by field name.
@@ -105,7 +111,8 @@ func (c *converter) convertSharing(node string, source *message) *model.Sharing 
 
 // checkTraceFields requires that some type has each of names, and returns them.
 func (c *converter) checkTraceFields(names []string) []string {
-	c.Require(len(names) <= model.MaxVariables, "$.trace_fields", "trace_fields has %d names; the limit is %d", len(names), model.MaxVariables)
+	c.Require(len(names) <= model.MaxVariables, "$.trace_fields", "trace_fields has %d names; the limit is %d",
+		len(names), model.MaxVariables)
 	isKnown := map[string]bool{}
 	for _, known := range c.names.Types {
 		for _, field := range known.Fields {

@@ -62,7 +62,9 @@ func newNodeResolver(names Names) nodeResolver {
 // resolveNode reads a name such as "(*site.RouteManager).HandleSetRoute": its last identifier that is a
 // class, and the first after that which is a trigger. Without a class the result is zero.
 func (r nodeResolver) resolveNode(name string) (node Node) {
-	for _, identifier := range strings.FieldsFunc(name, func(c rune) bool { return !unicode.IsLetter(c) && !unicode.IsDigit(c) && c != '_' && c != '-' }) {
+	for _, identifier := range strings.FieldsFunc(name, func(c rune) bool {
+		return !unicode.IsLetter(c) && !unicode.IsDigit(c) && c != '_' && c != '-'
+	}) {
 		identifier = profile.NormalizeName(identifier)
 		if trigger := r.triggers[identifier]; trigger != "" && node.Class != "" {
 			return Node{node.Class, trigger}
@@ -78,7 +80,8 @@ func contractGraph(nodes map[string]Node, successors map[string][]string) *CallG
 	g := &CallGraph{classes: map[string]bool{}, allowed: map[Edge]bool{}, triggers: map[string][]string{}}
 	hasHandlers := map[string]bool{}
 	for _, node := range nodes {
-		g.classes[node.Class], hasHandlers[node.Class] = true, hasHandlers[node.Class] || node.Trigger != ""
+		g.classes[node.Class] = true
+		hasHandlers[node.Class] = hasHandlers[node.Class] || node.Trigger != ""
 	}
 	for id, from := range nodes {
 		if from.Trigger == "" && hasHandlers[from.Class] {
@@ -98,7 +101,8 @@ func contractGraph(nodes map[string]Node, successors map[string][]string) *CallG
 		}
 	}
 	g.Edges = slices.SortedFunc(maps.Keys(g.allowed), func(a, b Edge) int {
-		return slices.Compare([]string{a.From.Class, a.From.Trigger, a.To.Class, a.To.Trigger}, []string{b.From.Class, b.From.Trigger, b.To.Class, b.To.Trigger})
+		return slices.Compare([]string{a.From.Class, a.From.Trigger, a.To.Class, a.To.Trigger},
+			[]string{b.From.Class, b.From.Trigger, b.To.Class, b.To.Trigger})
 	})
 	return g
 }
@@ -107,7 +111,8 @@ func contractGraph(nodes map[string]Node, successors map[string][]string) *CallG
 func (g *CallGraph) ExplainVacuity(classes []string) string {
 	named := slices.DeleteFunc(slices.Clone(classes), func(class string) bool { return !g.classes[class] })
 	if len(named) < 2 {
-		return fmt.Sprintf("its nodes name %d of the %d profiled classes; a node's id or label must contain a class name", len(named), len(classes))
+		return fmt.Sprintf("its nodes name %d of the %d profiled classes; a node's id or label must contain a class name",
+			len(named), len(classes))
 	}
 	for _, from := range named {
 		for _, to := range named {

@@ -70,7 +70,9 @@ func (f *failureInference) markFailures(rule *model.Rule) {
 		hasSuccess = hasSuccess || step.Operation == model.Reply && !f.isAdded[step.Message] && !f.isKnownFailure(step.Message)
 		sequences = append(sequences, step.ListSequences()...)
 		for _, branch := range step.Cases {
-			if slices.ContainsFunc(branch.Steps, func(s model.Step) bool { return s.Operation == model.Reply && f.isKnownFailure(s.Message) }) {
+			if slices.ContainsFunc(branch.Steps, func(s model.Step) bool {
+				return s.Operation == model.Reply && f.isKnownFailure(s.Message)
+			}) {
 				f.markFailure(branch.When)
 			}
 		}

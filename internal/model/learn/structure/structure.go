@@ -80,7 +80,12 @@ func Load(path string, names Names) (*Structure, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := converter{names: names, addedFields: map[string][]wire.Field{}, statedFailures: map[string]bool{}, hiddenReplies: map[string]bool{}}
+	c := converter{
+		names:          names,
+		addedFields:    map[string][]wire.Field{},
+		statedFailures: map[string]bool{},
+		hiddenReplies:  map[string]bool{},
+	}
 	c.Require(source.Handlers != nil || source.Resources != nil || source.TraceFields != nil, "$", "the key handlers is absent")
 	result, defined := &Structure{}, map[string]bool{}
 	for index, handler := range source.Handlers {
@@ -91,7 +96,7 @@ func Load(path string, names Names) (*Structure, error) {
 		c.Require(!defined[rule.Name()], node+".trigger", "handler %q is defined twice", rule.Name())
 		defined[rule.Name()] = true
 		c.trigger, c.stepCount = rule.Trigger, 0
-		c.references = append(c.references, reference{node + ".trigger", rule.Trigger, wire.UnknownKind, false})
+		c.references = append(c.references, reference{node: node + ".trigger", name: rule.Trigger, kind: wire.UnknownKind, isSent: false})
 		rule.Steps = c.convertSteps(node+".steps", handler.Steps, 0)
 		result.Rules = append(result.Rules, rule)
 	}
@@ -146,7 +151,8 @@ func (c *converter) convertStep(node string, source step, depth int) (steps []mo
 		steps = append(steps, c.convertMessage(node+".call", model.Call, source.Call, depth))
 	}
 	if source.Send != nil {
-		c.Require(source.Send.TimeoutMS == 0 && source.Send.Cases == nil && source.Send.Shared == nil, node, "send takes none of timeout_ms, cases and shared")
+		c.Require(source.Send.TimeoutMS == 0 && source.Send.Cases == nil &&
+			source.Send.Shared == nil, node, "send takes none of timeout_ms, cases and shared")
 		steps = append(steps, c.convertMessage(node+".send", model.Send, source.Send, depth))
 	}
 	if source.Reply != nil {
@@ -163,7 +169,8 @@ func (c *converter) convertStep(node string, source step, depth int) (steps []mo
 		steps = append(steps, c.convertBranches(node+".parallel", model.Parallel, source.Parallel, depth))
 	}
 	if loop := source.Loop; loop != nil {
-		c.Require(loop.Max >= 1 && loop.Max <= model.MaxLoopIterations, node, "loop max %d is outside [1, %d]", loop.Max, model.MaxLoopIterations)
+		c.Require(loop.Max >= 1 && loop.Max <= model.MaxLoopIterations, node, "loop max %d is outside [1, %d]",
+			loop.Max, model.MaxLoopIterations)
 		body := c.convertSteps(node+".loop.steps", loop.Steps, depth)
 		steps = append(steps, model.Step{Operation: model.Loop, MaxIterations: loop.Max, Branches: [][]model.Step{body}})
 	}
@@ -185,8 +192,14 @@ func (c *converter) convertMessage(node string, operation model.Operation, sourc
 	c.Require(source.To != "" && source.Message != "", node, "%s needs the keys to and message", operation)
 	c.requireClass(node+".to", source.To)
 	c.Require(fanout == "" || fanout == "one" || fanout == "all", node+".fanout", "fanout %q is neither one nor all", source.Fanout)
-	c.Require(source.TimeoutMS >= 0 && source.TimeoutMS <= float64(limit), node+".timeout_ms", "timeout_ms %v is outside [0, %d]", source.TimeoutMS, limit)
-	c.references = append(c.references, reference{node + ".message", source.Message, operation.MessageKind(), true})
+	c.Require(source.TimeoutMS >= 0 && source.TimeoutMS <= float64(limit), node+".timeout_ms",
+		"timeout_ms %v is outside [0, %d]", source.TimeoutMS, limit)
+	c.references = append(c.references, reference{
+		node:   node + ".message",
+		name:   source.Message,
+		kind:   operation.MessageKind(),
+		isSent: true,
+	})
 	result := model.Step{
 		Operation: operation, Message: source.Message, To: source.To, FanoutAll: source.isFanout(),
 		Timeout: int64(math.Round(source.TimeoutMS * float64(time.Millisecond))),
@@ -195,7 +208,7 @@ func (c *converter) convertMessage(node string, operation model.Operation, sourc
 	for index, branch := range source.Cases {
 		caseNode := fmt.Sprintf("%s.cases[%d]", node, index)
 		if model.IsReplyOutcome(branch.When) {
-			c.references = append(c.references, reference{caseNode, branch.When, wire.KindReply, false})
+			c.references = append(c.references, reference{node: caseNode, name: branch.When, kind: wire.KindReply, isSent: false})
 		}
 		result.Cases = append(result.Cases, model.Case{When: branch.When, Steps: c.convertSteps(caseNode+".steps", branch.Steps, depth)})
 	}
@@ -203,7 +216,11 @@ func (c *converter) convertMessage(node string, operation model.Operation, sourc
 }
 
 var kindDescriptions = map[wire.Kind]string{
-	wire.UnknownKind: "a call, event or timer", wire.KindCall: "a call", wire.KindReply: "a reply", wire.KindEvent: "an event", wire.KindTimer: "a timer",
+	wire.UnknownKind: "a call, event or timer",
+	wire.KindCall:    "a call",
+	wire.KindReply:   "a reply",
+	wire.KindEvent:   "an event",
+	wire.KindTimer:   "a timer",
 }
 
 // resolveTypes checks every reference, and returns the types that Names lacks.
@@ -217,7 +234,8 @@ func (c *converter) resolveTypes() (added []wire.Type) {
 		if isTimer {
 			use.kind = wire.KindTimer
 		}
-		if max(c.names.Types[use.name].Kind, addedKinds[use.name]) == wire.UnknownKind && (isTimer || use.isSent && (received[use.name] || c.hiddenReplies[use.name])) {
+		if max(c.names.Types[use.name].Kind, addedKinds[use.name]) == wire.UnknownKind &&
+			(isTimer || use.isSent && (received[use.name] || c.hiddenReplies[use.name])) {
 			addedKinds[use.name] = use.kind
 			added = append(added, wire.Type{Name: use.name, Kind: use.kind})
 		}

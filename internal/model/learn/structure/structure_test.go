@@ -43,8 +43,12 @@ digraph "calls" {
 
 func loadText(t testing.TB, name, text string) (*Structure, error) {
 	return Load(inputtest.WriteFile(t, name, text), Names{
-		Classes:     map[string]bool{"RouteManager": true, "Point": true, "Recorder": true, "Signal": true},
-		Types:       map[string]wire.Type{"SetRoute": {Kind: wire.KindCall}, "MovePoint": {Kind: wire.KindCall}, "RouteSet": {Kind: wire.KindReply}},
+		Classes: map[string]bool{"RouteManager": true, "Point": true, "Recorder": true, "Signal": true},
+		Types: map[string]wire.Type{
+			"SetRoute":  {Kind: wire.KindCall},
+			"MovePoint": {Kind: wire.KindCall},
+			"RouteSet":  {Kind: wire.KindReply},
+		},
 		IsDescribed: map[string]bool{"SetRoute": true, "MovePoint": true, "RouteSet": true},
 	})
 }
@@ -61,7 +65,10 @@ func TestLoadYAML(t *testing.T) {
 	if actual := result.Rules[0].Steps[0]; !reflect.DeepEqual(actual, expected) {
 		t.Errorf("got %+v, expected %+v", actual, expected)
 	}
-	if expected := []wire.Type{{Name: "Hidden", Kind: wire.KindEvent}, {Name: "timer:scan", Kind: wire.KindTimer}}; !reflect.DeepEqual(result.Types, expected) {
+	if expected := []wire.Type{
+		{Name: "Hidden", Kind: wire.KindEvent},
+		{Name: "timer:scan", Kind: wire.KindTimer},
+	}; !reflect.DeepEqual(result.Types, expected) {
 		t.Errorf("added types are %+v, expected %+v", result.Types, expected)
 	}
 }
@@ -148,8 +155,14 @@ func TestHiddenRepliesThatOnlyTheStructureNames(t *testing.T) {
           - [{reply: {message: Cached, failure: false}}, {return: true}]
           - [{reply: Reserved}]
 `), Names{Classes: map[string]bool{"A": true}, IsDescribed: map[string]bool{"Set": true, "Refused": true}, Types: map[string]wire.Type{
-		"Set": {Kind: wire.KindCall}, "Reserve": {Kind: wire.KindCall}, "Reserved": {Kind: wire.KindReply},
-		"Refused": {Kind: wire.KindReply, Failure: true, Fields: []wire.Field{{Name: "reason", ValueNames: map[uint64]string{3: "Locked"}}}},
+		"Set":      {Kind: wire.KindCall},
+		"Reserve":  {Kind: wire.KindCall},
+		"Reserved": {Kind: wire.KindReply},
+		"Refused": {
+			Kind:    wire.KindReply,
+			Failure: true,
+			Fields:  []wire.Field{{Name: "reason", ValueNames: map[uint64]string{3: "Locked"}}},
+		},
 	}})
 	if err != nil {
 		t.Fatal(err)
