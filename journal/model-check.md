@@ -13,8 +13,10 @@ Tuned on signalling seeds 1 to 9 and 21, random seeds 1 to 9 and 21 to 24, and `
 | 16% of a flow unexplained | The solver's search was cut short. | Such runs count from 40% if a rule has the flow. This also hides a real change of 16% in a busy stale model, which its other findings still reveal. |
 | Unknown types, a 164 ms delay | Failed connections; the wait for a shared call. | Both are left out. |
 
-One random storm (seed 8) still fails, with 46% of one flow unexplained. Its answers are poor too. Of twelve healthy workloads on seeds from 9001, eleven pass; random
-seed 9006 has one delay finding (0.41 times the profiled median), whose cause is not known. Requiring half of the executions to be measurable did not remove it.
+One random storm (seed 8) still fails, with 46% of one flow unexplained. Its answers are poor too. Random seed 9006 had a delay finding of 0.41 times the profiled
+median. The steps start three parallel branches, and all their profiled quantiles are 2.4 times the captured ones, most probably because the test environment has one worker for them.
+Requiring half of the executions to be measurable did not remove it, nor did comparing the 5th percentiles. A shorter delay of a concurrent step is now no finding. Random seeds 41 to 50
+passed before that change, and sixteen workloads of seeds 9601 to 9608 after it. An absent rotated file used to pass, and is now a fault.
 
 ## Speed
 

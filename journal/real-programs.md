@@ -79,3 +79,18 @@ Seeds used here: 1, 2, 11, 12, and 101 to 103 in the CI gates; recordings 1 and 
 In a later live failover (6 hosts, 373 selected failures), every query after the first 2 s but two had the right cause, and none in the first second.
 144 of the 159 wrong causes were calls that the application had written to that stalled connection: they timed out after 20 ms, and reached the
 wire a second later. They lie beyond the half second that `stated-cause-outside-switch` excludes, which was 60%.
+
+That miss repeats in every run of `kilnsim demo --scenario failover --host-rate 2500 --load 20s --failover-span 25s`. A SYN is lost while no host has the service
+address, and the kernel repeats it after 1 s. That has two effects, both beyond the half second:
+
+| effect | share of the wrong causes in one run | why the solver fails |
+|---|---|---|
+| A captured host's calls wait in the socket, time out, and reach the wire a second later in a few packets | 25% | The run lacks its call, and ends in a hidden failure instead |
+| The client's requests of that second reach the standby at once, and their calls time out in the overload | 75% | Hundreds of equal runs start within a millisecond, and the search is cut short |
+
+Four further runs gave 21% to 25% outside the second of the switch, and 356 of 359 for requests that start over 2 s after a move or over 0.5 s before it. Of 994
+confident causes 6 were wrong. Not built: spreading the held calls over the second of the handshake. Their order is known, but their times only to about 25 ms, and
+many have no field, so the stated call would rarely be the right one; and the observation of a tile would have to read four tiles on each side.
+
+Simulated, on seeds 9601 to 9608 at 18 hosts, `stated-cause-outside-switch` is 99.4% for signalling and 92.1% (69 to 100) for random applications, which reach 91.4% (82 to 100)
+without a failover. Of 2,689 confident causes, within the switch and outside it, 4 were wrong.
