@@ -4,7 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
+	"sort"
 	"time"
 
 	"kilntrace/internal/base/timeline"
@@ -13,7 +13,7 @@ import (
 	"kilntrace/internal/search/index"
 )
 
-// listTimeout is how long a search waits for a collector's list of blocks.
+// listTimeout is how long a search waits for a collector's list of blocks, and then for the checks of their coverage.
 const listTimeout = 2 * time.Second
 
 // modelPart is the blocks of a search to which one model applies.
@@ -90,25 +90,50 @@ func (t task) locateBlocks(ctx context.Context, blocks []index.Block) map[index.
 	return located
 }
 
+// maxFinalRanges limits the ranges of one host, final reason and detail in a result. The last extends over all later ones.
+const maxFinalRanges = 1000
+
+// missingRanges is the ranges of one host, reason and detail.
+type missingRanges struct {
+	key    timeline.Missing // with an empty range
+	ranges []timeline.Range
+}
+
+func (m *missingRanges) addRange(next timeline.Range) {
+	if len(m.ranges) > 0 {
+		last := &m.ranges[len(m.ranges)-1]
+		if last.Start <= next.Start && next.Start <= last.End || len(m.ranges) == maxFinalRanges && !m.key.IsTransient() {
+			*last = last.Hull(next)
+			return
+		}
+	}
+	m.ranges = append(m.ranges, next)
+}
+
 // mergeDependencies returns the normalized union of the dependencies, each clipped to getLimit of its block.
 // It joins those of neighbouring blocks as it goes, so its memory does not grow with the length of an outage.
 func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.Block) timeline.Range) []timeline.Missing {
-	var merged []timeline.Missing
-	var latest []int // by position in storedBlock.Missing: an index into merged
+	byKey := map[timeline.Missing]*missingRanges{}
 	for _, block := range slices.Sorted(maps.Keys(located)) {
 		stored, limit := located[block], getLimit(block)
-		for position, dependency := range stored.Missing {
-			next := dependency
-			next.Range = stored.getRange(dependency).Intersect(limit)
-			if position == len(latest) {
-				latest = append(latest, 0)
-			} else if last := &merged[latest[position]]; next.IsEmpty() {
-				continue
-			} else if last.Host == next.Host && last.Reason == next.Reason && last.Detail == next.Detail && last.Start <= next.Start && next.Start <= last.End {
-				last.End = max(last.End, next.End)
+		for _, missing := range stored.Missing {
+			next := stored.getRange(missing).Intersect(limit)
+			if next.IsEmpty() {
 				continue
 			}
-			latest[position], merged = len(merged), append(merged, next)
+			key := clearRange(missing)
+			known := byKey[key]
+			if known == nil {
+				known = &missingRanges{key: key}
+				byKey[key] = known
+			}
+			known.addRange(next)
+		}
+	}
+	var merged []timeline.Missing
+	for key, known := range byKey {
+		for _, key.Range = range known.ranges {
+			merged = append(merged, key)
 		}
 	}
 	return timeline.NormalizeMissing(merged)
@@ -128,24 +153,28 @@ func selectTransient(located map[index.Block]storedBlock) map[index.Block]stored
 // markStaleBlocks returns the blocks with a missing range in reach that has changed, and applies markOutdated to them. It checks the union of each
 // host's ranges, so an agent that has been down for hours costs one check and not one per block.
 func (t task) markStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, reach timeline.Range) map[index.Block]bool {
-	type union struct {
-		timeline.Missing
-		hasChanged func() bool
-	}
-	unionsByHost, probe := map[string][]union{}, t.newCoverageProbe(ctx)
-	for _, merged := range mergeDependencies(selectTransient(located), func(index.Block) timeline.Range { return reach }) {
-		if merged.IsTransient() {
-			unionsByHost[merged.Host] = append(unionsByHost[merged.Host], union{merged, sync.OnceValue(func() bool { return probe.hasChanged(merged) })})
+	ctx, cancel := context.WithTimeout(ctx, listTimeout) // an unchecked range counts as changed
+	defer cancel()
+	transient, probe := selectTransient(located), t.newCoverageProbe(ctx)
+	changed := map[timeline.Missing][]timeline.Range{} // sorted and disjoint, by the other members
+	for _, merged := range mergeDependencies(transient, func(index.Block) timeline.Range { return reach }) {
+		if probe.hasChanged(merged) {
+			changed[clearRange(merged)] = append(changed[clearRange(merged)], merged.Range)
 		}
 	}
 	stale := map[index.Block]bool{}
-	for block, stored := range located {
+	for block, stored := range transient {
 		stored.Missing, stale[block] = markOutdated(stored.Missing, func(missing timeline.Missing) bool {
-			return slices.ContainsFunc(unionsByHost[missing.Host], func(merged union) bool {
-				return merged.Reason == missing.Reason && merged.Overlaps(stored.getRange(missing)) && merged.hasChanged()
-			})
+			ranges, span := changed[clearRange(missing)], stored.getRange(missing)
+			next := sort.Search(len(ranges), func(position int) bool { return ranges[position].End > span.Start })
+			return next < len(ranges) && ranges[next].Overlaps(span)
 		})
 		located[block] = stored
 	}
 	return stale
+}
+
+func clearRange(missing timeline.Missing) timeline.Missing {
+	missing.Range = timeline.Range{}
+	return missing
 }

@@ -30,3 +30,16 @@ func TestMergeDependenciesEqualsTheUnionOfAll(t *testing.T) {
 		t.Errorf("the %d merged ranges differ from the %d expected", len(merged), len(expected))
 	}
 }
+
+func TestManyFinalRangesOfAHostAreBounded(t *testing.T) {
+	located := map[index.Block]storedBlock{}
+	short := []timeline.Missing{{Host: "host", Range: timeline.Range{Start: 1, End: 2}, Reason: timeline.NotUnderstood}}
+	for block := range index.Block(3 * maxFinalRanges) {
+		located[block] = storedBlock{Block: block, Missing: short}
+	}
+	merged := mergeDependencies(located, index.Block.Range)
+	expectedLast := timeline.Range{Start: (maxFinalRanges-1)*index.BlockLength + 1, End: (3*maxFinalRanges-1)*index.BlockLength + 2}
+	if len(merged) != maxFinalRanges || merged[0] != short[0] || merged[len(merged)-1].Range != expectedLast {
+		t.Errorf("%d ranges end with %v, expected %d that end with %v", len(merged), merged[len(merged)-1], maxFinalRanges, expectedLast)
+	}
+}

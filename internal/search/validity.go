@@ -68,6 +68,9 @@ func (p coverageProbe) findReason(host string, instant int64) timeline.Reason {
 	if slices.ContainsFunc(p.listPending()[host], func(pending api.PendingRange) bool { return pending.Contains(instant) }) {
 		return timeline.NotFlushed
 	}
+	if p.ctx.Err() != nil {
+		return timeline.Unavailable
+	}
 	switch window, err := p.node.ReadWindow(p.ctx, host, timeline.Range{Start: instant, End: instant + 1}); {
 	case err != nil:
 		return timeline.Unavailable

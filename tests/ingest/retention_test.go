@@ -98,18 +98,24 @@ func BenchmarkFullRetention(b *testing.B) {
 			testutil.NoError(b, err)
 		}
 	}
+	serverArgs := []string{
+		"--server", cluster.Collectors[0].Address, "--credentials", filepath.Join(cluster.Directory, "admin.pem"),
+	}
 	measureCommand := func(name string, args ...string) {
 		measureTime(name, func(ctx context.Context) error {
-			output, err := cluster.Kilntrace.Run(ctx, append(args, "--server", cluster.Collectors[0].Address,
-				"--credentials", filepath.Join(cluster.Directory, "admin.pem"))...)
+			output, err := cluster.Kilntrace.Run(ctx, append(args, serverArgs...)...)
 			if strings.Contains(string(output), "not_indexed") {
-				b.Logf("%s: part of the window was not searched", name)
+				b.Logf("%s: part of the window was not searched: %.900s", name, output)
 			}
 			return testbed.IgnoreIncomplete(err)
 		})
 	}
 	formatTime := func(instant int64) string { return time.Unix(0, instant).UTC().Format(time.RFC3339) }
-	time.Sleep(25 * time.Second) // for the index; repair keeps the collectors from becoming idle
+	testutil.NoError(b, testbed.WaitUntil(b.Context(), func(ctx context.Context) error { // the source block is current
+		_, err := cluster.Kilntrace.Run(ctx, append([]string{"search", "--start", formatTime(span.Start), "--end",
+			formatTime(span.End)}, serverArgs...)...)
+		return err
+	}))
 	linkBlocks(b, cluster, history)
 	search := []string{"search", "--format", "json", "--end", formatTime(history.End - int64(time.Minute)), "--start"}
 	measureCommand("search-1h", append(search, formatTime(history.End-int64(time.Hour)))...)
