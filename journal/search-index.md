@@ -91,8 +91,8 @@ After a restart of all collectors, the last seconds stayed `not_indexed` for min
 The first search after the restart then took 3.9 s, waiting for the backfill, and lacked only the stopped agent. The next eleven took 49 to 100 ms.
 
 - **Validity.** An entry carried the version of the whole site for 42 s either way. One agent that registered therefore outdated 25,000 entries, and
-  each step of expiry 12,000. It now carries the spans that it read, from the engine's recorder. Blocks keep the wide version, since rebuilding one from
-  entries takes 70 ms for 8 s of 600 hosts.
+  each step of expiry 12,000. It now carries the spans that it read, from the engine's recorder. A block has the version of the whole site over the hull of
+  those spans; a fixed 42 s became wrong once the search for the original of a retransmission read further back. Rebuilding a block from entries takes 70 ms for 8 s of 600 hosts.
 - **Open calls.** On four real collectors the index cost 1.03 cores, of which 0.37 was entries computed a second time. We suspected runs that had not
   ended. A log showed lost replies instead: the search for one looks seconds ahead, so one entry in seven was born stale. An entry now lists its open
   calls, and an update repeats only their searches. In 20 s profiles of one collector, that work fell from 0.36 and 0.27 s to 0.09 s of about 12.

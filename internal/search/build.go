@@ -74,10 +74,9 @@ func (t task) ensureBlock(ctx context.Context, request blockRequest) (storedBloc
 	flight := t.builders[t.class].flights.DoChan(key, func() (any, error) {
 		ctx, cancel := context.WithTimeout(t.lifetime, rollupTimeout)
 		defer cancel()
-		version := t.getCoverageVersion(request.Block)
 		dependencies, err := t.store.ReadDependencies(request.Block)
-		if err != nil || dependencies.CoverageVersion != version || t.newCoverageProbe(ctx).hasAnyChanged(dependencies.Missing) {
-			dependencies, err = t.buildBlock(ctx, request, version)
+		if err != nil || !t.hasCurrentVersion(dependencies) || t.newCoverageProbe(ctx).hasAnyChanged(dependencies.Missing) {
+			dependencies, err = t.buildBlock(ctx, request)
 		}
 		return storedBlock{request.Block, t.getSelf(), makeRelative(request.Block, slices.Clone(dependencies.Missing))}, err
 	})
@@ -89,7 +88,7 @@ func (t task) ensureBlock(ctx context.Context, request blockRequest) (storedBloc
 	}
 }
 
-func (t task) buildBlock(ctx context.Context, request blockRequest, coverageVersion uint64) (index.Dependencies, error) {
+func (t task) buildBlock(ctx context.Context, request blockRequest) (index.Dependencies, error) {
 	rollups, deadline := t.builders[t.class].rollups, time.Now().Add(request.Limits.Wait)
 	if err := rollups.Acquire(ctx, 1); err != nil {
 		return index.Dependencies{}, err
@@ -98,11 +97,15 @@ func (t task) buildBlock(ctx context.Context, request blockRequest, coverageVers
 	readEntries := func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
 		return t.gatherEntries(ctx, entriesRequest{slot, hosts, entryLimits{request.Limits.Span, time.Until(deadline)}})
 	}
+	siteVersion := t.getSiteVersion()
 	content, err := index.Rollup(t.store.Rules, request.Block, index.RollupSource{ReadEntries: readEntries, IsConcurrent: t.IsPresolving})
 	if err != nil {
 		return index.Dependencies{}, err
 	}
-	content.CoverageVersion = coverageVersion
+	content.CoverageVersion = t.getCoverageVersion(content.Reach)
+	if t.getSiteVersion() != siteVersion { // the entries may precede the change, so the block is stored as stale
+		content.CoverageVersion = ^content.CoverageVersion
+	}
 	if t.CountFindings == nil || time.Since(time.Unix(0, request.Block.Range().End)) > maxCountedAge {
 		return content.Dependencies, t.store.WriteBlock(content)
 	}

@@ -126,9 +126,9 @@ func (a *entryAttempt) updateEntry(ctx context.Context, host deployment.HostInde
 	if err != nil {
 		return nil, err
 	}
-	entry.UpdateProvenance = provenance
+	entry.UpdateProvenance, entry.Reach = provenance.Encoded, entry.Reach.Hull(provenance.Reach)
 	data := index.EncodeEntry(entry, a.slot)
-	if provenance != nil {
+	if provenance.Encoded != nil {
 		a.Entries.Put(a.getEntryKey(host, a.slot), data)
 	}
 	return data, nil
@@ -216,7 +216,7 @@ func (t task) computeEntry(ctx context.Context, session *query.Session, host dep
 	if err != nil {
 		return nil, err
 	}
-	entry.Provenance = provenance
+	entry.Provenance, entry.Reach = provenance.Encoded, provenance.Reach
 	for _, omitted := range timeline.SubtractRanges([]timeline.Range{slot.Range()}, []timeline.Range{span}) {
 		entry.Missing = append(entry.Missing, timeline.Missing{Host: t.getHostName(host), Range: omitted, Reason: NotIndexed})
 	}

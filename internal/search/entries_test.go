@@ -192,6 +192,28 @@ func TestChangedCoverageOutdatesOnlyTheEntriesThatReadIt(t *testing.T) {
 	}
 }
 
+func TestBlockDependsOnAllThatItsEntriesRead(t *testing.T) {
+	f := newPresolvingFixture(t)
+	f.checkSearch(t)
+	builder, slot := task{f.Service, f.getStore(f.node.Engine.Model()), historySearch}, timeline.SlotAt(f.block.Range().Start)
+	data, _ := f.entries.Get(builder.getEntryKey(0, slot))
+	entry, err := builder.store.DecodeEntry(data, slot)
+	testutil.NoError(t, err)
+	if entry.Reach.Intersect(slot.Range()) != slot.Range() {
+		t.Fatalf("the entry has read %v, expected at least its slot %v", entry.Reach, slot.Range())
+	}
+	entry.Reach.Start -= int64(10 * time.Minute) // as the search for the original of a retransmission does
+	f.entries.Put(builder.getEntryKey(0, slot), index.EncodeEntry(entry, slot))
+	dependencies, err := builder.buildBlock(t.Context(), newBlockRequest(f.block))
+	testutil.NoError(t, err)
+	wasCurrent := f.hasCurrentVersion(dependencies)
+	f.node.changed = timeline.Range{Start: entry.Reach.Start, End: entry.Reach.Start + 1}
+	f.node.generation.Add(1)
+	if !wasCurrent || f.hasCurrentVersion(dependencies) {
+		t.Errorf("the block with the reach %v is not outdated exactly by the change of %v", dependencies.Reach, f.node.changed)
+	}
+}
+
 func TestNoSlotBesideExpiredTimeIsSolved(t *testing.T) {
 	f := newPresolvingFixture(t)
 	f.node.expired = timeline.Range{End: f.block.Range().Start}

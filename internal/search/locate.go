@@ -60,7 +60,7 @@ type blockGroup struct {
 func (t task) listBlocks(_ context.Context, blocks []index.Block) ([]blockGroup, error) {
 	var groups []blockGroup
 	for block, dependencies := range t.store.ListBlocks(blocks) {
-		if dependencies.CoverageVersion != t.getCoverageVersion(block) {
+		if !t.hasCurrentVersion(dependencies) {
 			continue
 		}
 		if missing := makeRelative(block, dependencies.Missing); len(groups) == 0 || !slices.Equal(groups[len(groups)-1].Missing, missing) {

@@ -7,14 +7,22 @@ import (
 
 	"kilntrace/internal/base/timeline"
 	"kilntrace/internal/cluster/api"
-	"kilntrace/internal/model/wire"
 	"kilntrace/internal/search/index"
 )
 
-// getCoverageVersion returns the version of all captures on which the findings of block can depend. Read it before
-// the entries, so that a concurrent change makes the block stale.
-func (t task) getCoverageVersion(block index.Block) uint64 {
-	return t.node.GetCoverageVersion(block.Range().Widen(t.store.Model.Parameters.MaxActivation + wire.MaxSkew))
+// getCoverageVersion returns the version of all captures on which a block with the given reach depends.
+func (s *Service) getCoverageVersion(reach timeline.Range) uint64 {
+	return s.node.GetCoverageVersion(reach.Widen(expiryReach))
+}
+
+// hasCurrentVersion reports whether no import, replacement or expiry has changed what a block has read.
+func (s *Service) hasCurrentVersion(dependencies index.Dependencies) bool {
+	return dependencies.CoverageVersion == s.getCoverageVersion(dependencies.Reach)
+}
+
+// getSiteVersion returns the version of all captures.
+func (s *Service) getSiteVersion() uint64 {
+	return s.node.GetCoverageVersion(timeline.Range{End: api.OpenEnd})
 }
 
 // coverageProbe answers the questions of one request about the coverage. It polls the watermarks at most once, and

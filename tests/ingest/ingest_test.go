@@ -65,6 +65,9 @@ func prepareAgent(b *testing.B, cluster *testbed.Cluster, host string, epochStar
 		return encoded
 	}
 	var emptySegments [][]byte
+	if idle := (timeline.Range{Start: epochStart, End: span.Start - warmUpLength}); !idle.IsEmpty() {
+		emptySegments = append(emptySegments, encodeRange(idle))
+	}
 	for start := span.Start - warmUpLength; start < span.Start; start += timeline.SlotLength {
 		emptySegments = append(emptySegments, encodeRange(timeline.Range{
 			Start: start, End: start + timeline.SlotLength,

@@ -91,7 +91,7 @@ func BenchmarkFullRetention(b *testing.B) {
 	history := timeline.Range{Start: span.Start - int64(72*time.Hour), End: span.Start}
 	for _, host := range hosts {
 		// A linked block is valid where the coverage around it equals that around its source.
-		agent := prepareAgent(b, cluster, host, history.Start-warmUpLength,
+		agent := prepareAgent(b, cluster, host, history.Start-int64(time.Hour),
 			timeline.Range{Start: span.Start, End: span.End + warmUpLength})
 		for segments := range slices.Chunk(agent.segments, api.MaxUploadSegments) {
 			_, err := agent.uploader.Upload(b.Context(), agent.epoch, segments, api.AgentReport{Backlog: true})
@@ -105,7 +105,7 @@ func BenchmarkFullRetention(b *testing.B) {
 		measureTime(name, func(ctx context.Context) error {
 			output, err := cluster.Kilntrace.Run(ctx, append(args, serverArgs...)...)
 			if strings.Contains(string(output), "not_indexed") {
-				b.Logf("%s: part of the window was not searched: %.900s", name, output)
+				b.Logf("%s: part of the window was not searched", name)
 			}
 			return testbed.IgnoreIncomplete(err)
 		})
@@ -117,9 +117,9 @@ func BenchmarkFullRetention(b *testing.B) {
 		return err
 	}))
 	linkBlocks(b, cluster, history)
-	search := []string{"search", "--format", "json", "--end", formatTime(history.End - int64(time.Minute)), "--start"}
-	measureCommand("search-1h", append(search, formatTime(history.End-int64(time.Hour)))...)
-	measureCommand("search-1h-by-host", append(search, formatTime(history.End-int64(time.Hour)), "--host", hosts[0])...)
+	search := []string{"search", "--format", "json", "--end", formatTime(history.End - int64(3*time.Minute)), "--start"}
+	measureCommand("search-1h", append(search, formatTime(history.End-int64(63*time.Minute)))...)
+	measureCommand("search-1h-by-host", append(search, formatTime(history.End-int64(63*time.Minute)), "--host", hosts[0])...)
 	measureCommand("search-all", append(search, formatTime(history.Start))...)
 	measureCommand("search-all-by-host", append(search, formatTime(history.Start), "--host", hosts[0])...)
 	measureCommand("status", "status")

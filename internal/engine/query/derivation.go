@@ -34,25 +34,36 @@ func (d Derivation) FindRun(ctx context.Context, probe stitch.Probe) (stitch.Mat
 	return d.reader.FindRun(ctx, probe)
 }
 
+// Provenance says which captures a result of Derive has read. It omits transient gaps, which the caller validates.
+type Provenance struct {
+	Encoded []byte         // the spans of each host and their version; nil if that changed during the computation
+	Reach   timeline.Range // the hull of the spans
+}
+
 // Derive calls compute in one task, and again if the coverage that it has read changes meanwhile. It returns the
-// provenance of the last result: the encoded spans that it has read near slot, and their version. The provenance omits
-// transient gaps, which the caller validates.
+// provenance of the last result, encoded relative to slot.
 func (s *Session) Derive(ctx context.Context, host deployment.HostIndex, slot timeline.Slot,
-	compute func(context.Context, Derivation) error) (provenance []byte, err error) {
+	compute func(context.Context, Derivation) error) (provenance Provenance, err error) {
 	err = s.runTask(ctx, func(ctx context.Context) error {
 		computed, err := s.newLoader(ctx).computeResult(func(inner tileLoader) (sized, error) {
 			derivation := Derivation{inner.newHostReader(host)}
 			return derivation, compute(ctx, derivation)
 		})
-		if err == nil && !computed.isUnversioned {
-			provenance = codec.Encode(&inputs{spans: computed.spans, version: computed.version}, newProvenanceCoder(slot))
+		if err != nil {
+			return err
 		}
-		return err
+		for _, span := range computed.spans {
+			provenance.Reach = provenance.Reach.Hull(span.getRange())
+		}
+		if !computed.isUnversioned {
+			provenance.Encoded = codec.Encode(&inputs{spans: computed.spans, version: computed.version}, newProvenanceCoder(slot))
+		}
+		return nil
 	})
 	return provenance, err
 }
 
-// IsProvenanceCurrent reports whether no import, replacement or expiry has changed the spans of a result of Derive.
+// IsProvenanceCurrent reports whether no import, replacement or expiry has changed the spans of a Provenance.Encoded.
 func (e *Engine) IsProvenanceCurrent(provenance []byte, slot timeline.Slot) bool {
 	decoded, err := codec.Decode(provenance, newProvenanceCoder(slot))
 	return err == nil && decoded.isWellFormed(len(e.hostNames)) && e.computeVersion(decoded.spans) == decoded.version

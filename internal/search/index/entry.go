@@ -41,10 +41,11 @@ type Activity struct {
 	Last  Record
 }
 
-// Dependencies is what a block assumes about the coverage. It is stale once either member changes.
+// Dependencies is what a block assumes about the coverage. It is stale once any of that changes.
 type Dependencies struct {
-	// CoverageVersion identifies the captures of the site around it.
+	// CoverageVersion identifies the captures of the site in Reach, which is the hull of that of its entries.
 	CoverageVersion uint64
+	Reach           timeline.Range
 	// Missing is the absent coverage on which it depends, in the form of timeline.NormalizeMissing. It may lie outside its range.
 	Missing []timeline.Missing
 }
@@ -61,6 +62,8 @@ type EntryHeader struct {
 // Entry summarizes one host's tap for one slot.
 type Entry struct {
 	EntryHeader
+	// Reach is the hull of the time that was read for the entry, on any host. The caller of BuildEntry sets it.
+	Reach timeline.Range
 	Traffic
 	Sightings []Finding
 	// Recovered holds the sent failures that only the peer's tap captured. They are no findings, but continue chains of causes.

@@ -7,14 +7,14 @@ import (
 
 // An entry has the encodings of a block file, with times from the start of its slot:
 //
-//	provenance, update provenance, missing ranges, traffic, open call count, {time, key}..., base missing ranges,
+//	provenance, update provenance, missing ranges, reach, traffic, open call count, {time, key}..., base missing ranges,
 //	sighting count, {group, row}..., recovered count, {group, row}..., {start, group, row of the last message}...
 
 // EncodeEntry returns the stored form of an entry of slot.
 func EncodeEntry(entry *Entry, slot timeline.Slot) []byte {
 	start := slot.Range().Start
 	data := appendString(appendString(nil, string(entry.Provenance)), string(entry.UpdateProvenance))
-	data = appendTraffic(appendMissing(data, entry.Missing, start), entry.Traffic, start)
+	data = appendTraffic(appendRange(appendMissing(data, entry.Missing, start), entry.Reach, start), entry.Traffic, start)
 	data = appendIntegers(data, int64(len(entry.OpenCalls)))
 	for _, call := range entry.OpenCalls {
 		data = appendIntegers(data, call.Time-start, int64(call.Key))
@@ -42,7 +42,7 @@ func (d *decoder) readEntryHeader(start int64) EntryHeader {
 // DecodeEntry is the inverse of EncodeEntry.
 func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
 	d, start, limits := decoder{varint.NewReader(data)}, slot.Range().Start, r.getDimensions()
-	entry := &Entry{EntryHeader: d.readEntryHeader(start), Traffic: d.readTraffic(start)}
+	entry := &Entry{EntryHeader: d.readEntryHeader(start), Reach: d.readRange(start), Traffic: d.readTraffic(start)}
 	for range d.readLength() {
 		entry.OpenCalls = append(entry.OpenCalls, OpenCall{start + d.ReadSigned(), uint64(d.ReadSigned())})
 	}

@@ -14,7 +14,7 @@ import (
 // A block file has three sections, so that a reader stops after those that it needs. Integers are signed
 // varints, times count from the start of the block, and a string is its length followed by its bytes.
 //
-//	dependencies: coverage version, range count, {host, reason, detail, start, end}...
+//	dependencies: coverage version, reach start, reach end, range count, {host, reason, detail, start, end}...
 //	summary:      host count, {message count, hole count, last message}..., {group, row count, byte count, first time, last time}...
 //	group:        kind, type, component, and the type, call type, component and outcome of the cause
 //	rows:         {time, other component, host, peer, outbound, connection error, key, duration, fields, call type, call fields, hidden origin, next key, [next time]}..., in the order of the groups
@@ -110,14 +110,23 @@ func sortByGroup(findings []Finding) []keyedFinding {
 }
 
 func appendDependencies(buffer []byte, dependencies Dependencies, start int64) []byte {
-	return appendMissing(appendIntegers(buffer, int64(dependencies.CoverageVersion)), dependencies.Missing, start)
+	buffer = appendRange(appendIntegers(buffer, int64(dependencies.CoverageVersion)), dependencies.Reach, start)
+	return appendMissing(buffer, dependencies.Missing, start)
+}
+
+func appendRange(buffer []byte, span timeline.Range, start int64) []byte {
+	return appendIntegers(buffer, span.Start-start, span.End-start)
+}
+
+func (d *decoder) readRange(start int64) timeline.Range {
+	return timeline.Range{Start: start + d.ReadSigned(), End: start + d.ReadSigned()}
 }
 
 func appendMissing(buffer []byte, ranges []timeline.Missing, start int64) []byte {
 	buffer = appendIntegers(buffer, int64(len(ranges)))
 	for _, missing := range ranges {
 		buffer = appendString(appendString(appendString(buffer, missing.Host), string(missing.Reason)), missing.Detail)
-		buffer = appendIntegers(buffer, missing.Start-start, missing.End-start)
+		buffer = appendRange(buffer, missing.Range, start)
 	}
 	return buffer
 }
@@ -125,15 +134,15 @@ func appendMissing(buffer []byte, ranges []timeline.Missing, start int64) []byte
 func (d *decoder) readMissing(start int64) (ranges []timeline.Missing) {
 	for range d.readLength() {
 		missing := timeline.Missing{Host: d.readString(), Reason: timeline.Reason(d.readString()), Detail: d.readString()}
-		missing.Range = timeline.Range{Start: start + d.ReadSigned(), End: start + d.ReadSigned()}
+		missing.Range = d.readRange(start)
 		ranges = append(ranges, missing)
 	}
 	return ranges
 }
 
 func decodeDependencies(section []byte, block Block) (Dependencies, error) {
-	d := decoder{varint.NewReader(section)}
-	dependencies := Dependencies{CoverageVersion: uint64(d.ReadSigned()), Missing: d.readMissing(block.Range().Start)}
+	d, start := decoder{varint.NewReader(section)}, block.Range().Start
+	dependencies := Dependencies{CoverageVersion: uint64(d.ReadSigned()), Reach: d.readRange(start), Missing: d.readMissing(start)}
 	return dependencies, d.getError()
 }
 

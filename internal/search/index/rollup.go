@@ -197,7 +197,9 @@ func (r *rollup) buildContent(findings []Finding) *Content {
 		}
 		for _, entry := range history.entries {
 			content.Missing = append(content.Missing, entry.Missing...)
+			content.Reach = content.Reach.Hull(entry.Reach)
 		}
+		content.Reach = content.Reach.Hull(history.span)
 	}
 	content.Missing = timeline.NormalizeMissing(content.Missing)
 	return content
