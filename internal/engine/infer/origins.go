@@ -78,19 +78,21 @@ func (e *estimate) estimateOrigins(moves []move) {
 		if e.hashFailures(e.run, alternative.Path) == chosenKey {
 			ownOdds += float64(alternative.Odds)
 		} else {
-			votes = e.addVotes(votes, e.appendMoves(nil, e.run, alternative.Path), float64(alternative.Odds/e.totalOdds))
+			e.rivalMoves = e.appendMoves(e.rivalMoves[:0], e.run, alternative.Path)
+			votes = e.addVotes(votes, e.rivalMoves, float64(alternative.Odds/e.totalOdds))
 		}
 	}
 	classes := chosen.ListPathClasses(e.marginals, func(edge int32) uint64 { return e.hashFailure(e.labels[e.run][edge]) })
 	for _, class := range classes {
 		classMoves := moves
 		if class.Key != chosenKey {
-			classMoves = e.appendMoves(nil, e.run, class.Path)
+			e.rivalMoves = e.appendMoves(e.rivalMoves[:0], e.run, class.Path)
+			classMoves = e.rivalMoves
 		}
 		votes = e.addVotes(votes, classMoves, class.Probability*ownOdds/float64(e.totalOdds))
 	}
 	r := &e.replayer
-	r.replayMoves(moves)
+	r.replayCauses(moves)
 	for index := range r.steps {
 		if r.steps[index].HasFailed() && r.details[index].instruction != nil {
 			moves[r.details[index].move].origin = e.countVotes(votes, r.hashPath(index), r.hashPath(r.findOrigin(index)))
@@ -158,7 +160,7 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 		return votes
 	}
 	r := &e.replayer
-	r.replayMoves(moves)
+	r.replayCauses(moves)
 	addVote := func(failure, origin int, share float64) {
 		next := originVote{failure: r.hashPath(failure), origin: r.hashPath(origin)}
 		index := slices.IndexFunc(votes, func(vote originVote) bool { return vote.failure == next.failure && vote.origin == next.origin })

@@ -51,7 +51,7 @@ type problem struct {
 	hasUnexplained      bool
 	// budget is the work of one round, and wideningWork what widening has used of it.
 	budget, wideningWork int
-	moves                []move // scratch
+	moves, rivalMoves    []move // scratch
 	replayer             replayer
 	decisions            decisions
 	encoder              columnCoder

@@ -59,6 +59,7 @@ func newWireStep(event *wire.Event, parent int, rule string) Step {
 	}
 }
 
+// replayMoves returns the steps of a run, which the caller owns.
 func (r *replayer) replayMoves(moves []move) []Step {
 	capacity := len(moves)
 	for index := range moves {
@@ -66,7 +67,27 @@ func (r *replayer) replayMoves(moves []move) []Step {
 			capacity++
 		}
 	}
-	r.steps, r.after, r.details, r.waits = make([]Step, 0, capacity), make([]int, 0, capacity), r.details[:0], r.waits[:0]
+	r.steps, r.after = make([]Step, 0, capacity), make([]int, 0, capacity)
+	r.replayCauses(moves)
+	if r.hasHiddenStep() {
+		r.inferFields()
+	}
+	return r.steps
+}
+
+func (r *replayer) hasHiddenStep() bool {
+	for index := range r.steps {
+		if r.steps[index].Event == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// replayCauses overwrites r.steps with the steps of a run, with their times and causes but without hidden fields. A
+// replayer whose steps a caller of replayMoves owns must not call it directly.
+func (r *replayer) replayCauses(moves []move) {
+	r.steps, r.after, r.details, r.waits = r.steps[:0], r.after[:0], r.details[:0], r.waits[:0]
 	clear(r.stack[:])
 	r.joins = r.joins[:0]
 	for index := range moves {
@@ -87,16 +108,11 @@ func (r *replayer) replayMoves(moves []move) []Step {
 			r.details[step].move = index
 		}
 	}
-	hasHiddenStep := slices.ContainsFunc(r.steps, func(step Step) bool { return step.Event == nil })
-	if hasHiddenStep {
+	if r.hasHiddenStep() {
 		r.estimateTimes()
 	}
 	r.measureStalls()
 	r.linkCauses()
-	if hasHiddenStep {
-		r.inferFields()
-	}
-	return r.steps
 }
 
 // addStep appends a step of the given type, which the rule supplies for a hidden or lost message.

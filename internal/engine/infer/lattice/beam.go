@@ -132,15 +132,18 @@ func (b *Builder) findEquivalentState(states []state, s *state) *state {
 	if len(states) == 0 {
 		return nil // most lists have one state, so its hash is computed only when the second arrives
 	}
-	if len(states) == 1 {
-		b.hashes = append(b.hashes[:0], states[0].computeHash()+states[0].usedHash)
+	if len(states) == 1 || len(states) != len(b.hashes.hashes) {
+		b.hashes.reset()
+		for index := range states {
+			b.hashes.add(states[index].computeHash() + states[index].usedHash)
+		}
 	}
 	hash := s.computeHash() + s.usedHash
-	for index, other := range b.hashes[:len(states)] {
-		if other == hash && states[index].hasConfiguration(s) {
+	for index := b.hashes.findFirst(hash); index >= 0; index = b.hashes.findNext(hash, index+1) {
+		if states[index].hasConfiguration(s) {
 			return &states[index]
 		}
 	}
-	b.hashes = append(b.hashes[:len(states)], hash)
+	b.hashes.add(hash)
 	return nil
 }

@@ -98,7 +98,8 @@ type Builder struct {
 	frames                     [program.MaxDepth + 1]frame
 	freeLists                  [][]state
 	ranking                    []ranked
-	hashes                     []uint32
+	hashes                     hashList
+	forkHashes                 []uint32
 	// thresholds holds, by stratum, the score that a match needs to stay in the beam. It starts from floors.
 	thresholds, floors [stratumCount]logspace.Score
 	// loopExits holds, by stratum, the best score with which a state has left the enclosing loops.
@@ -146,7 +147,7 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	b.usedEvents, b.workLimit = b.usedEvents[:0], workLimit
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
 	b.callerHashes, b.floors = append(b.callerHashes[:0], 0), noScores
-	b.loopExits = noScores
+	b.forkHashes, b.loopExits = append(b.forkHashes[:0], 0), noScores
 	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
 	if b.Beam.Exhaustive {
 		b.reorder = maxReorder

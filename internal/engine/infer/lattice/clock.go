@@ -28,6 +28,11 @@ func (c *clock) isSimilarTo(other *clock) bool {
 	return c[0].isSimilarTo(&other[0]) && c[1].isSimilarTo(&other[1])
 }
 
+// computeHash is equal for similar clocks.
+func (c *clock) computeHash() uint32 {
+	return uint32(c[0].anchor)*0x9e3779b1 + uint32(c[1].anchor)*0x85ebca6b
+}
+
 func (f *front) isSimilarTo(other *front) bool {
 	if f.anchor != other.anchor || f.chain == other.chain || f.chain == nil || other.chain == nil {
 		return f.anchor == other.anchor && f.chain == other.chain

@@ -107,7 +107,8 @@ func (s *state) hasConfiguration(other *state) bool {
 
 // computeHash is equal for registers that resemble each other.
 func (r *registers) computeHash() uint32 {
-	hash := uint32(r.clock[0].anchor)*0x9e3779b1 + uint32(r.clock[1].anchor)*0x85ebca6b + uint32(r.fork)<<20 + uint32(r.caller)<<10 + uint32(r.previous)
+	hash := r.clock.computeHash() + uint32(r.fork)<<20 + uint32(r.caller)<<10 + uint32(r.previous)
+	hash += uint32(r.forkFailureTime)*0xc2b2ae35 + uint32(r.lead)<<14 + uint32(r.status)<<30
 	// The first variables of each scope are the most used.
 	return hash + uint32(r.slots[0]+r.slots[1]+r.slots[program.LocalSlots]+r.slots[program.LocalSlots+1]+r.slots[program.LocalSlots+2])<<4
 }
