@@ -139,7 +139,7 @@ func (b *Builder) findEquivalentState(states []state, s *state) *state {
 		}
 	}
 	hash := s.computeHash() + s.usedHash
-	for index := b.hashes.findFirst(hash); index >= 0; index = b.hashes.findNext(hash, index+1) {
+	for index := b.hashes.findHash(hash, 0); index >= 0; index = b.hashes.findHash(hash, index+1) {
 		if states[index].hasConfiguration(s) {
 			return &states[index]
 		}

@@ -93,13 +93,13 @@ type Builder struct {
 	edges                      []edge
 	labels                     []Label
 	callers                    []registers
-	callerHashes               []uint32
+	callerHashes               hashList
 	forks                      []fork
 	frames                     [program.MaxDepth + 1]frame
 	freeLists                  [][]state
 	ranking                    []ranked
 	hashes                     hashList
-	forkHashes                 []uint32
+	forkHashes                 hashList
 	// thresholds holds, by stratum, the score that a match needs to stay in the beam. It starts from floors.
 	thresholds, floors [stratumCount]logspace.Score
 	// loopExits holds, by stratum, the best score with which a state has left the enclosing loops.
@@ -146,8 +146,11 @@ func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
 	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
 	b.usedEvents, b.workLimit = b.usedEvents[:0], workLimit
 	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
-	b.callerHashes, b.floors = append(b.callerHashes[:0], 0), noScores
-	b.forkHashes, b.loopExits = append(b.forkHashes[:0], 0), noScores
+	for _, hashes := range [...]*hashList{&b.callerHashes, &b.forkHashes} {
+		hashes.reset()
+		hashes.add(0)
+	}
+	b.floors, b.loopExits = noScores, noScores
 	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
 	if b.Beam.Exhaustive {
 		b.reorder = maxReorder

@@ -218,15 +218,13 @@ type forkVariables struct {
 // saveFork is saveCaller for forks.
 func (b *Builder) saveFork(mark int, saved *fork) int32 {
 	hash := saved.end.computeHash()*0xc2b2ae35 + saved.start.computeHash() + uint32(saved.parent)<<20 + uint32(saved.status)
-	for offset, otherHash := range b.forkHashes[mark:] {
-		if otherHash != hash {
-			continue
-		}
-		if other := &b.forks[mark+offset]; other.forkVariables == saved.forkVariables && other.end.isSimilarTo(&saved.end) && other.start.isSimilarTo(&saved.start) {
-			return int32(mark + offset)
+	for index := b.forkHashes.findHash(hash, mark); index >= 0; index = b.forkHashes.findHash(hash, index+1) {
+		if other := &b.forks[index]; other.forkVariables == saved.forkVariables && other.end.isSimilarTo(&saved.end) && other.start.isSimilarTo(&saved.start) {
+			return int32(index)
 		}
 	}
-	b.forks, b.forkHashes = append(b.forks, *saved), append(b.forkHashes, hash)
+	b.forks = append(b.forks, *saved)
+	b.forkHashes.add(hash)
 	return int32(len(b.forks) - 1)
 }
 

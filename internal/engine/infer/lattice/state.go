@@ -125,12 +125,13 @@ var noScores = [stratumCount]logspace.Score(slices.Repeat([]logspace.Score{logsp
 // saveCaller returns the index of saved among the callers from mark on, appending it if it is absent.
 func (b *Builder) saveCaller(mark int, saved *registers) int32 {
 	hash := saved.computeHash()
-	for offset, other := range b.callerHashes[mark:] {
-		if other == hash && b.callers[mark+offset].isSimilarTo(saved) {
-			return int32(mark + offset)
+	for index := b.callerHashes.findHash(hash, mark); index >= 0; index = b.callerHashes.findHash(hash, index+1) {
+		if b.callers[index].isSimilarTo(saved) {
+			return int32(index)
 		}
 	}
-	b.callers, b.callerHashes = extendSlice(b.callers), append(b.callerHashes, hash)
+	b.callerHashes.add(hash)
+	b.callers = extendSlice(b.callers)
 	b.callers[len(b.callers)-1] = *saved
 	return int32(len(b.callers) - 1)
 }
