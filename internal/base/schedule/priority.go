@@ -1,0 +1,46 @@
+package schedule
+
+import "time"
+
+// Priority is the class of a task. A lower value starts first.
+type Priority uint8
+
+// The priorities. The first two are urgent: they do not wait for the running tasks of the others.
+const (
+	PeerRead   Priority = iota // a short read on which a task of another collector is blocked
+	SmallQuery                 // a user waits, and expects milliseconds
+	LateDelta                  // work of priority Delta that has used up passSlack
+	LargeQuery
+	Delta         // observation of live captures
+	LateDecisions // work of priority Decisions that has used up passSlack
+	Decisions     // solving and indexing of live captures
+	Backlog       // backfill, repair and scrubbing; it gets at most half of the cores
+
+	// PriorityCount is the number of priorities.
+	PriorityCount
+)
+
+func (p Priority) String() string {
+	return [...]string{
+		"peer_read", "small_query", "late_delta", "large_query", "delta", "late_decisions", "decisions", "backlog",
+	}[p]
+}
+
+// IsQuery reports whether a user waits for the tasks of p.
+func (p Priority) IsQuery() bool { return p == SmallQuery || p == LargeQuery }
+
+func (p Priority) hasSlack() bool { return p == Delta || p == Decisions || p == Backlog }
+
+// passSlack is how long after its due time a task of priority Delta or Decisions becomes late.
+const passSlack = 750 * time.Millisecond
+
+// afterWait returns the priority of a task of p that has been due since dueTime.
+func (p Priority) afterWait(dueTime time.Time) Priority {
+	switch {
+	case p == Delta && time.Since(dueTime) > passSlack:
+		return LateDelta
+	case p == Decisions && time.Since(dueTime) > passSlack:
+		return LateDecisions
+	}
+	return p
+}
