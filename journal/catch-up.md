@@ -26,8 +26,11 @@ After a 30 s outage, the backfill took 4.4 CPU ms and 15.0 computed results a ti
 200 s of backlog at twice the live rate arrived in 95 s, with a p99 of 1.2 s at first and 230 to 340 ms from 30 s on. The factor is now 1.25. The backfill had not visibly
 advanced three minutes later, with 12 of 32 cores idle. It may now use one more core, and a long one derives all deltas first, at the price of a second parse.
 
-For about 30 s after the reconnection there were 10,000 peer reads a second, probably since the passes look back into the backlog's hole, where each read asks every collector. Not
-fixed. Masking the hole needs its moving start, which the watermarks do not carry.
+There were also 10,000 peer reads a second. We guessed that the passes look back into the backlog's hole, where each read asks every collector, and built a cache of
+holes for them. It changed nothing, and was dropped. Sampled stacks showed the background builds of the search index, which took a slot in a backlog for one without a capture, and
+derived it from its peers' taps. Leaving those slots to the backfill lowered the calls of three local collectors from 5,000 to 2,700 a second.
+
+With `GOMAXPROCS=3`, those collectors had uploaded and backfilled a 60 s outage 42 s after their restart.
 
 ## Not chosen
 
