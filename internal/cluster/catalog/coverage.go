@@ -60,23 +60,29 @@ func (s *State) ListRepeated(name string, r timeline.Range) (missing []timeline.
 func (s *State) GetCoverageVersion(r timeline.Range, hosts ...string) (version uint64) {
 	for _, name := range hosts {
 		host := s.Hosts[name]
-		version += host.hashCoverage(name, r)
+		version += host.hashCoverage(xxhash.Sum64String(name), r)
 	}
 	if len(hosts) == 0 {
 		for name, host := range s.Hosts {
-			version += host.hashCoverage(name, r)
+			version += host.hashCoverage(xxhash.Sum64String(name), r)
 		}
 	}
 	return version
 }
 
+// BindCoverageVersion returns GetCoverageVersion for the one host name, without a lookup in each call.
+func (s *State) BindCoverageVersion(name string) func(timeline.Range) uint64 {
+	host, nameHash := s.Hosts[name], xxhash.Sum64String(name)
+	return func(r timeline.Range) uint64 { return host.hashCoverage(nameHash, r) }
+}
+
 // hashCoverage allocates nothing unless time in r is expired or repeated, since every use of a derived record calls it.
-func (h *Host) hashCoverage(name string, r timeline.Range) uint64 {
+func (h *Host) hashCoverage(nameHash uint64, r timeline.Range) uint64 {
 	first := sort.Search(len(h.Spans), func(i int) bool { return h.Spans[i].End > r.Start })
 	if first == len(h.Spans) || !h.Spans[first].Overlaps(r) {
 		return 0
 	}
-	hash := xxhash.Sum64String(name)
+	hash := nameHash
 	for spans := h.Spans[first:]; len(spans) > 0 && spans[0].Overlaps(r); {
 		span := spans[0]
 		// Settling splits a span without changing its owner.

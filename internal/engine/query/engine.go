@@ -9,6 +9,7 @@ package query
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"kilntrace/internal/base/schedule"
 	"kilntrace/internal/engine/check"
@@ -44,6 +45,7 @@ type Engine struct {
 	site      *stitch.Site
 	checker   *check.Checker
 
+	hostHistories     []atomic.Pointer[hostHistory] // by host
 	getVariants       func() [LockIndex + 1]uint64
 	reproducibleReads bool
 }
@@ -63,6 +65,7 @@ func NewEngine(interactionModel *model.Model, source capture.Source, options Opt
 		observer: observe.NewObserver(interactionModel), solver: solver, reproducibleReads: options.ReproducibleReads,
 		site: stitch.NewSite(interactionModel), checker: check.NewChecker(interactionModel.Deployment),
 	}
+	e.hostHistories = make([]atomic.Pointer[hostHistory], len(interactionModel.Deployment.Hosts))
 	e.getVariants = sync.OnceValue(e.computeVariants)
 	for _, host := range interactionModel.Deployment.Hosts {
 		e.hostNames = append(e.hostNames, host.Name)

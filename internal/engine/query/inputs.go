@@ -20,6 +20,18 @@ type History interface {
 	GetCoverageVersion(span timeline.Range, hosts ...string) uint64
 }
 
+// HistoryBinder is a History that can look up a host once for many versions.
+type HistoryBinder interface {
+	// BindCoverageVersion returns a function that equals GetCoverageVersion of host until the generation changes.
+	BindCoverageVersion(host string) func(timeline.Range) uint64
+}
+
+// hostHistory gives the versions of one host in one generation.
+type hostHistory struct {
+	generation uint64
+	getVersion func(timeline.Range) uint64
+}
+
 // inputs describes the captures from which a result was derived. It decides the validity of every derived result,
 // in memory, on disk or from another collector: a result is valid while its spans have the same version and the
 // same gaps.
@@ -51,11 +63,23 @@ func (e *Engine) computeVersion(spans []tileSpan) (version uint64) {
 	if e.history == nil {
 		return 0
 	}
+	generation := e.history.CoverageGeneration()
 	for _, span := range spans {
-		name := e.hostNames[span.host : span.host+1] // a slice, so that the call allocates none
-		version = bits.RotateLeft64(version, 5) ^ e.history.GetCoverageVersion(span.getRange(), name...)
+		history := e.hostHistories[span.host].Load()
+		if history == nil || history.generation != generation {
+			history = &hostHistory{generation, e.bindHistory(e.hostNames[span.host])}
+			e.hostHistories[span.host].Store(history)
+		}
+		version = bits.RotateLeft64(version, 5) ^ history.getVersion(span.getRange())
 	}
 	return version
+}
+
+func (e *Engine) bindHistory(host string) func(timeline.Range) uint64 {
+	if binder, canBind := e.history.(HistoryBinder); canBind {
+		return binder.BindCoverageVersion(host)
+	}
+	return func(span timeline.Range) uint64 { return e.history.GetCoverageVersion(span, host) }
 }
 
 // inputRecorder collects the spans that one computation reads. It is safe for concurrent use, and may be nil.
