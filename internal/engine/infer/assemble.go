@@ -61,10 +61,14 @@ func findStart(event *wire.Event, solutions Solutions) (request *wire.Event, sou
 	if event.Call != nil {
 		reference = *event.Call
 	}
-	if source, err = readDecisions(solutions, timeline.TileAt(reference.Time)); err != nil {
+	solution, err := solutions.ReadSolution(timeline.TileAt(reference.Time))
+	if err != nil {
 		return nil, nil, nil, err
 	}
-	index := FindEventIndex(source.events, reference)
+	index := FindEventIndex(solution.events, reference)
+	if source, err = solution.getDecisionsFor(index); err != nil {
+		return nil, nil, nil, err
+	}
 	if index < 0 {
 		return event, source, nil, nil
 	}

@@ -48,7 +48,7 @@ func BenchmarkTile(b *testing.B) {
 	b.Run("decode", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			if _, err := h.solver.DecodeSolution(0, tile, observation.Events, data); err != nil {
+			if _, err := decodeWholeSolution(h.solver, tile, observation.Events, data); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 // The stored form of decisions is one stream of package entropy, with models that start anew in each tile:
 //
-//	event count, isTruncated, variant of the host, then for each run a true bit and the run, then a false bit
+//	event count, isTruncated, variant of the host, quietParts, then for each run a true bit and the run, then a false bit
 //
 // The functions of the column_*.go files define it for both directions. Each takes the value to encode, which is
 // zero when decoding, and returns or stores the coded value. Everything is predicted from the tile's events and the
@@ -41,6 +41,7 @@ type columnCoder struct {
 // columnModels holds the adaptive models.
 type columnModels struct {
 	hasRun, isSameNote, isOtherAnchor, isLinkTrigger entropy.Bit
+	hasQuietRun                                      entropy.Bit
 	isPlain                                          [64]entropy.Bit // by the program of the trigger
 	isIrregular                                      [3]entropy.Bit
 	header, triggerKind                              entropy.Number
@@ -66,7 +67,9 @@ var decoders = sync.Pool{New: func() any { return new(columnCoder) }}
 func (c *columnCoder) encodeDecisions(library *program.Library, source *decisions, window *lattice.Window, first int32) ([]byte, error) {
 	c.StartEncoding()
 	c.decisions, c.library = source, library
+	c.quietParts = source.findQuietParts()
 	c.codeHeader(0)
+	c.startRuns()
 	for _, list := range [...][]int32{window.Requests, window.Triggers} {
 		for _, index := range lattice.SelectIndexes(list, first, first+int32(len(source.events))) {
 			if event := &window.Events[index]; event.Type >= 0 {
@@ -85,10 +88,9 @@ func (c *columnCoder) encodeDecisions(library *program.Library, source *decision
 	return slices.Clone(c.FinishEncoding()), nil
 }
 
-func decodeDecisions(source *Solution) (*decisions, error) {
+// startDecoding returns a pooled decoder that has read the header of source.
+func startDecoding(source *Solution) *columnCoder {
 	c := decoders.Get().(*columnCoder)
-	defer decoders.Put(c)
-	// The slices grow in the coder's memory, and the result gets copies of the exact size.
 	if c.decisions == nil {
 		c.decisions = new(decisions)
 	}
@@ -96,21 +98,43 @@ func decodeDecisions(source *Solution) (*decisions, error) {
 	c.library = source.library
 	c.StartDecoding(source.data)
 	c.codeHeader(source.host)
+	return c
+}
+
+// finishDecoding returns c to its pool.
+func (c *columnCoder) finishDecoding() error {
+	err := c.err
+	if c.IsExhausted() {
+		err = errTruncated
+	}
+	c.events = nil
+	c.StartDecoding(nil)
+	decoders.Put(c)
+	return err
+}
+
+// decodeHeader returns the decisions of source without any run.
+func decodeHeader(source *Solution) (*decisions, error) {
+	c := startDecoding(source)
+	header := &decisions{decisionHeader: c.decisionHeader}
+	return header, c.finishDecoding()
+}
+
+func decodeDecisions(source *Solution) (*decisions, error) {
+	c := startDecoding(source)
+	c.startRuns()
 	c.indexEvents()
 	for c.err == nil && c.CodeBit(&c.models.hasRun, false) {
 		c.runs = append(c.runs, storedRun{})
 		c.codeRun(&c.runs[len(c.runs)-1], int32(len(c.runs)-1))
 	}
-	if c.IsExhausted() {
-		c.err = errTruncated
-	}
+	// The slices grow in the coder's memory, and the result gets copies of the exact size.
 	result := &decisions{
-		c.host, c.tile, c.events, c.isTruncated, slices.Clone(c.runs), slices.Clone(c.moves), slices.Clone(c.notes), slices.Clone(c.resumptions),
+		c.decisionHeader, slices.Clone(c.runs), slices.Clone(c.moves), slices.Clone(c.notes), slices.Clone(c.resumptions),
 		c.owners, c.partners,
 	}
-	c.events, c.owners, c.partners, c.pairing.Partners = nil, nil, nil, nil
-	c.StartDecoding(nil)
-	return result, c.err
+	c.owners, c.partners, c.pairing.Partners = nil, nil, nil
+	return result, c.finishDecoding()
 }
 
 // requireRange returns value if it lies in [low, high). Otherwise it records an error and returns low.
@@ -133,7 +157,7 @@ func (c *columnCoder) codeFlag(model *entropy.Number, value bool) bool {
 	return c.CodeNumber(model, number) != 0
 }
 
-// codeHeader resets the models, and codes the event count and the variant of host.
+// codeHeader resets the models, and codes the decisionHeader of host.
 func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 	c.models, c.cursor = columnModels{}, runCursor{trigger: noEvent}
 	c.nextTrigger, c.err = 0, nil
@@ -156,6 +180,15 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 			c.host = c.library.LinkVariant(host, variant)
 		}
 	}
+	for part := range quietPartCount {
+		if c.CodeBit(&c.models.hasQuietRun, c.quietParts>>part&1 != 0) {
+			c.quietParts |= 1 << part
+		}
+	}
+}
+
+// startRuns prepares c for the first run.
+func (c *columnCoder) startRuns() {
 	c.owners = append(c.owners[:0], make([]int32, len(c.events))...)
 	c.requests.reset(len(c.library.Model.Types), len(c.events))
 	c.triggers, c.handlers = c.triggers[:0], c.handlers[:0]

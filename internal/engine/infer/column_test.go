@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
 )
 
@@ -61,7 +63,7 @@ func TestDecodedDecisionsEqualTheSolvers(t *testing.T) {
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
-			solution, err := h.solver.DecodeSolution(0, tile, events, data)
+			solution, err := decodeWholeSolution(h.solver, tile, events, data)
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
@@ -71,6 +73,49 @@ func TestDecodedDecisionsEqualTheSolvers(t *testing.T) {
 				t.Fatalf("seed %d, tile %d: the decoded decisions differ", seed, tile)
 			}
 		}
+	}
+}
+
+// decodeWholeSolution is DecodeSolution, but also decodes the runs.
+func decodeWholeSolution(solver *Solver, tile timeline.Tile, events []wire.Event, data []byte) (*Solution, error) {
+	solution, err := solver.DecodeSolution(0, tile, events, data)
+	if err == nil {
+		_, err = solution.getDecisions()
+	}
+	return solution, err
+}
+
+func TestHeaderSparesTheRunsOnlyForATriggerWithoutOwner(t *testing.T) {
+	h := newEditedHost(t, func(_ *model.Model, steps []model.Step) []model.Step {
+		steps[0].Count, steps[2].Count = 400, 400
+		return []model.Step{steps[0], steps[2]}
+	})
+	const runCount, failingRun = 100, 60
+	for run := range int64(runCount) {
+		call, outcome := h.addEvent(1000+2000*run, request, nil, uint64(run)), granted
+		if run == failingRun {
+			outcome = refused
+		}
+		h.addEvent(1600+2000*run, outcome, call)
+	}
+	solved, err := h.ReadSolution(timeline.TileAt(h.events[0].Time))
+	if err != nil {
+		t.Fatal(err)
+	}
+	solution, err := decodeWholeSolution(h.solver, solved.tile, solved.events, solved.data)
+	if err != nil || solution.decoded.owners[2*failingRun] == 0 {
+		t.Fatalf("error %v, or the failing run is not stored", err)
+	}
+	sparedCount := 0
+	for index, owner := range solution.decoded.owners {
+		if source, _ := solution.getDecisionsFor(index); source == solution.header && owner != 0 {
+			t.Errorf("the header hides the owner of event %d", index)
+		} else if source == solution.header {
+			sparedCount++
+		}
+	}
+	if sparedCount < runCount*9/10 {
+		t.Errorf("only %d of %d triggers need no runs", sparedCount, runCount)
 	}
 }
 
@@ -112,8 +157,8 @@ func TestDecodingRejectsOtherEventsAndTruncatedData(t *testing.T) {
 		"no data":      {solution.events, nil},
 		"half":         {solution.events, solution.data[:len(solution.data)/2]},
 	} {
-		if _, err := h.solver.DecodeSolution(0, solution.tile, input.events, input.data); err == nil {
-			t.Errorf("%s: no error", name)
+		if _, err := decodeWholeSolution(h.solver, solution.tile, input.events, input.data); !errors.Is(err, ErrInvalidDecisions) {
+			t.Errorf("%s: error %v, expected ErrInvalidDecisions", name, err)
 		}
 	}
 }
@@ -126,7 +171,7 @@ func FuzzDecodeSolution(f *testing.F) {
 	}
 	f.Add(solution.data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := h.solver.DecodeSolution(0, solution.tile, solution.events, data)
+		decoded, err := decodeWholeSolution(h.solver, solution.tile, solution.events, data)
 		if err != nil {
 			return
 		}

@@ -48,13 +48,21 @@ func (p *problem) addQuietRuns(unexplained []*wire.Event) {
 	p.eventRuns = p.eventRuns[:0]
 }
 
+// findQuietProgram returns the handler that event triggers if that is quiet, and otherwise nil.
+func findQuietProgram(host *program.Host, event *wire.Event) *program.Program {
+	if event.Outbound || event.Failure || event.Kind == wire.KindReply {
+		return nil
+	}
+	if handler := host.FindProgram(event.To, event.Type); handler != nil && handler.IsQuiet() {
+		return handler
+	}
+	return nil
+}
+
 // findQuietRun returns the run of a trigger that the decisions of its tile lack, or nil unless that is quiet.
 func (a *assembly) findQuietRun(host *program.Host, trigger *wire.Event) (*Run, error) {
-	if trigger.Outbound || trigger.Failure || trigger.Kind == wire.KindReply {
-		return nil, nil
-	}
-	handler := host.FindProgram(trigger.To, trigger.Type)
-	if handler == nil || !handler.IsQuiet() {
+	handler := findQuietProgram(host, trigger)
+	if handler == nil {
 		return nil, nil
 	}
 	start := move{event: trigger, confidence: 1}

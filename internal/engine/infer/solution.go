@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"unsafe"
@@ -26,6 +27,7 @@ type Solution struct {
 	// checkedCount and unexplainedCount are the results of CountUnexplained.
 	checkedCount, unexplainedCount int
 
+	header  *decisions // without runs
 	once    sync.Once
 	decoded *decisions
 	err     error
@@ -36,12 +38,22 @@ type Solution struct {
 func (s *Solver) EncodeSolution(solution *Solution) []byte { return solution.data }
 
 // DecodeSolution is the inverse of EncodeSolution. events are those of the tile; the result refers to them and to data.
+// It checks only the header of data. If the rest does not fit events, FindRun fails with ErrInvalidDecisions.
 func (s *Solver) DecodeSolution(host deployment.HostIndex, tile timeline.Tile, events []wire.Event, data []byte) (*Solution, error) {
 	solution := &Solution{library: s.library, host: host, tile: tile, events: events, data: data}
-	if _, err := solution.getDecisions(); err != nil {
-		return nil, err
+	header, err := decodeHeader(solution)
+	if err != nil {
+		return nil, solution.describeError(err)
 	}
+	solution.header = header
 	return solution, nil
+}
+
+// ErrInvalidDecisions is wrapped by the error of data that is no encoded solution of the given events.
+var ErrInvalidDecisions = errors.New("invalid decisions")
+
+func (s *Solution) describeError(err error) error {
+	return fmt.Errorf("%w of host %d, tile %d: %w", ErrInvalidDecisions, s.host, s.tile, err)
 }
 
 // CountUnexplained returns the captured calls and events of the tile, and those of them that no rule explains.
@@ -60,19 +72,46 @@ func (s *Solution) getDecisions() (*decisions, error) {
 	s.once.Do(func() {
 		s.decoded, s.err = decodeDecisions(s)
 		if s.err != nil {
-			s.err = fmt.Errorf("decisions of host %d, tile %d: %w", s.host, s.tile, s.err)
+			s.err = s.describeError(s.err)
 		}
 	})
 	return s.decoded, s.err
 }
 
-// decisions holds the partial runs of a tile without pointers to other tiles. column.go defines their encoding.
-type decisions struct {
+// getDecisionsFor returns decisions that have the owner of the event at index, if there is one. For most quiet runs the
+// header shows that there is none, so the runs of the tile are not decoded.
+func (s *Solution) getDecisionsFor(index int) (*decisions, error) {
+	if h := s.header; h != nil && index >= 0 && h.isQuietTrigger(index) && h.quietParts&h.getQuietPart(index) == 0 {
+		return h, nil
+	}
+	return s.getDecisions()
+}
+
+// decisionHeader is the part of the decisions of a tile that precedes its runs.
+type decisionHeader struct {
 	host   *program.Host
 	tile   timeline.Tile
 	events []wire.Event
 	// isTruncated: some run has no path, and the beam cut some lattice.
 	isTruncated bool
+	// quietParts has a bit for each of quietPartCount equal parts of events. It is set if the part holds the trigger of a
+	// stored run whose handler is quiet.
+	quietParts uint64
+}
+
+const quietPartCount = 32
+
+func (h *decisionHeader) getQuietPart(index int) uint64 {
+	return 1 << (index * quietPartCount / len(h.events))
+}
+
+func (h *decisionHeader) isQuietTrigger(index int) bool {
+	return findQuietProgram(h.host, &h.events[index]) != nil
+}
+
+// decisions holds the partial runs of a tile without pointers to other tiles. column.go defines their encoding.
+type decisions struct {
+	decisionHeader
 	// runs is in the order of the first events.
 	runs        []storedRun
 	moves       []storedMove
@@ -85,7 +124,18 @@ type decisions struct {
 }
 
 func (d *decisions) reset(host *program.Host, tile timeline.Tile, events []wire.Event) {
-	*d = decisions{host, tile, events, false, d.runs[:0], d.moves[:0], d.notes[:0], d.resumptions[:0], d.owners[:0], nil}
+	*d = decisions{decisionHeader{host: host, tile: tile, events: events}, d.runs[:0], d.moves[:0], d.notes[:0], d.resumptions[:0], d.owners[:0], nil}
+}
+
+// findQuietParts returns the value of d.quietParts for d.moves.
+func (d *decisions) findQuietParts() (parts uint64) {
+	for i := range d.moves {
+		move := &d.moves[i]
+		if index := int(move.event.index); move.action == lattice.Start && move.event.offset == 0 && index >= 0 && d.isQuietTrigger(index) {
+			parts |= d.getQuietPart(index)
+		}
+	}
+	return parts
 }
 
 // span is a range of indexes, from start to before end.

@@ -34,7 +34,8 @@ type resultKey struct {
 	tile   timeline.Tile
 	host   deployment.HostIndex
 	kind   resultKind
-	// variant is the observe.Stage of a stage, the Column of a record, or the peer of an exchange.
+	// variant is the observe.Stage of a stage, the Column of a record, or the peer of an exchange. It is 1
+	// for a solution that does not come from stored decisions.
 	variant int32
 	part    int32 // of an observe.Key
 }

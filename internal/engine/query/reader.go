@@ -19,6 +19,8 @@ type hostReader struct {
 	solutions    map[timeline.Tile]*solvedTile
 	replyFinder  *observe.ReplyFinder
 	holeCount    int // of the session, when the reader was created
+	// ignoresDecisions is set once stored decisions have turned out to be invalid. The reader then solves each tile.
+	ignoresDecisions bool
 	dependencies
 }
 

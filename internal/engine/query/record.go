@@ -47,6 +47,9 @@ type RecordFetcher interface {
 // recordFormat changes with the encoding of a record, so that none is read by another release.
 const recordFormat = 2
 
+// decisionsFormat is recordFormat for the column Decisions alone.
+const decisionsFormat = 1
+
 // tilesPerSlot is the number of tiles in a stored record.
 const tilesPerSlot = timeline.Tile(timeline.SlotLength / timeline.TileLength)
 
@@ -104,7 +107,7 @@ func encodeRecord(source *result) []byte {
 func (e *Engine) computeVariants() [LockIndex + 1]uint64 {
 	deltaKey := binary.LittleEndian.AppendUint64(fmt.Append(nil, Deltas, recordFormat), e.observer.Fingerprint())
 	return [...]uint64{Deltas: xxhash.Sum64(deltaKey),
-		Decisions:    xxhash.Sum64(fmt.Append(deltaKey, Decisions, e.version)),
+		Decisions:    xxhash.Sum64(fmt.Append(deltaKey, Decisions, decisionsFormat, e.version)),
 		FailureIndex: xxhash.Sum64(fmt.Append(deltaKey, FailureIndex)),
 		LockIndex:    xxhash.Sum64(fmt.Append(deltaKey, LockIndex, e.version))}
 }

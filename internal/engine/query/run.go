@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -42,6 +43,11 @@ func (s *Session) RunAll(ctx context.Context, count int, work func(index int)) e
 func (r *hostReader) FindRun(_ context.Context, probe stitch.Probe) (stitch.Match, error) {
 	for {
 		match, err := r.matchProbe(probe)
+		if errors.Is(err, infer.ErrInvalidDecisions) && !r.ignoresDecisions {
+			r.ignoresDecisions = true
+			clear(r.solutions)
+			continue
+		}
 		if r.CountHoles() == r.holeCount {
 			return match, err
 		}

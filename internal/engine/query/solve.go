@@ -19,7 +19,11 @@ type solvedTile struct {
 func (t *solvedTile) Size() int { return t.Solution.Size() + t.observation.Size() }
 
 func (r *hostReader) getSolutionKey(tile timeline.Tile) resultKey {
-	return resultKey{engine: r.engine, tile: tile, host: r.host, kind: solutionResult}
+	key := resultKey{engine: r.engine, tile: tile, host: r.host, kind: solutionResult}
+	if r.ignoresDecisions {
+		key.variant = 1
+	}
+	return key
 }
 
 func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
@@ -28,6 +32,9 @@ func (r *hostReader) loadSolution(tile timeline.Tile) (*solvedTile, error) {
 	}
 	value, err := r.loadResult(r.getSolutionKey(tile), func(inner tileLoader) (sized, error) {
 		reader := inner.newHostReader(r.host)
+		if r.ignoresDecisions {
+			return reader.solveTile(tile)
+		}
 		if solved, err := reader.decodeSolution(tile); solved != nil || err != nil {
 			return solved, err
 		}
