@@ -71,3 +71,28 @@ Those runs last 3 s, and a sixth of their profile is the first touch of a growin
 
 The target of 500 ns is missed. Direct I/O would cut the cost of writing a megabyte from 0.8 to 0.3 ms, which is 25 ns a packet for three copies, but every
 read of fresh data would then go to the disk. Not built.
+
+## Batches, and the page cache
+
+The target was to halve the write path on four collectors at 600 hosts. It is missed: in one 20 s profile before and one after the first two rows, receiving,
+verifying, replicating and storing took 2.5 and 2.25 cores. Those figures include the transport of all peer calls, and the machines differed.
+
+| change | gain by itself |
+|---|---|
+| Appends keep only their last GiB in the page cache, so the kernel reuses those pages | `pwrite` fell from 0.59 to 0.13 cores on the cluster. A local machine, whose memory had been touched before, showed none: 0.85 ms a MB either way |
+| The live copies of 15 ms share one call and one append | Appends fell from 7,500 to 520 a second. The local runs, at a load average above 25, could not resolve the time: 1,030 and 954 ns a packet |
+| The TLS records of one write to a peer share a system call; parsed upload headers are cached | Not timed apart. The profile bounds them at 0.1 and 0.05 cores |
+
+`BenchmarkLiveIngest` (seed 58, 100 hosts, `-collectors 3 -speed 2`) alternately, in nanoseconds a packet: 1,660, 1,774 and 1,634 before all of them, and 1,530, 1,423
+and 1,525 after. The p99 of an acknowledgement fell from 47 or 48 ms to between 43 and 45. Tuning used seed 77.
+
+The page cache has a price. Segments older than about 30 s are read from the disk, as nearly all of 72 h are in any case: such reads were a fifth of the
+queries' processor time under a flood, and a disk of 100 operations a second delays recent queries too.
+
+| not built | reason |
+|---|---|
+| Verify only a sample of the segments | The verification is 0.36 cores, but a truncated body with a right hash must be refused |
+| Verify on the owner, and keep the decoded table for its pass | An estimated 0.25 cores. Agents would have to upload to the owner |
+| A stream in place of HTTP for agents | An estimated 0.15 cores, and collectors would serve both for older agents |
+| Direct I/O | 0.4 against 0.85 ms a MB, or 0.05 cores, and it needs padding and a cache of its own |
+| `FADV_RANDOM` for cold reads | Read-ahead added only a fifth to the bytes of a query, and no time. Each read costs about 45 µs, whatever its size |

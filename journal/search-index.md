@@ -96,8 +96,11 @@ The first search after the restart then took 3.9 s, waiting for the backfill, an
 - **Open calls.** On four real collectors the index cost 1.03 cores, of which 0.37 was entries computed a second time. We suspected runs that had not
   ended. A log showed lost replies instead: the search for one looks seconds ahead, so one entry in seven was born stale. An entry now lists its open
   calls, and an update repeats only their searches. In 20 s profiles of one collector, that work fell from 0.36 and 0.27 s to 0.09 s of about 12.
+- **Cost.** On four real collectors the whole index took 1.09 cores before and 0.68 after, in one profile each. `search --since 1m` took 0.34 s there, and 0.60 s a minute
+  after a cold restart. The lag reached 17.6 s, since a block waited a second after its last entry; it no longer does, and that was not measured again.
 - **A wrong first version** renamed every transient range of a stale entry to `not_indexed`, also those of the stopped agent, and so made two searches
   in twelve name time that was indexed. Only the ranges that have changed are renamed.
+- **Many stale blocks.** Each dependency was compared with every changed range of its host, so a search of 72 h in which all blocks were stale missed its 9 s. It is now a binary search.
 - **The silence shortcut** is gone. One poll of the watermarks for each request answers for running and stopped agents alike.
 - **Not done.** A quarter of a core still decodes the decisions that the pass has just encoded, to find the causes. A search of 72 h reads every block's
   summary, which takes 40 s of processor time; merged summaries of half an hour would remove that.

@@ -73,3 +73,6 @@ with the 37,000 partitions, to 131 ms, 5.5 MB and 39 ms a minute. A listing of a
 corrupt offsets: 0.7 µs an entry. It now finds its end first and allocates once: 0.07 µs. Status, repair and expiry all use it.
 
 The count of copies after a restart is what still grows: 104 minutes for 622 million segments.
+
+A lookup took a lock and searched a map for each probe of the index. With an atomic pointer for each block, reading one time of 600 hosts took 3.3 instead
+of 5.0 ms for segments, and 2.7 instead of 4.9 ms for derived records (one run each).
