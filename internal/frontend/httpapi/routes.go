@@ -159,23 +159,29 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request, query trace
 	if err != nil {
 		return err
 	}
-	if err := s.exports.Acquire(r.Context(), 1); err != nil {
-		return err
-	}
-	var file bytes.Buffer // an error must not end as a truncated download
-	err = format.Write(r.Context(), &file, &export.Subject{
+	file, err := s.buildExport(r.Context(), format, &export.Subject{
 		Model:   m,
 		Source:  s.node,
 		Queries: []trace.Query{query},
 		Answers: []*trace.Answer{answer},
 	})
-	s.exports.Release(1)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", format.ContentType)
 	w.Header().Set("Content-Disposition",
 		mime.FormatMediaType("attachment", map[string]string{"filename": "trace-" + query.Trace + format.Extensions[0]}))
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file.Bytes()))
+	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file))
 	return nil
+}
+
+// buildExport returns the whole file, so that an error never ends as a truncated download.
+func (s *server) buildExport(ctx context.Context, format export.Format, subject *export.Subject) ([]byte, error) {
+	if err := s.exports.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.exports.Release(1) // also after a panic, from which net/http recovers
+	var file bytes.Buffer
+	err := format.Write(ctx, &file, subject)
+	return file.Bytes(), err
 }
