@@ -13,7 +13,7 @@ func newDemoCommand() *cobra.Command {
 	config := demo.Config{Options: scenario.Options{HostCount: 6, HostRate: 500, Seed: 1}}
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Start a cluster and the stand-in application, provoke a refusal and explain it",
+		Short: "Start a cluster and the simulated application, provoke a refusal and explain it",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Output, config.Progress = command.OutOrStdout(), command.ErrOrStderr()

@@ -14,8 +14,8 @@ func newLiveCommand() *cobra.Command {
 	var options live.Options
 	command := &cobra.Command{
 		Use:   "live --site FILE",
-		Short: "Run hosts of the stand-in application on real sockets, until interrupted",
-		Long: `Run hosts of the stand-in application on real sockets, until interrupted.
+		Short: "Run hosts of the simulated application on real sockets, until interrupted",
+		Long: `Run hosts of the simulated application on real sockets, until interrupted.
 A captured host gets the interface tap-HOST for its agent, which requires CAP_NET_ADMIN and CAP_NET_RAW.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

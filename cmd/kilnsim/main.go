@@ -1,4 +1,4 @@
-// Command kilnsim runs the stand-in application, scores answers and measures the product.
+// Command kilnsim runs the simulated application, scores answers and measures the product.
 package main
 
 import (
@@ -12,7 +12,7 @@ import (
 func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "kilnsim", Short: "Stand-in application, scorer and benchmarks"}
+	root := &cobra.Command{Use: "kilnsim", Short: "Simulated application, scorer and benchmarks"}
 	root.AddCommand(newFaultsCommand())
 	root.AddCommand(newSimulateCommand())
 	root.AddCommand(newTruthCommand())

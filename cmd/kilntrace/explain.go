@@ -93,12 +93,14 @@ func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, fin
 			return text, status, f.queries.locateError(index, err)
 		})
 	switch {
+	case err != nil:
+		return err
 	case statuses[trace.Refused]:
 		return cli.ExitRefused
 	case statuses[trace.Partial]:
 		return cli.ExitPartial
 	}
-	return err
+	return nil
 }
 
 func (f *explainFlags) formatAnswer(answer *trace.Answer, err error) ([]byte, trace.Status, error) {

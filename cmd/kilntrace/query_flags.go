@@ -18,7 +18,7 @@ type queryFlags struct {
 	query       trace.Query
 	fields      []string
 	queriesPath string
-	lineNumbers []int // of the file's queries; set by resolve
+	lineNumbers []int // of the file's queries; set by resolveQueries
 }
 
 func (f *queryFlags) registerFlags(command *cobra.Command) {

@@ -1,4 +1,4 @@
-// Package panics turns a panic into an error, so that a defect which one request meets ends only that request.
+// Package panics turns a panic into an error, so that a panic in one request ends only that request.
 package panics
 
 import (

@@ -54,7 +54,8 @@ func NormalizeMissing(missing []Missing) []Missing {
 	}
 	var normalized []Missing
 	for entry, ranges := range groups {
-		for _, entry.Range = range MergeRanges(ranges) {
+		for _, part := range MergeRanges(ranges) {
+			entry.Range = part
 			normalized = append(normalized, entry)
 		}
 	}

@@ -189,7 +189,7 @@ func (c *Catalog) Self() api.Member { return c.self }
 // GetState returns the local state, which is committed but may be stale.
 func (c *Catalog) GetState() *State {
 	if node := c.raft.Load(); node != nil {
-		return c.machine.advance(node.AppliedIndex()) // Raft does not pass its own entries to the state machine
+		return c.machine.applyCommitted(node.AppliedIndex()) // Raft does not pass its own entries to the state machine
 	}
 	return c.machine.state.Load()
 }

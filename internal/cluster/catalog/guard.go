@@ -15,7 +15,7 @@ import (
 )
 
 // Raft assumes that a voter never forgets a vote or an entry. A restored disk breaks that, and a
-// collector cannot tell a restored disk from its latest one. So after every restart, the vote guard
+// collector cannot distinguish a restored disk from its latest one. So after every restart, the vote guard
 // keeps Raft stopped until other replicas have given an upper bound on what this one may have
 // forgotten. The replica then behaves as if its disk had reached that bound.
 

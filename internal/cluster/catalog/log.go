@@ -40,7 +40,7 @@ type logRecord struct {
 
 // logStore is Raft's log and stable store: the library's in-memory store, with a checksummed file
 // of its changes. Reading stops at the first invalid record. That turns a corrupt disk into an old
-// disk, which a starting voter has to allow for anyway.
+// disk, which the vote guard handles at every start.
 //
 // After a failed fsync the kernel may have dropped the dirty pages, so a later fsync of that file proves nothing. The
 // store then keeps changes in memory only, and getFailure is not nil until rewriteFile has written them to a new file.

@@ -23,8 +23,8 @@ func newStateMachine(log *logStore) *stateMachine {
 	return machine
 }
 
-// advance applies the entries up to committedIndex that are not yet applied, and returns the state.
-func (m *stateMachine) advance(committedIndex uint64) *State {
+// applyCommitted applies the entries up to committedIndex that are not yet applied, and returns the state.
+func (m *stateMachine) applyCommitted(committedIndex uint64) *State {
 	if state := m.state.Load(); state.Index >= committedIndex {
 		return state
 	}
@@ -57,14 +57,16 @@ func (s *logStore) replayEntries(state *State, committedIndex uint64) *State {
 	return state
 }
 
-func (m *stateMachine) Apply(entry *raft.Log) any { return m.advance(entry.Index) }
+func (m *stateMachine) Apply(entry *raft.Log) any { return m.applyCommitted(entry.Index) }
 
 // StoreConfiguration lets Raft take a snapshot of a log that ends with a configuration.
-func (m *stateMachine) StoreConfiguration(index uint64, _ raft.Configuration) { m.advance(index) }
+func (m *stateMachine) StoreConfiguration(index uint64, _ raft.Configuration) {
+	m.applyCommitted(index)
+}
 
 // Restore ignores its reader, since Raft has stored the snapshot in the log before.
 func (m *stateMachine) Restore(io.ReadCloser) error {
-	m.advance(m.log.getSnapshotIndex())
+	m.applyCommitted(m.log.getSnapshotIndex())
 	return nil
 }
 

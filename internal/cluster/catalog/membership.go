@@ -170,10 +170,10 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 	isLeaving := func(member api.Member) bool {
 		return state.IsDraining(member.ID) || getDowntime(member.ID) > voterReplacementDelay
 	}
-	staying := removeMatches(voters, isLeaving)
+	remaining := removeMatches(voters, isLeaving)
 	targetCount := countTargetVoters(state)
 	zoneSizes := map[string]int{}
-	for _, voter := range staying {
+	for _, voter := range remaining {
 		if voter.Zone != "" {
 			zoneSizes[voter.Zone]++
 		}
@@ -188,7 +188,7 @@ func planVoterChange(state *State, voters, nonvoters []api.Member, getDowntime f
 	slices.SortStableFunc(nonvoters, compareZoneSizes)
 	for _, candidate := range nonvoters {
 		improvesSpread := zoneSizes[candidate.Zone]+1 < zoneSizes[slices.MaxFunc(voters, compareZoneSizes).Zone]
-		if (len(staying) < targetCount || improvesSpread) && !state.IsDraining(candidate.ID) &&
+		if (len(remaining) < targetCount || improvesSpread) && !state.IsDraining(candidate.ID) &&
 			getDowntime(candidate.ID) == 0 && hasCaughtUp(candidate) {
 			return serverChange{promoteVoter, candidate}, true
 		}

@@ -120,7 +120,7 @@ func (c *Catalog) pollVoter(ctx context.Context, voter api.Member, results chan<
 // without waiting for Raft's next message. Logs that share a position are equal up to it.
 func (c *Catalog) learnCommit(committed logPosition) {
 	if committed.Index <= c.log.getLastPosition().Index && c.log.getPosition(committed.Index) == committed {
-		c.machine.advance(committed.Index)
+		c.machine.applyCommitted(committed.Index)
 	}
 }
 

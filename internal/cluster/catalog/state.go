@@ -50,7 +50,7 @@ type Command struct {
 	Fence       *Fence         `json:"fence,omitempty"`
 	Claim       *Claim         `json:"claim,omitempty"`
 	EndEpoch    *api.Epoch     `json:"end_epoch,omitempty"` // releases what the epoch owns from its End on
-	Repeated    timeline.Range `json:"repeated,omitzero"`   // with EndEpoch: the time that the next epoch passes again
+	Repeated    timeline.Range `json:"repeated,omitzero"`   // with EndEpoch: the time that the next epoch repeats
 	Publish     *Model         `json:"publish,omitempty"`
 	AddHold     *api.Hold      `json:"add_hold,omitempty"`
 	ReleaseHold string         `json:"release_hold,omitempty"`

@@ -42,7 +42,9 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 			current.Gaps = current.Gaps[:1]
 		}},
 		{"undelivered leaf", "", func() {
-			getStep(5).Delivery, getStep(5).ReceiveTime, getStep(5).Evidence = notDelivered, 0, getStep(5).Evidence[:1]
+			getStep(5).Delivery = notDelivered
+			getStep(5).ReceiveTime = 0
+			getStep(5).Evidence = getStep(5).Evidence[:1]
 		}},
 		{"wrapped sequence number", "", func() { getStep(3).Wire = getStep(1).Wire }},
 		{"lost root", "", func() {

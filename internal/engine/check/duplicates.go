@@ -87,23 +87,24 @@ func (c *Checker) checkJoinedEnds(traces []trace.Trace) *Violation {
 			if len(step.Evidence) != 1 || !c.capturedHosts[step.FromHost] || !c.capturedHosts[step.ToHost] {
 				continue
 			}
-			lone := unpairedSighting{
+			unpaired := unpairedSighting{
 				step.Evidence[0],
 				slices.ContainsFunc(current.Gaps, func(gap trace.Gap) bool { return gap.Step != nil && *gap.Step == step.ID }),
 			}
 			for _, other := range seen[*step.Wire] {
-				distance := max(lone.CaptureTime-other.CaptureTime, other.CaptureTime-lone.CaptureTime)
-				if other.Direction != lone.Direction && distance <= trace.Time(wire.MaxCopyDistance) && (!lone.hasGap || !other.hasGap) {
+				distance := max(unpaired.CaptureTime-other.CaptureTime, other.CaptureTime-unpaired.CaptureTime)
+				if other.Direction != unpaired.Direction && distance <= trace.Time(wire.MaxCopyDistance) &&
+					(!unpaired.hasGap || !other.hasGap) {
 					return &Violation{
 						Kind:    DuplicateMessage,
 						TraceID: current.ID,
 						NodeID:  step.ID,
 						Detail: fmt.Sprintf("message %+v occurs twice: once as %s captured it, and once as %s did",
-							*step.Wire, lone.Host, other.Host),
+							*step.Wire, unpaired.Host, other.Host),
 					}
 				}
 			}
-			seen[*step.Wire] = append(seen[*step.Wire], lone)
+			seen[*step.Wire] = append(seen[*step.Wire], unpaired)
 		}
 	}
 	return nil

@@ -7,7 +7,7 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// detachedEvent is an event with room for what it refers to, so that one allocation usually holds it all.
+// detachedEvent is an event with storage for what it refers to, so that one allocation usually holds it all.
 type detachedEvent struct {
 	event  wire.Event
 	call   wire.Ref
@@ -23,8 +23,8 @@ func detachRun(run *infer.Run) {
 		step.Fields = slices.Clone(step.Fields)
 		step.Rivals = slices.Clone(step.Rivals)
 		step.Alternatives = slices.Clone(step.Alternatives)
-		for rival := range step.Rivals {
-			step.Rivals[rival].Event = copyEvent(step.Rivals[rival].Event)
+		for originIndex := range step.Rivals {
+			step.Rivals[originIndex].Event = copyEvent(step.Rivals[originIndex].Event)
 		}
 		for alternative := range step.Alternatives {
 			step.Alternatives[alternative].Trigger = copyEvent(step.Alternatives[alternative].Trigger)

@@ -104,7 +104,7 @@ func (s *Session) admitCost(ctx context.Context, limits Limits, cost Cost) error
 	return limits.Admit(ctx, cost)
 }
 
-// chargeWork demotes the query in progress once it has used up its budget.
+// chargeWork demotes the query in progress once it has exhausted its budget.
 func (s *Session) chargeWork(amount int64) {
 	if remaining := s.workBudget.Add(-amount); remaining <= 0 && remaining+amount > 0 {
 		s.SetPriority(schedule.LargeQuery)
@@ -114,7 +114,7 @@ func (s *Session) chargeWork(amount int64) {
 // buildAnswer follows the selected messages to their traces. workers may be nil.
 func (s *Session) buildAnswer(ctx context.Context, plan *Plan, selected selection, workers *spread) (*trace.Answer, error) {
 	steps := reservation{resources: s.engine.resources}
-	defer steps.release()
+	defer steps.releaseSteps()
 	site, checker := s.engine.site, s.engine.checker
 	if plan.Query.IsLocal && len(plan.hosts) == 1 {
 		site, checker = site.RestrictToTap(plan.hosts[0]), checker.RestrictToTap(plan.Query.Host)

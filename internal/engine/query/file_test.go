@@ -13,7 +13,8 @@ import (
 	"kilntrace/internal/engine/trace"
 )
 
-const validLine = `{"start":"2027-01-08T00:00:01Z","end":"2027-01-08T00:00:02.5Z","fields":{"train":18446744073709551615,"reason":"Locked"},"failures":true}`
+const validLine = `{"start":"2027-01-08T00:00:01Z","end":"2027-01-08T00:00:02.5Z",` +
+	`"fields":{"train":18446744073709551615,"reason":"Locked"},"failures":true}`
 
 var utcParser = timespec.Parser{Location: time.UTC}
 

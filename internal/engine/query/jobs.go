@@ -71,14 +71,14 @@ func (s *Session) ServeJobs(ctx context.Context) func(request []byte) ([]byte, e
 		if err != nil {
 			return nil, err
 		}
-		if err := request.validate(len(s.engine.hostNames)); err != nil {
+		if err := request.validateJob(len(s.engine.hostNames)); err != nil {
 			return nil, err
 		}
 		return s.encodeJobOutput(ctx, &request)
 	}
 }
 
-func (j *job) validate(hostCount int) error {
+func (j *job) validateJob(hostCount int) error {
 	isKnown := func(host deployment.HostIndex) bool { return host >= 0 && int(host) < hostCount }
 	for _, next := range j.Scans {
 		if !isKnown(next.Host) || timeline.SlotAt(next.Span.Start) != timeline.SlotAt(next.Span.End-1) {

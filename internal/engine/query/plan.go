@@ -43,6 +43,3 @@ func (e *Engine) PlanQuery(query trace.Query) (*Plan, error) {
 
 // Window returns the range in which the plan selects messages.
 func (p *Plan) Window() timeline.Range { return p.window }
-
-// Hosts returns the hosts whose taps the plan scans. The caller must not modify them.
-func (p *Plan) Hosts() []deployment.HostIndex { return p.hosts }

@@ -97,7 +97,7 @@ func (r *reservation) addSteps(count int) error {
 	r.stepCount += int64(count)
 	if r.resources.stepCount.Add(int64(count)) > r.resources.maxSteps &&
 		r.stepCount > min(smallQuerySteps, r.resources.maxSteps) {
-		r.release() // at once, so that one refusal makes room for the other queries
+		r.releaseSteps() // at once, so that one refusal frees steps for the other queries
 		r.refusal = Refusef("the traces in progress exceed the limit of %d steps; narrow the window or add a filter",
 			r.resources.maxSteps)
 	}
@@ -108,7 +108,7 @@ func (r *reservation) addSteps(count int) error {
 // steps.
 const smallQuerySteps = 5000
 
-func (r *reservation) release() {
+func (r *reservation) releaseSteps() {
 	r.resources.stepCount.Add(-r.stepCount)
 	r.stepCount = 0
 }

@@ -40,7 +40,7 @@ func listProbes(t *testing.T, session *query.Session, host deployment.HostIndex,
 	return probes
 }
 
-// A query reaches a run through whichever of its events it meets first, so the choice must not show.
+// A query reaches a run through whichever of its events it finds first, so the choice must not show.
 func TestEveryEventOfRunReportsSameMissingCoverage(t *testing.T) {
 	w := workloadtest.Simulate(t,
 		scenario.Options{Scenario: "loss", HostCount: 8, HostRate: 1500, Seed: 7, ProfileMessages: 10_000})

@@ -87,7 +87,7 @@ func (l tileLoader) runScans(plan *Plan, scans []scan, limit *selectionLimit) (w
 }
 
 // selectInTile returns the selected messages of tile. In a query of all hosts, a tile that its tap excludes has none,
-// and makes the answer depend on no coverage. That test is cheaper than an observation, but dearer than a delta.
+// and makes the answer depend on no coverage. That test is cheaper than an observation, but costlier than a delta.
 func (r *hostReader) selectInTile(plan *Plan, tile timeline.Tile) (probes []stitch.Probe, err error) {
 	if r.engine.records == nil {
 		if isExcluded, err := r.excludeByTap(plan, tile); isExcluded || err != nil {
@@ -145,7 +145,7 @@ func (r *hostReader) selectObserved(plan *Plan, tile timeline.Tile) (probes []st
 	}
 	r.addTapMissing(observation.TapMissing, plan)
 	if len(observation.Awaited) > 0 && plan.filter.needsCoverage(r.host) {
-		r.missing = append(r.missing, observation.Awaited...) // the tile may yet turn out not to be understood
+		r.missing = append(r.missing, observation.Awaited...) // the tile may later be classified as not understood
 	}
 	if plan.locator != nil && len(probes) == 0 { // only a peer's tap may hold the message
 		r.addMissing(observation.Missing, false)

@@ -154,7 +154,7 @@ type hostCapture struct {
 	ranges  []timeline.Range
 }
 
-// mergeTiles removes the traces of tile boundaries.
+// mergeTiles removes the splits at tile boundaries.
 func (h *hostCapture) mergeTiles() {
 	h.ranges = timeline.MergeRanges(h.ranges)
 	h.Missing = timeline.NormalizeMissing(h.Missing)

@@ -106,7 +106,8 @@ func TestBrowserInvestigation(t *testing.T) {
 
 	browser.Open(url + "/#/coverage?since=8s")
 	browser.WaitUntil(`document.querySelectorAll(".strip").length === 10 && document.querySelector(".strip .reason-not_captured")`)
-	browser.WaitUntil(`[...document.querySelectorAll(".legend .marker")].every(marker => getComputedStyle(marker).backgroundColor !== "rgba(0, 0, 0, 0)")`)
+	browser.WaitUntil(`[...document.querySelectorAll(".legend .marker")]
+		.every(marker => getComputedStyle(marker).backgroundColor !== "rgba(0, 0, 0, 0)")`)
 	browser.SaveScreenshot("coverage")
 }
 
@@ -148,7 +149,8 @@ func TestBrowserFollowsALargeTraceAndPages(t *testing.T) {
 	browser.Evaluate(`document.querySelector(".diagram").scrollTop = 800`)
 	browser.WaitUntil(`location.hash.includes("top=40")`)
 	browser.Open(browser.Evaluate("location.href") + "&layout=waterfall&details=hidden")
-	browser.WaitUntil(`document.querySelector(".diagram").scrollTop === 800 && document.querySelector(".span") && !document.querySelector(".details").checkVisibility()`)
+	browser.WaitUntil(`document.querySelector(".diagram").scrollTop === 800 && document.querySelector(".span") &&
+		!document.querySelector(".details").checkVisibility()`)
 	browser.SaveScreenshot("waterfall")
 
 	browser.Do(chromedp.EmulateViewport(1024, 720))

@@ -28,7 +28,7 @@ type Sighting struct {
 	Whole       bool
 }
 
-func (s Sighting) convert() simulate.Sighting {
+func (s Sighting) convertSighting() simulate.Sighting {
 	if s == (Sighting{}) {
 		return simulate.Sighting{}
 	}

@@ -129,7 +129,7 @@ func (j *joiner) addUnreadMessage(host int, record *Record) {
 		if j.system.Hosts[host].Captured {
 			step.Sequence = record.Sequence
 		}
-		step.Sightings[simulate.Receiver] = record.Sighting.convert()
+		step.Sightings[simulate.Receiver] = record.Sighting.convertSighting()
 		return
 	}
 	for sender := range j.system.Hosts {

@@ -159,5 +159,5 @@ func (r *Record) fillStep(step *simulate.Step, system *app.System, host int, mes
 	if host == hosts[simulate.Sender] {
 		step.SendTime, side = r.Time, simulate.Sender
 	}
-	step.Sightings[side] = r.Sighting.convert()
+	step.Sightings[side] = r.Sighting.convertSighting()
 }

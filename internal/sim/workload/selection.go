@@ -87,7 +87,7 @@ func (q *Query) matchFilters(system *app.System, step *simulate.Step) selection 
 	switch {
 	case !q.Failures || step.Type.Failure:
 		return certainlySelected
-	case isUnanswered(step): // whether the captures prove it is the product's judgement
+	case isUnanswered(step): // whether the captures prove it is for the product to decide
 		return optionallySelected
 	default:
 		return notSelected

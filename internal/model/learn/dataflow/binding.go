@@ -17,7 +17,7 @@ const (
 
 // listOrigins returns the samples of a sent use that are not copies.
 func (s *fieldUse) listOrigins() []*sample {
-	if !s.copies.holds(copyPercent) {
+	if !s.copies.hasMatchPercent(copyPercent) {
 		return s.samples
 	}
 	return slices.DeleteFunc(slices.Clone(s.samples), func(current *sample) bool { return current.isCopy })
@@ -29,10 +29,10 @@ func (f *ruleFlow) needsVariable(index int) bool {
 	members := f.listMembers(s.cluster)
 	if s.cluster < 0 || len(members) > 1 {
 		return s.cluster < 0 ||
-			slices.ContainsFunc(members, func(member *fieldUse) bool { return member.isSent && member.copies.holds(copyPercent) })
+			slices.ContainsFunc(members, func(member *fieldUse) bool { return member.isSent && member.copies.hasMatchPercent(copyPercent) })
 	}
 	repeats := f.tallies[indexPair{index, index}]
-	return repeats != nil && repeats.isSignificant() && repeats.holds(copyPercent)
+	return repeats != nil && repeats.isSignificant() && repeats.hasMatchPercent(copyPercent)
 }
 
 func (f *ruleFlow) writeBindings(pooled fieldEvidence) {
@@ -111,7 +111,7 @@ func (s *fieldUse) storeBinding(binding model.Binding, variable model.Variable) 
 		binding.Lookup = nil
 	}
 	if variable != 0 && s.isSent {
-		binding.Fresh = !s.copies.holds(copyPercent)
+		binding.Fresh = !s.copies.hasMatchPercent(copyPercent)
 		if !binding.Fresh {
 			binding.Matches, binding.Trials = s.copies.matches, s.copies.trials
 		}

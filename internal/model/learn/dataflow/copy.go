@@ -44,8 +44,8 @@ func (f *ruleFlow) mergeProfiledUses(aliases aliasSet) {
 		target := f.uses[pair.second]
 		comparison := f.tallies[pair]
 		isPlausible := comparison.isSignificant() || aliasSet(nil).areRelated(source, target) ||
-			comparison.holds(100) && f.isRenamedFailureCode(source, target)
-		if comparison.holds(50) && isPlausible && f.mergeClusters(source.cluster, target.cluster) && comparison.isSignificant() {
+			comparison.hasMatchPercent(100) && f.isRenamedFailureCode(source, target)
+		if comparison.hasMatchPercent(50) && isPlausible && f.mergeClusters(source.cluster, target.cluster) && comparison.isSignificant() {
 			aliases[[2]string{source.field, target.field}] = true
 			aliases[[2]string{target.field, source.field}] = true
 		}
@@ -102,7 +102,7 @@ func (f *ruleFlow) mergeClusters(first, second int) bool {
 	}
 	*kept = cluster{append(kept.members, removed.members...), kept.sampleCount + removed.sampleCount}
 	assignCluster(removed.members, keptID)
-	isInconstant := func(s *fieldUse) bool { return !s.copies.holds(tracePercent) }
+	isInconstant := func(s *fieldUse) bool { return !s.copies.hasMatchPercent(tracePercent) }
 	if removed.sampleCount == 0 ||
 		f.scoreCluster(keptID) >= separateScore && (keptID >= 0 || !slices.ContainsFunc(removed.members, isInconstant)) {
 		delete(f.clusters, removedID)
@@ -122,7 +122,7 @@ func assignCluster(uses []*fieldUse, cluster int) {
 // scoreCluster replays a cluster, and returns the matches of its copies less twice their mismatches.
 func (f *ruleFlow) scoreCluster(cluster int) (score int) {
 	for _, member := range f.replayCluster(cluster) {
-		if member.isSent && member.copies.holds(copyPercent) {
+		if member.isSent && member.copies.hasMatchPercent(copyPercent) {
 			score += 3*member.copies.matches - 2*member.copies.trials
 		}
 	}

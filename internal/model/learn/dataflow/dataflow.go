@@ -71,8 +71,8 @@ func (t *tally) addTrial(isMatch bool, frequency float64) {
 	t.evidence += math.Log(ratio)
 }
 
-// holds reports whether at least percent of the trials matched. It is true without trials.
-func (t tally) holds(percent int) bool { return t.matches*100 >= t.trials*percent }
+// hasMatchPercent reports whether at least percent of the trials matched. It is true without trials.
+func (t tally) hasMatchPercent(percent int) bool { return t.matches*100 >= t.trials*percent }
 
 func (t tally) isSignificant() bool { return t.evidence >= significantEvidence }
 

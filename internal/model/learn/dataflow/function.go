@@ -27,7 +27,7 @@ func (s *fieldUse) getInstances(current *sample) instancePair {
 }
 
 // selectIndependent drops the samples that repeat a value between the same instances within a trace,
-// since a copy would pass for a function of everything else in the trace.
+// since a copy would be mistaken for a function of everything else in the trace.
 func (s *fieldUse) selectIndependent(samples []*sample) (selected []*sample) {
 	type repetition struct {
 		instancePair
@@ -64,7 +64,7 @@ func (s *fieldUse) voteOnInstances(samples []*sample) int {
 		receivers[pair.receiver] = true
 	}
 	switch isConstant := len(overall.counts) == 1; {
-	case !repeats.holds(functionPercent), isConstant && len(senders) > 1 && (len(receivers) > 1 || s.isFailure):
+	case !repeats.hasMatchPercent(functionPercent), isConstant && len(senders) > 1 && (len(receivers) > 1 || s.isFailure):
 		return -1
 	case repeats.evidence >= significantEvidence/4:
 		return 1
@@ -97,7 +97,7 @@ func poolFieldEvidence(flows []*ruleFlow) fieldEvidence {
 	return pooled
 }
 
-// isPerInstance decides model.Binding.PerInstance. Where the profile cannot tell, as with one instance per
+// isPerInstance decides model.Binding.PerInstance. Where the profile is inconclusive, as with one instance per
 // class, a value is assumed to identify an instance unless it is named or looks like a failure code.
 func (f *ruleFlow) isPerInstance(s *fieldUse, origins []*sample, pooled fieldEvidence) bool {
 	if vote := s.voteOnInstances(origins); vote != 0 {
@@ -142,7 +142,7 @@ func (f *ruleFlow) findKey(s *fieldUse, samples []*sample) (key int, found bool)
 		// A function that all instances share repeats its arguments more often, so it needs fewer samples.
 		for _, isShared := range []bool{true, false} {
 			result := f.testKey(s, samples, cluster, marginals, isShared)
-			if result.holds(functionPercent) && result.evidence > bestEvidence {
+			if result.hasMatchPercent(functionPercent) && result.evidence > bestEvidence {
 				key = cluster
 				found = true
 				bestEvidence = result.evidence

@@ -198,7 +198,7 @@ func (t *slotTable) joinClusters(first, second int) {
 		if cluster := t.slots[index].cluster; cluster == kept || cluster == removed {
 			members = append(members, index)
 			for _, member := range members {
-				if comparison := t.tallies[indexPair{member, index}]; comparison != nil && !comparison.holds(tracePercent) {
+				if comparison := t.tallies[indexPair{member, index}]; comparison != nil && !comparison.hasMatchPercent(tracePercent) {
 					return
 				}
 			}
@@ -216,7 +216,8 @@ func (t *slotTable) numberClusters() *traceVariables {
 	for _, pair := range sortByEvidence(t.tallies) {
 		a, b := &t.slots[pair.first], &t.slots[pair.second]
 		conflicts[indexPair{a.cluster, b.cluster}], conflicts[indexPair{b.cluster, a.cluster}] = true, true
-		if comparison := t.tallies[pair]; a.cluster == b.cluster && (a.isConclusive || b.isConclusive) && comparison.holds(tracePercent) {
+		comparison := t.tallies[pair]
+		if a.cluster == b.cluster && (a.isConclusive || b.isConclusive) && comparison.hasMatchPercent(tracePercent) {
 			ensureEntry(weights, indexPair{a.cluster, a.cluster}).evidence += comparison.evidence
 		}
 	}

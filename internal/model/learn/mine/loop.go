@@ -195,7 +195,7 @@ func estimateMaxIterations(counts []int) int {
 			previousCount++
 		}
 	}
-	// Without a limit, about longestCount²/previousCount loops would have gone on.
+	// Without a limit, about longestCount²/previousCount loops would have continued.
 	if longestCount*longestCount < significantCount*previousCount {
 		longest += min(longest-1, maxExtraIterations)
 	}

@@ -136,17 +136,17 @@ func (m *miner) mineAlternatives(cursors []*cursor, s scope) model.Step {
 	undecided := cursors
 	for active := s.selectActive(undecided); len(active) > 0; active = s.selectActive(undecided) {
 		next := m.chooseBlock(active)
-		takers, others := partitionCursors(undecided, func(c *cursor) bool { return len(c.getPrefix(next.labels)) > 0 })
-		if len(takers) == len(cursors) {
-			return m.mineBlock(next, takers, s)
+		enteringCursors, others := partitionCursors(undecided, func(c *cursor) bool { return len(c.getPrefix(next.labels)) > 0 })
+		if len(enteringCursors) == len(cursors) {
+			return m.mineBlock(next, enteringCursors, s)
 		}
-		if len(decided) > 0 && !isExclusive(next.labels, decided, len(takers), len(others)) {
+		if len(decided) > 0 && !isExclusive(next.labels, decided, len(enteringCursors), len(others)) {
 			break
 		}
-		inner := s.enterBranch(takers, slices.Concat(decided, others))
-		branch := []model.Step{m.mineBlock(next, takers, inner)}
-		choice.Branches = append(choice.Branches, append(branch, m.mineSequence(takers, inner)...))
-		decided, undecided = append(decided, takers...), others
+		inner := s.enterBranch(enteringCursors, slices.Concat(decided, others))
+		branch := []model.Step{m.mineBlock(next, enteringCursors, inner)}
+		choice.Branches = append(choice.Branches, append(branch, m.mineSequence(enteringCursors, inner)...))
+		decided, undecided = append(decided, enteringCursors...), others
 	}
 	if len(undecided) > 0 {
 		choice.Branches = slices.Insert(choice.Branches, 0, nil)
@@ -155,23 +155,23 @@ func (m *miner) mineAlternatives(cursors []*cursor, s scope) model.Step {
 }
 
 // isExclusive reports whether there is evidence that the decided cursors cannot also take labels.
-func isExclusive(labels labelSet, decided []*cursor, takerCount, skipperCount int) bool {
+func isExclusive(labels labelSet, decided []*cursor, enteringCount, skipperCount int) bool {
 	_, continuing := partitionCursors(decided, func(c *cursor) bool { return c.returned || c.isAtExit() })
 	for remaining := range countRemainingLabels(continuing) {
 		if labels[remaining] {
 			return false
 		}
 	}
-	return len(continuing) > 0 && skipperCount == 0 || len(continuing)*takerCount >= significantCount*(takerCount+skipperCount)
+	return len(continuing) > 0 && skipperCount == 0 || len(continuing)*enteringCount >= significantCount*(enteringCount+skipperCount)
 }
 
-// enterBranch returns the scope of a branch that only takers enter. It ends at the labels that others
+// enterBranch returns the scope of a branch that only enteringCursors enter. It ends at the labels that others
 // also reach, or lack only by chance.
-func (s scope) enterBranch(takers, others []*cursor) scope {
+func (s scope) enterBranch(enteringCursors, others []*cursor) scope {
 	inner := scope{stopLabels: labelSet{}, depth: s.depth + 1}
 	otherCounts := countRemainingLabels(others)
-	for current, count := range countRemainingLabels(takers) {
-		isChance := count < len(takers) && count*len(others) < significantCount*len(takers)
+	for current, count := range countRemainingLabels(enteringCursors) {
+		isChance := count < len(enteringCursors) && count*len(others) < significantCount*len(enteringCursors)
 		inner.stopLabels[current] = s.stopLabels[current] || otherCounts[current] > 0 || isChance || s.depth >= maxBranchDepth
 	}
 	return inner

@@ -25,7 +25,8 @@ func Repair(environment *align.Environment, rule *model.Rule, triggers, unparsed
 		bestCount := 0
 		bestCost := 0.0
 		trial := *rule
-		for trial.Steps = range r.listEdits(rule.Steps) {
+		for edited := range r.listEdits(rule.Steps) {
+			trial.Steps = edited
 			result := environment.Align(&trial, sample)
 			paths, cost := result.Paths, 0.0
 			for _, path := range paths {

@@ -146,7 +146,7 @@ func (e *timeoutEvidence) addCall(call *profile.Message, later []*profile.Messag
 	}
 }
 
-// listOffsets returns, in ascending order, the times from a send at which callers gave up.
+// listOffsets returns, in ascending order, the times from a send at which callers stopped waiting.
 func (e *timeoutEvidence) listOffsets() []int64 {
 	offsets, unproven := slices.Clone(e.expiries), slices.Clone(e.abandonments)
 	var ordinaryTrip, slowTrip int64

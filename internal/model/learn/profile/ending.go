@@ -7,7 +7,8 @@ import (
 // The texts with which HTTP and RPC libraries describe a call that got no reply.
 var (
 	timeoutText = regexp.MustCompile(`(?i)time(d|-|\s|_)*out|deadline`)
-	abortText   = regexp.MustCompile(`(?i)connection\W*(refused|reset|closed|abort)|\bEOF\b|ECONN|broken pipe|hang up|disconnect|unreachable|no route to host|closed idle|connect(ion)?(exception|error)`)
+	abortText   = regexp.MustCompile(`(?i)connection\W*(refused|reset|closed|abort)|\bEOF\b|ECONN|broken pipe|hang up|` +
+		`disconnect|unreachable|no route to host|closed idle|connect(ion)?(exception|error)`)
 )
 
 // The status codes that a gRPC client reports by itself.

@@ -79,7 +79,7 @@ func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 	spans = slices.DeleteFunc(spans, func(s *span) bool {
 		isInvalid := s.start <= 0 || s.start > maxTime
 		if isInvalid {
-			warnings.addName("spans that are ignored because they have no valid start time", s.describe())
+			warnings.addName("spans that are ignored because they have no valid start time", s.formatLocation())
 		}
 		return isInvalid
 	})
@@ -96,7 +96,7 @@ func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 		s.parent = cmp.Or(s.parent, byID[s.parentID])
 		s.followLinks(byID)
 		if s.isOrphan() && !s.isReceiver() {
-			warnings.addName("spans whose parent the profile lacks", s.describe())
+			warnings.addName("spans whose parent the profile lacks", s.formatLocation())
 			s.parent = findEnclosingSpan(s, receivers[s.id.trace])
 		}
 		if s.parent != nil {
@@ -107,14 +107,14 @@ func linkSpans(spans []*span, warnings *warningSet) (roots []*span) {
 	}
 	for _, s := range spans {
 		if s.end < s.start || s.end > maxTime {
-			warnings.addName("spans that end before they start, and are taken to end with their children", s.describe())
+			warnings.addName("spans that end before they start, and are taken to end with their children", s.formatLocation())
 			s.estimateEnd()
 		}
 	}
 	return roots
 }
 
-func (s *span) describe() string { return s.path + ": " + s.id.span }
+func (s *span) formatLocation() string { return s.path + ": " + s.id.span }
 
 func (s *span) isOrphan() bool { return s.parent == nil && s.parentID.span != "" }
 

@@ -67,7 +67,7 @@ func removeQueueWaits(route []tracedMessage) {
 	jitter := min(max(jitterFactor*slices.Sorted(slices.Values(excesses))[len(route)/4], minJitter), maxJitter)
 	for index, message := range route {
 		wait := max(excesses[index]-jitter, 0)
-		if message.IsAnswered() { // a step of a clock must not pass for a wait
+		if message.IsAnswered() { // a step of a clock must not be mistaken for a wait
 			wait = min(wait, message.RoundTrip())
 			if networkTime := message.computeNetworkTime(); networkTime > 0 {
 				wait = min(wait, networkTime)

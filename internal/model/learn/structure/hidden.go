@@ -42,7 +42,8 @@ func (c *converter) completeTypes(added []wire.Type, rules []model.Rule) {
 		}
 	}
 	for index := range added {
-		added[index].Fields, added[index].Failure = c.addedFields[added[index].Name], f.isFailure[added[index].Name]
+		added[index].Fields = c.addedFields[added[index].Name]
+		added[index].Failure = f.isFailure[added[index].Name]
 	}
 }
 
