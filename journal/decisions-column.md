@@ -30,3 +30,6 @@ they have learned.
 **Wrong guesses.** A flag for runs that are certain in all respects was expected to save a tenth of the bytes and saved 1%: the adaptive
 models had already made those decisions nearly free. The first version kept the previous tile's cursor, which only a pooled decoder
 exposed.
+
+**Later.** A run whose shapes repeat one of the last eight of its program now takes one symbol, and the expected message one bit. That gave
+1.92 bits an event instead of 2.02, and decoding about 1.25 times as fast; see [solver-tile-index.md](solver-tile-index.md).
