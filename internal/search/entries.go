@@ -179,6 +179,8 @@ func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostInd
 	switch {
 	case isNearExpiry && isStored:
 		a.addExpired(ctx, host)
+	case a.IsPresolving && a.class == background && a.isInBacklog(name):
+		a.awaited = append(a.awaited, host)
 	case !a.IsPresolving || a.updatable[host] != nil || !a.probe.hasCapture(name, span):
 		a.computable = append(a.computable, host)
 	case !isStored && isRecent(span.End, maxPassLag) && a.probe.isUploading(name):
@@ -190,6 +192,11 @@ func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostInd
 	default:
 		a.unsolved = append(a.unsolved, host)
 	}
+}
+
+// isInBacklog reports whether a running agent has yet to deliver the end of the slot. Its arrival would outdate an entry.
+func (a *entryAttempt) isInBacklog(host string) bool {
+	return a.probe.isUploading(host) && a.probe.findReason(host, a.slot.Range().End-1) == timeline.NotFlushed
 }
 
 // addExpired names the slot as expired, with expiryDetail unless all of it is.

@@ -268,6 +268,20 @@ func TestRangeAboveTheWatermarkIsUnchangedWithoutARead(t *testing.T) {
 	}
 }
 
+func TestBackgroundBuildAwaitsTheBacklogOfOnlyARunningAgent(t *testing.T) {
+	f := newPresolvingFixture(t)
+	m, slot := f.node.Engine.Model(), timeline.SlotAt(f.block.Range().Start)
+	backlog := timeline.Missing{Host: m.Deployment.Hosts[0].Name, Range: timeline.Range{End: api.OpenEnd}, Reason: timeline.NotFlushed}
+	for silence, isAwaited := range map[time.Duration]bool{0: true, time.Hour: false} {
+		f.Cluster = pendingCluster{pending: []api.PendingRange{{Missing: backlog, Silence: silence}}}
+		attempt := &entryAttempt{task: task{f.Service, f.getStore(m), background}, probe: f.newCoverageProbe(t.Context()), slot: slot}
+		attempt.classifyHost(t.Context(), 0, false)
+		if (len(attempt.awaited) == 1) != isAwaited || (len(attempt.computable) == 1) == isAwaited {
+			t.Errorf("after a silence of %s the hosts %v are awaited and %v computed", silence, attempt.awaited, attempt.computable)
+		}
+	}
+}
+
 func TestLagIsTheAgeOfTheEarliestUnindexedBlock(t *testing.T) {
 	queue, now := newBlockQueue(), time.Now()
 	current := index.BlockAt(now.UnixNano())
