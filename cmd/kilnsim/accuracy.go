@@ -47,7 +47,8 @@ func newAccuracyCommand() *cobra.Command {
 
 func (f *accuracyFlags) runMatrix(command *cobra.Command, workloads []string) error {
 	matrix := f.matrix
-	matrix.Workloads, matrix.Progress = workloads, command.ErrOrStderr()
+	matrix.Workloads = workloads
+	matrix.Progress = command.ErrOrStderr()
 	if f.wrongCauses {
 		matrix.WrongCauses = command.ErrOrStderr()
 	}

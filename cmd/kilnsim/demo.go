@@ -16,7 +16,8 @@ func newDemoCommand() *cobra.Command {
 		Short: "Start a cluster and the simulated application, provoke a refusal and explain it",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config.Output, config.Progress = command.OutOrStdout(), command.ErrOrStderr()
+			config.Output = command.OutOrStdout()
+			config.Progress = command.ErrOrStderr()
 			if err := demo.Run(command.Context(), config); command.Context().Err() == nil {
 				return err
 			}

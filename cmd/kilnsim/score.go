@@ -25,7 +25,8 @@ func newScoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			answers, name := command.InOrStdin(), "standard input"
+			answers := command.InOrStdin()
+			name := "standard input"
 			if len(args) == 1 {
 				opened, err := input.OpenText(args[0])
 				if err != nil {

@@ -86,7 +86,8 @@ func (f *explainFlags) writeAnswers(command *cobra.Command, concurrency int, fin
 		return err
 	}
 	output := command.OutOrStdout()
-	f.text.Location, f.text.Color = location, render.SupportsColor(output)
+	f.text.Location = location
+	f.text.Color = render.SupportsColor(output)
 	statuses, err := query.WriteAnswers(command.Context(), output, queries, concurrency,
 		func(ctx context.Context, index int) ([]byte, trace.Status, error) {
 			text, status, err := explain(ctx, queries[index])

@@ -112,7 +112,8 @@ func (f *exportFlags) answerQueries(
 		} else if answer.Status == trace.Refused {
 			return reportRefusal(command, answer.Reason)
 		}
-		subject.Answers, modelVersion = append(subject.Answers, answer), answer.ModelVersion
+		subject.Answers = append(subject.Answers, answer)
+		modelVersion = answer.ModelVersion
 	}
 	return nil
 }

@@ -39,7 +39,8 @@ func TestModelCommandsOnTheSampleWorkload(t *testing.T) {
 			"2027-01-09T00:00:00.000000000Z to 2027-01-09T00:01:00"},
 	} {
 		var output strings.Builder
-		root, arguments := newRootCommand(), slices.Concat([]string{"model"}, test.base, test.extra)
+		root := newRootCommand()
+		arguments := slices.Concat([]string{"model"}, test.base, test.extra)
 		root.SetArgs(arguments)
 		root.SetOut(&output)
 		root.SetErr(&output)

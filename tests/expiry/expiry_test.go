@@ -35,7 +35,8 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
-	ctx, directory := t.Context(), t.TempDir()
+	ctx := t.Context()
+	directory := t.TempDir()
 	kilntrace, err := testbed.BuildProgram(ctx, "kilntrace", directory)
 	testutil.NoError(t, err)
 	kilnsim, err := testbed.BuildProgram(ctx, "kilnsim", directory)

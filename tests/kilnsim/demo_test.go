@@ -68,7 +68,8 @@ func TestSignalEndsEveryProcessOfTheDemo(t *testing.T) {
 		syscall.SIGINT:  checkCleanup,
 		syscall.SIGKILL: checkProcessesEnded,
 	} {
-		command, temporaryDirectory := kilnsim.NewCommand("demo"), t.TempDir()
+		command := kilnsim.NewCommand("demo")
+		temporaryDirectory := t.TempDir()
 		command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
 		progress, err := command.StderrPipe()
 		if err := errors.Join(err, command.Start()); err != nil {

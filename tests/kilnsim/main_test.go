@@ -28,7 +28,8 @@ func TestMain(m *testing.M) {
 // runKilnsim returns the standard output and error. It fails unless kilnsim succeeds and leaves nothing behind.
 func runKilnsim(t *testing.T, args ...string) string {
 	t.Helper()
-	command, temporaryDirectory := kilnsim.NewCommand(args...), t.TempDir()
+	command := kilnsim.NewCommand(args...)
+	temporaryDirectory := t.TempDir()
 	command.Env = append(os.Environ(), "TMPDIR="+temporaryDirectory)
 	output, err := command.CombinedOutput()
 	if err == nil {

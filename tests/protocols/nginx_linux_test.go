@@ -38,7 +38,8 @@ func recordClients(t *testing.T, seed uint64) []capture.Packet {
 		var clients sync.WaitGroup
 		for index := range uint64(clientCount) {
 			clients.Go(func() {
-				client, random := newHTTPClient("127.0.1.1"), rand.New(rand.NewPCG(seed, index))
+				client := newHTTPClient("127.0.1.1")
+				random := rand.New(rand.NewPCG(seed, index))
 				for request := range requestsPerClient {
 					time.Sleep(time.Duration(random.IntN(5000)) * time.Microsecond)
 					train := strconv.Itoa(random.IntN(trainCount))

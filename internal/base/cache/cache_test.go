@@ -55,7 +55,8 @@ func TestConcurrentLoadsShareOnlySharedValues(t *testing.T) {
 		expectedCount int64
 	}{"shared": {true, nil, 1}, "private": {false, nil, 5}, "failed": {true, errors.New("failed"), 5}} {
 		synctest.Test(t, func(t *testing.T) {
-			c, computeCount := New[string, block](100), new(atomic.Int64)
+			c := New[string, block](100)
+			computeCount := new(atomic.Int64)
 			var callers sync.WaitGroup
 			for range 5 {
 				callers.Go(func() {

@@ -12,7 +12,8 @@ type Validator struct {
 // It returns condition.
 func (v *Validator) Require(condition bool, yamlPath, format string, args ...any) bool {
 	if !condition && v.message == "" {
-		v.yamlPath, v.message = yamlPath, fmt.Sprintf(format, args...)
+		v.yamlPath = yamlPath
+		v.message = fmt.Sprintf(format, args...)
 	}
 	return condition
 }

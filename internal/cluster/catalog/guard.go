@@ -90,7 +90,8 @@ func (c *Catalog) probeReplica(ctx context.Context, member api.Member, query str
 
 // runVoteGuard starts Raft once there is a floor, and enables elections once the log has reached it.
 func (c *Catalog) runVoteGuard(ctx context.Context) error {
-	floor, warnAt := &voteFloor{}, time.Now().Add(3*time.Second)
+	floor := &voteFloor{}
+	warnAt := time.Now().Add(3 * time.Second)
 	var voters []api.Member
 	for needsFloor := !c.isNew && !c.config.Bootstrap && !c.config.Recover; ; {
 		if needsFloor {
@@ -135,7 +136,8 @@ func (c *Catalog) adoptFloor(floor *voteFloor) error {
 // findFloor probes the other replicas once. It returns a floor if their results suffice, and the
 // voters of the latest log that it saw, which the next call probes too.
 func (c *Catalog) findFloor(ctx context.Context, knownVoters []api.Member) (*voteFloor, []api.Member, error) {
-	own, contacts := c.describeLog(), c.listContacts(knownVoters...)
+	own := c.describeLog()
+	contacts := c.listContacts(knownVoters...)
 	results := map[string]probeResult{}
 	for response := range hedge.RunAll(ctx, contacts,
 		func(contact api.Member) (probeResult, error) { return c.probeReplica(ctx, contact, "?confirm") }) {

@@ -36,7 +36,8 @@ func (c *Catalog) maintainMembership(ctx context.Context) error {
 	warnAt := time.Now().Add(3 * time.Second)
 	for interval := time.Duration(0); wait.Sleep(ctx, interval); {
 		interval = retryInterval
-		state, err := c.GetState(), errNoLeader
+		state := c.GetState()
+		err := errNoLeader
 		if state.Index > 0 {
 			syncCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 			state, err = c.Sync(syncCtx)

@@ -50,7 +50,8 @@ func (c *Catalog) submitCommand(ctx context.Context, command Command, mayForward
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout+time.Duration(len(data))*rpcTimeoutPerByte)
 	defer cancel()
-	node, state := c.raft.Load(), c.GetState()
+	node := c.raft.Load()
+	state := c.GetState()
 	switch {
 	case node == nil:
 		return 0, errNoLeader

@@ -36,7 +36,8 @@ func (c *Catalog) confirmState(ctx context.Context) (*State, uint64, error) {
 	ticker := time.NewTicker(retryInterval)
 	defer ticker.Stop()
 	for {
-		state, voters := c.GetState(), c.listVoters()
+		state := c.GetState()
+		voters := c.listVoters()
 		for _, voter := range voters {
 			if round.voters[voter.ID] == nil {
 				round.voters[voter.ID] = &voterProgress{lastIndex: math.MaxUint64, respondedAt: round.startedAt}

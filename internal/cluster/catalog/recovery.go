@@ -16,7 +16,8 @@ const recoveryTermStep = 1000
 
 // becomeOnlyVoter commits a configuration of this collector alone. Raft must not be running.
 func (c *Catalog) becomeOnlyVoter() error {
-	term, lastIndex := c.log.getTerm()+recoveryTermStep, c.log.getLastPosition().Index
+	term := c.log.getTerm() + recoveryTermStep
+	lastIndex := c.log.getLastPosition().Index
 	configuration := raft.Configuration{
 		Servers: []raft.Server{{ID: raft.ServerID(c.self.ID), Address: raft.ServerAddress(c.self.Address)}},
 	}

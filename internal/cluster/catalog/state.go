@@ -87,12 +87,14 @@ func (s *State) ListStorageMembers() []api.Member {
 
 // applyCommand returns the state after the command at the given log index.
 func (s State) applyCommand(index uint64, command Command) *State {
-	s.Index, s.ClusterID = index, cmp.Or(s.ClusterID, command.ClusterID)
+	s.Index = index
+	s.ClusterID = cmp.Or(s.ClusterID, command.ClusterID)
 	switch {
 	case command.Join != nil:
 		s.addMember(*command.Join)
 	case command.Drain != "":
-		s.Draining, s.Roster.Version = append(slices.Clip(s.Draining), command.Drain), index
+		s.Draining = append(slices.Clip(s.Draining), command.Drain)
+		s.Roster.Version = index
 	case command.Retire != "":
 		s.Retired = append(slices.Clip(s.Retired), command.Retire)
 		s.removeMembers(hasID(command.Retire))

@@ -144,7 +144,8 @@ func (t *transport) deliverRPC(ctx context.Context, request any) (any, error) {
 	responses := make(chan raft.RPCResponse, 1)
 	rpc, requests := raft.RPC{Command: request, RespChan: responses}, t.requests
 	if r, ok := request.(*snapshotRequest); ok {
-		rpc.Command, rpc.Reader = &r.InstallSnapshotRequest, bytes.NewReader(r.State)
+		rpc.Command = &r.InstallSnapshotRequest
+		rpc.Reader = bytes.NewReader(r.State)
 	}
 	if r, ok := request.(*raft.AppendEntriesRequest); ok && isHeartbeat(r) {
 		(*t.processHeartbeat.Load())(rpc) // does not queue behind disk writes

@@ -74,14 +74,20 @@ func TestAnswerReportsEachViolation(t *testing.T) {
 		{"unmodeled inferred step", MissingRule, func() { getStep(2).Rule = unmodeledRule }},
 		{"inferred sender did not receive the parent", Contradiction, func() { getStep(2).From = "lock-01" }},
 		{"observed reply to an inferred call", Contradiction, func() { getStep(3).Kind = kindReply }},
-		{"two replies", Contradiction, func() { current.Steps = append(current.Steps, *getStep(6)); getStep(8).ID = "s8" }},
+		{"two replies", Contradiction, func() {
+			current.Steps = append(current.Steps, *getStep(6))
+			getStep(8).ID = "s8"
+		}},
 		{"child of an undelivered message", Contradiction, func() { getStep(1).Delivery, getStep(1).ReceiveTime = notDelivered, 0 }},
 		{"zero transit", SendNotBeforeReceive, func() { getStep(3).ReceiveTime = getStep(3).SendTime }},
 		{"sent before the parent is received", ChildBeforeParent, func() { getStep(2).SendTime = getStep(1).ReceiveTime - 1 }},
 		{"sent before after is received", ChildBeforeParent, func() { getStep(6).SendTime = getStep(4).ReceiveTime - 1 }},
 		{"sent before the gap's ancestor", ChildBeforeParent, func() { getStep(5).SendTime = getStep(1).SendTime }},
 		{"step cycle", ChildBeforeParent, func() { getStep(1).Parent = new("s2") }},
-		{"message in two traces", DuplicateMessage, func() { answer.Traces = append(answer.Traces, *current); answer.Traces[1].ID = "b" }},
+		{"message in two traces", DuplicateMessage, func() {
+			answer.Traces = append(answer.Traces, *current)
+			answer.Traces[1].ID = "b"
+		}},
 		{"each end of a message in its own trace", DuplicateMessage, func() { splitEnds(0) }},
 		{"equal sequence numbers a minute apart", "", func() { splitEnds(60e9) }},
 	}

@@ -19,7 +19,8 @@ import (
 func TestCompleteAnswerDoesNotChangeWhenASilentAgentDelivers(t *testing.T) {
 	w := workloadtest.Simulate(t, scenario.Options{Scenario: "loss", HostCount: 100, HostRate: 200, Seed: 7,
 		QueryCount: 20, ProfileMessages: 20_000})
-	random, site := rand.New(rand.NewPCG(1, 1)), w.Model.Deployment
+	random := rand.New(rand.NewPCG(1, 1))
+	site := w.Model.Deployment
 	queries := w.ReadQueries(t, workload.QueriesFile)
 	start := queries[0].Start
 	for len(queries) < 200 {
@@ -33,7 +34,8 @@ func TestCompleteAnswerDoesNotChangeWhenASilentAgentDelivers(t *testing.T) {
 		queries = append(queries, request)
 	}
 	engine := w.NewEngine(t, w.Captures, query.Options{})
-	whole, statuses := explainAll(t, engine, query.SessionOptions{}, queries), map[trace.Status]int{}
+	whole := explainAll(t, engine, query.SessionOptions{}, queries)
+	statuses := map[trace.Status]int{}
 	for range 6 {
 		host, _ := site.FindHost(w.Captures.Hosts()[random.IntN(len(w.Captures.Hosts()))])
 		silent := timeline.Range{Start: int64(start) - random.Int64N(2e9) + 5e8, End: math.MaxInt64}

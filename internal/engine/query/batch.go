@@ -46,7 +46,8 @@ func WriteAnswers(ctx context.Context, output io.Writer, queries []trace.Query, 
 	if min(len(queries), concurrency) > 1 {
 		answer = retryExclusively(answer)
 	}
-	b, results := newBatch(queries), make(chan batchResult, concurrency)
+	b := newBatch(queries)
+	results := make(chan batchResult, concurrency)
 	startedCount := 0
 	for finishedCount := range queries {
 		for ; startedCount < min(len(queries), finishedCount+concurrency); startedCount++ {

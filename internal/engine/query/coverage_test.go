@@ -152,8 +152,10 @@ func TestSessionKeepsItsVersionOfATileAcrossAFlush(t *testing.T) {
 // The answer under given watermarks must not depend on what other queries have cached under earlier or later ones.
 func TestAnswerDependsOnlyOnTheWatermarks(t *testing.T) {
 	w := simulateWorkload(t, "loss")
-	shared, random := w.NewEngine(t, w.Captures, query.Options{}), rand.New(rand.NewPCG(1, 1))
-	request, statuses := w.ReadQueries(t, workload.QueriesFile)[0], map[trace.Status]int{}
+	shared := w.NewEngine(t, w.Captures, query.Options{})
+	random := rand.New(rand.NewPCG(1, 1))
+	request := w.ReadQueries(t, workload.QueriesFile)[0]
+	statuses := map[trace.Status]int{}
 	for round := range 24 {
 		var options query.SessionOptions
 		for _, host := range random.Perm(len(w.Captures.Hosts()))[:round%4] {

@@ -88,7 +88,8 @@ func TestInvalidAndOversizedQueries(t *testing.T) {
 	w := simulateWorkload(t, "full")
 	engine := w.NewEngine(t, w.Captures, query.Options{Resources: query.NewResources(query.DefaultCacheSize, 1000)})
 	unlisted := w.NewEngine(t, struct{ capture.Source }{w.Captures}, query.Options{})
-	window, hosts := w.ReadQueries(t, workload.WindowQueriesFile)[0], w.Model.Deployment.Hosts
+	window := w.ReadQueries(t, workload.WindowQueriesFile)[0]
+	hosts := w.Model.Deployment.Hosts
 	for expected, request := range map[string]trace.Query{
 		`host "nowhere"`:       {End: 1, Host: "nowhere"},
 		"has no tap":           {End: 1, Host: hosts[len(hosts)-1].Name},
@@ -124,7 +125,8 @@ func TestInvalidAndOversizedQueries(t *testing.T) {
 
 func TestQueryLosesItsUrgencyWithItsSize(t *testing.T) {
 	w := simulateWorkload(t, "full")
-	engine, span := w.NewEngine(t, w.Captures, query.Options{}), getSpan(t, w)
+	engine := w.NewEngine(t, w.Captures, query.Options{})
+	span := getSpan(t, w)
 	for _, test := range []struct {
 		request  trace.Query
 		expected schedule.Priority

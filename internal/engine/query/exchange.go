@@ -85,7 +85,8 @@ func (l tileLoader) fetchExchanges(requests []observe.ExchangeRequest, exchanges
 		if cached := l.findValid(l.engine.getExchangeKey(request)); cached != nil {
 			useExchange(index, cached)
 		} else {
-			absent, indexes = append(absent, request), append(indexes, index)
+			absent = append(absent, request)
+			indexes = append(indexes, index)
 		}
 	}
 	for position, data := range l.peers.ReadExchanges(l.ctx, absent) {
@@ -101,12 +102,14 @@ func (l tileLoader) acceptExchange(request observe.ExchangeRequest, data []byte)
 	if data == nil {
 		return nil
 	}
-	generation, packets := l.engine.getGeneration(), &decode.Packets{}
+	generation := l.engine.getGeneration()
+	packets := &decode.Packets{}
 	encoded, err := codec.Decode(data, newExchangeCoder(request.Tile))
 	if err != nil || !l.acceptsInputs(&encoded.inputs) || packets.UnmarshalBinary(encoded.packets) != nil {
 		return nil
 	}
-	accepted, key := newResult(packets, encoded.inputs, generation), l.engine.getExchangeKey(request)
+	accepted := newResult(packets, encoded.inputs, generation)
+	key := l.engine.getExchangeKey(request)
 	l.engine.resources.selectCache(key).Add(key, accepted)
 	return accepted
 }

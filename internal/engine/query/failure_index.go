@@ -65,7 +65,8 @@ func (s *Session) filterScans(ctx context.Context, plan *Plan, scans []scan) ([]
 		if count < 0 {
 			count = len(scans)
 		}
-		bySlot, scans = append(bySlot, scans[:count]), scans[count:]
+		bySlot = append(bySlot, scans[:count])
+		scans = scans[count:]
 	}
 	err := s.runTasks(ctx, len(bySlot), maxConcurrentScans, func(ctx context.Context, index int) error {
 		bySlot[index] = s.newLoader(ctx).filterSlot(plan, bySlot[index])
@@ -100,7 +101,8 @@ func (s *Session) StoreFailureIndex(ctx context.Context, slot timeline.Slot) (is
 	if len(s.engine.hostNames) < minIndexedHosts {
 		return true, nil
 	}
-	key, loader := getIndexKey(slot), s.newLoader(ctx)
+	key := getIndexKey(slot)
+	loader := s.newLoader(ctx)
 	if s.engine.isCompleteIndex(loader.readStoredRecord(key, s.engine.records.Get), slot) {
 		return true, nil
 	}
@@ -125,7 +127,8 @@ func (e *Engine) isCompleteIndex(index *result, slot timeline.Slot) bool {
 }
 
 func (l tileLoader) buildFailureIndex(slot timeline.Slot) (*record, error) {
-	hosts, first := l.engine.model.Deployment.Hosts, timeline.TileAt(slot.Range().Start)
+	hosts := l.engine.model.Deployment.Hosts
+	first := timeline.TileAt(slot.Range().Start)
 	var tiles [tilesPerSlot]indexedTile
 	for offset := range tiles {
 		tiles[offset].marks = make([]observe.FailureMarks, len(hosts))

@@ -25,7 +25,8 @@ func (c *countingRecords) Get(host string, span timeline.Range, variant uint64) 
 func TestFailureIndexSavesReadsAndChangesNoAnswer(t *testing.T) {
 	for _, scenarioName := range []string{"loss", "controller-death"} {
 		w := simulateWorkload(t, scenarioName)
-		source, span := &maskedSource{Source: w.Captures}, getSpan(t, w)
+		source := &maskedSource{Source: w.Captures}
+		span := getSpan(t, w)
 		queries := listTestQueries(t, w)
 		for start := span.Start; start < span.End; start += 37e6 {
 			request := trace.Query{Start: trace.Time(start), End: trace.Time(start + 40e6), Failures: true}
@@ -58,7 +59,8 @@ func TestFailureIndexSavesReadsAndChangesNoAnswer(t *testing.T) {
 
 func TestFailureIndexIsIncompleteWhileADeltaIsAbsent(t *testing.T) {
 	w := simulateWorkload(t, "loss")
-	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
+	source := &maskedSource{Source: w.Captures}
+	queries := listTestQueries(t, w)
 	expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
 	records := presolveWorkload(t, w, source, query.SessionOptions{})
 	slot := timeline.SlotAt(int64(queries[0].Start))

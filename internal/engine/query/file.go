@@ -24,7 +24,8 @@ func ReadQueries(path string, times timespec.Parser) (queries []trace.Query, lin
 		return nil, nil, err
 	}
 	defer file.Close()
-	lines, lineNumber := bufio.NewScanner(file), 1
+	lines := bufio.NewScanner(file)
+	lineNumber := 1
 	for ; lines.Scan(); lineNumber++ {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
@@ -37,7 +38,8 @@ func ReadQueries(path string, times timespec.Parser) (queries []trace.Query, lin
 		if err != nil {
 			return nil, nil, input.Errorf("%s:%d: %w", path, lineNumber, err)
 		}
-		queries, lineNumbers = append(queries, query), append(lineNumbers, lineNumber)
+		queries = append(queries, query)
+		lineNumbers = append(lineNumbers, lineNumber)
 	}
 	if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
 		return nil, nil, input.Errorf("%s:%d: the line exceeds the limit of %d bytes", path, lineNumber,

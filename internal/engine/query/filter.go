@@ -69,7 +69,8 @@ func newFieldFilter(types []wire.Type, name, text string) (fieldFilter, error) {
 		if index := types[typeIndex].FindField(name); index >= 0 {
 			expected, err := types[typeIndex].Fields[index].ParseValue(text)
 			conditions[wire.TypeIndex(typeIndex)] = fieldCondition{index, expected}
-			parseErr, isPossible = cmp.Or(parseErr, err), isPossible || err == nil
+			parseErr = cmp.Or(parseErr, err)
+			isPossible = isPossible || err == nil
 		}
 	}
 	if len(conditions) == 0 {

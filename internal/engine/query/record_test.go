@@ -121,7 +121,8 @@ func expectEqualAnswers(t *testing.T, condition string, queries []trace.Query, a
 func TestDeletingOrDamagingRecordsChangesNoAnswer(t *testing.T) {
 	for _, scenarioName := range []string{"full", "loss"} {
 		w := simulateWorkload(t, scenarioName)
-		source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
+		source := &maskedSource{Source: w.Captures}
+		queries := listTestQueries(t, w)
 		expected := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
 		stored := presolveWorkload(t, w, source, query.SessionOptions{})
 		random := rand.New(rand.NewPCG(1, 1))
@@ -152,8 +153,10 @@ func TestDeletingOrDamagingRecordsChangesNoAnswer(t *testing.T) {
 // were derived with it must not hide that it has become unreadable.
 func TestRecordsFollowTheCoverage(t *testing.T) {
 	w := simulateWorkload(t, "loss")
-	queries, span := listTestQueries(t, w), getSpan(t, w)
-	host, absent := w.Captures.Hosts()[1], timeline.Range{Start: span.Start + 3e9, End: math.MaxInt64}
+	queries := listTestQueries(t, w)
+	span := getSpan(t, w)
+	host := w.Captures.Hosts()[1]
+	absent := timeline.Range{Start: span.Start + 3e9, End: math.MaxInt64}
 	hostIndex, _ := w.Model.Deployment.FindHost(host)
 	whole := explainAll(t, w.NewEngine(t, w.Captures, query.Options{}), query.SessionOptions{}, queries)
 	for name, test := range map[string]struct {
@@ -182,7 +185,8 @@ func TestRecordsFollowTheCoverage(t *testing.T) {
 
 func TestUnavailableSegmentUnderValidRecordsGivesNoWrongAnswer(t *testing.T) {
 	w := simulateWorkload(t, "loss")
-	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
+	source := &maskedSource{Source: w.Captures}
+	queries := listTestQueries(t, w)
 	whole := explainAll(t, w.NewEngine(t, source, query.Options{}), query.SessionOptions{}, queries)
 	records := presolveWorkload(t, w, source,
 		query.SessionOptions{})
@@ -209,7 +213,8 @@ func TestUnavailableSegmentUnderValidRecordsGivesNoWrongAnswer(t *testing.T) {
 
 func TestNewModelReusesTheDeltas(t *testing.T) {
 	w := simulateWorkload(t, "loss")
-	source, queries := &maskedSource{Source: w.Captures}, w.ReadQueries(t, workload.QueriesFile)
+	source := &maskedSource{Source: w.Captures}
+	queries := w.ReadQueries(t, workload.QueriesFile)
 	records := presolveWorkload(t, w, source, query.SessionOptions{})
 	previous := w.NewEngine(t, source, query.Options{})
 	encoded, err := w.Model.Marshal()

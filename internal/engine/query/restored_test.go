@@ -17,7 +17,8 @@ import (
 func TestRestoredTilesLeaveTheCacheAfterTheirQueries(t *testing.T) {
 	const cacheSize = 16 << 20
 	w := simulateWorkload(t, "full")
-	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
+	source := &maskedSource{Source: w.Captures}
+	queries := listTestQueries(t, w)
 	records := presolveWorkload(t, w, source, query.SessionOptions{})
 	recordSize := 0
 	for _, data := range records.records {

@@ -44,7 +44,8 @@ func (s *Session) selectMessages(ctx context.Context, plan *Plan, list scanList,
 	if err != nil {
 		return selection{}, err
 	}
-	groups, limit := workers.groupScans(scans), &selectionLimit{maxCount: maxCount}
+	groups := workers.groupScans(scans)
+	limit := &selectionLimit{maxCount: maxCount}
 	parts := make([]selection, len(groups))
 	err = schedule.RunAll(ctx, len(groups), maxConcurrentScans, func(ctx context.Context, index int) (err error) {
 		if selected, found := workers.selectRemotely(ctx, plan, groups[index]); found {

@@ -27,7 +27,8 @@ func simulateBusyWorkload(t *testing.T, scenarioName string) *workloadtest.Workl
 func TestTapExcludesNoCapturedMessage(t *testing.T) {
 	for _, scenarioName := range []string{"loss", "controller-death", "aborts"} {
 		w := simulateBusyWorkload(t, scenarioName)
-		observer, span := observe.NewObserver(w.Model), getSpan(t, w)
+		observer := observe.NewObserver(w.Model)
+		span := getSpan(t, w)
 		store := w.NewEngine(t, w.Captures, query.Options{}).NewSession(query.SessionOptions{}).NewStore(t.Context())
 		excludedCount := 0
 		for _, name := range w.Captures.Hosts() {

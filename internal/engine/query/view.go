@@ -132,7 +132,8 @@ func (v *view) readWindow(ctx context.Context, host deployment.HostIndex, tile t
 	if window, found := v.findWindow(key); found {
 		return window, nil
 	}
-	name, span := v.site.Hosts[host].Name, tile.Range()
+	name := v.site.Hosts[host].Name
+	span := tile.Range()
 	var masked []timeline.Missing
 	for _, pending := range v.listPending(host) {
 		// A range that ends within the tile is followed by another agent's data, and is left to the source.

@@ -54,15 +54,24 @@ func BenchmarkWindowAnswer(b *testing.B) {
 			b.ReportMetric(float64(readProcessorTime(b)-start)/1e6/float64(b.N), "cpu-ms/op")
 		})
 	}
-	runStage("execute", func() error { _, err := engine.Explain(b.Context(), request); return err })
+	runStage("execute", func() error {
+		_, err := engine.Explain(b.Context(), request)
+		return err
+	})
 	runStage("check", func() error { return check.NewChecker(w.Model.Deployment).CheckAnswer(answer) })
 	runStage("encode", func() error { return answer.WriteJSON(io.Discard) })
 	for _, name := range []string{"identity", "zstd"} {
 		encoding.Store(name)
 		runStage("transfer-"+name,
-			func() error { _, _, err := client.ExplainJSON(b.Context(), request, ""); return err })
+			func() error {
+				_, _, err := client.ExplainJSON(b.Context(), request, "")
+				return err
+			})
 	}
-	runStage("transfer-and-decode", func() error { _, err := client.Explain(b.Context(), request, ""); return err })
+	runStage("transfer-and-decode", func() error {
+		_, err := client.Explain(b.Context(), request, "")
+		return err
+	})
 	runStage("render", func() error { return render.WriteAnswer(io.Discard, answer, render.Options{}) })
 }
 

@@ -37,7 +37,8 @@ func WriteChunks(output io.Writer, traces []Trace, appendChunk ChunkFunc) error 
 		next := chunkPool.Get().(*chunk)
 		start := startedCount
 		end := startedCount + countChunkTraces(traces[startedCount:])
-		pending, startedCount = append(pending, next), end
+		pending = append(pending, next)
+		startedCount = end
 		go func() { next.done <- next.formatRange(appendChunk, start, end) }()
 	}
 	for startChunk(); len(pending) > 0; pending = pending[1:] {

@@ -243,7 +243,8 @@ func (a *archiveWriter) addMember(name string, data []byte) {
 	if err == nil {
 		_, err = member.Write(data)
 	}
-	a.hashes[name], a.err = computeDigest(data), cmp.Or(a.err, err)
+	a.hashes[name] = computeDigest(data)
+	a.err = cmp.Or(a.err, err)
 }
 
 // sealTo ends the archive with its digest, and writes it to output.

@@ -101,7 +101,8 @@ func MergeAnswers(answers []*trace.Answer) *trace.Answer {
 		}
 		for _, current := range answer.Traces {
 			if !seenTraces[current.ID] {
-				merged.Traces, seenTraces[current.ID] = append(merged.Traces, current), true
+				merged.Traces = append(merged.Traces, current)
+				seenTraces[current.ID] = true
 			}
 		}
 	}

@@ -34,7 +34,8 @@ func buildOTLP(answer *trace.Answer) ptrace.Traces {
 }
 
 func (b *otlpBuilder) addTrace(current *trace.Trace) {
-	tree, traceID := trace.NewTree(current), convertTraceID(current.ID)
+	tree := trace.NewTree(current)
+	traceID := convertTraceID(current.ID)
 	spanIDs := map[*trace.Node]pcommon.SpanID{}
 	for index, node := range tree.Nodes {
 		spanIDs[node] = pcommon.SpanID(binary.BigEndian.AppendUint64(nil, uint64(index+1)))
@@ -129,7 +130,8 @@ func describeStep(attributes pcommon.Map, step *trace.Step) {
 		"cause": step.Cause, "outcome": step.Outcome, "delivery": step.Delivery,
 	}
 	for name, value := range step.Fields {
-		values["field."+name], values["value_name."+name] = fmt.Sprint(value), step.ValueNames[name]
+		values["field."+name] = fmt.Sprint(value)
+		values["value_name."+name] = step.ValueNames[name]
 	}
 	putStrings(attributes, "kilntrace.", values)
 	attributes.PutDouble("kilntrace.confidence", step.Confidence)

@@ -176,7 +176,8 @@ func (c *bundleContent) parseQueries() error {
 
 func (c *bundleContent) parseCaptures() error {
 	for host, coverage := range c.manifest.Coverage {
-		name, captured := getCaptureName(host), coverage.restoreCapture(host)
+		name := getCaptureName(host)
+		captured := coverage.restoreCapture(host)
 		reader, err := capture.NewReader(bytes.NewReader(c.members[name]), name)
 		for err == nil {
 			var packet capture.Packet

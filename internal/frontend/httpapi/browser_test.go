@@ -60,7 +60,8 @@ func TestBrowserInvestigation(t *testing.T) {
 		ProfileMessages: 20_000,
 		Provoke:         true,
 	})
-	route, url := w.ReadQueries(t, workload.QueriesFile)[0].Fields["route"], serveFiles(t, w)
+	route := w.ReadQueries(t, workload.QueriesFile)[0].Fields["route"]
+	url := serveFiles(t, w)
 
 	browser.Open(url)
 	browser.WaitUntil(`document.querySelectorAll(".bar").length > 5`)

@@ -33,7 +33,8 @@ func startProxy(t *testing.T, address, credentialsPath string) string {
 func TestBrowserAgainstCluster(t *testing.T) {
 	browser := browsertest.Start(t)
 	w := workloadtest.Simulate(t, scenario.Options{HostCount: 6, HostRate: 500, Seed: 2, QueryCount: 1, ProfileMessages: 10_000})
-	directory, hosts := t.TempDir(), w.Captures.Hosts()
+	directory := t.TempDir()
+	hosts := w.Captures.Hosts()
 	_, err := credentials.Initialize(directory, credentials.Request{AgentHosts: hosts[:1]})
 	testutil.NoError(t, err)
 	var identity *credentials.Identity

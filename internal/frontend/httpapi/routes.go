@@ -94,7 +94,8 @@ func findMedianExtent(extents map[string]timeline.Range) (start, end trace.Time)
 	}
 	var starts, ends []int64
 	for _, extent := range extents {
-		starts, ends = append(starts, extent.Start), append(ends, extent.End)
+		starts = append(starts, extent.Start)
+		ends = append(ends, extent.End)
 	}
 	slices.Sort(starts)
 	slices.Sort(ends)
@@ -134,7 +135,8 @@ func serveRequest(w http.ResponseWriter, r *http.Request, run func(search.Reques
 }
 
 func (s *server) serveTrace(w http.ResponseWriter, r *http.Request) error {
-	query, parameters := trace.Query{Trace: r.PathValue("id")}, r.URL.Query()
+	query := trace.Query{Trace: r.PathValue("id")}
+	parameters := r.URL.Query()
 	answer, err := s.explain(r.Context(), query, parameters.Get("model_version"))
 	if err != nil {
 		return err

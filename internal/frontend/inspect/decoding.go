@@ -92,7 +92,8 @@ func (d *streamDecoder) readPackets(tile timeline.Tile) *decode.Packets {
 	} else if d.parsed[tile] == nil {
 		capture.SortPackets(d.pending[tile])
 		packets, err := d.decoder.ParseWindow(deployment.UnknownHost, capture.Window{Frames: d.pending[tile]})
-		d.parsed[tile], d.err = packets, cmp.Or(d.err, err)
+		d.parsed[tile] = packets
+		d.err = cmp.Or(d.err, err)
 	}
 	return d.parsed[tile]
 }

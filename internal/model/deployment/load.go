@@ -58,7 +58,8 @@ func (d *Deployment) validateFields() *input.Validator {
 }
 
 func (d *Deployment) validateHost(v *input.Validator, index HostIndex) {
-	host, path := &d.Hosts[index], fmt.Sprintf("$.hosts[%d]", index)
+	host := &d.Hosts[index]
+	path := fmt.Sprintf("$.hosts[%d]", index)
 	first, _ := d.FindHost(host.Name)
 	v.Require(host.Name != "", path, "host has no name")
 	v.Require(first == index, path, "duplicate host name %q", host.Name)
@@ -74,7 +75,8 @@ type listeningPort struct {
 }
 
 func (d *Deployment) validateComponent(v *input.Validator, index ComponentIndex, listeners map[listeningPort]string) {
-	component, path := &d.Components[index], fmt.Sprintf("$.components[%d]", index)
+	component := &d.Components[index]
+	path := fmt.Sprintf("$.components[%d]", index)
 	name := component.Name
 	firstWithName, _ := d.FindComponent(name)
 	firstWithID, _ := d.FindComponentByID(component.ID)

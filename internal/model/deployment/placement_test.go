@@ -9,8 +9,13 @@ import (
 
 // The hosts and components of newFailoverSite.
 const (
-	primary, standby, third              HostIndex      = 0, 1, 2
-	manager, lockTable, driver, recorder ComponentIndex = 0, 1, 2, 3
+	primary   HostIndex      = 0
+	standby   HostIndex      = 1
+	third     HostIndex      = 2
+	manager   ComponentIndex = 0
+	lockTable ComponentIndex = 1
+	driver    ComponentIndex = 2
+	recorder  ComponentIndex = 3
 )
 
 func newFailoverSite() *Deployment {

@@ -45,7 +45,8 @@ func (r *resolver) resolveProtocol(p *Protocol, earlier []Protocol, path string)
 	}
 	resolveEncoding := r.resolveCodec(p, path)
 	for i := 0; i < len(p.Messages) && r.Err() == nil; i++ {
-		message, messagePath := &p.Messages[i], fmt.Sprintf("%s.messages[%d]", path, i)
+		message := &p.Messages[i]
+		messagePath := fmt.Sprintf("%s.messages[%d]", path, i)
 		r.resolveKind(message, messagePath)
 		resolveEncoding(message, messagePath)
 		r.resolveType(message, p.Codec == HTTP1, messagePath)
@@ -94,7 +95,8 @@ func (r *resolver) resolveType(message *Message, allText bool, path string) {
 		path, "message %q differs in kind or failure from an earlier message with that name", message.Name)
 	names := map[string]bool{}
 	for i := range message.Fields {
-		field, fieldPath := &message.Fields[i], formatFieldPath(path, i)
+		field := &message.Fields[i]
+		fieldPath := formatFieldPath(path, i)
 		r.Require(field.Name != "", fieldPath, "a field of message %q has no name", message.Name)
 		r.Require(!names[field.Name], fieldPath, "duplicate field %q in message %q", field.Name, message.Name)
 		names[field.Name] = true

@@ -75,7 +75,8 @@ func (m *Matrix) listCells(parentDirectory string) (table Table, cells []cell) {
 			row := &Row{Name: scenarioName + ", " + application}
 			table = append(table, row)
 			for _, seed := range m.Seeds {
-				options, name := m.Options, fmt.Sprintf("%s-%s-%d", scenarioName, application, seed)
+				options := m.Options
+				name := fmt.Sprintf("%s-%s-%d", scenarioName, application, seed)
 				options.Scenario = scenarioName
 				options.Application = application
 				options.Seed = uint64(seed)

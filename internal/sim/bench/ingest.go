@@ -45,7 +45,8 @@ type IngestReport struct {
 
 // measureImport imports the captures, and waits until the collectors are idle.
 func measureImport(ctx context.Context, cluster *testbed.Cluster, captureDirectory string) (ImportCost, error) {
-	startCPUTime, start := sumCPUTime(cluster), time.Now()
+	startCPUTime := sumCPUTime(cluster)
+	start := time.Now()
 	if err := cluster.ImportCaptures(ctx, captureDirectory); err != nil {
 		return ImportCost{}, err
 	}

@@ -25,7 +25,8 @@ func TestSightingOfAMessageInAStream(t *testing.T) {
 		"only retransmitted": {[]segment{{20, 20, true}, {40, 20, false}, {20, 40, false}}, Sighting{3, 3, true}},
 	} {
 		system := &app.System{Hosts: make([]app.Host, 2), Components: []app.Component{{Host: 0}, {Host: 1}}}
-		log, flow := NewLog(system, 0), packet.Flow{Protocol: packet.TCP}
+		log := NewLog(system, 0)
+		flow := packet.Flow{Protocol: packet.TCP}
 		log.AddPacket(&packet.Packet{Flow: flow, Sequence: initialSequence, Flags: packet.SYN}, 0, true)
 		log.AddEvent(Event{Message: &app.Message{Type: &app.MessageType{}, To: 1}, Key: Key{flow, 20}, Size: 20})
 		for i, sent := range test.segments {
@@ -43,7 +44,8 @@ func TestSightingOfAMessageInAStream(t *testing.T) {
 }
 
 func TestTapHoldsAMessageThatTheProcessNeverRead(t *testing.T) {
-	log, flow := NewLog(&app.System{}, 0), packet.Flow{Protocol: packet.TCP}
+	log := NewLog(&app.System{}, 0)
+	flow := packet.Flow{Protocol: packet.TCP}
 	log.AddPacket(&packet.Packet{Flow: flow, Sequence: 99, Flags: packet.SYN}, 1, false)
 	log.AddPacket(&packet.Packet{Flow: flow, Sequence: 100, Payload: make([]byte, 40)}, 2, false)
 	records := log.ListFragments(FragmentRequest{Keys: []SizedKey{{Key{flow, 20}, 20}}})

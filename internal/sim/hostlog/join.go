@@ -109,7 +109,8 @@ func (j *joiner) addRecord(host int, record *Record) {
 		step = j.wireSteps[*key]
 	} else if key != nil {
 		peer := &j.requests[sender+receiver-host]
-		j.wireSteps[*key], peer.Keys = step, append(peer.Keys, SizedKey{*key, record.Size})
+		j.wireSteps[*key] = step
+		peer.Keys = append(peer.Keys, SizedKey{*key, record.Size})
 	}
 	j.entrySteps[id] = step
 	record.fillStep(step, j.system, host, j.types[record.Type])

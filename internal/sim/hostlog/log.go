@@ -106,7 +106,8 @@ func (l *Log) AddEvent(event Event) Index {
 		flow.messages = insertSorted(flow.messages, index, func(i Index) uint32 { return l.getEntry(i).position })
 	}
 	if message.Type.Failure {
-		l.failures, l.failureValues[index] = append(l.failures, index), message.Values
+		l.failures = append(l.failures, index)
+		l.failureValues[index] = message.Values
 	}
 	if l.system.Components[message.From].Host == l.host && message.Type.Kind != app.KindTimer {
 		l.countSend(message, index)
@@ -148,7 +149,8 @@ func (l *Log) getEntry(index Index) *entry { return &l.chunks[index/chunkLength]
 func (l *Log) internType(messageType *app.MessageType) uint16 {
 	index, found := l.typeIndexes[messageType]
 	if !found {
-		index, l.types = uint16(len(l.types)), append(l.types, messageType)
+		index = uint16(len(l.types))
+		l.types = append(l.types, messageType)
 		l.typeIndexes[messageType] = index
 	}
 	return index

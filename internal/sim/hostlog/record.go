@@ -57,7 +57,8 @@ func (l *Log) getRecord(index Index) Record {
 	if source.flow != 0 {
 		flow := l.flows[source.flow-1]
 		record.Key, record.Sequence = &Key{flow.Flow, source.position}, flow.firstSequence+source.position
-		record.Size, record.Sighting = uint32(source.size), flow.findSighting(source)
+		record.Size = uint32(source.size)
+		record.Sighting = flow.findSighting(source)
 	}
 	return record
 }
@@ -99,7 +100,8 @@ func (l *Log) ListFragments(request FragmentRequest) (records []Record) {
 	for _, index := range members {
 		l.mutex.Lock()
 		for ; !listed[index]; index = l.getEntry(index).next {
-			listed[index], records = true, append(records, l.getRecord(index))
+			listed[index] = true
+			records = append(records, l.getRecord(index))
 		}
 		l.mutex.Unlock()
 	}
@@ -122,7 +124,8 @@ func (l *Log) selectEntries(query *workload.Query) (selected []Index) {
 		}
 		sighting := l.flows[candidate.flow-1].findSighting(candidate)
 		if sighting.First < query.Window.End && sighting.Last >= query.Window.Start {
-			record, step := l.getRecord(getIndex(i)), &simulate.Step{}
+			record := l.getRecord(getIndex(i))
+			step := &simulate.Step{}
 			record.fillStep(step, l.system, l.host, l.types[candidate.messageType])
 			if query.MaySelect(l.system, step) {
 				selected = append(selected, record.Index)

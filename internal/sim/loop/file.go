@@ -111,7 +111,8 @@ func (r *Reader) peekRecord() ([]byte, error) {
 // SeekIteration moves to the first frame of iteration.
 func (r *Reader) SeekIteration(iteration int) error {
 	r.iteration = iteration
-	r.offset, r.timeShift = 0, int64(r.manifest.ComputeTimeShift(r.start, r.iteration))
+	r.offset = 0
+	r.timeShift = int64(r.manifest.ComputeTimeShift(r.start, r.iteration))
 	r.buffer.Reset(r.file)
 	_, err := r.file.Seek(0, io.SeekStart)
 	return err

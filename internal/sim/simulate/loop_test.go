@@ -31,7 +31,8 @@ type loopChecker struct {
 
 func (c *loopChecker) checkFrame(frame []byte) {
 	parsed := gopacket.NewPacket(frame, layers.LayerTypeEthernet, gopacket.Default)
-	network, transport := parsed.NetworkLayer(), parsed.TransportLayer()
+	network := parsed.NetworkLayer()
+	transport := parsed.TransportLayer()
 	testutil.NoError(c, transport.(transportLayer).SetNetworkLayerForChecksum(network))
 	if err, mismatches := parsed.VerifyChecksums(); err != nil || len(mismatches) > 0 {
 		c.Fatalf("checksums of %v: %v, %v", parsed, err, mismatches)

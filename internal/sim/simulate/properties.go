@@ -135,7 +135,8 @@ func (s *simulator) measureFailures(p *Properties) {
 		for _, step := range trace.Steps {
 			hosts[s.system.Components[step.To].Host] = true
 		}
-		stepCounts, hostCounts = append(stepCounts, len(trace.Steps)), append(hostCounts, len(hosts))
+		stepCounts = append(stepCounts, len(trace.Steps))
+		hostCounts = append(hostCounts, len(hosts))
 		durations = append(durations, time.Duration(trace.FindEndTime()-trace.Steps[0].SendTime))
 		if failure.FindCause().Flow == nil {
 			hiddenCauses++

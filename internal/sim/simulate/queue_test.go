@@ -8,7 +8,8 @@ import (
 
 func TestQueueRunsEventsInOrder(t *testing.T) {
 	const eventCount = 20000
-	queue, random := newEventQueue(1000), rand.New(rand.NewPCG(1, 1))
+	queue := newEventQueue(1000)
+	random := rand.New(rand.NewPCG(1, 1))
 	scheduledCount := 0
 	runCount := 0
 	lastOrdinal := 0
@@ -20,7 +21,8 @@ func TestQueueRunsEventsInOrder(t *testing.T) {
 		}
 		scheduledCount++
 		// Delays range from zero to several turns of the wheel.
-		ordinal, deadline := scheduledCount, queue.Now()+random.Int64N(1<<random.IntN(31))
+		ordinal := scheduledCount
+		deadline := queue.Now() + random.Int64N(1<<random.IntN(31))
 		queue.Schedule(deadline, func() {
 			if queue.Now() != deadline || deadline < lastTime || deadline == lastTime && ordinal < lastOrdinal {
 				t.Fatalf("event %d for %d ran at %d, after event %d at %d", ordinal, deadline, queue.Now(), lastOrdinal, lastTime)

@@ -162,7 +162,8 @@ func (r *recorder) recordStep(message *app.Message, now int64, keep bool) *Step 
 func (r *recorder) recordDelivery(step *Step, now int64) {
 	step.ReceiveTime = now
 	if step.Type.Kind == app.KindReply {
-		call, lastIndex := step.FindParent(), len(r.openCalls)-1
+		call := step.FindParent()
+		lastIndex := len(r.openCalls) - 1
 		moved := r.openCalls[lastIndex]
 		r.openCalls[call.openIndex], moved.openIndex = moved, call.openIndex
 		r.openCalls[lastIndex] = nil

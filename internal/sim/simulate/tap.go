@@ -39,7 +39,8 @@ type tap struct {
 
 func (s *simulator) openTaps() error {
 	s.taps = make([]*tap, len(s.system.Hosts))
-	encoder, sharedBursts := newFrameEncoder(), NewBurstProcess(s.SharedTapLoss, s.now, s.random)
+	encoder := newFrameEncoder()
+	sharedBursts := NewBurstProcess(s.SharedTapLoss, s.now, s.random)
 	for index, host := range s.system.Hosts {
 		if !host.Captured || s.CaptureDirectory == "" {
 			continue
@@ -129,7 +130,8 @@ func (s *simulator) tapPacket(offered *packet, side Side) {
 
 func (s *simulator) recordSighting(held content, side Side, rawTime int64) {
 	step := held.step
-	sighting, wasObserved := &step.Sightings[side], step.IsObserved()
+	sighting := &step.Sightings[side]
+	wasObserved := step.IsObserved()
 	if sighting.IsEmpty() {
 		sighting.First = rawTime
 	}

@@ -97,7 +97,8 @@ func readCapture(t *testing.T, system *app.System, content []byte) tapContent {
 		}
 		testutil.NoError(t, err)
 		packet := gopacket.NewPacket(frame, layers.LayerTypeEthernet, gopacket.Lazy)
-		addresses, transport := packet.NetworkLayer().NetworkFlow(), packet.TransportLayer()
+		addresses := packet.NetworkLayer().NetworkFlow()
+		transport := packet.TransportLayer()
 		position := truth.Wire{
 			Source:      fmt.Sprintf("%v:%v", addresses.Src(), transport.TransportFlow().Src()),
 			Destination: fmt.Sprintf("%v:%v", addresses.Dst(), transport.TransportFlow().Dst()),
@@ -122,7 +123,8 @@ func (c tapContent) decodeAt(system *app.System, position truth.Wire) (*app.Mess
 	protocol := system.Protocols[slices.Index([]string{"tcp", "udp"}, position.Transport)]
 	var data []byte
 	for first := c[position].time; len(c[position].data) > 0; position.Sequence = uint64(uint32(position.Sequence + 1)) {
-		data, first = append(data, c[position].data...), min(first, c[position].time)
+		data = append(data, c[position].data...)
+		first = min(first, c[position].time)
 		if message, _, _, _ := system.DecodeMessage(protocol, data); message != nil {
 			return message, first
 		}

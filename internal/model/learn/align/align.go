@@ -122,7 +122,8 @@ func estimateStatistics(paths []Path) statistics {
 
 // scoreDelay returns a cost that is 0 at the step's median delay, with heavy tails in the logarithm.
 func (s statistics) scoreDelay(step *model.Step, delay int64) float64 {
-	median, scale := computeLogDelay(50_000), 2.0
+	median := computeLogDelay(50_000)
+	scale := 2.0
 	if entry := s[step]; entry != nil && len(entry.logDelays) >= 5 {
 		samples := entry.logDelays
 		median, scale = samples[len(samples)/2], 0.2+samples[len(samples)*3/4]-samples[len(samples)/4]

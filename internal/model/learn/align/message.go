@@ -26,7 +26,8 @@ func (p *parser) canMatch(step *model.Step, index int) bool {
 // parseMessage matches a step with the earliest unused message of its type. In a parallel step that one
 // may belong to another branch, so later ones are tried too.
 func (p *parser) parseMessage(step *model.Step, state thread, next func(thread)) {
-	candidateCount, firstUnused := 0, slices.Index(p.used, false)
+	candidateCount := 0
+	firstUnused := slices.Index(p.used, false)
 	for index, message := range p.trigger.Children {
 		if !p.canMatch(step, index) {
 			continue
@@ -75,7 +76,8 @@ func (p *parser) parseFanout(step *model.Step, first int, state thread, next fun
 	receivers := map[*profile.Endpoint]bool{}
 	for index := first; index < len(p.used); index++ {
 		if receiver := p.trigger.Children[index].To; p.canMatch(step, index) && !receivers[receiver] {
-			receivers[receiver], indexes = true, append(indexes, index)
+			receivers[receiver] = true
+			indexes = append(indexes, index)
 		}
 	}
 	p.consumeMessages(step, indexes, state, next)

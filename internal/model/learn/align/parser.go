@@ -52,11 +52,13 @@ type thread struct {
 }
 
 func (p *parser) parseActivation(trigger *profile.Message) {
-	p.trigger, p.truncatable = trigger, p.environment.MayBeTruncated(trigger)
+	p.trigger = trigger
+	p.truncatable = p.environment.MayBeTruncated(trigger)
 	p.unusedCount = len(trigger.Children)
 	p.used = append(p.used[:0], make([]bool, p.unusedCount)...)
 	p.workLimit = p.work + baseBudget + budgetPerMessage*p.unusedCount
-	p.best, p.parseCount = Path{Cost: math.Inf(1)}, 0
+	p.best = Path{Cost: math.Inf(1)}
+	p.parseCount = 0
 	p.parseSteps(p.rule.Steps, thread{time: trigger.ReceiveTime, failed: trigger.Failure}, p.acceptParse)
 }
 

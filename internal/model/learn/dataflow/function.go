@@ -37,7 +37,8 @@ func (s *fieldUse) selectIndependent(samples []*sample) (selected []*sample) {
 	seen := map[repetition]bool{}
 	for _, current := range samples[:min(len(samples), maxFunctionSamples)] {
 		if key := (repetition{s.getInstances(current), current.message.Trace, current.value}); !seen[key] {
-			seen[key], selected = true, append(selected, current)
+			seen[key] = true
+			selected = append(selected, current)
 		}
 	}
 	return selected

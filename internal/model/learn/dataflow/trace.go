@@ -144,7 +144,8 @@ func (t *slotTable) summarizeTrace(messages []*profile.Message) (summaries []slo
 			index, found := t.indexes[name]
 			if !found {
 				index = len(t.slots)
-				t.indexes[name], t.slots = index, append(t.slots, slot{slotName: name, cluster: index})
+				t.indexes[name] = index
+				t.slots = append(t.slots, slot{slotName: name, cluster: index})
 			}
 			t.slots[index].isConclusive = t.slots[index].isConclusive || !message.Failure && !t.belowSingleFanout[message]
 			position, found := slices.BinarySearchFunc(summaries, index, func(s slotSummary, slot int) int { return s.slot - slot })

@@ -68,7 +68,8 @@ func (m *miner) listActions(triggers []*profile.Message, fanouts *fanoutDetector
 			if lane == len(lanes[key]) {
 				step := key.makeStep()
 				step.FanoutAll, step.Timeout = key.isFanout, timeouts[key.signature]
-				lanes[key], m.steps = append(lanes[key], label(len(m.steps))), append(m.steps, step)
+				lanes[key] = append(lanes[key], label(len(m.steps)))
+				m.steps = append(m.steps, step)
 			}
 			current.label = lanes[key][lane]
 			ends[current.label], m.failures[current.label] = current.end, group[0].Failure
@@ -76,7 +77,8 @@ func (m *miner) listActions(triggers []*profile.Message, fanouts *fanoutDetector
 		}
 	}
 	returnLabel := label(len(m.steps))
-	m.steps, m.failures[returnLabel] = append(m.steps, model.Step{Operation: model.Return}), true
+	m.steps = append(m.steps, model.Step{Operation: model.Return})
+	m.failures[returnLabel] = true
 	for index, trigger := range triggers {
 		if fanouts.environment.EndsWithoutReply(trigger) {
 			sequences[index] = append(sequences[index], action{label: returnLabel, start: math.MaxInt64, end: math.MaxInt64})
@@ -94,7 +96,8 @@ func makeAction(trigger *profile.Message, group []*profile.Message, timeout int6
 	for _, call := range group {
 		execution.AssumesAbort = isLikelyAborted(trigger, call, timeout)
 		if outcome := execution.FindOutcome(call); outcome.Name != "" {
-			result.end, result.outcomes = max(result.end, outcome.Time), append(result.outcomes, outcome.Name)
+			result.end = max(result.end, outcome.Time)
+			result.outcomes = append(result.outcomes, outcome.Name)
 		}
 	}
 	return result
@@ -164,7 +167,8 @@ func (m *miner) splitExits(sequences [][]action) []*cursor {
 			weights[actions[index].label] += len(sequences)
 		}
 	}
-	usualReply, usualLabels := findMaximumKey(weights), labelSet{}
+	usualReply := findMaximumKey(weights)
+	usualLabels := labelSet{}
 	for _, actions := range sequences {
 		if index := slices.IndexFunc(actions, m.isReply); index >= 0 && actions[index].label == usualReply {
 			for _, a := range actions[:index] {

@@ -34,7 +34,8 @@ func newFanoutDetector(environment *align.Environment, triggers []*profile.Messa
 		completeCounts, totals := map[signature]int{}, map[signature]int{}
 		for _, trigger := range triggers {
 			for _, group := range d.groupMessages(trigger) {
-				key, peerCount := computeSignature(group[0]), d.countPeers(group[0])
+				key := computeSignature(group[0])
+				peerCount := d.countPeers(group[0])
 				totals[key] += min(peerCount/2, 1) // a sender with one peer is no evidence
 				if peerCount > 1 && len(group) == peerCount && isConcurrent(group) {
 					completeCounts[key]++
@@ -78,12 +79,14 @@ func isOpenAt(call *profile.Message, time int64) bool {
 // groupMessages partitions the messages of an activation, in order. A group holds one message, or
 // messages of one signature to distinct receivers.
 func (d *fanoutDetector) groupMessages(trigger *profile.Message) (groups [][]*profile.Message) {
-	previousEvents, isGrouped := listPreviousEvents(trigger), map[*profile.Message]bool{}
+	previousEvents := listPreviousEvents(trigger)
+	isGrouped := map[*profile.Message]bool{}
 	for index, first := range trigger.Children {
 		if isGrouped[first] {
 			continue
 		}
-		group, mode := trigger.Children[index:index+1], d.modes[computeSignature(first)]
+		group := trigger.Children[index : index+1]
+		mode := d.modes[computeSignature(first)]
 		if mode != neverFanout {
 			candidate := collectDistinctReceivers(trigger.Children[index:])
 			spread := candidate[len(candidate)-1].SendTime - first.SendTime

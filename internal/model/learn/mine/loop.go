@@ -34,7 +34,8 @@ func (b *loopBody) splitIterations(actions []action) (iterations [][]action) {
 		if slices.ContainsFunc(actions[start:index], func(a action) bool {
 			return slices.Contains(later, a.label) && !b.concurrent.hasPair(a.label, current.label)
 		}) {
-			iterations, start = append(iterations, actions[start:index]), index
+			iterations = append(iterations, actions[start:index])
+			start = index
 		}
 	}
 	return append(iterations, actions[start:])

@@ -146,7 +146,8 @@ func (m *miner) mineAlternatives(cursors []*cursor, s scope) model.Step {
 		inner := s.enterBranch(enteringCursors, slices.Concat(decided, others))
 		branch := []model.Step{m.mineBlock(next, enteringCursors, inner)}
 		choice.Branches = append(choice.Branches, append(branch, m.mineSequence(enteringCursors, inner)...))
-		decided, undecided = append(decided, enteringCursors...), others
+		decided = append(decided, enteringCursors...)
+		undecided = others
 	}
 	if len(undecided) > 0 {
 		choice.Branches = slices.Insert(choice.Branches, 0, nil)
@@ -203,7 +204,8 @@ func chooseHead(cursors []*cursor) label {
 		headCounts[c.actions[0].label]++
 		lengths[c.actions[0].label] += len(c.actions)
 	}
-	holderCounts, scores := countRemainingLabels(cursors), map[label]float64{}
+	holderCounts := countRemainingLabels(cursors)
+	scores := map[label]float64{}
 	for head, count := range headCounts {
 		scores[head] = -float64(count) / float64(lengths[head])
 		if holderCounts[head] == count {
@@ -248,7 +250,8 @@ func (m *miner) mineCases(cursors []*cursor, outcomes map[*cursor][]string, s sc
 		switch inner := s.enterBranch(matching, others); {
 		case len(matching) == 0 || len(others) == 0:
 		case len(exiting) == len(matching):
-			cases, cursors = append(cases, model.Case{When: name, Steps: m.mineExits(matching, s)}), others
+			cases = append(cases, model.Case{When: name, Steps: m.mineExits(matching, s)})
+			cursors = others
 		case len(inner.selectActive(matching)) == len(matching):
 			cases = append(cases, model.Case{When: name, Steps: m.mineSequence(matching, inner)})
 			cursors = others

@@ -133,7 +133,8 @@ func (e *timeoutEvidence) addCall(call *profile.Message, later []*profile.Messag
 			}
 			return
 		}
-		key, offset := computeSignature(message), message.SendTime-call.SendTime
+		key := computeSignature(message)
+		offset := message.SendTime - call.SendTime
 		if first, found := e.firstOverlaps[key]; call.IsAnswered() && (!found || offset < first) {
 			e.firstOverlaps[key] = offset
 		}

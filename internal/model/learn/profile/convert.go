@@ -86,7 +86,8 @@ func (c *spanConverter) convertTree(s *span, outer spanContext) error {
 	inner.depth = outer.depth + 1
 	if s.isSender() {
 		inner.sender = &senderContext{spanContext: inner, span: s}
-		c.senders[s], c.unreceived = inner.sender, append(c.unreceived, inner.sender)
+		c.senders[s] = inner.sender
+		c.unreceived = append(c.unreceived, inner.sender)
 	}
 	for _, child := range s.children {
 		if err := c.convertTree(child, inner); err != nil {

@@ -118,7 +118,8 @@ var peerNameKeys = []string{"peer.service", "service.peer.name", "server.address
 // findAddress returns the host and port that a sender span addresses; either may be empty.
 func findAddress(sender *span) (host, port string) {
 	if target, err := url.Parse(sender.findAttribute("url.full", "http.url")); err == nil {
-		host, port = target.Hostname(), target.Port()
+		host = target.Hostname()
+		port = target.Port()
 	}
 	return cmp.Or(sender.findAttribute("server.address", "net.peer.name"), host),
 		cmp.Or(sender.findAttribute("server.port", "net.peer.port"), port)

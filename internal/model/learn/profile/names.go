@@ -169,7 +169,8 @@ func (r *typeResolver) findType(e exchange) (*wire.Type, map[string]string) {
 
 // findReplyType returns the type and the fields of a reply.
 func (r *typeResolver) findReplyType(e exchange, call string) (*wire.Type, map[string]string) {
-	name, isFailed := e.findAttribute(replyKey), e.listSpans()[0].failed
+	name := e.findAttribute(replyKey)
+	isFailed := e.listSpans()[0].failed
 	described := cmp.Or(r.described[name], r.described[r.matchHTTPStatus(e, call)])
 	if described == nil && name == "" {
 		described = r.guessReplyType(call, isFailed)

@@ -123,7 +123,8 @@ func (r *spanReader) addOTLPSpans(traces ptrace.Traces) {
 		for _, scope := range resource.ScopeSpans().All() {
 			for _, source := range scope.Spans().All() {
 				converted := convertOTLPSpan(source)
-				converted.process, converted.scope = process, scope.Scope().Name()
+				converted.process = process
+				converted.scope = scope.Scope().Name()
 				r.spans = append(r.spans, converted)
 			}
 		}

@@ -49,7 +49,8 @@ func loadCallGraph(path string, names Names) (*CallGraph, error) {
 	if r.isOversized {
 		return nil, input.Errorf("%s: graph exceeds the limit of %d edges or %d nested subgraphs", path, MaxDOTEdges, MaxDOTDepth)
 	}
-	resolver, nodes := newNodeResolver(names), map[string]Node{}
+	resolver := newNodeResolver(names)
+	nodes := map[string]Node{}
 	for id, label := range r.labels {
 		// A label often omits the qualifiers that the id has, so the id wins if it names a handler.
 		node := resolver.resolveNode(id)
@@ -89,7 +90,8 @@ func (r *dotReader) readStatements(statements []ast.Stmt, depth int) (ids []stri
 			for edge := statement.To; edge != nil; edge = edge.To {
 				targets := r.readVertex(edge.Vertex, depth)
 				r.addEdges(sources, targets)
-				ids, sources = append(ids, targets...), targets
+				ids = append(ids, targets...)
+				sources = targets
 			}
 		}
 	}

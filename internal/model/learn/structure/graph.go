@@ -96,7 +96,8 @@ func contractGraph(nodes map[string]Node, successors map[string][]string) *CallG
 			if isKept && (to.Class != from.Class || to.Trigger != "" || from.Trigger == "") {
 				g.allowed[Edge{from, to}] = true
 			} else if !visited[queue[0]] {
-				visited[queue[0]], queue = true, append(queue, successors[queue[0]]...)
+				visited[queue[0]] = true
+				queue = append(queue, successors[queue[0]]...)
 			}
 		}
 	}

@@ -188,7 +188,8 @@ func (c *converter) convertBranches(node string, operation model.Operation, sour
 }
 
 func (c *converter) convertMessage(node string, operation model.Operation, source *message, depth int) model.Step {
-	fanout, limit := strings.ToLower(source.Fanout), model.MaxActivationLimit.Milliseconds()
+	fanout := strings.ToLower(source.Fanout)
+	limit := model.MaxActivationLimit.Milliseconds()
 	c.Require(source.To != "" && source.Message != "", node, "%s needs the keys to and message", operation)
 	c.requireClass(node+".to", source.To)
 	c.Require(fanout == "" || fanout == "one" || fanout == "all", node+".fanout", "fanout %q is neither one nor all", source.Fanout)
