@@ -114,3 +114,4 @@ Sixteen local collectors took 5.9 cores for 120 hosts (seed 77), where three too
 | Each collector asked every other for all watermarks, 14 times a second: 3,400 calls | collectors² × hosts | From five collectors on, the passes take the poll of one collector. Queries still poll themselves, since theirs must start after them. |
 | Each tile made a call to every collector that owns one of its peers, with two goroutines and a timer: about 3,000 calls | collectors × hosts, up to ten calls a tile | The passes share one call for each peer and 10 ms. The frames of package `rpc` no longer wait for each other, which nothing else used. |
 
+Afterwards the sixteen made 2,350 calls a second, and serving watermarks took 0.8% of their time instead of 3.4%. They used 3.9 cores where three used 2.2, with other gains in both.
