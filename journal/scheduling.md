@@ -71,3 +71,6 @@ queries waited 0.23 s in the queue. The share counts tasks, and a granted task a
 
 The share now follows a token bucket of the queries' busy time, and a flooded gate keeps two queries waiting instead of eight. The runtime has a quarter more processors than
 cores. More would let the garbage collector's idle workers take processor time from queries. These three were not measured apart.
+
+The local flood above then had 233 answers a second with waits of 105 / 409 / 474 ms, the slowest at its onset, and a lag of 2 s. It used 8.8 cores, since the spare processors also exceeded
+an explicit `GOMAXPROCS`. They no longer do.

@@ -51,13 +51,16 @@ func NewForServer(coreCount int) *Scheduler {
 	return New(coreCount)
 }
 
-// AddSpareProcessors raises GOMAXPROCS by a quarter. Call it once, after everything has been sized by the core count.
+// AddSpareProcessors raises GOMAXPROCS by a quarter, unless the environment or a CPU quota has limited it. Call it
+// once, after everything has been sized by the core count.
 //
 // The runtime polls the network only every 10 ms while each of its processors is busy, as under tasks, uploads and a
 // garbage collection together. A spare one waits for the network, and the kernel lets its thread preempt the others.
 func AddSpareProcessors() {
 	count := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(count + count/4)
+	if count == runtime.NumCPU() {
+		runtime.GOMAXPROCS(count + count/4)
+	}
 }
 
 // CoreCount returns the number of cores that s keeps busy.
