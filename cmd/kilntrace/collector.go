@@ -76,7 +76,8 @@ func newCollectorCommand() *cobra.Command {
 }
 
 func (f *collectorFlags) buildConfig(logOutput io.Writer) (config collector.Config, err error) {
-	if config = f.config; config.Listen == "" || config.DataDirectory == "" {
+	config = f.config
+	if config.Listen == "" || config.DataDirectory == "" {
 		return config, input.Errorf("--listen and --data-dir are required")
 	}
 	if len(config.Join) == 0 && !config.Bootstrap && !config.RecoverCatalog {

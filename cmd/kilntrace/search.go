@@ -20,7 +20,8 @@ import (
 func newSearchCommand() *cobra.Command {
 	var options searchFlags
 	command := &cobra.Command{
-		Use:   "search (--server ADDRESS | --model FILE --captures DIR) [--around TIME | --since DURATION | --start TIME --end TIME] [FILTERS]",
+		Use: "search (--server ADDRESS | --model FILE --captures DIR) [--around TIME | --since DURATION | --start " +
+			"TIME --end TIME] [FILTERS]",
 		Short: "List failures, timeouts, unanswered calls, resets and stopped periodic messages",
 		Long: `List failures, timeouts, unanswered calls, resets and stopped periodic messages, earliest first.
 Without a window, search the last hour of the captures.
@@ -30,9 +31,10 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
   kilntrace search --server 127.0.0.1:7400 --since 15m --kind unanswered,reset,stopped`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := fetchResult(command, &options, api.SearchPath, func(ctx context.Context, files *indexedFiles) (*search.Result, error) {
-				return searchFiles(ctx, command, &options, files.search)
-			})
+			result, err := fetchResult(command, &options, api.SearchPath,
+				func(ctx context.Context, files *indexedFiles) (*search.Result, error) {
+					return searchFiles(ctx, command, &options, files.search)
+				})
 			if err != nil {
 				return err
 			}
@@ -41,14 +43,18 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 	}
 	options.registerFlags(command, timespec.DefaultRadius)
 	flags := command.Flags()
-	flags.StringVar(&options.request.Kinds, "kind", "", "only these `KINDS`, separated by commas: failure, timeout, unanswered, reset, stopped")
+	flags.StringVar(&options.request.Kinds, "kind", "",
+		"only these `KINDS`, separated by commas: failure, timeout, unanswered, reset, stopped")
 	flags.StringVar(&options.request.Host, "host", "", "only what host `NAME` sent or received")
 	flags.StringVar(&options.request.Responsible, "responsible", "", "only the findings that are counted under component `NAME`")
-	flags.StringVar(&options.request.Cause, "cause", "", "only the findings that originate in a message of type `NAME`, or in the reply to one; it may be hidden")
-	flags.StringVar(&options.request.CauseComponent, "cause-component", "", "only the findings that originate in component `NAME`; it may be hidden")
+	flags.StringVar(&options.request.Cause, "cause", "",
+		"only the findings that originate in a message of type `NAME`, or in the reply to one; it may be hidden")
+	flags.StringVar(&options.request.CauseComponent, "cause-component", "",
+		"only the findings that originate in component `NAME`; it may be hidden")
 	flags.IntVar(&options.request.Limit, "limit", search.DefaultLimit, "`COUNT` of findings on a page")
 	flags.StringVar(&options.request.Cursor, "cursor", "", "continue from the `CURSOR` that the previous page printed")
-	flags.DurationVar(&options.request.Wait, "wait", 0, "wait at most `DURATION` for the index, and name the rest as not_indexed (default: 6s on a cluster, no limit for files)")
+	flags.DurationVar(&options.request.Wait, "wait", 0,
+		"wait at most `DURATION` for the index, and name the rest as not_indexed (default: 6s on a cluster, no limit for files)")
 	return command
 }
 
@@ -56,7 +62,8 @@ Exit status: 0 complete, 3 partial, 4 refused, 2 bad usage or input, 1 other err
 const previewWait = 500 * time.Millisecond
 
 func searchFiles(ctx context.Context, command *cobra.Command, options *searchFlags, service *search.Service) (*search.Result, error) {
-	request, output := options.request, command.OutOrStdout()
+	request := options.request
+	output := command.OutOrStdout()
 	if request.Wait == 0 && options.format != cli.JSON && cli.IsTerminal(output) {
 		request.Wait = previewWait
 		preview, err := service.Search(ctx, request, nil)

@@ -35,7 +35,8 @@ func (f *searchFlags) registerFlags(command *cobra.Command, defaultRadius string
 	f.request.AddFlags(flags, defaultRadius)
 	flags.StringVar(&f.request.Component, "component", "", "only what component `NAME` sent or received")
 	flags.StringVar(&f.request.Type, "type", "", "only messages of type `NAME`")
-	flags.StringArrayVar(&f.request.Fields, "field", nil, "only messages with this `NAME=VALUE`; a reply without the field matches on its call's (repeatable)")
+	flags.StringArrayVar(&f.request.Fields, "field", nil,
+		"only messages with this `NAME=VALUE`; a reply without the field matches on its call's (repeatable)")
 }
 
 // fetchResult sends the request to path on a cluster, or calls searchFiles.
@@ -68,7 +69,8 @@ func (f *searchFlags) callCluster(command *cobra.Command, path string, result an
 		return err
 	}
 	defer client.Close()
-	if f.request.ModelVersion = f.source.modelVersion; f.request.IsSet() {
+	f.request.ModelVersion = f.source.modelVersion
+	if f.request.IsSet() {
 		span, _, err := f.request.Resolve(search.GetLiveEnd(time.Now()))
 		if err != nil {
 			return err

@@ -120,7 +120,8 @@ func listCaptures(b *testing.B) ([]string, timeline.Range) {
 }
 
 func startCluster(b *testing.B, hosts []string) *testbed.Cluster {
-	directory, program := b.TempDir(), testbed.Program(*programPath)
+	directory := b.TempDir()
+	program := testbed.Program(*programPath)
 	_, err := credentials.Initialize(directory, credentials.Request{AgentHosts: hosts})
 	testutil.NoError(b, err)
 	identity, err := credentials.Load(filepath.Join(directory, "admin.pem"))
@@ -199,7 +200,8 @@ func BenchmarkLiveIngest(b *testing.B) {
 	idleCores := measureCores(cluster, 4*time.Second)
 
 	var uploads errgroup.Group
-	start, startSeconds := time.Now(), sumCPUSeconds(cluster)
+	start := time.Now()
+	startSeconds := sumCPUSeconds(cluster)
 	if *profilePath != "" {
 		uploads.Go(func() error {
 			return saveProfile(b, cluster.Collectors[0].Client, int(float64(span.End-span.Start)/1e9 / *speed))
@@ -218,7 +220,8 @@ func BenchmarkLiveIngest(b *testing.B) {
 
 	packetCount, waits := 0, []time.Duration(nil)
 	for _, agent := range agents {
-		packetCount, waits = packetCount+agent.packetCount, append(waits, agent.waits...)
+		packetCount += agent.packetCount
+		waits = append(waits, agent.waits...)
 	}
 	slices.Sort(waits)
 	b.ReportMetric(0, "ns/op")

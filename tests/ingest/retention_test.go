@@ -34,13 +34,15 @@ func linkBlocks(b *testing.B, cluster *testbed.Cluster, span timeline.Range) {
 	source, sourceSize := "", int64(0)
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil && info.Size() > sourceSize {
-			source, sourceSize = path, info.Size()
+			source = path
+			sourceSize = info.Size()
 		}
 	}
 	b.ReportMetric(float64(sourceSize), "bytes/block")
 	_, blockDirectory, _ := strings.Cut(filepath.Dir(filepath.Dir(source)), "/derived/")
 	for block := index.BlockAt(span.Start); block < index.BlockAt(span.End); block++ {
-		start, holder := block.Range().Start, cluster.Collectors[int(block)%len(cluster.Collectors)]
+		start := block.Range().Start
+		holder := cluster.Collectors[int(block)%len(cluster.Collectors)]
 		target := filepath.Join(holder.DataDirectory, "derived", blockDirectory,
 			strconv.FormatInt(start/int64(time.Hour), 10), strconv.FormatInt(start, 10))
 		testutil.NoError(b, os.RemoveAll(target))

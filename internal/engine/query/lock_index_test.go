@@ -12,7 +12,9 @@ import (
 
 func TestLockIndexIsStoredForCoveredSlotsAndChangesNoAnswer(t *testing.T) {
 	w := simulateWorkload(t, "locks")
-	source, span, queries := &maskedSource{Source: w.Captures}, getSpan(t, w), listTestQueries(t, w)
+	source := &maskedSource{Source: w.Captures}
+	span := getSpan(t, w)
+	queries := listTestQueries(t, w)
 	records := presolveWorkload(t, w, source, query.SessionOptions{})
 	unindexed := &memoryRecords{records: maps.Clone(records.records)}
 	engine := w.NewEngine(t, source, query.Options{History: source, Records: records})

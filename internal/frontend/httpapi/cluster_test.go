@@ -72,10 +72,18 @@ func publishModel(t *testing.T, cluster *collectortest.Cluster, w *workloadtest.
 // collector that held the block.
 func TestClusterMatchesFiles(t *testing.T) {
 	const searchURL = api.SearchPath + "?start=2027-01-08T00:00:01.5Z&end=2027-01-08T00:00:04.5Z"
-	w := workloadtest.Simulate(t, scenario.Options{Scenario: "controller-death", HostCount: 8, HostRate: 500, Seed: 5, QueryCount: 1, ProfileMessages: 10_000})
+	w := workloadtest.Simulate(t, scenario.Options{
+		Scenario:        "controller-death",
+		HostCount:       8,
+		HostRate:        500,
+		Seed:            5,
+		QueryCount:      1,
+		ProfileMessages: 10_000,
+	})
 	cluster := collectortest.Start(t, 3, collectortest.Options{Attach: attachRoutes})
 	publishModel(t, cluster, w)
-	filesURL, hosts := serveFiles(t, w), w.Captures.Hosts()
+	filesURL := serveFiles(t, w)
+	hosts := w.Captures.Hosts()
 	expectFileBytes := func(baseURL, path string) []byte {
 		t.Helper()
 		_, expected := fetchURL(t, filesURL+path)
@@ -92,7 +100,8 @@ func TestClusterMatchesFiles(t *testing.T) {
 			return len(blocks) > 0
 		})
 	})
-	if result := fetchResult(t, "http://"+cluster.Addresses[0]+searchURL); result.Status != trace.Partial || len(result.Missing) != 1 || result.Missing[0].Host != hosts[0] {
+	if result := fetchResult(t, "http://"+cluster.Addresses[0]+searchURL); result.Status != trace.Partial ||
+		len(result.Missing) != 1 || result.Missing[0].Host != hosts[0] {
 		t.Fatalf("status is %s with missing %v, expected only %s to be missing", result.Status, result.Missing, hosts[0])
 	}
 
@@ -124,9 +133,15 @@ func TestClusterMatchesFiles(t *testing.T) {
 	checkAlertMetrics(t, cluster)
 
 	for path, expectedStatus := range map[string]int{
-		api.SearchPath + "?componnet=x": 400, api.SearchPath + "?kind=crash": 400, api.SearchPath + "?since=40d": 400, api.SearchPath + "?limit=-1": 400,
-		api.SearchPath + "?cursor=z": 400, api.TimelinePath + "?since=1s": 400, tracePath + "?format=pdf": 400, "/api/v1/traces/1": 400,
-		"/api/v1/status": 404,
+		api.SearchPath + "?componnet=x": 400,
+		api.SearchPath + "?kind=crash":  400,
+		api.SearchPath + "?since=40d":   400,
+		api.SearchPath + "?limit=-1":    400,
+		api.SearchPath + "?cursor=z":    400,
+		api.TimelinePath + "?since=1s":  400,
+		tracePath + "?format=pdf":       400,
+		"/api/v1/traces/1":              400,
+		"/api/v1/status":                404,
 	} {
 		if status, body := fetchURL(t, proxyURL+path); status != expectedStatus {
 			t.Errorf("%s: status %d with %s, expected %d", path, status, body, expectedStatus)

@@ -26,13 +26,18 @@ func Attach(ctx context.Context, node *collector.Node, queries *coordinator.Coor
 	findings.WithLabelValues("", "", "failure") // the metric exists before the first finding
 	node.Metrics().MustRegister(findings)
 	service := search.NewService(ctx, source, search.Options{
-		Directory: filepath.Join(node.DerivedDirectory(), "search"), Entries: derivedEntries{node.Derived()}, Cluster: node, Logger: node.Logger(),
+		Directory:    filepath.Join(node.DerivedDirectory(), "search"),
+		Entries:      derivedEntries{node.Derived()},
+		Cluster:      node,
+		Logger:       node.Logger(),
 		IsPresolving: queries.IsPresolving(),
 		CountFindings: func(cause search.Cause, count int64) {
 			findings.WithLabelValues(cause.Type, cause.Component, cause.Outcome).Add(float64(count))
 		},
 	})
-	RegisterRoutes(func(pattern string, handler http.Handler) { node.Handle(pattern, credentials.Reader, handler) }, source, service, queries.Explain)
+	RegisterRoutes(func(pattern string, handler http.Handler) {
+		node.Handle(pattern, credentials.Reader, handler)
+	}, source, service, queries.Explain)
 	node.Metrics().MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kilntrace_search_queued_blocks", Help: "Blocks of the search index that await a background build.",
 	}, func() float64 { return float64(service.CountQueuedBlocks()) }))

@@ -82,7 +82,7 @@ func (b *builder) buildAnswer() *trace.Answer {
 //
 //	s1 SetRoute, observed            s5 Audit, observed under the lost message g1
 //	s2 CheckRoute, inferred          s6 RouteBlocked, inferred; the cause
-//	s3 ReadPoint, with a rival       s7 RouteRefused, observed
+//	s3 ReadPoint, ambiguous          s7 RouteRefused, observed
 //	s4 PointState, missed by one tap (g2)
 func NewRefusal() (*trace.Answer, *deployment.Deployment) {
 	b := newBuilder()

@@ -71,7 +71,8 @@ func isBinary(start []byte) bool {
 // before a key of its own.
 var spanKeys = []string{
 	"resourceSpans", "resource_spans", "resourceMetrics", "resource_metrics", "resourceLogs", "resource_logs", "resourceProfiles",
-	"batches", "trace", "traces", "result", "error", "metrics", "data", "total", "limit", "offset", "errors", "traceID", "spans", "processes",
+	"batches", "trace", "traces", "result", "error", "metrics", "data", "total", "limit", "offset", "errors", "traceID",
+	"spans", "processes",
 	"traceId", "localEndpoint", "SpanContext", "context",
 }
 

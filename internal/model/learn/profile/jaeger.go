@@ -76,7 +76,8 @@ func (s *jaegerSpan) convertToSpan(process *jaegerProcess) *span {
 		case target.trace != result.id.trace:
 			result.links = append(result.links, target)
 		case strings.EqualFold(reference.Type, "FOLLOWS_FROM"):
-			result.links, predecessor = append(result.links, target), cmp.Or(predecessor, target)
+			result.links = append(result.links, target)
+			predecessor = cmp.Or(predecessor, target)
 		case result.parentID.span == "":
 			result.parentID = target
 		}

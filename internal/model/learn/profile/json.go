@@ -10,7 +10,8 @@ import (
 func decodeJSON(document []byte, target any) error {
 	err := json.Unmarshal(document, target)
 	if mismatch, found := errors.AsType[*json.UnmarshalTypeError](err); found && mismatch.Field != "" {
-		return fmt.Errorf("key %s holds the %s at byte %d of the document; expected %s", mismatch.Field, mismatch.Value, mismatch.Offset, mismatch.Type.Kind())
+		return fmt.Errorf("key %s holds the %s at byte %d of the document; expected %s",
+			mismatch.Field, mismatch.Value, mismatch.Offset, mismatch.Type.Kind())
 	}
 	return err
 }

@@ -4,7 +4,8 @@ import "testing"
 
 func TestValueOfTheWrongTypeIsNamedByItsKey(t *testing.T) {
 	err := decodeJSON([]byte(`{"spans": [{"startTime": 1.5}]}`), new(jaegerTrace))
-	if expected := "key spans.startTime holds the number 1.5 at byte 28 of the document; expected int64"; err == nil || err.Error() != expected {
+	expected := "key spans.startTime holds the number 1.5 at byte 28 of the document; expected int64"
+	if err == nil || err.Error() != expected {
 		t.Errorf("error %v, expected %s", err, expected)
 	}
 }

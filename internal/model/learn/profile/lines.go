@@ -23,7 +23,7 @@ const MaxLineSize = 1 << 20
 
 var kindsByName = map[string]wire.Kind{"call": wire.KindCall, "reply": wire.KindReply, "event": wire.KindEvent, "timer": wire.KindTimer}
 
-// record is a line of profile.jsonl. A json.RawMessage tells null from an absent key.
+// record is a line of profile.jsonl. A json.RawMessage distinguishes null from an absent key.
 type record struct {
 	ID        json.RawMessage            `json:"id"`
 	Parent    json.RawMessage            `json:"parent"`
@@ -83,7 +83,8 @@ func (l *loader) readLines(path string, reader io.Reader) (messages []*Message, 
 func scanBatch(scanner *bufio.Scanner, location *Location) (batch []parsedLine) {
 	for size := 0; size < batchSize && scanner.Err() == nil && scanner.Scan(); location.Line++ {
 		if text := bytes.TrimSpace(scanner.Bytes()); len(text) > 0 {
-			batch, size = append(batch, parsedLine{location: *location, text: bytes.Clone(text)}), size+len(text)
+			batch = append(batch, parsedLine{location: *location, text: bytes.Clone(text)})
+			size += len(text)
 		}
 	}
 	return batch

@@ -17,8 +17,12 @@ import (
 )
 
 const (
-	callLine  = `{"id":"m1","parent":null,"kind":"call","type":"SetRoute","from":"d","from_class":"Desk","from_host":"a","to":"r","to_class":"RouteManager","to_host":"b","send_ns":1799366400000000001,"receive_ns":1799366400000000002,"fields":{"route":18446744073709551615}}`
-	replyLine = `{"id":"m2","parent":"m1","kind":"reply","type":"RouteRefused","from":"r","from_class":"RouteManager","from_host":"b","to":"d","to_class":"Desk","to_host":"a","send_ns":1799366400000000003,"receive_ns":null,"fields":{"reason":"Locked"}}`
+	callLine = `{"id":"m1","parent":null,"kind":"call","type":"SetRoute","from":"d","from_class":"Desk",` +
+		`"from_host":"a","to":"r","to_class":"RouteManager","to_host":"b","send_ns":1799366400000000001,` +
+		`"receive_ns":1799366400000000002,"fields":{"route":18446744073709551615}}`
+	replyLine = `{"id":"m2","parent":"m1","kind":"reply","type":"RouteRefused","from":"r","from_class":"RouteManager",` +
+		`"from_host":"b","to":"d","to_class":"Desk","to_host":"a","send_ns":1799366400000000003,` +
+		`"receive_ns":null,"fields":{"reason":"Locked"}}`
 )
 
 func readTestFile(t testing.TB, name string) string {
@@ -43,12 +47,16 @@ func loadTexts(t testing.TB, texts ...string) (*Profile, error) {
 			t.Fatal(err)
 		}
 	}
-	site := &deployment.Deployment{Components: []deployment.Component{{Name: "route-01", Class: "RouteManager"}, {Name: "trains", Class: "Register"}}}
+	site := &deployment.Deployment{Components: []deployment.Component{
+		{Name: "route-01", Class: "RouteManager"},
+		{Name: "trains", Class: "Register"},
+	}}
 	return Load([]string{directory}, description, site)
 }
 
 func TestLines(t *testing.T) {
-	hidden := strings.NewReplacer("m2", "m3", `"reply"`, `"event"`, "RouteRefused", "Hidden", `"fields"`, `"note":1,"fields"`).Replace(replyLine)
+	hidden := strings.NewReplacer("m2", "m3", `"reply"`, `"event"`, "RouteRefused", "Hidden", `"fields"`,
+		`"note":1,"fields"`).Replace(replyLine)
 	result, err := loadTexts(t, replyLine+"\n"+hidden+"\n"+callLine)
 	if err != nil {
 		t.Fatal(err)
@@ -125,7 +133,8 @@ func TestSpanFormatsGiveTheSameMessages(t *testing.T) {
 		}
 		var actual []string
 		for _, m := range result.Messages {
-			actual = append(actual, fmt.Sprintf("%s %s>%s %d-%d %v", m.Type, m.From.Class, m.To.Class, m.SendTime/1000, m.ReceiveTime/1000, m.Fields))
+			actual = append(actual,
+				fmt.Sprintf("%s %s>%s %d-%d %v", m.Type, m.From.Class, m.To.Class, m.SendTime/1000, m.ReceiveTime/1000, m.Fields))
 		}
 		if !slices.Equal(actual, expected) || len(result.Warnings) > 0 {
 			t.Errorf("%s: got %q with warnings %q, expected %q", name, actual, result.Warnings, expected)
@@ -134,7 +143,8 @@ func TestSpanFormatsGiveTheSameMessages(t *testing.T) {
 }
 
 func TestUnmatchedSpanNamesAreReported(t *testing.T) {
-	result, err := loadTexts(t, strings.NewReplacer("route-manager", "planner", "Routes/SetRoute", "Routes/Plan").Replace(readTestFile(t, "jaeger.json")))
+	result, err := loadTexts(t,
+		strings.NewReplacer("route-manager", "planner", "Routes/SetRoute", "Routes/Plan").Replace(readTestFile(t, "jaeger.json")))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -145,7 +155,7 @@ func TestUnmatchedSpanNamesAreReported(t *testing.T) {
 
 func FuzzLoad(f *testing.F) {
 	f.Add(callLine + "\n" + replyLine)
-	f.Add(zipkinText(1, rootSpan, "2 1 route-manager client GET 100 900 error=EOF"+getTrain, "3 2 trains server GET 200 800"))
+	f.Add(formatZipkinSpans(1, rootSpan, "2 1 route-manager client GET 100 900 error=EOF"+getTrain, "3 2 trains server GET 200 800"))
 	for _, texts := range listEncodings(f) {
 		f.Add(texts[0])
 	}

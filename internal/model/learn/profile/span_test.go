@@ -18,9 +18,9 @@ import (
 	"kilntrace/internal/base/testutil"
 )
 
-// zipkinText returns spans of one trace, each given as "ID PARENT SERVICE KIND NAME START END KEY=VALUE...", with
+// formatZipkinSpans returns spans of one trace, each given as "ID PARENT SERVICE KIND NAME START END KEY=VALUE...", with
 // times in microseconds. Zipkin's format is the shortest; TestSpanFormatsGiveTheSameMessages covers the others.
-func zipkinText(traceID int, lines ...string) string {
+func formatZipkinSpans(traceID int, lines ...string) string {
 	var spans []map[string]any
 	for _, line := range lines {
 		var id, parent, service, kind, name string
@@ -75,7 +75,7 @@ func TestSpanSemantics(t *testing.T) {
 	var ordinary []string // a transit takes 100 µs
 	for trace := 1; trace <= 8; trace++ {
 		ordinary = append(ordinary,
-			zipkinText(trace, rootSpan, "2 1 route-manager client GET 100 1300"+getTrain+statusOkay,
+			formatZipkinSpans(trace, rootSpan, "2 1 route-manager client GET 100 1300"+getTrain+statusOkay,
 				"3 2 trains server GET 200 1200"+statusOkay))
 	}
 	for _, test := range []struct {
@@ -130,7 +130,7 @@ func TestSpanSemantics(t *testing.T) {
 			[]string{"GetTrain RM>Register 100-200 [{train 7}]", "Ok Register>RM 1200-1300"}, "parent the profile lacks"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			result, err := loadTexts(t, strings.Join(ordinary, "\n")+zipkinText(9, append(test.spans, rootSpan)...))
+			result, err := loadTexts(t, strings.Join(ordinary, "\n")+formatZipkinSpans(9, append(test.spans, rootSpan)...))
 			testutil.NoError(t, err)
 			actual := formatLastTrace(result)
 			expected := slices.Concat([]string{rootCall}, test.expected, []string{rootReply})

@@ -56,8 +56,10 @@ func (c *converter) convertResources(sources []resource) (resources []model.Reso
 			Conflicts:    c.convertUses(node+".conflict", source.Conflict, source.Key),
 			Failures:     c.convertUses(node+".failure", source.Failure, source.Key),
 		}
-		result.OpposingKeys, result.Expiry = c.convertPairs(node+".opposing", source.Opposing), int64(source.ExpiryMS*1e6)
-		c.Require(source.ExpiryMS >= 0 && source.ExpiryMS <= maxExpiryMS, node+".expiry_ms", "expiry_ms %v is outside [0, %d]", source.ExpiryMS, maxExpiryMS)
+		result.OpposingKeys = c.convertPairs(node+".opposing", source.Opposing)
+		result.Expiry = int64(source.ExpiryMS * 1e6)
+		c.Require(source.ExpiryMS >= 0 && source.ExpiryMS <= maxExpiryMS, node+".expiry_ms",
+			"expiry_ms %v is outside [0, %d]", source.ExpiryMS, maxExpiryMS)
 		c.checkResource(node, &result)
 		resources = append(resources, result)
 	}
@@ -83,12 +85,15 @@ func (c *converter) checkResource(node string, r *model.Resource) {
 	case model.Lock:
 		c.Require(len(r.Acquisitions) > 0, node, "a lock needs the key acquire")
 		c.Require(len(r.Failures) == 0 && r.Threshold == 0, node, "a lock takes neither failure nor threshold")
-		c.Require(len(r.OpposingKeys) == 0 || r.KeyField != "", node+".opposing", "opposing lists values of the key field, so the lock needs the key key")
+		c.Require(len(r.OpposingKeys) == 0 || r.KeyField != "", node+".opposing",
+			"opposing lists values of the key field, so the lock needs the key key")
 	case model.Breaker:
 		c.Require(len(r.Failures) > 0, node, "a breaker needs the key failure")
-		c.Require(len(r.Acquisitions)+len(r.Releases) == 0 && r.OwnerField == "", node, "a breaker takes none of acquire, release and owner")
+		c.Require(len(r.Acquisitions)+len(r.Releases) == 0 &&
+			r.OwnerField == "", node, "a breaker takes none of acquire, release and owner")
 		c.Require(len(r.OpposingKeys) == 0 && r.Expiry == 0, node, "a breaker takes neither opposing nor expiry_ms")
-		c.Require(r.Threshold >= 0 && r.Threshold <= model.MaxBreakerThreshold, node+".threshold", "threshold %d is outside [1, %d]", r.Threshold, model.MaxBreakerThreshold)
+		c.Require(r.Threshold >= 0 && r.Threshold <= model.MaxBreakerThreshold, node+".threshold",
+			"threshold %d is outside [1, %d]", r.Threshold, model.MaxBreakerThreshold)
 	default:
 		c.Require(false, node+".kind", "kind %q is neither %s nor %s", r.Kind, model.Lock, model.Breaker)
 	}
@@ -98,15 +103,16 @@ func (c *converter) checkResource(node string, r *model.Resource) {
 // are not empty.
 func (c *converter) convertUses(node string, sources []resourceUse, requiredFields ...string) (uses []model.ResourceUse) {
 	for index, source := range sources {
-		useNode, use := fmt.Sprintf("%s[%d]", node, index), model.ResourceUse{Message: source.Message, Outcome: source.Outcome}
+		useNode := fmt.Sprintf("%s[%d]", node, index)
+		use := model.ResourceUse{Message: source.Message, Outcome: source.Outcome}
 		c.Require(!strings.HasPrefix(use.Message, model.TimerPrefix), useNode, "%q is a timer; expected a call or an event", use.Message)
 		kind := wire.UnknownKind
 		if use.Outcome != "" {
 			kind = wire.KindCall
 		}
-		c.references = append(c.references, reference{useNode, use.Message, kind, false})
+		c.references = append(c.references, reference{node: useNode, name: use.Message, kind: kind, isSent: false})
 		if use.Outcome != "" && model.IsReplyOutcome(use.Outcome) {
-			c.references = append(c.references, reference{useNode, use.Outcome, wire.KindReply, false})
+			c.references = append(c.references, reference{node: useNode, name: use.Outcome, kind: wire.KindReply, isSent: false})
 		}
 		for _, field := range requiredFields {
 			if field != "" {
