@@ -45,6 +45,19 @@ Failures cluster, so one point of `stated-cause` on one workload is noise. Concu
 | Bound a step linearly by its posterior under the prices | Confident steps wrong in random storms 0.30% to 0.25%, for 3 points of confident causes. |
 | The full probability of a missed reply for each call of a burst | Live recording 96.2% to 95.6%. It counts a quarter. |
 
+## On unused seeds
+
+Seeds 9501 to 9508, 30 hosts, `0bc4870` against `9acdce1`, which includes the speed work. Nothing was changed after these runs.
+
+| workload | stated-cause | exact | confident causes | of those, wrong |
+|---|--:|--:|--:|--:|
+| signalling, `full` | 99.9% to 99.9% | 83.1% to 83.5% | 89.4% to 95.1% | 0% to 0% |
+| signalling, `storm` | 97.4% to 98.0% | 41.9% to 42.0% | 74.0% to 84.2% | 0.08% to 0.07% |
+| random, `full` | 89.5% to 89.8% | 56.5% to 57.7% | 72.7% to 73.5% | 0.09% to 0.25% |
+| random, `storm` | 85.1% to 86.8% | 29.0% to 30.6% | 43.5% to 52.7% | 0.70% to 0.44% |
+
+The table of all scenarios in docs/accuracy.md and the real application were measured at `45c5701`. Their errors were not examined.
+
 ## What remains
 
 - Most wrong causes of random applications are alarms without a key after a slow hidden call. Their confidences are low and right. The key often shows on
