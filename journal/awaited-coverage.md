@@ -64,8 +64,31 @@ an unflushed tile. The longest query on a healthy collector fell from 4.3 and 3.
 Sealing idle time tile by tile would let the cluster accept or reject each segment whole. It was built and removed: an hour's pause became
 14,400 segments, and a test bounds their number. The collector now answers `partly_owned`, and the agent keeps the packets as rejected.
 
-The checker changed in three ways, by the author of these fixes, so they need another reader:
+The checker changed in four ways, by the author of these fixes, so they need another reader:
 
 - A `partly_owned` segment must be as durable as a stored one, and needs a competing epoch. It promises only the time that no other epoch has.
 - `not_understood` may name acknowledged time of a host within 250 ms of its paused mirror.
 - An uncovered segment that is on a disk, and was never acknowledged, makes its range `not_captured` for the oracle too (8024).
+- A mask now also hides downtime whose segment had not been sent (507). That history had 15 false alarms, and 126 partial answers are now compared in
+  every byte instead of 106.
+
+On seeds 8301 to 8306, `short-missing` was caught in 2 schedules before these changes and in 3 after them.
+
+## Fault runs
+
+On a 32-core machine at a load average of 15 to 45. `mirror-pause` is drawn last, so a seed keeps its earlier faults.
+
+| commit | seeds | passed | failed |
+|---|---|--:|---|
+| `bb27319` | 8001 to 8037 | 31 of 37 | 8014, 8016, 8024, 8029, 8032, 8037, as above. Each passed after its fix. |
+| shortly before `91910ef` | 8038 to 8077 | 39 of 40 | 8071: a window that was prefetched before an import was cached under the version after it. Fixed in `8dc57d3`. |
+| `acbcf31` | 8201 to 8274 | 74 of 74 | |
+| `9acdce1` | 8401 to 8474 | 74 of 74 | |
+
+The figures of [Guarantees](../docs/guarantees.md#measured) are those of the last row. The earlier failures 31, 286, 5224, 5243, 5246, 5272 and 5332 passed
+once each with the first fixes. Seed 8101 passed with each of the five upgrades, near `8e38d0c`.
+
+The refusals under skew are not gone. With a whole schedule pinned to two cores that other work also used, `availability` failed in 3 of 5 schedules
+before (31, 286, 319, 346, 507) and in 2 of 5 after. In a second run 31, 286 and 319 all failed, and all passed without their skew, within 3.3 s.
+What remains is processor time: fresh partial results are derived again for each set of watermarks, and repair took 2.7 s of the 12 s of
+seed 286, a third of it in `findShift` and a third in the skew test.

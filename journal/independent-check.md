@@ -16,7 +16,7 @@ Fresh seeds, each run once:
 | `eaa30a6` | 5223 to 5259 | 34 of 37 | 5224, 5243, 5246 |
 | `67efeb7` | 5260 to 5333 | 72 of 74 | 5272, 5332 |
 
-The figures of [Guarantees](../docs/guarantees.md#measured) are those of the last row. On that commit, seed 7001 also passed with each of the
+On the last of those commits, seed 7001 also passed with each of the
 five upgrades and with `derived-damage` alone.
 
 The 13 seeds of the earlier known failures were 1, 31, 89, 286, 317, 319, 329, 346, 483, 507, 1023, 1073 and 2086. They draw the same
@@ -56,7 +56,7 @@ The author of this check wrote `eaa30a6`, so it needs another reader. `short-mis
 
 ## Failures that remain
 
-[Guarantees](../docs/guarantees.md#known-failures) describes them. No rule was relaxed for any.
+[A later entry](awaited-coverage.md) has their fixes. No rule was relaxed for any.
 
 - **Stored time named `not_flushed`** (5224, 5243, 5272, 5332, 31, 286). `c85761f` extends a transient range back to a tile whose sign of a wrong filter is
   undecided. Skew gives the same sign. The oracle had the same bytes as 5224 under its watermarks, so only the reason is wrong; the others have the same symptom. Before that commit,
