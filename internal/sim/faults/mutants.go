@@ -46,7 +46,7 @@ var mutations = map[string]mutation{
 	},
 	"forget-spool":        {"kilntrace/internal/agent/spool", `names, err := listFiles\(files\)`, `$0; names = nil`},
 	"forget-awaited":      {"kilntrace/internal/engine/observe", `r\.takeAwaited\(tile\)`, `$0[:0]`},
-	"other-model-records": {"kilntrace/internal/engine/query", `Decisions, e\.version\)`, `Decisions)`},
+	"other-model-records": {"kilntrace/internal/engine/query", `decisionsFormat, e\.version\)`, `decisionsFormat)`},
 	"stale-records": {"kilntrace/internal/engine/query",
 		`l\.view\.hasGaps\(l\.ctx, decoded\.spans, decoded\.gaps\)`, `true`},
 	"unversioned-records": {"kilntrace/internal/engine/query",
