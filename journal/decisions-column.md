@@ -24,6 +24,8 @@ a tile offset and an index, resolved only when its run is assembled.
 
 Decoding takes 115 to 150 ns an event on an idle core. Rounding changed `stated-cause` and `exact` by nothing that could be measured.
 
+The runs are decoded only if the header does not settle a lookup; see [stored queries](stored-query-cost.md).
+
 **Not built:** decoding single runs. Ranks depend on the runs before, so that needs restart points, at which the models lose what
 they have learned.
 

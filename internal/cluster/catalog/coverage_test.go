@@ -1,0 +1,26 @@
+package catalog
+
+import (
+	"testing"
+
+	"kilntrace/internal/base/timeline"
+)
+
+func TestBoundCoverageVersionEqualsTheLookedUpOne(t *testing.T) {
+	state := &State{Hosts: map[string]Host{"host": {
+		Spans: []Span{
+			{Range: timeline.Range{Start: 1, End: 4}, Epoch: 1}, {Range: timeline.Range{Start: 5, End: 9}, Epoch: 2},
+		},
+		Expired:  []timeline.Range{{Start: 1, End: 2}},
+		Repeated: []timeline.Range{{Start: 7, End: 8}},
+	}}}
+	for _, name := range []string{"host", "absent"} {
+		getVersion := state.BindCoverageVersion(name)
+		for start := range int64(10) {
+			span := timeline.Range{Start: start, End: start + 2}
+			if actual, expected := getVersion(span), state.GetCoverageVersion(span, name); actual != expected {
+				t.Errorf("host %s has version %x in %v, expected %x", name, actual, span, expected)
+			}
+		}
+	}
+}
