@@ -43,7 +43,7 @@ These gains are estimates from the shares above.
 |---|---|
 | Restore only the probed peer's connections for a leaf or quiet run | The columns interleave all flows, so 55 to 60% of a restoration remains, and a second peer needs the packets again. It would save about 14% of a query. It needs a second path through lookups, and the delta's checksum covers only a whole tile |
 | Restore only a range of time | Framing and pairing from the middle of a tile are not those of the whole tile, so it is not right by construction. Decisions name events by their index |
-| Decode the runs of a tile only up to the one that is needed | A third of the decoding indexes all events first, and half of the tiles are asked again |
+| Decode the runs of a tile only up to the one that is needed | A third of the decoding indexes all events first, so at most a third is saved, and a later lookup needs the rest |
 | Let the search index use the solver's decisions without decoding them | 3 of 255 CPU s at ingest, but a computed and a stored solution could then differ |
 
 Halving a query needs another segment format: one in which the messages of a flow or of a few milliseconds can be read alone, without entropy tables for each column.
