@@ -82,7 +82,7 @@ a complete answer could change when the agent returns.
 
 ## Queries on files
 
-Files have no records, so they show the cost of the new engine alone. These are the queries of [queries.md](../docs/queries.md#speed) at 600 hosts
+Files have no records, so they show the cost of the new engine alone. These are the queries of `docs/benchmarks.md` on capture files, at 600 hosts
 (seed 9401, medians of three runs that alternate between the builds, load average 50 to 61).
 
 | | `90afa06` | `1d1f5b9` |

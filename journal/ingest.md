@@ -26,7 +26,7 @@ on either side of each slot again.
 ## Live uploads
 
 An import sends a slot in one request. A live agent sends 15 KB four times a second, and 600 real machines gave 151,000 packets/s per core.
-`BenchmarkLiveIngest` has that shape (docs/cluster.md). Builds alternated on two cores of a machine with a load average of 25 to 70.
+`BenchmarkLiveIngest` has that shape (docs/benchmarks.md). Builds alternated on two cores of a machine with a load average of 25 to 70.
 Each row adds to the one before.
 
 | build | thousand packets/s per core | idle, percent of a core |

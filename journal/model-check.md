@@ -35,4 +35,10 @@ A wrong size is worse than no field:
 | Extend only where all pairs agree | 0, but 2-byte values were cut to 1 | 64.9 |
 | A described value gives its significant size; all pairs decide only for new values | 0 | 86.0, and exact 50.0 to 64.8 |
 
-docs/model.md has the result on seeds 9001 to 9008.
+On seeds 9001 to 9008, which were not tuned on, each row pools eight random applications on 12 hosts, with the range
+(`kilnsim simulate --application random --hosts 12 --queries 100`, then `kilnsim accuracy` before and after adopting every proposal):
+
+| scenario | proposals: right, wrong | `stated-cause` before | after | `exact` before | after |
+|---|---|---|---|---|---|
+| `decoys` | 522, 0 | 92.1% (73 to 100) | 93.9% (83 to 100) | 55.3% (17 to 88) | 62.8% (17 to 82) |
+| `storm` | 497, 0 | 78.1% (61 to 95) | 88.8% (72 to 99) | 18.1% (3 to 40) | 32.8% (11 to 62) |

@@ -33,7 +33,7 @@ and 11 to 18) led to these changes:
 | An event in a parallel branch always came first, so it looked sequential. | Rank correlation between its delay and the next gap. | 6 of 345, 4 of 165 |
 
 The last change did **not** fix the two rules that prompted it. It works on a constructed case in which both delays vary
-alike, and probably fails where the event's delay varies much less than its rival's. docs/model.md has the result on other seeds.
+alike, and probably fails where the event's delay varies much less than its rival's. [Held-out seeds](#held-out-seeds) has the result on other seeds.
 
 What remained on the development seeds was mostly timeouts and failure events that the profile never had, and rare optional messages.
 
@@ -64,3 +64,16 @@ did not remove it. The threshold is now 10%.
 
 At 600 hosts, 9 of the first 11 s of a build were spent in the YAML library, which rescans the document for each value with a
 text unmarshaler. Host addresses now decode from the syntax node.
+
+## Held-out seeds
+
+Share of production activations that parse under rules mined from a test environment, without structure. Each cell is
+ten seeds on 12 hosts, and counts only activations that send a call or an event
+(`go test ./internal/model/learn -run - -bench HeldOut -benchtime 1x`):
+
+| application | 3,000 profiled messages | 10,000 | 100,000 |
+|---|---|---|---|
+| signalling | 99.93% | 99.97% | 100.0% |
+| random | 99.69% | 99.73% | 99.78% |
+
+The remainder is mostly failure paths, so its share of failing traces is larger.

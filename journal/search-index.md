@@ -31,7 +31,7 @@ block provisional, and every search would rebuild them all.
 On `kilnsim simulate --provoke` (60 hosts, 0.7% of packets lost by taps), the index has 1,054 findings and no unanswered call.
 With `--scenario controller-death` it has 536 unanswered calls and 44 resets. The processes there restart after 200 ms, below the
 threshold of a stopped periodic message, so that kind is tested on constructed taps. Pausing a host's process during `kilnsim demo`
-gave one stopped heartbeat, and pausing another host's agent gave a missing range and no stopped message. docs/investigating.md has the times.
+gave one stopped heartbeat, and pausing another host's agent gave a missing range and no stopped message. docs/benchmarks.md has the times.
 
 - Decoding is 86% of the time to build entries, and the rollup under 2% of the total.
 - Rows are grouped by kind, type and component, with the counts ahead of them, so an unfiltered search reads rows only for the

@@ -36,7 +36,8 @@ func newReplayCommand() *cobra.Command {
 	flags.IntVar(&config.ShardCount, "shard-count", 1, "number of machines that share the hosts")
 	flags.IntVar(&config.ShardIndex, "shard-index", 0, "index of this machine, from 0")
 	flags.IntVar(&config.StoppedCount, "stop-agents", 0, "number of agents, of all shards, that stop early")
-	flags.DurationVar(&config.StopAfter, "stop-after", 0, "time from --start at which they stop; with 0 they never start")
+	flags.DurationVar(&config.StopAfter, "stop-after", 0,
+		"time from --start at which the agents of --stop-agents stop; with 0 they never start")
 	flags.StringSliceVar(&config.Collectors, "collectors", nil, "`ADDRESS`es (HOST:PORT) of some collectors")
 	flags.StringVar(&config.CredentialsDirectory, "agent-credentials", "", "`DIR` with HOST.pem for each host; not needed on loopback")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("start"), command.MarkFlagRequired("collectors")))

@@ -53,7 +53,7 @@ func newCollectorCommand() *cobra.Command {
 	flags.StringVar(&options.config.Listen, "listen", "",
 		"`ADDRESS` (HOST:PORT) for agents, users and other collectors")
 	flags.StringVar(&options.config.Advertise, "advertise", "",
-		"`ADDRESS` at which they reach this collector (default: --listen)")
+		"`ADDRESS` at which agents and other collectors reach this one (default: --listen)")
 	flags.StringVar(&options.config.DataDirectory, "data-dir", "",
 		"`DIR` for segments and the catalog; an empty one makes a new collector")
 	flags.BoolVar(&options.config.Bootstrap, "bootstrap", false,

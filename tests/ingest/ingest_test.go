@@ -1,4 +1,4 @@
-// Package ingest measures collector processes under the uploads of live agents. docs/cluster.md has the results.
+// Package ingest measures collector processes under the uploads of live agents. docs/benchmarks.md has the results.
 package ingest
 
 import (

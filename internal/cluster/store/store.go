@@ -4,7 +4,7 @@
 // after its fsync, so every entry that a lookup returns is durable. A full partition is sealed: its
 // index moves from memory to a sorted file. Memory holds one small summary per sealed partition,
 // and a manifest caches the summaries for start-up. Index files and the manifest are derived from
-// the data files, and are rebuilt if they are absent or corrupt. docs/storage-format.md has the
+// the data files, and are rebuilt if they are absent or corrupt. docs/formats.md has the
 // byte layouts.
 //
 // A Store is safe for concurrent use.

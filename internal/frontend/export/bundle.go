@@ -24,7 +24,7 @@ import (
 	"kilntrace/internal/packets/capture"
 )
 
-// A bundle is a ZIP archive; docs/evidence.md describes its members.
+// A bundle is a ZIP archive; docs/web.md describes its members.
 const (
 	bundleFormat = "kilntrace-bundle/1"
 	manifestName = "manifest.json"

@@ -11,7 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// The columns of a body, in stored order. docs/segment-format.md defines their content.
+// The columns of a body, in stored order. docs/formats.md defines their content.
 const (
 	timeLowColumn = iota
 	timeHighColumn

@@ -1,5 +1,5 @@
 // Package faults runs real collectors and agents on one machine, injects seeded faults while they ingest
-// and answer, and checks the recorded history. docs/guarantees.md describes the method.
+// and answer, and checks the recorded history. docs/fault-testing.md describes the method.
 package faults
 
 import (

@@ -4,7 +4,7 @@ import (
 	"kilntrace/internal/sim/truth"
 )
 
-// The names of the metrics. docs/scoring.md defines them.
+// The names of the metrics. docs/simulator.md defines them.
 const (
 	Exact                = "exact"
 	ExactUnambiguous     = "exact-unambiguous"
