@@ -23,7 +23,13 @@ func codeSample(c *Coder, value *sample) {
 }
 
 func FuzzDecode(f *testing.F) {
-	original := sample{"name", []byte{1, 2}, true, math.MaxUint64, []int64{math.MinInt64, 0, math.MaxInt64}}
+	original := sample{
+		Name:    "name",
+		Data:    []byte{1, 2},
+		IsSet:   true,
+		Hash:    math.MaxUint64,
+		Numbers: []int64{math.MinInt64, 0, math.MaxInt64},
+	}
 	data := Encode(&original, codeSample)
 	if decoded, err := Decode(data, codeSample); err != nil || !reflect.DeepEqual(decoded, original) {
 		f.Fatalf("%+v decodes as %+v, error %v", original, decoded, err)

@@ -23,9 +23,18 @@ type reflectedSample struct {
 }
 
 func TestReflectedValueSurvivesARoundTrip(t *testing.T) {
-	leaf, code := reflectedLeaf{netip.MustParseAddrPort("[2001:db8::1]:80"), "text"}, NewReflected[reflectedSample]()
-	expected := reflectedSample{true, 255, math.MinInt64, math.MaxUint64, 0.1, nil, &leaf, nil, []reflectedLeaf{},
-		[]reflectedLeaf{leaf, {}}}
+	leaf := reflectedLeaf{netip.MustParseAddrPort("[2001:db8::1]:80"), "text"}
+	code := NewReflected[reflectedSample]()
+	expected := reflectedSample{
+		Flag:     true,
+		Small:    255,
+		Signed:   math.MinInt64,
+		Unsigned: math.MaxUint64,
+		Fraction: 0.1,
+		Present:  &leaf,
+		Empty:    []reflectedLeaf{},
+		Full:     []reflectedLeaf{leaf, {}},
+	}
 	data := Encode(&expected, code)
 	if actual, err := Decode(data, code); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)

@@ -112,7 +112,10 @@ type assembly struct {
 }
 
 func (a *assembly) assembleRun(source *decisions, start *storedRun) (*Run, error) {
-	a.parts, a.tiles, a.members, a.loaded = a.parts[:0], a.tiles[:0], a.members[:0], a.loaded[:0]
+	a.parts = a.parts[:0]
+	a.tiles = a.tiles[:0]
+	a.members = a.members[:0]
+	a.loaded = a.loaded[:0]
 	if err := a.addPart(source, start, nil); err != nil {
 		return nil, err
 	}
@@ -250,7 +253,9 @@ func (a *assembly) buildRun() (*Run, error) {
 			if next.outcome == program.Timeout && !isSameEvent(member.reply, next.reply) && !mayHaveTimedOut(next, member.reply) {
 				next.outcome = member.reply.Type // the tile of this path had not read the reply
 			}
-			next.reply, next.confidence, next.alternatives = member.reply, member.confidence, member.alternatives
+			next.reply = member.reply
+			next.confidence = member.confidence
+			next.alternatives = member.alternatives
 			confidence = min(confidence, member.confidence)
 		}
 	}
@@ -269,7 +274,7 @@ func (a *assembly) buildRun() (*Run, error) {
 	}
 	run.Confidence = float64(confidence)
 	run.linkUnmodeledFailures()
-	return run, a.stateOrigins(run, moves)
+	return run, a.setOriginConfidences(run, moves)
 }
 
 func (r *Run) findStep(event *wire.Event) int {

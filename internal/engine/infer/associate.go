@@ -34,12 +34,15 @@ func (p *problem) learnAssociations() {
 				continue
 			}
 			pair := label.Association
-			pairCount, keyCount := counts[pair], counts[lattice.Association{Stream: pair.Stream, Key: pair.Key}]
+			pairCount := counts[pair]
+			keyCount := counts[lattice.Association{Stream: pair.Stream, Key: pair.Key}]
 			if chosen[label.Event] == pair {
 				pairCount, keyCount = pairCount-1, keyCount-1
 			}
-			frequency := (counts[lattice.Association{Stream: pair.Stream, Value: pair.Value}] + 1) / (counts[lattice.Association{Stream: pair.Stream}] + 1)
-			p.assignment.Lattices[run].Edges[edge].Score += logspace.Log((pairCount/frequency + associationPrior) / (keyCount + associationPrior))
+			frequency := (counts[lattice.Association{Stream: pair.Stream, Value: pair.Value}] + 1) /
+				(counts[lattice.Association{Stream: pair.Stream}] + 1)
+			p.assignment.Lattices[run].Edges[edge].Score += logspace.Log((pairCount/frequency + associationPrior) /
+				(keyCount + associationPrior))
 		}
 	}
 }

@@ -85,7 +85,9 @@ func (p *problem) buildNext(builder *lattice.Builder, source *batch, beams beamP
 	next, share := &p.jobs[source.nextJob], budget/min(batchCount, len(p.jobs))
 	// Half of the share is available at once, and the rest in proportion to the progress.
 	available := share * (len(p.jobs) + source.nextJob) / (2 * len(p.jobs))
-	builder.Beam, builder.Preference, next.maxConfidence = beams.full, next.preference, 1
+	builder.Beam = beams.full
+	builder.Preference = next.preference
+	next.maxConfidence = 1
 	if source.work > available {
 		builder.Beam, next.maxConfidence = beams.reduced, approximateConfidence
 	} else if p.isNearFailure(next.run) {
@@ -103,24 +105,29 @@ func (p *problem) buildNext(builder *lattice.Builder, source *batch, beams beamP
 	return work
 }
 
-// isNearFailure reports whether a run has a failure reply or lies in a fault storm, so that users may ask about it.
+// isNearFailure reports whether a run has a failure reply or lies in a window with a high fault rate, and so is likely
+// to be queried.
 func (p *problem) isNearFailure(run int) bool {
 	start := &p.window.Events[p.roots[run].Event]
-	return p.window.IsInFaultStorm() || start.Partner != assign.None && p.window.Events[start.Partner].IsFailure
+	return p.window.HasHighFaultRate() || start.Partner != assign.None && p.window.Events[start.Partner].IsFailure
 }
 
 // resetBuilders invalidates every lattice, and prepares the builders for the window.
 func (p *problem) resetBuilders() {
 	for index := range p.builders {
 		p.builders[index].Reset()
-		p.builders[index].Window, p.builders[index].Trie, p.builders[index].Conditions = &p.window, p.trie, p.conditions
+		p.builders[index].Window = &p.window
+		p.builders[index].Trie = p.trie
+		p.builders[index].Conditions = p.conditions
 	}
 }
 
 // buildAll replaces every lattice.
 func (p *problem) buildAll(beams beamPair) {
 	p.resetBuilders()
-	p.assignment.Lattices, p.labels, p.maxConfidences = p.assignment.Lattices[:0], p.labels[:0], p.maxConfidences[:0]
+	p.assignment.Lattices = p.assignment.Lattices[:0]
+	p.labels = p.labels[:0]
+	p.maxConfidences = p.maxConfidences[:0]
 	p.isCut = p.isCut[:0]
 	p.buildMissing(beams)
 }
@@ -135,7 +142,8 @@ func (p *problem) buildMissing(beams beamPair) {
 	for index := range p.jobs {
 		done := &p.jobs[index]
 		p.assignment.Lattices = append(p.assignment.Lattices, done.lattice)
-		p.labels, p.maxConfidences = append(p.labels, done.labels), append(p.maxConfidences, done.maxConfidence)
+		p.labels = append(p.labels, done.labels)
+		p.maxConfidences = append(p.maxConfidences, done.maxConfidence)
 		p.isCut = append(p.isCut, done.isCut)
 	}
 }

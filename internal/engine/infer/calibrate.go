@@ -55,7 +55,8 @@ func (p *problem) drawSamples(samples []sample) []sample {
 	for run, labels := range p.labels {
 		for edge, posterior := range p.assignment.Lattices[run].Posterior {
 			if label := labels[edge]; posterior > 0.01 && label != nil && label.Timing.IsExact() && label.Timing.IsSingle() {
-				if mass += posterior; mass >= 1 {
+				mass += posterior
+				if mass >= 1 {
 					mass--
 					measured := delay.Sample{Chain: label.Timing.Chain(), Delay: label.Timing.Delay()}
 					samples = append(samples, sample{measured, int32(label.Program.ComponentPosition), int32(p.findInterval(label))})
@@ -88,11 +89,13 @@ func (c *calibration) fitSelected(start delay.Condition, maxCount int, isSelecte
 // longer than assumed that the lattices lack candidates.
 func (p *problem) calibrateDelays() bool {
 	c := &p.calibration
-	c.samples, c.hasCongestion = p.drawSamples(c.samples[:0]), false
+	c.samples = p.drawSamples(c.samples[:0])
+	c.hasCongestion = false
 	if len(c.samples) < minCalibrationSamples {
 		return false
 	}
-	shared, exceeded := c.fitSelected(initialCondition, maxHostSamples, func(*sample) bool { return true }), false
+	shared := c.fitSelected(initialCondition, maxHostSamples, func(*sample) bool { return true })
+	exceeded := false
 	c.baselines = c.baselines[:0]
 	for component := range p.conditions {
 		baseline := c.fitSelected(shared, maxCalibrationSamples, func(s *sample) bool { return int(s.component) == component })
@@ -124,7 +127,9 @@ func (c *calibration) fitCongestedIntervals(component int32, conditions *lattice
 	}
 	for interval := range int32(lattice.IntervalCount) {
 		if longCounts[interval] >= max(minCongestedSamples, counts[interval]/3) {
-			conditions[interval] = c.fitSelected(baseline, maxCalibrationSamples, func(s *sample) bool { return s.interval == interval && s.component == component })
+			conditions[interval] = c.fitSelected(baseline, maxCalibrationSamples, func(s *sample) bool {
+				return s.interval == interval && s.component == component
+			})
 			c.hasCongestion = c.hasCongestion || isUnforeseen(conditions[interval], baseline)
 		}
 	}
@@ -181,7 +186,9 @@ func (c *calibration) fitClasses() {
 	c.classes = slices.DeleteFunc(c.classes, func(class classCondition) bool { return class.sampleCount < minClassSamples })
 	for index := range c.classes {
 		class := &c.classes[index]
-		class.condition = c.fitSelected(c.baselines[class.component], maxCalibrationSamples, func(s *sample) bool { return s.Chain == class.chain && int(s.component) == class.component })
+		class.condition = c.fitSelected(c.baselines[class.component], maxCalibrationSamples, func(s *sample) bool {
+			return s.Chain == class.chain && int(s.component) == class.component
+		})
 	}
 }
 

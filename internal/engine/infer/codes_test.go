@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/testutil"
+	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
 )
@@ -22,18 +23,21 @@ func TestReasonCodeOfAnotherFaultExcludesAnOrigin(t *testing.T) {
 		{nil, 1, "Request Refused"},
 	} {
 		source := newTestModel(50 * time.Millisecond)
-		source.Types[refused].Fields, source.Types[blocked].Fields = []wire.Field{{Name: "reason"}}, []wire.Field{{Name: "reason"}}
+		source.Types[refused].Fields = []wire.Field{{Name: "reason"}}
+		source.Types[blocked].Fields = []wire.Field{{Name: "reason"}}
 		front, lock := &source.Rules[0], &source.Rules[1]
 		copied := []model.Binding{{Field: "reason", Variable: 1}}
 		front.Steps[0].Outcomes[1].Fields = copied
 		front.Steps[0].Cases[0].Steps = slices.Clone(front.Steps[0].Cases[0].Steps)
 		front.Steps[0].Cases[0].Steps[0].Fields = copied
 		own := model.Step{
-			Operation: model.Reply, Name: "Own", Message: "Refused", Count: 200, Delay: makeDelay(600 * time.Microsecond),
+			Operation: model.Reply, Name: "Own", Message: "Refused", Count: 200, Delay: programtest.NewHistogram(600 * time.Microsecond),
 			Fields: []model.Binding{{Field: "reason", Values: map[uint64]int{1: 200}}},
 		}
 		front.Steps = slices.Insert(front.Steps, 0, model.Step{
-			Operation: model.Choice, Branches: [][]model.Step{{own, {Operation: model.Return}}, {}}, Decisions: []model.Decision{{Counts: []int{200, 9800}}},
+			Operation: model.Choice,
+			Branches:  [][]model.Step{{own, {Operation: model.Return}}, {}},
+			Decisions: []model.Decision{{Counts: []int{200, 9800}}},
 		})
 		lock.Steps[0].Decisions[0].Counts = []int{1000, len(test.lockValues)}
 		if fault := &lock.Steps[0].Branches[1][0]; test.lockValues != nil {

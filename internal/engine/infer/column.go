@@ -19,7 +19,7 @@ import (
 //
 // The functions of the column_*.go files define it for both directions. Each takes the value to encode, which is
 // zero when decoding, and returns or stores the coded value. Everything is predicted from the tile's events and the
-// earlier runs, so that a run that goes as usual takes a bit or two. The encoding is part of model.SolverRevision.
+// earlier runs, so that a typical run takes one or two bits. The encoding is part of model.SolverRevision.
 
 // columnCoder encodes or decodes the decisions of one tile.
 type columnCoder struct {
@@ -130,10 +130,17 @@ func decodeDecisions(source *Solution) (*decisions, error) {
 	}
 	// The slices grow in the coder's memory, and the result gets copies of the exact size.
 	result := &decisions{
-		c.decisionHeader, slices.Clone(c.runs), slices.Clone(c.moves), slices.Clone(c.notes), slices.Clone(c.resumptions),
-		c.owners, c.partners,
+		decisionHeader: c.decisionHeader,
+		runs:           slices.Clone(c.runs),
+		moves:          slices.Clone(c.moves),
+		notes:          slices.Clone(c.notes),
+		resumptions:    slices.Clone(c.resumptions),
+		owners:         c.owners,
+		partners:       c.partners,
 	}
-	c.owners, c.partners, c.pairing.Partners = nil, nil, nil
+	c.owners = nil
+	c.partners = nil
+	c.pairing.Partners = nil
 	return result, c.finishDecoding()
 }
 
@@ -167,7 +174,8 @@ func (c *columnCoder) codeHeader(host deployment.HostIndex) {
 	variant := c.host.Variant
 	if c.codeFlag(&c.models.header, !variant.IsZero()) {
 		variant.IsMoved = c.codeFlag(&c.models.header, variant.IsMoved)
-		variant.Local, variant.Departed = c.codeComponents(variant.Local), c.codeComponents(variant.Departed)
+		variant.Local = c.codeComponents(variant.Local)
+		variant.Departed = c.codeComponents(variant.Departed)
 		var ends []deployment.ComponentIndex
 		for _, peer := range variant.ExtraPeers {
 			ends = append(ends, peer.From, peer.To)
@@ -233,7 +241,8 @@ func (c *columnCoder) addRequest(index int32, messageType wire.TypeIndex, isOutb
 	if isOutbound {
 		c.requests.addRequest(messageType, index)
 	} else if handler >= 0 && !c.host.Programs[handler].IsLeaf {
-		c.triggers, c.handlers = append(c.triggers, index), append(c.handlers, handler)
+		c.triggers = append(c.triggers, index)
+		c.handlers = append(c.handlers, handler)
 	}
 }
 
@@ -289,7 +298,8 @@ func (c *columnCoder) codeResumptions(run *storedRun) {
 	for index := run.resumptions.start; index < run.resumptions.end; index++ {
 		later := &c.resumptions[index]
 		first := c.requireRange("tile offset", 1+c.CodeNumber(&c.models.resumption[1], later.first-1), -maxTileOffset, maxTileOffset+1)
-		last := c.requireRange("tile offset", first+c.CodeNumber(&c.models.resumption[2], later.last-first), -maxTileOffset, maxTileOffset+1)
+		last := c.requireRange("tile offset", first+c.CodeNumber(&c.models.resumption[2], later.last-first),
+			-maxTileOffset, maxTileOffset+1)
 		*later = tileRange{first, last}
 	}
 }

@@ -73,7 +73,7 @@ func (c *columnCoder) codeTrigger(trigger eventPosition) (_ eventPosition, handl
 func (c *columnCoder) codeEvent(next *storedMove) {
 	cursor := &c.cursor
 	isSameRule := next.rule == cursor.previous.rule
-	switch _, instruction := next.resolve(c.host); {
+	switch _, instruction := next.resolveRule(c.host); {
 	case next.action == lattice.Start:
 		next.event = cursor.trigger
 	case instruction.Operation == program.Reply:
@@ -93,7 +93,8 @@ func (c *columnCoder) codeEvent(next *storedMove) {
 		}
 	}
 	// A fanout ends with its latest reply.
-	if !isSameRule || next.iteration != cursor.previous.iteration || end.offset != cursor.lastEnd.offset || end.index > cursor.lastEnd.index {
+	if !isSameRule || next.iteration != cursor.previous.iteration || end.offset != cursor.lastEnd.offset ||
+		end.index > cursor.lastEnd.index {
 		cursor.lastEnd = end
 	}
 	cursor.lastSent = next.event

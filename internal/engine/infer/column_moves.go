@@ -158,12 +158,14 @@ func (c *columnCoder) codeShapes(run *storedRun, handler int32) {
 
 func (c *columnCoder) findContext() *shapeContext {
 	cursor, previous := &c.shapes, &c.shapes.previous
-	key := uint32(cursor.stack[previous.depth].program)<<20 ^ uint32(previous.instruction)<<8 ^ uint32(previous.action)<<4 ^ uint32(previous.depth)
+	key := uint32(cursor.stack[previous.depth].program)<<20 ^ uint32(previous.instruction)<<8 ^
+		uint32(previous.action)<<4 ^ uint32(previous.depth)
 	if previous.depth > 0 {
 		key += (uint32(cursor.stack[previous.depth-1].program)<<12 ^ uint32(cursor.stack[previous.depth-1].instruction)) * 0x85ebca6b
 	}
 	key += (uint32(previous.outcome)<<16 ^ uint32(previous.to) ^ uint32(previous.iteration)<<24) * 0xc2b2ae35
-	if previous.hasEvent && previous.action == lattice.Transmit && cursor.repeatCount < len(c.host.Programs[previous.program].Targets[previous.instruction].Remote) {
+	if previous.hasEvent && previous.action == lattice.Transmit &&
+		cursor.repeatCount < len(c.host.Programs[previous.program].Targets[previous.instruction].Remote) {
 		key = ^key // a fanout goes on
 	}
 	context := &c.models.contexts[key*0x9e3779b1>>16%contextCount]
@@ -201,7 +203,7 @@ func (c *columnCoder) codeNewShape(value shape) (result shape) {
 		return predicted + c.CodeNumber(&models[field], value-predicted)
 	}
 	action, depth := lattice.Transmit, int32(previous.depth)
-	switch _, instruction := previous.resolve(c.host); {
+	switch _, instruction := previous.resolveRule(c.host); {
 	case previous.action == 0:
 		action = lattice.Start
 	case previous.action == lattice.Transmit && instruction.Operation == program.Reply && depth == 0:
@@ -245,13 +247,15 @@ func (c *columnCoder) codeNewShape(value shape) (result shape) {
 
 // predictShape completes a shape that has its action and its rule.
 func (c *columnCoder) predictShape(known shape) shape {
-	handler, instruction := known.resolve(c.host)
+	handler, instruction := known.resolveRule(c.host)
 	known.to, known.outcome = int32(deployment.UnknownComponent), int32(program.NoMessage)
 	switch {
 	case handler == nil:
 		known.to, known.outcome = 0, 0
 	case instruction == nil:
-		known.hasEvent, known.to, known.outcome = c.cursor.trigger != noEvent, int32(handler.Component), 0
+		known.hasEvent = c.cursor.trigger != noEvent
+		known.to = int32(handler.Component)
+		known.outcome = 0
 		if c.library.Model.Types[handler.Trigger].Kind == wire.KindCall {
 			known.reply = capturedReply
 		}
@@ -283,7 +287,7 @@ func (c *columnCoder) checkShape(next *shape) {
 		isValid = isValid && next.instruction >= 0 && (!next.hasEvent || next.action == lattice.Transmit || next.action == lattice.Join)
 	}
 	if next.reply != noReply {
-		_, instruction := next.resolve(c.host)
+		_, instruction := next.resolveRule(c.host)
 		isValid = isValid && next.hasEvent && (instruction == nil || instruction.Operation != program.Reply)
 	}
 	if !isValid && c.err == nil {
@@ -295,28 +299,28 @@ func (c *columnCoder) checkShape(next *shape) {
 }
 
 func (c *columnCoder) codeConfidence(next *storedMove) {
-	previous, situation := c.cursor.previous, 0
+	previous, modelContext := c.cursor.previous, 0
 	if next.rule == previous.rule {
-		situation = 3
+		modelContext = 3
 	} else if previous.confidence != 0 {
-		situation = 2
+		modelContext = 2
 	} else if next.event != noEvent && next.action != lattice.Start {
-		situation = 1
+		modelContext = 1
 	}
-	if previous.note == 0 && !c.CodeBit(&c.models.isChanged[situation], next.confidence != previous.confidence || next.note != 0) {
+	if previous.note == 0 && !c.CodeBit(&c.models.isChanged[modelContext], next.confidence != previous.confidence || next.note != 0) {
 		next.confidence = previous.confidence
 		return
 	}
-	next.confidence = c.codeLevel(&c.models.moveConfidence[situation], next.confidence, previous.confidence)
+	next.confidence = c.codeLevel(&c.models.moveConfidence[modelContext], next.confidence, previous.confidence)
 	c.cursor.lowestConfidence = max(c.cursor.lowestConfidence, next.confidence)
-	noteSituation := 0
+	noteContext := 0
 	if confidenceLevels[next.confidence] < 1-minAlternativeProbability {
-		noteSituation = 1
+		noteContext = 1
 	}
 	if previous.note != 0 {
-		noteSituation += 2
+		noteContext += 2
 	}
-	if !c.CodeBit(&c.models.hasNote[noteSituation], next.note != 0) {
+	if !c.CodeBit(&c.models.hasNote[noteContext], next.note != 0) {
 		return
 	}
 	var note moveNote
@@ -349,9 +353,10 @@ func (c *columnCoder) codeNote(note *moveNote, confidence confidenceLevel) {
 		return
 	}
 	note.originConfidence = c.codeLevel(&models[6], note.originConfidence, confidence)
-	note.rivalCount = c.requireRange("rival count", c.CodeNumber(&models[7], note.rivalCount), 0, maxAlternatives+1)
-	for index := range note.rivalCount {
-		other := &note.rivals[index]
+	note.alternativeOriginCount = c.requireRange("alternative origin count",
+		c.CodeNumber(&models[7], note.alternativeOriginCount), 0, maxAlternatives+1)
+	for index := range note.alternativeOriginCount {
+		other := &note.alternativeOrigins[index]
 		other.rule = c.codeRule(models[8:10], other.rule)
 		other.event = c.codeOptionalPosition(&models[10], other.event)
 		other.isReply = c.codeFlag(&models[10], other.isReply) && other.event != noEvent
@@ -388,9 +393,10 @@ func (c *columnCoder) advanceShapes(next *shape) {
 		cursor.repeatCount = 1
 	}
 	cursor.previous, cursor.stack[next.depth] = *next, next.rule
-	if handler, instruction := next.resolve(c.host); next.action == lattice.Transmit && !next.hasEvent {
+	if handler, instruction := next.resolveRule(c.host); next.action == lattice.Transmit && !next.hasEvent {
 		hidden := handler.Targets[instruction.Index].Hidden
-		if index := slices.IndexFunc(hidden, func(receiver *program.Program) bool { return int32(receiver.Component) == next.to }); index >= 0 {
+		index := slices.IndexFunc(hidden, func(receiver *program.Program) bool { return int32(receiver.Component) == next.to })
+		if index >= 0 {
 			cursor.stack[next.depth+1] = makeRule(hidden[index], nil)
 		}
 	}

@@ -24,7 +24,8 @@ func TestRanksOfRequestsAgreeWithASortedList(t *testing.T) {
 			for position, member := range members {
 				expected := int32(position - first)
 				if rank, found := set.computeRank(start, member), set.findByRank(start, expected); rank != expected || found != member {
-					t.Fatalf("%d events, start %d: member %d has rank %d, and rank %d is member %d", eventCount, start, member, rank, expected, found)
+					t.Fatalf("%d events, start %d: member %d has rank %d, and rank %d is member %d",
+						eventCount, start, member, rank, expected, found)
 				}
 			}
 			for _, rank := range []int{-first - 1, len(members) - first} {

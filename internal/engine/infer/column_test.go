@@ -16,14 +16,17 @@ import (
 // newMixedHost returns a host with runCount overlapping runs around a tile boundary. Some fail, time out, lack a
 // message or are indistinguishable.
 func newMixedHost(t testing.TB, seed uint64, runCount int) *testHost {
-	random, h := rand.New(rand.NewPCG(seed, 0)), newTestHost(t, 20*time.Millisecond)
+	random := rand.New(rand.NewPCG(seed, 0))
+	h := newTestHost(t, 20*time.Millisecond)
 	for range runCount {
-		start, route := 220_000+random.Int64N(60_000), random.Uint64N(3)
+		start := 220_000 + random.Int64N(60_000)
+		route := random.Uint64N(3)
 		switch random.IntN(8) {
 		case 0:
 			h.addEvent(start+600, refused, h.addEvent(start, request, nil, route))
 		case 1:
-			trigger, call := h.addEvent(start, request, nil, route), h.addEvent(start+600, movePoint, nil, route)
+			trigger := h.addEvent(start, request, nil, route)
+			call := h.addEvent(start+600, movePoint, nil, route)
 			h.addEvent(start+20_800, refused, trigger)
 			h.addEvent(start+30_000, moved, call)
 		case 2:
@@ -39,7 +42,8 @@ func newMixedHost(t testing.TB, seed uint64, runCount int) *testHost {
 func expandNotes(source *decisions) (moves []storedMove, notes []moveNote) {
 	for _, next := range source.moves {
 		if next.note != 0 {
-			notes, next.note = append(notes, source.notes[next.note-1]), 1
+			notes = append(notes, source.notes[next.note-1])
+			next.note = 1
 		}
 		moves = append(moves, next)
 	}
@@ -92,7 +96,8 @@ func TestHeaderSparesTheRunsOnlyForATriggerWithoutOwner(t *testing.T) {
 	})
 	const runCount, failingRun = 100, 60
 	for run := range int64(runCount) {
-		call, outcome := h.addEvent(1000+2000*run, request, nil, uint64(run)), granted
+		call := h.addEvent(1000+2000*run, request, nil, uint64(run))
+		outcome := granted
 		if run == failingRun {
 			outcome = refused
 		}

@@ -10,7 +10,7 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 )
 
-// estimate holds what is needed to state the confidence of one run and its steps. Two things can be wrong:
+// estimate holds what is needed to state the confidence of one run and its steps. There are two sources of error:
 // which events the run has, and the hidden path through them.
 type estimate struct {
 	*problem
@@ -125,7 +125,8 @@ func (e *estimate) computeStepConfidence(edge int32) (float32, []alternative) {
 			alternatives = addAlternative(alternatives, e.describeExchange(exchange, share))
 		}
 	}
-	confidence := e.maxConfidence * float32(min(probability, 1)) * min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
+	confidence := e.maxConfidence * float32(min(probability, 1)) *
+		min(agreeingOdds/e.totalOdds, e.boundByPrices(edge, float32(probability)))
 	confidence = min(confidence, e.boundByTruncation(step))
 	if e.hasGuess && step.Event == assign.None {
 		confidence = min(confidence, approximateConfidence) // the true path may have hidden steps that the model lacks
@@ -204,7 +205,8 @@ func (e *estimate) boundByPrices(edge int32, ownProbability float32) float32 {
 
 func addAlternative(alternatives []alternative, next alternative) []alternative {
 	for index := range alternatives {
-		if other := &alternatives[index]; other.trigger == next.trigger && other.program == next.program && other.instruction == next.instruction {
+		other := &alternatives[index]
+		if other.trigger == next.trigger && other.program == next.program && other.instruction == next.instruction {
 			other.probability += next.probability
 			return alternatives
 		}
@@ -229,11 +231,14 @@ func (e *estimate) describeExchange(exchange assign.Alternative, probability flo
 // other path only omits steps.
 func (e *estimate) describeOtherPath(probability float32) alternative {
 	labels := e.labels[e.run]
-	result, best := alternative{program: e.roots[e.run].Programs[0], index: assign.None, probability: probability}, minAlternativeProbability
+	result := alternative{program: e.roots[e.run].Programs[0], index: assign.None, probability: probability}
+	best := minAlternativeProbability
 	for edge, label := range labels {
 		if label != nil && label.Action == lattice.Transmit && e.marginals[edge] > best &&
 			!slices.ContainsFunc(e.assignment.Lattices[e.run].Path, func(other int32) bool { return isSameStep(label, labels[other]) }) {
-			result.program, result.instruction, best = label.Program, label.Instruction, e.marginals[edge]
+			result.program = label.Program
+			result.instruction = label.Instruction
+			best = e.marginals[edge]
 		}
 	}
 	return result

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/wire"
 )
@@ -13,7 +14,11 @@ func TestEqualHiddenStepsDoNotMakeEachOtherCertain(t *testing.T) {
 		// Each of two checks is made in 70% of the runs, after the reply.
 		check := front.Steps[0]
 		check.Cases = nil
-		optional := model.Step{Operation: model.Choice, Branches: [][]model.Step{{}, {check}}, Decisions: []model.Decision{{Counts: []int{300, 700}}}}
+		optional := model.Step{
+			Operation: model.Choice,
+			Branches:  [][]model.Step{{}, {check}},
+			Decisions: []model.Decision{{Counts: []int{300, 700}}},
+		}
 		front.Steps = []model.Step{front.Steps[2], optional, optional}
 	})
 	trigger := h.addEvent(0, request, nil, 7)
@@ -42,8 +47,12 @@ func TestFailureThatOnlyReactsToOthersIsNoCertainOrigin(t *testing.T) {
 	h := newOriginHost(t, func(front, _ *model.Rule) {
 		move := front.Steps[1]
 		exit := model.Step{
-			Operation: model.Choice, Branches: [][]model.Step{{}, move.Cases[0].Steps},
-			Decisions: []model.Decision{{Previous: "Moved", Counts: []int{400, 0}}, {Failed: true, Previous: "timeout", Counts: []int{0, 9}}},
+			Operation: model.Choice,
+			Branches:  [][]model.Step{{}, move.Cases[0].Steps},
+			Decisions: []model.Decision{
+				{Previous: "Moved", Counts: []int{400, 0}},
+				{Failed: true, Previous: "timeout", Counts: []int{0, 9}},
+			},
 		}
 		move.Cases = nil
 		front.Steps = []model.Step{move, exit, front.Steps[2]}
@@ -59,14 +68,18 @@ func TestSimultaneousFailuresShareTheHiddenCallOfTheEarliestRun(t *testing.T) {
 	for endTime, expected := range map[int64]string{10_700: "Request Refused", 14_700: "Request (Check) (Blocked) Refused:cause=2"} {
 		h := newOriginHost(t, func(front, lock *model.Rule) {
 			check := &front.Steps[0]
-			check.Count, check.Sharing, check.Outcomes[1].Count = 400, &model.Sharing{Count: 100}, 4
+			check.Count = 400
+			check.Sharing = &model.Sharing{Count: 100}
+			check.Outcomes[1].Count = 4
 			lock.Steps[0].Decisions[0].Counts = []int{400, 4}
 			for _, branch := range lock.Steps[0].Branches {
-				branch[0].Count, branch[0].Delay = 4, makeDelay(10*time.Millisecond)
+				branch[0].Count = 4
+				branch[0].Delay = programtest.NewHistogram(10 * time.Millisecond)
 			}
 		})
 		leader, follower := h.addEvent(0, request, nil, 7), h.addEvent(4000, request, nil, 7)
-		leaderEnd, followerEnd := h.addEvent(10_500, refused, leader), h.addEvent(endTime, refused, follower)
+		leaderEnd := h.addEvent(10_500, refused, leader)
+		followerEnd := h.addEvent(endTime, refused, follower)
 		h.expectRun(t, "Request (Check) (Blocked) Refused:cause=2", leader, leaderEnd)
 		run := h.expectRun(t, expected, follower, followerEnd)
 		if shared := run.Steps[len(run.Steps)-1].SharedCause; isSameEvent(shared, leader) != (len(run.Steps) == 2) {
@@ -78,11 +91,14 @@ func TestSimultaneousFailuresShareTheHiddenCallOfTheEarliestRun(t *testing.T) {
 func TestMemberOfABatchHasAnotherKeyThanItsCall(t *testing.T) {
 	h := newOriginHost(t, func(front, _ *model.Rule) {
 		move := front.Steps[1]
-		move.Count, move.Delay = 400, makeDelay(5*time.Millisecond)
-		move.Sharing = &model.Sharing{Count: 40, EarlyCount: 40, Wait: makeDelay(3 * time.Millisecond)}
+		move.Count = 400
+		move.Delay = programtest.NewHistogram(5 * time.Millisecond)
+		move.Sharing = &model.Sharing{Count: 40, EarlyCount: 40, Wait: programtest.NewHistogram(3 * time.Millisecond)}
 		front.Steps = []model.Step{move, front.Steps[2]}
 	})
-	leader, member, call := h.addEvent(0, request, nil, 7), h.addEvent(500, request, nil, 8), h.addEvent(5000, movePoint, nil, 7)
+	leader := h.addEvent(0, request, nil, 7)
+	member := h.addEvent(500, request, nil, 8)
+	call := h.addEvent(5000, movePoint, nil, 7)
 	reply := h.addEvent(9000, moved, call)
 	leaderEnd, memberEnd := h.addEvent(9200, granted, leader), h.addEvent(9210, granted, member)
 	h.expectRun(t, "Request Move Moved Granted", leader, call, reply, leaderEnd)

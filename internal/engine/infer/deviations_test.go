@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -22,7 +23,9 @@ func (h *testHost) editEvent(event *wire.Event, edit func(*wire.Event)) *wire.Ev
 // addConnectionFailure adds the packet that aborts a call.
 func (h *testHost) addConnectionFailure(microseconds int64, call *wire.Event) *wire.Event {
 	return h.editEvent(h.addEvent(microseconds, moved, call), func(event *wire.Event) {
-		event.Type, event.Failure, event.ConnectionError = wire.UnknownType, true, wire.ConnectionAborted
+		event.Type = wire.UnknownType
+		event.Failure = true
+		event.ConnectionError = wire.ConnectionAborted
 	})
 }
 
@@ -31,7 +34,8 @@ func TestComponentThatThePacketsShowOnAnotherHostIsObserved(t *testing.T) {
 	h.hasMoves = true
 	trigger := h.addEvent(1000, request, nil, 7)
 	call := h.editEvent(h.addEvent(1200, check, nil), func(event *wire.Event) { event.To = lock })
-	h.expectRun(t, "Request Check Blocked Refused:cause=2", trigger, call, h.addEvent(1600, blocked, call), h.addEvent(1800, refused, trigger))
+	h.expectRun(t, "Request Check Blocked Refused:cause=2", trigger, call, h.addEvent(1600, blocked, call),
+		h.addEvent(1800, refused, trigger))
 }
 
 func TestReceiverThatThePeersListLacksIsExplained(t *testing.T) {
@@ -53,7 +57,9 @@ func TestLocalComponentThatThePeersListLacksCanBeTheCause(t *testing.T) {
 
 func TestCallThatTheClientRepeatsAfterAnAbortIsRecovered(t *testing.T) {
 	h := newTestHost(t, time.Second)
-	trigger, first, second := h.addEvent(1000, request, nil, 7), h.addEvent(1600, movePoint, nil, 7), h.addEvent(2000, movePoint, nil, 7)
+	trigger := h.addEvent(1000, request, nil, 7)
+	first := h.addEvent(1600, movePoint, nil, 7)
+	second := h.addEvent(2000, movePoint, nil, 7)
 	h.addConnectionFailure(1800, first)
 	h.addEvent(7000, moved, second)
 	h.addEvent(7200, granted, trigger)
@@ -82,7 +88,9 @@ func TestFollowerOfASharedCallLeadsToIt(t *testing.T) {
 		move.Cases = append(move.Cases, model.Case{When: "Blocked", Steps: move.Cases[0].Steps})
 		return steps[1:]
 	})
-	leader, call, follower := h.addEvent(1000, request, nil, 7), h.addEvent(1200, movePoint, nil, 7), h.addEvent(3000, request, nil, 7)
+	leader := h.addEvent(1000, request, nil, 7)
+	call := h.addEvent(1200, movePoint, nil, 7)
+	follower := h.addEvent(3000, request, nil, 7)
 	h.expectRun(t, "Request Move Blocked Refused:cause=2", leader, call, h.addEvent(9000, blocked, call), h.addEvent(9200, refused, leader))
 	run := h.expectRun(t, "Request Refused", follower, h.addEvent(9250, refused, follower))
 	if !isSameEvent(run.Steps[1].SharedCause, call) {
@@ -121,9 +129,13 @@ func TestParallelBranchesThatStartTogetherStayTogether(t *testing.T) {
 	}
 	h := newEditedHost(t, func(source *model.Model, steps []model.Step) []model.Step {
 		source.Deployment.Components = append(source.Deployment.Components, deployment.Component{Name: "log", Class: "Log", Host: "b"})
-		steps[1].Delay = makeDelay(2 * time.Millisecond)
+		steps[1].Delay = programtest.NewHistogram(2 * time.Millisecond)
 		send := model.Step{Operation: model.Send, Name: "Gossip", Message: "Gossip", To: "Log", Delay: steps[1].Delay}
-		parallel := model.Step{Operation: model.Parallel, Branches: [][]model.Step{steps[1:2], {send}}, StartGaps: []model.SignedHistogram{{}, gap}}
+		parallel := model.Step{
+			Operation: model.Parallel,
+			Branches:  [][]model.Step{steps[1:2], {send}},
+			StartGaps: []model.SignedHistogram{{}, gap},
+		}
 		return []model.Step{parallel, steps[2]}
 	})
 	// The later request is served first, so each delay alone favors the other run's event.
@@ -144,7 +156,9 @@ func TestFailureCanFollowASharedCallThatTheProfileLacks(t *testing.T) {
 		return steps
 	})
 	h.addGrant(500, 600, 3000, 8)
-	leader, call, follower := h.addEvent(1000, request, nil, 7), h.addEvent(1600, movePoint, nil, 7), h.addEvent(3000, request, nil, 7)
+	leader := h.addEvent(1000, request, nil, 7)
+	call := h.addEvent(1600, movePoint, nil, 7)
+	follower := h.addEvent(3000, request, nil, 7)
 	h.addEvent(9000, blocked, call)
 	h.addEvent(9200, refused, leader)
 	run := h.expectRun(t, "Request (Check) (Free) Refused", follower, h.addEvent(9250, refused, follower))

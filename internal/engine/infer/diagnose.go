@@ -14,7 +14,9 @@ import (
 // ScoreRuns returns the solver's objective for hypothetical runs near a tile, in bits. Each run is given as
 // its trigger, unless that is a timer, and its outbound calls and events. Sums are comparable between sets
 // of runs that hold the same events. A run that no rule allows scores -Inf.
-func (s *Solver) ScoreRuns(host deployment.HostIndex, tile timeline.Tile, observations Observations, runs [][]*wire.Event) ([]float64, error) {
+func (s *Solver) ScoreRuns(
+	host deployment.HostIndex, tile timeline.Tile, observations Observations, runs [][]*wire.Event,
+) ([]float64, error) {
 	p := s.acquireProblem(1)
 	defer s.problems.Put(p)
 	if _, err := p.solveTile(host, tile, observations); err != nil {
@@ -47,7 +49,8 @@ func (p *problem) scoreRun(members []*wire.Event) float64 {
 	best := math.Inf(-1)
 	for _, root := range p.roots {
 		built, labels := builder.Build(root, maxLatticeWork)
-		p.assignment.Lattices, p.labels = append(p.assignment.Lattices[:0], built), append(p.labels[:0], labels)
+		p.assignment.Lattices = append(p.assignment.Lattices[:0], built)
+		p.labels = append(p.labels[:0], labels)
 		p.assignment.Decode()
 		var score logspace.Score
 		for _, index := range p.assignment.Lattices[0].Path {

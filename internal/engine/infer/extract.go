@@ -146,8 +146,14 @@ func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
 		for index := label.Event; ; {
 			moves = append(moves, move{})
 			next := &moves[len(moves)-1]
-			next.program, next.instruction, next.to, next.outcome = label.Program, label.Instruction, label.To, label.Outcome
-			next.edge, next.action, next.depth, next.iteration = edge, label.Action, label.Depth, label.Iteration
+			next.program = label.Program
+			next.instruction = label.Instruction
+			next.to = label.To
+			next.outcome = label.Outcome
+			next.edge = edge
+			next.action = label.Action
+			next.depth = label.Depth
+			next.iteration = label.Iteration
 			if label.Action == lattice.Join && label.Shared != assign.None {
 				next.shared, next.index = p.window.Events[label.Shared].Source, label.Shared
 			}
@@ -160,7 +166,8 @@ func (p *problem) appendMoves(moves []move, run int, path []int32) []move {
 				next.reply = p.window.Events[event.Partner].Source
 			}
 			if event.IsFollower || event.Next != assign.None {
-				next.to, next.outcome = event.To, p.findBurstOutcome(run, label, event)
+				next.to = event.To
+				next.outcome = p.findBurstOutcome(run, label, event)
 			}
 			index = event.Next
 			if index == assign.None {
@@ -177,10 +184,12 @@ func (p *problem) findBurstOutcome(run int, label *lattice.Label, event *lattice
 		return p.window.Events[event.Partner].Type
 	}
 	hasReply, runReply := event.Partner != assign.None, p.window.Events[p.roots[run].Event].Partner
-	if label.Outcome == program.Timeout && (!hasReply || p.window.MayLackReply(event) || runReply != assign.None && event.Partner > runReply) {
+	if label.Outcome == program.Timeout &&
+		(!hasReply || p.window.MayLackReply(event) || runReply != assign.None && event.Partner > runReply) {
 		return program.Timeout // the reply was not delivered, or the call outlasts the run's reply
 	}
-	if outcome := p.window.FindOutcome(event, label.Instruction, label.Latest); outcome != nil && (hasReply || label.Outcome != wire.UnknownType) {
+	outcome := p.window.FindOutcome(event, label.Instruction, label.Latest)
+	if outcome != nil && (hasReply || label.Outcome != wire.UnknownType) {
 		return outcome.Type
 	}
 	return program.NoMessage
@@ -210,7 +219,8 @@ func (p *problem) extractPartialRun(run int) partialRun {
 
 // mayHaveFailed reports whether a move is a failure or ends in one.
 func (p *problem) mayHaveFailed(m *move) bool {
-	return m.action == lattice.Expire || m.action == lattice.Abort || m.instruction != nil && (m.instruction.Failure || p.isFailedOutcome(m.outcome)) ||
+	return m.action == lattice.Expire || m.action == lattice.Abort ||
+		m.instruction != nil && (m.instruction.Failure || p.isFailedOutcome(m.outcome)) ||
 		m.event != nil && p.isOrGetsFailure(&p.window.Events[m.index])
 }
 
@@ -221,13 +231,16 @@ func (p *problem) isOrGetsFailure(event *lattice.Event) bool {
 
 // appendResumptions appends the later ranges in which a run may continue.
 func (p *problem) appendResumptions(ranges []tileRange, run int) []tileRange {
-	tile, chosen := timeline.TileAt(p.core.Start), &p.assignment.Lattices[run]
+	tile := timeline.TileAt(p.core.Start)
+	chosen := &p.assignment.Lattices[run]
 	addRange := func(start, end int64) {
 		next := tileRange{int32(timeline.TileAt(start) - tile), int32(timeline.TileAt(end) - tile)}
 		ranges = append(ranges, tileRange{max(next.first, -maxTileOffset), min(next.last, maxTileOffset)})
 	}
 	for _, edge := range chosen.Path {
-		if label := p.labels[run][edge]; label != nil && label.Action == lattice.Suspend && label.Latest > p.window.Horizon && label.Instruction.Operation != program.Reply {
+		label := p.labels[run][edge]
+		if label != nil && label.Action == lattice.Suspend && label.Latest > p.window.Horizon &&
+			label.Instruction.Operation != program.Reply {
 			addRange(p.window.Origin+label.Earliest.Nanoseconds(), p.window.Origin+label.Latest.Nanoseconds())
 		}
 	}
@@ -277,9 +290,14 @@ func (p *problem) storeRun(run int, source *partialRun) {
 
 // storeMove fills stored, which must be zero.
 func (p *problem) storeMove(source *move, stored *storedMove) {
-	stored.rule, stored.to, stored.outcome = makeRule(source.program, source.instruction), int32(source.to), int32(source.outcome)
-	stored.action, stored.depth, stored.iteration = source.action, source.depth, source.iteration
-	stored.event, stored.confidence = noEvent, roundConfidence(source.confidence)
+	stored.rule = makeRule(source.program, source.instruction)
+	stored.to = int32(source.to)
+	stored.outcome = int32(source.outcome)
+	stored.action = source.action
+	stored.depth = source.depth
+	stored.iteration = source.iteration
+	stored.event = noEvent
+	stored.confidence = roundConfidence(source.confidence)
 	if source.event != nil || source.shared != nil {
 		event := &p.window.Events[source.index]
 		stored.hasEvent = true
@@ -306,22 +324,34 @@ func (p *problem) storeMove(source *move, stored *storedMove) {
 
 func (p *problem) storeNote(source *move) (note moveNote) {
 	for _, other := range source.alternatives {
-		note.alternatives[note.alternativeCount] = storedAlternative{makeRule(other.program, other.instruction), p.locateEvent(other.index), roundConfidence(1 - other.probability)}
+		note.alternatives[note.alternativeCount] = storedAlternative{
+			makeRule(other.program, other.instruction),
+			p.locateEvent(other.index),
+			roundConfidence(1 - other.probability),
+		}
 		note.alternativeCount++
 	}
 	if source.origin == nil {
 		return note
 	}
-	note.hasOrigin, note.originConfidence = true, roundConfidence(source.origin.confidence)
-	for _, other := range source.origin.rivals {
-		stored := storedRival{makeRule(other.program, other.instruction), noEvent, int32(other.to), int32(other.outcome), other.isReply, roundConfidence(1 - other.confidence)}
+	note.hasOrigin = true
+	note.originConfidence = roundConfidence(source.origin.confidence)
+	for _, other := range source.origin.alternativeOrigins {
+		stored := storedOrigin{
+			rule:       makeRule(other.program, other.instruction),
+			event:      noEvent,
+			to:         int32(other.to),
+			outcome:    int32(other.outcome),
+			isReply:    other.isReply,
+			complement: roundConfidence(1 - other.confidence),
+		}
 		if other.event != nil && other.event.Kind == wire.KindReply {
 			stored.event = ownReply
 		} else if other.event != nil {
 			stored.event = p.locateEvent(other.index)
 		}
-		note.rivals[note.rivalCount] = stored
-		note.rivalCount++
+		note.alternativeOrigins[note.alternativeOriginCount] = stored
+		note.alternativeOriginCount++
 	}
 	return note
 }

@@ -12,7 +12,8 @@ import (
 func newFanoutHost(t *testing.T, timeout time.Duration) *testHost {
 	t.Helper()
 	source := newTestModel(timeout)
-	source.Deployment.Components = append(source.Deployment.Components, deployment.Component{Name: "second-point", Class: "Point", Host: "b"})
+	source.Deployment.Components = append(source.Deployment.Components,
+		deployment.Component{Name: "second-point", Class: "Point", Host: "b"})
 	source.Rules[0].Steps[1].FanoutAll = true
 	solver, err := NewSolver(source)
 	if err != nil {
@@ -23,7 +24,9 @@ func newFanoutHost(t *testing.T, timeout time.Duration) *testHost {
 
 // addFanout adds a Request at start and its Moves at the given times.
 func (h *testHost) addFanout(start, firstSend, secondSend int64) (trigger, first, second *wire.Event) {
-	trigger, first, second = h.addEvent(start, request, nil, 1), h.addEvent(firstSend, movePoint, nil, 1), h.addEvent(secondSend, movePoint, nil, 1)
+	trigger = h.addEvent(start, request, nil, 1)
+	first = h.addEvent(firstSend, movePoint, nil, 1)
+	second = h.addEvent(secondSend, movePoint, nil, 1)
 	second.To, h.events[second.ID.Sequence].To = point+1, point+1
 	return trigger, first, second
 }
@@ -34,7 +37,9 @@ func TestFanoutsKeepTheirOrderOnAStalledFlow(t *testing.T) {
 	for index, start := range []int64{1000, 2000, 3000} {
 		trigger, first, second := h.addFanout(start, start+600, 3900)
 		end := 10_000 * int64(index+1)
-		runs = append(runs, []*wire.Event{trigger, first, second, h.addEvent(5000, moved, second), h.addEvent(end, moved, first), h.addEvent(end+200, granted, trigger)})
+		runs = append(runs, []*wire.Event{
+			trigger, first, second, h.addEvent(5000, moved, second), h.addEvent(end, moved, first), h.addEvent(end+200, granted, trigger),
+		})
 	}
 	for _, events := range runs {
 		h.expectRun(t, "Request (Check) (Free) Move Moved Move Moved Granted", events...)
@@ -64,7 +69,14 @@ func TestFanoutStaysWholeAcrossAStall(t *testing.T) {
 	h := newFanoutHost(t, time.Second)
 	addRun := func(start, firstSend, secondSend, end int64) []*wire.Event {
 		trigger, first, second := h.addFanout(start, firstSend, secondSend)
-		return []*wire.Event{trigger, first, second, h.addEvent(secondSend+500, moved, second), h.addEvent(end, moved, first), h.addEvent(end+200, granted, trigger)}
+		return []*wire.Event{
+			trigger,
+			first,
+			second,
+			h.addEvent(secondSend+500, moved, second),
+			h.addEvent(end, moved, first),
+			h.addEvent(end+200, granted, trigger),
+		}
 	}
 	stalled, next := addRun(1000, 1600, 9000, 20_000), addRun(8700, 9300, 9310, 30_000)
 	for _, events := range [][]*wire.Event{stalled, next} {

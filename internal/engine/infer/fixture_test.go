@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kilntrace/internal/base/timeline"
+	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model"
 	"kilntrace/internal/model/deployment"
 	"kilntrace/internal/model/wire"
@@ -35,19 +36,11 @@ const (
 	gossip
 )
 
-func makeDelay(median time.Duration) model.Histogram {
-	histogram := model.Histogram{}
-	for percent, count := range map[int64]int{50: 10, 70: 50, 85: 90, 100: 100, 120: 90, 150: 50, 200: 10} {
-		histogram[model.HistogramBin(int64(median)*percent/100)] = count
-	}
-	return histogram
-}
-
 // newTestModel describes a front that checks a hidden lock, moves a remote point and replies.
 func newTestModel(moveTimeout time.Duration) *model.Model {
 	route := []model.Binding{{Field: "route", Variable: -1, Matches: 400, Trials: 400}}
 	reply := func(message string) model.Step {
-		return model.Step{Operation: model.Reply, Name: message, Message: message, Delay: makeDelay(200 * time.Microsecond)}
+		return model.Step{Operation: model.Reply, Name: message, Message: message, Delay: programtest.NewHistogram(200 * time.Microsecond)}
 	}
 	refuse := []model.Step{reply("Refused"), {Operation: model.Return}}
 	return &model.Model{
@@ -70,13 +63,28 @@ func newTestModel(moveTimeout time.Duration) *model.Model {
 		Rules: []model.Rule{
 			{Class: "Front", Trigger: "Request", TriggerFields: route, Steps: []model.Step{
 				{
-					Operation: model.Call, Name: "Check", Message: "Check", To: "Lock", Delay: makeDelay(200 * time.Microsecond),
-					Outcomes: []model.Outcome{{Reply: "Free", Count: 400}, {Reply: "Blocked"}}, Cases: []model.Case{{When: "Blocked", Steps: refuse}},
+					Operation: model.Call,
+					Name:      "Check",
+					Message:   "Check",
+					To:        "Lock",
+					Delay:     programtest.NewHistogram(200 * time.Microsecond),
+					Outcomes: []model.Outcome{
+						{Reply: "Free", Count: 400}, {Reply: "Blocked"},
+					},
+					Cases: []model.Case{{When: "Blocked", Steps: refuse}},
 				},
 				{
-					Operation: model.Call, Name: "Move", Message: "Move", To: "Point", Delay: makeDelay(200 * time.Microsecond),
-					Fields: route, Timeout: int64(moveTimeout),
-					Outcomes: []model.Outcome{{Reply: "Moved", Count: 400}, {Reply: "timeout"}}, Cases: []model.Case{{When: "timeout", Steps: refuse}},
+					Operation: model.Call,
+					Name:      "Move",
+					Message:   "Move",
+					To:        "Point",
+					Delay:     programtest.NewHistogram(200 * time.Microsecond),
+					Fields:    route,
+					Timeout:   int64(moveTimeout),
+					Outcomes: []model.Outcome{
+						{Reply: "Moved", Count: 400}, {Reply: "timeout"},
+					},
+					Cases: []model.Case{{When: "timeout", Steps: refuse}},
 				},
 				reply("Granted"),
 			}},
@@ -113,7 +121,8 @@ func (h *testHost) addEvent(microseconds int64, messageType wire.TypeIndex, call
 		Failure: description.Failure, Peer: 1, From: front, To: point,
 	}
 	if call != nil {
-		event.From, event.To, event.Call = call.To, call.From, new(call.Ref())
+		event.From, event.To = call.To, call.From
+		event.Call = new(call.Ref())
 	} else if messageType == request {
 		event.From, event.To = client, front
 	}
@@ -127,13 +136,22 @@ func (h *testHost) addEvent(microseconds int64, messageType wire.TypeIndex, call
 
 // addGrant adds a successful run whose Move follows after delay and takes duration. It returns the events.
 func (h *testHost) addGrant(start, delay, duration int64, route uint64) []*wire.Event {
-	trigger, call := h.addEvent(start, request, nil, route), h.addEvent(start+delay, movePoint, nil, route)
-	return []*wire.Event{trigger, call, h.addEvent(start+delay+duration, moved, call), h.addEvent(start+delay+duration+200, granted, trigger)}
+	trigger := h.addEvent(start, request, nil, route)
+	call := h.addEvent(start+delay, movePoint, nil, route)
+	return []*wire.Event{
+		trigger,
+		call,
+		h.addEvent(start+delay+duration, moved, call),
+		h.addEvent(start+delay+duration+200, granted, trigger),
+	}
 }
 
 func (h *testHost) markLost(event *wire.Event) {
 	stored := &h.events[event.ID.Sequence]
-	stored.Origin, stored.Type, stored.Fields, stored.Uncertainty = wire.Lost, wire.UnknownType, nil, int64(3*time.Millisecond)
+	stored.Origin = wire.Lost
+	stored.Type = wire.UnknownType
+	stored.Fields = nil
+	stored.Uncertainty = int64(3 * time.Millisecond)
 }
 
 func (h *testHost) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observation, error) {
@@ -191,7 +209,8 @@ func (h *testHost) expectRun(t *testing.T, expected string, events ...*wire.Even
 	t.Helper()
 	for _, event := range events {
 		run = h.findRun(t, event)
-		if actual := h.formatRun(run); actual != expected || slices.ContainsFunc(events, func(e *wire.Event) bool { return !run.containsEvent(e) }) {
+		actual := h.formatRun(run)
+		if actual != expected || slices.ContainsFunc(events, func(e *wire.Event) bool { return !run.containsEvent(e) }) {
 			t.Fatalf("run of event %d is %q, expected %q with the given events", event.ID.Sequence, actual, expected)
 		}
 	}

@@ -24,7 +24,7 @@ func (p *problem) weighHiddenJoins(run int) {
 		if failure == assign.None {
 			continue
 		}
-		score := loneFailureScore
+		score := isolatedFailureScore
 		if leader := p.findLeader(run, failure); leader != assign.None {
 			// Edges can have one label in common.
 			p.labels[run][edge], score = new(*label), sharedFailureScore
@@ -58,7 +58,8 @@ func (p *problem) findLeader(run int, failure int32) int32 {
 	events := p.window.Events
 	leader, leaderStart := assign.None, events[p.roots[run].Event].Time
 	for _, direction := range [...]int32{-1, 1} {
-		for index := failure + direction; index >= 0 && int(index) < len(events) && (index-failure)*direction < maxSuspectScan; index += direction {
+		for index := failure + direction; index >= 0 && int(index) < len(events) &&
+			(index-failure)*direction < maxCandidateScan; index += direction {
 			other := &events[index]
 			if (other.Time-events[failure].Time)*delay.Ticks(direction) > sharedFailureRadius {
 				break

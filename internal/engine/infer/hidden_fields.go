@@ -28,7 +28,8 @@ func (f *fieldCells) findSlot(activation int, slot program.Slot) *cell {
 // addFields creates a cell for each field of a message, and returns them. event is nil for a hidden message.
 func (f *fieldCells) addFields(event *wire.Event, fieldCount int) []cell {
 	for field := range fieldCount {
-		f.cells, f.values = append(f.cells, cell(len(f.values))), append(f.values, nil)
+		f.cells = append(f.cells, cell(len(f.values)))
+		f.values = append(f.values, nil)
 		if event != nil && field < len(event.Fields) && event.Fields[field].Present {
 			f.values[len(f.values)-1] = &event.Fields[field]
 		}
@@ -59,7 +60,11 @@ func (r *replayer) countFields(step *Step) int {
 // inferFields gives hidden messages the values that wire messages of the run show in the same variables.
 func (r *replayer) inferFields() {
 	f := &r.fields
-	*f = fieldCells{values: append(f.values[:0], nil), cells: f.cells[:0], locals: append(f.locals[:0], make([][program.LocalSlots]cell, len(r.steps))...)}
+	*f = fieldCells{
+		values: append(f.values[:0], nil),
+		cells:  f.cells[:0],
+		locals: append(f.locals[:0], make([][program.LocalSlots]cell, len(r.steps))...),
+	}
 	hiddenCount := 0
 	for index := range r.steps {
 		step := &r.steps[index]
@@ -99,7 +104,8 @@ func (r *replayer) bindFields(index int, cells []cell) {
 	}
 	activation, bindings := r.findReceivedBindings(index)
 	for _, binding := range bindings {
-		if binding.Slot != program.NoSlot && binding.Field < len(cells) && (binding.Slot < program.LocalSlots || f.values[cells[binding.Field]] != nil) {
+		if binding.Slot != program.NoSlot && binding.Field < len(cells) &&
+			(binding.Slot < program.LocalSlots || f.values[cells[binding.Field]] != nil) {
 			*f.findSlot(activation, binding.Slot) = cells[binding.Field]
 		}
 	}

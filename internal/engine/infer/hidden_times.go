@@ -32,7 +32,11 @@ func (r *replayer) estimateTimes() {
 		}
 		for _, wait := range r.details[index].waits {
 			if next.time != math.MaxInt64 && next.time-wait.offset < bounds[wait.step].time {
-				bounds[wait.step] = bound{next.time - wait.offset, next.remaining + findDelay(index), next.tight && len(r.details[index].waits) == 1}
+				bounds[wait.step] = bound{
+					next.time - wait.offset,
+					next.remaining + findDelay(index),
+					next.tight && len(r.details[index].waits) == 1,
+				}
 			}
 		}
 	}
@@ -60,7 +64,8 @@ func (r *replayer) estimateTimes() {
 
 // measureStalls sets Step.Stall.
 func (r *replayer) measureStalls() {
-	first, last := &r.steps[0], slices.MaxFunc(r.steps, func(a, b Step) int { return cmp.Compare(a.SendTime, b.SendTime) })
+	first := &r.steps[0]
+	last := slices.MaxFunc(r.steps, func(a, b Step) int { return cmp.Compare(a.SendTime, b.SendTime) })
 	if last.SendTime-first.SendTime < minStall || len(r.joins) > 0 {
 		return
 	}
@@ -84,7 +89,7 @@ func (r *replayer) measureStalls() {
 
 // findLatestWait returns the latest plausible time at which the delay of a step begins. A reply that reached the tap
 // before the timeout of its call would have ended the wait, had the process been running.
-func (r *replayer) findLatestWait(more *detail) int64 {
+func (r *replayer) findLatestWait(more *stepDetail) int64 {
 	latest := int64(math.MinInt64)
 	for _, wait := range more.waits {
 		end := r.limits[wait.step] + wait.offset

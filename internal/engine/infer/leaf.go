@@ -44,7 +44,8 @@ func findMessage(handler *program.Program, messageType wire.TypeIndex) *program.
 
 // findLeafRun returns the run of event if that is a leaf, and otherwise nil.
 func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
-	host, trigger := a.solver.library.Host(a.host), event
+	host := a.solver.library.Host(a.host)
+	trigger := event
 	if event.Outbound && event.Call != nil {
 		observation, err := a.solutions.ReadObservation(timeline.TileAt(event.Call.Time), true)
 		if err != nil {
@@ -65,7 +66,13 @@ func (a *assembly) findLeafRun(event *wire.Event) (*Run, error) {
 		if err != nil || instruction == nil || event != trigger && !isSameEvent(event, reply) {
 			return nil, err
 		}
-		a.moves = append(a.moves, move{action: lattice.Transmit, program: handler, instruction: instruction, event: reply, outcome: program.NoMessage})
+		a.moves = append(a.moves, move{
+			action:      lattice.Transmit,
+			program:     handler,
+			instruction: instruction,
+			event:       reply,
+			outcome:     program.NoMessage,
+		})
 	}
 	observation, err := a.solutions.ReadObservation(timeline.TileAt(trigger.Time), false)
 	if err != nil {

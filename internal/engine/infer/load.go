@@ -38,7 +38,12 @@ func (a *assembly) loadPart(source *decisions, stored *storedRun) (part, error) 
 		}
 	}
 	moves := a.loaded[first:len(a.loaded):len(a.loaded)]
-	return part{partialRun{moves, confidenceLevels[stored.pathConfidence], confidenceLevels[stored.eventConfidence]}, source.host, source.tile, source.isTruncated}, nil
+	return part{
+		partialRun:  partialRun{moves, confidenceLevels[stored.pathConfidence], confidenceLevels[stored.eventConfidence]},
+		host:        source.host,
+		tile:        source.tile,
+		isTruncated: source.isTruncated,
+	}, nil
 }
 
 func (a *assembly) loadMove(source *decisions, stored *storedMove, triggerReply *wire.Event) (result move, err error) {
@@ -46,7 +51,7 @@ func (a *assembly) loadMove(source *decisions, stored *storedMove, triggerReply 
 		to: deployment.ComponentIndex(stored.to), outcome: wire.TypeIndex(stored.outcome), confidence: confidenceLevels[stored.confidence],
 		index: stored.event.index, action: stored.action, depth: stored.depth, iteration: stored.iteration,
 	}
-	result.program, result.instruction = stored.resolve(source.host)
+	result.program, result.instruction = stored.resolveRule(source.host)
 	if stored.note != 0 {
 		if err := a.loadNote(source, &source.notes[stored.note-1], &result, triggerReply); err != nil {
 			return result, err
@@ -108,7 +113,8 @@ func (a *assembly) loadEvent(source *decisions, position eventPosition) (*wire.E
 		events = observation.Events
 	}
 	if int(position.index) >= len(events) {
-		return nil, fmt.Errorf("decisions of tile %d refer to event %d of tile %d, which has %d", source.tile, position.index, tile, len(events))
+		return nil, fmt.Errorf("decisions of tile %d refer to event %d of tile %d, which has %d",
+			source.tile, position.index, tile, len(events))
 	}
 	return &events[position.index], nil
 }
@@ -116,7 +122,7 @@ func (a *assembly) loadEvent(source *decisions, position eventPosition) (*wire.E
 func (a *assembly) loadNote(source *decisions, note *moveNote, target *move, triggerReply *wire.Event) (err error) {
 	for _, stored := range note.alternatives[:note.alternativeCount] {
 		other := alternative{probability: 1 - confidenceLevels[stored.complement]}
-		other.program, other.instruction = stored.resolve(source.host)
+		other.program, other.instruction = stored.resolveRule(source.host)
 		if other.trigger, err = a.loadEvent(source, stored.trigger); err != nil {
 			return err
 		}
@@ -126,18 +132,20 @@ func (a *assembly) loadNote(source *decisions, note *moveNote, target *move, tri
 		return nil
 	}
 	target.origin = &originEstimate{confidence: confidenceLevels[note.originConfidence]}
-	for _, stored := range note.rivals[:note.rivalCount] {
-		other := rival{isReply: stored.isReply, move: move{
-			to: deployment.ComponentIndex(stored.to), outcome: wire.TypeIndex(stored.outcome), confidence: 1 - confidenceLevels[stored.complement],
+	for _, stored := range note.alternativeOrigins[:note.alternativeOriginCount] {
+		other := alternativeOrigin{isReply: stored.isReply, move: move{
+			to:         deployment.ComponentIndex(stored.to),
+			outcome:    wire.TypeIndex(stored.outcome),
+			confidence: 1 - confidenceLevels[stored.complement],
 		}}
-		other.program, other.instruction = stored.resolve(source.host)
+		other.program, other.instruction = stored.resolveRule(source.host)
 		if other.event, err = a.loadEvent(source, stored.event); err != nil {
 			return err
 		}
 		if stored.event == ownReply {
 			other.event = triggerReply
 		}
-		target.origin.rivals = append(target.origin.rivals, other)
+		target.origin.alternativeOrigins = append(target.origin.alternativeOrigins, other)
 	}
 	return nil
 }

@@ -11,12 +11,13 @@ import (
 )
 
 // readAhead extends the visible range while two competing calls are both open at its end. Often only their replies
-// tell their runs apart, and no later tile can revise this one's choice.
+// distinguish their runs, and no later tile can revise this one's choice.
 func (s *scope) readAhead(window *lattice.Window) error {
 	var open []*wire.Event
 	start, end := window.FindRange(timeline.Range{Start: s.core.Start - competingCallDistance, End: s.core.End})
 	for _, index := range lattice.SelectIndexes(window.Triggers, start, end) {
-		if call := &window.Events[index]; call.Kind == wire.KindCall && call.Partner == assign.None && s.host.GetTraits(call.Type).IsActive {
+		call := &window.Events[index]
+		if call.Kind == wire.KindCall && call.Partner == assign.None && s.host.GetTraits(call.Type).IsActive {
 			open = append(open, call.Source)
 		}
 	}
@@ -26,7 +27,8 @@ func (s *scope) readAhead(window *lattice.Window) error {
 		if err != nil || len(observation.Missing) > 0 {
 			return err
 		}
-		s.tiles, s.visible.End = append(s.tiles, tileEvents{tile, observation}), tile.Range().End
+		s.tiles = append(s.tiles, tileEvents{tile, observation})
+		s.visible.End = tile.Range().End
 		open = removeAnswered(open, observation.Events)
 	}
 	return nil

@@ -16,12 +16,15 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 		return nil, nil
 	}
 	if s.causes == nil {
-		s.causes, s.replyTimes, s.indexedTiles = map[*wire.Event]bool{}, map[callKey]int64{}, map[timeline.Tile]bool{}
+		s.causes = map[*wire.Event]bool{}
+		s.replyTimes = map[callKey]int64{}
+		s.indexedTiles = map[timeline.Tile]bool{}
 	}
 	s.traced = map[*wire.Event]bool{}
 	s.scanBudget = maxScans
 	// sendCounts holds, for each event of queue, the calls and events that its run would have sent after it.
-	sendCounts, maxSendCount := make([]int, seedCount), countMaxSends(s.host)
+	sendCounts := make([]int, seedCount)
+	maxSendCount := countMaxSends(s.host)
 	for position := 0; position < len(queue); position++ {
 		event, sendCount := queue[position], sendCounts[position]
 		if event.Outbound && event.Kind != wire.KindReply {
@@ -35,7 +38,8 @@ func (s *scope) addCauses(queue []*wire.Event, afterTimeout bool) (added []*wire
 		}
 		s.traced[event] = true
 		if event.Kind != wire.KindReply && event.Time < s.contested.Start && !s.causes[event] && s.host.CanStartRun(event) {
-			s.causes[event], added = true, append(added, event)
+			s.causes[event] = true
+			added = append(added, event)
 		}
 		if event.Call != nil {
 			events, err := s.readTile(timeline.TileAt(event.Call.Time))
@@ -88,7 +92,8 @@ func (s *scope) findCauses(event *wire.Event, afterTimeout bool) ([]*wire.Event,
 			return nil, err
 		}
 		// What follows a timeout is a failure or a retry.
-		causes, afterTimeout = causes[count:], afterTimeout && (event.Failure || event.Kind == wire.KindCall)
+		causes = causes[count:]
+		afterTimeout = afterTimeout && (event.Failure || event.Kind == wire.KindCall)
 	}
 	return found, nil
 }
@@ -99,7 +104,8 @@ func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []pr
 	end := event.Time - timeout
 	var typicalReach, reach int64
 	for _, cause := range causes {
-		typicalReach, reach = max(typicalReach, 2*cause.Typical.Nanoseconds()), max(reach, cause.Reach.Nanoseconds())
+		typicalReach = max(typicalReach, 2*cause.Typical.Nanoseconds())
+		reach = max(reach, cause.Reach.Nanoseconds())
 	}
 	if timeout > 0 {
 		reach = min(reach, 2*typicalReach+contestedMargin) + timeout/32
@@ -123,7 +129,8 @@ func (s *scope) scanBackward(found []*wire.Event, event *wire.Event, causes []pr
 					continue
 				}
 			}
-			found, count = append(found, candidate), count+1
+			found = append(found, candidate)
+			count++
 			if count >= minCauses && distance > typicalReach || count == maxCauses {
 				return found, nil
 			}

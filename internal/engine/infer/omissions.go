@@ -14,28 +14,29 @@ import (
 // one whose rule is stale. If none can, any run through the sender may have sent it.
 func (p *problem) estimateOmissionProbabilities(runs []int) map[int]float32 {
 	omissionProbabilities, unmodeledCounts := map[int]float32{}, map[deployment.ComponentIndex]int{}
-	addSuspects := func(suspects []int, probability float32) {
-		for rank, run := range suspects {
+	addCandidateRuns := func(candidateRuns []int, probability float32) {
+		for rank, run := range candidateRuns {
 			omissionProbabilities[run] = max(omissionProbabilities[run], probability/float32(1+4*rank))
 		}
 	}
 	for _, index := range p.coreRequests {
 		switch event := &p.window.Events[index]; {
 		case event.Kind == wire.KindEvent && event.IsOutbound && event.Source.Failure && p.assignment.Events[index].Owner != assign.None:
-			addSuspects(slices.DeleteFunc(p.listRecentRuns(event), func(run int) bool { return !p.ignoresFailure(run) }), staleOmissionProbability)
+			addCandidateRuns(slices.DeleteFunc(p.listRecentRuns(event), func(run int) bool { return !p.ignoresFailure(run) }),
+				staleOmissionProbability)
 		case p.assignment.Events[index].Owner != assign.None || p.assignment.Events[index].Unexplained == 0:
 		case event.Stream >= 0:
-			addSuspects(p.listSuspects(event), suspectOmissionProbability)
-			addSuspects(p.listRecentRuns(event), staleOmissionProbability)
+			addCandidateRuns(p.listCandidateRuns(event), candidateOmissionProbability)
+			addCandidateRuns(p.listRecentRuns(event), staleOmissionProbability)
 		case event.Source.Origin != wire.Lost:
-			addSuspects(p.listRecentRuns(event), staleOmissionProbability)
+			addCandidateRuns(p.listRecentRuns(event), staleOmissionProbability)
 			unmodeledCounts[event.Source.From]++
 		}
 	}
 	for sender, count := range unmodeledCounts {
-		suspects := slices.DeleteFunc(slices.Clone(runs), func(run int) bool { return !p.involvesComponent(run, sender) })
-		for _, run := range suspects {
-			omissionProbabilities[run] = max(omissionProbabilities[run], min(float32(count)/float32(len(suspects)), unknownConfidence))
+		candidateRuns := slices.DeleteFunc(slices.Clone(runs), func(run int) bool { return !p.involvesComponent(run, sender) })
+		for _, run := range candidateRuns {
+			omissionProbabilities[run] = max(omissionProbabilities[run], min(float32(count)/float32(len(candidateRuns)), unknownConfidence))
 		}
 	}
 	return omissionProbabilities
@@ -48,7 +49,8 @@ func (p *problem) ignoresFailure(run int) bool {
 	for event := range p.iterateEvents(run) {
 		last = max(last, event)
 	}
-	return last != assign.None && p.window.Events[last].Kind == wire.KindReply && !p.window.Events[last].IsOutbound && p.window.Events[last].Source.Failure
+	return last != assign.None && p.window.Events[last].Kind == wire.KindReply && !p.window.Events[last].IsOutbound &&
+		p.window.Events[last].Source.Failure
 }
 
 // involvesComponent reports whether the chosen path of a run has an activation of component, which may be unknown.
@@ -60,13 +62,16 @@ func (p *problem) involvesComponent(run int, component deployment.ComponentIndex
 
 // listRecentRuns returns the runs through the sender of a message that have an event shortly before it, the latest first.
 func (p *problem) listRecentRuns(message *lattice.Event) []int {
-	return p.listPrecedingRuns(message, message.Time-staleStepDelay, func(run int) bool { return p.involvesComponent(run, message.Source.From) })
+	return p.listPrecedingRuns(message, message.Time-staleStepDelay, func(run int) bool {
+		return p.involvesComponent(run, message.Source.From)
+	})
 }
 
 // isUnexplainedFailure reports whether no run has an event that is a sent failure, or a sent call with a failure reply.
 func (p *problem) isUnexplainedFailure(index int32) bool {
 	sent, entry := &p.window.Events[index], &p.assignment.Events[index]
-	if sent.Kind == wire.KindReply || !sent.IsOutbound || sent.IsFollower || entry.Owner != assign.None || entry.Unexplained == 0 && sent.Stream >= 0 {
+	if sent.Kind == wire.KindReply || !sent.IsOutbound || sent.IsFollower || entry.Owner != assign.None ||
+		entry.Unexplained == 0 && sent.Stream >= 0 {
 		return false
 	}
 	return sent.Source.Failure || sent.Partner != assign.None && p.window.Events[sent.Partner].Source.Failure

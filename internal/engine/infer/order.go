@@ -79,7 +79,12 @@ func (p *problem) listQueuedEdges() []queuedEdge {
 			if label.Timing.IsExact() && label.Timing.Chain().LongestStep <= maxQueuedStep {
 				time := p.window.Events[label.Event].Time
 				ends := [2]queuePosition{{time: time - label.Timing.Delay()}, {time: time}}
-				p.queuedEdges = append(p.queuedEdges, queuedEdge{classifyDelay(label), &source.Edges[index], posterior, ends})
+				p.queuedEdges = append(p.queuedEdges, queuedEdge{
+					class:     classifyDelay(label),
+					edge:      &source.Edges[index],
+					posterior: posterior,
+					ends:      ends,
+				})
 			}
 		}
 	}

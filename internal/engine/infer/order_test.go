@@ -37,6 +37,7 @@ func TestOrderCountsLessWhereRequestsAreSeenToOvertake(t *testing.T) {
 		return h.expectRun(t, grantedRun, first...).Confidence
 	}
 	if ordered, overtaking := findConfidence(1, 2), findConfidence(2, 1); 1-overtaking < 3*(1-ordered) {
-		t.Errorf("confidence is %v among ordered requests and %v among overtaking ones, expected at least three times the uncertainty", ordered, overtaking)
+		t.Errorf("confidence is %v among ordered requests and %v among overtaking ones, expected at least three times the uncertainty",
+			ordered, overtaking)
 	}
 }

@@ -13,16 +13,16 @@ import (
 
 // The probability of a failure's origin is summed over the explanations of its run: the paths through the run's own
 // events, and the exchanges with other runs. Paths with the same failures form one class, and one replay stands for
-// the class, so a branch that has nothing to do with the failure costs no confidence.
+// the class, so a branch that is unrelated to the failure costs no confidence.
 
 // originEstimate says how certain the origin of a failure step is.
 type originEstimate struct {
-	confidence float32
-	rivals     []rival
+	confidence         float32
+	alternativeOrigins []alternativeOrigin
 }
 
-// rival is another probable origin: the message of a move, or with isReply its reply.
-type rival struct {
+// alternativeOrigin is another probable origin: the message of a move, or with isReply its reply.
+type alternativeOrigin struct {
 	move    // its confidence is the probability of the origin
 	isReply bool
 }
@@ -31,7 +31,7 @@ type rival struct {
 type originVote struct {
 	failure, origin uint64
 	probability     float64
-	description     rival
+	description     alternativeOrigin
 	// isGuess: only a path that the profile never took supports the origin, and no packet shows it.
 	isGuess bool
 }
@@ -41,7 +41,8 @@ func (p *problem) hashFailure(label *lattice.Label) uint64 {
 	if label == nil || label.Instruction == nil || label.Action == lattice.Suspend {
 		return 0
 	}
-	isFailure := label.Instruction.Failure || label.Action == lattice.Expire || label.Action == lattice.Abort || p.isFailedOutcome(label.Outcome)
+	isFailure := label.Instruction.Failure || label.Action == lattice.Expire || label.Action == lattice.Abort ||
+		p.isFailedOutcome(label.Outcome)
 	for index := label.FindCall(); index != assign.None && !isFailure; index = p.window.Events[index].Next {
 		isFailure = p.window.HasFailed(index, label)
 	}
@@ -71,7 +72,7 @@ func (e *estimate) estimateOrigins(moves []move) {
 	if chosenKey == 0 {
 		return
 	}
-	// An exchange that leaves the failures alone has the same classes as the chosen path.
+	// An exchange that changes no failure has the same classes as the chosen path.
 	ownOdds := 1.0
 	var votes []originVote
 	for _, alternative := range chosen.Alternatives {
@@ -101,8 +102,8 @@ func (e *estimate) estimateOrigins(moves []move) {
 }
 
 // countVotes returns the estimate for a failure whose chosen origin is given. The rates and delays of faults differ
-// between the profile and production, most of all for faults that the profile lacks, so the odds of a rival are
-// raised to a power below 1.
+// between the profile and production, most of all for faults that the profile lacks, so the odds of an alternative
+// origin are raised to a power below 1.
 func (e *estimate) countVotes(votes []originVote, failure, origin uint64) *originEstimate {
 	result := new(originEstimate)
 	index := slices.IndexFunc(votes, func(vote originVote) bool { return vote.failure == failure && vote.origin == origin })
@@ -122,8 +123,9 @@ func (e *estimate) countVotes(votes []originVote, failure, origin uint64) *origi
 			odds = odds * originOddsExponent / 100
 		}
 		vote.description.confidence = float32(odds.Exp())
-		total, temperedTotal = total+vote.probability, temperedTotal+odds.Exp()
-		result.rivals = append(result.rivals, vote.description)
+		total += vote.probability
+		temperedTotal += odds.Exp()
+		result.alternativeOrigins = append(result.alternativeOrigins, vote.description)
 	}
 	share := float32(min(total, 1) / temperedTotal)
 	result.confidence = share * e.maxConfidence
@@ -133,12 +135,14 @@ func (e *estimate) countVotes(votes []originVote, failure, origin uint64) *origi
 	if chosen.isGuess {
 		result.confidence = min(result.confidence, chosen.description.getGuessConfidence())
 	}
-	for index := range result.rivals {
-		result.rivals[index].confidence *= share
+	for index := range result.alternativeOrigins {
+		result.alternativeOrigins[index].confidence *= share
 	}
-	result.rivals = slices.DeleteFunc(result.rivals, func(other rival) bool { return other.confidence < minRivalProbability })
-	slices.SortStableFunc(result.rivals, func(a, b rival) int { return cmp.Compare(b.confidence, a.confidence) })
-	result.rivals = result.rivals[:min(len(result.rivals), maxAlternatives)]
+	result.alternativeOrigins = slices.DeleteFunc(result.alternativeOrigins, func(other alternativeOrigin) bool {
+		return other.confidence < minAlternativeOriginProbability
+	})
+	slices.SortStableFunc(result.alternativeOrigins, func(a, b alternativeOrigin) int { return cmp.Compare(b.confidence, a.confidence) })
+	result.alternativeOrigins = result.alternativeOrigins[:min(len(result.alternativeOrigins), maxAlternatives)]
 	return result
 }
 
@@ -147,9 +151,9 @@ func (m *move) getGuessConfidence() float32 {
 	if m.program.Mined || m.outcome == program.Timeout {
 		return minedGuessConfidence
 	}
-	isProfiledTwin := func(other *program.Instruction) bool { return other.IsProfiled && other.Type == m.instruction.Type }
-	if m.event == nil && m.instruction != nil && slices.ContainsFunc(m.program.Messages, isProfiledTwin) {
-		return doubtfulGuessConfidence // the profile has this hidden failure only with another cause
+	isProfiledEquivalent := func(other *program.Instruction) bool { return other.IsProfiled && other.Type == m.instruction.Type }
+	if m.event == nil && m.instruction != nil && slices.ContainsFunc(m.program.Messages, isProfiledEquivalent) {
+		return weakGuessConfidence // the profile has this hidden failure only with another cause
 	}
 	return staticGuessConfidence
 }
@@ -165,8 +169,10 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 		next := originVote{failure: r.hashPath(failure), origin: r.hashPath(origin)}
 		index := slices.IndexFunc(votes, func(vote originVote) bool { return vote.failure == next.failure && vote.origin == next.origin })
 		if index < 0 {
-			next.description, next.isGuess = r.describeOrigin(origin, moves), r.isGuess(origin)
-			index, votes = len(votes), append(votes, next)
+			next.description = r.describeOrigin(origin, moves)
+			next.isGuess = r.isGuess(origin)
+			index = len(votes)
+			votes = append(votes, next)
 		}
 		votes[index].probability += float64(probability * share)
 	}
@@ -179,8 +185,8 @@ func (e *estimate) addVotes(votes []originVote, moves []move, probability float6
 		share, index := 1.0, failure
 		for ; r.details[index].isLinked; index = r.steps[index].Cause {
 			link := &r.details[index].causeLink
-			if link.rival != NoStep {
-				addVote(failure, r.findOrigin(link.rival), share*link.rivalProbability)
+			if link.alternativeCause != NoStep {
+				addVote(failure, r.findOrigin(link.alternativeCause), share*link.alternativeProbability)
 			}
 			share = float64(share * link.probability)
 			if r.steps[index].Cause == NoStep {
@@ -224,10 +230,18 @@ func (r *replayer) isGuess(origin int) bool {
 	return step.Failure && !instruction.IsProfiled
 }
 
-func (r *replayer) describeOrigin(origin int, moves []move) rival {
+func (r *replayer) describeOrigin(origin int, moves []move) alternativeOrigin {
 	step, source := &r.steps[origin], &moves[r.details[origin].move]
-	description := rival{
-		move:    move{action: source.action, program: source.program, instruction: source.instruction, event: source.event, index: source.index, to: step.To, outcome: program.NoMessage},
+	description := alternativeOrigin{
+		move: move{
+			action:      source.action,
+			program:     source.program,
+			instruction: source.instruction,
+			event:       source.event,
+			index:       source.index,
+			to:          step.To,
+			outcome:     program.NoMessage,
+		},
 		isReply: origin > 0 && r.details[origin].instruction == nil,
 	}
 	switch {
@@ -241,8 +255,8 @@ func (r *replayer) describeOrigin(origin int, moves []move) rival {
 	return description
 }
 
-// stateOrigins sets Step.CauseConfidence and Step.Rivals from the moves that r has replayed into run.
-func (a *assembly) stateOrigins(run *Run, moves []move) error {
+// setOriginConfidences sets Step.CauseConfidence and Step.AlternativeOrigins from the moves that r has replayed into run.
+func (a *assembly) setOriginConfidences(run *Run, moves []move) error {
 	r := &a.replayer
 	for index, more := range r.details {
 		step := &run.Steps[index]
@@ -257,15 +271,15 @@ func (a *assembly) stateOrigins(run *Run, moves []move) error {
 			step.Confidence = min(step.Confidence, step.CauseConfidence)
 			run.Confidence = min(run.Confidence, step.Confidence)
 		}
-		if step.CauseConfidence >= maxConfidenceWithRivals {
+		if step.CauseConfidence >= maxConfidenceWithAlternatives {
 			continue
 		}
-		for _, other := range estimate.rivals {
-			origin, err := a.convertRival(run, &other)
+		for _, other := range estimate.alternativeOrigins {
+			origin, err := a.convertAlternativeOrigin(run, &other)
 			if err != nil {
 				return err
 			}
-			step.Rivals = append(step.Rivals, origin)
+			step.AlternativeOrigins = append(step.AlternativeOrigins, origin)
 		}
 	}
 	return nil
@@ -280,7 +294,7 @@ func (r *Run) findPathConfidence(index int) float64 {
 	return confidence
 }
 
-func (a *assembly) convertRival(run *Run, source *rival) (Origin, error) {
+func (a *assembly) convertAlternativeOrigin(run *Run, source *alternativeOrigin) (Origin, error) {
 	origin := Origin{
 		Event: source.event, Type: source.program.Trigger, From: source.program.Component, To: source.to, Rule: source.program.Name,
 		TimedOut: source.outcome == program.Timeout, Aborted: source.outcome == program.Aborted, Probability: float64(source.confidence),
@@ -295,10 +309,13 @@ func (a *assembly) convertRival(run *Run, source *rival) (Origin, error) {
 		if err != nil {
 			return origin, err
 		}
-		origin.Event, origin.Type, origin.From, origin.To = reply, source.outcome, origin.To, origin.From
+		origin.Event = reply
+		origin.Type = source.outcome
+		origin.From, origin.To = origin.To, origin.From
 	}
 	origin.Step = slices.IndexFunc(run.Steps, func(step Step) bool {
-		return isSameEvent(step.Event, origin.Event) && (origin.Event != nil || step.Rule == origin.Rule && step.From == origin.From && step.To == origin.To)
+		return isSameEvent(step.Event, origin.Event) &&
+			(origin.Event != nil || step.Rule == origin.Rule && step.From == origin.From && step.To == origin.To)
 	})
 	return origin, nil
 }
@@ -314,7 +331,8 @@ func (r *Run) linkUnmodeledFailures() {
 		step.CauseConfidence = unknownConfidence * step.Confidence
 		for earlier := 1; earlier < index && step.Cause == NoStep; earlier++ {
 			other := &r.Steps[earlier]
-			isTakenIn := other.Parent == 0 && !other.Failure || other.Kind == wire.KindReply && other.Parent > 0 && r.Steps[other.Parent].Parent == 0
+			isTakenIn := other.Parent == 0 && !other.Failure ||
+				other.Kind == wire.KindReply && other.Parent > 0 && r.Steps[other.Parent].Parent == 0
 			if isTakenIn && other.HasFailed() && !other.Recovered && other.SendTime <= step.SendTime {
 				step.Cause = earlier
 			}

@@ -66,13 +66,17 @@ func (p *problem) listCertainLabels() []*lattice.Label {
 	hasLabel := append(p.hasLabel[:0], make([]uint64, len(byEvent)/64+1)...)
 	for run, labels := range p.labels {
 		for index, posterior := range p.assignment.Lattices[run].Posterior {
-			if label := labels[index]; posterior > 1-minOrderUncertainty && label != nil && label.Timing.IsExact() && label.Timing.Chain().LongestStep <= maxQueuedStep {
+			label := labels[index]
+			if posterior > 1-minOrderUncertainty && label != nil && label.Timing.IsExact() &&
+				label.Timing.Chain().LongestStep <= maxQueuedStep {
 				byEvent[label.Event] = label
 				hasLabel[label.Event>>6] |= 1 << (label.Event & 63)
 			}
 		}
 	}
-	p.labelsByEvent, p.hasLabel, p.certainLabels = byEvent, hasLabel, p.certainLabels[:0]
+	p.labelsByEvent = byEvent
+	p.hasLabel = hasLabel
+	p.certainLabels = p.certainLabels[:0]
 	for word, events := range hasLabel {
 		for ; events != 0; events &= events - 1 {
 			p.certainLabels = append(p.certainLabels, byEvent[word<<6+bits.TrailingZeros64(events)])

@@ -34,7 +34,7 @@ type problem struct {
 	labels                          [][]*lattice.Label
 	// widened holds the triggers and unexplained events for which lattices were rebuilt.
 	widened map[int32]bool
-	// eventRuns holds the run of each event. listSuspects fills it if it is empty.
+	// eventRuns holds the run of each event. listCandidateRuns fills it if it is empty.
 	eventRuns []int32
 	// hasUnmodeled: no stream holds a call or an event of the core, or the host differs from the deployment.
 	hasUnmodeled bool
@@ -121,7 +121,8 @@ func (p *problem) addActiveRoots(extent *scope, starts []int32) {
 		event := &p.window.Events[index]
 		if isCause := index < firstContested && len(extent.causes) > 0 && extent.causes[event.Source]; isCause || index >= firstVisible {
 			p.addRoots(index, func(handler *program.Program) bool {
-				return (p.isInCore(index) || p.window.CanSendInFocus(event, handler, isCause)) && !p.isLeaf(event, handler) && !p.isQuiet(event, handler)
+				return (p.isInCore(index) || p.window.CanSendInFocus(event, handler, isCause)) &&
+					!p.isLeaf(event, handler) && !p.isQuiet(event, handler)
 			})
 		}
 	}
@@ -130,13 +131,17 @@ func (p *problem) addActiveRoots(extent *scope, starts []int32) {
 // resetForWindow resets the problem for the events in the window.
 func (p *problem) resetForWindow(core, contested timeline.Range, duration int64) {
 	p.window.Finish(contested, delay.FromNanoseconds(duration))
-	p.core, p.roots, p.labels = core, p.roots[:0], p.labels[:0]
+	p.core = core
+	p.roots = p.roots[:0]
+	p.labels = p.labels[:0]
 	p.assignment.Reset(len(p.window.Events))
 	p.eventRuns, p.deviatingRuns = p.eventRuns[:0], p.deviatingRuns[:0]
 	p.hasUnexplained, p.unexplainedFailures = false, p.unexplainedFailures[:0]
 	p.coreStart, p.coreEnd = p.window.FindRange(core)
 	start, end := p.window.FindRange(contested)
-	p.budget, p.wideningWork, p.hasUnmodeled = baseBudget+budgetPerEvent*int(end-start), 0, !p.window.Host.Variant.IsZero()
+	p.budget = baseBudget + budgetPerEvent*int(end-start)
+	p.wideningWork = 0
+	p.hasUnmodeled = !p.window.Host.Variant.IsZero()
 	p.contestedRequests = p.contestedRequests[:0]
 	for _, index := range lattice.SelectIndexes(p.window.Requests, start, end) {
 		event, entry := &p.window.Events[index], &p.assignment.Events[index]
@@ -147,7 +152,8 @@ func (p *problem) resetForWindow(core, contested timeline.Range, duration int64)
 		if event.Kind == wire.UnknownKind {
 			entry.Unexplained = unknownLossScore
 		}
-		entry.Price, p.contestedRequests = -entry.Unexplained, append(p.contestedRequests, index)
+		entry.Price = -entry.Unexplained
+		p.contestedRequests = append(p.contestedRequests, index)
 		p.hasUnmodeled = p.hasUnmodeled || event.Stream < 0 && p.isInCore(index) && isSentRequest(event.Source)
 	}
 	p.coreRequests = lattice.SelectIndexes(p.contestedRequests, p.coreStart, p.coreEnd)
@@ -172,7 +178,9 @@ func (p *problem) addRoots(index int32, isActive func(*program.Program) bool) {
 			}
 		}
 	case event.Origin == wire.Lost:
-		receivers := slices.DeleteFunc(slices.Clone(host.Programs), func(handler *program.Program) bool { return !p.canReceiveLost(handler, event.Source) })
+		receivers := slices.DeleteFunc(slices.Clone(host.Programs), func(handler *program.Program) bool {
+			return !p.canReceiveLost(handler, event.Source)
+		})
 		if len(receivers) > 0 {
 			p.roots = append(p.roots, lattice.Root{Event: index, Programs: receivers})
 		}
@@ -202,7 +210,8 @@ func (p *problem) listUnexplained() []*wire.Event {
 	}
 	for run, root := range p.roots {
 		trigger := &p.window.Events[root.Event]
-		if p.deviatesFromRule(run) && trigger.Partner != assign.None && p.isInCore(trigger.Partner) && trigger.Source.Time < p.core.Start-visibility {
+		if p.deviatesFromRule(run) && trigger.Partner != assign.None && p.isInCore(trigger.Partner) &&
+			trigger.Source.Time < p.core.Start-visibility {
 			unexplained = append(unexplained, p.window.Events[trigger.Partner].Source)
 		}
 	}

@@ -17,13 +17,13 @@ import (
 type causeLink struct {
 	isLinked    bool
 	probability float64
-	// rival is the next most probable cause, with rivalProbability. It is the step itself for an origin.
-	rival            int
-	rivalProbability float64
+	// alternativeCause is the next most probable cause, with alternativeProbability. It is the step itself for an origin.
+	alternativeCause       int
+	alternativeProbability float64
 }
 
-// intake is a failure that an activation took in, or sent earlier.
-type intake struct {
+// receivedFailure is a failure that an activation took in, or sent earlier.
+type receivedFailure struct {
 	step   int   // as Step.Cause; NoStep for a shared call
 	sender int   // the step of the activation that led to it, or NoStep for a shared call
 	shared *move // the join, for a shared call
@@ -96,15 +96,15 @@ func (r *replayer) isRetry(call, later int) bool {
 	})
 }
 
-// listIntakes returns the failures that can have caused a failure step, the earliest first.
-func (r *replayer) listIntakes(index int) (intakes []intake) {
+// listReceivedFailures returns the failures that can have caused a failure step, the earliest first.
+func (r *replayer) listReceivedFailures(index int) (receivedFailures []receivedFailure) {
 	activation := r.steps[index].Parent
 	for earlier := activation + 1; earlier < index; earlier++ {
 		step, more := &r.steps[earlier], &r.details[earlier]
 		if step.Parent != activation || step.Recovered || more.instruction == nil || more.isConcurrentWith(&r.details[index]) {
 			continue
 		}
-		next := intake{step: r.findFailure(earlier), sender: earlier, time: step.SendTime}
+		next := receivedFailure{step: r.findFailure(earlier), sender: earlier, time: step.SendTime}
 		switch {
 		case step.Failure:
 			next.step = earlier
@@ -118,18 +118,24 @@ func (r *replayer) listIntakes(index int) (intakes []intake) {
 		// Without a known reaction to an abort, an activation that outlasted the call's timeout may have missed it.
 		if expiry := step.SendTime + more.instruction.Timeout.Nanoseconds(); step.Aborted && more.instruction.Timeout > 0 &&
 			more.instruction.FindOutcome(program.Aborted) == nil && expiry <= r.steps[index].SendTime {
-			next.latestTime = expiry + intakeJitter
+			next.latestTime = expiry + receiveJitter
 		}
-		intakes = append(intakes, next)
+		receivedFailures = append(receivedFailures, next)
 	}
 	for _, joined := range r.joins {
-		hasFailed := joined.outcome == program.Timeout || joined.outcome == program.Aborted || joined.outcome >= 0 && r.library.Model.Types[joined.outcome].Failure
+		hasFailed := joined.outcome == program.Timeout || joined.outcome == program.Aborted ||
+			joined.outcome >= 0 && r.library.Model.Types[joined.outcome].Failure
 		if hasFailed && joined.activation == activation && joined.position <= index {
-			intakes = append(intakes, intake{step: NoStep, sender: NoStep, shared: joined.move, time: r.steps[joined.position-1].ReceiveTime})
+			receivedFailures = append(receivedFailures, receivedFailure{
+				step:   NoStep,
+				sender: NoStep,
+				shared: joined.move,
+				time:   r.steps[joined.position-1].ReceiveTime,
+			})
 		}
 	}
-	slices.SortStableFunc(intakes, func(a, b intake) int { return cmp.Compare(a.time, b.time) })
-	return intakes
+	slices.SortStableFunc(receivedFailures, func(a, b receivedFailure) int { return cmp.Compare(a.time, b.time) })
+	return receivedFailures
 }
 
 // leaveTogether reports whether two steps are calls of one fanout whose order the tap does not show.
@@ -166,32 +172,32 @@ func (r *replayer) estimateSendTime(call int) int64 {
 // those are present. It returns the likelihood of the values.
 func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
 	step, link := &r.steps[index], &r.details[index].causeLink
-	*link = causeLink{isLinked: true, probability: 1, rival: NoStep}
+	*link = causeLink{isLinked: true, probability: 1, alternativeCause: NoStep}
 	if r.steps[step.Parent].Failure {
 		step.Cause = step.Parent
 		return unknownValueLikelihood
 	}
-	intakes := r.listIntakes(index)
-	if len(intakes) == 0 {
+	receivedFailures := r.listReceivedFailures(index)
+	if len(receivedFailures) == 0 {
 		if r.followsUnexplainedSilence(index) {
-			link.probability = doubtfulGuessConfidence
+			link.probability = weakGuessConfidence
 		}
 		if r.details[index].instruction.IsReaction {
 			link.probability = unknownConfidence // the run probably lacks the failure that it reacts to
 		}
 		return r.weighOwnFields(index, fields)
 	}
-	r.weighOrder(index, intakes)
+	r.weighOrder(index, receivedFailures)
 	var priorTotal, total float64
-	for position := range intakes {
-		next := &intakes[position]
+	for position := range receivedFailures {
+		next := &receivedFailures[position]
 		priorTotal += next.weight
 		next.weight = float64(next.weight * r.weighCopiedFields(index, next, fields))
 		total += next.weight
 	}
-	slices.SortStableFunc(intakes, func(a, b intake) int { return cmp.Compare(b.weight, a.weight) })
-	step.Cause, link.probability = intakes[0].step, intakes[0].weight/total
-	if shared := intakes[0].shared; shared != nil {
+	slices.SortStableFunc(receivedFailures, func(a, b receivedFailure) int { return cmp.Compare(b.weight, a.weight) })
+	step.Cause, link.probability = receivedFailures[0].step, receivedFailures[0].weight/total
+	if shared := receivedFailures[0].shared; shared != nil {
 		step.SharedCause = shared.shared
 		if shared.shared == nil {
 			link.probability = min(link.probability, unknownConfidence) // the origin is hidden in another run
@@ -199,8 +205,9 @@ func (r *replayer) linkCause(index int, fields []wire.Value) float64 {
 			link.probability = min(link.probability, approximateConfidence) // only its time names the leader of a hidden call
 		}
 	}
-	if len(intakes) > 1 {
-		link.rival, link.rivalProbability = intakes[1].step, intakes[1].weight/total
+	if len(receivedFailures) > 1 {
+		link.alternativeCause = receivedFailures[1].step
+		link.alternativeProbability = receivedFailures[1].weight / total
 	}
 	likelihood := total / priorTotal
 	if likelihood <= mismatchLikelihood && step.Event != nil && r.hasWireOrigin(index) {
@@ -225,21 +232,21 @@ func (r *replayer) hasWireOrigin(index int) bool {
 	return r.details[r.findOrigin(index)].instruction == nil
 }
 
-// weighOrder gives each intake its weight by control flow and time.
-func (r *replayer) weighOrder(index int, intakes []intake) {
-	getCall := func(next *intake) *program.Instruction {
+// weighOrder gives each receivedFailure its weight by control flow and time.
+func (r *replayer) weighOrder(index int, receivedFailures []receivedFailure) {
+	getCall := func(next *receivedFailure) *program.Instruction {
 		if next.shared != nil {
 			return next.shared.instruction
 		}
 		return r.details[next.sender].instruction
 	}
 	failure := r.details[index].instruction
-	isInCase := slices.ContainsFunc(intakes, func(next intake) bool { return getCall(&next).Encloses(failure) })
-	for position := range intakes {
-		next := &intakes[position]
+	isInCase := slices.ContainsFunc(receivedFailures, func(next receivedFailure) bool { return getCall(&next).Encloses(failure) })
+	for position := range receivedFailures {
+		next := &receivedFailures[position]
 		next.weight = 1
 		if position > 0 {
-			next.weight = r.estimateOvertakeOdds(&intakes[0], next)
+			next.weight = r.estimateOvertakeOdds(&receivedFailures[0], next)
 		}
 		// An earlier failure that the activation sent stands for its own cause.
 		if isInCase && !getCall(next).Encloses(failure) && next.step != next.sender {
@@ -249,7 +256,7 @@ func (r *replayer) weighOrder(index int, intakes []intake) {
 }
 
 // estimateOvertakeOdds returns the odds that the activation propagates later rather than first.
-func (r *replayer) estimateOvertakeOdds(first, later *intake) float64 {
+func (r *replayer) estimateOvertakeOdds(first, later *receivedFailure) float64 {
 	if first.shared != nil || later.shared != nil || !r.details[first.sender].isConcurrentWith(&r.details[later.sender]) {
 		return laterFailureOdds
 	}
@@ -266,12 +273,12 @@ func (r *replayer) estimateOvertakeOdds(first, later *intake) float64 {
 }
 
 // estimateTimeError returns the typical error of the time at which an activation took in a failure.
-func (r *replayer) estimateTimeError(next *intake) int64 {
+func (r *replayer) estimateTimeError(next *receivedFailure) int64 {
 	if event := r.steps[next.step].Event; event != nil {
-		return event.Uncertainty + intakeJitter
+		return event.Uncertainty + receiveJitter
 	}
 	if r.steps[next.step].TimedOut {
-		return r.details[next.sender].instruction.Delay.Median.Nanoseconds() + intakeJitter
+		return r.details[next.sender].instruction.Delay.Median.Nanoseconds() + receiveJitter
 	}
 	anchor := r.steps[next.sender].SendTime - r.details[next.sender].instruction.Delay.Median.Nanoseconds()
 	for index := next.sender + 1; index < next.step; index++ {
@@ -279,7 +286,7 @@ func (r *replayer) estimateTimeError(next *intake) int64 {
 			anchor = max(anchor, step.SendTime)
 		}
 	}
-	return max(next.time-anchor, 0)/3 + intakeJitter
+	return max(next.time-anchor, 0)/3 + receiveJitter
 }
 
 // weighOwnFields returns the likelihood of the given field values for a failure that originates in its sender.
@@ -306,7 +313,7 @@ func (r *replayer) weighOwnFields(index int, fields []wire.Value) float64 {
 
 // weighCopiedFields returns the likelihood of the given field values of a failure step, if it propagates source.
 // Only the fields that the activation copies from replies count.
-func (r *replayer) weighCopiedFields(index int, source *intake, fields []wire.Value) float64 {
+func (r *replayer) weighCopiedFields(index int, source *receivedFailure, fields []wire.Value) float64 {
 	var outcome *program.Outcome
 	if source.step != source.sender {
 		outcome = r.details[source.sender].instruction.FindOutcome(r.steps[source.step].Type)
@@ -314,7 +321,8 @@ func (r *replayer) weighCopiedFields(index int, source *intake, fields []wire.Va
 	likelihood := 1.0
 	var sourceFields []wire.Value // what fields implies for a hidden source
 	for _, binding := range r.details[index].instruction.Bindings {
-		if binding.Slot == program.NoSlot || binding.Slot >= program.LocalSlots || binding.Fresh || binding.Field >= len(fields) || !fields[binding.Field].Present {
+		if binding.Slot == program.NoSlot || binding.Slot >= program.LocalSlots || binding.Fresh ||
+			binding.Field >= len(fields) || !fields[binding.Field].Present {
 			continue
 		}
 		position := -1

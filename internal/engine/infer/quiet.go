@@ -78,5 +78,5 @@ func (a *assembly) findQuietRun(host *program.Host, trigger *wire.Event) (*Run, 
 		return nil, nil
 	}
 	run := &Run{Steps: a.replayer.replayMoves(parsed.moves), Confidence: float64(parsed.pathConfidence * parsed.eventConfidence)}
-	return run, a.stateOrigins(run, parsed.moves)
+	return run, a.setOriginConfidences(run, parsed.moves)
 }

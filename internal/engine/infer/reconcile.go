@@ -53,7 +53,8 @@ func (a *assembly) spliceParts() partialRun {
 		isSibling := func(m move) bool {
 			return m.action == lattice.Transmit && m.program.IsSameAs(member.program) && m.depth == member.depth
 		}
-		if index := slices.IndexFunc(moves, func(m move) bool { return isSibling(m) && m.instruction == member.instruction && isForeign(m) }); index >= 0 {
+		index := slices.IndexFunc(moves, func(m move) bool { return isSibling(m) && m.instruction == member.instruction && isForeign(m) })
+		if index >= 0 {
 			moves[index] = member
 		} else if index := slices.IndexFunc(moves, isSibling); index >= 0 {
 			moves = slices.Insert(moves, findProgramPosition(moves, index, &member), member)
@@ -71,7 +72,9 @@ func (a *assembly) spliceParts() partialRun {
 // move has the index first.
 func findProgramPosition(moves []move, first int, member *move) int {
 	for index := first; index < len(moves); index++ {
-		if next := &moves[index]; next.depth < member.depth || next.depth == member.depth && next.instruction != nil && next.instruction.Index > member.instruction.Index {
+		next := &moves[index]
+		if next.depth < member.depth ||
+			next.depth == member.depth && next.instruction != nil && next.instruction.Index > member.instruction.Index {
 			return index
 		}
 	}
@@ -104,11 +107,14 @@ func mayHaveTimedOut(call *move, reply *wire.Event) bool {
 
 // parseAgain finds the best path of root through exactly the given messages, for a run that is quiet, that no
 // single tile saw whole, or about which tiles disagree.
-func (s *Solver) parseAgain(host *program.Host, members []move, root *program.Program, beams beamPair, condition delay.Condition) partialRun {
+func (s *Solver) parseAgain(
+	host *program.Host, members []move, root *program.Program, beams beamPair, condition delay.Condition,
+) partialRun {
 	var events []*wire.Event
 	lowestConfidence := float32(1)
 	for _, member := range members {
-		events, lowestConfidence = append(events, member.event), min(lowestConfidence, member.confidence)
+		events = append(events, member.event)
+		lowestConfidence = min(lowestConfidence, member.confidence)
 		if member.reply != nil {
 			events = append(events, member.reply)
 		}

@@ -14,7 +14,7 @@ import (
 type replayer struct {
 	library      *program.Library
 	steps        []Step
-	details      []detail
+	details      []stepDetail
 	stack        [program.MaxDepth + 2]int // by depth: the step that started the current activation
 	after        []int                     // storage of Step.After
 	waits        []instant                 // storage of detail.waits
@@ -25,8 +25,8 @@ type replayer struct {
 	limits       []int64
 }
 
-// detail holds what replay knows about a step beyond Step.
-type detail struct {
+// stepDetail holds what replay knows about a step beyond Step.
+type stepDetail struct {
 	instruction *program.Instruction // nil unless the step was sent on this host
 	receiver    *program.Program     // of the activation that the step starts on this host, if it has a step
 	iteration   uint8
@@ -87,7 +87,10 @@ func (r *replayer) hasHiddenStep() bool {
 // replayCauses overwrites r.steps with the steps of a run, with their times and causes but without hidden fields. A
 // replayer whose steps a caller of replayMoves owns must not call it directly.
 func (r *replayer) replayCauses(moves []move) {
-	r.steps, r.after, r.details, r.waits = r.steps[:0], r.after[:0], r.details[:0], r.waits[:0]
+	r.steps = r.steps[:0]
+	r.after = r.after[:0]
+	r.details = r.details[:0]
+	r.waits = r.waits[:0]
 	clear(r.stack[:])
 	r.joins = r.joins[:0]
 	for index := range moves {
@@ -116,7 +119,7 @@ func (r *replayer) replayCauses(moves []move) {
 }
 
 // addStep appends a step of the given type, which the rule supplies for a hidden or lost message.
-func (r *replayer) addStep(step Step, messageType wire.TypeIndex, more detail) int {
+func (r *replayer) addStep(step Step, messageType wire.TypeIndex, more stepDetail) int {
 	if step.Event == nil || (step.Event.Origin == wire.Lost || step.Event.IsConnectionAttempt()) && messageType >= 0 {
 		description := &r.library.Model.Types[messageType]
 		step.Type, step.Failure = messageType, description.Failure
@@ -125,7 +128,8 @@ func (r *replayer) addStep(step Step, messageType wire.TypeIndex, more detail) i
 		}
 	}
 	more.reply = NoStep
-	r.steps, r.details = append(r.steps, step), append(r.details, more)
+	r.steps = append(r.steps, step)
+	r.details = append(r.details, more)
 	return len(r.steps) - 1
 }
 
@@ -143,7 +147,7 @@ func (r *replayer) replayStart(m *move) {
 		}
 	}
 	step.To = m.to
-	r.addStep(step, m.program.Trigger, detail{receiver: m.program})
+	r.addStep(step, m.program.Trigger, stepDetail{receiver: m.program})
 }
 
 func (r *replayer) replayTransmission(m *move) {
@@ -160,11 +164,15 @@ func (r *replayer) replayTransmission(m *move) {
 	}
 	if m.event == nil || !isReply {
 		for _, other := range m.alternatives {
-			step.Alternatives = append(step.Alternatives, Alternative{other.trigger, getRuleName(other.program, other.instruction), float64(other.probability)})
+			step.Alternatives = append(step.Alternatives, Alternative{
+				other.trigger,
+				getRuleName(other.program, other.instruction),
+				float64(other.probability),
+			})
 		}
 		step.Confidence = float64(m.confidence)
 	}
-	more := detail{instruction: m.instruction, iteration: m.iteration}
+	more := stepDetail{instruction: m.instruction, iteration: m.iteration}
 	r.linkPredecessors(&step, &more)
 	index := r.addStep(step, m.instruction.Type, more)
 	if !isReply {
@@ -174,8 +182,9 @@ func (r *replayer) replayTransmission(m *move) {
 	if m.reply != nil {
 		r.steps[index].Aborted = m.reply.IsConnectionFailure() && !r.steps[index].TimedOut
 		reply := newWireStep(m.reply, index, m.instruction.Name)
-		reply.From, reply.To, reply.After = step.To, step.From, r.storeAfter(index)
-		replyIndex := r.addStep(reply, m.outcome, detail{})
+		reply.From, reply.To = step.To, step.From
+		reply.After = r.storeAfter(index)
+		replyIndex := r.addStep(reply, m.outcome, stepDetail{})
 		r.details[index].reply = replyIndex
 	}
 }
@@ -191,12 +200,12 @@ func getRuleName(handler *program.Program, instruction *program.Instruction) str
 	return UnmodeledRule
 }
 
-func (d *detail) isConcurrentWith(other *detail) bool {
+func (d *stepDetail) isConcurrentWith(other *stepDetail) bool {
 	return d.instruction.IsConcurrentWith(other.instruction) && (d.instruction != other.instruction || d.iteration == other.iteration)
 }
 
 // linkPredecessors finds the steps of the same activation whose end directly precedes a new step.
-func (r *replayer) linkPredecessors(step *Step, more *detail) {
+func (r *replayer) linkPredecessors(step *Step, more *stepDetail) {
 	var buffer [16]int
 	after, firstWait := buffer[:0], len(r.waits)
 	r.predecessors = r.predecessors[:0]
@@ -212,13 +221,16 @@ func (r *replayer) linkPredecessors(step *Step, more *detail) {
 			r.waits = append(r.waits, instant{step: index, offset: earlier.instruction.Timeout.Nanoseconds()})
 			after = append(after, r.steps[index].After...)
 		case earlier.reply != NoStep:
-			r.waits, after = append(r.waits, instant{step: earlier.reply, received: true}), append(after, earlier.reply)
+			r.waits = append(r.waits, instant{step: earlier.reply, received: true})
+			after = append(after, earlier.reply)
 		default:
-			r.waits, after = append(r.waits, instant{step: index}), append(after, r.steps[index].After...)
+			r.waits = append(r.waits, instant{step: index})
+			after = append(after, r.steps[index].After...)
 		}
 	}
 	if len(r.predecessors) == 0 {
-		r.waits, after = append(r.waits, instant{step: step.Parent, received: true}), append(after, step.Parent)
+		r.waits = append(r.waits, instant{step: step.Parent, received: true})
+		after = append(after, step.Parent)
 	}
 	slices.Sort(after)
 	more.waits, step.After = r.waits[firstWait:], r.storeAfter(slices.Compact(after)...)

@@ -54,9 +54,9 @@ type Step struct {
 	// CauseConfidence, on a failure or a failed call sent from this host, is the probability that the step has this
 	// position in the run, and that its chain of causes within the run ends at the true origin by the true path.
 	CauseConfidence float64
-	// Rivals lists other probable ends of that chain, the most probable first.
-	Rivals       []Origin
-	Alternatives []Alternative
+	// AlternativeOrigins lists other probable ends of that chain, the most probable first.
+	AlternativeOrigins []Origin
+	Alternatives       []Alternative
 }
 
 // Origin is a step in which a failure may originate, as far as one run shows.

@@ -93,7 +93,8 @@ func readVisibleTiles(library *program.Library, host deployment.HostIndex, tile 
 		if err != nil {
 			return nil, err
 		}
-		s.tiles, visible = append(s.tiles, tileEvents{next, observation}), append(visible, observation)
+		s.tiles = append(s.tiles, tileEvents{next, observation})
+		visible = append(visible, observation)
 	}
 	var variant program.Variant
 	variant.Placement, variant.IsMoved = wire.FindPlacement(library.Model.Deployment, host, visible...)
@@ -129,7 +130,9 @@ func (s *scope) listLateReplies(window *lattice.Window) (replies []*wire.Event) 
 
 // readTile returns the events of a tile, and adds it to the scope. A tile beyond the limits of the search has none.
 func (s *scope) readTile(tile timeline.Tile) ([]wire.Event, error) {
-	position, found := slices.BinarySearchFunc(s.tiles, tile, func(next tileEvents, tile timeline.Tile) int { return cmp.Compare(next.tile, tile) })
+	position, found := slices.BinarySearchFunc(s.tiles, tile, func(next tileEvents, tile timeline.Tile) int {
+		return cmp.Compare(next.tile, tile)
+	})
 	if !found {
 		if len(s.tiles) >= maxTiles || tile.Range().Start < s.core.Start-maxLookback || tile.Range().Start >= s.visible.End {
 			return nil, nil

@@ -76,7 +76,7 @@ func (p *problem) widenSearch() {
 	if p.rebuildImplausible() {
 		p.improveAssignment()
 	}
-	for round := 0; round < maxSuspectRounds && p.rebuildSuspects(); round++ {
+	for round := 0; round < maxCandidateRounds && p.rebuildCandidateRuns(); round++ {
 		p.improveAssignment()
 	}
 	if p.repairDeviations() {

@@ -124,7 +124,15 @@ type decisions struct {
 }
 
 func (d *decisions) reset(host *program.Host, tile timeline.Tile, events []wire.Event) {
-	*d = decisions{decisionHeader{host: host, tile: tile, events: events}, d.runs[:0], d.moves[:0], d.notes[:0], d.resumptions[:0], d.owners[:0], nil}
+	*d = decisions{
+		decisionHeader: decisionHeader{host: host, tile: tile, events: events},
+		runs:           d.runs[:0],
+		moves:          d.moves[:0],
+		notes:          d.notes[:0],
+		resumptions:    d.resumptions[:0],
+		owners:         d.owners[:0],
+		partners:       nil,
+	}
 }
 
 // findQuietParts returns the value of d.quietParts for d.moves.
@@ -210,7 +218,7 @@ func makeRule(handler *program.Program, instruction *program.Instruction) rule {
 	return result
 }
 
-func (r rule) resolve(host *program.Host) (handler *program.Program, instruction *program.Instruction) {
+func (r rule) resolveRule(host *program.Host) (handler *program.Program, instruction *program.Instruction) {
 	if r.program >= 0 {
 		handler = host.Programs[r.program]
 	}
@@ -222,21 +230,21 @@ func (r rule) resolve(host *program.Host) (handler *program.Program, instruction
 
 // moveNote holds what only uncertain moves and failures have.
 type moveNote struct {
-	alternatives                 [maxAlternatives]storedAlternative
-	rivals                       [maxAlternatives]storedRival
-	alternativeCount, rivalCount int32
-	hasOrigin                    bool
-	originConfidence             confidenceLevel
+	alternatives                             [maxAlternatives]storedAlternative
+	alternativeOrigins                       [maxAlternatives]storedOrigin
+	alternativeCount, alternativeOriginCount int32
+	hasOrigin                                bool
+	originConfidence                         confidenceLevel
 }
 
-// storedAlternative and storedRival hold the complement of their probability.
+// storedAlternative and storedOrigin hold the complement of their probability.
 type storedAlternative struct {
 	rule
 	trigger    eventPosition
 	complement confidenceLevel
 }
 
-type storedRival struct {
+type storedOrigin struct {
 	rule
 	event       eventPosition
 	to, outcome int32

@@ -44,7 +44,8 @@ func TestIndistinguishableRunsNameEachOther(t *testing.T) {
 	first, second := h.addGrant(1000, 600, 5000, 1), h.addGrant(1001, 600, 5000, 1)
 	run := h.findRun(t, first[0])
 	call := run.Steps[3]
-	if run.Confidence < 0.4 || run.Confidence > 0.6 || len(call.Alternatives) != 1 || !isSameEvent(call.Alternatives[0].Trigger, second[0]) {
+	if run.Confidence < 0.4 || run.Confidence > 0.6 || len(call.Alternatives) != 1 ||
+		!isSameEvent(call.Alternatives[0].Trigger, second[0]) {
 		t.Fatalf("confidence %v and alternatives %+v, expected even odds with the other run", run.Confidence, call.Alternatives)
 	}
 }
@@ -84,7 +85,8 @@ func TestRunContinuesPastALossThatCouldContainItsReply(t *testing.T) {
 
 func TestUnknownMessageStaysUnmodeledAndLowersConfidence(t *testing.T) {
 	h := newTestHost(t, time.Second)
-	events, unknown := h.addGrant(1000, 600, 5000, 1), h.addEvent(1200, gossip, nil)
+	events := h.addGrant(1000, 600, 5000, 1)
+	unknown := h.addEvent(1200, gossip, nil)
 	h.expectRun(t, "Gossip:unmodeled", unknown)
 	if run := h.expectRun(t, grantedRun, events...); run.Confidence > 0.9 {
 		t.Fatalf("confidence %v, although the run may have sent the unknown message", run.Confidence)
@@ -100,7 +102,8 @@ func TestUnansweredCallHasNoInventedSteps(t *testing.T) {
 
 func TestEveryEventIsInExactlyOneRunAcrossATileBoundary(t *testing.T) {
 	for seed := range uint64(12) {
-		random, h := rand.New(rand.NewPCG(seed, 0)), newTestHost(t, time.Second)
+		random := rand.New(rand.NewPCG(seed, 0))
+		h := newTestHost(t, time.Second)
 		for range 10 {
 			h.addGrant(247_000+random.Int64N(4000), 200+random.Int64N(2000), 100+random.Int64N(2000), random.Uint64N(2))
 		}

@@ -52,7 +52,9 @@ func (p *problem) indexTile(host *program.Host, source tileEvents) *lattice.Tile
 	if entry.host != host || entry.tile != source.tile || entry.observation.Value() != source.Observation {
 		entry.host = nil // stays invalid if indexing panics
 		p.indexer.IndexTile(&entry.index, p.solver.library, host, source.tile.Range().Start, source.Events)
-		entry.tile, entry.observation, entry.host = source.tile, weak.Make(source.Observation), host
+		entry.tile = source.tile
+		entry.observation = weak.Make(source.Observation)
+		entry.host = host
 	}
 	entry.isUsed = true
 	return &entry.index

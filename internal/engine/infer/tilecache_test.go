@@ -22,7 +22,8 @@ func observeTiles(h *testHost, first timeline.Tile, count int) observedHost {
 
 func TestSolutionDoesNotDependOnEarlierSolves(t *testing.T) {
 	const tileCount = 2 * maxCachedTiles
-	random, first := rand.New(rand.NewPCG(1, 0)), timeline.TileAt(int64(time.Hour))
+	random := rand.New(rand.NewPCG(1, 0))
+	first := timeline.TileAt(int64(time.Hour))
 	var versions [2]observedHost
 	for version := range versions {
 		h := newTestHost(t, 5*time.Second)
@@ -31,7 +32,8 @@ func TestSolutionDoesNotDependOnEarlierSolves(t *testing.T) {
 		}
 		versions[version] = observeTiles(h, first, tileCount)
 	}
-	reused, tile := newTestHost(t, 5*time.Second).solver, first
+	reused := newTestHost(t, 5*time.Second).solver
+	tile := first
 	for step := range 60 {
 		// Most solves follow the previous one. The others jump, or find other events in the same tiles.
 		tile = first + (tile-first+1)%tileCount
@@ -55,15 +57,16 @@ func TestSolutionDoesNotDependOnEarlierSolves(t *testing.T) {
 func TestRepliesPairAcrossTiles(t *testing.T) {
 	h := newTestHost(t, 5*time.Second)
 	events := h.addGrant(240_000, 600, 30_000, 1)
-	// Only its ID tells this call from the first.
-	twin := h.addEvent(240_600, movePoint, nil, 2)
-	twinReply := h.addEvent(260_000, moved, twin)
+	// Only its ID distinguishes this call from the first.
+	equalMessage := h.addEvent(240_600, movePoint, nil, 2)
+	equalReply := h.addEvent(260_000, moved, equalMessage)
 	p := h.solver.acquireProblem(1)
-	_, err := p.loadScope(0, timeline.TileAt(twin.Time), h)
+	_, err := p.loadScope(0, timeline.TileAt(equalMessage.Time), h)
 	testutil.NoError(t, err)
-	for _, pair := range [][2]*wire.Event{{events[0], events[3]}, {events[1], events[2]}, {twin, twinReply}} {
+	for _, pair := range [][2]*wire.Event{{events[0], events[3]}, {events[1], events[2]}, {equalMessage, equalReply}} {
 		call, reply := p.window.FindEvent(pair[0].Ref()), p.window.FindEvent(pair[1].Ref())
-		if partners := []int32{p.window.Events[reply].Partner, p.window.Events[call].Partner}; !slices.Equal(partners, []int32{call, reply}) {
+		partners := []int32{p.window.Events[reply].Partner, p.window.Events[call].Partner}
+		if !slices.Equal(partners, []int32{call, reply}) {
 			t.Errorf("call %d and reply %d have the partners %v", call, reply, partners)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Exchanges weigh only what the lattices hold. Where a search was cut short, a message can look certain merely because
-// the path that would take it elsewhere was dropped. Its confidence is bounded if such a rival actually exists:
+// the path that would take it elsewhere was dropped. Its confidence is bounded if such a competitor exists:
 // a run without a path that could send it, or an equal message nearby that is unexplained or in another cut lattice.
 
 // findTruncations sets the fields of p that describe what the search left undone.
@@ -37,19 +37,22 @@ func (e *estimate) boundByTruncation(step *lattice.Label) float32 {
 	if event.Stream < 0 {
 		return 1
 	}
-	for _, rival := range e.deviatingRuns {
-		hasEdge := slices.ContainsFunc(e.assignment.Lattices[rival].Edges, func(edge assign.Edge) bool { return edge.Event == step.Event })
-		if rival != e.run && hasEdge {
-			return truncatedRivalConfidence
+	for _, competitor := range e.deviatingRuns {
+		hasEdge := slices.ContainsFunc(e.assignment.Lattices[competitor].Edges, func(edge assign.Edge) bool {
+			return edge.Event == step.Event
+		})
+		if competitor != e.run && hasEdge {
+			return truncatedCompetitorConfidence
 		}
 	}
 	if !e.hasCut && !e.hasUnexplained {
 		return 1
 	}
-	for twin := range e.window.IterateTwins(step) {
-		owner := e.assignment.Events[twin].Owner
-		if e.isUnexplained(twin) || owner != assign.None && owner != int32(e.run) && (e.isCut[e.run] || e.isCut[owner]) && !isPinnedByVariable(step) {
-			return truncatedRivalConfidence
+	for equalMessage := range e.window.IterateEqualMessages(step) {
+		owner := e.assignment.Events[equalMessage].Owner
+		if e.isUnexplained(equalMessage) ||
+			owner != assign.None && owner != int32(e.run) && (e.isCut[e.run] || e.isCut[owner]) && !isPinnedByVariable(step) {
+			return truncatedCompetitorConfidence
 		}
 	}
 	return 1
@@ -81,5 +84,6 @@ func (e *estimate) boundByAnchors(moves []move) {
 // isPinnedByVariable reports whether a step of a run's outermost activation carries one of its variables, so that
 // a dropped path seldom could exchange it.
 func isPinnedByVariable(step *lattice.Label) bool {
-	return step.Depth <= 1 && slices.ContainsFunc(step.Instruction.Bindings, func(binding program.Binding) bool { return binding.Slot != program.NoSlot })
+	return step.Depth <= 1 &&
+		slices.ContainsFunc(step.Instruction.Bindings, func(binding program.Binding) bool { return binding.Slot != program.NoSlot })
 }

@@ -19,9 +19,10 @@ const (
 	budgetPerEvent = 100
 	// maxOverrun is the multiple of the budget after which each further lattice gets only budgetPerEvent.
 	maxOverrun = 2
-	// stormWideningFactor multiplies the budget of widening in a fault storm, whose tiles are the ones that users ask about.
-	stormWideningFactor = 4
-	// failureBeamWidth replaces the width of a full beam for a run that fails or lies in a fault storm.
+	// highFaultRateWideningFactor multiplies the budget of widening at a high fault rate, since those tiles are queried
+	// most.
+	highFaultRateWideningFactor = 4
+	// failureBeamWidth replaces the width of a full beam for a run that fails or lies in a window with a high fault rate.
 	failureBeamWidth = 160
 	// maxLatticeWork bounds the work of one lattice.
 	maxLatticeWork = 400_000
@@ -48,18 +49,18 @@ const (
 	maxCalibrations = 3
 	// priceIterations bounds the corrections of the prices.
 	priceIterations = 16
-	// maxSuspectRounds bounds how often runs near unexplained messages are searched again.
-	maxSuspectRounds = 2
+	// maxCandidateRounds bounds how often runs near unexplained messages are searched again.
+	maxCandidateRounds = 2
 	// maxTrieSize is the size in bytes at which the cache of delay tables is replaced by an empty one.
 	maxTrieSize = 256 << 20
-	// maxSuspects is the number of runs that are searched again for one unexplained message.
-	maxSuspects = 4
-	// maxSuspectScan bounds the earlier events among which they are sought.
-	maxSuspectScan = 4096
+	// maxCandidateRuns is the number of runs that are searched again for one unexplained message.
+	maxCandidateRuns = 4
+	// maxCandidateScan bounds the earlier events among which they are sought.
+	maxCandidateScan = 4096
 )
 
-// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and origin-
-// confidence.md.
+// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and
+// origin-confidence.md.
 const (
 	// associationPrior is the weight, in messages, of the hypothesis that a key says nothing about a value.
 	associationPrior = 0.15
@@ -89,12 +90,12 @@ const (
 	// contestedMargin is how far on both sides of a tile every outbound message must be explained. Half of it
 	// suffices on a host without slow hidden steps before its messages.
 	contestedMargin = int64(30 * time.Millisecond)
-	// originOddsExponent and guessOddsExponent, in percent, temper the odds of a rival origin. The second applies if
+	// originOddsExponent and guessOddsExponent, in percent, reduce the odds of an alternative origin. The second applies if
 	// the profile lacks either origin.
 	originOddsExponent = 85
 	guessOddsExponent  = 75
-	// truncatedRivalConfidence is the most that is stated for a message that a run with a truncated search may have sent.
-	truncatedRivalConfidence = 0.85
+	// truncatedCompetitorConfidence is the most that is stated for a message that a run with a truncated search may have sent.
+	truncatedCompetitorConfidence = 0.85
 	// cutOriginConfidence is the most for a hidden origin in a lattice that the beam cut, which may lack other hidden failures.
 	cutOriginConfidence = 0.95
 	// unsharedConfidence is the most for a hidden message that another run may have sent for both.
@@ -119,18 +120,18 @@ const (
 	// missedAbortOdds are the odds that an activation propagates a concurrent call that failed between an abort, to
 	// which its rule has no reaction, and the timeout of the aborted call.
 	missedAbortOdds = 0.5
-	// doubtfulGuessConfidence is the most that is stated for an unprofiled origin whose type the profile has only with
+	// weakGuessConfidence is the most that is stated for an unprofiled origin whose type the profile has only with
 	// another cause, or that was sent after a silence of silenceFactor times the typical duration of its handler.
-	doubtfulGuessConfidence = 0.9
-	silenceFactor           = 5
-	minSilence              = int64(time.Millisecond) // shorter delays are usual for a scheduler
+	weakGuessConfidence = 0.9
+	silenceFactor       = 5
+	minSilence          = int64(time.Millisecond) // shorter delays are usual for a scheduler
 	// rareFaultCount is the number of profiled cases below which the delay and the fields of a fault are mostly assumed.
 	rareFaultCount = 5
 	// sharedFailureRadius is the time within which the runs that share a failed call send their failures.
-	// sharedFailureScore is the log odds that such a coincidence gives a join, and loneFailureScore that of its absence.
-	sharedFailureRadius = 2 * delay.Millisecond
-	sharedFailureScore  = 8 * logspace.Bit
-	loneFailureScore    = -4 * logspace.Bit
+	// sharedFailureScore is the log odds that such a coincidence gives a join, and isolatedFailureScore that of its absence.
+	sharedFailureRadius  = 2 * delay.Millisecond
+	sharedFailureScore   = 8 * logspace.Bit
+	isolatedFailureScore = -4 * logspace.Bit
 	// laterFailureOdds are the odds that an activation propagates a failure that it took in after another one.
 	laterFailureOdds = 0.002
 	// laterPeerOdds are the odds that the calls of a fanout that leave together time out against the order of the peers.
@@ -143,11 +144,11 @@ const (
 	mismatchLikelihood     = 0.003
 	// maxCodeUnseenShare is the probability of a new value below which a field counts as a code with few values.
 	maxCodeUnseenShare = 0.1
-	// suspectOmissionProbability is the probability that the latest run that can send an unexplained message lacks it.
+	// candidateOmissionProbability is the probability that the latest run that can send an unexplained message lacks it.
 	// staleOmissionProbability is that of the latest run through its sender within staleStepDelay.
-	suspectOmissionProbability = 0.4
-	staleOmissionProbability   = 0.2
-	staleStepDelay             = 10 * delay.Millisecond
+	candidateOmissionProbability = 0.4
+	staleOmissionProbability     = 0.2
+	staleStepDelay               = 10 * delay.Millisecond
 )
 
 // Properties of hosts and taps. Source: simulated, sample and live captures (journal/solver.md). Several lie near the
@@ -159,8 +160,8 @@ const (
 	minOvertakeDistance = 20 * delay.Microsecond
 	// maxAtomicSpread is the median time between the calls of a fanout up to which the tap does not show their order.
 	maxAtomicSpread = 30 * delay.Microsecond
-	// intakeJitter is the error of the time at which an activation takes in a captured message.
-	intakeJitter = int64(10 * time.Microsecond)
+	// receiveJitter is the error of the time at which an activation takes in a captured message.
+	receiveJitter = int64(10 * time.Microsecond)
 )
 
 // What answers state and how long they wait. Source: choices of the product; docs/accuracy.md explains them.
@@ -185,8 +186,8 @@ const (
 	// nor the profile shows, in a mined rule and in one from the static structure.
 	minedGuessConfidence  = 0.5
 	staticGuessConfidence = 0.995
-	// minRivalProbability selects the rival origins that a failure lists, if its confidence is below
-	// maxConfidenceWithRivals.
-	minRivalProbability     = 0.003
-	maxConfidenceWithRivals = 0.997
+	// minAlternativeOriginProbability selects the alternative origins that a failure lists, if its confidence is below
+	// maxConfidenceWithAlternatives.
+	minAlternativeOriginProbability = 0.003
+	maxConfidenceWithAlternatives   = 0.997
 )

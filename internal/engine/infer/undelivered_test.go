@@ -4,13 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"kilntrace/internal/engine/infer/program/programtest"
 	"kilntrace/internal/model/wire"
 )
 
 func TestReplyThatOnlyItsSenderCapturedMayBeUndelivered(t *testing.T) {
 	for _, fansOut := range []bool{false, true} {
 		source := newTestModel(50 * time.Millisecond)
-		source.Rules[0].Steps[1].FanoutAll, source.Rules[0].Steps[1].Spread = fansOut, makeDelay(10*time.Microsecond)
+		source.Rules[0].Steps[1].FanoutAll = fansOut
+		source.Rules[0].Steps[1].Spread = programtest.NewHistogram(10 * time.Microsecond)
 		source.Deployment.Components = append(source.Deployment.Components, source.Deployment.Components[point])
 		source.Deployment.Components[point+1].Name = "other-point"
 		solver, err := NewSolver(source)
@@ -20,7 +22,9 @@ func TestReplyThatOnlyItsSenderCapturedMayBeUndelivered(t *testing.T) {
 		h := &testHost{solver: solver}
 		trigger, call := h.addEvent(0, request, nil, 7), h.addEvent(600, movePoint, nil, 7)
 		reply := &h.events[h.addEvent(3000, moved, call).ID.Sequence]
-		reply.Origin, reply.Uncertainty, reply.ID.Flow.Transport = wire.Recovered, 1e5, wire.UDP
+		reply.Origin = wire.Recovered
+		reply.Uncertainty = 1e5
+		reply.ID.Flow.Transport = wire.UDP
 		expected := "Request (Check) (Free) Move:timeout Moved Refused:cause=3"
 		if fansOut {
 			other := h.addEvent(610, movePoint, nil, 7)

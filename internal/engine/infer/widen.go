@@ -16,15 +16,15 @@ func (p *problem) rebuildImplausible() bool {
 	return p.rebuildLattices(p.isSuspect)
 }
 
-// rebuildSuspects is rebuildImplausible, and also widens the runs that were active shortly before an unexplained message.
-func (p *problem) rebuildSuspects() bool {
+// rebuildCandidateRuns is rebuildImplausible, and also widens the runs that were active shortly before an unexplained message.
+func (p *problem) rebuildCandidateRuns() bool {
 	p.isSuspect = append(p.isSuspect[:0], make([]bool, len(p.roots))...)
 	isSuspect := p.isSuspect
 	p.eventRuns = p.eventRuns[:0]
 	for _, index := range p.coreRequests {
 		if p.isUnexplained(index) && !p.widened[index] {
 			p.widened[index] = true
-			for _, run := range p.listSuspects(&p.window.Events[index]) {
+			for _, run := range p.listCandidateRuns(&p.window.Events[index]) {
 				isSuspect[run] = true
 			}
 		}
@@ -48,8 +48,8 @@ func (p *problem) rebuildLattices(isSuspect []bool) bool {
 		return false
 	}
 	budget := p.budget
-	if p.window.IsInFaultStorm() {
-		budget *= stormWideningFactor
+	if p.window.HasHighFaultRate() {
+		budget *= highFaultRateWideningFactor
 	}
 	p.wideningWork += p.buildLattices(wideBeams, (budget-p.wideningWork)/maxOverrun)
 	rebuilt := false
@@ -57,7 +57,9 @@ func (p *problem) rebuildLattices(isSuspect []bool) bool {
 		if done.maxConfidence == unknownConfidence {
 			p.maxConfidences[done.run] = min(p.maxConfidences[done.run], approximateConfidence)
 		} else if p.assignment.Replace(done.run, done.lattice) {
-			p.labels[done.run], p.maxConfidences[done.run], rebuilt = done.labels, done.maxConfidence, true
+			p.labels[done.run] = done.labels
+			p.maxConfidences[done.run] = done.maxConfidence
+			rebuilt = true
 			p.isCut[done.run] = done.isCut
 		}
 	}
@@ -99,8 +101,8 @@ func (p *problem) hasTimingBelow(run int, limit logspace.Score) bool {
 	})
 }
 
-// listSuspects returns the runs that can send an unexplained message, those with the latest event before it first.
-func (p *problem) listSuspects(unexplained *lattice.Event) []int {
+// listCandidateRuns returns the runs that can send an unexplained message, those with the latest event before it first.
+func (p *problem) listCandidateRuns(unexplained *lattice.Event) []int {
 	return p.listPrecedingRuns(unexplained, -delay.MaxTicks, func(run int) bool {
 		return p.roots[run].Programs[0].Summary.Sends[unexplained.Stream] > 0
 	})
@@ -112,7 +114,8 @@ func (p *problem) listPrecedingRuns(message *lattice.Event, earliest delay.Ticks
 		p.indexEventRuns()
 	}
 	_, end := p.window.FindRange(timeline.Range{End: message.Source.EffectiveTime + message.Source.Uncertainty + 1})
-	for index := end - 1; index >= max(end-maxSuspectScan, 0) && len(runs) < maxSuspects && p.window.Events[index].Time >= earliest; index-- {
+	for index := end - 1; index >= max(end-maxCandidateScan, 0) && len(runs) < maxCandidateRuns &&
+		p.window.Events[index].Time >= earliest; index-- {
 		if run := int(p.eventRuns[index]); run >= 0 && !slices.Contains(runs, run) && isSelected(run) {
 			runs = append(runs, run)
 		}

@@ -75,11 +75,14 @@ func TestLateReplyLoadsTheTileOfItsCallOnlyIfAMessageCanFollow(t *testing.T) {
 		h := &recordingHost{testHost: newEditedHost(t, func(_ *model.Model, steps []model.Step) []model.Step {
 			return slices.Concat(slices.Repeat(steps[1:2], moveCount), steps[2:])
 		})}
-		events, now := []*wire.Event{h.addEvent(1000, request, nil, 7)}, int64(1200)
+		events := []*wire.Event{h.addEvent(1000, request, nil, 7)}
+		now := int64(1200)
 		expected := "Request"
 		for _, duration := range []int64{3_000_000, 1000}[:moveCount] {
 			call := h.addEvent(now, movePoint, nil, 7)
-			events, now, expected = append(events, call, h.addEvent(now+duration, moved, call)), now+duration+200, expected+" Move Moved"
+			events = append(events, call, h.addEvent(now+duration, moved, call))
+			now = now + duration + 200
+			expected = expected + " Move Moved"
 		}
 		events = append(events, h.addEvent(now, granted, events[0]))
 		h.expectRun(t, expected+" Granted", events...)

@@ -21,10 +21,10 @@ func detachRun(run *infer.Run) {
 		step := &run.Steps[index]
 		step.Event, step.SharedCause = copyEvent(step.Event), copyEvent(step.SharedCause)
 		step.Fields = slices.Clone(step.Fields)
-		step.Rivals = slices.Clone(step.Rivals)
+		step.AlternativeOrigins = slices.Clone(step.AlternativeOrigins)
 		step.Alternatives = slices.Clone(step.Alternatives)
-		for originIndex := range step.Rivals {
-			step.Rivals[originIndex].Event = copyEvent(step.Rivals[originIndex].Event)
+		for originIndex := range step.AlternativeOrigins {
+			step.AlternativeOrigins[originIndex].Event = copyEvent(step.AlternativeOrigins[originIndex].Event)
 		}
 		for alternative := range step.Alternatives {
 			step.Alternatives[alternative].Trigger = copyEvent(step.Alternatives[alternative].Trigger)

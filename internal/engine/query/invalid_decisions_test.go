@@ -10,7 +10,8 @@ import (
 
 func TestDecisionsWithValidHeaderAndInvalidRunsChangeNoAnswer(t *testing.T) {
 	w := simulateBusyWorkload(t, "full")
-	source, queries := &maskedSource{Source: w.Captures}, listTestQueries(t, w)
+	source := &maskedSource{Source: w.Captures}
+	queries := listTestQueries(t, w)
 	records := presolveWorkload(t, w, source, query.SessionOptions{})
 	options := query.Options{History: source, Records: records}
 	engine := w.NewEngine(t, source, options)

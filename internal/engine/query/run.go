@@ -120,7 +120,7 @@ func (r *hostReader) matchEvent(event *wire.Event) (stitch.Match, error) {
 			match.Unanswered = append(match.Unanswered, index)
 		case member.Origin == wire.Recovered && !member.Outbound && member.ID.Flow.Transport == wire.UDP:
 			// It may never have arrived.
-		case !run.Steps[index].TimedOut: // otherwise the run went on, and the callee's run shows whether it is cut off
+		case !run.Steps[index].TimedOut: // otherwise the run continued, and the callee's run shows whether it is cut off
 			r.missing = append(r.missing, r.openCalls[open].missing...)
 		}
 	}

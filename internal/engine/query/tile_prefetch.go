@@ -41,7 +41,8 @@ func (l tileLoader) prefetchTile(host deployment.HostIndex, tile timeline.Tile) 
 			_, _ = detached.callGuarded(func(inner tileLoader) (sized, error) { return inner.fetchRecord(key), nil })
 		}()
 	}
-	generation, holeCount := l.engine.getGeneration(), l.CountHoles()
+	generation := l.engine.getGeneration()
+	holeCount := l.CountHoles()
 	window, err := l.view.readWindow(l.ctx, host, tile)
 	if err != nil {
 		return nil // the computation reads it again

@@ -41,7 +41,8 @@ func (t *tree) assignCauses() *trace.Cause {
 }
 
 func (t *tree) assignCause(failure *node) {
-	chain, step := t.listPropagation(failure), failure.step
+	chain := t.listPropagation(failure)
+	step := failure.step
 	failure.origin = chain[len(chain)-1]
 	confidence := t.estimateChainConfidence(chain, true)
 	if sender := failure.origin.sender; sender != nil && sender.SharedCause != nil {
@@ -50,7 +51,8 @@ func (t *tree) assignCause(failure *node) {
 		confidence = min(confidence, 1-sender.CauseConfidence)
 	}
 	step.Recovered = failure.isRecovered()
-	step.Cause, step.CauseConfidence = failure.origin.id, max(roundDown(confidence), minProbability)
+	step.Cause = failure.origin.id
+	step.CauseConfidence = max(roundDown(confidence), minProbability)
 	if step.CauseConfidence < trace.Confident {
 		step.CauseCandidates = t.listCandidates(chain)
 	}
@@ -112,7 +114,7 @@ func (t *tree) mayHideCause(origin *node) bool {
 	return origin.sender.findCause() != infer.NoStep // listPropagation did not reach it
 }
 
-// listCandidates returns the most probable origins of chain[0]: the end of chain, and the rivals of each run.
+// listCandidates returns the most probable origins of chain[0]: the end of chain, and the alternative origins of each run.
 func (t *tree) listCandidates(chain []*node) []trace.Candidate {
 	var candidates []trace.Candidate
 	if origin := chain[len(chain)-1]; origin.sender == nil || origin.sender.SharedCause == nil {
@@ -123,8 +125,8 @@ func (t *tree) listCandidates(chain []*node) []trace.Candidate {
 		if !entersRun(chain, index) {
 			continue
 		}
-		for _, rival := range n.sender.Rivals {
-			reference, probability := t.resolveRival(n.sender, rival, chain[:index+1])
+		for _, alternative := range n.sender.AlternativeOrigins {
+			reference, probability := t.resolveAlternativeOrigin(n.sender, alternative, chain[:index+1])
 			candidates = addCandidate(candidates, reference, float64(reachProbability*probability))
 		}
 		reachProbability *= n.sender.getCauseConfidence()
@@ -135,27 +137,27 @@ func (t *tree) listCandidates(chain []*node) []trace.Candidate {
 	return selectCandidates(candidates)
 }
 
-// resolveRival returns the origin to which a rival of sender leads, and its probability. A received failure leads on
-// into the run that sent it.
-func (t *tree) resolveRival(sender *end, rival infer.Origin, visited []*node) (trace.Reference, float64) {
-	n := t.getStepNode(sender, rival.Step)
+// resolveAlternativeOrigin returns the origin to which an alternative origin of sender leads, and its probability. A
+// received failure leads on into the run that sent it.
+func (t *tree) resolveAlternativeOrigin(sender *end, alternative infer.Origin, visited []*node) (trace.Reference, float64) {
+	n := t.getStepNode(sender, alternative.Step)
 	switch {
 	case n == nil:
-		return t.newRivalReference(sender.vertex.host, rival), rival.Probability
+		return t.newAlternativeReference(sender.vertex.host, alternative), alternative.Probability
 	case !n.isFailure() || n.sender != nil && n.sender.vertex == sender.vertex || slices.Contains(visited, n):
 		reference := t.newReference(n)
-		reference.Outcome = cmp.Or(getRivalOutcome(rival), reference.Outcome)
-		return reference, rival.Probability
+		reference.Outcome = cmp.Or(getAlternativeOutcome(alternative), reference.Outcome)
+		return reference, alternative.Probability
 	}
 	chain := t.listPropagation(n)
-	return t.newReference(chain[len(chain)-1]), rival.Probability * t.estimateChainConfidence(chain, false)
+	return t.newReference(chain[len(chain)-1]), alternative.Probability * t.estimateChainConfidence(chain, false)
 }
 
-func getRivalOutcome(rival infer.Origin) string {
+func getAlternativeOutcome(alternative infer.Origin) string {
 	switch {
-	case rival.TimedOut:
+	case alternative.TimedOut:
 		return trace.Timeout
-	case rival.Aborted:
+	case alternative.Aborted:
 		return trace.Aborted
 	}
 	return ""
@@ -172,21 +174,30 @@ func (t *tree) newReference(n *node) trace.Reference {
 	}
 }
 
-// newRivalReference describes an origin on host that the trace does not hold.
-func (s *Site) newRivalReference(host deployment.HostIndex, rival infer.Origin) trace.Reference {
-	reference := trace.Reference{Label: trace.Inferred, Rule: rival.Rule, Type: s.getTypeName(rival.Type), Outcome: getRivalOutcome(rival)}
-	from, to := participant{component: rival.From, host: host}, participant{component: rival.To, host: host}
-	if event := rival.Event; event != nil {
-		from, to = placeParticipants(from, to, event)
+// newAlternativeReference describes an origin on host that the trace does not hold.
+func (s *Site) newAlternativeReference(host deployment.HostIndex, alternative infer.Origin) trace.Reference {
+	reference := trace.Reference{
+		Label:   trace.Inferred,
+		Rule:    alternative.Rule,
+		Type:    s.getTypeName(alternative.Type),
+		Outcome: getAlternativeOutcome(alternative),
+	}
+	from := participant{component: alternative.From, host: host}
+	to := participant{component: alternative.To, host: host}
+	if event := alternative.Event; event != nil {
+		from, to = locateParticipants(from, to, event)
 		reference.Label = trace.Lost
 		if !isLostEvent(event) {
-			reference.Label, reference.Wire = trace.Observed, trace.NewWire(event.ID)
+			reference.Label = trace.Observed
+			reference.Wire = trace.NewWire(event.ID)
 			reference.Trace = NewLocator(host, &event.Message).String()
 			reference.Fields, reference.ValueNames = s.formatFields(event.Type, event.Fields)
 		}
 	}
-	reference.From, reference.FromHost = s.getComponentName(from), s.getHostName(from)
-	reference.To, reference.ToHost = s.getComponentName(to), s.getHostName(to)
+	reference.From = s.getComponentName(from)
+	reference.FromHost = s.getHostName(from)
+	reference.To = s.getComponentName(to)
+	reference.ToHost = s.getHostName(to)
 	return reference
 }
 

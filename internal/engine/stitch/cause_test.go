@@ -31,9 +31,16 @@ const (
 
 func newRefusalRuns() *refusalRuns {
 	f := newFixture()
-	request, call, reply := f.newMessage(desk, alpha, requestType), f.newMessage(alpha, beta, requestType), f.newMessage(beta, alpha, refusedType)
+	request := f.newMessage(desk, alpha, requestType)
+	call := f.newMessage(alpha, beta, requestType)
+	reply := f.newMessage(beta, alpha, refusedType)
 	refusal, notice := f.newMessage(alpha, desk, refusedType), f.newMessage(alpha, gamma, noticeType)
-	runs := &refusalRuns{f, f.startRun(alpha, request), f.startRun(beta, call), f.startRun(gamma, notice)}
+	runs := &refusalRuns{
+		fixture:   f,
+		caller:    f.startRun(alpha, request),
+		callee:    f.startRun(beta, call),
+		unrelated: f.startRun(gamma, notice),
+	}
 	runs.caller.addStep(0, call)
 	runs.caller.addStep(callIndex, reply)
 	runs.caller.addStep(0, refusal, replyIndex).Cause = replyIndex
@@ -51,7 +58,11 @@ func (r *refusalRuns) findRefusal(t *testing.T) trace.Step {
 
 // newMissing returns the range of host from start to end, in milliseconds after startTime.
 func newMissing(host string, start, end int64) []timeline.Missing {
-	return []timeline.Missing{{Host: host, Range: timeline.Range{Start: startTime + start*1e6, End: startTime + end*1e6}, Reason: timeline.NotCaptured}}
+	return []timeline.Missing{{
+		Host:   host,
+		Range:  timeline.Range{Start: startTime + start*1e6, End: startTime + end*1e6},
+		Reason: timeline.NotCaptured,
+	}}
 }
 
 func TestCauseConfidenceFallsOnlyForWhatCanChangeIt(t *testing.T) {
@@ -59,32 +70,42 @@ func TestCauseConfidenceFallsOnlyForWhatCanChangeIt(t *testing.T) {
 		change   func(*refusalRuns)
 		expected float64
 	}{
-		"nothing":                  {func(*refusalRuns) {}, 1},
-		"unrelated step":           {func(r *refusalRuns) { r.caller.Run.Steps[noticeIndex].Confidence, r.caller.Run.Confidence = 0.3, 0.3 }, 1},
+		"nothing": {func(*refusalRuns) {}, 1},
+		"unrelated step": {func(r *refusalRuns) {
+			r.caller.Run.Steps[noticeIndex].Confidence, r.caller.Run.Confidence = 0.3, 0.3
+		}, 1},
 		"unrelated host missing":   {func(r *refusalRuns) { r.unrelated.Missing = newMissing("gamma", -100, 100) }, 1},
 		"later range missing":      {func(r *refusalRuns) { r.callee.Missing = newMissing("beta", 100, 500) }, 1},
 		"peer missing":             {func(r *refusalRuns) { r.callee.Missing = newMissing("gamma", -100, 100) }, 1},
 		"own range missing":        {func(r *refusalRuns) { r.callee.Missing = newMissing("beta", -4, -3) }, conflictConfidence},
 		"competitor range missing": {func(r *refusalRuns) { r.callee.Missing = newMissing("beta", -500, -100) }, indirectConfidence},
 		"peer missing with loss": {func(r *refusalRuns) {
-			r.callee.Missing, r.callee.PossibleLoss = newMissing("gamma", -100, 100), []timeline.Range{{Start: startTime, End: startTime + 1}}
+			r.callee.Missing = newMissing("gamma", -100, 100)
+			r.callee.PossibleLoss = []timeline.Range{{Start: startTime, End: startTime + 1}}
 		}, indirectConfidence},
 		"path to the cause": {func(r *refusalRuns) { r.caller.Run.Steps[callIndex].Confidence = 0.75 }, 0.75},
 		"two runs": {func(r *refusalRuns) {
 			r.caller.Run.Steps[refusalIndex].CauseConfidence, r.callee.Run.Steps[1].CauseConfidence = 0.5, 0.75
 		}, 0.375},
 		"callee missing": {func(r *refusalRuns) {
-			r.runs, r.missing[beta] = []*testRun{r.caller}, newMissing("beta", -100, 100)
+			r.runs = []*testRun{r.caller}
+			r.missing[beta] = newMissing("beta", -100, 100)
 		}, conflictConfidence},
 		"callee missing, and its rule calls nothing": {func(r *refusalRuns) {
-			r.runs, r.missing[beta] = []*testRun{r.caller}, newMissing("beta", -100, 100)
-			r.model.Rules = []model.Rule{{Class: "beta", Trigger: "Request", Steps: []model.Step{{Operation: model.Reply, Message: "Refused"}}}}
+			r.runs = []*testRun{r.caller}
+			r.missing[beta] = newMissing("beta", -100, 100)
+			r.model.Rules = []model.Rule{{
+				Class:   "beta",
+				Trigger: "Request",
+				Steps:   []model.Step{{Operation: model.Reply, Message: "Refused"}},
+			}}
 		}, 1},
 	} {
 		runs := newRefusalRuns()
 		test.change(runs)
 		refusal := runs.findRefusal(t)
-		if refusal.Cause != "s3" || refusal.CauseConfidence != test.expected || (len(refusal.CauseCandidates) > 0) != (test.expected < trace.Confident) {
+		if refusal.Cause != "s3" || refusal.CauseConfidence != test.expected ||
+			(len(refusal.CauseCandidates) > 0) != (test.expected < trace.Confident) {
 			t.Errorf("%s: cause %s with confidence %v and %d candidates, expected s3 with %v",
 				name, refusal.Cause, refusal.CauseConfidence, len(refusal.CauseCandidates), test.expected)
 		}
@@ -97,7 +118,8 @@ func TestNoStepIsConfidentInTrafficThatIsNotUnderstood(t *testing.T) {
 	runs.caller.Missing[0].Reason = timeline.NotUnderstood
 	for _, step := range runs.stitchProbes(t, NewProbe(alpha, runs.caller.Run.Steps[refusalIndex].Event))[0].Steps {
 		if step.Confidence > conflictConfidence {
-			t.Errorf("%s %s>%s has the confidence %v, expected at most %v", step.Type, step.From, step.To, step.Confidence, conflictConfidence)
+			t.Errorf("%s %s>%s has the confidence %v, expected at most %v",
+				step.Type, step.From, step.To, step.Confidence, conflictConfidence)
 		}
 	}
 }
@@ -105,18 +127,28 @@ func TestNoStepIsConfidentInTrafficThatIsNotUnderstood(t *testing.T) {
 func describeCandidates(step trace.Step) string {
 	var parts []string
 	for _, candidate := range step.CauseCandidates {
-		parts = append(parts, fmt.Sprintf("%s[%s]%s>%s %v", candidate.Type, candidate.Step+candidate.Outcome, candidate.From, candidate.To, candidate.Probability))
+		parts = append(parts,
+			fmt.Sprintf("%s[%s]%s>%s %v", candidate.Type, candidate.Step+candidate.Outcome, candidate.From,
+				candidate.To, candidate.Probability))
 	}
 	return strings.Join(parts, ", ")
 }
 
-func TestCandidatesCombineTheRivalsOfEachRun(t *testing.T) {
+func TestCandidatesCombineTheAlternativeOriginsOfEachRun(t *testing.T) {
 	runs := newRefusalRuns()
 	outer, inner := &runs.caller.Run.Steps[refusalIndex], &runs.callee.Run.Steps[1]
-	hidden := infer.Origin{Step: infer.NoStep, Type: requestType, From: deployment.ComponentIndex(beta), To: deployment.ComponentIndex(beta), TimedOut: true}
+	hidden := infer.Origin{
+		Step:     infer.NoStep,
+		Type:     requestType,
+		From:     deployment.ComponentIndex(beta),
+		To:       deployment.ComponentIndex(beta),
+		TimedOut: true,
+	}
 	hidden.Probability = 0.375
-	outer.CauseConfidence, outer.Rivals = 0.75, []infer.Origin{{Step: refusalIndex, Probability: 0.25}}
-	inner.CauseConfidence, inner.Rivals = 0.5, []infer.Origin{hidden, {Step: infer.NoStep, Type: noticeType, Probability: 0.125}}
+	outer.CauseConfidence = 0.75
+	outer.AlternativeOrigins = []infer.Origin{{Step: refusalIndex, Probability: 0.25}}
+	inner.CauseConfidence = 0.5
+	inner.AlternativeOrigins = []infer.Origin{hidden, {Step: infer.NoStep, Type: noticeType, Probability: 0.125}}
 	expected := "Refused[s3]beta>alpha 0.375, Request[timeout]beta>beta 0.2812, Refused[s4]alpha>desk 0.25"
 	if actual := describeCandidates(runs.findRefusal(t)); actual != expected {
 		t.Errorf("candidates %s\nexpected   %s", actual, expected)
@@ -126,7 +158,9 @@ func TestCandidatesCombineTheRivalsOfEachRun(t *testing.T) {
 func TestRecoveredFailureIsNotTheCauseOfTheTrace(t *testing.T) {
 	runs := newRefusalRuns()
 	steps := runs.caller.Run.Steps
-	steps[callIndex].Recovered, steps[replyIndex].Recovered, steps[refusalIndex].Cause = true, true, infer.NoStep
+	steps[callIndex].Recovered = true
+	steps[replyIndex].Recovered = true
+	steps[refusalIndex].Cause = infer.NoStep
 	if result := runs.stitchAll(t)[0]; result.Cause.Step != "s4" || !result.Steps[2].Recovered || result.Steps[3].Recovered {
 		t.Errorf("cause %+v of steps %+v", result.Cause, result.Steps)
 	}
@@ -138,7 +172,13 @@ func TestRecoveredFailureIsNotTheCauseOfTheTrace(t *testing.T) {
 
 func TestSelectionNamesTheFailureThatWasAskedAbout(t *testing.T) {
 	runs := newRefusalRuns()
-	for index, expected := range map[int][]string{0: {"s4"}, callIndex: {"s3"}, replyIndex: {"s3"}, refusalIndex: {"s4"}, noticeIndex: nil} {
+	for index, expected := range map[int][]string{
+		0:            {"s4"},
+		callIndex:    {"s3"},
+		replyIndex:   {"s3"},
+		refusalIndex: {"s4"},
+		noticeIndex:  nil,
+	} {
 		runs.stitchProbes(t, NewProbe(alpha, runs.caller.Run.Steps[index].Event))
 		var actual []string
 		for _, selection := range runs.selected {
@@ -164,7 +204,8 @@ func TestFailedConnectionIsTheCause(t *testing.T) {
 	} {
 		f := newFixture()
 		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
-		call, abort := f.newMessage(alpha, beta, requestType), markConnectionError(f.newMessage(beta, alpha, refusedType), connectionError)
+		call := f.newMessage(alpha, beta, requestType)
+		abort := markConnectionError(f.newMessage(beta, alpha, refusedType), connectionError)
 		if connectionError != wire.ConnectionAborted {
 			call = markConnectionError(call, connectionError)
 		}
@@ -183,7 +224,8 @@ func TestFailedConnectionIsTheCause(t *testing.T) {
 			t.Fatalf("%v: traces %s, expected the call %s", connectionError, actual, expected)
 		}
 		result := traces[0]
-		if result.Cause.Step != "s2" || result.Cause.Confidence != 1 || !slices.Equal(result.Steps[2].After, []string{"s1"}) || (result.Steps[1].Abort != nil) != (after > 0) {
+		if result.Cause.Step != "s2" || result.Cause.Confidence != 1 ||
+			!slices.Equal(result.Steps[2].After, []string{"s1"}) || (result.Steps[1].Abort != nil) != (after > 0) {
 			t.Errorf("%v: cause %+v of steps %+v", connectionError, result.Cause, result.Steps)
 		}
 	}
@@ -199,7 +241,8 @@ func TestFollowerLeadsToTheSharedFailure(t *testing.T) {
 	if actual := describeCandidates(step); actual != "Refused[]beta>alpha 0.875" || step.CauseConfidence != 0.125 {
 		t.Errorf("candidates %s, and confidence %v in its own reply", actual, step.CauseConfidence)
 	}
-	if len(step.Links) != 1 || step.Links[0].Request.Trace != traces[0].ID || !reflect.DeepEqual(step.Links[0].Target.Wire, traces[0].Steps[2].Wire) {
+	if len(step.Links) != 1 || step.Links[0].Request.Trace != traces[0].ID ||
+		!reflect.DeepEqual(step.Links[0].Target.Wire, traces[0].Steps[2].Wire) {
 		t.Errorf("links %+v, expected one to s3 of trace %s", step.Links, traces[0].ID)
 	}
 }
@@ -221,8 +264,10 @@ func TestTimeoutLinksToWhereTheTimeWent(t *testing.T) {
 			return f.newMessage(from, to, messageType)
 		}
 		caller := f.startRun(alpha, f.newMessage(desk, alpha, requestType))
-		call, innerCall := f.newMessage(alpha, beta, requestType), newMessage("inner call", beta, gamma, requestType)
-		innerReply, reply := newMessage("inner reply", gamma, beta, doneType), newMessage("reply", beta, alpha, doneType)
+		call := f.newMessage(alpha, beta, requestType)
+		innerCall := newMessage("inner call", beta, gamma, requestType)
+		innerReply := newMessage("inner reply", gamma, beta, doneType)
+		reply := newMessage("reply", beta, alpha, doneType)
 		step := caller.addStep(0, call)
 		step.TimedOut, step.Rule = true, "outer"
 		caller.addStep(1, reply)
@@ -233,7 +278,9 @@ func TestTimeoutLinksToWhereTheTimeWent(t *testing.T) {
 		callee.addStep(0, reply, 2)
 		f.startRun(gamma, innerCall).addStep(0, innerReply)
 		links := f.stitchAll(t)[0].Steps[1].Links
-		if len(links) != 1 || fmt.Sprintf("%s %s after %s for %d ms", links[0].Relation, links[0].Host, links[0].Target.Step, (links[0].DurationNS+1)/1e6) != expected {
+		if len(links) != 1 ||
+			fmt.Sprintf("%s %s after %s for %d ms",
+				links[0].Relation, links[0].Host, links[0].Target.Step, (links[0].DurationNS+1)/1e6) != expected {
 			t.Errorf("pause before the %s: links %+v, expected %s", pause, links, expected)
 		}
 	}
@@ -254,11 +301,15 @@ func TestTimeOfOneTapIsMarkedAsEstimated(t *testing.T) {
 func TestUndescribedReplyIsThePresumedCause(t *testing.T) {
 	runs := newRefusalRuns()
 	for _, reply := range []*infer.Step{&runs.caller.Run.Steps[replyIndex], &runs.callee.Run.Steps[1]} {
-		reply.Type, reply.Failure, reply.Event.Type = wire.UnknownType, false, wire.UnknownType
+		reply.Type = wire.UnknownType
+		reply.Failure = false
+		reply.Event.Type = wire.UnknownType
 	}
 	runs.caller.Run.Steps[refusalIndex].Cause = infer.NoStep
 	refusal := runs.findRefusal(t)
-	if actual, expected := describeCandidates(refusal), "unknown[s3]beta>alpha 0.8, Refused[s4]alpha>desk 0.2"; refusal.Cause != "s3" || actual != expected {
+	actual := describeCandidates(refusal)
+	expected := "unknown[s3]beta>alpha 0.8, Refused[s4]alpha>desk 0.2"
+	if refusal.Cause != "s3" || actual != expected {
 		t.Errorf("cause %s with candidates %s, expected s3 with %s", refusal.Cause, actual, expected)
 	}
 }
@@ -283,7 +334,12 @@ func TestOriginWithoutSupportingPacketIsNotConfident(t *testing.T) {
 			return 1, 0
 		}, unsupportedConfidence},
 		"hidden call that requests share": {func(f *fixture, run *testRun) (int, int64) {
-			f.model.Rules = []model.Rule{{Steps: []model.Step{{Operation: model.Call, Name: "shared", Count: 100, Sharing: &model.Sharing{Count: 25}}}}}
+			f.model.Rules = []model.Rule{{Steps: []model.Step{{
+				Operation: model.Call,
+				Name:      "shared",
+				Count:     100,
+				Sharing:   &model.Sharing{Count: 25},
+			}}}}
 			run.addStep(0, f.newMessage(alpha, alpha, requestType)).Rule = "shared"
 			run.addStep(1, f.newMessage(alpha, alpha, refusedType))
 			return 2, 0

@@ -25,7 +25,8 @@ func (s *Site) estimateCoverageConfidence(v *vertex) float64 {
 	}
 	span := timeline.Range{Start: v.Time, End: v.Time}
 	for index := range v.ends {
-		span.Start, span.End = min(span.Start, v.ends[index].SendTime), max(span.End, v.ends[index].ReceiveTime)
+		span.Start = min(span.Start, v.ends[index].SendTime)
+		span.End = max(span.End, v.ends[index].ReceiveTime)
 	}
 	span = span.Widen(runMargin)
 	earlier := timeline.Range{Start: span.Start - competitorReach, End: span.Start}
@@ -42,7 +43,7 @@ func (s *Site) estimateCoverageConfidence(v *vertex) float64 {
 	return confidence
 }
 
-// hasOpenCall reports whether the run has a wire call without a reply or a timeout, so that it may go on.
+// hasOpenCall reports whether the run has a wire call without a reply or a timeout, so that it may continue.
 func (v *vertex) hasOpenCall() bool {
 	for index := range v.ends {
 		current := &v.ends[index]

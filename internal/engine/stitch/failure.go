@@ -95,7 +95,8 @@ func (t *tree) markPresumedFailures() {
 func (t *tree) listPropagation(n *node) []*node {
 	chain := []*node{n}
 	for n.sender != nil && n.parent != nil && len(chain) < len(t.nodes) {
-		if n = t.getStepNode(n.sender, n.sender.findCause()); n == nil {
+		n = t.getStepNode(n.sender, n.sender.findCause())
+		if n == nil {
 			break
 		}
 		chain = append(chain, n)

@@ -39,8 +39,11 @@ const (
 var testFields = []wire.Field{{Name: "key"}, {Name: "owner"}}
 
 var testTypes = []wire.Type{
-	{Name: "Request", Kind: wire.KindCall, Fields: testFields}, {Name: "Done", Kind: wire.KindReply}, {Name: "Refused", Kind: wire.KindReply, Failure: true},
-	{Name: "Notice", Kind: wire.KindEvent, Fields: testFields}, {Name: "timer:tick", Kind: wire.KindTimer},
+	{Name: "Request", Kind: wire.KindCall, Fields: testFields},
+	{Name: "Done", Kind: wire.KindReply},
+	{Name: "Refused", Kind: wire.KindReply, Failure: true},
+	{Name: "Notice", Kind: wire.KindEvent, Fields: testFields},
+	{Name: "timer:tick", Kind: wire.KindTimer},
 }
 
 const (
@@ -75,20 +78,31 @@ func (f *fixture) newMessage(from, to deployment.HostIndex, messageType wire.Typ
 	}
 	f.count++
 	return wire.Event{Message: wire.Message{
-		ID:   wire.ID{Flow: wire.Flow{Source: getEndpoint(from), Destination: getEndpoint(to), Transport: wire.TCP}, Sequence: uint64(f.count)},
-		Time: startTime + f.count*1e6, Type: messageType, Kind: testTypes[messageType].Kind, Failure: testTypes[messageType].Failure,
-		From: deployment.ComponentIndex(from), To: deployment.ComponentIndex(to),
+		ID: wire.ID{
+			Flow:     wire.Flow{Source: getEndpoint(from), Destination: getEndpoint(to), Transport: wire.TCP},
+			Sequence: uint64(f.count),
+		},
+		Time:    startTime + f.count*1e6,
+		Type:    messageType,
+		Kind:    testTypes[messageType].Kind,
+		Failure: testTypes[messageType].Failure,
+		From:    deployment.ComponentIndex(from),
+		To:      deployment.ComponentIndex(to),
 	}}
 }
 
 // markLost returns message as a lost one. Hosts that pass different ordinals disagree on its ID.
 func markLost(message wire.Event, ordinal uint32) wire.Event {
-	message.Origin, message.ID.Ordinal, message.Uncertainty = wire.Lost, ordinal, 1e6
+	message.Origin = wire.Lost
+	message.ID.Ordinal = ordinal
+	message.Uncertainty = 1e6
 	return message
 }
 
 func markRecovered(message wire.Event) wire.Event {
-	message.Origin, message.Uncertainty, message.PeerTime = wire.Recovered, 1e5, message.Time
+	message.Origin = wire.Recovered
+	message.Uncertainty = 1e5
+	message.PeerTime = message.Time
 	return message
 }
 
@@ -106,8 +120,10 @@ func (f *fixture) startRun(host deployment.HostIndex, first wire.Event) *testRun
 
 // addStep appends the host's view of message. The result is valid until the next call.
 func (r *testRun) addStep(parent int, message wire.Event, after ...int) *infer.Step {
-	message.Outbound, message.Peer = deployment.HostIndex(message.From) == r.host, deployment.HostIndex(message.From+message.To)-r.host
-	if message.Time += int64(r.host) * skewPerHost; !message.Outbound {
+	message.Outbound = deployment.HostIndex(message.From) == r.host
+	message.Peer = deployment.HostIndex(message.From+message.To) - r.host
+	message.Time += int64(r.host) * skewPerHost
+	if !message.Outbound {
 		message.Time += testTransit
 	}
 	step := infer.Step{
@@ -156,7 +172,8 @@ func (f *fixture) stitchFrom(t *testing.T, source Source, probes ...Probe) []tra
 	f.selected = stitcher.ListSelectedFailures(traces)
 	answer := &trace.Answer{Status: trace.Complete, Selected: f.selected, Traces: traces}
 	for _, absent := range missing {
-		answer.Status, answer.Missing = trace.Partial, append(answer.Missing, trace.Missing{Host: absent.Host, End: 1, Reason: string(absent.Reason)})
+		answer.Status = trace.Partial
+		answer.Missing = append(answer.Missing, trace.Missing{Host: absent.Host, End: 1, Reason: string(absent.Reason)})
 	}
 	if err = cmp.Or(err, check.NewChecker(f.model.Deployment).CheckAnswer(answer)); err != nil {
 		t.Fatalf("%v\n%s", err, describeTraces(traces))
@@ -186,7 +203,9 @@ func (f *fixture) stitchAll(t *testing.T) []trace.Trace {
 	for _, probe := range probes {
 		alone := f.stitchProbes(t, probe)
 		if len(alone) != 1 || !slices.ContainsFunc(all, func(other trace.Trace) bool { return reflect.DeepEqual(other, alone[0]) }) ||
-			!slices.ContainsFunc(alone[0].Steps, func(step trace.Step) bool { return reflect.DeepEqual(step.Wire, trace.NewWire(probe.ID)) }) {
+			!slices.ContainsFunc(alone[0].Steps, func(step trace.Step) bool {
+				return reflect.DeepEqual(step.Wire, trace.NewWire(probe.ID))
+			}) {
 			t.Fatalf("message %v alone selects %s\nall messages select %s", probe.ID, describeTraces(alone), describeTraces(all))
 		}
 	}
@@ -243,7 +262,8 @@ func (s hostSource) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observati
 	}
 	slices.SortFunc(observation.Events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) })
 	for _, hole := range s.holes {
-		if hole.Range = hole.Intersect(tile.Range()); !hole.IsEmpty() {
+		hole.Range = hole.Intersect(tile.Range())
+		if !hole.IsEmpty() {
 			observation.TapMissing = append(observation.TapMissing, hole)
 		}
 	}

@@ -13,7 +13,7 @@ func formatGapID(number int) string { return "g" + strconv.Itoa(number) }
 
 // getDelivery says whether an observed message reached its receiver. It is empty if it did. A message that
 // the receiver's tap lacks may have been lost by that tap or by the network; only a call that then failed
-// tells the two apart.
+// distinguishes the two.
 func (t *tree) getDelivery(n *node) string {
 	if t.isLostReply(n) {
 		return trace.NotDelivered
@@ -38,7 +38,8 @@ func (t *tree) getDelivery(n *node) string {
 // was sent in time.
 func (t *tree) isLostReply(n *node) bool {
 	call := n.parent
-	if call == nil || call.reply != n || n.receiver == nil || n.hasEffect || n.receiver.Event.Origin != wire.Recovered || n.receiver.Event.ID.Flow.Transport == wire.TCP {
+	if call == nil || call.reply != n || n.receiver == nil || n.hasEffect || n.receiver.Event.Origin != wire.Recovered ||
+		n.receiver.Event.ID.Flow.Transport == wire.TCP {
 		return false
 	}
 	deadline := t.findDeadline(call)
@@ -50,18 +51,19 @@ func (t *tree) formatGaps() []trace.Gap {
 	gaps := []trace.Gap{}
 	for _, n := range t.nodes {
 		if n.isLost() {
-			witness := n.primary
-			if n.receiver != nil && n.receiver.Event.Uncertainty < witness.Event.Uncertainty {
-				witness = n.receiver
+			evidence := n.primary
+			if n.receiver != nil && n.receiver.Event.Uncertainty < evidence.Event.Uncertainty {
+				evidence = n.receiver
 			}
-			gaps = append(gaps, t.newGap(n.id, n, participant{host: witness.vertex.host}, witness.Event))
+			gaps = append(gaps, t.newGap(n.id, n, participant{host: evidence.vertex.host}, evidence.Event))
 		}
 	}
 	for _, n := range t.nodes {
 		if n.isObserved() {
 			gaps = t.appendTapGap(gaps, n, n.from, n.sender, n.receiver)
 			count := len(gaps)
-			if gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender); len(gaps) > count && t.getDelivery(n) == trace.NotDelivered {
+			gaps = t.appendTapGap(gaps, n, n.to, n.receiver, n.sender)
+			if len(gaps) > count && t.getDelivery(n) == trace.NotDelivered {
 				gaps[count].Reason = trace.NetworkLoss
 			}
 		}

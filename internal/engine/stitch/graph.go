@@ -50,7 +50,7 @@ type end struct {
 	// choice is the result of looking up the opposite end, and missing the coverage that the lookup lacked.
 	choice      *end
 	missing     []timeline.Missing
-	peerHasLoss bool  // the lookup met possible loss at the peer's tap
+	peerHasLoss bool  // the lookup found possible loss at the peer's tap
 	peerHasTap  bool  // it is a wire message whose other host is captured
 	node        *node // set while the trace is built
 }
@@ -59,7 +59,9 @@ func newVertex(host deployment.HostIndex, match Match, site *Site) *vertex {
 	v := &vertex{runKey: newRunKey(host, match.Run), match: match, ends: make([]end, len(match.Run.Steps))}
 	for index := range v.ends {
 		current := &v.ends[index]
-		current.Step, current.vertex, current.index = &match.Run.Steps[index], v, index
+		current.Step = &match.Run.Steps[index]
+		current.vertex = v
+		current.index = index
 		current.peerHasTap = current.Event != nil && site.hasTap(current.Event.Peer)
 		if current.Event == nil || current.Kind != wire.KindReply || current.Parent == infer.NoStep {
 			continue
@@ -116,7 +118,8 @@ var onPath = new(vertex)
 func (v *vertex) assignRoot() {
 	path, current := make([]*vertex, 0, 16), v
 	for current.root == nil {
-		path, current.root = append(path, current), onPath
+		path = append(path, current)
+		current.root = onPath
 		current = cmp.Or(current.parent, current)
 	}
 	root := current.root

@@ -22,7 +22,7 @@ const (
 	minUnindexedTiles = 4
 	// maxUncapturedTiles is the length of the hole at which a scan takes the captures to begin.
 	maxUncapturedTiles = 40
-	// scanDeadlineMargin is how long before the query's deadline a scan gives up, so that the answer is not refused.
+	// scanDeadlineMargin is how long before the query's deadline a scan stops, so that the answer is not refused.
 	scanDeadlineMargin = 6 * time.Second
 )
 
@@ -89,7 +89,7 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 				h.addUnsearched(timeline.Range{Start: *start, End: s.tile.Range().End})
 				return
 			}
-			events, err := s.advance()
+			events, err := s.readNextTile()
 			if err != nil {
 				yield(nil, err)
 				return
@@ -103,8 +103,8 @@ func (h *history) ScanBackward(start *int64, end int64, filter resource.Filter) 
 	}
 }
 
-// advance returns the accepted events of the next tile, or skips its slot.
-func (s *scan) advance() ([]wire.Event, error) {
+// readNextTile returns the accepted events of the next tile, or skips its slot.
+func (s *scan) readNextTile() ([]wire.Event, error) {
 	if len(s.batch) == 0 {
 		hasSkipped, err := s.skipSlot()
 		if hasSkipped || err != nil {
@@ -114,7 +114,8 @@ func (s *scan) advance() ([]wire.Event, error) {
 			return nil, err
 		}
 	}
-	current, span := s.batch[0], s.tile.Range()
+	current := s.batch[0]
+	span := s.tile.Range()
 	s.batch, s.tile = s.batch[1:], s.tile-1
 	s.addMissing(current.missing)
 	s.holes = append(s.holes, current.holes...)
@@ -134,7 +135,8 @@ func (s *scan) skipSlot() (hasSkipped bool, err error) {
 	slot := timeline.SlotAt(s.tile.Range().Start)
 	hasSkipped, err = s.slots.skipsSlot(slot, timeline.SlotAt(*s.start))
 	if hasSkipped {
-		s.tile, s.uncapturedCount = timeline.TileAt(slot.Range().Start)-1, 0
+		s.tile = timeline.TileAt(slot.Range().Start) - 1
+		s.uncapturedCount = 0
 		s.scanned.Start = min(s.scanned.Start, max(slot.Range().Start, *s.start))
 	}
 	return hasSkipped, err
@@ -205,7 +207,8 @@ func (h *history) findMatch(probe Probe) (Match, error) {
 func (h *history) listHoles(start int64) []timeline.Missing {
 	var holes []timeline.Missing
 	for _, hole := range h.holes {
-		if hole.Range = hole.Intersect(timeline.Range{Start: start, End: h.scanned.End}); !hole.IsEmpty() {
+		hole.Range = hole.Intersect(timeline.Range{Start: start, End: h.scanned.End})
+		if !hole.IsEmpty() {
 			holes = append(holes, hole)
 		}
 	}

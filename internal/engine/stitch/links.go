@@ -78,7 +78,8 @@ func (s *Stitcher) ResolveLinks(ctx context.Context) ([]timeline.Missing, error)
 	var searches []search
 	for _, v := range s.vertices {
 		if v.tree != nil {
-			followers, searches = append(followers, v.tree.followers...), append(searches, v.tree.searches...)
+			followers = append(followers, v.tree.followers...)
+			searches = append(searches, v.tree.searches...)
 		}
 	}
 	sharedMissing, err := s.resolveFollowers(ctx, followers)
@@ -136,7 +137,8 @@ func (s *search) findLinks(tested hypothesis, past *history) (links []trace.Link
 		if err != nil {
 			return nil, err
 		}
-		link.Target, link.Request = site.newRunReference(past.host, reason.Run, reason.Step), &request
+		link.Target = site.newRunReference(past.host, reason.Run, reason.Step)
+		link.Request = &request
 		link.Target.SendTime = trace.Time(target.SendTime + owner.findOffset(past.host))
 		link.DurationNS = max(s.at.SendTime-target.SendTime, 0)
 		link.Missing = trace.ConvertMissing(past.listHoles(target.SendTime))
@@ -153,7 +155,8 @@ func (s *search) findLinks(tested hypothesis, past *history) (links []trace.Link
 // message of the last run, and the probability of the path.
 func (h *history) findRequest(run *infer.Run) (request trace.Reference, confidence float64, err error) {
 	site := h.stitcher.site
-	current, confidence := newVertex(h.host, Match{Run: run}, site), 1.0
+	current := newVertex(h.host, Match{Run: run}, site)
+	confidence = 1.0
 	for range maxRequestDepth {
 		trigger := &current.ends[0]
 		if !trigger.isInbound() || !trigger.peerHasTap || trigger.isLost() {
@@ -181,7 +184,7 @@ func findFirstObserved(run *infer.Run) int {
 // newRunReference describes the step at index of a run of host that belongs to another trace.
 func (s *Site) newRunReference(host deployment.HostIndex, run *infer.Run, index int) trace.Reference {
 	step := &run.Steps[index]
-	reference := s.newRivalReference(host, infer.Origin{
+	reference := s.newAlternativeReference(host, infer.Origin{
 		Event: step.Event, Type: step.Type, From: step.From, To: step.To, Rule: step.Rule, TimedOut: step.TimedOut, Aborted: step.Aborted,
 	})
 	if step.Event == nil {

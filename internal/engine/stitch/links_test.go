@@ -26,7 +26,8 @@ func (f *fixture) newKeyedMessage(from, to deployment.HostIndex, messageType wir
 // addRelayedCall adds a request of desk that alpha passes to beta, and returns the run of alpha.
 func (f *fixture) addRelayedCall(key, owner uint64, replyType wire.TypeIndex) *testRun {
 	caller := f.startRun(alpha, f.newKeyedMessage(desk, alpha, requestType, key, owner))
-	call, reply := f.newKeyedMessage(alpha, beta, requestType, key, owner), f.newMessage(beta, alpha, replyType)
+	call := f.newKeyedMessage(alpha, beta, requestType, key, owner)
+	reply := f.newMessage(beta, alpha, replyType)
 	caller.addStep(0, call)
 	caller.addStep(1, reply)
 	f.startRun(beta, call).addStep(0, reply)
@@ -44,8 +45,9 @@ func describeRequestLinks(stitched trace.Trace) string {
 	for _, step := range stitched.Steps {
 		for _, link := range step.Links {
 			if link.Request != nil {
-				parts = append(parts, fmt.Sprintf("%s owner %v from %s, %v earlier, %.2f, %d holes", link.Relation, link.Request.Fields["owner"],
-					link.Request.From, time.Duration(link.DurationNS).Round(time.Millisecond), link.Confidence, len(link.Missing)))
+				parts = append(parts,
+					fmt.Sprintf("%s owner %v from %s, %v earlier, %.2f, %d holes", link.Relation, link.Request.Fields["owner"],
+						link.Request.From, time.Duration(link.DurationNS).Round(time.Millisecond), link.Confidence, len(link.Missing)))
 			} else if link.Target.Type == "" {
 				parts = append(parts, string(link.Relation)+" nobody")
 			}
@@ -82,10 +84,12 @@ func TestConflictLeadsToTheHolderOfTheLock(t *testing.T) {
 		"a release by another owner": {func(f *fixture) { releaseLock(f, 5) }, "held_by owner 1 from desk, 5ms earlier, 1.00, 0 holes"},
 		"released":                   {func(f *fixture) { releaseLock(f, 1) }, "held_by nobody"},
 		"a hole in between": {func(f *fixture) {
-			f.count, f.holes = f.count+3000, newMissing("beta", 1000, 2000)
+			f.count += 3000
+			f.holes = newMissing("beta", 1000, 2000)
 		}, "held_by owner 1 from desk, 3.004s earlier, 0.50, 1 holes"},
 		"before the captures": {func(f *fixture) {
-			f.count, f.holes = f.count+oneHour, newMissing("beta", -oneHour, oneHour-1000)
+			f.count += oneHour
+			f.holes = newMissing("beta", -oneHour, oneHour-1000)
 		}, "held_by nobody"},
 	} {
 		f := newLockFixture()
@@ -100,7 +104,8 @@ func TestConflictLeadsToTheHolderOfTheLock(t *testing.T) {
 func TestConflictLeadsToTheHolderOfAnOpposingKeyUntilItsLockExpires(t *testing.T) {
 	for age, expected := range map[int64]string{100: "held_by owner 2 from desk, 110ms earlier, 1.00, 0 holes", 400: "held_by nobody"} {
 		f := newLockFixture()
-		f.model.Resources[0].OpposingKeys, f.model.Resources[0].Expiry = [][2]uint64{{7, 17}, {27, 7}, {8, 18}}, 250e6
+		f.model.Resources[0].OpposingKeys = [][2]uint64{{7, 17}, {27, 7}, {8, 18}}
+		f.model.Resources[0].Expiry = 250e6
 		f.addRelayedCall(27, 1, doneType)
 		f.count += 300
 		f.addRelayedCall(17, 2, doneType)
@@ -132,10 +137,19 @@ func TestLongSearchNearTheDeadlineMakesTheAnswerPartial(t *testing.T) {
 // newBreakerFixture returns a site in which alpha guards its call to callee with a breaker.
 func newBreakerFixture(callee string, isPresumed bool) *fixture {
 	f := newFixture()
-	f.model.Rules = []model.Rule{{Class: "alpha", Trigger: "Request", Steps: []model.Step{{Operation: model.Call, Name: "rule", Message: "Request", To: callee, Timeout: 50e6}}}}
+	f.model.Rules = []model.Rule{{
+		Class:   "alpha",
+		Trigger: "Request",
+		Steps:   []model.Step{{Operation: model.Call, Name: "rule", Message: "Request", To: callee, Timeout: 50e6}},
+	}}
 	f.model.Resources = []model.Resource{{
-		Name: "breaker", Kind: model.Breaker, Class: "alpha", Threshold: 2, Presumed: isPresumed,
-		Conflicts: []model.ResourceUse{{Message: "Request", Outcome: "Refused"}}, Failures: []model.ResourceUse{{Message: "Request", Outcome: "Refused"}},
+		Name:      "breaker",
+		Kind:      model.Breaker,
+		Class:     "alpha",
+		Threshold: 2,
+		Presumed:  isPresumed,
+		Conflicts: []model.ResourceUse{{Message: "Request", Outcome: "Refused"}},
+		Failures:  []model.ResourceUse{{Message: "Request", Outcome: "Refused"}},
 	}}
 	return f
 }
@@ -156,8 +170,11 @@ func TestOpenBreakerLeadsToTheFailuresThatOpenedIt(t *testing.T) {
 			replyTypes: []wire.TypeIndex{refusedType, doneType, refusedType, refusedType},
 			expected:   "opened_by owner 3 from desk, 3ms earlier, 0.90, 0 holes; opened_by owner 2 from desk, 6ms earlier, 0.72, 0 holes",
 		},
-		"declared, with a later success": {replyTypes: []wire.TypeIndex{refusedType, doneType}, expected: "opened_by owner 0 from desk, 6ms earlier, 0.27, 0 holes"},
-		"declared, without a failure":    {replyTypes: []wire.TypeIndex{doneType}, expected: "opened_by nobody"},
+		"declared, with a later success": {
+			replyTypes: []wire.TypeIndex{refusedType, doneType},
+			expected:   "opened_by owner 0 from desk, 6ms earlier, 0.27, 0 holes",
+		},
+		"declared, without a failure": {replyTypes: []wire.TypeIndex{doneType}, expected: "opened_by nobody"},
 		"presumed and half open": {
 			replyTypes: []wire.TypeIndex{refusedType, refusedType}, isPresumed: true, hasTrialCall: true,
 			expected: "opened_by owner 1 from desk, 5ms earlier, 0.81, 0 holes; opened_by owner 0 from desk, 8ms earlier, 0.65, 0 holes",
@@ -192,7 +209,13 @@ func TestOpenBreakerLeadsToAFailureThatMayOriginateInItsCall(t *testing.T) {
 	f := newBreakerFixture("alpha", false)
 	failed := f.startRun(alpha, f.newKeyedMessage(desk, alpha, requestType, 7, 1))
 	alarm := failed.addStep(0, f.newMessage(alpha, desk, noticeType))
-	alarm.Rivals = []infer.Origin{{Step: infer.NoStep, From: deployment.ComponentIndex(alpha), Rule: "rule", Aborted: true, Probability: 0.2}}
+	alarm.AlternativeOrigins = []infer.Origin{{
+		Step:        infer.NoStep,
+		From:        deployment.ComponentIndex(alpha),
+		Rule:        "rule",
+		Aborted:     true,
+		Probability: 0.2,
+	}}
 	expected := "opened_by owner 1 from desk, 2ms earlier, 0.54, 0 holes"
 	if actual := f.describeLinks(t, f.addRefusal(9, refusedType)); actual != expected {
 		t.Errorf("links %q, expected %q", actual, expected)
@@ -239,7 +262,8 @@ func TestStalledCallLeadsToTheCallAheadOfIt(t *testing.T) {
 		call := f.newKeyedMessage(alpha, beta, requestType, 7, 1)
 		f.count++
 		if test.overtakingKey != noCall {
-			f.startRun(beta, f.newKeyedMessage(desk, beta, requestType, test.overtakingKey, 1)).addStep(0, f.newMessage(beta, desk, doneType))
+			f.startRun(beta,
+				f.newKeyedMessage(desk, beta, requestType, test.overtakingKey, 1)).addStep(0, f.newMessage(beta, desk, doneType))
 		}
 		for range 6 {
 			f.count += 9
@@ -278,7 +302,7 @@ func TestTimeoutLeadsToTheLongestOfParallelCalls(t *testing.T) {
 	}
 }
 
-// One prompt reply within the series, which the solver may have misplaced, does not end it.
+// One fast reply within the series, which the solver may have misplaced, does not end it.
 func TestHiddenTimeoutLeadsToTheFirstOfASeriesOfTimeouts(t *testing.T) {
 	f := newBreakerFixture("alpha", false)
 	f.model.Resources, f.model.Rules[0].Trigger = nil, "Notice"

@@ -6,7 +6,7 @@ import (
 )
 
 // findCause returns the index of the step that the step at index propagates, or infer.NoStep. A failure that its run
-// does not explain is taken to stem from the last reply before it, if the protocol does not describe that reply.
+// does not explain is assumed to result from the last reply before it, if the protocol does not describe that reply.
 func findCause(run *infer.Run, index int) int {
 	step := &run.Steps[index]
 	if !step.Failure || step.Cause != infer.NoStep || step.SharedCause != nil {

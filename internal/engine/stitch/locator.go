@@ -17,7 +17,7 @@ const (
 	locatorSize = 16
 	hashBits    = 44 // the host index takes the other 20 bits of the second word
 	hashMask    = 1<<hashBits - 1
-	// MaxTime is the latest time of a Locator or a Probe. It leaves room to search without overflow.
+	// MaxTime is the latest time of a Locator or a Probe. Searches around it cannot overflow.
 	MaxTime = math.MaxInt64 - 1<<50
 )
 
@@ -44,7 +44,8 @@ func NewLocator(host deployment.HostIndex, message *wire.Message) Locator {
 func ParseLocator(text string) (Locator, error) {
 	data, err := hex.DecodeString(strings.TrimSpace(text))
 	if err != nil || len(data) != locatorSize || binary.BigEndian.Uint64(data) > MaxTime {
-		return Locator{}, input.Errorf("%q is not a trace id: expected the %d hexadecimal digits that explain or search printed", text, 2*locatorSize)
+		return Locator{}, input.Errorf("%q is not a trace id: expected the %d hexadecimal digits that explain or search printed",
+			text, 2*locatorSize)
 	}
 	word := binary.BigEndian.Uint64(data[8:])
 	return Locator{deployment.HostIndex(word >> hashBits), int64(binary.BigEndian.Uint64(data)), word & hashMask}, nil

@@ -39,7 +39,9 @@ func (s *Site) HasLocks(host deployment.HostIndex) bool { return s.resources.Has
 
 // BuildLockIndex returns the lock index of a slot of host, and whether it has one. source must implement
 // infer.Observations.
-func (s *Site) BuildLockIndex(ctx context.Context, source Source, host deployment.HostIndex, slot timeline.Slot) (index []byte, exists bool, err error) {
+func (s *Site) BuildLockIndex(
+	ctx context.Context, source Source, host deployment.HostIndex, slot timeline.Slot,
+) (index []byte, exists bool, err error) {
 	locks, visited := map[resource.LockID]bool{}, map[wire.Ref]bool{}
 	for tile := timeline.TileAt(slot.Range().Start); tile.Range().Start < slot.Range().End; tile++ {
 		observation, err := source.(infer.Observations).ReadObservation(tile, true)
@@ -107,7 +109,8 @@ func (f *slotFilter) readIndexes(latest timeline.Slot, slotCount int) error {
 				indexes, canRead := source.(LockIndexes)
 				for offset := first; canRead && offset < min(first+indexesPerTask, slotCount); offset++ {
 					index, found := indexes.ReadLockIndex(latest - timeline.Slot(offset))
-					isFound[offset], f.isSkipped[offset] = found, found && !containsAnyLock(index, f.locks)
+					isFound[offset] = found
+					f.isSkipped[offset] = found && !containsAnyLock(index, f.locks)
 				}
 				return nil
 			})

@@ -48,7 +48,8 @@ func TestLockIndexesSkipTheSlotsWithoutAUseOfTheLock(t *testing.T) {
 	refused := f.addRelayedCall(7, 9, refusedType)
 	indexed := &indexedFixture{fixture: f, site: NewSite(f.model)}
 	actual := describeRequestLinks(f.stitchFrom(t, indexed, NewProbe(alpha, refused.Run.Steps[0].Event))[0])
-	if expected := "held_by owner 1 from desk, 1h0m0.364s earlier, 0.50, 1 holes"; actual != expected || f.describeLinks(t, refused) != expected {
+	expected := "held_by owner 1 from desk, 1h0m0.364s earlier, 0.50, 1 holes"
+	if actual != expected || f.describeLinks(t, refused) != expected {
 		t.Errorf("links %q, expected %q with and without indexes", actual, expected)
 	}
 	if tileCount := indexed.tileCount.Load(); tileCount > 40 {

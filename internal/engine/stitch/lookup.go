@@ -92,7 +92,8 @@ func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *e
 	v.previousVersion = s.versions[v.runKey]
 	known := v.previousVersion.findEnd(found)
 	if known != nil {
-		found, pairs = known, s.listUniquePairs(origin, known)
+		found = known
+		pairs = s.listUniquePairs(origin, known)
 	} else if err := s.addVertex(v); err != nil {
 		return nil, err
 	}
@@ -113,7 +114,8 @@ func (s *Stitcher) recordMatch(unresolved []*end, match *Match, found, origin *e
 }
 
 func (s *Stitcher) addVertex(v *vertex) error {
-	s.versions[v.runKey], s.vertices = v, append(s.vertices, v)
+	s.versions[v.runKey] = v
+	s.vertices = append(s.vertices, v)
 	if len(v.match.Missing) == 0 { // otherwise another event may yield another version
 		s.selected = s.sought.appendFound(s.selected, v)
 	}

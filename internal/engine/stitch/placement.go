@@ -31,7 +31,9 @@ func (t *tree) formatPlacements() []trace.Placement {
 		}
 		if previous := presences[max(index-1, 0)]; index > 0 && previous.component == current.component {
 			placement.Switch = &trace.Switch{
-				FromHost: t.deployment.Hosts[previous.host].Name, Start: trace.Time(min(previous.end, current.start)), End: trace.Time(current.start),
+				FromHost: t.deployment.Hosts[previous.host].Name,
+				Start:    trace.Time(min(previous.end, current.start)),
+				End:      trace.Time(current.start),
 			}
 		}
 		if placement.Switch != nil || placement.Host != placement.PrimaryHost {
@@ -57,7 +59,7 @@ func (t *tree) listPresences() []presence {
 		if index >= 0 {
 			presences[index].start, presences[index].end = min(presences[index].start, time), max(presences[index].end, time)
 		} else if p.isIdentified() {
-			presences = append(presences, presence{p.component, p.host, time, time})
+			presences = append(presences, presence{component: p.component, host: p.host, start: time, end: time})
 		}
 	}
 	for _, n := range t.nodes {

@@ -21,7 +21,8 @@ func (s *Stitcher) ListSelectedFailures(traces []trace.Trace) []trace.Selection 
 	for index := range traces {
 		nodes := selected[traces[index].ID]
 		slices.SortFunc(nodes, func(a, b *node) int {
-			return cmp.Or(cmp.Compare(a.getSelectionRank(), b.getSelectionRank()), cmp.Compare(a.getFailureRank(), b.getFailureRank()), cmp.Compare(a.position, b.position))
+			return cmp.Or(cmp.Compare(a.getSelectionRank(), b.getSelectionRank()),
+				cmp.Compare(a.getFailureRank(), b.getFailureRank()), cmp.Compare(a.position, b.position))
 		})
 		selection := trace.Selection{Trace: traces[index].ID}
 		for _, n := range slices.Compact(nodes) {

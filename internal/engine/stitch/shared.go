@@ -53,16 +53,22 @@ func (f *follower) addSharedOrigin(other *tree, call *node) {
 	origin, probability := shared, f.probability*conflictConfidence
 	if shared.isFailure() {
 		chain := other.listPropagation(shared)
-		origin, probability = chain[len(chain)-1], f.probability*other.estimateChainConfidence(chain, false)
+		origin = chain[len(chain)-1]
+		probability = f.probability * other.estimateChainConfidence(chain, false)
 	}
-	target, step := other.newExternalReference(origin, shared), f.failure.step
+	target := other.newExternalReference(origin, shared)
+	step := f.failure.step
 	step.CauseCandidates = selectCandidates(addCandidate(step.CauseCandidates, target, probability))
 	if f.failure == f.failure.origin {
 		var risks runRisks
 		risks.addPath(call) // the link names the request of the call
 		step.Links = append(step.Links, trace.Link{
-			Relation: trace.SharedCall, Label: trace.Inferred, Rule: call.getView().Rule, Confidence: roundDown(probability * other.combineRisks(risks)),
-			Target: target, Request: new(other.newExternalReference(other.anchor, other.anchor)),
+			Relation:   trace.SharedCall,
+			Label:      trace.Inferred,
+			Rule:       call.getView().Rule,
+			Confidence: roundDown(probability * other.combineRisks(risks)),
+			Target:     target,
+			Request:    new(other.newExternalReference(other.anchor, other.anchor)),
 		})
 	}
 }
@@ -74,6 +80,7 @@ func (t *tree) newExternalReference(n, entry *node) trace.Reference {
 	if !entry.isObserved() {
 		entry = t.anchor
 	}
-	reference.Step, reference.Trace = "", entry.formatLocator()
+	reference.Step = ""
+	reference.Trace = entry.formatLocator()
 	return reference
 }

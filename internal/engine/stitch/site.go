@@ -47,8 +47,15 @@ func NewSite(source *model.Model) *Site {
 		Uncertainty: cmp.Or(source.RemoteTransit.Percentile(99), defaultTransit),
 	}
 	site := &Site{
-		deployment: source.Deployment, types: source.Types, onlyTap: deployment.UnknownHost, transit: transit, resources: resource.NewCatalog(source),
-		timeouts: map[string]int64{}, joinShares: map[string]float64{}, propagators: map[classMessage]bool{}, continuations: map[classMessage]bool{},
+		deployment:    source.Deployment,
+		types:         source.Types,
+		onlyTap:       deployment.UnknownHost,
+		transit:       transit,
+		resources:     resource.NewCatalog(source),
+		timeouts:      map[string]int64{},
+		joinShares:    map[string]float64{},
+		propagators:   map[classMessage]bool{},
+		continuations: map[classMessage]bool{},
 	}
 	for index := range source.Rules {
 		site.addRule(source, &source.Rules[index])
@@ -85,7 +92,7 @@ func (s *Site) findFlag(flags map[classMessage]bool, p participant, messageType 
 	return value, found
 }
 
-// canPropagate reports whether a failure of messageType from sender can stem from another failure. Without a rule,
+// canPropagate reports whether a failure of messageType from sender can result from another failure. Without a rule,
 // it can unless the sender has no tap, since it is then outside the application that the model describes.
 func (s *Site) canPropagate(sender participant, messageType wire.TypeIndex) bool {
 	propagates, found := s.findFlag(s.propagators, sender, messageType)
@@ -145,11 +152,14 @@ func (s *Site) getComponentName(p participant) string {
 // completeParticipants fills in unknown components from the pairs that the deployment allows between two
 // hosts. It takes the first pair, and reports whether that was the only one.
 func (s *Site) completeParticipants(from, to *participant) (unique bool) {
-	senders, receivers, pairCount := s.listComponents(*from), s.listComponents(*to), 0
+	senders := s.listComponents(*from)
+	receivers := s.listComponents(*to)
+	pairCount := 0
 	for _, sender := range senders {
 		for _, receiver := range receivers {
 			if s.deployment.HasPeer(sender, receiver) {
-				if pairCount++; pairCount == 1 {
+				pairCount++
+				if pairCount == 1 {
 					from.component, to.component = sender, receiver
 				}
 			}

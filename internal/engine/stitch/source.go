@@ -1,7 +1,7 @@
 // Package stitch joins the runs that package infer finds on each host into whole traces.
 //
 // A message between two captured hosts has two ends, a step in a run of each host. A Stitcher starts at
-// the selected messages and looks up the opposite end of every end that it meets, in all directions at
+// the selected messages and looks up the opposite end of every end that it finds, in all directions at
 // once. Two ends are joined only if each lookup yields the other. Joins therefore depend on the captures
 // and the model alone, and partition the runs into trees: a trace is the same whichever message selected
 // it, and no message is in two traces. Where two hosts disagree, the sender's view decides. Where
@@ -25,7 +25,7 @@ type Probe struct {
 	Radius   int64 // the greatest distance from Time
 	Outbound bool
 	Lost     bool
-	// Digest is 0, or the result of digestDatagram. It tells apart the datagrams of two VLANs that have one ID.
+	// Digest is 0, or the result of digestDatagram. It distinguishes the datagrams of two VLANs that have one ID.
 	Digest uint32
 }
 

@@ -29,9 +29,11 @@ func (t *tree) addStallLink(failure *node) {
 	var found wait
 	var host participant
 	switch deadline := t.findDeadline(failure); {
-	case step.Outcome == trace.Timeout && failure.reply != nil && failure.reply.isObserved() && failure.reply.times.Receive < deadline && deadline != noTime:
+	case step.Outcome == trace.Timeout && failure.reply != nil && failure.reply.isObserved() &&
+		failure.reply.times.Receive < deadline && deadline != noTime:
 		if failure.reply.step.Delivery == "" {
-			found, host = t.findCallerStall(failure), failure.from
+			found = t.findCallerStall(failure)
+			host = failure.from
 		}
 	case step.Outcome == trace.Timeout || step.Outcome == trace.Unanswered:
 		found, host = t.findCalleeStall(failure, deadline)
@@ -100,12 +102,14 @@ func (t *tree) findCalleeStall(call *node, deadline int64) (found wait, host par
 		deadline = call.reply.times.Receive
 	}
 	minDuration := (deadline - call.times.Send) / 2
-	for call.receiver != nil && call.step != nil && call.step.Delivery == "" && t.estimateCoverageConfidence(call.receiver.vertex) > conflictConfidence {
+	for call.receiver != nil && call.step != nil && call.step.Delivery == "" &&
+		t.estimateCoverageConfidence(call.receiver.vertex) > conflictConfidence {
 		longest := t.findLongestWait(call, deadline)
 		if longest.message == nil || min(longest.end, deadline)-longest.start < minDuration {
 			break
 		}
-		if found, host = longest, call.to; !longest.isNested {
+		found, host = longest, call.to
+		if !longest.isNested {
 			break
 		}
 		call = longest.message
@@ -147,7 +151,7 @@ func (t *tree) findLongestWait(call *node, deadline int64) (longest wait) {
 	return longest
 }
 
-// findCallEnd returns when the sender of n could go on, and the last message until then.
+// findCallEnd returns when the sender of n could continue, and the last message until then.
 func (t *tree) findCallEnd(n *node) (end int64, last *node) {
 	deadline := t.findDeadline(n)
 	switch {

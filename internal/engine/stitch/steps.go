@@ -47,7 +47,8 @@ func (t *tree) formatSteps() []trace.Step {
 
 // formatStep fills n.step, except for its cause.
 func (t *tree) formatStep(n *node) {
-	view, step := n.getView(), n.step
+	view := n.getView()
+	step := n.step
 	*step = trace.Step{
 		ID: n.id, Parent: n.parent.copyID(), After: make([]string, len(n.after)), Label: trace.Inferred, Rule: view.Rule,
 		Kind: cmp.Or(n.primary.Kind, wire.KindEvent).String(), Type: t.getTypeName(n.primary.Type),
@@ -66,8 +67,11 @@ func (t *tree) formatStep(n *node) {
 		return
 	}
 	step.Fields, step.ValueNames = t.formatFields(n.primary.Type, n.primary.Event.Fields)
-	step.Label, step.Wire, step.Evidence = trace.Observed, trace.NewWire(n.primary.Event.ID), t.formatEvidence(n)
-	if step.Delivery = t.getDelivery(n); step.Delivery == trace.NotDelivered {
+	step.Label = trace.Observed
+	step.Wire = trace.NewWire(n.primary.Event.ID)
+	step.Evidence = t.formatEvidence(n)
+	step.Delivery = t.getDelivery(n)
+	if step.Delivery == trace.NotDelivered {
 		step.ReceiveTime = 0
 	}
 	step.EstimatedTime = n.getEstimatedTime()
@@ -91,7 +95,9 @@ func (s *Site) formatFields(messageType wire.TypeIndex, values []wire.Value) (fi
 func (s *Site) formatAlternative(host deployment.HostIndex, alternative infer.Alternative) trace.Alternative {
 	result := trace.Alternative{Rule: alternative.Rule, Confidence: roundDown(alternative.Probability)}
 	if trigger := alternative.Trigger; trigger != nil && trigger.Origin != wire.Lost {
-		result.Type, result.Wire, result.Trace = s.getTypeName(trigger.Type), trace.NewWire(trigger.ID), NewLocator(host, &trigger.Message).String()
+		result.Type = s.getTypeName(trigger.Type)
+		result.Wire = trace.NewWire(trigger.ID)
+		result.Trace = NewLocator(host, &trigger.Message).String()
 		result.From = s.getComponentName(participant{trigger.From, trigger.Peer, trigger.ID.Flow.Source.Addr()})
 		result.Fields, result.ValueNames = s.formatFields(trigger.Type, trigger.Fields)
 	}

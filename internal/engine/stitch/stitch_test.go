@@ -26,8 +26,12 @@ func TestUnmodeledFailureIsAnUncertainCause(t *testing.T) {
 
 func TestCauseCrossesHostsToHiddenStep(t *testing.T) {
 	f := newFixture()
-	request, call, hiddenCall := f.newMessage(desk, alpha, requestType), f.newMessage(alpha, beta, requestType), f.newMessage(beta, beta, requestType)
-	hiddenReply, reply, refusal := f.newMessage(beta, beta, refusedType), f.newMessage(beta, alpha, refusedType), f.newMessage(alpha, desk, refusedType)
+	request := f.newMessage(desk, alpha, requestType)
+	call := f.newMessage(alpha, beta, requestType)
+	hiddenCall := f.newMessage(beta, beta, requestType)
+	hiddenReply := f.newMessage(beta, beta, refusedType)
+	reply := f.newMessage(beta, alpha, refusedType)
+	refusal := f.newMessage(alpha, desk, refusedType)
 	caller, callee := f.startRun(alpha, request), f.startRun(beta, call)
 	caller.addStep(0, call).Confidence = 0.9
 	caller.addStep(1, reply)
@@ -38,13 +42,17 @@ func TestCauseCrossesHostsToHiddenStep(t *testing.T) {
 	caller.Run.Confidence, callee.Run.Confidence = 0.89999, 0.5
 
 	result := f.expectTraces(t, "Request>alpha(Refused>desk Request>beta(Refused>alpha Request>beta(Refused>beta)))")[0]
-	if expected := (&trace.Cause{Step: "s4", Path: []string{"s1", "s2", "s3", "s4"}, Confidence: 0.675, Effect: "s6"}); !reflect.DeepEqual(result.Cause, expected) {
+	expected := (&trace.Cause{Step: "s4", Path: []string{"s1", "s2", "s3", "s4"}, Confidence: 0.675, Effect: "s6"})
+	if !reflect.DeepEqual(result.Cause, expected) {
 		t.Errorf("cause %+v, expected %+v", result.Cause, expected)
 	}
 	if last := result.Steps[5]; last.Cause != "s4" || !slices.Equal(last.After, []string{"s5"}) || result.Confidence != 0.4499 {
 		t.Errorf("last step %+v, trace confidence %v", last, result.Confidence)
 	}
-	if expected := []trace.Clock{{Host: "alpha"}, {Host: "beta", OffsetNS: -skewPerHost, UncertaintyNS: testTransit}}; !slices.Equal(result.Clocks, expected) {
+	if expected := []trace.Clock{
+		{Host: "alpha"},
+		{Host: "beta", OffsetNS: -skewPerHost, UncertaintyNS: testTransit},
+	}; !slices.Equal(result.Clocks, expected) {
 		t.Errorf("clocks %v, expected %v", result.Clocks, expected)
 	}
 	if step := result.Steps[1]; int64(step.ReceiveTime-step.SendTime) != testTransit ||
@@ -101,7 +109,12 @@ func addViews(f *fixture, host deployment.HostIndex, run *testRun, messages []wi
 }
 
 func applyView(message wire.Event, view byte) (result wire.Event, present bool) {
-	result, present = map[byte]wire.Event{'c': message, 'r': markRecovered(message), 'l': markLost(message, 1), 'L': markLost(message, 2)}[view]
+	result, present = map[byte]wire.Event{
+		'c': message,
+		'r': markRecovered(message),
+		'l': markLost(message, 1),
+		'L': markLost(message, 2),
+	}[view]
 	return result, present
 }
 
@@ -125,7 +138,8 @@ func TestCallWithoutReply(t *testing.T) {
 
 func TestLostEventsJoinByID(t *testing.T) {
 	f := newFixture()
-	root, notice := markLost(f.newMessage(desk, alpha, noticeType), 1), markLost(f.newMessage(alpha, beta, noticeType), 1)
+	root := markLost(f.newMessage(desk, alpha, noticeType), 1)
+	notice := markLost(f.newMessage(alpha, beta, noticeType), 1)
 	f.startRun(alpha, root).addStep(0, notice)
 	f.startRun(beta, notice).addStep(0, f.newMessage(beta, desk, noticeType))
 	f.expectTraces(t, "gap>alpha(gap>beta(Notice>desk))")
@@ -153,7 +167,8 @@ func TestCycleIsCutAtTheSameStep(t *testing.T) {
 }
 
 func TestStepLimitEndsTheQuery(t *testing.T) {
-	f, errLimit := newFixture(), errors.New("limit")
+	f := newFixture()
+	errLimit := errors.New("limit")
 	run := f.startRun(alpha, f.newMessage(desk, alpha, noticeType))
 	stitcher := New(t.Context(), NewSite(f.model), f, func(int) error { return errLimit })
 	stitcher.Select(NewProbe(alpha, run.Run.Steps[0].Event))
@@ -166,7 +181,8 @@ func TestStepLimitEndsTheQuery(t *testing.T) {
 // the other host. Whatever they conclude, the properties that stitchAll verifies must hold.
 func TestRandomDisagreements(t *testing.T) {
 	for seed := range uint64(1500) {
-		f, random := newFixture(), rand.New(rand.NewPCG(seed, 0))
+		f := newFixture()
+		random := rand.New(rand.NewPCG(seed, 0))
 		for range 14 {
 			hosts := random.Perm(int(hostCount) - 1)
 			from, to := deployment.HostIndex(hosts[0]+int(seed%2)), deployment.HostIndex(hosts[1]+int(seed%2))

@@ -131,7 +131,8 @@ func (s *Stitcher) listRoots() []*vertex {
 	listed := map[*vertex]bool{}
 	for _, selected := range s.selected {
 		if root := getSendingEnd(selected).vertex.root; !listed[root] {
-			roots, listed[root] = append(roots, root), true
+			roots = append(roots, root)
+			listed[root] = true
 		}
 	}
 	slices.SortFunc(roots, compareVertices)

@@ -8,7 +8,7 @@ import (
 )
 
 // The solver weighs the explanations that its search found. Where it gave a message to the wrong run, the true
-// explanation is not among them, and the run makes up for that with a hidden timeout or an unexplained wait. These
+// explanation is not among them, and the run compensates with a hidden timeout or an unexplained wait. These
 // bounds apply to such origins, which no packet supports; journal/stated-cause.md has the error rates.
 const (
 	// unsupportedConfidence is the most for a hidden timeout or abort, or for the order of two failures of which one is hidden.
@@ -77,7 +77,7 @@ func waitsForFailureReply(chain []*node) bool {
 	return false
 }
 
-// hasLateDescendant reports whether a packet shows that the callee of call was still at work after its timeout.
+// hasLateDescendant reports whether a packet shows that the callee of call was still active after its timeout.
 func (t *tree) hasLateDescendant(call *node) bool {
 	deadline := t.findDeadline(call)
 	return slices.ContainsFunc(t.nodes, func(n *node) bool {

@@ -86,7 +86,8 @@ func (t *tree) assignTimes(n *node, getOffset func(*end) int64) {
 
 // getEstimatedTime says which times of an observed step come from no tap of their own host.
 func (n *node) getEstimatedTime() string {
-	isSendMeasured, isReceiveMeasured := n.sender.isCaptured(), n.receiver.isCaptured() || n.step.ReceiveTime == 0
+	isSendMeasured := n.sender.isCaptured()
+	isReceiveMeasured := n.receiver.isCaptured() || n.step.ReceiveTime == 0
 	switch {
 	case isSendMeasured && isReceiveMeasured:
 		return ""
@@ -100,5 +101,7 @@ func (n *node) getEstimatedTime() string {
 
 // findOffset returns what is added to the raw times of host, which has a run in the trace.
 func (t *tree) findOffset(host deployment.HostIndex) int64 {
-	return t.clocks[slices.IndexFunc(t.clocks, func(entry trace.Clock) bool { return entry.Host == t.deployment.Hosts[host].Name })].OffsetNS
+	return t.clocks[slices.IndexFunc(t.clocks, func(entry trace.Clock) bool {
+		return entry.Host == t.deployment.Hosts[host].Name
+	})].OffsetNS
 }

@@ -74,8 +74,11 @@ func buildTrace(site *Site, root *vertex) (trace.Trace, []timeline.Missing) {
 	t.removeAborts()
 	slices.SortStableFunc(t.nodes, func(a, b *node) int { return cmp.Compare(a.times.Send, b.times.Send) })
 	t.assignIDs()
-	result.Steps, result.Gaps, result.PossibleLoss = t.formatSteps(), t.formatGaps(), t.formatPossibleLoss()
-	result.Cause, result.Placements = t.assignCauses(), t.formatPlacements()
+	result.Steps = t.formatSteps()
+	result.Gaps = t.formatGaps()
+	result.PossibleLoss = t.formatPossibleLoss()
+	result.Cause = t.assignCauses()
+	result.Placements = t.formatPlacements()
 	return result, t.missing
 }
 
@@ -110,7 +113,8 @@ func (t *tree) removeAborts() {
 // addRun adds the steps of v, each followed by the run that it started. Since each run is in causal order,
 // so is the result. parent is the parent of v's first step, unless that step is in the tree already.
 func (t *tree) addRun(v *vertex, parent *node) {
-	t.vertices, t.missing = append(t.vertices, v), append(t.missing, v.match.Missing...)
+	t.vertices = append(t.vertices, v)
+	t.missing = append(t.missing, v.match.Missing...)
 	for index := range v.ends {
 		current := &v.ends[index]
 		t.missing = append(t.missing, current.missing...)
@@ -157,7 +161,8 @@ func (t *tree) addNode(current, opposite *end, parent *node) {
 		}
 	}
 	t.assignParticipants(n)
-	current.node, t.nodes = n, append(t.nodes, n)
+	current.node = n
+	t.nodes = append(t.nodes, n)
 	if opposite != nil && opposite.vertex.root == t.root {
 		opposite.node = n
 	}
@@ -166,12 +171,13 @@ func (t *tree) addNode(current, opposite *end, parent *node) {
 // assignParticipants takes each component from the run of its own host, where the wire may not identify it.
 func (t *tree) assignParticipants(n *node) {
 	primary := n.primary
-	n.from, n.to = participant{component: primary.From, host: primary.vertex.host}, participant{component: primary.To, host: primary.vertex.host}
+	n.from = participant{component: primary.From, host: primary.vertex.host}
+	n.to = participant{component: primary.To, host: primary.vertex.host}
 	event := primary.Event
 	if event == nil {
 		return
 	}
-	n.from, n.to = placeParticipants(n.from, n.to, event)
+	n.from, n.to = locateParticipants(n.from, n.to, event)
 	sender, receiver := cmp.Or(n.sender, primary), cmp.Or(n.receiver, primary)
 	callee, caller := deployment.UnknownComponent, deployment.UnknownComponent
 	if n.parent != nil && (n.parent.reply == n || n.isAbort()) {
@@ -188,8 +194,8 @@ func (t *tree) assignParticipants(n *node) {
 	}
 }
 
-// placeParticipants returns from and to, which are on the host of event, with the hosts and addresses on the wire.
-func placeParticipants(from, to participant, event *wire.Event) (participant, participant) {
+// locateParticipants returns from and to, which are on the host of event, with the hosts and addresses on the wire.
+func locateParticipants(from, to participant, event *wire.Event) (participant, participant) {
 	from.address, to.address = event.ID.Flow.Source.Addr(), event.ID.Flow.Destination.Addr()
 	if event.Outbound {
 		to.host = event.Peer

@@ -33,7 +33,8 @@ func (s *Stitcher) reconcileVersions() {
 	s.vertices = slices.DeleteFunc(s.vertices, func(v *vertex) bool {
 		// An overlap of complete runs is a defect, which the checker must see.
 		if len(v.match.Missing) > 0 && kept.overlapsVertex(v) {
-			dropped[v], s.missing = true, append(s.missing, v.match.Missing...)
+			dropped[v] = true
+			s.missing = append(s.missing, v.match.Missing...)
 			return true
 		}
 		kept.addVertex(v)
@@ -49,7 +50,8 @@ func (s *Stitcher) reconcileVersions() {
 		for index := range v.ends {
 			current := &v.ends[index]
 			if current.choice != nil && dropped[current.choice.vertex] {
-				current.choice, current.missing = nil, timeline.NormalizeMissing(slices.Concat(current.missing, current.choice.vertex.match.Missing))
+				current.missing = timeline.NormalizeMissing(slices.Concat(current.missing, current.choice.vertex.match.Missing))
+				current.choice = nil
 			}
 			if current.choice == nil && len(current.missing) > 0 {
 				current.choice = kept.findNearest(current.newOppositeProbe())

@@ -43,7 +43,8 @@ func TestEndsJoinAlthoughTheirLookupsLackCoverage(t *testing.T) {
 // TestRandomCoverage answers each lookup from complete runs, from other runs of the same messages, or not at all.
 func TestRandomCoverage(t *testing.T) {
 	for seed := range uint64(3000) {
-		versions, random := []*fixture{newFixture(), newFixture()}, rand.New(rand.NewPCG(seed, 0))
+		versions := []*fixture{newFixture(), newFixture()}
+		random := rand.New(rand.NewPCG(seed, 0))
 		for range 14 {
 			hosts := random.Perm(int(hostCount) - 1)
 			from, to := deployment.HostIndex(hosts[0]+1), deployment.HostIndex(hosts[1]+1)
@@ -66,7 +67,8 @@ func TestRandomCoverage(t *testing.T) {
 			}
 			return match, err
 		})
-		traces, seen := versions[0].stitchFrom(t, source, versions[0].listProbes()...), map[trace.Wire]bool{}
+		traces := versions[0].stitchFrom(t, source, versions[0].listProbes()...)
+		seen := map[trace.Wire]bool{}
 		for _, stitched := range traces {
 			for _, step := range stitched.Steps {
 				if seen[*step.Wire] || len(stitched.Gaps) > 0 {

@@ -143,13 +143,14 @@ func (p *Problem) recordAlternatives(gain logspace.Score) bool {
 			if lattice.Alternatives == nil {
 				lattice.Alternatives = p.allocateAlternatives()
 			}
-			lattice.Alternatives, recorded = append(lattice.Alternatives, alternative), true
+			lattice.Alternatives = append(lattice.Alternatives, alternative)
+			recorded = true
 		}
 	}
 	return recorded
 }
 
-// allocateAlternatives returns an empty list with room for the usual number.
+// allocateAlternatives returns an empty list with capacity for the usual number.
 func (p *Problem) allocateAlternatives() []Alternative {
 	const capacity = 4
 	start := len(p.alternatives)

@@ -14,7 +14,7 @@ func solveMatching(scores [][]logspace.Score, budget int) *Problem {
 	for _, row := range scores {
 		edges := []Edge{{StartNode, EndNode, None, -15 * logspace.Bit}}
 		for event, score := range row {
-			edges = append(edges, Edge{StartNode, EndNode, int32(event), score})
+			edges = append(edges, Edge{From: StartNode, To: EndNode, Event: int32(event), Score: score})
 		}
 		p.Lattices = append(p.Lattices, Lattice{Edges: edges, NodeCount: 2})
 		p.Events = append(p.Events, Event{Unexplained: -16 * logspace.Bit})
@@ -35,7 +35,8 @@ func enumerateMatchings(rows [][]logspace.Score, used uint) (best logspace.Score
 	for event, score := range rows[0] {
 		if used>>event&1 == 0 {
 			restBest, restTotal := enumerateMatchings(rows[1:], used|1<<event)
-			best, total = max(best, score+restBest), total+score.Exp()*restTotal
+			best = max(best, score+restBest)
+			total = total + score.Exp()*restTotal
 		}
 	}
 	return best, total

@@ -3,7 +3,7 @@ package assign
 import "math"
 
 // MarkRequiredEvents sets isRequired for each event that all paths of some lattice consume, Edges[0] aside, if that
-// edge scores below 0: the lattice cannot give the event up without leaving its rule. It skips the lattices for which
+// edge scores below 0: the lattice cannot release the event without leaving its rule. It skips the lattices for which
 // isIncomplete is set.
 func (p *Problem) MarkRequiredEvents(isRequired, isIncomplete []bool) {
 	for index := range p.Lattices {

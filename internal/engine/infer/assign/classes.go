@@ -40,9 +40,16 @@ func (l *Lattice) ListPathClasses(marginals []float64, getKey func(edge int32) u
 		if marginals[index] < minClassProbability {
 			continue
 		}
-		share, key := marginals[index]/outflows[edge.From], getKey(int32(index))
+		share := marginals[index] / outflows[edge.From]
+		key := getKey(int32(index))
 		for previous, prefix := range prefixes[edge.From] {
-			extended := classPrefix{prefix.key + key, float64(prefix.probability * share), float64(prefix.best * share), int32(index), int32(previous)}
+			extended := classPrefix{
+				key:         prefix.key + key,
+				probability: float64(prefix.probability * share),
+				best:        float64(prefix.best * share),
+				edge:        int32(index),
+				previous:    int32(previous),
+			}
 			prefixes[edge.To] = addPrefix(prefixes[edge.To], extended)
 		}
 	}
@@ -50,7 +57,8 @@ func (l *Lattice) ListPathClasses(marginals []float64, getKey func(edge int32) u
 	for _, last := range prefixes[EndNode] {
 		class := PathClass{Key: last.key, Probability: last.probability}
 		for node, prefix := EndNode, last; node != StartNode; prefix = prefixes[node][prefix.previous] {
-			class.Path, node = append(class.Path, prefix.edge), l.Edges[prefix.edge].From
+			class.Path = append(class.Path, prefix.edge)
+			node = l.Edges[prefix.edge].From
 		}
 		slices.Reverse(class.Path)
 		classes = append(classes, class)

@@ -31,7 +31,8 @@ type request struct{ lattice, edge int32 }
 // the new paths in place and the old ones in p.changes.
 func (p *Problem) exchangePaths(lattice, edge int32) logspace.Score {
 	p.exchangeCount++
-	p.changes, p.queue = p.changes[:0], append(p.queue[:0], request{lattice, edge})
+	p.changes = p.changes[:0]
+	p.queue = append(p.queue[:0], request{lattice, edge})
 	var gain logspace.Score
 	for position := 0; position < len(p.queue); position++ {
 		gain += p.decodeAgain(p.queue[position], position)
@@ -50,7 +51,7 @@ func (p *Problem) decodeAgain(next request, position int) logspace.Score {
 			if position >= maxReassignmentDepth {
 				return -event.Unexplained
 			}
-			// An event that the lattice gives up may or may not find another owner.
+			// An event that the lattice releases may or may not find another owner.
 			return event.Price + min(-event.Unexplained-event.Price, getStabilityBias(position))
 		case event.lockedAt == p.exchangeCount || position >= maxReassignmentDepth:
 			return logspace.Impossible

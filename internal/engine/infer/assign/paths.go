@@ -52,8 +52,11 @@ func (p *Problem) runViterbi(lattice *Lattice, scores []logspace.Score) []bestPa
 // computeMarginals returns the probability of each edge, and of the best path, by the forward-backward algorithm.
 // p.best must hold the result of runViterbi. The result is valid until the next call.
 func (p *Problem) computeMarginals(lattice *Lattice, scores []logspace.Score) (edges []float64, path float64) {
-	p.sums, p.weights = resizeZeroed(p.sums, int(lattice.NodeCount)), resizeZeroed(p.weights, len(scores))
-	sums, weights, best := p.sums, p.weights, p.best[:lattice.NodeCount]
+	p.sums = resizeZeroed(p.sums, int(lattice.NodeCount))
+	p.weights = resizeZeroed(p.weights, len(scores))
+	sums := p.sums
+	weights := p.weights
+	best := p.best[:lattice.NodeCount]
 	sums[StartNode].forward = 1
 	for index, edge := range lattice.Edges {
 		if prefix := sums[edge.From].forward; prefix > 0 {

@@ -68,7 +68,10 @@ type quotedEdge struct {
 func (p *Problem) BalancePrices(iterationLimit int) {
 	edgeCount := p.quoteContestedEvents()
 	p.posteriors = slices.Grow(p.posteriors[:0], edgeCount)[:edgeCount]
-	p.bidders, p.edges, p.quoted, p.freePosteriors = p.bidders[:0], p.edges[:0], p.quoted[:0], p.posteriors
+	p.bidders = p.bidders[:0]
+	p.edges = p.edges[:0]
+	p.quoted = p.quoted[:0]
+	p.freePosteriors = p.posteriors
 	for index := range p.Lattices {
 		lattice := &p.Lattices[index]
 		lattice.Posterior = nil
@@ -170,7 +173,8 @@ func (p *Problem) updatePrices() bool {
 		next := &p.quotes[index]
 		event := &p.Events[next.event]
 		excess := logspace.Log(max(next.usage, 0) + (event.Unexplained + event.Price).Exp())
-		if next.hasChanged = excess <= -priceTolerance || excess >= priceTolerance; !next.hasChanged {
+		next.hasChanged = excess <= -priceTolerance || excess >= priceTolerance
+		if !next.hasChanged {
 			continue
 		}
 		if next.lastChange != 0 {
@@ -183,7 +187,8 @@ func (p *Problem) updatePrices() bool {
 		next.lastChange = min(max(-logspace.Score(float32(excess)*next.stepSize), -3*logspace.Bit), 3*logspace.Bit)
 		correction := min(next.lastChange, -event.Unexplained-event.Price)
 		event.Price, next.change = event.Price+correction, next.change+correction
-		next.factor, changed = next.change.Exp(), true
+		next.factor = next.change.Exp()
+		changed = true
 	}
 	return changed
 }
@@ -237,7 +242,8 @@ func (p *Problem) sumForward(nodeCount int32, edges []weightedEdge, quoted []quo
 }
 
 func (p *Problem) updatePosterior(lattice *Lattice, edges []weightedEdge, quoted []quotedEdge) {
-	sums, posteriors := p.sumForward(lattice.NodeCount, edges, quoted), lattice.Posterior[:len(edges)]
+	sums := p.sumForward(lattice.NodeCount, edges, quoted)
+	posteriors := lattice.Posterior[:len(edges)]
 	if total := sums[EndNode].forward; !(total > 1e-100 && total < 1e100) {
 		p.normalizeWeights(lattice, edges, quoted)
 		sums = p.sumForward(lattice.NodeCount, edges, quoted)

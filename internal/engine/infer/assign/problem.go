@@ -1,5 +1,5 @@
 // Package assign chooses one path through each of many lattices so that no event is used twice, and
-// estimates how probable each choice is. It knows nothing of handlers or time.
+// estimates how probable each choice is. It is independent of handlers and time.
 package assign
 
 import (
@@ -90,12 +90,16 @@ type Problem struct {
 
 // Reset removes the lattices, and leaves eventCount events without an owner. It keeps the memory of p.
 func (p *Problem) Reset(eventCount int) {
-	p.Lattices, p.Events, p.paths = p.Lattices[:0], slices.Grow(p.Events[:0], eventCount)[:eventCount], p.paths[:0]
+	p.Lattices = p.Lattices[:0]
+	p.Events = slices.Grow(p.Events[:0], eventCount)[:eventCount]
+	p.paths = p.paths[:0]
 	clear(p.Events)
 	for index := range p.Events {
 		p.Events[index].Owner = None
 	}
-	p.exchangeCount, p.pathCount, p.alternatives = 0, 0, p.alternatives[:0]
+	p.exchangeCount = 0
+	p.pathCount = 0
+	p.alternatives = p.alternatives[:0]
 	p.offered = p.offered[:0]
 }
 

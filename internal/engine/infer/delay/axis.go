@@ -76,9 +76,9 @@ func findMagnitudeBin(t Ticks) int {
 	return (length-7)*8 + int(x>>(length-4)&7)
 }
 
-// locate returns the last bin whose center is not after t, and how far t lies toward the next center.
+// locateBin returns the last bin whose center is not after t, and how far t lies toward the next center.
 // It clamps t to the axis.
-func locate(t Ticks) (bin int, fraction float32) {
+func locateBin(t Ticks) (bin int, fraction float32) {
 	t = min(max(t, firstCenter), lastCenter-1)
 	bin = findBin(t)
 	bin += int((t - binCenters[bin]) >> 31) // a branch would be mispredicted half the time

@@ -94,8 +94,8 @@ func (c *Chain) Depth() int32 { return c.depth }
 // JoinAfter returns the later of two chains that share their first depth delays and are independent
 // from there on.
 func (c *Chain) JoinAfter(depth int32, other *Chain) *Chain {
-	prefix, left := c.split(depth)
-	_, right := other.split(depth)
+	prefix, left := c.splitChain(depth)
+	_, right := other.splitChain(depth)
 	switch {
 	case right.Typical <= left.Typical/4:
 		return c
@@ -107,16 +107,16 @@ func (c *Chain) JoinAfter(depth int32, other *Chain) *Chain {
 
 // DropPrefix returns the delays of c after the first depth, as a chain of their own.
 func (c *Chain) DropPrefix(depth int32) *Chain {
-	_, suffix := c.split(depth)
+	_, suffix := c.splitChain(depth)
 	return suffix
 }
 
-// split returns the first depth delays of c, and the rest as a chain of its own.
-func (c *Chain) split(depth int32) (prefix, suffix *Chain) {
+// splitChain returns the first depth delays of c, and the rest as a chain of its own.
+func (c *Chain) splitChain(depth int32) (prefix, suffix *Chain) {
 	if c.depth <= depth {
 		return c, c.trie.AfterOutbound
 	}
-	prefix, suffix = c.parent.split(depth)
+	prefix, suffix = c.parent.splitChain(depth)
 	return prefix, suffix.appendLink(c.link)
 }
 

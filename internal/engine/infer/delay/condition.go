@@ -42,10 +42,17 @@ const noiseLevels = len(noises)
 // iterateNeighbors yields the conditions that differ from c by one increment.
 func (c Condition) iterateNeighbors(yield func(Condition) bool) {
 	overheadStep := max(c.Overhead/4, 12*Microsecond)
-	for _, change := range [...]Condition{{Noise: 1}, {Slowdown: 1}, {Overhead: overheadStep}, {Noise: 1, Slowdown: -1}, {Slowdown: -1, Overhead: 2 * overheadStep}} {
+	for _, change := range [...]Condition{
+		{Noise: 1},
+		{Slowdown: 1},
+		{Overhead: overheadStep},
+		{Noise: 1, Slowdown: -1},
+		{Slowdown: -1, Overhead: 2 * overheadStep},
+	} {
 		for _, sign := range [...]int8{1, -1} {
 			next := Condition{c.Noise + sign*change.Noise, c.Slowdown + sign*change.Slowdown, c.Overhead + Ticks(sign)*change.Overhead}
-			isValid := next.Noise >= 1 && int(next.Noise) <= noiseLevels && next.Overhead >= 0 && next.Slowdown >= minSlowdown && next.Slowdown <= maxSlowdown
+			isValid := next.Noise >= 1 && int(next.Noise) <= noiseLevels && next.Overhead >= 0 &&
+				next.Slowdown >= minSlowdown && next.Slowdown <= maxSlowdown
 			if isValid && !yield(next) {
 				return
 			}
@@ -152,8 +159,8 @@ func (c *Chain) Curve(condition Condition) Curve {
 	return Curve{built, condition.getSpeed(), condition.Overhead & c.overheadMask}
 }
 
-// normalize returns the delay of the table that corresponds to t, clamped to the centers of the axis.
-func (c Curve) normalize(t Ticks) Ticks {
+// normalizeDelay returns the delay of the table that corresponds to t, clamped to the centers of the axis.
+func (c Curve) normalizeDelay(t Ticks) Ticks {
 	return Ticks(min(max(int64(float32(t-c.overhead)*c.speed), int64(firstCenter)), int64(lastCenter-1)))
 }
 
@@ -175,13 +182,14 @@ func (c Curve) Peak() float32 {
 func (c Curve) Density(t, uncertainty Ticks) float32 {
 	if uncertainty > 8*Microsecond {
 		// The wider window allows for an uncertainty that is understated.
-		return float32(0.9*c.averageDensity(t, uncertainty)) + float32(0.1*c.averageDensity(t, uncertainty+min(2*uncertainty, Millisecond/2)))
+		return float32(0.9*c.averageDensity(t, uncertainty)) +
+			float32(0.1*c.averageDensity(t, uncertainty+min(2*uncertainty, Millisecond/2)))
 	}
 	return c.findExactDensity(t)
 }
 
 func (c Curve) findExactDensity(t Ticks) float32 {
-	normalized := c.normalize(t)
+	normalized := c.normalizeDelay(t)
 	bin := findBin(normalized)
 	bin += int((normalized - binCenters[bin]) >> 31) // the last whose center is not after it, as in locate
 	segment := &c.table.segments[bin]
@@ -198,7 +206,7 @@ func (c Curve) averageDensity(t, radius Ticks) float32 {
 
 // Survival returns the probability of a delay above t.
 func (c Curve) Survival(t Ticks) float32 {
-	t = c.normalize(t)
+	t = c.normalizeDelay(t)
 	bin := findBin(t)
 	return min(c.table.survival[bin+1]+float32(c.table.segments[bin].density*float32(binEdges[bin+1]-t)), 1)
 }

@@ -20,7 +20,7 @@ var sumRanges = sync.OnceValue(func() *[2][binCount][]binRange {
 				if max(addend, -addend) >= max(center, -center)+Ticks(tieCount) {
 					continue
 				}
-				if target, _ := locate(center + addend); len(ranges) == 0 || int(ranges[len(ranges)-1].target) != target {
+				if target, _ := locateBin(center + addend); len(ranges) == 0 || int(ranges[len(ranges)-1].target) != target {
 					ranges = append(ranges, binRange{start: uint8(other), target: uint8(target)})
 				}
 				ranges[len(ranges)-1].end = uint8(other + 1)
@@ -44,7 +44,8 @@ func convolve(a, b *Distribution) *Distribution {
 func (d *Distribution) addSums(larger, smaller *Distribution, ranges *[binCount][]binRange) {
 	var masses, moments [binCount + 1]float64 // prefix sums
 	for bin, mass := range smaller {
-		masses[bin+1], moments[bin+1] = masses[bin]+float64(mass), moments[bin]+float64(float64(mass)*float64(binCenters[bin]))
+		masses[bin+1] = masses[bin] + float64(mass)
+		moments[bin+1] = moments[bin] + float64(float64(mass)*float64(binCenters[bin]))
 	}
 	for bin, weight := range larger {
 		if weight < negligibleMass {

@@ -57,7 +57,8 @@ func (d *Distribution) addLogLogistic(median, scale, mass float64) {
 		}
 		cumulative := 1 / (1 + logspace.Exp2(-1.4427*position))
 		d[bin] += float32(mass * (cumulative - below))
-		if below = cumulative; position > 20 {
+		below = cumulative
+		if position > 20 {
 			return
 		}
 	}
@@ -65,7 +66,7 @@ func (d *Distribution) addLogLogistic(median, scale, mass float64) {
 
 // addAt adds mass at t, split between two bins so that its mean is preserved.
 func (d *Distribution) addAt(t Ticks, mass float32) {
-	bin, fraction := locate(t)
+	bin, fraction := locateBin(t)
 	upper := float32(mass * fraction)
 	d[bin] += float32(mass) - upper
 	d[bin+1] += upper

@@ -29,12 +29,16 @@ func Fit(samples []Sample, best Condition) Condition {
 		return best
 	}
 	// A neighbor that is clearly worse on the first samples is not scored on the rest.
-	head, tail := samples[:min(len(samples), screenedSampleCount)], samples[min(len(samples), screenedSampleCount):]
+	head := samples[:min(len(samples), screenedSampleCount)]
+	tail := samples[min(len(samples), screenedSampleCount):]
 	var storage [64]Condition
-	tried, bestHeadScore := append(storage[:0], best), scoreSamples(head, best)
+	tried := append(storage[:0], best)
+	bestHeadScore := scoreSamples(head, best)
 	bestScore := bestHeadScore + scoreSamples(tail, best)
 	for {
-		start, threshold, headThreshold := best, bestScore+fitStepCost, bestHeadScore-screeningMargin
+		start := best
+		threshold := bestScore + fitStepCost
+		headThreshold := bestHeadScore - screeningMargin
 		for neighbor := range start.iterateNeighbors {
 			if slices.Contains(tried, neighbor) {
 				continue
@@ -45,7 +49,9 @@ func Fit(samples []Sample, best Condition) Condition {
 				continue
 			}
 			if score := headScore + scoreSamples(tail, neighbor); score > max(bestScore, threshold) {
-				best, bestScore, bestHeadScore = neighbor, score, headScore
+				best = neighbor
+				bestScore = score
+				bestHeadScore = headScore
 			}
 		}
 		if best == start {

@@ -28,7 +28,7 @@ var reciprocals = func() (result [maxCount + 2]int32) {
 	return result
 }()
 
-func (b *Bit) update(value bool) {
+func (b *Bit) updateProbability(value bool) {
 	target := int32(1<<(probabilityBits-1) - minProbability)
 	if value {
 		target = -target
@@ -106,7 +106,7 @@ func (c *Coder) CodeBit(model *Bit, value bool) bool {
 	default:
 		c.low, c.width = c.low+uint64(bound), c.width-bound
 	}
-	model.update(value)
+	model.updateProbability(value)
 	for c.width < minRange {
 		c.shiftByte()
 		c.width <<= 8

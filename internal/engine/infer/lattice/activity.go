@@ -7,8 +7,8 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// never is the time of something that does not happen.
-const never = -delay.MaxTicks
+// noTime is the time of something that does not happen.
+const noTime = -delay.MaxTicks
 
 // activity bounds when an activation, with the hidden ones under it, can send calls and events, given how long
 // the calls of the window take.
@@ -35,8 +35,8 @@ type iterationKey struct {
 type progress struct{ sinceTrigger, sinceReply delay.Ticks }
 
 func addTicks(a, b delay.Ticks) delay.Ticks {
-	if a == never || b == never {
-		return never
+	if a == noTime || b == noTime {
+		return noTime
 	}
 	return min(a+b, delay.MaxTicks)
 }
@@ -57,7 +57,7 @@ func (w *Window) CanSendInFocus(start *Event, handler *program.Program, withStal
 	if !start.IsOutbound && start.Partner != assign.None && w.Events[start.Partner].Origin != wire.Lost {
 		reply := &w.Events[start.Partner]
 		// A reply that is later than its bound shows a stall, which may have delayed any step.
-		if withStalls && handler.Summary.SendsLate || bound.lastSend != never && reply.Time-start.Time > bound.reply {
+		if withStalls && handler.Summary.SendsLate || bound.lastSend != noTime && reply.Time-start.Time > bound.reply {
 			latest = max(latest, reply.Time)
 		}
 		if reply.Time-start.Time < bound.minTimeout-bound.minTimeout/8 {
@@ -78,9 +78,10 @@ func (w *Window) boundActivity(key activityKey) activity {
 	if known := w.activities[key.getIndex()]; known.isKnown {
 		return known
 	}
-	w.activities[key.getIndex()] = activity{delay.MaxTicks, delay.MaxTicks, delay.MaxTicks, 0, true} // for recursive references
-	bound := activity{lastSend: never, minTimeout: delay.MaxTicks, isKnown: true}
-	w.boundBlock(key, &bound, key.program.Body, progress{0, never})
+	// for recursive references
+	w.activities[key.getIndex()] = activity{reply: delay.MaxTicks, lastSend: delay.MaxTicks, tail: delay.MaxTicks, isKnown: true}
+	bound := activity{lastSend: noTime, minTimeout: delay.MaxTicks, isKnown: true}
+	w.boundBlock(key, &bound, key.program.Body, progress{0, noTime})
 	w.activities[key.getIndex()] = bound
 	return bound
 }
@@ -90,7 +91,7 @@ func (w *Window) boundBlock(key activityKey, bound *activity, block []program.In
 		instruction := &block[index]
 		switch instruction.Operation {
 		case program.Return:
-			return progress{never, never}
+			return progress{noTime, noTime}
 		case program.Loop:
 			// Only the last iteration matters.
 			count := instruction.UsualIterations
@@ -137,7 +138,7 @@ func (w *Window) hasFailedCall(handler *program.Program, block []program.Instruc
 func (w *Window) boundIteration(key activityKey, loop *program.Instruction) delay.Ticks {
 	duration, found := w.iterations[iterationKey{key, loop}]
 	if !found {
-		duration = max(w.boundBlock(key, new(activity), loop.Branches[0], progress{0, never}).sinceTrigger, 0)
+		duration = max(w.boundBlock(key, new(activity), loop.Branches[0], progress{0, noTime}).sinceTrigger, 0)
 		if w.iterations == nil {
 			w.iterations = map[iterationKey]delay.Ticks{}
 		}
@@ -160,18 +161,20 @@ func (w *Window) boundMessage(key activityKey, bound *activity, instruction *pro
 	var duration delay.Ticks
 	if targets.Stream >= 0 {
 		target := &w.streams[targets.Stream]
-		if duration = target.longestCall; w.hasEventInFocus(target) {
+		duration = target.longestCall
+		if w.hasEventInFocus(target) {
 			bound.lastSend, bound.tail = max(bound.lastSend, at.sinceTrigger), max(bound.tail, at.sinceReply)
 		}
 	}
 	for _, receiver := range targets.Hidden {
 		hidden := w.boundActivity(activityKey{receiver, key.withStalls})
 		last := at.addDelay(hidden.lastSend)
-		bound.lastSend, bound.tail = max(bound.lastSend, last.sinceTrigger), max(bound.tail, last.sinceReply, hidden.tail)
+		bound.lastSend = max(bound.lastSend, last.sinceTrigger)
+		bound.tail = max(bound.tail, last.sinceReply, hidden.tail)
 		bound.minTimeout, duration = min(bound.minTimeout, hidden.minTimeout), max(duration, hidden.reply)
 		if instruction.Operation == program.Send {
 			bound.tail = max(bound.tail, hidden.lastSend)
-		} else if instruction.Timeout > 0 && hidden.lastSend != never {
+		} else if instruction.Timeout > 0 && hidden.lastSend != noTime {
 			bound.minTimeout = min(bound.minTimeout, instruction.Timeout)
 		}
 		if key.withStalls {

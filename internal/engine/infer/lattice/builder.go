@@ -143,15 +143,20 @@ type frame struct {
 // Build returns the lattice of root and the label of each edge, nil where an edge only joins paths.
 // Both are valid until Reset. The search ends once it has executed workLimit states.
 func (b *Builder) Build(root Root, workLimit int) (assign.Lattice, []*Label) {
-	b.edges, b.labels = b.edges[:0], append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
+	b.edges = b.edges[:0]
+	b.labels = append(b.labels[:0], Label{Action: Deviate, Event: assign.None})
 	b.usedEvents, b.workLimit = b.usedEvents[:0], workLimit
-	b.callers, b.forks = append(b.callers[:0], registers{}), append(b.forks[:0], fork{})
+	b.callers = append(b.callers[:0], registers{})
+	b.forks = append(b.forks[:0], fork{})
 	for _, hashes := range [...]*hashList{&b.callerHashes, &b.forkHashes} {
 		hashes.reset()
 		hashes.add(0)
 	}
 	b.floors, b.loopExits = noScores, noScores
-	b.nodeCount, b.work, b.isCut, b.reorder = 2, 0, false, reorderLimit
+	b.nodeCount = 2
+	b.work = 0
+	b.isCut = false
+	b.reorder = reorderLimit
 	if b.Beam.Exhaustive {
 		b.reorder = maxReorder
 	}
@@ -218,11 +223,11 @@ func (b *Builder) startRun(activation *frame, root Root) []state {
 	s.bounded = b.reply != assign.None && b.Window.Events[b.reply].Origin != wire.Lost
 	if b.trigger == assign.None {
 		startDelay := handler.Summary.StartDelay[event.Stream]
-		s.clock[0] = front{b.Trie.AfterOutbound, event.Time - startDelay, startDelay / 2}
+		s.clock[0] = timeEstimate{b.Trie.AfterOutbound, event.Time - startDelay, startDelay / 2}
 		s.awaited = root.Event + 1
 		b.timerRate = -logspace.Log(float64(handler.Period))
 	} else {
-		s.clock[0] = front{b.Trie.AfterInbound, event.Time, event.Uncertainty}
+		s.clock[0] = timeEstimate{b.Trie.AfterInbound, event.Time, event.Uncertainty}
 		s.failed = event.IsFailure
 		s.assignFields(handler.Bindings, b.Window.getTokens(&event.Message))
 	}
@@ -236,7 +241,13 @@ func (b *Builder) startRun(activation *frame, root Root) []state {
 	if !event.IsOutbound && (event.Kind == wire.UnknownKind || event.DeliveryUnknown) {
 		s.addScore(uncertainTriggerScore)
 	}
-	b.advanceState(&s, assign.None, b.addLabel(&Label{Action: Start, Program: handler, Event: b.trigger, To: handler.Component, Signature: activation.signature}))
+	b.advanceState(&s, assign.None, b.addLabel(&Label{
+		Action:    Start,
+		Program:   handler,
+		Event:     b.trigger,
+		To:        handler.Component,
+		Signature: activation.signature,
+	}))
 	// All threads of the run share its start time, so an uncertain one is split into alternatives.
 	start, count := s.clock[0], delay.Ticks(1)
 	if b.trigger != assign.None {
@@ -266,7 +277,9 @@ func (b *Builder) addLabel(label *Label) int32 {
 // advanceState moves a state to a new node.
 func (b *Builder) advanceState(s *state, event, label int32) {
 	b.addStateEdge(s, b.nodeCount, event, label)
-	s.node, s.pending, s.bias = b.nodeCount, 0, 0
+	s.node = b.nodeCount
+	s.pending = 0
+	s.bias = 0
 	s.lastLabel = max(s.lastLabel, label)
 	b.nodeCount++
 }
@@ -281,7 +294,15 @@ func (b *Builder) addDeviation(s *state) {
 
 func (f *frame) newLabel(action Action, instruction *program.Instruction, to deployment.ComponentIndex) Label {
 	return Label{
-		Action: action, Program: f.program, Instruction: instruction, Event: assign.None, Shared: assign.None, To: to, Outcome: program.NoMessage,
-		Depth: f.depth, Iteration: f.iteration, Signature: mixSignature(f.signature+uint32(f.iteration), instruction.Type, to),
+		Action:      action,
+		Program:     f.program,
+		Instruction: instruction,
+		Event:       assign.None,
+		Shared:      assign.None,
+		To:          to,
+		Outcome:     program.NoMessage,
+		Depth:       f.depth,
+		Iteration:   f.iteration,
+		Signature:   mixSignature(f.signature+uint32(f.iteration), instruction.Type, to),
 	}
 }

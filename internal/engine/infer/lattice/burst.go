@@ -11,9 +11,9 @@ import (
 	"kilntrace/internal/model/wire"
 )
 
-// A burst is the messages of one fanout. They leave together, so they can be grouped before any run is
-// known. Only the message to the first peer, the leader, then takes part in the assignment: the followers
-// go wherever it goes. Messages that do not form a whole burst are assigned one by one.
+// A burst is the messages of one fanout. They leave together, so they can be grouped before any run is known. Only the
+// message to the first peer, the leader, then takes part in the assignment: the followers are assigned to the leader's
+// run. Messages that do not form a whole burst are assigned one by one.
 
 // listFanoutPeers returns the remote receivers of a fanout. Where the deployment does not list them, they are
 // the instances that receive any message of the stream.
@@ -58,7 +58,8 @@ func (w *Window) groupBursts(target *stream, senders []program.Sender) {
 // groupIsolated groups the messages that left together, one to each peer, with no other of the stream among them.
 // groupInOrder would give one of them to an earlier fanout that lacks a message, and so shift every later burst.
 func (w *Window) groupIsolated(target *stream, fanouts []program.Sender) {
-	peers, members := w.listFanoutPeers(&fanouts[0].Targets), w.bursts.members
+	peers := w.listFanoutPeers(&fanouts[0].Targets)
+	members := w.bursts.members
 	for leader, neighbors := range w.iterateLeaders(target, peers[0], w.boundSpread(fanouts), 0) {
 		if len(neighbors) != len(peers) || w.Events[leader.event].Uncertainty > 0 {
 			continue
@@ -82,7 +83,8 @@ func (w *Window) groupIsolated(target *stream, fanouts []program.Sender) {
 // groupInOrder groups the messages that are in no burst yet and lie within maxSendDelay of a leader, on a stream that only
 // fanouts send on. Since a fanout is atomic, the n-th message to one peer belongs with the n-th to every other.
 func (w *Window) groupInOrder(target *stream, fanouts []program.Sender) {
-	peers, members := w.listFanoutPeers(&fanouts[0].Targets), w.bursts.members
+	peers := w.listFanoutPeers(&fanouts[0].Targets)
+	members := w.bursts.members
 	for leader, neighbors := range w.iterateLeaders(target, peers[0], maxSendDelay, maxBurstStall) {
 		members = append(members[:0], leader.event)
 		for _, peer := range peers[1:] {
@@ -104,7 +106,8 @@ func (w *Window) groupInOrder(target *stream, fanouts []program.Sender) {
 // groupNearest is groupInOrder for a stream that also holds single messages. It groups the messages that are
 // nearest to a leader if most of them left together.
 func (w *Window) groupNearest(target *stream, fanouts []program.Sender, radius delay.Ticks) {
-	peers, spread := w.listFanoutPeers(&fanouts[0].Targets), w.boundSpread(fanouts)
+	peers := w.listFanoutPeers(&fanouts[0].Targets)
+	spread := w.boundSpread(fanouts)
 	coreSize := max(minCoreSize, len(peers)-2)
 	members, times := make([]int32, len(peers)), make([]delay.Ticks, len(peers))
 	for leader, neighbors := range w.iterateLeaders(target, peers[0], radius, 0) {
@@ -112,8 +115,11 @@ func (w *Window) groupNearest(target *stream, fanouts []program.Sender, radius d
 		for index := 0; index < len(peers) && isComplete; index++ {
 			nearest := delay.MaxTicks
 			for _, other := range neighbors {
-				if distance := max(other.time-leader.time, leader.time-other.time); other.to == peers[index] && distance < nearest && w.canJoin(fanouts, leader.event, other.event) {
-					nearest, members[index], times[index] = distance, other.event, other.time
+				distance := max(other.time-leader.time, leader.time-other.time)
+				if other.to == peers[index] && distance < nearest && w.canJoin(fanouts, leader.event, other.event) {
+					nearest = distance
+					members[index] = other.event
+					times[index] = other.time
 				}
 			}
 			isComplete = nearest <= radius
@@ -139,7 +145,9 @@ func (w *Window) boundSpread(fanouts []program.Sender) delay.Ticks {
 
 // iterateLeaders yields each message to firstPeer that is in no burst yet, with the messages within radius of it,
 // and those up to maxStall after it that precede the next message to firstPeer, unless the tap missed some.
-func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIndex, radius, maxStall delay.Ticks) iter.Seq2[candidate, []candidate] {
+func (w *Window) iterateLeaders(
+	target *stream, firstPeer deployment.ComponentIndex, radius, maxStall delay.Ticks,
+) iter.Seq2[candidate, []candidate] {
 	return func(yield func(candidate, []candidate) bool) {
 		start, end := 0, 0
 		for index, leader := range target.candidates {
@@ -153,7 +161,8 @@ func (w *Window) iterateLeaders(target *stream, firstPeer deployment.ComponentIn
 				end++
 			}
 			for ; end < len(target.candidates) && w.Events[leader.event].Uncertainty == 0; end++ {
-				if next := target.candidates[end]; next.to == firstPeer || next.time > leader.time+maxStall || w.Events[next.event].Uncertainty > 0 {
+				next := target.candidates[end]
+				if next.to == firstPeer || next.time > leader.time+maxStall || w.Events[next.event].Uncertainty > 0 {
 					break
 				}
 			}
@@ -172,12 +181,15 @@ func (w *Window) canJoin(fanouts []program.Sender, leader, other int32) bool {
 // linkBurst makes members a burst with the first as its leader, unless the outcome of one is uncertain.
 func (w *Window) linkBurst(members []int32, fanouts []program.Sender) {
 	leader := &w.Events[members[0]]
-	if leader.lastAnswered = w.findLastAnswered(members, fanouts); leader.lastAnswered == assign.None && !w.haveCertainOutcomes(members, fanouts) {
+	leader.lastAnswered = w.findLastAnswered(members, fanouts)
+	if leader.lastAnswered == assign.None && !w.haveCertainOutcomes(members, fanouts) {
 		return
 	}
 	for position, index := range members[1:] {
 		follower := &w.Events[index]
-		w.Events[members[position]].Next, follower.IsFollower, follower.Stream = index, true, -1
+		w.Events[members[position]].Next = index
+		follower.IsFollower = true
+		follower.Stream = -1
 		// The tap can only delay a message, so the earliest captured one gives the time of the send.
 		if follower.Uncertainty == 0 && (follower.Time < leader.Time || leader.Uncertainty > 0) {
 			leader.Time, leader.Uncertainty = follower.Time, 0
@@ -222,13 +234,15 @@ func (w *Window) findLastAnswered(members []int32, senders []program.Sender) int
 		if !reply.IsSuccess || reply.Type != latest.Type {
 			return assign.None
 		}
-		if earliest = min(earliest, call.Time); reply.Time > latest.Time {
+		earliest = min(earliest, call.Time)
+		if reply.Time > latest.Time {
 			last = member
 		}
 	}
 	reply := &w.Events[w.Events[last].Partner]
 	for _, sender := range senders {
-		if sender.FindOutcome(reply.Type) == nil || sender.Timeout > 0 && reply.Time >= earliest+sender.Timeout-boundEarlyReply(sender.Instruction) {
+		if sender.FindOutcome(reply.Type) == nil ||
+			sender.Timeout > 0 && reply.Time >= earliest+sender.Timeout-boundEarlyReply(sender.Instruction) {
 			return assign.None
 		}
 	}
@@ -281,7 +295,8 @@ func (w *Window) MayLackReply(call *Event) bool {
 
 // mayDropReplies reports whether a call of the burst of label can have timed out for lack of its reply.
 func (b *Builder) mayDropReplies(label *Label) bool {
-	if b.Window.Events[label.Event].lastAnswered != assign.None || label.Instruction.Timeout == 0 || label.Instruction.FindOutcome(program.Timeout) == nil {
+	if b.Window.Events[label.Event].lastAnswered != assign.None || label.Instruction.Timeout == 0 ||
+		label.Instruction.FindOutcome(program.Timeout) == nil {
 		return false
 	}
 	for member := label.Event; member != assign.None; member = b.Window.Events[member].Next {
@@ -304,14 +319,15 @@ func (b *Builder) consumeBurst(s *state, label *Label, dropsReplies bool) bool {
 		event := &b.Window.Events[member]
 		outcome := b.Window.FindOutcome(event, call, label.Latest)
 		if dropsReplies && b.Window.MayLackReply(event) {
-			outcome, label.Outcome = call.FindOutcome(program.Timeout), program.Timeout
+			outcome = call.FindOutcome(program.Timeout)
+			label.Outcome = program.Timeout
 		}
 		switch {
 		case s.bounded && b.canAssumeTimeout(call, event) && (outcome == nil || b.Window.Events[event.Partner].Time > b.deadline):
 			b.assumeTimeout(s, call, event)
 			end, label.Outcome = s.clock, program.Timeout
 		case event.Partner == assign.None && s.bounded && (outcome == nil || event.Time+call.Timeout-findTimeoutSlack(call) > b.deadline):
-			// The run went on, so the reply arrived and no tap shows it.
+			// The run continued, so the reply arrived and no tap shows it.
 			s.addScore(undetectedLossScore)
 			label.Outcome = wire.UnknownType
 			continue

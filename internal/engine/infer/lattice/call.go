@@ -17,8 +17,9 @@ func (l *Label) FindCall() int32 {
 }
 
 // awaitReply appends the states in which a wire call has ended, or is still open at the horizon.
-func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) []state {
-	call, reply := &b.Window.Events[label.FindCall()], &noReply
+func (b *Builder) awaitReply(at *sendInstruction, s *state, label *Label, result []state) []state {
+	call := &b.Window.Events[label.FindCall()]
+	reply := &noReply
 	if call.Partner != assign.None {
 		reply = &b.Window.Events[call.Partner]
 		if reply.Origin == wire.Lost {
@@ -31,8 +32,9 @@ func (b *Builder) awaitReply(at *site, s *state, label *Label, result []state) [
 }
 
 // endCall is awaitReply for a given reply, whose Source is nil if there is none.
-func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result []state) []state {
-	call, instruction := &b.Window.Events[label.FindCall()], at.instruction
+func (b *Builder) endCall(at *sendInstruction, s *state, reply *Event, label *Label, result []state) []state {
+	call := &b.Window.Events[label.FindCall()]
+	instruction := at.instruction
 	if timeout := instruction.FindOutcome(program.Timeout); timeout != nil && instruction.Timeout > 0 {
 		timeoutScore, replyScore := b.scoreTimeout(at, call, reply)
 		if timeoutScore.IsPossible() {
@@ -60,7 +62,7 @@ func (b *Builder) endCall(at *site, s *state, reply *Event, label *Label, result
 		if !s.bounded || !b.Beam.Exhaustive {
 			return result
 		}
-		// The run went on, so the reply arrived and no tap shows it.
+		// The run continued, so the reply arrived and no tap shows it.
 		reply = &Event{&undetectedReply, Message{
 			Time: (call.Time + b.deadline) / 2, Uncertainty: max(b.deadline-call.Time, 0) / 2, Type: wire.UnknownType, Origin: wire.Lost,
 		}}
@@ -97,7 +99,8 @@ func (b *Builder) consumeReply(call *program.Instruction, s *state, reply *Event
 		label.Outcome = outcome.Type
 		return b.addSuccessor(result, s, label.Event, label)
 	}
-	outcomes, isAborted := call.Outcomes, reply.IsConnectionFailure()
+	outcomes := call.Outcomes
+	isAborted := reply.IsConnectionFailure()
 	if isAborted {
 		outcomes = call.Aborts
 		if b.mayRetry {

@@ -5,15 +5,15 @@ import (
 	"kilntrace/internal/engine/infer/logspace"
 )
 
-// front is an uncertain time: a known instant plus unobserved delays.
-type front struct {
+// timeEstimate is an uncertain time: a known instant plus unobserved delays.
+type timeEstimate struct {
 	chain               *delay.Chain
 	anchor, uncertainty delay.Ticks
 }
 
-// clock is the time at which a thread is ready: the later of two fronts. The first has the later anchor,
+// clock is the time at which a thread is ready: the later of two estimates. The first has the later anchor,
 // and the second, which only a join creates, may be absent.
-type clock [2]front
+type clock [2]timeEstimate
 
 func (c *clock) addDelay(duration *delay.Delay) {
 	c[0].chain = c[0].chain.Append(duration)
@@ -22,7 +22,7 @@ func (c *clock) addDelay(duration *delay.Delay) {
 	}
 }
 
-// isSimilarTo reports whether timing could hardly tell two clocks apart. Merging such states keeps their
+// isSimilarTo reports whether timing could hardly distinguish two clocks. Merging such states keeps their
 // number small where many hidden paths lead to the same point.
 func (c *clock) isSimilarTo(other *clock) bool {
 	return c[0].isSimilarTo(&other[0]) && c[1].isSimilarTo(&other[1])
@@ -33,7 +33,7 @@ func (c *clock) computeHash() uint32 {
 	return uint32(c[0].anchor)*0x9e3779b1 + uint32(c[1].anchor)*0x85ebca6b
 }
 
-func (f *front) isSimilarTo(other *front) bool {
+func (f *timeEstimate) isSimilarTo(other *timeEstimate) bool {
 	if f.anchor != other.anchor || f.chain == other.chain || f.chain == nil || other.chain == nil {
 		return f.anchor == other.anchor && f.chain == other.chain
 	}
@@ -68,7 +68,7 @@ func (c *clock) findLimits(under *curves) (softLimit, latest delay.Ticks) {
 	return softLimit, latest
 }
 
-func (f *front) findLimits(under delay.Curve) (softLimit, latest delay.Ticks) {
+func (f *timeEstimate) findLimits(under delay.Curve) (softLimit, latest delay.Ticks) {
 	long, tail := under.Limits()
 	return f.anchor + f.uncertainty + long, f.anchor + f.uncertainty + tail
 }
@@ -104,15 +104,15 @@ func (c *clock) joinBranch(other, fork *clock) {
 	}
 	for _, next := range other {
 		if next.chain != nil {
-			c.joinFront(next, fork)
+			c.joinEstimate(next, fork)
 		}
 	}
 	if c[1].chain != nil && c[1].estimateLate(8) <= int64(c[0].anchor) {
-		c[1] = front{}
+		c[1] = timeEstimate{}
 	}
 }
 
-func (c *clock) joinFront(next front, fork *clock) {
+func (c *clock) joinEstimate(next timeEstimate, fork *clock) {
 	for index := range c {
 		if c[index].chain == nil || c[index].anchor != next.anchor {
 			continue
@@ -134,7 +134,7 @@ func (c *clock) joinFront(next front, fork *clock) {
 	}
 }
 
-func (f front) estimateLate(factor int64) int64 {
+func (f timeEstimate) estimateLate(factor int64) int64 {
 	return int64(f.anchor+f.uncertainty) + factor*int64(f.chain.Typical)
 }
 
@@ -161,7 +161,7 @@ func (t *Timing) Chain() *delay.Chain { return t[0].chain }
 // Delay returns the time since the latest wire event.
 func (t *Timing) Delay() delay.Ticks { return t[0].anchor }
 
-// curves holds the distributions of a clock's fronts.
+// curves holds the distributions of a clock's estimates.
 type curves [2]delay.Curve
 
 func (c *clock) findCurves(condition delay.Condition) curves {

@@ -28,7 +28,9 @@ type node struct {
 
 // Reset invalidates the lattices that b has built, and reuses their memory.
 func (b *Builder) Reset() {
-	b.output.edges, b.output.edgeLabels, b.output.labels = b.output.edges[:0], b.output.edgeLabels[:0], b.output.labels[:0]
+	b.output.edges = b.output.edges[:0]
+	b.output.edgeLabels = b.output.edgeLabels[:0]
+	b.output.labels = b.output.labels[:0]
 }
 
 func resizeFilled[T any](buffer []T, length int32, value T) []T {
@@ -83,7 +85,7 @@ func (b *Builder) pruneEdges(nodes []node) []edge {
 	}
 	threshold := nodes[assign.StartNode].backward - b.Beam.Margin
 	if b.mayFail && !b.Beam.Exhaustive {
-		threshold -= rivalOriginMargin
+		threshold -= alternativeOriginMargin
 	}
 	count := 0
 	for index := range edges {
@@ -108,7 +110,9 @@ func bypassNodes(edges []edge, nodes []node) (nodeCount int32) {
 		case from.target != assign.None:
 		case from.exitCount == 1 && edge.label == noLabel:
 			to := &nodes[edge.To]
-			from.isBypassed, from.target, from.bypassScore = true, to.target, edge.Score+to.bypassScore
+			from.isBypassed = true
+			from.target = to.target
+			from.bypassScore = edge.Score + to.bypassScore
 		default:
 			from.target = nodeCount
 			nodeCount++

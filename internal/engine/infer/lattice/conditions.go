@@ -2,7 +2,7 @@ package lattice
 
 import "kilntrace/internal/engine/infer/delay"
 
-// A queue builds up and drains within milliseconds, so conditions are kept per interval of 8.4 ms, for
+// A queue fills and drains within milliseconds, so conditions are kept per interval of 8.4 ms, for
 // about half a second on both sides of the window's origin.
 const (
 	intervalShift = 15

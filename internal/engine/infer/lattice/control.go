@@ -22,7 +22,8 @@ func hasStopped(states []state) bool {
 func (b *Builder) executeBlock(f *frame, block []program.Instruction, states []state) []state {
 	var stopped []state
 	for index := range block {
-		if b.work += len(states); b.work > b.workLimit {
+		b.work += len(states)
+		if b.work > b.workLimit {
 			states = states[:0]
 		}
 		if len(states) == 0 {
@@ -105,7 +106,7 @@ func (b *Builder) enterBranch(at *decision, branch int, bias logspace.Score) (ta
 	return taken
 }
 
-// findOnlyBranch returns the branch of a choice that a lone state takes, with its score, or -1 unless that is one.
+// findOnlyBranch returns the branch of a choice that a single state takes, with its score, or -1 unless that is one.
 func (b *Builder) findOnlyBranch(f *frame, instruction *program.Instruction, s *state) (only int, score logspace.Score) {
 	only = -1
 	for branch, next := range instruction.ScoreBranches(s.failed, s.previous, 0) {
@@ -128,7 +129,7 @@ func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, stat
 		}
 	}
 	var result []state
-	choice := decision{instruction, 0, states, b.findStratumBests(states)}
+	choice := decision{instruction: instruction, states: states, bests: b.findStratumBests(states)}
 	for branch, block := range instruction.Branches {
 		taken := b.enterBranch(&choice, branch, b.predictReplyBias(f, block))
 		if taken == nil {
@@ -154,7 +155,8 @@ func (b *Builder) executeChoice(f *frame, instruction *program.Instruction, stat
 
 // isWireSend reports whether block only sends one event to another host.
 func isWireSend(f *frame, block []program.Instruction) bool {
-	return len(block) == 1 && block[0].Operation == program.Send && !block[0].FanoutAll && len(f.program.Targets[block[0].Index].Hidden) == 0
+	return len(block) == 1 && block[0].Operation == program.Send && !block[0].FanoutAll &&
+		len(f.program.Targets[block[0].Index].Hidden) == 0
 }
 
 // predictReplyBias returns the bias that a block will incur if it begins with a failure reply.
@@ -182,7 +184,7 @@ func (b *Builder) executeLoop(f *frame, instruction *program.Instruction, states
 		if iteration >= instruction.MaxIterations {
 			break
 		}
-		choice := decision{instruction, iteration, states, b.findStratumBests(states)}
+		choice := decision{instruction: instruction, iteration: iteration, states: states, bests: b.findStratumBests(states)}
 		if exiting := b.enterBranch(&choice, 0, 0); exiting != nil {
 			for index := range exiting {
 				stratum := b.findStratum(&exiting[index])
@@ -219,7 +221,8 @@ type forkVariables struct {
 func (b *Builder) saveFork(mark int, saved *fork) int32 {
 	hash := saved.end.computeHash()*0xc2b2ae35 + saved.start.computeHash() + uint32(saved.parent)<<20 + uint32(saved.status)
 	for index := b.forkHashes.findHash(hash, mark); index >= 0; index = b.forkHashes.findHash(hash, index+1) {
-		if other := &b.forks[index]; other.forkVariables == saved.forkVariables && other.end.isSimilarTo(&saved.end) && other.start.isSimilarTo(&saved.start) {
+		other := &b.forks[index]
+		if other.forkVariables == saved.forkVariables && other.end.isSimilarTo(&saved.end) && other.start.isSimilarTo(&saved.start) {
 			return int32(index)
 		}
 	}
@@ -232,7 +235,10 @@ func (b *Builder) beginFork(states []state) {
 	mark := len(b.forks)
 	for index := range states {
 		s := &states[index]
-		s.fork = b.saveFork(mark, &fork{start: s.clock, forkVariables: forkVariables{s.fork, s.previous, s.failed, s.failed, running}})
+		s.fork = b.saveFork(mark, &fork{
+			start:         s.clock,
+			forkVariables: forkVariables{parent: s.fork, previous: s.previous, failedBefore: s.failed, failed: s.failed, status: running},
+		})
 	}
 }
 
@@ -247,13 +253,19 @@ func (b *Builder) endBranch(states []state, isLast, isFanout bool) []state {
 		progress.status, progress.failed = max(progress.status, s.status), progress.failed || s.failed
 		if !isLast {
 			s.fork = b.saveFork(mark, &progress)
-			s.clock, s.status, s.failed, s.previous = progress.start, running, progress.failedBefore, progress.previous
+			s.clock = progress.start
+			s.status = running
+			s.failed = progress.failedBefore
+			s.previous = progress.previous
 			continue
 		}
 		if !isFanout {
 			s.lead = 0
 		}
-		s.clock, s.status, s.failed, s.fork = progress.end, progress.status, progress.failed, progress.parent
+		s.clock = progress.end
+		s.status = progress.status
+		s.failed = progress.failed
+		s.fork = progress.parent
 		if !isFanout || s.forkFailure != program.NoMessage {
 			s.previous = s.forkFailure
 		}

@@ -5,7 +5,7 @@ import (
 	"kilntrace/internal/engine/infer/program"
 )
 
-// Faults come in storms, in which the profile's rates are far too low: a second, hidden fault beside an observed one
+// Faults come in bursts, in which the profile's rates are far too low: a second, hidden fault beside an observed one
 // is then likely. The replies of a window show by what factor.
 
 // faultCounts compares the failure replies of a window with the number that the profile predicts.
@@ -43,6 +43,6 @@ func (w *Window) ScoreFault(reply *program.Instruction) logspace.Score {
 	return min(w.FaultScore, reply.MaxFaultScore)
 }
 
-// IsInFaultStorm reports whether the window has several times the profile's failures. Many equal requests then
-// compete, and the profile's gaps between parallel branches mislead more than they help.
-func (w *Window) IsInFaultStorm() bool { return w.FaultScore >= stormFaultScore }
+// HasHighFaultRate reports whether the window has several times the profile's failures. Many equal requests then
+// compete, and the profile's gaps between parallel branches are misleading.
+func (w *Window) HasHighFaultRate() bool { return w.FaultScore >= highFaultRateScore }

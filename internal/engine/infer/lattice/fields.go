@@ -56,7 +56,8 @@ func getField(fields []token, field int) token {
 
 // scoreFields returns the log likelihood of an event's fields in a state, relative to their frequency.
 func (b *Builder) scoreFields(r *registers, bindings []program.Binding, event *Event) logspace.Score {
-	ratio, fields := 1.0, b.Window.getTokens(&event.Message)
+	ratio := 1.0
+	fields := b.Window.getTokens(&event.Message)
 	for index := range bindings {
 		binding := &bindings[index]
 		actual := getField(fields, binding.Field)
@@ -159,7 +160,8 @@ func passFields(sender *registers, sent []program.Binding, receiver *registers, 
 			sender.slots[binding.Slot] = value
 		}
 		for other := range received {
-			if target := &received[other]; target.Field == binding.Field && target.Slot != program.NoSlot && (value > 0 || target.Slot < program.LocalSlots) {
+			target := &received[other]
+			if target.Field == binding.Field && target.Slot != program.NoSlot && (value > 0 || target.Slot < program.LocalSlots) {
 				receiver.slots[target.Slot] = value
 			}
 		}
@@ -175,7 +177,8 @@ func returnFields(sender *registers, sent []program.Binding, receiver *registers
 			continue
 		}
 		for other := range received {
-			if source := &received[other]; source.Field == binding.Field && source.Slot != program.NoSlot && receiver.slots[source.Slot] > 0 {
+			source := &received[other]
+			if source.Field == binding.Field && source.Slot != program.NoSlot && receiver.slots[source.Slot] > 0 {
 				sender.slots[binding.Slot] = receiver.slots[source.Slot]
 			}
 		}
@@ -207,7 +210,7 @@ type Association struct {
 	Key, Value token
 }
 
-func (r *registers) findAssociation(at *site, to deployment.ComponentIndex, fields []token) Association {
+func (r *registers) findAssociation(at *sendInstruction, to deployment.ComponentIndex, fields []token) Association {
 	associate := func(slot program.Slot, value token) Association {
 		if slot == program.NoSlot || r.slots[slot] <= 0 || value <= 0 || slices.Contains(fields, r.slots[slot]) {
 			return Association{}

@@ -8,11 +8,13 @@ import (
 )
 
 func TestHashListAgreesWithAScan(t *testing.T) {
-	random, list := rand.New(rand.NewPCG(1, 0)), hashList{base: math.MaxUint32 - 1000}
+	random := rand.New(rand.NewPCG(1, 0))
+	list := hashList{base: math.MaxUint32 - 1000}
 	for range 100 {
 		list.reset()
 		for range random.IntN(200) {
-			hash, start := random.Uint32N(300)*random.Uint32N(3), random.IntN(len(list.hashes)+1)
+			hash := random.Uint32N(300) * random.Uint32N(3)
+			start := random.IntN(len(list.hashes) + 1)
 			expected := slices.Index(list.hashes[start:], hash)
 			if expected >= 0 {
 				expected += start

@@ -24,7 +24,8 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 		callee.future |= program.ListStreams(targets.Hidden[slices.Index(targets.Hidden, receiver)+1:])
 	}
 	callee.detached = f.detached || instruction.Operation == program.Send
-	mark, labelIndex := len(b.callers), b.addLabel(&label)
+	mark := len(b.callers)
+	labelIndex := b.addLabel(&label)
 	for index := range states {
 		s := &states[index]
 		callee.detached = callee.detached || s.fork != 0 || s.replied
@@ -37,7 +38,8 @@ func (b *Builder) sendHidden(f *frame, instruction *program.Instruction, receive
 	states = b.concatenateStates(refused, b.executeBlock(callee, receiver.Body, states))
 	for index := range states {
 		s := &states[index]
-		if label.Action = b.leaveActivation(s, callee); label.Action != 0 {
+		label.Action = b.leaveActivation(s, callee)
+		if label.Action != 0 {
 			b.advanceState(s, assign.None, b.addLabel(&label))
 		}
 	}
@@ -129,7 +131,8 @@ func (b *Builder) executeReply(f *frame, instruction *program.Instruction, state
 
 // canHoldRetry reports whether a case of call repeats it, and the run took long enough for the wait before that.
 func (b *Builder) canHoldRetry(call *program.Instruction) bool {
-	return call.Retry != nil && b.reply != assign.None && b.Window.Events[b.reply].Time-b.Window.Events[b.trigger].Time > call.Retry.Delay.Median/2
+	return call.Retry != nil && b.reply != assign.None &&
+		b.Window.Events[b.reply].Time-b.Window.Events[b.trigger].Time > call.Retry.Delay.Median/2
 }
 
 // replyHidden prepares the registers with which the caller resumes: after the reply, or after its timeout.
@@ -139,7 +142,8 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 		return states[:0]
 	}
 	label := f.newLabel(Transmit, instruction, deployment.UnknownComponent)
-	mark, labelIndex := len(b.callers), b.addLabel(&label)
+	mark := len(b.callers)
+	labelIndex := b.addLabel(&label)
 	faultIndex := labelIndex
 	if instruction.Failure {
 		label.IsFault = true
@@ -155,7 +159,9 @@ func (b *Builder) replyHidden(f *frame, instruction *program.Instruction, states
 			s.addBias(recoveryBias)
 		}
 		s.hasHiddenFailure = s.hasHiddenFailure || outcome.Failure && !s.failed
-		s.replied, s.bounded, s.previous = true, false, instruction.Type
+		s.replied = true
+		s.bounded = false
+		s.previous = instruction.Type
 		if s.failed {
 			b.advanceState(s, assign.None, labelIndex)
 		} else {

@@ -15,7 +15,12 @@ import (
 
 // joinCall returns the successors of the states that share a call, and charges the states for sending it themselves.
 func (b *Builder) joinCall(f *frame, instruction *program.Instruction, states []state) []state {
-	at := &site{f, instruction, &f.program.Targets[instruction.Index], deployment.UnknownComponent}
+	at := &sendInstruction{
+		frame:       f,
+		instruction: instruction,
+		targets:     &f.program.Targets[instruction.Index],
+		to:          deployment.UnknownComponent,
+	}
 	result := b.allocateStates()
 	for index := range states {
 		s := &states[index]
@@ -33,14 +38,20 @@ func (b *Builder) joinCall(f *frame, instruction *program.Instruction, states []
 // joinFailedCall is joinCall for a call that the model does not know to be shared. A profile at low load rarely shows
 // single flight, so a run that fails may have joined an open call with the same key that failed.
 func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, states []state) (result []state) {
-	at := &site{f, instruction, &f.program.Targets[instruction.Index], deployment.UnknownComponent}
+	at := &sendInstruction{
+		frame:       f,
+		instruction: instruction,
+		targets:     &f.program.Targets[instruction.Index],
+		to:          deployment.UnknownComponent,
+	}
 	candidates := b.Window.streams[at.targets.Stream].candidates
 	for index := range states {
 		s := &states[index]
 		if s.awaited != 0 || s.failed || !s.bounded || s.fork != 0 {
 			continue
 		}
-		earliest, first := s.clock.findEarliest(0), findFirstCandidate(candidates, s.clock.estimateTime())
+		earliest := s.clock.findEarliest(0)
+		first := findFirstCandidate(candidates, s.clock.estimateTime())
 		for _, entry := range candidates[max(first-maxUnknownJoinScan, 0):first] {
 			call := &b.Window.Events[entry.event]
 			if call.Partner == assign.None || call.Next != assign.None {
@@ -54,7 +65,8 @@ func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, sta
 			if result == nil {
 				result = b.allocateStates()
 			}
-			joined, label := *s, at.newLabel(Join, instruction, entry.to)
+			joined := *s
+			label := at.newLabel(Join, instruction, entry.to)
 			label.Shared = entry.event
 			joined.addScore(unknownJoinScore)
 			result = b.awaitReply(at, &joined, &label, result)
@@ -63,9 +75,10 @@ func (b *Builder) joinFailedCall(f *frame, instruction *program.Instruction, sta
 	return result
 }
 
-func (b *Builder) joinWireCall(at *site, s *state, result []state) []state {
+func (b *Builder) joinWireCall(at *sendInstruction, s *state, result []state) []state {
 	candidates, sharing := b.Window.streams[at.targets.Stream].candidates, at.instruction.Sharing
-	earliest, typical := s.clock.findEarliest(0), s.clock.estimateTime()
+	earliest := s.clock.findEarliest(0)
+	typical := s.clock.estimateTime()
 	first := findFirstCandidate(candidates, typical)
 	count := 0
 	tryCall := func(entry candidate, score logspace.Score) {
@@ -80,7 +93,8 @@ func (b *Builder) joinWireCall(at *site, s *state, result []state) []state {
 		if score < -b.Beam.Margin {
 			return
 		}
-		joined, label := *s, at.newLabel(Join, at.instruction, entry.to)
+		joined := *s
+		label := at.newLabel(Join, at.instruction, entry.to)
 		label.Shared = entry.event
 		joined.addScore(score)
 		result = b.awaitReply(at, &joined, &label, result)
@@ -108,7 +122,7 @@ func (b *Builder) joinWireCall(at *site, s *state, result []state) []state {
 
 // joinHiddenCall joins a call that no capture shows. That either ends at any time within the callee's usual duration,
 // or has just begun, and then takes as long as an own call would.
-func (b *Builder) joinHiddenCall(at *site, s *state, result []state) []state {
+func (b *Builder) joinHiddenCall(at *sendInstruction, s *state, result []state) []state {
 	call, callee := at.instruction, at.targets.Hidden[0]
 	radius := call.CalleeDuration
 	if call.Sharing.EarlyScore > call.Sharing.OpenScore {
@@ -118,14 +132,17 @@ func (b *Builder) joinHiddenCall(at *site, s *state, result []state) []state {
 	score := logspace.Log(max(1-call.Sharing.SendScore.Exp(), minHiddenJoinProbability)) - logspace.Bit
 	for _, reply := range callee.Messages {
 		outcome := call.FindOutcome(reply.Type)
-		if outcome == nil || slices.ContainsFunc(callee.Messages[:reply.Index], func(other *program.Instruction) bool { return other.Type == reply.Type }) {
+		if outcome == nil ||
+			slices.ContainsFunc(callee.Messages[:reply.Index], func(other *program.Instruction) bool { return other.Type == reply.Type }) {
 			continue
 		}
-		within, whole := clock{{b.Trie.AfterInbound, min(s.clock.estimateTime()+radius, delay.MaxTicks), s.clock[0].uncertainty + radius}}, s.clock
+		within := clock{{b.Trie.AfterInbound, min(s.clock.estimateTime()+radius, delay.MaxTicks), s.clock[0].uncertainty + radius}}
+		whole := s.clock
 		whole.addDelay(call.Delay)
 		whole.addDelay(reply.Delay)
 		for _, end := range [...]clock{within, whole} {
-			joined, label := *s, at.newLabel(Join, call, callee.Component)
+			joined := *s
+			label := at.newLabel(Join, call, callee.Component)
 			joined.clock, label.Outcome = end, outcome.Type
 			joined.addScore(score + outcome.Score)
 			if joined.applyOutcome(outcome, outcome.Failure, end.estimateTime()) {

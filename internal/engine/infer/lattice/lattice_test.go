@@ -50,16 +50,20 @@ func parseEvents(t *testing.T, text string) []wire.Event {
 		case "SYN":
 			message.Kind, message.ConnectionError = wire.KindCall, wire.ConnectionRefused
 		case "RST":
-			message.Kind, message.ConnectionError, message.Failure = wire.KindReply, wire.ConnectionAborted, true
+			message.Kind = wire.KindReply
+			message.ConnectionError = wire.ConnectionAborted
+			message.Failure = true
 		default:
-			message.Kind, message.Failure = fixture.Types[message.Type].Kind, fixture.Types[message.Type].Failure
+			message.Kind = fixture.Types[message.Type].Kind
+			message.Failure = fixture.Types[message.Type].Failure
 		}
 		event := wire.Event{Message: message, EffectiveTime: message.Time}
 		switch {
 		case isReply:
 			callIndex, err := strconv.Atoi(call)
 			testutil.NoError(t, err)
-			event.From, event.To, event.Call = events[callIndex].To, events[callIndex].From, new(events[callIndex].Ref())
+			event.From, event.To = events[callIndex].To, events[callIndex].From
+			event.Call = new(events[callIndex].Ref())
 		case name == "Request":
 			event.From, event.To = fixture.Client, fixture.Front
 		case isSecond:
@@ -76,7 +80,8 @@ func buildLattice(t *testing.T, source *model.Model, text string) (path string, 
 	t.Helper()
 	library, err := program.Compile(source)
 	testutil.NoError(t, err)
-	host, events := library.Host(0), parseEvents(t, text)
+	host := library.Host(0)
+	events := parseEvents(t, text)
 	core := timeline.Range{Start: origin, End: origin + timeline.TileLength}
 	window := &lattice.Window{}
 	window.Reset(library, host, core, core.End+timeline.TileLength, len(events))
@@ -86,7 +91,12 @@ func buildLattice(t *testing.T, source *model.Model, text string) (path string, 
 	window.PairAcrossTiles()
 	window.Finish(core, delay.FromNanoseconds(2*timeline.TileLength))
 	trigger := slices.IndexFunc(window.Events, func(event lattice.Event) bool { return event.Type == fixture.FindType("Request") })
-	builder := &lattice.Builder{Window: window, Trie: delay.NewTrie(), Conditions: make(lattice.Conditions, len(host.Components)), Beam: beam}
+	builder := &lattice.Builder{
+		Window:     window,
+		Trie:       delay.NewTrie(),
+		Conditions: make(lattice.Conditions, len(host.Components)),
+		Beam:       beam,
+	}
 	root := lattice.Root{Event: int32(trigger), Programs: []*program.Program{host.FindProgram(fixture.Front, fixture.FindType("Request"))}}
 	built, labels := builder.Build(root, workLimit)
 	work, _, isExhausted := builder.GetWork()
@@ -119,7 +129,12 @@ func findBestPath(built assign.Lattice) (path []int) {
 	return path
 }
 
-var actionNames = map[lattice.Action]string{lattice.Expire: "expire", lattice.Abort: "abort", lattice.Suspend: "suspend", lattice.Deviate: "deviate"}
+var actionNames = map[lattice.Action]string{
+	lattice.Expire:  "expire",
+	lattice.Abort:   "abort",
+	lattice.Suspend: "suspend",
+	lattice.Deviate: "deviate",
+}
 
 // appendLabel writes a hidden message in parentheses, and a wire message with its index and any outcome without a reply.
 func appendLabel(words []string, label *lattice.Label) []string {
@@ -140,8 +155,10 @@ func appendLabel(words []string, label *lattice.Label) []string {
 }
 
 func TestBestPath(t *testing.T) {
-	granted, timeout := fixture.NewReply("Granted"), fixture.WithTimeout(20*time.Millisecond)
-	plain, limited := steps{fixture.NewCheck(), fixture.NewMove(), granted}, steps{fixture.NewMove(timeout), granted}
+	granted := fixture.NewReply("Granted")
+	timeout := fixture.WithTimeout(20 * time.Millisecond)
+	plain := steps{fixture.NewCheck(), fixture.NewMove(), granted}
+	limited := steps{fixture.NewMove(timeout), granted}
 	for name, test := range map[string]struct {
 		body             steps
 		mined            bool
@@ -155,7 +172,9 @@ func TestBestPath(t *testing.T) {
 			body: plain, events: "Request@1000 Move@1650 Stuck@7000^1 Refused@7200^0", expected: "(Check) (Free) Move#1 Refused#3",
 		},
 		"the call whose reply precedes the run's own": {
-			body: plain, events: "Request@1000 Move@1650 Move@1700 Moved@7000^2 Granted@7200^0 Moved@9000^1", expected: "(Check) (Free) Move#2 Granted#4",
+			body:     plain,
+			events:   "Request@1000 Move@1650 Move@1700 Moved@7000^2 Granted@7200^0 Moved@9000^1",
+			expected: "(Check) (Free) Move#2 Granted#4",
 		},
 		"a reply that the rule cannot give": {body: plain, events: "Request@1000 Granted@1650^0", expected: "deviate"},
 		"a fanout as one burst": {
@@ -166,14 +185,36 @@ func TestBestPath(t *testing.T) {
 			body:   steps{fixture.NewLoop(3, fixture.NewMove()), granted},
 			events: "Request@1000 Move@1200 Moved@6000^1 Move@6200 Moved@11000^3 Granted@11200^0", expected: "Move#1 Move#3 Granted#5",
 		},
-		"a reply before the timeout": {body: limited, events: "Request@1000 Move@1200 Stuck@18000^1 Refused@18200^0", expected: "Move#1 Refused#3"},
-		"a reply after the timeout":  {body: limited, events: "Request@1000 Move@1200 Refused@21400^0 Moved@30000^1", expected: "Move#1:timeout Refused#2"},
-		"no reply":                   {body: limited, events: "Request@1000 Move@1200 Refused@21400^0", expected: "Move#1:timeout Refused#2"},
-		"a hidden timeout, with its late reply": {
-			body: steps{fixture.NewCheck(timeout), granted}, events: "Request@1000 Refused@21400^0", expected: "(Check) (Free) expire Refused#1",
+		"a reply before the timeout": {
+			body:     limited,
+			events:   "Request@1000 Move@1200 Stuck@18000^1 Refused@18200^0",
+			expected: "Move#1 Refused#3",
 		},
-		"an aborted call":      {body: limited, events: "Request@1000 Move@1200 RST@2000^1 Refused@2200^0", expected: "Move#1:aborted Refused#3"},
-		"a refused connection": {body: limited, events: "Request@1000 SYN@1200 RST@1400^1 Refused@1600^0", expected: "Move#1:aborted Refused#3"},
+		"a reply after the timeout": {
+			body:     limited,
+			events:   "Request@1000 Move@1200 Refused@21400^0 Moved@30000^1",
+			expected: "Move#1:timeout Refused#2",
+		},
+		"no reply": {
+			body:     limited,
+			events:   "Request@1000 Move@1200 Refused@21400^0",
+			expected: "Move#1:timeout Refused#2",
+		},
+		"a hidden timeout, with its late reply": {
+			body:     steps{fixture.NewCheck(timeout), granted},
+			events:   "Request@1000 Refused@21400^0",
+			expected: "(Check) (Free) expire Refused#1",
+		},
+		"an aborted call": {
+			body:     limited,
+			events:   "Request@1000 Move@1200 RST@2000^1 Refused@2200^0",
+			expected: "Move#1:aborted Refused#3",
+		},
+		"a refused connection": {
+			body:     limited,
+			events:   "Request@1000 SYN@1200 RST@1400^1 Refused@1600^0",
+			expected: "Move#1:aborted Refused#3",
+		},
 		"an aborted hidden call": {
 			body:   steps{fixture.NewCheck(fixture.WithAbort(9 * time.Millisecond)), granted},
 			events: "Request@1000 Refused@10400^0", expected: "(Check) abort Refused#1",
@@ -192,12 +233,19 @@ func TestBestPath(t *testing.T) {
 			expected: "Move#1:timeout Refused#6",
 		},
 		"an unknown timeout beyond the callee's duration": {
-			body: plain[1:], mined: true, events: "Request@1000 Move@1200 Refused@80000^0 Moved@90000^1", expected: "Move#1:timeout Refused#2",
+			body:     plain[1:],
+			mined:    true,
+			events:   "Request@1000 Move@1200 Refused@80000^0 Moved@90000^1",
+			expected: "Move#1:timeout Refused#2",
 		},
 		"no unknown timeout within the callee's duration": {
 			body: plain[1:], mined: true, events: "Request@1000 Move@1200 Refused@4500^0 Moved@7000^1", expected: "Move#1 deviate",
 		},
-		"no unknown timeout in a static handler": {body: plain[1:], events: "Request@1000 Move@1200 Refused@80000^0 Moved@90000^1", expected: "deviate"},
+		"no unknown timeout in a static handler": {
+			body:     plain[1:],
+			events:   "Request@1000 Move@1200 Refused@80000^0 Moved@90000^1",
+			expected: "deviate",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			source := fixture.NewModel(test.body...)
@@ -221,8 +269,10 @@ func TestWorkDoesNotGrowWithTheMaxOfALoop(t *testing.T) {
 		_, smallWork := buildLoop(3)
 		_, mediumWork := buildLoop(100)
 		path, largeWork := buildLoop(10_000)
-		if expected := "(Check) (Free) Move#1 (Check) (Free) Move#3 Granted#5"; path != expected || largeWork != mediumWork || largeWork > 10*smallWork {
-			t.Errorf("%s: best path %q, expected %q; work %d, %d and %d for max 3, 100 and 10,000", name, path, expected, smallWork, mediumWork, largeWork)
+		expected := "(Check) (Free) Move#1 (Check) (Free) Move#3 Granted#5"
+		if path != expected || largeWork != mediumWork || largeWork > 10*smallWork {
+			t.Errorf("%s: best path %q, expected %q; work %d, %d and %d for max 3, 100 and 10,000",
+				name, path, expected, smallWork, mediumWork, largeWork)
 		}
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"kilntrace/internal/model/deployment"
 )
 
-// site is an instruction that sends to another host: to the given receiver, or to any if that is unknown.
-type site struct {
+// sendInstruction is an instruction that sends to another host: to the given receiver, or to any if that is unknown.
+type sendInstruction struct {
 	*frame
 	instruction *program.Instruction
 	targets     *program.Targets
@@ -24,9 +24,11 @@ type match struct {
 	score, timing logspace.Score
 }
 
-// findMatches fills b.matches and b.ranking with the events that each state can send at a site.
-func (b *Builder) findMatches(at *site, states []state) {
-	b.matches, b.ranking, b.thresholds = b.matches[:0], b.ranking[:0], b.floors
+// findMatches fills b.matches and b.ranking with the events that each state can send at a sendInstruction.
+func (b *Builder) findMatches(at *sendInstruction, states []state) {
+	b.matches = b.matches[:0]
+	b.ranking = b.ranking[:0]
+	b.thresholds = b.floors
 	stream := &b.Window.streams[at.targets.Stream]
 	// Scores are relative to the density of the event in its stream.
 	normalizer := -stream.rate
@@ -34,7 +36,9 @@ func (b *Builder) findMatches(at *site, states []state) {
 		normalizer += logspace.Log(float64(len(at.targets.Remote)))
 	}
 	// The best states come first, so that the thresholds rise early and each scan serves the weaker states too.
-	b.order, b.scans, b.scanned = b.order[:0], b.scans[:0], b.scanned[:0]
+	b.order = b.order[:0]
+	b.scans = b.scans[:0]
+	b.scanned = b.scanned[:0]
 	for index := range states {
 		b.order = append(b.order, int64(-states[index].score)<<32|int64(index))
 	}
@@ -50,14 +54,14 @@ func (b *Builder) findMatches(at *site, states []state) {
 	}
 }
 
-func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspace.Score) {
+func (b *Builder) matchState(at *sendInstruction, s *state, index int32, normalizer logspace.Score) {
 	stratum := b.findStratum(s)
 	matches := b.findScan(s, stratum)
 	if matches == nil {
 		start := len(b.scanned)
 		b.scanStream(at, s, normalizer)
 		b.scanLosses(at, s)
-		b.scans = append(b.scans, scan{s, s.clock[0].anchor, int32(start), int32(len(b.scanned))})
+		b.scans = append(b.scans, scan{state: s, anchor: s.clock[0].anchor, start: int32(start), end: int32(len(b.scanned))})
 		matches = &b.scans[len(b.scans)-1]
 	}
 	for _, found := range b.scanned[matches.start:matches.end] {
@@ -70,10 +74,10 @@ func (b *Builder) matchState(at *site, s *state, index int32, normalizer logspac
 }
 
 // matchAwaited matches the first event of a timer's run, whose density is the timer's rate.
-func (b *Builder) matchAwaited(at *site, s *state, index int32, normalizer logspace.Score) {
+func (b *Builder) matchAwaited(at *sendInstruction, s *state, index int32, normalizer logspace.Score) {
 	event := &b.Window.Events[s.awaited-1]
 	if int(event.Stream) == at.targets.Stream && (at.to == deployment.UnknownComponent || at.to == event.To) {
-		b.addMatch(at, s, match{index, s.awaited - 1, event.To, normalizer + b.timerRate, 0})
+		b.addMatch(at, s, match{state: index, event: s.awaited - 1, to: event.To, score: normalizer + b.timerRate, timing: 0})
 	}
 }
 
@@ -84,7 +88,7 @@ func (b *Builder) scorePreference(event int32) logspace.Score {
 	return b.Preference(event)
 }
 
-func (b *Builder) addMatch(at *site, s *state, found match) {
+func (b *Builder) addMatch(at *sendInstruction, s *state, found match) {
 	if !b.hasUsed(s, found.event) {
 		found.score += b.scoreContent(at, s, &found)
 		b.rankMatch(s, found)
@@ -92,9 +96,10 @@ func (b *Builder) addMatch(at *site, s *state, found match) {
 }
 
 // scoreContent scores everything about a match but its time.
-func (b *Builder) scoreContent(at *site, s *state, found *match) logspace.Score {
+func (b *Builder) scoreContent(at *sendInstruction, s *state, found *match) logspace.Score {
 	event, instruction := &b.Window.Events[found.event], at.instruction
-	if event.Next != assign.None && !instruction.FanoutAll || s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
+	if event.Next != assign.None && !instruction.FanoutAll ||
+		s.bounded && instruction.Operation == program.Call && !b.endsBeforeDeadline(event, instruction) {
 		return logspace.Impossible
 	}
 	score := s.scoreDestination(&instruction.Destination, found.to, len(at.targets.Remote)+len(at.targets.Hidden))
@@ -109,7 +114,8 @@ func (b *Builder) rankMatch(s *state, found match) {
 	entry := ranked{s.score + found.score + b.scorePreference(found.event), int32(len(b.matches)), int32(b.findStratum(s))}
 	if threshold := &b.thresholds[entry.stratum]; entry.score >= *threshold && entry.score.IsPossible() {
 		*threshold = max(*threshold, entry.score-b.Beam.Margin)
-		b.ranking, b.matches = append(b.ranking, entry), append(b.matches, found)
+		b.ranking = append(b.ranking, entry)
+		b.matches = append(b.matches, found)
 		if len(b.matches)%(4*b.Beam.Width) == 0 {
 			b.applyBeam(b.Beam.Width)
 		}

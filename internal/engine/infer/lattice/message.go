@@ -120,7 +120,8 @@ func (b *Builder) sendToAll(f *frame, instruction *program.Instruction, states [
 		if index > 0 {
 			waitAll(states, instruction.Spread)
 		}
-		states, sentBurst = b.extractStates(b.sendOnWire(f, instruction, peer, states), sentBurst, func(s *state) bool { return s.sentBurst })
+		states, sentBurst = b.extractStates(b.sendOnWire(f, instruction, peer, states), sentBurst,
+			func(s *state) bool { return s.sentBurst })
 		states = b.endBranch(states, index == peerCount-1, true)
 	}
 	if sentBurst != nil {

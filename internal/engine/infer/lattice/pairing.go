@@ -24,7 +24,8 @@ func (p *Pairing) Reset(eventCount int) {
 	length := bits.Len(uint(eventCount + eventCount/4 + 1))
 	p.slots = slices.Grow(p.slots[:0], 1<<length)[:1<<length]
 	clear(p.slots)
-	p.Partners, p.shift = slices.Grow(p.Partners[:0], eventCount)[:eventCount], 64-length
+	p.Partners = slices.Grow(p.Partners[:0], eventCount)[:eventCount]
+	p.shift = 64 - length
 }
 
 func (p *Pairing) findSlot(time int64, id *wire.ID) int {
@@ -48,7 +49,8 @@ func (p *Pairing) AddEvent(events []wire.Event, index int32) int32 {
 		return assign.None
 	}
 	for slot := p.findSlot(reference.Time, &reference.ID); p.slots[slot] != 0; slot = (slot + 1) & mask {
-		if call := p.slots[slot] - 1; events[call].Time == reference.Time && events[call].ID == reference.ID && p.Partners[call] == assign.None {
+		call := p.slots[slot] - 1
+		if events[call].Time == reference.Time && events[call].ID == reference.ID && p.Partners[call] == assign.None {
 			p.Partners[call], p.Partners[index] = index, call
 			return call
 		}

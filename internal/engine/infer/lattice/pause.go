@@ -29,17 +29,17 @@ const wholeHost = -1
 
 // silence tracks the time since a component, or the host, last sent a message.
 type silence struct {
-	start        delay.Ticks // never before the first message
+	start        delay.Ticks // noTime before the first message
 	inboundCount int32
 	// dueTimes holds when the first calls of the silence were long overdue.
-	dueTimes     [maxPauseWitnesses]delay.Ticks
-	witnessCount int32
-	firstArrival delay.Ticks // of those calls
+	dueTimes         [maxOverdueCalls]delay.Ticks
+	overdueCallCount int32
+	firstArrival     delay.Ticks // of those calls
 }
 
 // Interrupt states that events are absent before the next one.
 func (w *Window) Interrupt() {
-	w.silences = resizeFilled(w.silences, int32(len(w.Host.Components)+1), silence{start: never})
+	w.silences = resizeFilled(w.silences, int32(len(w.Host.Components)+1), silence{start: noTime})
 }
 
 // silenceTracker finds the silences within a tile.
@@ -60,7 +60,7 @@ type endedSilence struct {
 }
 
 func (t *silenceTracker) reset(host *program.Host) {
-	t.open = resizeFilled(t.open, int32(len(host.Components)+1), silence{start: never})
+	t.open = resizeFilled(t.open, int32(len(host.Components)+1), silence{start: noTime})
 	t.first, t.ended = t.first[:0], t.ended[:0]
 }
 
@@ -81,40 +81,42 @@ func (t *silenceTracker) addInbound(message *Message, handler *program.Program) 
 		return
 	}
 	for index, waiting := range [...]*silence{&t.open[handler.ComponentPosition+1], &t.open[0]} {
-		if typical := handler.Silences[index]; typical < maxWitnessSilence {
-			waiting.addWitness(message.Time, message.Time+minPause+8*typical)
+		if typical := handler.Silences[index]; typical < maxHandlerSilence {
+			waiting.addOverdueCall(message.Time, message.Time+minPause+8*typical)
 		}
 	}
 }
 
-func (s *silence) addWitness(arrival, due delay.Ticks) {
-	if s.witnessCount == 0 {
+func (s *silence) addOverdueCall(arrival, due delay.Ticks) {
+	if s.overdueCallCount == 0 {
 		s.firstArrival = arrival
 	}
-	if s.witnessCount < maxPauseWitnesses {
-		s.dueTimes[s.witnessCount] = due
-		s.witnessCount++
+	if s.overdueCallCount < maxOverdueCalls {
+		s.dueTimes[s.overdueCallCount] = due
+		s.overdueCallCount++
 	}
 }
 
 func (t *silenceTracker) endSilence(component int, time delay.Ticks) {
 	open := &t.open[component+1]
-	if open.start == never {
+	if open.start == noTime {
 		t.first = append(t.first, endedSilence{*open, time, component})
 	} else if time-open.start >= minPause {
 		t.ended = append(t.ended, endedSilence{*open, time, component})
 	}
-	open.start, open.inboundCount, open.witnessCount = time, 0, 0
+	open.start = time
+	open.inboundCount = 0
+	open.overdueCallCount = 0
 }
 
-// extend continues s by a silence of a tile whose times are earlier by offset, or replaces s if that has a start.
-func (s *silence) extend(later *silence, offset delay.Ticks) {
-	if later.start != never {
+// extendSilence continues s by a silence of a tile whose times are earlier by offset, or replaces s if that has a start.
+func (s *silence) extendSilence(later *silence, offset delay.Ticks) {
+	if later.start != noTime {
 		*s = silence{start: later.start + offset}
 	}
 	s.inboundCount += later.inboundCount
-	for _, due := range later.dueTimes[:later.witnessCount] {
-		s.addWitness(later.firstArrival+offset, due+offset)
+	for _, due := range later.dueTimes[:later.overdueCallCount] {
+		s.addOverdueCall(later.firstArrival+offset, due+offset)
 	}
 }
 
@@ -124,38 +126,45 @@ func (w *Window) appendSilences(tile *silenceTracker, offset delay.Ticks) {
 		for index := range list {
 			ended := &list[index]
 			whole := &w.silences[ended.component+1]
-			whole.extend(&ended.silence, offset)
+			whole.extendSilence(&ended.silence, offset)
 			w.addPause(whole, ended.end+offset, ended.component)
 		}
 	}
 	for index := range w.silences {
-		w.silences[index].extend(&tile.open[index], offset)
+		w.silences[index].extendSilence(&tile.open[index], offset)
 	}
 }
 
 func (w *Window) addPause(ended *silence, end delay.Ticks, component int) {
-	if ended.start == never || end-ended.start < minPause {
+	if ended.start == noTime || end-ended.start < minPause {
 		return
 	}
-	backlog := minBacklog + backlogPerMessage*delay.Ticks(min(max(ended.inboundCount, 2*ended.witnessCount), maxBacklogCount))
-	next := pause{ended.start, end, ended.start, backlog, component, unwitnessedPauseScore}
-	if ended.witnessCount > 0 {
+	backlog := minBacklog + backlogPerMessage*delay.Ticks(min(max(ended.inboundCount, 2*ended.overdueCallCount), maxBacklogCount))
+	next := pause{
+		start:        ended.start,
+		end:          end,
+		firstArrival: ended.start,
+		backlog:      backlog,
+		component:    component,
+		score:        unconfirmedPauseScore,
+	}
+	if ended.overdueCallCount > 0 {
 		next.firstArrival = max(ended.firstArrival, ended.start)
 	}
-	for _, due := range ended.dueTimes[:ended.witnessCount] {
+	for _, due := range ended.dueTimes[:ended.overdueCallCount] {
 		if due < end {
-			next.score = min(next.score+pauseWitnessScore, -logspace.Bit/4)
+			next.score = min(next.score+overdueCallScore, -logspace.Bit/4)
 		}
 	}
-	if component == wholeHost || next.score > unwitnessedPauseScore {
+	if component == wholeHost || next.score > unconfirmedPauseScore {
 		w.pauses = append(w.pauses, next)
-		w.hasWitnessedPause = w.hasWitnessedPause || next.score > unwitnessedPauseScore
+		w.hasConfirmedPause = w.hasConfirmedPause || next.score > unconfirmedPauseScore
 	}
 }
 
 // considersPauses reports whether findPause can find any.
 func (b *Builder) considersPauses() bool {
-	return b.Window.hasWitnessedPause || b.Beam.Exhaustive && len(b.Window.pauses) > 0
+	return b.Window.hasConfirmedPause || b.Beam.Exhaustive && len(b.Window.pauses) > 0
 }
 
 // findPause returns the most probable pause that can have stopped an activation at some time in [earliest, latest],
@@ -163,7 +172,7 @@ func (b *Builder) considersPauses() bool {
 func (b *Builder) findPause(handler *program.Program, earliest, latest delay.Ticks) (found *pause) {
 	for index := range b.Window.pauses {
 		next := &b.Window.pauses[index]
-		isConsidered := next.score > unwitnessedPauseScore || b.Beam.Exhaustive
+		isConsidered := next.score > unconfirmedPauseScore || b.Beam.Exhaustive
 		if isConsidered && next.start <= latest && earliest < next.end-next.backlog && (found == nil || next.score > found.score) &&
 			(next.component == wholeHost || next.component == handler.ComponentPosition) {
 			found = next
@@ -185,7 +194,8 @@ func (b *Builder) resumeAfterPause(f *frame, instruction *program.Instruction, s
 		if stop == nil || s.awaited != 0 || s.bounded && stop.end > b.deadline {
 			continue
 		}
-		s.clock = clock{{b.Trie.AfterOutbound, stop.end + stop.backlog/4 - instruction.Delay.Median/2, stop.backlog/2 + instruction.Delay.Median/2}}
+		s.clock = clock{{b.Trie.AfterOutbound, stop.end + stop.backlog/4 - instruction.Delay.Median/2,
+			stop.backlog/2 + instruction.Delay.Median/2}}
 		s.addScore(stop.score)
 		states = append(states, s)
 	}

@@ -17,14 +17,18 @@ import (
 func TestPausesDoNotDependOnTileBoundaries(t *testing.T) {
 	library, err := program.Compile(fixture.NewModel(fixture.NewMove(), fixture.NewReply("Granted")))
 	testutil.NoError(t, err)
-	random, now := rand.New(rand.NewPCG(1, 0)), int64(time.Hour)
+	random := rand.New(rand.NewPCG(1, 0))
+	now := int64(time.Hour)
 	core := timeline.Range{Start: now, End: now + timeline.TileLength}
 	var events []wire.Event
 	for range 300 {
 		now += random.Int64N(int64(25 * time.Millisecond))
 		message := wire.Message{Time: now, Kind: wire.KindCall, Type: fixture.FindType("Request"), From: fixture.Client, To: fixture.Front}
 		if random.IntN(4) == 0 {
-			message.Type, message.From, message.To, message.Outbound = fixture.FindType("Move"), fixture.Front, fixture.FirstPoint, true
+			message.Type = fixture.FindType("Move")
+			message.From = fixture.Front
+			message.To = fixture.FirstPoint
+			message.Outbound = true
 		}
 		events = append(events, wire.Event{Message: message, EffectiveTime: now})
 	}
@@ -40,8 +44,8 @@ func TestPausesDoNotDependOnTileBoundaries(t *testing.T) {
 		return window.pauses
 	}
 	expected := listPauses(len(events))
-	if !slices.ContainsFunc(expected, func(next pause) bool { return next.score > unwitnessedPauseScore }) {
-		t.Fatalf("none of the %d pauses has a witness", len(expected))
+	if !slices.ContainsFunc(expected, func(next pause) bool { return next.score > unconfirmedPauseScore }) {
+		t.Fatalf("none of the %d pauses has an overdue call", len(expected))
 	}
 	for _, tileSize := range []int{1, 2, 7, 50} {
 		if actual := listPauses(tileSize); !slices.Equal(actual, expected) {

@@ -27,7 +27,8 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 			timing := s.clock.measureTiming(reply)
 			found := match{state: int32(index), timing: timing.Score(f.conditions.At(s.clock[0].anchor))}
 			found.score = replyBonus + found.timing + b.scoreFields(&s.registers, instruction.Bindings, reply)
-			b.ranking, b.matches = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))}), append(b.matches, found)
+			b.ranking = append(b.ranking, ranked{score: s.score + found.score, index: int32(len(b.matches))})
+			b.matches = append(b.matches, found)
 		} else if reply.Origin == wire.Lost {
 			unreplied = append(unreplied, *s) // a later loss holds the reply
 		}
@@ -36,7 +37,8 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 	for _, entry := range b.applyBeam(2 * b.Beam.Width) {
 		found := &b.matches[entry.index]
 		s := &states[found.state]
-		label.Timing, label.TimingScore = s.clock.measureTiming(reply), found.timing
+		label.Timing = s.clock.measureTiming(reply)
+		label.TimingScore = found.timing
 		label.IsFault = instruction.Failure && !s.failed
 		s.addScore(found.score)
 		s.addBias(-excess)
@@ -45,7 +47,9 @@ func (b *Builder) replyOnWire(f *frame, instruction *program.Instruction, states
 		if s.fork == 0 && f.program.Targets[instruction.Index].Future == 0 {
 			s.used, s.usedHash = usedSet{}, 0
 		}
-		s.replied, s.bounded, s.previous = true, false, instruction.Type
+		s.replied = true
+		s.bounded = false
+		s.previous = instruction.Type
 		result = b.addSuccessor(result, s, assign.None, &label)
 	}
 	b.releaseStates(states)

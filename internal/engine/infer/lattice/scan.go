@@ -11,7 +11,7 @@ import (
 	"kilntrace/internal/model/deployment"
 )
 
-// scan holds, in Builder.scanned from start to before end, the events that a state can send at the current site.
+// scan holds, in Builder.scanned from start to before end, the events that a state can send at the current sendInstruction.
 type scan struct {
 	state      *state
 	anchor     delay.Ticks
@@ -22,7 +22,8 @@ type scan struct {
 func (b *Builder) findScan(s *state, stratum int) *scan {
 	for index := range b.scans {
 		if next := &b.scans[index]; next.anchor == s.clock[0].anchor {
-			if other := next.state; other.clock == s.clock && other.slots == s.slots && other.bounded == s.bounded && b.findStratum(other) == stratum {
+			other := next.state
+			if other.clock == s.clock && other.slots == s.slots && other.bounded == s.bounded && b.findStratum(other) == stratum {
 				return next
 			}
 		}
@@ -40,20 +41,23 @@ func (b *Builder) findSendRange(s *state, under *curves) (earliest, softLimit, l
 }
 
 // scanStream appends to b.scanned the captured events that would keep a state in the beam, used ones included.
-func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
+func (b *Builder) scanStream(at *sendInstruction, s *state, normalizer logspace.Score) {
 	stream := &b.Window.streams[at.targets.Stream]
 	first := findFirstCandidate(stream.candidates, s.clock.findEarliest(b.reorder)-2*stream.maxUncertainty)
 	if first == len(stream.candidates) {
 		return
 	}
-	typical, under := s.clock.estimateTime(), s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
+	typical := s.clock.estimateTime()
+	under := s.clock.findCurves(at.conditions.At(s.clock[0].anchor))
 	earliest, softLimit, latest := b.findSendRange(s, &under)
 	if stream.candidates[first].time > latest+stream.maxUncertainty {
 		return
 	}
-	threshold, best := b.thresholds[b.findStratum(s)]-s.score, logspace.Impossible
+	threshold := b.thresholds[b.findStratum(s)] - s.score
+	best := logspace.Impossible
 	// No timing scores above peak, which falls once the scan has passed the typical delay.
-	peak, content := under.findPeak(), b.boundContentScore(at, s)
+	peak := under.findPeak()
+	content := b.boundContentScore(at, s)
 	candidates := stream.candidates[first:min(first+maxScan*len(at.targets.Remote), len(stream.candidates))]
 	limit := latest + stream.maxUncertainty
 	for position := 0; position < len(candidates) && normalizer+peak+content.highest >= threshold; position++ {
@@ -71,7 +75,8 @@ func (b *Builder) scanStream(at *site, s *state, normalizer logspace.Score) {
 		if entry.values&content.expected != content.expected {
 			fieldLimit = content.mismatch
 		}
-		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest || entry.time-event.Uncertainty > latest {
+		if at.to != deployment.UnknownComponent && entry.to != at.to || entry.time+2*event.Uncertainty < earliest ||
+			entry.time-event.Uncertainty > latest {
 			continue
 		}
 		preference := b.scorePreference(entry.event)
@@ -113,7 +118,7 @@ func countMismatches(candidates []candidate, expected valueFilter, limit delay.T
 
 // scanLosses is scanStream for the messages that every tap missed. The score of one is the probability of sending to
 // that host within the range of the loss.
-func (b *Builder) scanLosses(at *site, s *state) {
+func (b *Builder) scanLosses(at *sendInstruction, s *state) {
 	losses := b.Window.streams[at.targets.Stream].losses
 	if len(losses) == 0 {
 		return
@@ -142,7 +147,7 @@ type contentBound struct {
 	expected          valueFilter
 }
 
-func (b *Builder) boundContentScore(at *site, s *state) (bound contentBound) {
+func (b *Builder) boundContentScore(at *sendInstruction, s *state) (bound contentBound) {
 	ratio, penalty := 1.0, 0.0
 	if at.instruction.Destination.Slot != program.NoSlot {
 		ratio = float64(len(at.targets.Remote) + len(at.targets.Hidden))
@@ -157,7 +162,8 @@ func (b *Builder) boundContentScore(at *site, s *state) (bound contentBound) {
 			bound.expected |= hashValue(binding.Field, expected)
 		}
 	}
-	bound.highest, bound.mismatch = min(logspace.Log(ratio), maxFieldScore), logspace.Log(ratio*penalty)
+	bound.highest = min(logspace.Log(ratio), maxFieldScore)
+	bound.mismatch = logspace.Log(ratio * penalty)
 	return bound
 }
 
@@ -165,7 +171,7 @@ func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
 	if len(candidates) == 0 {
 		return 0
 	}
-	// Masks take the place of branches, half of which would be mispredicted.
+	// Masks replace branches, half of which would be mispredicted.
 	low := 0
 	for count := len(candidates); count > 1; count -= count / 2 {
 		low += count / 2 & ((int(candidates[low+count/2].time) - int(time)) >> (bits.UintSize - 1))
@@ -173,9 +179,9 @@ func findFirstCandidate(candidates []candidate, time delay.Ticks) int {
 	return low - (int(candidates[low].time)-int(time))>>(bits.UintSize-1)
 }
 
-// IterateTwins yields the other messages of a label's stream that have the same values in its copied fields, and are
+// IterateEqualMessages yields the other messages of a label's stream that have the same values in its copied fields, and are
 // near enough in time for the step to have sent them.
-func (w *Window) IterateTwins(label *Label) iter.Seq[int32] {
+func (w *Window) IterateEqualMessages(label *Label) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		event := &w.Events[label.Event]
 		candidates, radius := w.streams[event.Stream].candidates, reorderLimit

@@ -13,10 +13,12 @@ import (
 
 // sendOnWire sends a call or event to a receiver on another host.
 func (b *Builder) sendOnWire(f *frame, instruction *program.Instruction, to deployment.ComponentIndex, states []state) []state {
-	at := &site{f, instruction, &f.program.Targets[instruction.Index], to}
+	at := &sendInstruction{frame: f, instruction: instruction, targets: &f.program.Targets[instruction.Index], to: to}
 	b.findMatches(at, states)
 	b.work, b.scanCount = b.work+b.scanCount/4, 0
-	result, forkMark, excess := b.allocateStates(), len(b.forks), b.findExcess(states)
+	result := b.allocateStates()
+	forkMark := len(b.forks)
+	excess := b.findExcess(states)
 	width := b.Beam.Width
 	if len(b.ranking) > b.Beam.OuterWidth && !slices.ContainsFunc(b.matches, b.isInFocus) {
 		width = b.Beam.OuterWidth
@@ -72,7 +74,7 @@ func (b *Builder) suspendThread(f *frame, instruction *program.Instruction, s *s
 }
 
 // consumeMatch appends to result the successors of a state that sends a matched event.
-func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, result []state) []state {
+func (b *Builder) consumeMatch(at *sendInstruction, s *state, found *match, forkMark int, result []state) []state {
 	event, instruction := &b.Window.Events[found.event], at.instruction
 	label := at.newLabel(Transmit, instruction, found.to)
 	label.Event, label.TimingScore = found.event, found.timing
@@ -81,14 +83,15 @@ func (b *Builder) consumeMatch(at *site, s *state, found *match, forkMark int, r
 	}
 	fields := b.Window.getTokens(&event.Message)
 	label.Association = s.findAssociation(at, event.To, fields)
-	if instruction.LeadsBranch && s.lead == 0 && event.Uncertainty == 0 && !b.Window.IsInFaultStorm() {
+	if instruction.LeadsBranch && s.lead == 0 && event.Uncertainty == 0 && !b.Window.HasHighFaultRate() {
 		s.lead = found.event + 1
 	}
 	s.awaited = 0
 	s.addScore(found.score)
 	s.assignFields(instruction.Bindings, fields)
 	s.assignDestination(&instruction.Destination, found.to)
-	s.clock, s.previous = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}, instruction.Type
+	s.clock = clock{{b.Trie.AfterOutbound, event.Time, event.Uncertainty}}
+	s.previous = instruction.Type
 	if at.to != deployment.UnknownComponent && at.to == b.Window.listFanoutPeers(at.targets)[0] {
 		progress := b.forks[s.fork]
 		progress.start = s.clock

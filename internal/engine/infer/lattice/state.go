@@ -81,7 +81,7 @@ func (s *state) addBias(bias logspace.Score) {
 
 // findExcess returns by how much the best entry of b.ranking outscores the best of the states that it
 // extends. The beam discounts that: otherwise a path that takes other runs' events, each of which it explains
-// better than chance, would push out the true path with fewer events.
+// better than chance, would displace the true path with fewer events.
 func (b *Builder) findExcess(states []state) logspace.Score {
 	before, after := logspace.Impossible, logspace.Impossible
 	for index := range states {

@@ -33,7 +33,7 @@ type streamEvents struct {
 }
 
 func (s *streamEvents) reset() {
-	*s = streamEvents{candidates: s.candidates[:0], losses: s.losses[:0], lastFailure: never}
+	*s = streamEvents{candidates: s.candidates[:0], losses: s.losses[:0], lastFailure: noTime}
 }
 
 // appendTile appends the events of a tile that starts at the given time and index.
@@ -46,10 +46,15 @@ func (s *streamEvents) appendTile(tile *streamEvents, offset delay.Ticks, first 
 		added[index].event += first
 	}
 	for _, next := range tile.losses {
-		s.losses = append(s.losses, loss{next.earliest + offset, next.latest + offset, next.event + first, next.to})
+		s.losses = append(s.losses, loss{
+			earliest: next.earliest + offset,
+			latest:   next.latest + offset,
+			event:    next.event + first,
+			to:       next.to,
+		})
 	}
 	s.maxUncertainty = max(s.maxUncertainty, tile.maxUncertainty)
-	if tile.lastFailure != never {
+	if tile.lastFailure != noTime {
 		s.lastFailure = tile.lastFailure + offset
 	}
 }

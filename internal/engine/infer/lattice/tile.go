@@ -102,7 +102,9 @@ func alignOrigin(time int64) int64 { return time &^ (delay.Ticks(1).Nanoseconds(
 
 // IndexTile overwrites tile with the index of events, which are sorted by wire.Message.Time and begin near start.
 func (x *Indexer) IndexTile(tile *Tile, library *program.Library, host *program.Host, start int64, events []wire.Event) {
-	x.Tile, x.library, x.host = tile, library, host
+	x.Tile = tile
+	x.library = library
+	x.host = host
 	tile.reset(library, host, start, len(events))
 	x.pairing.Partners = tile.Partners
 	x.pairing.Reset(len(events))
@@ -126,11 +128,18 @@ func (x *Indexer) IndexTile(tile *Tile, library *program.Library, host *program.
 }
 
 func (t *Tile) reset(library *program.Library, host *program.Host, start int64, eventCount int) {
-	t.origin, t.faults = alignOrigin(start), faultCounts{}
-	t.messages, t.times = slices.Grow(t.messages[:0], eventCount)[:eventCount], slices.Grow(t.times[:0], eventCount)[:eventCount]
-	t.tokens, t.valueHashes = slices.Grow(t.tokens[:0], 2*eventCount), slices.Grow(t.valueHashes[:0], eventCount)
-	t.lost, t.unmatched, t.unpairedCalls, t.unpairedReplies = t.lost[:0], t.unmatched[:0], t.unpairedCalls[:0], t.unpairedReplies[:0]
-	t.requests, t.triggers = slices.Grow(t.requests[:0], eventCount/4), slices.Grow(t.triggers[:0], eventCount/4)
+	t.origin = alignOrigin(start)
+	t.faults = faultCounts{}
+	t.messages = slices.Grow(t.messages[:0], eventCount)[:eventCount]
+	t.times = slices.Grow(t.times[:0], eventCount)[:eventCount]
+	t.tokens = slices.Grow(t.tokens[:0], 2*eventCount)
+	t.valueHashes = slices.Grow(t.valueHashes[:0], eventCount)
+	t.lost = t.lost[:0]
+	t.unmatched = t.unmatched[:0]
+	t.unpairedCalls = t.unpairedCalls[:0]
+	t.unpairedReplies = t.unpairedReplies[:0]
+	t.requests = slices.Grow(t.requests[:0], eventCount/4)
+	t.triggers = slices.Grow(t.triggers[:0], eventCount/4)
 	t.activeTriggers, t.slowReplies = t.activeTriggers[:0], t.slowReplies[:0]
 	t.CheckedCount, t.UnhandledCount = 0, 0
 	t.typeCounts = resizeFilled(t.typeCounts, int32(len(library.Model.Types)+1), 0)
@@ -143,11 +152,26 @@ func (t *Tile) reset(library *program.Library, host *program.Host, start int64, 
 
 func (x *Indexer) addMessage(source *wire.Event, m *Message, index int32) {
 	x.times[index] = source.Time
-	m.Time, m.Uncertainty = delay.FromNanoseconds(source.EffectiveTime-x.origin), 0
-	m.Partner, m.Stream, m.Next, m.lastAnswered, m.Handler = assign.None, -1, assign.None, assign.None, -1
-	m.Type, m.From, m.To, m.Kind, m.Origin = source.Type, source.From, source.To, source.Kind, source.Origin
-	m.IsOutbound, m.IsFailure, m.DeliveryUnknown, m.IsSuccess = source.Outbound, source.Failure, source.DeliveryUnknown, !source.Failure
-	m.HasConnectionError, m.IsFollower, m.isAmbiguous, m.MayBeUndelivered = source.ConnectionError != wire.NoConnectionError, false, false, false
+	m.Time = delay.FromNanoseconds(source.EffectiveTime - x.origin)
+	m.Uncertainty = 0
+	m.Partner = assign.None
+	m.Stream = -1
+	m.Next = assign.None
+	m.lastAnswered = assign.None
+	m.Handler = -1
+	m.Type = source.Type
+	m.From = source.From
+	m.To = source.To
+	m.Kind = source.Kind
+	m.Origin = source.Origin
+	m.IsOutbound = source.Outbound
+	m.IsFailure = source.Failure
+	m.DeliveryUnknown = source.DeliveryUnknown
+	m.IsSuccess = !source.Failure
+	m.HasConnectionError = source.ConnectionError != wire.NoConnectionError
+	m.IsFollower = false
+	m.isAmbiguous = false
+	m.MayBeUndelivered = false
 	if source.Origin != wire.Captured || source.Uncertainty != 0 {
 		m.Uncertainty = delay.FromNanoseconds(source.Uncertainty)
 		m.MayBeUndelivered = source.Origin == wire.Recovered && !source.Outbound && source.ID.Flow.Transport != wire.TCP
@@ -181,7 +205,8 @@ func (x *Indexer) addTrigger(source *wire.Event, m *Message, index int32) {
 	}
 	switch {
 	case m.Origin == wire.Lost || handler != nil && handler.Summary.Streams != 0:
-		x.triggers, x.activeTriggers = append(x.triggers, index), append(x.activeTriggers, index)
+		x.triggers = append(x.triggers, index)
+		x.activeTriggers = append(x.activeTriggers, index)
 	case handler != nil:
 		x.triggers = append(x.triggers, index)
 	case m.IsChecked():
@@ -255,7 +280,12 @@ func (x *Indexer) addToStreams(source *wire.Event, message *Message, index int32
 			continue
 		}
 		target := &x.streams[streamIndex]
-		target.candidates = append(target.candidates, candidate{message.Time, index, to, makeValueFilter(x.tokens[message.firstToken:])})
+		target.candidates = append(target.candidates, candidate{
+			time:   message.Time,
+			event:  index,
+			to:     to,
+			values: makeValueFilter(x.tokens[message.firstToken:]),
+		})
 		target.maxUncertainty = max(target.maxUncertainty, message.Uncertainty)
 		message.Stream, message.isAmbiguous = streamIndex, message.Stream >= 0
 		if message.IsFailure {
@@ -291,7 +321,12 @@ func (x *Indexer) addLost(source *wire.Event, message *Message, index int32) {
 		target := &x.streams[streamIndex]
 		for _, to := range x.host.Receivers[streamIndex] {
 			if to == message.To || message.To == deployment.UnknownComponent && x.library.Model.Deployment.MayRunOn(to, source.Peer) {
-				target.losses = append(target.losses, loss{message.Time - message.Uncertainty, message.Time + message.Uncertainty, index, to})
+				target.losses = append(target.losses, loss{
+					earliest: message.Time - message.Uncertainty,
+					latest:   message.Time + message.Uncertainty,
+					event:    index,
+					to:       to,
+				})
 			}
 		}
 	}

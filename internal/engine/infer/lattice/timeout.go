@@ -41,7 +41,7 @@ func (b *Builder) estimateTimeoutProbability(call *program.Instruction, lateness
 }
 
 // scoreTimeout returns the scores with which a call ended by its timeout, and by reply. That has no Source if it is absent.
-func (b *Builder) scoreTimeout(at *site, call, reply *Event) (timeoutScore, replyScore logspace.Score) {
+func (b *Builder) scoreTimeout(at *sendInstruction, call, reply *Event) (timeoutScore, replyScore logspace.Score) {
 	instruction := at.instruction
 	expiry, uncertainty := call.Time+instruction.Timeout, call.Uncertainty+reply.Uncertainty
 	slack := findTimeoutSlack(instruction) + uncertainty
@@ -58,7 +58,8 @@ func (b *Builder) scoreTimeout(at *site, call, reply *Event) (timeoutScore, repl
 		}
 		return 0, 0
 	}
-	probability := max(b.estimateTimeoutProbability(instruction, reply.Time-expiry, uncertainty), b.estimateMissInPause(at.frame, reply.Time, expiry))
+	probability := max(b.estimateTimeoutProbability(instruction, reply.Time-expiry, uncertainty),
+		b.estimateMissInPause(at.frame, reply.Time, expiry))
 	switch probability {
 	case 0:
 		return logspace.Impossible, 0
@@ -84,7 +85,8 @@ func (b *Builder) awaitBurst(f *frame, s *state, label *Label, result []state) [
 		}
 	}
 	slices.Sort(replyTimes)
-	mayDropReplies, earlierProbability := b.mayDropReplies(label), 0.0
+	mayDropReplies := b.mayDropReplies(label)
+	earlierProbability := 0.0
 	for _, time := range append(replyTimes, delay.MaxTicks) {
 		probability := b.estimateTimeoutProbability(call, min(time, expiry+2*call.Timeout+delay.Millisecond)-expiry, leader.Uncertainty)
 		if b.mayFail && time <= expiry {

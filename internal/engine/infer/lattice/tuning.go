@@ -26,8 +26,8 @@ const (
 	plausibleScore = -4 * logspace.Bit
 )
 
-// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and origin-
-// confidence.md.
+// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and
+// origin-confidence.md.
 const (
 	// deviationScore is the prior of a run that stops following its rule: the model is stale, or the
 	// component has died.
@@ -46,12 +46,13 @@ const (
 	replyBonus = (16 + 8) * logspace.Bit
 	// failureMargin is added to the beam's margin where a rare branch may lead to an observed failure.
 	failureMargin = 12 * logspace.Bit
-	// stormFaultScore is the log factor of the fault rate from which a window counts as a storm.
-	stormFaultScore = 2 * logspace.Bit
+	// highFaultRateScore is the log factor of the fault rate from which Window.HasHighFaultRate holds.
+	highFaultRateScore = 2 * logspace.Bit
 	// maxFaultFactor bounds by how much a window's fault rate is taken to exceed the profile's.
 	maxFaultFactor = 32
-	// rivalOriginMargin widens the lattice of a run that may have failed, since the odds of its origins are tempered.
-	rivalOriginMargin = 5 * logspace.Bit
+	// alternativeOriginMargin widens the lattice of a run that may have failed, since the odds of its origins are
+	// reduced by an exponent.
+	alternativeOriginMargin = 5 * logspace.Bit
 )
 
 // Priors. Source: judgement. They weigh events that no profile counts, and only their order of magnitude matters.
@@ -68,17 +69,17 @@ const (
 	lookupMatchProbability = 0.8
 	// undetectedLossScore is the prior of a message that every tap missed without a sign of it.
 	undetectedLossScore = -16 * logspace.Bit
-	// unwitnessedPauseScore is the log probability of a pause without evidence, and pauseWitnessScore what each call
+	// unconfirmedPauseScore is the log probability of a pause without evidence, and overdueCallScore what each call
 	// that it left unserved adds.
-	unwitnessedPauseScore = -11 * logspace.Bit
-	pauseWitnessScore     = 4 * logspace.Bit
+	unconfirmedPauseScore = -11 * logspace.Bit
+	overdueCallScore      = 4 * logspace.Bit
 	// pausedTimeoutProbability is the probability that a resumed process runs an expired timeout before it reads the reply.
 	pausedTimeoutProbability = 0.8
 	// pausedBurstShare scales it for the calls of a burst, of which usually only the latest times out.
 	pausedBurstShare = 0.25
-	// maxPauseWitnesses bounds those calls. One whose handler is usually silent for maxWitnessSilence is none.
-	maxPauseWitnesses = 3
-	maxWitnessSilence = 500 * delay.Millisecond
+	// maxOverdueCalls bounds those calls. One whose handler is usually silent for maxHandlerSilence is none.
+	maxOverdueCalls   = 3
+	maxHandlerSilence = 500 * delay.Millisecond
 	// unknownJoinScore is the log probability of joining an open call with the same key, if the model shows no sharing.
 	unknownJoinScore = -9 * logspace.Bit
 	// silentRetryScore is the log probability that a client library repeats a call whose connection failed.
@@ -109,7 +110,7 @@ const (
 	// Timeout/lateReplyDivisor. The width divisors give the distances at which that has the probability 1/4.
 	earlyReplyDivisor, lateReplyDivisor = 4, 2
 	earlyWidthDivisor, lateWidthDivisor = 256, 32
-	// minPause is the shortest silence that is taken for a stopped process. Shorter ones count as queueing.
+	// minPause is the shortest silence that is classified as a stopped process. Shorter ones count as queueing.
 	minPause = 20 * delay.Millisecond
 	// minBacklog and backlogPerMessage give the time in which a process catches up.
 	minBacklog        = delay.Millisecond

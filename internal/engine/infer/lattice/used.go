@@ -31,14 +31,16 @@ func (b *Builder) recordUse(f *frame, s *state, consumed int32, future program.S
 	if !f.detached && s.fork == 0 && (f.depth == 0 || !s.replied) {
 		earliest = s.clock.findEarliest(b.reorder)
 	}
-	previous, start := b.listUsed(s), len(b.usedEvents)
+	previous := b.listUsed(s)
+	start := len(b.usedEvents)
 	s.usedHash = 0
 	keep := func(index int32) {
 		event := &b.Window.Events[index]
 		// An event without a sender or a type can be in several streams.
 		isAvailable := event.Stream < 0 || future.Contains(int(event.Stream)) || event.From < 0 || event.Type < 0
 		if isAvailable && event.Time+2*event.Uncertainty >= earliest {
-			b.usedEvents, s.usedHash = append(b.usedEvents, index), s.usedHash+uint32(assign.HashEvent(index)>>32)
+			b.usedEvents = append(b.usedEvents, index)
+			s.usedHash += uint32(assign.HashEvent(index)>>32)
 		}
 	}
 	for _, index := range previous {

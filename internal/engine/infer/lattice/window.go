@@ -30,8 +30,7 @@ type part struct {
 type Window struct {
 	Library *program.Library
 	Host    *program.Host
-	// Core is the range whose runs are being decided. Origin is its start, in whole ticks.
-	Core   timeline.Range
+	// Origin is the start of the core, the range whose runs are being decided, in whole ticks.
 	Origin int64
 	// Horizon is the time from which events are not visible.
 	Horizon delay.Ticks
@@ -40,7 +39,7 @@ type Window struct {
 	FocusStart, FocusEnd delay.Ticks
 	Events               []Event
 	// Requests holds the sent calls and events. Triggers holds the received ones that can start a run; outside the
-	// tile of Core, only if that can send a call or an event. Both ascend.
+	// tile of the core, only if that can send a call or an event. Both ascend.
 	Requests, Triggers []int32
 	SlowReplies        []SlowReply
 	// Unmatched holds the captured calls and events that were sent and belong to no stream.
@@ -55,7 +54,7 @@ type Window struct {
 	FaultScore                        logspace.Score // the log factor by which faults are more frequent than in the profile
 	pauses                            []pause
 	silences                          []silence // of the host, then by component
-	hasWitnessedPause, hasLossInFocus bool
+	hasConfirmedPause, hasLossInFocus bool
 	parts                             []part
 	tokens                            []token
 	typeCounts                        []int32  // as in Tile
@@ -65,12 +64,19 @@ type Window struct {
 
 // Reset empties w, and prepares it for eventCount events.
 func (w *Window) Reset(library *program.Library, host *program.Host, core timeline.Range, horizon int64, eventCount int) {
-	w.Library, w.Host, w.Core, w.Origin = library, host, core, alignOrigin(core.Start)
-	w.pauses, w.hasWitnessedPause = w.pauses[:0], false
+	w.Library = library
+	w.Host = host
+	w.Origin = alignOrigin(core.Start)
+	w.pauses, w.hasConfirmedPause = w.pauses[:0], false
 	w.Interrupt()
 	w.Horizon = w.ToTicks(horizon)
-	w.Events, w.parts, w.tokens, w.failureStreams = slices.Grow(w.Events[:0], eventCount), w.parts[:0], w.tokens[:0], w.failureStreams[:0]
-	w.Requests, w.Triggers, w.SlowReplies = w.Requests[:0], w.Triggers[:0], w.SlowReplies[:0]
+	w.Events = slices.Grow(w.Events[:0], eventCount)
+	w.parts = w.parts[:0]
+	w.tokens = w.tokens[:0]
+	w.failureStreams = w.failureStreams[:0]
+	w.Requests = w.Requests[:0]
+	w.Triggers = w.Triggers[:0]
+	w.SlowReplies = w.SlowReplies[:0]
 	w.Unmatched, w.faults = w.Unmatched[:0], faultCounts{}
 	size := 256
 	for size < 4*eventCount {
@@ -98,8 +104,11 @@ func (w *Window) Append(tile *Tile, events []wire.Event) {
 	if len(events) == 0 {
 		return
 	}
-	first, firstToken, offset := int32(len(w.Events)), int32(len(w.tokens)), w.ToTicks(tile.origin)
-	w.parts, w.tokens = append(w.parts, part{tile, first}), append(w.tokens, tile.tokens...)
+	first := int32(len(w.Events))
+	firstToken := int32(len(w.tokens))
+	offset := w.ToTicks(tile.origin)
+	w.parts = append(w.parts, part{tile, first})
+	w.tokens = append(w.tokens, tile.tokens...)
 	w.Events = slices.Grow(w.Events, len(events))[:int(first)+len(events)]
 	added, messages := w.Events[first:][:len(events)], tile.messages[:len(events)]
 	for index := range added {
@@ -119,7 +128,8 @@ func (w *Window) Append(tile *Tile, events []wire.Event) {
 	if tile.origin == w.Origin {
 		triggers = tile.triggers
 	}
-	w.Requests, w.Triggers = appendIndexes(w.Requests, tile.requests, first), appendIndexes(w.Triggers, triggers, first)
+	w.Requests = appendIndexes(w.Requests, tile.requests, first)
+	w.Triggers = appendIndexes(w.Triggers, triggers, first)
 	for _, reply := range tile.slowReplies {
 		w.SlowReplies = append(w.SlowReplies, SlowReply{reply.CallTime, first + reply.Event})
 	}
@@ -224,7 +234,7 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 		if count := len(target.candidates); count > 0 && target.candidates[count-1].time >= w.FocusStart {
 			w.usedStreams |= 1 << (index & 63)
 		}
-		if target.lastFailure != never {
+		if target.lastFailure != noTime {
 			w.failureStreams = append(w.failureStreams, index)
 		}
 		target.rate = logspace.Log(float64(max(len(target.candidates), 1)) / float64(duration))
@@ -246,7 +256,8 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 			}
 		}
 		for _, sender := range w.Host.Senders[index] {
-			target.hasFailedCall = target.hasFailedCall || sender.Timeout > 0 && target.longestCall >= sender.Timeout-findTimeoutSlack(sender.Instruction)
+			target.hasFailedCall = target.hasFailedCall ||
+				sender.Timeout > 0 && target.longestCall >= sender.Timeout-findTimeoutSlack(sender.Instruction)
 		}
 		w.groupBursts(target, w.Host.Senders[index])
 	}
@@ -255,13 +266,14 @@ func (w *Window) Finish(focus timeline.Range, duration delay.Ticks) {
 // MayHaveSent reports whether a run of handler in the focus can have sent a message of the window, or can have been paused.
 func (w *Window) MayHaveSent(handler *program.Program) bool {
 	streams := handler.Summary.Streams
-	return streams&w.usedStreams != 0 || streams != 0 && w.hasLossInFocus || w.hasWitnessedPause
+	return streams&w.usedStreams != 0 || streams != 0 && w.hasLossInFocus || w.hasConfirmedPause
 }
 
 // hasFailureAfter reports whether a failure message that one of the programs can send follows time.
 func (w *Window) hasFailureAfter(time delay.Ticks, programs ...*program.Program) bool {
 	for _, index := range w.failureStreams {
-		if w.streams[index].lastFailure >= time && slices.ContainsFunc(programs, func(p *program.Program) bool { return p.Summary.Sends[index] > 0 }) {
+		if w.streams[index].lastFailure >= time &&
+			slices.ContainsFunc(programs, func(p *program.Program) bool { return p.Summary.Sends[index] > 0 }) {
 			return true
 		}
 	}

@@ -11,7 +11,9 @@ func (l *Library) compileBindings(messageType wire.TypeIndex, sources []model.Bi
 	var bindings []Binding
 	for index := range sources {
 		binding := l.compileBinding(&sources[index])
-		binding.Field = slices.IndexFunc(l.Model.Types[messageType].Fields, func(f wire.Field) bool { return f.Name == sources[index].Field })
+		binding.Field = slices.IndexFunc(l.Model.Types[messageType].Fields, func(f wire.Field) bool {
+			return f.Name == sources[index].Field
+		})
 		if binding.Field >= 0 && (binding.Slot != NoSlot || binding.KeySlot != NoSlot || binding.Source != 0) {
 			bindings = append(bindings, binding)
 		}
@@ -20,17 +22,24 @@ func (l *Library) compileBindings(messageType wire.TypeIndex, sources []model.Bi
 }
 
 func (l *Library) compileBinding(source *model.Binding) Binding {
-	binding := Binding{Slot: NoSlot, KeySlot: NoSlot, Fresh: source.Fresh, MatchProbability: estimateMatchProbability(source.Matches, source.Trials)}
+	binding := Binding{
+		Slot:             NoSlot,
+		KeySlot:          NoSlot,
+		Fresh:            source.Fresh,
+		MatchProbability: estimateMatchProbability(source.Matches, source.Trials),
+	}
 	if !l.Disabled[FieldCopies] {
 		binding.Slot = findSlot(source.Variable)
 	}
 	if !l.Disabled[Lookups] {
-		binding.KeySlot, binding.Lookup = findSlot(source.Key), source.Lookup
+		binding.KeySlot = findSlot(source.Key)
+		binding.Lookup = source.Lookup
 	}
 	switch {
 	case l.Disabled[ValueOrigins]:
 	case len(source.Stated) > 0:
-		binding.Source, binding.Fresh = l.addValueDistribution(estimateStatedValues(source)), true
+		binding.Source = l.addValueDistribution(estimateStatedValues(source))
+		binding.Fresh = true
 	case len(source.Values) > 0 && !source.PerInstance:
 		binding.Source = l.addValueDistribution(estimateValues(source.Values))
 	}

@@ -31,7 +31,8 @@ type Cause struct {
 
 // Matches reports whether event can be such a cause.
 func (c *Cause) Matches(event *wire.Event) bool {
-	if c.outbound != event.Outbound || c.messageType != event.Type && event.Origin != wire.Lost && event.ConnectionError == wire.NoConnectionError {
+	if c.outbound != event.Outbound ||
+		c.messageType != event.Type && event.Origin != wire.Lost && event.ConnectionError == wire.NoConnectionError {
 		return false
 	}
 	local := findEndpoint(event).component
@@ -63,7 +64,8 @@ func (h *Host) CanStartRun(event *wire.Event) bool {
 func mergeCauses(causes, others []Cause) []Cause {
 	causes = slices.Clone(causes)
 	for _, other := range others {
-		if index := slices.IndexFunc(causes, func(c Cause) bool { return c.endpoint == other.endpoint && c.Timeout == other.Timeout }); index < 0 {
+		index := slices.IndexFunc(causes, func(c Cause) bool { return c.endpoint == other.endpoint && c.Timeout == other.Timeout })
+		if index < 0 {
 			causes = append(causes, other)
 		} else {
 			causes[index].Typical, causes[index].Reach = max(causes[index].Typical, other.Typical), max(causes[index].Reach, other.Reach)
@@ -125,7 +127,9 @@ func (h *Host) indexCauses(transit *delay.Delay) {
 			analysis.analyzeProgram(root)
 		}
 	}
-	h.causes, h.activeReplies, h.timerStarts = map[endpoint][]Cause{}, map[endpoint]bool{}, map[wire.TypeIndex]bool{}
+	h.causes = map[endpoint][]Cause{}
+	h.activeReplies = map[endpoint]bool{}
+	h.timerStarts = map[wire.TypeIndex]bool{}
 	for _, root := range h.Programs {
 		trigger := []Cause{{endpoint: endpoint{root.Component, root.Trigger, false}}}
 		if root.Kind == wire.KindTimer {

@@ -107,7 +107,8 @@ func (l *Library) compileSentBindings(step *model.Step) []Binding {
 		return bindings
 	}
 	for field, description := range l.Model.Types[messageType].Fields {
-		usage, source := l.codes[description.Name], step.FindBinding(description.Name)
+		usage := l.codes[description.Name]
+		source := step.FindBinding(description.Name)
 		if source == nil && step.Count == 0 {
 			source = new(model.Binding)
 		}
@@ -116,7 +117,8 @@ func (l *Library) compileSentBindings(step *model.Step) []Binding {
 		}
 		index := slices.IndexFunc(bindings, func(binding Binding) bool { return binding.Field == field })
 		if index < 0 {
-			index, bindings = len(bindings), append(bindings, Binding{Field: field, Slot: NoSlot, KeySlot: NoSlot})
+			index = len(bindings)
+			bindings = append(bindings, Binding{Field: field, Slot: NoSlot, KeySlot: NoSlot})
 		}
 		if bindings[index].Source == 0 {
 			bindings[index].Source = l.addValueDistribution(ValueDistribution{})
@@ -136,7 +138,8 @@ func (u *codeUsage) estimateCodes(counts map[uint64]int) ValueDistribution {
 	concentration := u.estimateConcentration() + float64(max(len(counts)-1, 0))
 	unseen := min(minUnseenShare+float32(concentration/(float64(total)+concentration)), 1)
 	distribution := newValueDistribution(counts, unseen)
-	distribution.foreign, distribution.foreignShare = map[uint64]bool{}, unseen*u.estimateReuse()/float32(max(len(u.faultCounts), 1))
+	distribution.foreign = map[uint64]bool{}
+	distribution.foreignShare = unseen * u.estimateReuse() / float32(max(len(u.faultCounts), 1))
 	for value := range u.faultCounts {
 		distribution.foreign[value] = !u.reactionValues[value] || !isReaction
 	}

@@ -105,7 +105,8 @@ func (l *Library) compileDecisions(handler *Handler, step *model.Step, instructi
 				pooled[branch] += count
 			}
 		}
-		shared, floors := smoothCounts(pooled, prior, 1), make([]float64, len(prior))
+		shared := smoothCounts(pooled, prior, 1)
+		floors := make([]float64, len(prior))
 		for branch := range floors {
 			canOriginate := instruction.Operation == Choice && sendsFailure(instruction.Branches[branch])
 			isTaken := slices.ContainsFunc(step.Decisions, func(d model.Decision) bool { return d.Counts[branch] > 0 })

@@ -20,7 +20,8 @@ func (l *Library) compileSharedDelays() {
 			}
 		}
 	}
-	l.Transit, l.pooledDelay = delay.NewDelay(transit), delay.Smooth(pooled)
+	l.Transit = delay.NewDelay(transit)
+	l.pooledDelay = delay.Smooth(pooled)
 	l.unprofiledDelay = delay.NewDelay(l.pooledDelay)
 }
 
@@ -35,7 +36,8 @@ func smoothShortDelay(histogram model.Histogram) *delay.Distribution {
 // compileDelay smooths the delay of a step. A rare reply, such as a failure, often takes as long as the
 // handler's usual reply.
 func (l *Library) compileDelay(handler *Handler, step *model.Step) *delay.Delay {
-	own, count := delay.Smooth(step.Delay), step.Delay.Total()
+	own := delay.Smooth(step.Delay)
+	count := step.Delay.Total()
 	if count >= fewSamples {
 		return delay.NewDelay(own)
 	}
@@ -61,9 +63,12 @@ func findTypicalReplyDelay(rule *model.Rule) (typical model.Histogram) {
 func compileStartGaps(step *model.Step, parallel *Instruction) {
 	beginsWithRequest := func(branch []Instruction) bool { return len(branch) > 0 && branch[0].Operation < Reply }
 	for index := 1; index < len(step.StartGaps); index++ {
-		gap, previous, branch := step.StartGaps[index], parallel.Branches[index-1], parallel.Branches[index]
+		gap := step.StartGaps[index]
+		previous := parallel.Branches[index-1]
+		branch := parallel.Branches[index]
 		if beginsWithRequest(previous) && beginsWithRequest(branch) && gap.Positive.Total()+gap.Negative.Total() >= fewSamples {
-			previous[0].LeadsBranch, branch[0].StartGap = true, smoothStartGap(gap, step.Branches[index][0].Delay)
+			previous[0].LeadsBranch = true
+			branch[0].StartGap = smoothStartGap(gap, step.Branches[index][0].Delay)
 		}
 	}
 }
@@ -71,5 +76,6 @@ func compileStartGaps(step *model.Step, parallel *Instruction) {
 // smoothStartGap mixes the profiled gap with one as wide as the branch's own delay: under load, branches start less
 // closely together than in the profile.
 func smoothStartGap(gap model.SignedHistogram, own model.Histogram) *delay.Delay {
-	return delay.NewDelay(delay.SmoothSigned(gap).Mix(delay.SmoothSigned(model.SignedHistogram{Positive: own, Negative: own}), independentStartShare))
+	return delay.NewDelay(delay.SmoothSigned(gap).Mix(delay.SmoothSigned(model.SignedHistogram{Positive: own, Negative: own}),
+		independentStartShare))
 }

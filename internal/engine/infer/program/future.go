@@ -35,7 +35,8 @@ func (p *Program) listStreams(block []Instruction) (streams StreamSet) {
 		}
 		if block[index].Operation <= Reply {
 			targets := &p.Targets[block[index].Index]
-			if streams |= ListStreams(targets.Hidden); targets.Stream >= 0 {
+			streams |= ListStreams(targets.Hidden)
+			if targets.Stream >= 0 {
 				streams |= 1 << (targets.Stream & 63)
 			}
 		}

@@ -71,7 +71,9 @@ func Compile(source *model.Model, disabledEvidence ...string) (*Library, error) 
 	library.boundAssumedTimeouts()
 	library.estimateFailureShares()
 	for index := range source.Deployment.Hosts {
-		library.hosts = append(library.hosts, sync.OnceValue(func() *Host { return library.linkHost(deployment.HostIndex(index), Variant{}) }))
+		library.hosts = append(library.hosts, sync.OnceValue(func() *Host {
+			return library.linkHost(deployment.HostIndex(index), Variant{})
+		}))
 	}
 	return library, nil
 }
@@ -108,7 +110,9 @@ func (l *Library) compileRule(rule *model.Rule) *Handler {
 	handler.typicalReplyDelay = findTypicalReplyDelay(rule)
 	handler.Body = l.compileBlock(handler, rule.Steps)
 	handler.IsLeaf = !slices.ContainsFunc(handler.Messages, func(message *Instruction) bool {
-		isRepeated := slices.ContainsFunc(handler.Messages[:message.Index], func(earlier *Instruction) bool { return earlier.Type == message.Type })
+		isRepeated := slices.ContainsFunc(handler.Messages[:message.Index], func(earlier *Instruction) bool {
+			return earlier.Type == message.Type
+		})
 		return message.Operation != Reply || isRepeated
 	})
 	return handler
@@ -153,7 +157,9 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	instruction.IsProfiled = step.Count > 0
 	instruction.Share = max((float64(step.Count)+0.5)/float64(handler.Count+1), minFailureProbability)
 	instruction.MaxFaultScore = max(logspace.Log(float64(handler.Count+1)/float64(3*step.Count+1)), 0)
-	instruction.Name, instruction.Class, instruction.FanoutAll = step.Name, step.To, step.FanoutAll
+	instruction.Name = step.Name
+	instruction.Class = step.To
+	instruction.FanoutAll = step.FanoutAll
 	instruction.Type = l.findType(step.Message)
 	instruction.Failure = l.Model.Types[instruction.Type].Failure
 	instruction.Timeout = delay.FromNanoseconds(step.Timeout)
@@ -168,7 +174,8 @@ func (l *Library) compileMessage(handler *Handler, step *model.Step, instruction
 	}
 	for _, callCase := range step.Cases {
 		instruction.Branches = append(instruction.Branches, l.compileBlock(handler, callCase.Steps))
-		if block := instruction.Branches[len(instruction.Branches)-1]; len(block) > 0 && block[0].Operation == Call && block[0].Type == instruction.Type {
+		block := instruction.Branches[len(instruction.Branches)-1]
+		if len(block) > 0 && block[0].Operation == Call && block[0].Type == instruction.Type {
 			instruction.Retry = &block[0]
 		}
 	}

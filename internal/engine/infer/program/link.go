@@ -99,7 +99,8 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 	if len(peers) == 0 {
 		for _, local := range host.Components {
 			if local != sender && l.Model.Deployment.Components[local].Class == instruction.Class {
-				peers, targets.IsOptional = append(peers, local), true
+				peers = append(peers, local)
+				targets.IsOptional = true
 			}
 		}
 	}
@@ -116,7 +117,8 @@ func (l *Library) resolveTargets(host *Host, sender deployment.ComponentIndex, i
 	}
 	if len(targets.Remote) > 0 {
 		stream := Stream{sender, instruction.Type, instruction.Class}
-		if targets.Stream = slices.Index(host.Streams, stream); targets.Stream < 0 {
+		targets.Stream = slices.Index(host.Streams, stream)
+		if targets.Stream < 0 {
 			targets.Stream = len(host.Streams)
 			host.Streams = append(host.Streams, stream)
 			host.Receivers = append(host.Receivers, slices.Sorted(slices.Values(targets.Remote)))

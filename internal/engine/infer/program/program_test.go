@@ -63,7 +63,8 @@ func TestBranchProbabilityDependsOnTheContext(t *testing.T) {
 	} {
 		for branch, score := range choice.ScoreBranches(test.failed, test.previous, 0) {
 			if !score.IsPossible() || math.Abs(score.Exp()-test.expected[branch]) > 0.015 {
-				t.Errorf("%s: branch %d has probability %.4f, expected about %.2f and above 0", name, branch, score.Exp(), test.expected[branch])
+				t.Errorf("%s: branch %d has probability %.4f, expected about %.2f and above 0",
+					name, branch, score.Exp(), test.expected[branch])
 			}
 		}
 	}
@@ -76,7 +77,8 @@ func TestIterationBoundsFollowTheProfile(t *testing.T) {
 		bounds[maxIterations] = [2]int{loop.UsualIterations, loop.LikelyIterations}
 	}
 	usual, likely := bounds[100][0], bounds[100][1]
-	if bounds[1] != [2]int{1, 1} || bounds[2] != [2]int{2, 2} || bounds[10_000] != bounds[100] || usual < 2 || usual > 4 || likely < usual || likely > 40 {
+	if bounds[1] != [2]int{1, 1} || bounds[2] != [2]int{2, 2} || bounds[10_000] != bounds[100] || usual < 2 ||
+		usual > 4 || likely < usual || likely > 40 {
 		t.Errorf("usual and likely iterations by max: %v", bounds)
 	}
 }
@@ -111,7 +113,8 @@ func TestOnlyAMinedCallMayHaveAnUnknownTimeout(t *testing.T) {
 		source.Rules[0].Mined = mined
 		call := &findFront(compileModel(t, source).Host(0)).Body[0]
 		if call.MayTimeOut != mined || call.CalleeDuration < 4*delay.Millisecond || call.CalleeDuration > 6*delay.Millisecond {
-			t.Errorf("mined %t: MayTimeOut %t, CalleeDuration %d ticks; expected the point's 5 ms", mined, call.MayTimeOut, call.CalleeDuration)
+			t.Errorf("mined %t: MayTimeOut %t, CalleeDuration %d ticks; expected the point's 5 ms",
+				mined, call.MayTimeOut, call.CalleeDuration)
 		}
 	}
 }
@@ -122,7 +125,12 @@ func formatCauses(host *program.Host) string {
 	for _, cause := range host.ListCauses(newSentEvent("Audit", fixture.FirstPoint)) {
 		for index, messageType := range fixture.Types {
 			for _, outbound := range []bool{false, true} {
-				event := &wire.Event{Message: wire.Message{Type: wire.TypeIndex(index), From: fixture.Front, To: fixture.Front, Outbound: outbound}}
+				event := &wire.Event{Message: wire.Message{
+					Type:     wire.TypeIndex(index),
+					From:     fixture.Front,
+					To:       fixture.Front,
+					Outbound: outbound,
+				}}
 				if cause.Matches(event) && cause.Timeout > 0 {
 					names = append(names, fmt.Sprintf("%s+%dms", messageType.Name, (cause.Timeout+delay.Millisecond/2)/delay.Millisecond))
 				} else if cause.Matches(event) {
@@ -136,7 +144,8 @@ func formatCauses(host *program.Host) string {
 }
 
 func TestCausesOfASend(t *testing.T) {
-	audit, move := fixture.NewAudit(), fixture.NewMove()
+	audit := fixture.NewAudit()
+	move := fixture.NewMove()
 	unhandled := fixture.NewMove(fixture.WithTimeout(64 * time.Millisecond))
 	unhandled.Cases = nil
 	nested := steps{move}
@@ -171,22 +180,42 @@ func TestTargetsFollowPeersAndPlacement(t *testing.T) {
 		remote, hidden    components
 		assumed, optional bool
 	}{
-		"listed remote peers":                    {peers: listed, step: move, remote: components{fixture.FirstPoint, fixture.SecondPoint}},
-		"a listed local peer":                    {peers: listed, step: check, hidden: components{fixture.Lock}},
-		"no peers list":                          {step: move, remote: components{fixture.FirstPoint, fixture.SecondPoint, fixture.ThirdPoint}, assumed: true},
-		"an unlisted local peer stays possible":  {peers: []string{"point-1"}, step: check, hidden: components{fixture.Lock}, optional: true},
+		"listed remote peers": {peers: listed, step: move, remote: components{fixture.FirstPoint, fixture.SecondPoint}},
+		"a listed local peer": {peers: listed, step: check, hidden: components{fixture.Lock}},
+		"no peers list": {
+			step:    move,
+			remote:  components{fixture.FirstPoint, fixture.SecondPoint, fixture.ThirdPoint},
+			assumed: true,
+		},
+		"an unlisted local peer stays possible": {
+			peers:    []string{"point-1"},
+			step:     check,
+			hidden:   components{fixture.Lock},
+			optional: true,
+		},
 		"an unlisted remote class has no target": {peers: []string{"lock"}, step: move},
 		"a peer that the packets show": {
 			peers: listed, variant: program.Variant{ExtraPeers: []program.Peer{{From: fixture.Front, To: fixture.ThirdPoint}}},
 			step: move, remote: components{fixture.FirstPoint, fixture.SecondPoint, fixture.ThirdPoint},
 		},
 		"a peer that left the host": {
-			peers: listed, step: check, remote: components{fixture.Lock},
-			variant: program.Variant{IsMoved: true, Placement: deployment.Placement{Local: components{fixture.Front}, Departed: components{fixture.Lock}}},
+			peers:  listed,
+			step:   check,
+			remote: components{fixture.Lock},
+			variant: program.Variant{
+				IsMoved:   true,
+				Placement: deployment.Placement{Local: components{fixture.Front}, Departed: components{fixture.Lock}},
+			},
 		},
 		"a peer that came to the host": {
-			peers: listed, step: move, remote: components{fixture.SecondPoint}, hidden: components{fixture.FirstPoint},
-			variant: program.Variant{IsMoved: true, Placement: deployment.Placement{Local: components{fixture.Front, fixture.Lock, fixture.FirstPoint}}},
+			peers:  listed,
+			step:   move,
+			remote: components{fixture.SecondPoint},
+			hidden: components{fixture.FirstPoint},
+			variant: program.Variant{
+				IsMoved:   true,
+				Placement: deployment.Placement{Local: components{fixture.Front, fixture.Lock, fixture.FirstPoint}},
+			},
 		},
 	} {
 		source := fixture.NewModel(fixture.NewCheck(), fixture.NewMove(), granted)

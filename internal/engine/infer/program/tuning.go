@@ -21,8 +21,8 @@ const (
 	maxCachedVariants = 1024
 )
 
-// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and origin-
-// confidence.md.
+// Tuned values. Source: accuracy on the tuning workloads of journal/solver.md, root-cause-errors.md and
+// origin-confidence.md.
 const (
 	// independentStartShare is the probability that a parallel branch starts independently of the previous one.
 	independentStartShare = 0.2

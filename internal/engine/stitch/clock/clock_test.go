@@ -39,8 +39,8 @@ func TestUncertaintyBoundsTheError(t *testing.T) {
 		for range 3 {
 			peer := random.IntN(host)
 			samples = append(samples,
-				Sample{peer, host, skews[host] - skews[peer] + 1 + random.Int64N(300e3), 0},
-				Sample{host, peer, skews[peer] - skews[host] + 1 + random.Int64N(50e3), 0})
+				Sample{Sender: peer, Receiver: host, Delta: skews[host] - skews[peer] + 1 + random.Int64N(300e3), Uncertainty: 0},
+				Sample{Sender: host, Receiver: peer, Delta: skews[peer] - skews[host] + 1 + random.Int64N(50e3), Uncertainty: 0})
 		}
 	}
 	for host, offset := range EstimateOffsets(hostCount, samples, Transit{}) {

@@ -26,9 +26,9 @@ const (
 	// omittedCallProbability is the probability that a failure reply of a guarded handler propagates the failure of a
 	// hidden call which its run lacks.
 	omittedCallProbability = 0.85
-	// rivalCallProbability is the same for a failure in which the solver gives such a call minRivalProbability or more.
-	rivalCallProbability = 0.6
-	minRivalProbability  = 0.05
+	// alternativeCallProbability is the same for a failure in which the solver gives such a call minAlternativeProbability or more.
+	alternativeCallProbability = 0.6
+	minAlternativeProbability  = 0.05
 	// minAdmissionConfidence is the confidence from which a successful call shows that the breaker was closed.
 	minAdmissionConfidence = 0.9
 )
@@ -113,7 +113,8 @@ func (s *breakerSearch) findAttempts(history History) error {
 				lastOpenAdmission = max(lastOpenAdmission, found.sendTime)
 				continue
 			case found.hasFailed:
-				s.failures, lastFailureEnd = append(s.failures, found), max(lastFailureEnd, found.endTime)
+				s.failures = append(s.failures, found)
+				lastFailureEnd = max(lastFailureEnd, found.endTime)
 			default:
 				s.lastSuccess = max(s.lastSuccess, found.endTime)
 			}

@@ -18,7 +18,8 @@ func (c *Conflict) newBreakerSearch() *breakerSearch {
 			if sender.rule.Class != c.Resource.Class || !c.isGuarded(sender) {
 				continue
 			}
-			search.guardedSteps[sender.step.Name], search.handlers = sender.step, append(search.handlers, sender.rule.Trigger)
+			search.guardedSteps[sender.step.Name] = sender.step
+			search.handlers = append(search.handlers, sender.rule.Trigger)
 			search.longestTimeout = max(search.longestTimeout, sender.step.Timeout)
 			search.mayBeHidden = search.mayBeHidden || c.catalog.isLocalClass(c.host, c.run, sender.step.To)
 		}
@@ -37,14 +38,17 @@ func (c *Conflict) isGuarded(call handoff) bool {
 }
 
 func (c *Conflict) findFailurePattern(message string) model.ResourceUse {
-	return c.Resource.Failures[slices.IndexFunc(c.Resource.Failures, func(pattern model.ResourceUse) bool { return pattern.Message == message })]
+	return c.Resource.Failures[slices.IndexFunc(c.Resource.Failures, func(pattern model.ResourceUse) bool {
+		return pattern.Message == message
+	})]
 }
 
 // isBeforeRefusal reports whether the refused activation made call, or its rule has a later one of that type after
 // the refusal.
 func (c *Conflict) isBeforeRefusal(call handoff) bool {
 	if slices.ContainsFunc(c.run.Steps, func(step infer.Step) bool {
-		return step.Parent == c.request && step.Kind == wire.KindCall && step.Rule == call.step.Name && step.Confidence >= minAdmissionConfidence
+		return step.Parent == c.request && step.Kind == wire.KindCall && step.Rule == call.step.Name &&
+			step.Confidence >= minAdmissionConfidence
 	}) {
 		return true
 	}
@@ -86,7 +90,15 @@ func (s *breakerSearch) listAttempts(run *infer.Run) (attempts []attempt) {
 			continue
 		}
 		if s.omitsFailedCall(run, index) {
-			attempts = append(attempts, attempt{run, index, step.SendTime, step.SendTime, true, true, omittedCallProbability})
+			attempts = append(attempts, attempt{
+				run:        run,
+				step:       index,
+				sendTime:   step.SendTime,
+				endTime:    step.SendTime,
+				hasFailed:  true,
+				isPresumed: true,
+				confidence: omittedCallProbability,
+			})
 		}
 		found, isAttempt := s.convertCall(run, index)
 		position := slices.IndexFunc(attempts, func(other attempt) bool {
@@ -106,7 +118,15 @@ func (s *breakerSearch) listAttempts(run *infer.Run) (attempts []attempt) {
 	}
 	if index := slices.IndexFunc(run.Steps, s.mayOriginateInGuardedCall); index >= 0 {
 		sendTime := run.Steps[index].SendTime
-		attempts = append(attempts, attempt{run, index, sendTime, sendTime, true, true, rivalCallProbability})
+		attempts = append(attempts, attempt{
+			run:        run,
+			step:       index,
+			sendTime:   sendTime,
+			endTime:    sendTime,
+			hasFailed:  true,
+			isPresumed: true,
+			confidence: alternativeCallProbability,
+		})
 	}
 	return attempts
 }
@@ -151,8 +171,9 @@ func (s *breakerSearch) hasRefusal(run *infer.Run) bool {
 
 // mayOriginateInGuardedCall reports whether the solver has a hidden guarded call among the other origins of step.
 func (s *breakerSearch) mayOriginateInGuardedCall(step infer.Step) bool {
-	return slices.ContainsFunc(step.Rivals, func(rival infer.Origin) bool {
-		return rival.Event == nil && rival.From == s.component && s.guardedSteps[rival.Rule] != nil && rival.Probability >= minRivalProbability
+	return slices.ContainsFunc(step.AlternativeOrigins, func(alternative infer.Origin) bool {
+		return alternative.Event == nil && alternative.From == s.component && s.guardedSteps[alternative.Rule] != nil &&
+			alternative.Probability >= minAlternativeProbability
 	})
 }
 
@@ -168,7 +189,8 @@ func (s *breakerSearch) isRefused(activation use) bool {
 // and that neither a guarded call nor a packet explains. A hidden call that fails at once leaves no other evidence.
 func (s *breakerSearch) omitsFailedCall(run *infer.Run, index int) bool {
 	reply := &run.Steps[index]
-	if !s.mayBeHidden || reply.Kind != wire.KindReply || !reply.Failure || reply.Parent == infer.NoStep || reply.Cause != infer.NoStep && reply.CauseConfidence >= minAdmissionConfidence {
+	if !s.mayBeHidden || reply.Kind != wire.KindReply || !reply.Failure || reply.Parent == infer.NoStep ||
+		reply.Cause != infer.NoStep && reply.CauseConfidence >= minAdmissionConfidence {
 		return false
 	}
 	activation := use{run, reply.Parent, index}

@@ -61,7 +61,14 @@ func (c *Catalog) ListConflicts(host deployment.HostIndex, run *infer.Run, index
 			continue
 		}
 		if key := c.findValue(refused, resource.KeyField); key.Present || resource.KeyField == "" {
-			conflicts = append(conflicts, &Conflict{resource, c, host, reply.From, key, refused})
+			conflicts = append(conflicts, &Conflict{
+				Resource:  resource,
+				catalog:   c,
+				host:      host,
+				component: reply.From,
+				key:       key,
+				use:       refused,
+			})
 		}
 	}
 	return conflicts

@@ -28,7 +28,8 @@ type lockUse struct {
 // that the lock was held, so the holder is the latest acquisition that no release has undone.
 func (c *Conflict) findHolder(history History) ([]Reason, error) {
 	var acquisitions, releases []lockUse
-	now, keys := c.findInstant(), c.Resource.ListExcludedKeys(c.key.Number)
+	now := c.findInstant()
+	keys := c.Resource.ListExcludedKeys(c.key.Number)
 	margin := reorderMargin + 2*(now.estimate-c.run.Steps[0].ReceiveTime)
 	start := now.earliest - MaxLockAge
 	if c.Resource.Expiry > 0 {
@@ -45,7 +46,12 @@ func (c *Conflict) findHolder(history History) ([]Reason, error) {
 			if key.Present != c.key.Present || !slices.Contains(keys, key.Number) {
 				continue
 			}
-			found := lockUse{candidate, candidate.findInstant(), key, c.catalog.findValue(candidate, c.Resource.OwnerField)}
+			found := lockUse{
+				use:     candidate,
+				instant: candidate.findInstant(),
+				key:     key,
+				owner:   c.catalog.findValue(candidate, c.Resource.OwnerField),
+			}
 			if isAcquisition {
 				acquisitions = append(acquisitions, found)
 			} else {
@@ -82,7 +88,8 @@ func (c *Conflict) newKeyFilter(keys []uint64) (filter Filter) {
 	}
 	filter.Accept = func(event *wire.Event) bool {
 		for index, value := range event.Fields {
-			if c.key.Present && value.Present && slices.Contains(keys, value.Number) && slices.Contains(names, types[event.Type].Fields[index].Name) {
+			if c.key.Present && value.Present && slices.Contains(keys, value.Number) &&
+				slices.Contains(names, types[event.Type].Fields[index].Name) {
 				return true
 			}
 		}
@@ -104,7 +111,9 @@ func (c *Conflict) chooseHolder(acquisitions, releases []lockUse, now instant) [
 			weight *= 1 - end.estimatePrecedence(now)
 		}
 		if expiry := c.Resource.Expiry; expiry > 0 {
-			weight *= max(now.estimatePrecedence(instant{candidate.earliest + expiry, candidate.estimate + expiry, candidate.latest + expiry}), missedUseOdds)
+			weight *= max(now.estimatePrecedence(instant{
+				candidate.earliest + expiry, candidate.estimate + expiry, candidate.latest + expiry,
+			}), missedUseOdds)
 		}
 		totalWeight += weight
 		if weight > holderWeight {

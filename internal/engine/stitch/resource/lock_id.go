@@ -27,13 +27,16 @@ func isIndexed(resource *model.Resource) bool {
 
 // HasLocks reports whether a component with an indexed lock may run on host.
 func (c *Catalog) HasLocks(host deployment.HostIndex) bool {
-	return slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return isIndexed(&lock) && c.hasClass(host, lock.Class) })
+	return slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool {
+		return isIndexed(&lock) && c.hasClass(host, lock.Class)
+	})
 }
 
 // MayCarryLockKey reports whether the search for the holder of some lock can examine the run of event.
 func (c *Catalog) MayCarryLockKey(event *wire.Event) bool {
 	return slices.ContainsFunc(event.Fields, func(value wire.Value) bool { return value.Present }) ||
-		event.Kind != wire.KindReply && slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return lock.Kind == model.Lock && lock.KeyField == "" })
+		event.Kind != wire.KindReply &&
+			slices.ContainsFunc(c.model.Resources, func(lock model.Resource) bool { return lock.Kind == model.Lock && lock.KeyField == "" })
 }
 
 // AddLockIDs adds the locks that run acquires or releases to locks.

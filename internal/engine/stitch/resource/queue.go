@@ -20,8 +20,8 @@ const (
 	// of the wait, and otherwise. journal/request-links.md has the measured rates.
 	answeredBlockerProbability   = 0.95
 	unansweredBlockerProbability = 0.6
-	// A reply is prompt if it takes less than a wait divided by promptDivisor.
-	promptDivisor = 8
+	// A reply is fast if it takes less than a wait divided by fastReplyDivisor.
+	fastReplyDivisor = 8
 	// notAnswered is the end of a call whose reply is unknown.
 	notAnswered = math.MaxInt64
 )
@@ -35,7 +35,7 @@ type Wait struct {
 	host    deployment.HostIndex
 	run     *infer.Run
 	call    *infer.Step
-	// end is when the receiver went on if isAnswered, and otherwise when the caller stopped waiting.
+	// end is when the receiver continued if isAnswered, and otherwise when the caller stopped waiting.
 	start, end int64
 	isAnswered bool
 }
@@ -43,11 +43,19 @@ type Wait struct {
 // NewWait returns the wait of the given duration from the receipt of the call at index of run, which is on host.
 func (c *Catalog) NewWait(host deployment.HostIndex, run *infer.Run, index int, duration int64, isAnswered bool) *Wait {
 	call := &run.Steps[index]
-	return &Wait{c, host, run, call, call.ReceiveTime, call.ReceiveTime + duration, isAnswered}
+	return &Wait{
+		catalog:    c,
+		host:       host,
+		run:        run,
+		call:       call,
+		start:      call.ReceiveTime,
+		end:        call.ReceiveTime + duration,
+		isAnswered: isAnswered,
+	}
 }
 
-// rival is another call with the type and the receiver of a Wait.
-type rival struct {
+// competingCall is another call with the type and the receiver of a Wait.
+type competingCall struct {
 	use
 	// start is its receipt. end is its reply, or for a hidden call the latest time at which that can have been sent.
 	start, end int64
@@ -61,13 +69,13 @@ func (w *Wait) FindBlocker(history History) ([]Reason, error) {
 	if err != nil {
 		return nil, err
 	}
-	rivals, err := w.listRivals(history)
+	competitors, err := w.listCompetingCalls(history)
 	if err != nil {
 		return nil, err
 	}
-	blocker := w.chooseBlocker(rivals)
+	blocker := w.chooseBlocker(competitors)
 	if blocker == nil {
-		blocker = w.chooseBlocker(slices.DeleteFunc(rivals, func(other rival) bool { return !other.hasSameKey }))
+		blocker = w.chooseBlocker(slices.DeleteFunc(competitors, func(other competingCall) bool { return !other.hasSameKey }))
 	}
 	if blocker == nil || seen == silentHost && !blocker.hasSameKey {
 		return nil, nil
@@ -97,13 +105,14 @@ func (w *Wait) findActivity(history History) (activity, error) {
 		if err != nil {
 			return silentHost, err
 		}
-		isPrompt := event.From == w.call.To && event.Call != nil && event.Time-event.Call.Time < duration/promptDivisor
-		if isPrompt && event.Time >= w.start+duration/4 && event.Time < w.end-duration/4 {
+		isFast := event.From == w.call.To && event.Call != nil && event.Time-event.Call.Time < duration/fastReplyDivisor
+		if isFast && event.Time >= w.start+duration/4 && event.Time < w.end-duration/4 {
 			return responsiveCallee, nil
 		}
 		nextTime, longestGap = event.Time, max(longestGap, nextTime-event.Time)
 	}
-	switch longestGap = max(longestGap, nextTime-w.start); {
+	longestGap = max(longestGap, nextTime-w.start)
+	switch {
 	case longestGap > duration*3/4:
 		return silentHost, nil
 	case longestGap > duration/5:
@@ -112,20 +121,20 @@ func (w *Wait) findActivity(history History) (activity, error) {
 	return activeHost, nil
 }
 
-// listRivals returns the rivals that arrived until the middle of the wait, in the order of their arrival.
-func (w *Wait) listRivals(history History) ([]rival, error) {
-	var rivals []rival
+// listCompetingCalls returns the competing calls that arrived until the middle of the wait, in the order of their arrival.
+func (w *Wait) listCompetingCalls(history History) ([]competingCall, error) {
+	var competitors []competingCall
 	duration, lead := w.end-w.start, 2*(w.start-w.run.Steps[0].ReceiveTime)
 	earliestStart := w.start - maxBlockerAge
 	start := max(w.start-blockerAgeFactor*duration, earliestStart)
 	isQueueEmpty, hasHiddenReply := false, false // the evidence is as in listServiceEnds
-	err := scanRuns(history, &start, w.start+duration/2, Filter{Accept: w.newRivalFilter()}, func(run *infer.Run) {
+	err := scanRuns(history, &start, w.start+duration/2, Filter{Accept: w.newCompetingCallFilter()}, func(run *infer.Run) {
 		for index := range run.Steps {
-			if !w.isRival(run, index) {
+			if !w.isCompetingCall(run, index) {
 				continue
 			}
-			found := w.newRival(newUse(run, index))
-			rivals = append(rivals, found)
+			found := w.newCompetingCall(newUse(run, index))
+			competitors = append(competitors, found)
 			switch {
 			case isQueueEmpty:
 			case found.end > w.start:
@@ -140,26 +149,29 @@ func (w *Wait) listRivals(history History) ([]rival, error) {
 		}
 	})
 	// Calls that share a packet arrive at one time, and are answered in their order.
-	slices.SortStableFunc(rivals, func(a, b rival) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
-	return rivals, err
+	slices.SortStableFunc(competitors, func(a, b competingCall) int {
+		return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end))
+	})
+	return competitors, err
 }
 
-func (w *Wait) newRivalFilter() func(*wire.Event) bool {
+func (w *Wait) newCompetingCallFilter() func(*wire.Event) bool {
 	leadsToHiddenCall := w.catalog.newTriggerFilter(w.host, w.run, w.catalog.getTypeName(w.call))
 	return func(event *wire.Event) bool {
 		return !event.Outbound && event.Type == w.call.Type && event.To == w.call.To || leadsToHiddenCall(event)
 	}
 }
 
-func (w *Wait) isRival(run *infer.Run, index int) bool {
+func (w *Wait) isCompetingCall(run *infer.Run, index int) bool {
 	step := &run.Steps[index]
 	isWaitingCall := step.ReceiveTime == w.start && step.From == w.call.From && slices.Equal(getValues(step), getValues(w.call))
 	return step.Kind == wire.KindCall && step.Type == w.call.Type && step.To == w.call.To && !step.Aborted && !isWaitingCall
 }
 
-func (w *Wait) newRival(call use) rival {
-	step, key := &call.run.Steps[call.request], getValues(w.call)
-	result := rival{use: call, start: step.ReceiveTime, end: notAnswered}
+func (w *Wait) newCompetingCall(call use) competingCall {
+	step := &call.run.Steps[call.request]
+	key := getValues(w.call)
+	result := competingCall{use: call, start: step.ReceiveTime, end: notAnswered}
 	result.hasSameKey = slices.ContainsFunc(key, func(value wire.Value) bool { return value.Present }) && slices.Equal(getValues(step), key)
 	switch {
 	case call.reply == infer.NoStep:
@@ -171,26 +183,28 @@ func (w *Wait) newRival(call use) rival {
 	return result
 }
 
-// chooseBlocker returns the one of rivals that was the oldest open call, and so was being served, during most of the
+// chooseBlocker returns the one of competitors that was the oldest open call, and so was being served, during most of the
 // wait. It returns nil if they and the waiting call do not form one queue, or if that was not busy for most of the wait.
-func (w *Wait) chooseBlocker(rivals []rival) *rival {
+func (w *Wait) chooseBlocker(competitors []competingCall) *competingCall {
 	duration := w.end - w.start
-	if w.isOvertaken(rivals) {
+	if w.isOvertaken(competitors) {
 		return nil
 	}
-	var blocker *rival
-	busyTime, longestOverlap, hasHandover := w.start, duration/4, false
-	for index, end := range listServiceEnds(rivals) {
-		if rivals[index].start > w.start {
+	var blocker *competingCall
+	busyTime := w.start
+	longestOverlap := duration / 4
+	hasHandover := false
+	for index, end := range listServiceEnds(competitors) {
+		if competitors[index].start > w.start {
 			break
 		}
 		hasHandover = hasHandover || end > w.end-duration/2 && end <= w.end+duration/32
 		if overlap := min(end, w.end) - busyTime; overlap > longestOverlap {
-			blocker, longestOverlap = &rivals[index], overlap
+			blocker, longestOverlap = &competitors[index], overlap
 		}
 		busyTime = max(busyTime, end)
 	}
-	// A late reply follows the end of a call ahead, and a caller that gave up was still queued then.
+	// A late reply follows the end of a call ahead, and a caller that timed out was still queued then.
 	if w.isAnswered && hasHandover || !w.isAnswered && busyTime >= w.end-duration/8 {
 		return blocker
 	}
@@ -198,10 +212,10 @@ func (w *Wait) chooseBlocker(rivals []rival) *rival {
 }
 
 // isOvertaken reports whether the receiver answered later calls well before the waiting one. A captured reply proves
-// that, whereas the solver can take a few hidden calls of a queue for prompt ones.
-func (w *Wait) isOvertaken(rivals []rival) bool {
+// that, whereas the solver can take a few hidden calls of a queue for fast ones.
+func (w *Wait) isOvertaken(competitors []competingCall) bool {
 	balance := 0
-	for _, other := range rivals {
+	for _, other := range competitors {
 		switch {
 		case other.start <= w.start:
 		case other.end >= w.end-(w.end-w.start)/4:
@@ -215,16 +229,20 @@ func (w *Wait) isOvertaken(rivals []rival) bool {
 	return balance > 0
 }
 
-func (r *rival) isReplyCaptured() bool {
+func (r *competingCall) isReplyCaptured() bool {
 	return r.reply != infer.NoStep && r.run.Steps[r.reply].Event != nil
 }
 
-// listServiceEnds returns the end of each of rivals. One whose reply was not captured has ended once a later one has.
+// listServiceEnds returns the end of each of competitors. One whose reply was not captured has ended once a later one has.
 // The solver may have given a hidden reply to the wrong call, so it takes two of those, and no captured one, to show that.
-func listServiceEnds(rivals []rival) []int64 {
-	ends := make([]int64, len(rivals))
-	var capturedEnd, firstHiddenEnd, secondHiddenEnd int64 = notAnswered, notAnswered, notAnswered // among the later rivals
-	for index, current := range slices.Backward(rivals) {
+func listServiceEnds(competitors []competingCall) []int64 {
+	ends := make([]int64, len(competitors))
+	var (
+		capturedEnd     int64 = notAnswered
+		firstHiddenEnd  int64 = notAnswered
+		secondHiddenEnd int64 = notAnswered
+	) // among the later competitors
+	for index, current := range slices.Backward(competitors) {
 		switch {
 		case current.isReplyCaptured():
 			ends[index], capturedEnd = current.end, min(capturedEnd, current.end)
@@ -234,7 +252,8 @@ func listServiceEnds(rivals []rival) []int64 {
 		default:
 			ends[index] = min(current.end, secondHiddenEnd)
 		}
-		firstHiddenEnd, secondHiddenEnd = min(firstHiddenEnd, current.end), min(secondHiddenEnd, max(firstHiddenEnd, current.end))
+		secondHiddenEnd = min(secondHiddenEnd, max(firstHiddenEnd, current.end))
+		firstHiddenEnd = min(firstHiddenEnd, current.end)
 	}
 	return ends
 }

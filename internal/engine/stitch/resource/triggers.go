@@ -49,12 +49,15 @@ func (c *Catalog) newTriggerFilter(host deployment.HostIndex, run *infer.Run, me
 	isTrigger := map[string]bool{}
 	for pending := slices.Clone(messages); len(pending) > 0; pending = pending[1:] {
 		for _, sender := range c.handoffs[pending[0]] {
-			if !isTrigger[sender.rule.Trigger] && c.isLocalClass(host, run, sender.rule.Class) && c.isLocalClass(host, run, sender.step.To) {
-				isTrigger[sender.rule.Trigger], pending = true, append(pending, sender.rule.Trigger)
+			if !isTrigger[sender.rule.Trigger] && c.isLocalClass(host, run, sender.rule.Class) &&
+				c.isLocalClass(host, run, sender.step.To) {
+				isTrigger[sender.rule.Trigger] = true
+				pending = append(pending, sender.rule.Trigger)
 			}
 		}
 	}
 	return func(event *wire.Event) bool {
-		return len(isTrigger) > 0 && !event.Outbound && event.Kind != wire.KindReply && (event.Type < 0 || isTrigger[c.model.Types[event.Type].Name])
+		return len(isTrigger) > 0 && !event.Outbound && event.Kind != wire.KindReply &&
+			(event.Type < 0 || isTrigger[c.model.Types[event.Type].Name])
 	}
 }

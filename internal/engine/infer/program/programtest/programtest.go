@@ -89,7 +89,8 @@ type Option func(*model.Step)
 
 // WithFanout calls every peer.
 func WithFanout(call *model.Step) {
-	call.FanoutAll, call.Spread = true, NewHistogram(10*time.Microsecond)
+	call.FanoutAll = true
+	call.Spread = NewHistogram(10 * time.Microsecond)
 }
 
 // WithTimeout adds a timeout, with a refusal after it.
@@ -131,7 +132,8 @@ func NewLoop(maxIterations int, body ...model.Step) model.Step {
 // of its activations; a point takes 5 ms. Front's peers are Lock and the first two points.
 func NewModel(steps ...model.Step) *model.Model {
 	blocked, moved := NewReply("Blocked"), NewReply("Moved")
-	blocked.Count, moved.Delay = 4, NewHistogram(5*time.Millisecond)
+	blocked.Count = 4
+	moved.Delay = NewHistogram(5 * time.Millisecond)
 	check := NewChoice([]model.Decision{{Counts: []int{396, 4}}}, []model.Step{NewReply("Free")}, []model.Step{blocked})
 	return &model.Model{
 		Parameters: model.Parameters{MaxActivation: int64(40 * time.Second)},
@@ -142,7 +144,9 @@ func NewModel(steps ...model.Step) *model.Model {
 				{Name: "client", Class: "Client", Host: "b"},
 				{Name: "front", Class: "Front", Host: "a", Peers: []string{"lock", "point-1", "point-2"}},
 				{Name: "lock", Class: "Lock", Host: "a"},
-				{Name: "point-1", Class: "Point", Host: "b"}, {Name: "point-2", Class: "Point", Host: "b"}, {Name: "point-3", Class: "Point", Host: "b"},
+				{Name: "point-1", Class: "Point", Host: "b"},
+				{Name: "point-2", Class: "Point", Host: "b"},
+				{Name: "point-3", Class: "Point", Host: "b"},
 			},
 		},
 		Rules: []model.Rule{
