@@ -43,7 +43,8 @@ func (w *backlogWindow) recordSuccess(delay time.Duration) {
 	defer w.mutex.Unlock()
 	w.successCount++
 	if delay > 0 {
-		w.successCount, w.opensAt = 0, time.Now().Add(min(delay, MaxBacklogDelay))
+		w.successCount = 0
+		w.opensAt = time.Now().Add(min(delay, MaxBacklogDelay))
 	}
 }
 

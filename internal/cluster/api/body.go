@@ -124,7 +124,8 @@ func DecodeFrames(body []byte, maxCount int) ([][]byte, error) {
 			return nil, input.Errorf("frame %d is truncated", len(frames))
 		}
 		end := frameHeaderSize + int(binary.LittleEndian.Uint32(body))
-		frames, body = append(frames, body[frameHeaderSize:end:end]), body[end:]
+		frames = append(frames, body[frameHeaderSize:end:end])
+		body = body[end:]
 	}
 	return frames, nil
 }

@@ -93,7 +93,8 @@ func NewClient(address string, identity *credentials.Identity) (*Client, error) 
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	if identity != nil {
-		client.scheme, transport.TLSClientConfig = "https", identity.ClientConfig()
+		client.scheme = "https"
+		transport.TLSClientConfig = identity.ClientConfig()
 	}
 	return client, nil
 }
@@ -115,8 +116,12 @@ func (c *Client) NewPool() *Client {
 
 // cloneTransport returns a client like c that connects through dialer, and its new transport.
 func (c *Client) cloneTransport(dialer *net.Dialer) (*Client, *http.Transport) {
-	pool, httpClient, transport := *c, *c.http, c.http.Transport.(*http.Transport).Clone()
-	pool.http, httpClient.Transport, transport.DialContext = &httpClient, transport, dialer.DialContext
+	pool := *c
+	httpClient := *c.http
+	transport := c.http.Transport.(*http.Transport).Clone()
+	pool.http = &httpClient
+	httpClient.Transport = transport
+	transport.DialContext = dialer.DialContext
 	return &pool, transport
 }
 

@@ -18,8 +18,8 @@ const (
 // connections should cost no packets.
 var nodeDialer = &net.Dialer{Timeout: dialTimeout}
 
-// userDialer is for requests that may rightly take long. A machine that loses power sends no reset,
-// so only TCP's probes tell it from a busy one.
+// userDialer is for long-running requests. A machine that loses power sends no reset,
+// so only TCP's probes distinguish it from a busy one.
 var userDialer = &net.Dialer{
 	Timeout: dialTimeout,
 	KeepAliveConfig: net.KeepAliveConfig{

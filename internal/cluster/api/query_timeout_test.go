@@ -24,8 +24,9 @@ func TestQueryEndsWhenCollectorIsPaused(t *testing.T) {
 			transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
 				return local, nil
 			}}
-			client, start := &Client{address: "127.0.0.1:7400", scheme: "http",
-				http: &http.Client{Transport: transport}}, time.Now()
+			client := &Client{address: "127.0.0.1:7400", scheme: "http",
+				http: &http.Client{Transport: transport}}
+			start := time.Now()
 			_, _, err := client.ExplainJSON(t.Context(), trace.Query{}, "")
 			elapsed := time.Since(start)
 			if err == nil || !strings.Contains(err.Error(), "ask another collector") || elapsed < 9*time.Second ||

@@ -118,10 +118,12 @@ func splitBatches(segments [][]byte) ([]batch, error) {
 		if err != nil {
 			return nil, input.Errorf("segment %d of the upload: %w", i, err)
 		}
-		slot, last := timeline.SlotAt(header.Range.Start), len(batches)-1
+		slot := timeline.SlotAt(header.Range.Start)
+		last := len(batches) - 1
 		if last < 0 || batches[last].slot != slot || batches[last].size+len(data) > maxBatchSize ||
 			i-batches[last].start == MaxUploadSegments {
-			batches, last = append(batches, batch{slot: slot, start: i}), last+1
+			batches = append(batches, batch{slot: slot, start: i})
+			last++
 		}
 		batches[last].end = i + 1
 		batches[last].size += len(data)
@@ -224,7 +226,7 @@ func (u *Uploader) rankTargets(host string, slot timeline.Slot) []Member {
 	return placement.Defer(targets, func(target Member) bool { return now.Before(u.suspectUntil[target.Address]) })
 }
 
-// recordResponse ranks the targets that failed last for a while, and refreshes a roster that may be stale.
+// recordResponse ranks the targets that failed last for suspectDuration, and refreshes a roster that may be stale.
 func (u *Uploader) recordResponse(ctx context.Context, failed []Member, rosterVersion uint64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -239,7 +241,7 @@ func (u *Uploader) recordResponse(ctx context.Context, failed []Member, rosterVe
 }
 
 func (u *Uploader) refreshRoster(ctx context.Context) error {
-	roster, err := askAnyCollector(ctx, u, (*Client).GetRoster)
+	roster, err := callAnyCollector(ctx, u, (*Client).GetRoster)
 	if err != nil {
 		return fmt.Errorf("get roster: %w", err)
 	}
@@ -251,18 +253,18 @@ func (u *Uploader) refreshRoster(ctx context.Context) error {
 
 // DescribeHost returns what the model that applies at the given time says about host.
 func (u *Uploader) DescribeHost(ctx context.Context, host string, at int64) (HostDescription, error) {
-	return askAnyCollector(ctx, u, func(client *Client, ctx context.Context) (HostDescription, error) {
+	return callAnyCollector(ctx, u, func(client *Client, ctx context.Context) (HostDescription, error) {
 		return client.DescribeHost(ctx, host, at)
 	})
 }
 
-// askAnyCollector returns the first result of ask from a collector that u knows.
-func askAnyCollector[Result any](ctx context.Context, u *Uploader,
-	ask func(*Client, context.Context) (Result, error)) (none Result, failure error) {
+// callAnyCollector returns the first result of ask from a collector that u knows.
+func callAnyCollector[Result any](ctx context.Context, u *Uploader,
+	call func(*Client, context.Context) (Result, error)) (none Result, failure error) {
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
 	for result := range hedge.Run(ctx, u.rankTargets("", 0), 1, minHedgeDelay/2, func(target Member) (Result, error) {
-		return ask(u.client.ForMember(target), ctx)
+		return call(u.client.ForMember(target), ctx)
 	}) {
 		if result.Err == nil {
 			return result.Value, nil

@@ -39,7 +39,7 @@ func (w EncodedWindow) Decode() (capture.Window, error) {
 	var drops []capture.Drop
 	for _, piece := range w.Pieces {
 		if piece.Segment < 0 || piece.Segment >= len(w.Segments) || piece.IsEmpty() {
-			return capture.Window{}, errors.New("window has an invalid piece")
+			return capture.Window{}, fmt.Errorf("piece %+v of a window with %d segments is invalid", piece, len(w.Segments))
 		}
 		part, err := segment.NewPart(w.Segments[piece.Segment], piece.Range)
 		if err != nil {
@@ -102,7 +102,7 @@ func EncodeSegments(metadata any, segments [][]byte) ([]byte, error) {
 func DecodeSegments(body []byte, metadata any) ([][]byte, error) {
 	frames, err := DecodeFrames(body, math.MaxInt)
 	if err != nil || len(frames) == 0 {
-		return nil, errors.New("response is not a list of frames")
+		return nil, fmt.Errorf("a response of %d bytes is not a list of frames", len(body))
 	}
 	return frames[1:], json.Unmarshal(frames[0], metadata)
 }

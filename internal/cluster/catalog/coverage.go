@@ -15,13 +15,15 @@ const repeatedDetail = "the host's clock passed this time twice, and the cluster
 
 // ListReadable returns the parts of the spans that lie in r and have not expired.
 func (h Host) ListReadable(r timeline.Range) []Span {
-	spans, expired := h.ClipSpans(r), clipRanges(h.Expired, r)
+	spans := h.ClipSpans(r)
+	expired := clipRanges(h.Expired, r)
 	if len(expired) == 0 {
 		return spans
 	}
 	var readable []Span
 	for _, span := range spans {
-		for _, span.Range = range timeline.SubtractRanges([]timeline.Range{span.Range}, expired) {
+		for _, part := range timeline.SubtractRanges([]timeline.Range{span.Range}, expired) {
+			span.Range = part
 			readable = append(readable, span)
 		}
 	}
@@ -72,7 +74,8 @@ func (s *State) GetCoverageVersion(r timeline.Range, hosts ...string) (version u
 
 // BindCoverageVersion returns GetCoverageVersion for the one host name, without a lookup in each call.
 func (s *State) BindCoverageVersion(name string) func(timeline.Range) uint64 {
-	host, nameHash := s.Hosts[name], xxhash.Sum64String(name)
+	host := s.Hosts[name]
+	nameHash := xxhash.Sum64String(name)
 	return func(r timeline.Range) uint64 { return host.hashCoverage(nameHash, r) }
 }
 

@@ -100,7 +100,8 @@ func (h Host) removeSpans(r timeline.Range) []Span {
 }
 
 func (h Host) applyClaim(claim Claim) []Span {
-	claimed, claimant := claim.Epoch.Range(), claim.Epoch.ID
+	claimed := claim.Epoch.Range()
+	claimant := claim.Epoch.ID
 	spans := h.removeSpans(claimed)
 	position := claimed.Start
 	for _, span := range h.ClipSpans(claimed) {

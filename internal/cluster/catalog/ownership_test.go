@@ -25,7 +25,8 @@ func findOwner(t *testing.T, host Host, instant int64) (owner uint64) {
 func TestClaimsNeverChangeTheOwnerOfStoredData(t *testing.T) {
 	const instantCount = 60
 	for seed := range uint64(500) {
-		random, state := rand.New(rand.NewPCG(seed, 1)), &State{}
+		random := rand.New(rand.NewPCG(seed, 1))
+		state := &State{}
 		watermarks, storedBy := map[uint64]int64{}, map[int64]uint64{}
 		for range 20 {
 			start := random.Int64N(instantCount)
@@ -52,7 +53,8 @@ func TestClaimsNeverChangeTheOwnerOfStoredData(t *testing.T) {
 }
 
 func TestStaleFencesAndClaimsHaveNoEffect(t *testing.T) {
-	first, second := api.Epoch{Host: "host", ID: 1, End: api.OpenEnd}, api.Epoch{Host: "host", ID: 2, End: api.OpenEnd}
+	first := api.Epoch{Host: "host", ID: 1, End: api.OpenEnd}
+	second := api.Epoch{Host: "host", ID: 2, End: api.OpenEnd}
 	state := (&State{}).applyCommand(1, Command{Claim: &Claim{Epoch: first}})
 	state = state.applyCommand(2, Command{Claim: &Claim{Epoch: second}}).applyCommand(3,
 		Command{Fence: &Fence{Host: "host"}})

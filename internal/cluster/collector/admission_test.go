@@ -21,7 +21,8 @@ func TestSlowCollectorRanksLastForWrites(t *testing.T) {
 }
 
 func TestOverloadRefusesBacklogBeforeLiveData(t *testing.T) {
-	f, epoch := startFixture(t, 2, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 2, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	requireSuccess(t, f.Nodes[0].OccupyBacklogBudget())
 	body := api.EncodeFrames(makeSegments(t, epoch, 0, 1))
 	_, err := f.Client(0).PostSegments(t.Context(), api.SegmentsPath,

@@ -22,7 +22,9 @@ func parseUpload(t *testing.T, segments ...[]byte) (upload replica.Upload) {
 }
 
 func TestEachUploadOfABatchHasItsOwnResult(t *testing.T) {
-	f, displaced, owner := startFixture(t, 2, collectortest.Options{}), makeLiveEpoch(1, 0), makeImportEpoch(2, 0, 8)
+	f := startFixture(t, 2, collectortest.Options{})
+	displaced := makeLiveEpoch(1, 0)
+	owner := makeImportEpoch(2, 0, 8)
 	other := api.Epoch{Host: "other", ID: 3, Start: getTileStart(0), End: api.OpenEnd}
 	f.uploadTiles(owner, 0, 8)
 	f.uploadTiles(other, 0, 1)

@@ -47,6 +47,8 @@ func normalizeConfig(config Config) (_ Config, err error) {
 			return config, err
 		}
 	}
-	config.Listen, config.Advertise, config.Join = addresses[0], addresses[1], addresses[2:]
+	config.Listen = addresses[0]
+	config.Advertise = addresses[1]
+	config.Join = addresses[2:]
 	return config, nil
 }

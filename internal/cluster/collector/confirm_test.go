@@ -42,7 +42,9 @@ func TestTakeoverChangesNoRangeThatWasRead(t *testing.T) {
 }
 
 func TestReadOfAnOnlyCopyProtectsItFromTakeover(t *testing.T) {
-	f, first, second := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0), makeLiveEpoch(2, 0)
+	f := startFixture(t, 3, collectortest.Options{})
+	first := makeLiveEpoch(1, 0)
+	second := makeLiveEpoch(2, 0)
 	f.uploadTiles(first, 0, 4)
 	f.WaitUntilReady()
 	requireSuccess(t, f.Nodes[0].StoreOnlyCopy(makeSegments(t, first, 4, 5)[0]))

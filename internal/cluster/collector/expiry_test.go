@@ -28,10 +28,13 @@ func (f *fixture) waitForSegmentCount(span timeline.Range, expected int) {
 
 func TestRetentionDeletesAllButHeldRecords(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{Configure: configureRetention})
-	epoch, hold, all := makeImportEpoch(1, 0, 40), f.addHold(0, 10, 12), makeRange(0, 40)
+	epoch := makeImportEpoch(1, 0, 40)
+	hold := f.addHold(0, 10, 12)
+	all := makeRange(0, 40)
 	f.uploadTiles(epoch, 0, 40)
 	f.putRecords(0, 0, 40)
-	heldVersion, allVersion := f.Nodes[0].GetCoverageVersion(makeRange(10, 12)), f.Nodes[0].GetCoverageVersion(all)
+	heldVersion := f.Nodes[0].GetCoverageVersion(makeRange(10, 12))
+	allVersion := f.Nodes[0].GetCoverageVersion(all)
 	f.waitForSegmentCount(all, 2)
 	f.waitForRecordCount(0, 40, 2*3)
 	f.checkWindow(all, makePackets(epoch, 10, 12), makeMissing(0, 10, timeline.Expired),
@@ -57,7 +60,8 @@ func TestHoldInEveryPartitionDoesNotStopIngestOnFullDisks(t *testing.T) {
 		configureRetention(index, config)
 		config.MaxStoredBytes = 8000
 	}})
-	held, other := makeLiveEpoch(1, 0), api.Epoch{Host: "other", ID: 2, Start: getTileStart(0), End: api.OpenEnd}
+	held := makeLiveEpoch(1, 0)
+	other := api.Epoch{Host: "other", ID: 2, Start: getTileStart(0), End: api.OpenEnd}
 	f.uploadTiles(held, 0, 1)
 	_, err := f.Client(0).AddHold(t.Context(), api.Hold{
 		Hosts: []string{"host"}, Start: time.Unix(0, baseTime), End: time.Unix(0, getTileStart(1000)),
@@ -94,7 +98,8 @@ func TestExpiredTimeCanBeImportedAgain(t *testing.T) {
 }
 
 func TestHoldListsDowntimeButNotTheFutureOfALiveAgent(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 4)
 	f.uploadSegments(epoch, encodeSegment(t,
 		segment.Header{Host: "host", Epoch: 1, Range: makeRange(4, 8), Uncovered: true}, nil))
@@ -108,8 +113,9 @@ func TestHoldListsDowntimeButNotTheFutureOfALiveAgent(t *testing.T) {
 }
 
 func TestWrongImportCanBeReplaced(t *testing.T) {
-	f, wrong, right := startFixture(t, 3, collectortest.Options{}), makeImportEpoch(0xa, 0, 16),
-		makeImportEpoch(0xb, 4, 20)
+	f := startFixture(t, 3, collectortest.Options{})
+	wrong := makeImportEpoch(0xa, 0, 16)
+	right := makeImportEpoch(0xb, 4, 20)
 	f.uploadTiles(wrong, 0, 16)
 	if outcomes := f.uploadTiles(right, 4, 20); outcomes[0] != api.NotOwned {
 		t.Fatalf("outcomes %v, expected a rejection", outcomes)
@@ -118,7 +124,8 @@ func TestWrongImportCanBeReplaced(t *testing.T) {
 	if err != nil || len(epochs) != 2 || epochs[0].End.UnixNano() != wrong.End {
 		t.Fatalf("epochs %v and error %v", epochs, err)
 	}
-	hold, version := f.addHold(0, 1, 2), f.Nodes[2].GetCoverageVersion(makeRange(4, 8), "host")
+	hold := f.addHold(0, 1, 2)
+	version := f.Nodes[2].GetCoverageVersion(makeRange(4, 8), "host")
 	_, err = f.Client(2).RemoveEpoch(t.Context(), "host", epochs[0].Epoch)
 	if !input.IsError(err) || !strings.Contains(err.Error(), hold.ID) {
 		t.Errorf("the removal of a held epoch returned %v", err)

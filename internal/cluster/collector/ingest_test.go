@@ -19,7 +19,8 @@ import (
 )
 
 func TestEveryCollectorReadsResentSegmentsOnce(t *testing.T) {
-	f, epoch := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 5, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	for range 2 {
 		outcomes := f.uploadTiles(epoch, 0, 80)
 		if !slices.Equal(outcomes, slices.Repeat([]api.Outcome{api.Stored}, 80)) {
@@ -33,7 +34,8 @@ func TestEveryCollectorReadsResentSegmentsOnce(t *testing.T) {
 }
 
 func TestUncoveredAndFinalSegmentsReadAsNotCaptured(t *testing.T) {
-	f, epoch := startFixture(t, 4, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 4, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	const resumeTile = 1_000_000
 	f.uploadTiles(epoch, 0, 2)
 	f.uploadSegments(epoch,
@@ -47,7 +49,8 @@ func TestUncoveredAndFinalSegmentsReadAsNotCaptured(t *testing.T) {
 }
 
 func TestOneCopyIsNeverAcknowledged(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 1)
 	f.WaitUntilReady()
 	f.Stop(1, 2)
@@ -76,7 +79,9 @@ func TestOneCopyIsNeverAcknowledged(t *testing.T) {
 }
 
 func TestSecondAgentTakesOverOnlyAboveTheWatermark(t *testing.T) {
-	f, first, second := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0), makeLiveEpoch(2, 4)
+	f := startFixture(t, 3, collectortest.Options{})
+	first := makeLiveEpoch(1, 0)
+	second := makeLiveEpoch(2, 4)
 	f.uploadTiles(first, 0, 8)
 	if _, err := f.tryUpload(second, makeSegments(t, second, 4, 6)); api.GetStatusCode(err) != http.StatusConflict {
 		t.Fatalf("upload beside a running agent returned %v, expected status 409", err)
@@ -94,7 +99,9 @@ func TestSecondAgentTakesOverOnlyAboveTheWatermark(t *testing.T) {
 
 // A paused agent seals its idle time as one segment, in which the second agent can have started.
 func TestSegmentAcrossATakeoverIsPartlyOwned(t *testing.T) {
-	f, first, second := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0), makeLiveEpoch(2, 5)
+	f := startFixture(t, 3, collectortest.Options{})
+	first := makeLiveEpoch(1, 0)
+	second := makeLiveEpoch(2, 5)
 	f.uploadTiles(first, 0, 4)
 	startup := encodeSegment(t, segment.Header{Host: "host", Epoch: 2, Range: makeRange(5, 6), Uncovered: true}, nil)
 	f.uploadSegments(second, append(makeSegments(t, second, 6, 10), startup)...)
@@ -107,8 +114,9 @@ func TestSegmentAcrossATakeoverIsPartlyOwned(t *testing.T) {
 
 func TestOverlappingImportsKeepWhatWasStoredFirst(t *testing.T) {
 	f := startFixture(t, 3, collectortest.Options{})
-	finished, interrupted, enclosing := makeImportEpoch(1, 10, 20), makeImportEpoch(2, 30, 40),
-		makeImportEpoch(3, 0, 50)
+	finished := makeImportEpoch(1, 10, 20)
+	interrupted := makeImportEpoch(2, 30, 40)
+	enclosing := makeImportEpoch(3, 0, 50)
 	f.uploadTiles(finished, 10, 20)
 	f.uploadTiles(interrupted, 30, 33)
 	f.checkWindow(makeRange(19, 22), makePackets(finished, 19, 20), makeMissing(20, 22, timeline.NotCaptured))
@@ -123,7 +131,8 @@ func TestOverlappingImportsKeepWhatWasStoredFirst(t *testing.T) {
 }
 
 func TestOtherContentForAStoredRangeIsAConflict(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 1)
 	f.waitForCopies(0, 1, 3)
 	other := encodeSegment(t, segment.Header{Host: "host", Epoch: 1, Range: makeRange(0, 1)}, nil)
@@ -156,7 +165,8 @@ func TestCopiesGoToDifferentZonesAndAvoidAFullDisk(t *testing.T) {
 }
 
 func TestBadUploadsAreRefusedAndRegisterNothing(t *testing.T) {
-	f, epoch := startFixture(t, 2, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 2, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	valid := makeSegments(t, epoch, 0, 1)[0]
 	corrupt := slices.Clone(valid)
 	corrupt[len(corrupt)/2] ^= 1
@@ -189,7 +199,8 @@ func TestBadUploadsAreRefusedAndRegisterNothing(t *testing.T) {
 }
 
 func TestStatusReportsCoverageAndBacklog(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 8)
 	f.uploadSegments(epoch, encodeSegment(t,
 		segment.Header{Host: "host", Epoch: 1, Range: makeRange(8, 16), Uncovered: true}, nil))
@@ -226,7 +237,8 @@ func TestStatusReportsCoverageAndBacklog(t *testing.T) {
 }
 
 func TestUnresponsiveCollectorBlocksNeitherWritesNorReads(t *testing.T) {
-	f, epoch := startFixture(t, 4, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 4, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 40)
 	f.Stop(0)
 	listener, err := net.Listen("tcp", f.Addresses[0]) // like a paused process, it never accepts
@@ -250,7 +262,8 @@ func truncateBody(t *testing.T, valid []byte) []byte {
 }
 
 func TestDowntimeFromAnOldSpoolHidesNoStoredPackets(t *testing.T) {
-	f, epoch := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 5, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 80)
 	f.uploadSegments(epoch, encodeSegment(t,
 		segment.Header{Host: "host", Epoch: 1, Range: makeRange(2, 90), Uncovered: true}, nil))
@@ -258,7 +271,8 @@ func TestDowntimeFromAnOldSpoolHidesNoStoredPackets(t *testing.T) {
 }
 
 func TestReadsAtTheLiveEdgeSeeEachAcknowledgedSegment(t *testing.T) {
-	f, epoch := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 5, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	start := int((time.Now().Add(time.Hour).UnixNano() - baseTime) / timeline.TileLength)
 	for end := start + 1; end < start+4; end++ {
 		f.uploadTiles(epoch, end-1, end)

@@ -106,7 +106,8 @@ func Open(config Config) (_ *Node, err error) {
 func (n *Node) openServices() error {
 	address := cmp.Or(n.config.Advertise, n.listener.Addr().String())
 	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().IsUnspecified() {
-		return input.Errorf("--listen %s is a wildcard address, so --advertise must name one that other machines can reach", n.config.Listen)
+		return input.Errorf("--listen %s is a wildcard address, so --advertise must name one that other machines can reach",
+			n.config.Listen)
 	}
 	client, err := api.NewClient(address, n.config.Identity)
 	if err != nil {

@@ -17,7 +17,8 @@ import (
 )
 
 func TestPendingRangesStartAtTheWatermarks(t *testing.T) {
-	f, live := startFixture(t, 5, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 5, collectortest.Options{})
+	live := makeLiveEpoch(1, 0)
 	f.uploadTiles(live, 0, 12)
 	f.uploadTiles(api.Epoch{Host: "finished", ID: 2, Start: getTileStart(0), End: getTileStart(4)}, 0, 4)
 	expected := timeline.Missing{
@@ -46,7 +47,8 @@ func TestPendingRangesStartAtTheWatermarks(t *testing.T) {
 }
 
 func TestTimeThatAClockPassedTwiceIsMissingButKeepsItsFrames(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 16)
 	final := segment.Header{
 		Host: "host", Epoch: 1, Range: makeRange(16, 17), Final: true, ClockStep: -9 * timeline.TileLength,

@@ -42,7 +42,8 @@ func (f *fixture) checkHoldCount(expected int) {
 }
 
 func TestEveryDiskCanBeReplacedInTurn(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeImportEpoch(1, 0, 40)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeImportEpoch(1, 0, 40)
 	f.uploadTiles(epoch, 0, 40)
 	for index := range 3 {
 		oldID := f.Nodes[index].Self().ID
@@ -57,7 +58,8 @@ func TestEveryDiskCanBeReplacedInTurn(t *testing.T) {
 }
 
 func TestRestartOfAllWithAnEmptyAndAnOldDisk(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeImportEpoch(1, 0, 40)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeImportEpoch(1, 0, 40)
 	f.Stop(1)
 	restore := f.backUpDisk(1)
 	f.Restart(1)
@@ -166,7 +168,8 @@ func TestDecommissionMovesSegmentsFirst(t *testing.T) {
 }
 
 func TestCorruptSegmentsAndCatalogAreReplaced(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeImportEpoch(1, 0, 40)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeImportEpoch(1, 0, 40)
 	f.uploadTiles(epoch, 0, 40)
 	f.waitForCopies(0, 40, 3)
 	f.Stop(1)
@@ -206,7 +209,8 @@ func TestBadConfigurationsAreRefused(t *testing.T) {
 }
 
 func TestClusterOfTwoSurvivesTheLossOfEitherDisk(t *testing.T) {
-	f, epoch := startFixture(t, 2, collectortest.Options{}), makeImportEpoch(1, 0, 8)
+	f := startFixture(t, 2, collectortest.Options{})
+	epoch := makeImportEpoch(1, 0, 8)
 	f.uploadTiles(epoch, 0, 8)
 	for index := range 2 {
 		f.wipeDisks(index)
@@ -233,7 +237,8 @@ func TestRepairResumesWhenACollectorAcceptsWritesAgain(t *testing.T) {
 }
 
 func TestDeletedActiveFileIsReplaced(t *testing.T) {
-	f, epoch := startFixture(t, 3, collectortest.Options{}), makeLiveEpoch(1, 0)
+	f := startFixture(t, 3, collectortest.Options{})
+	epoch := makeLiveEpoch(1, 0)
 	f.uploadTiles(epoch, 0, 16)
 	f.waitForCopies(0, 16, 3)
 	requireSuccess(t, os.Remove(filepath.Join(f.Directories[1], "segments/0000000000.data")))

@@ -17,7 +17,10 @@ func TestOneWrongClockDeletesNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error)
 	go func() { stopped <- n.Run(ctx) }()
-	defer func() { cancel(); <-stopped }()
+	defer func() {
+		cancel()
+		<-stopped
+	}()
 	record := store.Record{Descriptor: store.Descriptor{Key: store.Key{Range: timeline.Range{Start: 1, End: 2}}}}
 	if _, err := n.replica.Append([]store.Record{record}); err != nil || n.replica.Seal() != nil {
 		t.Fatal(err)

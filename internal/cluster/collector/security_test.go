@@ -83,7 +83,10 @@ func TestRolesRestrictRoutes(t *testing.T) {
 	}
 	withoutCertificate := loadIdentity("reader").ClientConfig()
 	withoutCertificate.Certificates = nil
-	if _, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: withoutCertificate}}).Get("https://" + cluster.Addresses[0] + api.ReadyPath); err == nil {
+	_, err := (&http.Client{
+		Transport: &http.Transport{TLSClientConfig: withoutCertificate},
+	}).Get("https://" + cluster.Addresses[0] + api.ReadyPath)
+	if err == nil {
 		t.Error("a client without a certificate got a response")
 	}
 }
@@ -111,7 +114,8 @@ func TestCertificateThatExpiredInUseIsNamed(t *testing.T) {
 		"certificate of collector .* has expired.* is after 2009": {expiredServer, validClient},
 	} {
 		server := httptest.NewUnstartedServer(http.NotFoundHandler())
-		server.TLS, server.Config.ErrorLog = parties.server.ServerConfig(), log.New(io.Discard, "", 0)
+		server.TLS = parties.server.ServerConfig()
+		server.Config.ErrorLog = log.New(io.Discard, "", 0)
 		server.StartTLS()
 		defer server.Close()
 		client, err := api.NewClient(server.URL, parties.client)

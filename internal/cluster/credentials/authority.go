@@ -115,7 +115,8 @@ func (i *issuer) ensureClient(path string, holder Holder) error {
 }
 
 func (i *issuer) ensureCollector(names []string) error {
-	path, template := i.joinPath("collector.pem"), newTemplate(Holder{Collector, "collector"})
+	path := i.joinPath("collector.pem")
+	template := newTemplate(Holder{Collector, "collector"})
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	names = append([]string{serverName, "localhost", "127.0.0.1", "::1"}, names...)
 	if !isAbsent(path) {
@@ -124,8 +125,9 @@ func (i *issuer) ensureCollector(names []string) error {
 			return err
 		}
 		template.DNSNames, template.IPAddresses = existing.Leaf.DNSNames, existing.Leaf.IPAddresses
-		if names = slices.DeleteFunc(names,
-			func(name string) bool { return existing.Leaf.VerifyHostname(name) == nil }); len(names) == 0 {
+		names = slices.DeleteFunc(names,
+			func(name string) bool { return existing.Leaf.VerifyHostname(name) == nil })
+		if len(names) == 0 {
 			return nil
 		}
 	}
@@ -166,10 +168,15 @@ func (i *issuer) issueCertificate(path string, template *x509.Certificate) error
 		return err
 	}
 	// A controller whose clock was reset must still be able to verify a collector.
-	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().Add(validity)
-	parent, signer, chain := template, any(key), []byte(nil)
+	template.NotBefore = time.Unix(0, 0)
+	template.NotAfter = time.Now().Add(validity)
+	parent := template
+	signer := any(key)
+	chain := []byte(nil)
 	if i.authority.Leaf != nil {
-		parent, signer, chain = i.authority.Leaf, i.authority.PrivateKey, encodePEM("CERTIFICATE", i.authority.Leaf.Raw)
+		parent = i.authority.Leaf
+		signer = i.authority.PrivateKey
+		chain = encodePEM("CERTIFICATE", i.authority.Leaf.Raw)
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
 	if err != nil {

@@ -89,7 +89,8 @@ func TestLoadRefusesAnExpiredCertificateAndWarnsOfAPublicKeyFile(t *testing.T) {
 }
 
 func TestExpiredCertificateOfAValidAuthorityIsIssuedAgain(t *testing.T) {
-	directory, request := t.TempDir(), Request{AgentHosts: []string{"host"}}
+	directory := t.TempDir()
+	request := Request{AgentHosts: []string{"host"}}
 	path := GetAgentPath(directory, "host")
 	_, err := Initialize(directory, Request{})
 	testutil.NoError(t, err)

@@ -19,11 +19,13 @@ func TestBatcherJoinsRequestsByTarget(t *testing.T) {
 			}
 			return requests
 		})
-		start, promises := time.Now(), []Promise[int]{{}}
+		start := time.Now()
+		promises := []Promise[int]{{}}
 		for index, target := range []string{"a", "b", "a", "failing", "a", "a", "b"} {
 			promises = append(promises, batcher.Add(target, index+1))
 		}
-		actual, expected := WaitForAll(t.Context(), promises), []int{0, 1, 2, 3, 0, 5, 6, 7}
+		actual := WaitForAll(t.Context(), promises)
+		expected := []int{0, 1, 2, 3, 0, 5, 6, 7}
 		if !slices.Equal(actual, expected) || callCount.Load() != 4 || time.Since(start) != delay {
 			t.Errorf("responses %v from %d calls after %s, expected %v from 4 after %s", actual, callCount.Load(),
 				time.Since(start), expected, delay)

@@ -69,7 +69,10 @@ func TestFailover(t *testing.T) {
 
 func TestSlowTaskIsLeftToTheCaller(t *testing.T) {
 	router, owners := newTestRouter(t,
-		newOwner(t, "first", func(ctx context.Context) error { <-ctx.Done(); return nil }))
+		newOwner(t, "first", func(ctx context.Context) error {
+			<-ctx.Done()
+			return nil
+		}))
 	router.policy = router.cluster.Endpoint().NewHedgePolicy(minHedgeDelay)
 	expectResult(t, router, owners, "")
 }

@@ -23,11 +23,11 @@ type Policy[Target comparable] struct {
 	// Set it before the first call.
 	IsOrderFixed bool
 
-	minDelay   time.Duration
-	isSuspect  func(Target) bool
-	hedgeCount *atomic.Uint64
-	latencies  peakLatencies[Target]
-	debt       atomic.Int64 // the calls that it takes to refill the token bucket
+	minDelay     time.Duration
+	isSuspect    func(Target) bool
+	hedgeCount   *atomic.Uint64
+	latencies    peakLatencies[Target]
+	tokenDeficit atomic.Int64 // the calls that it takes to refill the token bucket
 }
 
 // NewPolicy returns a Policy for calls that are not worth duplicating before minDelay. It adds each call that it
@@ -39,12 +39,12 @@ func NewPolicy[Target comparable](minDelay time.Duration, isSuspect func(Target)
 
 // RunAdaptive is Run with one initial call, and with policy in place of a delay. The time before readyAt, in which a
 // call may be waiting for its input, does not count as latency. A first target whose recent calls were outliers
-// changes places with the second, until its peak latency has decayed.
+// is swapped with the second, until its peak latency has decayed.
 func RunAdaptive[Target comparable, Value any](ctx context.Context, policy *Policy[Target], targets []Target,
 	readyAt time.Time,
 	call func(Target) (Value, error)) iter.Seq[Result[Target, Value]] {
-	if policy.debt.Load() > 0 {
-		policy.debt.Add(-1)
+	if policy.tokenDeficit.Load() > 0 {
+		policy.tokenDeficit.Add(-1)
 	}
 	if !policy.IsOrderFixed && len(targets) > 1 && policy.latencies.isMuchSlower(targets[0], targets[1], policy.minDelay) {
 		targets = slices.Concat(targets[1:2], targets[:1], targets[2:])
@@ -80,8 +80,8 @@ func (r adaptiveRun[Target]) shouldHedge(latest Target, elapsed time.Duration) b
 	if latency < r.minDelay || latency < r.latencies.getOutlierLimit(latest) {
 		return false
 	}
-	if r.debt.Add(callsPerHedge) > maxHedgeTokens*callsPerHedge {
-		r.debt.Add(-callsPerHedge)
+	if r.tokenDeficit.Add(callsPerHedge) > maxHedgeTokens*callsPerHedge {
+		r.tokenDeficit.Add(-callsPerHedge)
 		return false
 	}
 	r.hedgeCount.Add(1)

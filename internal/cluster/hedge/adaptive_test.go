@@ -10,7 +10,12 @@ import (
 
 // TestPolicyDuplicatesOnlyOutliers runs on the virtual clock of package synctest.
 func TestPolicyDuplicatesOnlyOutliers(t *testing.T) {
-	const peerCount, minDelay, fast, slow = 4, 150 * time.Millisecond, 5 * time.Millisecond, 3 * time.Second
+	const (
+		peerCount = 4
+		minDelay  = 150 * time.Millisecond
+		fast      = 5 * time.Millisecond
+		slow      = 3 * time.Second
+	)
 	for name, test := range map[string]struct {
 		latencies          [peerCount]time.Duration
 		callsPerPeer       int
@@ -26,7 +31,8 @@ func TestPolicyDuplicatesOnlyOutliers(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var hedgeCount atomic.Uint64
-			policy, start := NewPolicy(minDelay, func(int) bool { return false }, &hedgeCount), time.Now()
+			policy := NewPolicy(minDelay, func(int) bool { return false }, &hedgeCount)
+			start := time.Now()
 			var calls sync.WaitGroup
 			for callIndex := range peerCount * test.callsPerPeer {
 				targets := []int{callIndex % peerCount, (callIndex + 1) % peerCount}
@@ -52,7 +58,11 @@ func TestPolicyDuplicatesOnlyOutliers(t *testing.T) {
 
 func TestSlowTargetIsAvoidedUntilItsPeakDecays(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const minDelay, slowTarget, fastTarget = 30 * time.Millisecond, 0, 1
+		const (
+			minDelay   = 30 * time.Millisecond
+			slowTarget = 0
+			fastTarget = 1
+		)
 		policy := NewPolicy(minDelay, func(int) bool { return false }, new(atomic.Uint64))
 		measureCall := func() time.Duration {
 			start := time.Now()

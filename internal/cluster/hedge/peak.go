@@ -14,9 +14,8 @@ const (
 	outlierFactor = 3
 )
 
-// peakLatencies holds the highest recent latency of each peer. It tells one slow peer, which others can
-// relieve, from a slow cluster, which duplicate work would slow further. The zero value is ready for
-// concurrent use.
+// peakLatencies holds the highest recent latency of each peer. It distinguishes one slow peer, whose calls others can
+// take, from a slow cluster, which duplicate work would slow further. The zero value is ready for concurrent use.
 type peakLatencies[Target comparable] struct {
 	mutex    sync.Mutex
 	byTarget map[Target]peak
@@ -55,7 +54,8 @@ func (l *peakLatencies[Target]) isMuchSlower(target, other Target, minLatency ti
 
 // getOutlierLimit returns outlierFactor times the median peak of the peers other than target, or 0 without any.
 func (l *peakLatencies[Target]) getOutlierLimit(target Target) time.Duration {
-	now, peaks := time.Now(), make([]time.Duration, 0, 16)
+	now := time.Now()
+	peaks := make([]time.Duration, 0, 16)
 	l.mutex.Lock()
 	for otherTarget, other := range l.byTarget {
 		if now.Sub(other.recordedAt) > 10*peakHalfLife {

@@ -66,7 +66,7 @@ type ownerShare struct {
 func (s *ownerShare) getTime() float64 { return s.load / s.speed }
 
 // BalanceOwners returns the id of an owner among members for each host of loads. It keeps the owners in current, by
-// host, except for the few moves that even out the time that each takes. speeds holds, by id, the relative speed of the
+// host, except for the few moves that equalize the time that each takes. speeds holds, by id, the relative speed of the
 // members for which it is not 1.
 func BalanceOwners(members []Member, speeds, loads map[string]float64, current map[string]Assignment) map[string]string {
 	shares := make([]*ownerShare, len(members))
@@ -112,7 +112,9 @@ func moveOneHost(shares []*ownerShare, loads map[string]float64, limit float64) 
 		for index, host := range share.hosts {
 			gain := min(loads[host]/share.speed, share.getTime()-(target.load+loads[host])/target.speed)
 			if gain > bestGain {
-				source, best, bestGain = share, index, gain
+				source = share
+				best = index
+				bestGain = gain
 			}
 		}
 	}
@@ -120,7 +122,9 @@ func moveOneHost(shares []*ownerShare, loads map[string]float64, limit float64) 
 		return false
 	}
 	host := source.hosts[best]
-	source.hosts, source.load = slices.Delete(source.hosts, best, best+1), source.load-loads[host]
-	target.hosts, target.load = append(target.hosts, host), target.load+loads[host]
+	source.hosts = slices.Delete(source.hosts, best, best+1)
+	source.load -= loads[host]
+	target.hosts = append(target.hosts, host)
+	target.load += loads[host]
 	return true
 }

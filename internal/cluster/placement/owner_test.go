@@ -19,7 +19,8 @@ func TestOwnerHoldsACopyAndEarlierRankingsStillFindOne(t *testing.T) {
 		}
 		owner := Assignment{CollectorID: members[4].ID, Since: 100 * timeline.SlotLength}
 		for slot := range timeline.Slot(300) {
-			plain, ranked := RankByHash(members, 7, slot), RankHolders(members, 7, slot, owner)
+			plain := RankByHash(members, 7, slot)
+			ranked := RankHolders(members, 7, slot, owner)
 			zones, sharedCount := map[string]bool{}, 0
 			for _, holder := range ListHolders(ranked) {
 				zones[holder.Zone] = true
@@ -50,7 +51,9 @@ func makeZipfLoads(hostCount int) map[string]float64 {
 // measureOwnerImbalance returns the load of the busiest member over the mean, and the owners as assignments.
 func measureOwnerImbalance(members []Member, loads map[string]float64,
 	owners map[string]string) (float64, map[string]Assignment) {
-	totals, sum, assignments := map[string]float64{}, 0.0, map[string]Assignment{}
+	totals := map[string]float64{}
+	sum := 0.0
+	assignments := map[string]Assignment{}
 	for host, owner := range owners {
 		totals[owner] += loads[host]
 		sum += loads[host]
@@ -61,7 +64,8 @@ func measureOwnerImbalance(members []Member, loads map[string]float64,
 
 func TestOwnersAreBalancedAndStable(t *testing.T) {
 	for _, memberCount := range []int{3, 8, 12} {
-		members, loads := makeMembers(memberCount+1), makeZipfLoads(600)
+		members := makeMembers(memberCount + 1)
+		loads := makeZipfLoads(600)
 		owners := BalanceOwners(members[1:], nil, loads, nil)
 		imbalance, assignments := measureOwnerImbalance(members[1:], loads, owners)
 		if imbalance > startImbalance || len(owners) != len(loads) {
@@ -83,7 +87,8 @@ func TestOwnersAreBalancedAndStable(t *testing.T) {
 }
 
 func TestSlowOwnerKeepsAShareOfHostsThatFitsItsSpeed(t *testing.T) {
-	members, loads := makeMembers(4), map[string]float64{}
+	members := makeMembers(4)
+	loads := map[string]float64{}
 	for i := range 1000 { // each is below 1% of an owner's load
 		loads[fmt.Sprint("host-", i)] = 1
 	}

@@ -45,7 +45,8 @@ func TestCopiesSpanZones(t *testing.T) {
 // measureImbalance returns, sorted, the load of the busiest collector relative to the mean in each
 // of minuteCount minutes. One of the hosts has 20 times the traffic of each other.
 func measureImbalance(collectorCount, hostCount int, slotLength time.Duration, minuteCount int) (ratios []float64) {
-	members, slotCount := makeMembers(collectorCount), int(time.Minute/slotLength)
+	members := makeMembers(collectorCount)
+	slotCount := int(time.Minute / slotLength)
 	for minute := range minuteCount {
 		loads, total := map[Member]float64{}, 0.0
 		for host := range hostCount {

@@ -101,7 +101,7 @@ func (c *clientConnection) enqueueCall(next *call) {
 		return
 	}
 	c.calls[next.id] = next
-	c.writer.enqueueFrame(frame{callFrame, next.id, c.getSessionID(next.session), next.request})
+	c.writer.enqueueFrame(frame{kind: callFrame, callID: next.id, argument: c.getSessionID(next.session), data: next.request})
 }
 
 // getSessionID opens session on this connection if necessary. It requires peer.mutex.
@@ -146,7 +146,7 @@ func (c *clientConnection) finishCall(id uint32, result response) {
 	finished := c.calls[id]
 	delete(c.calls, id)
 	c.peer.mutex.Unlock()
-	if finished != nil { // otherwise its caller has left
+	if finished != nil { // otherwise its caller has stopped waiting
 		finished.response <- result
 	}
 }

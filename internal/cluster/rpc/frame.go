@@ -50,8 +50,12 @@ func readFrame(stream *bufio.Reader, maxSize uint32) (frame, error) {
 	if size > maxSize {
 		return frame{}, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, maxSize)
 	}
-	next := frame{frameKind(header[0]), binary.LittleEndian.Uint32(header[1:]), binary.LittleEndian.Uint32(header[5:]),
-		make([]byte, size)}
+	next := frame{
+		kind:     frameKind(header[0]),
+		callID:   binary.LittleEndian.Uint32(header[1:]),
+		argument: binary.LittleEndian.Uint32(header[5:]),
+		data:     make([]byte, size),
+	}
 	_, _ = stream.Discard(frameHeaderSize) // cannot fail after Peek
 	_, err = io.ReadFull(stream, next.data)
 	return next, err

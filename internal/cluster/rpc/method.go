@@ -38,7 +38,12 @@ type Method[Request, Response any] struct {
 // peer's call is cancelled only with its connection.
 func NewMethod[Request, Response any](e *Endpoint, name string, requests Codec[Request], responses Codec[Response],
 	handle func(context.Context, Request) (Response, error)) *Method[Request, Response] {
-	m := &Method[Request, Response]{e.NewSession(context.Background(), name, nil), requests, responses, handle}
+	m := &Method[Request, Response]{
+		session:   e.NewSession(context.Background(), name, nil),
+		requests:  requests,
+		responses: responses,
+		handle:    handle,
+	}
 	e.RegisterService(name, NewService(m.serveCall))
 	return m
 }

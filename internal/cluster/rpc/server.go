@@ -86,7 +86,7 @@ func (c *serverConnection) openSession(ctx context.Context, data []byte) *server
 		c.callCounts[name] = new(atomic.Int32)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	return &serverSession{ctx, cancel, c.callCounts[name], sync.OnceValues(func() (Handler, error) {
+	return &serverSession{ctx: ctx, cancel: cancel, callCount: c.callCounts[name], getHandler: sync.OnceValues(func() (Handler, error) {
 		if service := c.services[name]; service != nil {
 			return service(ctx, header)
 		}
@@ -109,9 +109,9 @@ func (c *serverConnection) startCall(session *serverSession, call frame) {
 }
 
 func (c *serverConnection) sendResponse(session *serverSession, call frame, result []byte, err error) {
-	response := frame{resultFrame, call.callID, 0, result}
+	response := frame{kind: resultFrame, callID: call.callID, data: result}
 	if err != nil {
-		response = frame{errorFrame, call.callID, uint32(api.ChooseStatusCode(err)), []byte(err.Error())}
+		response = frame{kind: errorFrame, callID: call.callID, argument: uint32(api.ChooseStatusCode(err)), data: []byte(err.Error())}
 	}
 	c.writer.waitUntilNotFull()
 	if session.ctx.Err() == nil {

@@ -39,7 +39,8 @@ func (s *Session) Call(ctx context.Context, target api.Member, request []byte) (
 			maxRequestSize)
 	}
 	s.endpoint.CallCount.Add(1)
-	peer, next := s.endpoint.findPeer(target), &call{
+	peer := s.endpoint.findPeer(target)
+	next := &call{
 		session: s, request: request, response: make(chan response, 1),
 	}
 	peer.sendCall(next)

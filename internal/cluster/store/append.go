@@ -11,7 +11,7 @@ import (
 // maxGroupSize is the size at which a group takes no more appends, and is committed without waiting for the interval.
 const maxGroupSize = 8 << 20
 
-// ErrFull means that the device or Options.MaxBytes leaves no room for an append.
+// ErrFull means that the device or Options.MaxBytes leaves no space for an append.
 var ErrFull = errors.New("disk is full")
 
 // group is the appends that share one write and one fsync. The first of them commits it.
@@ -147,7 +147,7 @@ func (q *groupQueue) reuseBuffer(data []byte) {
 func (s *Store) writeGroup(g *group) (replaced *writer) {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
-	if s.writer != nil && !s.writer.hasRoom(s.options.PartitionSize) {
+	if s.writer != nil && !s.writer.hasFreeSpace(s.options.PartitionSize) {
 		replaced, s.writer = s.writer, nil
 	}
 	err := s.writeToActive(g)

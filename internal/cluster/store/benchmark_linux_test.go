@@ -22,7 +22,8 @@ import (
 
 // BenchmarkAppend measures group commit of 39 KB segments by 64 writers.
 func BenchmarkAppend(b *testing.B) {
-	s, data := openStore(b, fileutil.Directory(b.TempDir()), Options{}), make([]byte, 39_000)
+	s := openStore(b, fileutil.Directory(b.TempDir()), Options{})
+	data := make([]byte, 39_000)
 	var sequence atomic.Int64
 	b.SetBytes(int64(len(data)))
 	b.SetParallelism(max(1, 64/runtime.GOMAXPROCS(0)))
@@ -44,10 +45,19 @@ type retainedShape struct {
 }
 
 var retainedShapes = []retainedShape{
-	{"segments", 600, 1, segmentLength, 28, time.Hour}, // a partition fills in 7 s
-	{"segments", 600, 1, segmentLength, 28, 72 * time.Hour},
-	{"derived", 600, 5, timeline.SlotLength, 43, time.Hour}, // a partition reaches maxPartitionEntries
-	{"derived", 600, 5, timeline.SlotLength, 43, 72 * time.Hour},
+	// a partition fills in 7 s
+	{name: "segments", hostCount: 600, variantCount: 1, recordLength: segmentLength, rangesPerPartition: 28, retention: time.Hour},
+	{name: "segments", hostCount: 600, variantCount: 1, recordLength: segmentLength, rangesPerPartition: 28, retention: 72 * time.Hour},
+	// a partition reaches maxPartitionEntries
+	{name: "derived", hostCount: 600, variantCount: 5, recordLength: timeline.SlotLength, rangesPerPartition: 43, retention: time.Hour},
+	{
+		name:               "derived",
+		hostCount:          600,
+		variantCount:       5,
+		recordLength:       timeline.SlotLength,
+		rangesPerPartition: 43,
+		retention:          72 * time.Hour,
+	},
 }
 
 // sampleStride is the distance of the partitions that have files of their own. The others link to them, which saves
@@ -106,7 +116,8 @@ func (r retainedShape) createStore(b *testing.B) fileutil.Directory {
 	for id := range PartitionID(r.countPartitions()) {
 		s.partitions[id], s.manifestStale = &partition{ID: id}, true
 		entries = r.addSummary(s, s.partitions[id], entries)
-		dataPath, indexPath := filepath.Join(directory, id.dataName()), filepath.Join(directory, id.indexName())
+		dataPath := filepath.Join(directory, id.dataName())
+		indexPath := filepath.Join(directory, id.indexName())
 		if sample := id - id%sampleStride; id != sample {
 			testutil.NoError(b, os.Link(filepath.Join(directory, sample.dataName()), dataPath))
 			testutil.NoError(b, os.Link(filepath.Join(directory, sample.indexName()), indexPath))
@@ -175,7 +186,8 @@ func measureRetentionStep(b *testing.B, files fileutil.Directory) {
 // measureStatusScan lists the entries of all hosts in the first 24 ranges, which share no bucket with the second partition.
 func (r retainedShape) measureStatusScan(b *testing.B, files fileutil.Directory) {
 	const rangeCount = 24
-	s, span := openStore(b, files, Options{}), r.getRange(0).Hull(r.getRange(rangeCount-1))
+	s := openStore(b, files, Options{})
+	span := r.getRange(0).Hull(r.getRange(rangeCount - 1))
 	for b.Loop() {
 		count := 0
 		testutil.NoError(b, s.Scan(span, func(entries []Entry) error {
@@ -190,7 +202,8 @@ func (r retainedShape) measureStatusScan(b *testing.B, files fileutil.Directory)
 
 // measureReads reads the records of one time and hostCount hosts, as a query does, with no file open at first.
 func (r retainedShape) measureReads(b *testing.B, files fileutil.Directory, hostCount int, isCold bool) {
-	s, random := openStore(b, files, Options{}), rand.New(rand.NewPCG(1, 1))
+	s := openStore(b, files, Options{})
+	random := rand.New(rand.NewPCG(1, 1))
 	for b.Loop() {
 		id := PartitionID(random.IntN(max(1, r.countPartitions()/sampleStride)) * sampleStride)
 		if isCold {

@@ -23,7 +23,8 @@ func (s *Store) ListExpired(now, cutoff time.Time) []PartitionID {
 		switch {
 		case s.writer != nil && s.writer.partition == p:
 		case p.SealedAt == 0:
-			p.SealedAt, s.manifestStale = now.UnixNano(), true
+			p.SealedAt = now.UnixNano()
+			s.manifestStale = true
 		case p.SealedAt < cutoff.UnixNano():
 			expired = append(expired, id)
 		}

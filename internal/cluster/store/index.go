@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -44,18 +45,19 @@ func encodeIndex(entries []Entry) []byte {
 
 // readIndexEntries reads and verifies count entries from position.
 func readIndexEntries(file io.ReaderAt, position, count int) ([]Entry, error) {
-	entries, buffer := make([]Entry, 0, count), make([]byte, min(count, maxBlockEntries)*indexEntrySize)
+	entries := make([]Entry, 0, count)
+	buffer := make([]byte, min(count, maxBlockEntries)*indexEntrySize)
 	for offset, end := position*indexEntrySize, (position+count)*indexEntrySize; offset < end; offset += len(buffer) {
 		data := buffer[:min(len(buffer), end-offset)]
 		_, err := file.ReadAt(data, int64(offset))
 		if errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF) {
-			return nil, ErrCorrupt
+			return nil, fmt.Errorf("%w: read %d bytes at offset %d: %v", ErrCorrupt, len(data), offset, err)
 		} else if err != nil {
 			return nil, err
 		}
 		for encoded := range slices.Chunk(data, indexEntrySize) {
 			if crc32.Checksum(encoded[:indexEntrySize-4], checksumTable) != byteOrder.Uint32(encoded[indexEntrySize-4:]) {
-				return nil, ErrCorrupt
+				return nil, fmt.Errorf("%w: the entry at offset %d fails its checksum", ErrCorrupt, (position+len(entries))*indexEntrySize)
 			}
 			entries = append(entries, Entry{
 				Descriptor: decodeDescriptor(encoded),
@@ -72,7 +74,7 @@ func (s *Store) searchIndexFile(id PartitionID, entryCount int, keys keyRange) (
 	key := fileKey{id, true}
 	file, err := s.openFiles.acquireFile(s.files, key)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrCorrupt
+		return nil, fmt.Errorf("%w: %v", ErrCorrupt, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -86,7 +88,7 @@ func (s *Store) searchIndexFile(id PartitionID, entryCount int, keys keyRange) (
 
 func searchIndex(file *openFile, entryCount int, keys keyRange) ([]Entry, error) {
 	if file.size != int64(entryCount)*indexEntrySize {
-		return nil, ErrCorrupt
+		return nil, fmt.Errorf("%w: the file has %d bytes, expected %d", ErrCorrupt, file.size, entryCount*indexEntrySize)
 	}
 	position, err := findBlock(file, entryCount, func(key indexKey) bool { return key.compare(keys.first) < 0 })
 	if err != nil {
@@ -182,8 +184,8 @@ func (m memoryIndex) add(entries []Entry) {
 	}
 }
 
-// search returns a copy of the entries in keys, in no particular order.
-func (m memoryIndex) search(keys keyRange) []Entry {
+// searchEntries returns a copy of the entries in keys, in no particular order.
+func (m memoryIndex) searchEntries(keys keyRange) []Entry {
 	if keys.first == keys.last {
 		return slices.Clone(m[keys.first])
 	}

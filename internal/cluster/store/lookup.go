@@ -57,7 +57,8 @@ func (s *Store) searchKeys(keys []Key) (map[Key]Entry, error) {
 	hostsByBucket, isRequested := map[bucket][]HostKey{}, make(map[Key]bool, len(keys))
 	for _, key := range keys {
 		index := makeIndexKey(key)
-		hostsByBucket[index.bucket], isRequested[key] = append(hostsByBucket[index.bucket], index.host), true
+		hostsByBucket[index.bucket] = append(hostsByBucket[index.bucket], index.host)
+		isRequested[key] = true
 	}
 	result := make(map[Key]Entry, len(keys))
 	for bucket, hosts := range hostsByBucket {
@@ -202,7 +203,7 @@ func (s *Store) searchPartition(p *partition, keys keyRange) ([]Entry, error) {
 	if errors.Is(err, ErrCorrupt) {
 		s.maintenanceMutex.Lock()
 		if entries, err = s.searchIndexOf(p, keys); errors.Is(err, ErrCorrupt) {
-			s.options.Logger.Warn("rebuilding corrupt index", "partition", p.ID)
+			s.options.Logger.Warn("rebuilding corrupt index", "partition", p.ID, "error", err)
 			if err = s.rebuildIndex(p); err == nil {
 				entries, err = s.searchIndexOf(p, keys)
 			}
@@ -228,7 +229,7 @@ func (s *Store) searchIndexOf(p *partition, keys keyRange) ([]Entry, error) {
 	entryCount := p.EntryCount
 	if p.memory != nil || s.partitions[p.ID] != p { // a deleted partition is empty
 		defer s.mutex.RUnlock()
-		return p.memory.search(keys), nil
+		return p.memory.searchEntries(keys), nil
 	}
 	s.mutex.RUnlock()
 	return s.searchIndexFile(p.ID, entryCount, keys)

@@ -71,7 +71,10 @@ func (m *memoryFileSystem) mutate(operation string, apply func() error) error {
 
 func (m *memoryFileSystem) Create(name string) (fileutil.File, error) {
 	inode := &memoryInode{}
-	return memoryFile{m, inode}, m.mutate("create", func() error { m.names[name] = inode; return nil })
+	return memoryFile{m, inode}, m.mutate("create", func() error {
+		m.names[name] = inode
+		return nil
+	})
 }
 
 func (m *memoryFileSystem) Open(name string) (fileutil.File, error) {
@@ -92,7 +95,10 @@ func (m *memoryFileSystem) Rename(oldName, newName string) error {
 }
 
 func (m *memoryFileSystem) Remove(name string) error {
-	return m.mutate("remove", func() error { delete(m.names, name); return nil })
+	return m.mutate("remove", func() error {
+		delete(m.names, name)
+		return nil
+	})
 }
 
 func (m *memoryFileSystem) List() ([]string, error) {
@@ -102,7 +108,10 @@ func (m *memoryFileSystem) List() ([]string, error) {
 }
 
 func (m *memoryFileSystem) SyncDirectory() error {
-	return m.mutate("sync directory", func() error { m.syncedNames = maps.Clone(m.names); return nil })
+	return m.mutate("sync directory", func() error {
+		m.syncedNames = maps.Clone(m.names)
+		return nil
+	})
 }
 
 func (m *memoryFileSystem) GetCapacity() (free, total int64, err error) { return 1 << 40, 1 << 40, nil }
@@ -136,11 +145,17 @@ func (f memoryFile) Seek(int64, int) (int64, error) {
 }
 
 func (f memoryFile) Truncate(size int64) error {
-	return f.system.mutate("truncate", func() error { f.data = f.data[:size]; return nil })
+	return f.system.mutate("truncate", func() error {
+		f.data = f.data[:size]
+		return nil
+	})
 }
 
 func (f memoryFile) Sync() error {
-	return f.system.mutate("sync", func() error { f.syncedData = slices.Clone(f.data); return nil })
+	return f.system.mutate("sync", func() error {
+		f.syncedData = slices.Clone(f.data)
+		return nil
+	})
 }
 
 func (f memoryFile) Close() error { return nil }

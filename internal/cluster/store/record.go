@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"syscall"
@@ -145,12 +146,12 @@ func readRecord(file io.ReaderAt, offset, size uint32) (Record, error) {
 // readRecordInto is readRecord with a buffer of the record's encoded size.
 func readRecordInto(data []byte, file io.ReaderAt, offset uint32) (Record, error) {
 	if _, err := file.ReadAt(data, int64(offset)); errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
-		return Record{}, ErrCorrupt
+		return Record{}, fmt.Errorf("%w: read %d bytes at offset %d: %v", ErrCorrupt, len(data), offset, err)
 	} else if err != nil {
 		return Record{}, err
 	}
 	if string(data[:4]) != recordMagic || byteOrder.Uint32(data[4:])^offset != crc32.Checksum(data[8:], checksumTable) {
-		return Record{}, ErrCorrupt
+		return Record{}, fmt.Errorf("%w: the record at offset %d has a wrong magic or checksum", ErrCorrupt, offset)
 	}
 	return Record{decodeDescriptor(data[12:]), data[recordHeaderSize:]}, nil
 }
@@ -175,7 +176,8 @@ func scanRecords(file io.ReaderAt, fileSize int64) ([]Entry, error) {
 			offset += int64(index)
 			continue
 		}
-		record, size := Record{}, byteOrder.Uint32(chunk[8:])
+		record := Record{}
+		size := byteOrder.Uint32(chunk[8:])
 		if err = ErrCorrupt; int64(size) <= min(MaxRecordSize, fileSize-offset-recordHeaderSize) {
 			record, err = readRecord(file, uint32(offset), size)
 		}

@@ -182,7 +182,8 @@ func (s *Store) takeManifest() (content manifest, stale bool) {
 		return content, false
 	}
 	s.manifestStale = false
-	content.Watermarks, content.Partitions = maps.Clone(s.watermarks), make([]partition, 0, len(s.partitions))
+	content.Watermarks = maps.Clone(s.watermarks)
+	content.Partitions = make([]partition, 0, len(s.partitions))
 	for _, p := range s.partitions {
 		content.NextID = max(content.NextID, p.ID+1)
 		if !p.isUnindexed {

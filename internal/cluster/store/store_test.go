@@ -107,7 +107,8 @@ func TestAcknowledgedRecordsSurvivePowerLoss(t *testing.T) {
 
 func TestRecoveredRecordIsDurableBeforeItIsVisible(t *testing.T) {
 	files := newMemoryFileSystem()
-	s, record := openStore(t, files, Options{}), makeRecord(1, 1)
+	s := openStore(t, files, Options{})
+	record := makeRecord(1, 1)
 	appendRecords(t, s, makeRecord(1, 0))
 	files.injectError = func(operation string) error { // the process dies between write and fsync
 		if operation != "write" {
@@ -162,7 +163,8 @@ func TestSizeLimitRefusesAppendsAndEvictsNothing(t *testing.T) {
 func TestBitFlipLosesAtMostOneRecord(t *testing.T) {
 	const recordCount = 40
 	for seed := range uint64(300) {
-		random, files := rand.New(rand.NewPCG(seed, 3)), newMemoryFileSystem()
+		random := rand.New(rand.NewPCG(seed, 3))
+		files := newMemoryFileSystem()
 		s := openStore(t, files, Options{})
 		for sequence := range recordCount {
 			appendRecords(t, s, makeRecord(1, sequence))
@@ -212,7 +214,9 @@ func TestLookupFindsSegmentsOfEveryLength(t *testing.T) {
 		t.Fatalf("Find returned %d of %d keys: %v", len(found), len(keys), err)
 	}
 	for range 200 {
-		span, hostCount, allCount := drawRange(44), 0, 0
+		span := drawRange(44)
+		hostCount := 0
+		allCount := 0
 		for _, key := range keys {
 			if key.Overlaps(span) {
 				allCount++
@@ -223,7 +227,10 @@ func TestLookupFindsSegmentsOfEveryLength(t *testing.T) {
 		}
 		entries, err := s.Lookup(1, span)
 		scannedCount := 0
-		err = errors.Join(err, s.Scan(span, func(batch []Entry) error { scannedCount += len(batch); return nil }))
+		err = errors.Join(err, s.Scan(span, func(batch []Entry) error {
+			scannedCount += len(batch)
+			return nil
+		}))
 		if err != nil || len(entries) != hostCount || scannedCount != allCount {
 			t.Fatalf("%+v: Lookup %d, expected %d; Scan %d, expected %d; %v", span, len(entries), hostCount,
 				scannedCount, allCount, err)
@@ -232,7 +239,8 @@ func TestLookupFindsSegmentsOfEveryLength(t *testing.T) {
 }
 
 func TestPartitionsExpireByTimeSinceSealing(t *testing.T) {
-	files, now := newMemoryFileSystem(), time.Unix(2_000_000_000, 0)
+	files := newMemoryFileSystem()
+	now := time.Unix(2_000_000_000, 0)
 	s := openStore(t, files, Options{})
 	appendRecords(t, s, makeRecord(1, 0))
 	if err := s.Seal(); err != nil {
@@ -293,7 +301,8 @@ func TestUnreadableSectorsLoseOnlyTheirRecords(t *testing.T) {
 
 func TestFullStoreShrinksToTheKeptRecords(t *testing.T) {
 	files := newMemoryFileSystem()
-	s, now := openStore(t, files, Options{MaxBytes: 4000}), time.Unix(1000, 0)
+	s := openStore(t, files, Options{MaxBytes: 4000})
+	now := time.Unix(1000, 0)
 	var records []Record
 	for err := error(nil); !errors.Is(err, ErrFull); {
 		records = append(records, makeRecord(1, len(records)))
@@ -350,7 +359,11 @@ func TestVerifyFindsExactlyTheCorruptRecord(t *testing.T) {
 }
 
 func TestWrittenRangesReturnEachOldByteOnce(t *testing.T) {
-	const writeSize, partitionSize, maxSize = 1 << 20, 10 << 20, 16 << 20
+	const (
+		writeSize     = 1 << 20
+		partitionSize = 10 << 20
+		maxSize       = 16 << 20
+	)
 	var written writtenRanges
 	var evictedEnd int64 // counted over all partitions
 	for offset := int64(0); offset < 5*partitionSize; offset += writeSize {

@@ -25,7 +25,7 @@ type writer struct {
 	hasFailed   bool // permanently: after a failed fsync the kernel may have dropped the dirty pages
 }
 
-func (w *writer) hasRoom(maxSize int64) bool {
+func (w *writer) hasFreeSpace(maxSize int64) bool {
 	return !w.hasFailed && w.size < maxSize && w.recordCount < maxPartitionEntries
 }
 
@@ -131,7 +131,7 @@ func (s *Store) sealWriter(w *writer) error {
 
 // writeIndex writes the memory index of p to its file. The caller holds s.maintenanceMutex.
 func (s *Store) writeIndex(p *partition) error {
-	if err := fileutil.WriteFile(s.files, p.ID.indexName(), encodeIndex(p.memory.search(allKeys))); err != nil {
+	if err := fileutil.WriteFile(s.files, p.ID.indexName(), encodeIndex(p.memory.searchEntries(allKeys))); err != nil {
 		return err
 	}
 	s.openFiles.forgetFile(fileKey{p.ID, true})

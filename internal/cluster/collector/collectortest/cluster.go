@@ -49,10 +49,11 @@ func Start(t testing.TB, count int, options Options) *Cluster {
 func (c *Cluster) Add() {
 	c.t.Helper()
 	index := len(c.Nodes)
-	c.Nodes, c.stops = append(c.Nodes, nil), append(c.stops, nil)
+	c.Nodes = append(c.Nodes, nil)
+	c.stops = append(c.stops, nil)
 	c.clients = append(c.clients, nil)
-	c.Addresses, c.Directories = append(c.Addresses, reserveAddress(c.t)),
-		append(c.Directories, filepath.Join(c.t.TempDir(), "data"))
+	c.Addresses = append(c.Addresses, reserveAddress(c.t))
+	c.Directories = append(c.Directories, filepath.Join(c.t.TempDir(), "data"))
 	c.t.Cleanup(func() { c.Stop(index) })
 	c.start(index, index == 0)
 }
@@ -90,7 +91,8 @@ func (c *Cluster) start(index int, bootstrap bool) {
 	}
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx) }()
-	c.Nodes[index], c.stops[index] = node, func() error {
+	c.Nodes[index] = node
+	c.stops[index] = func() error {
 		c.clients[index].Close()
 		cancel()
 		return <-result

@@ -105,8 +105,8 @@ func makeKey(host string, span timeline.Range, variant uint64) store.Key {
 }
 
 // Put stores data as the record of host, span and variant, in place of any earlier one. It never blocks. The record is
-// visible here at once, and is soon durable on the collectors that hold the segments at the start of span. The caller
-// must not modify data afterwards. Lookups are fastest if span lies within one slot.
+// visible here at once, and becomes durable within flushInterval on the collectors that hold the segments at the start
+// of span. The caller must not modify data afterwards. Lookups are fastest if span lies within one slot.
 func (s *Store) Put(host string, span timeline.Range, variant uint64, data []byte) {
 	s.addPending(makeKey(host, span, variant), pendingRecord{data, host})
 }

@@ -10,8 +10,8 @@ import (
 
 // Rates are in bytes a second.
 const (
-	// backlogFactor is the rate of all backlogs, as a multiple of the live rate. An outage is thus made up in less than
-	// its length, with the processor, network and disk time that a collector can spare.
+	// backlogFactor is the rate of all backlogs, as a multiple of the live rate. The backlog of an outage thus drains
+	// in less than its length, with a collector's unused processor, network and disk time.
 	backlogFactor  = 1.25
 	minBacklogRate = 8 << 20
 	// minPacedLiveRate is the live rate below which a collector has capacity for any backlog or import.
@@ -25,10 +25,10 @@ const (
 // backlogPacer tells agents how long to pause their backlog. It refuses nothing, since a refused upload is sent again,
 // on a new connection. Its zero value is ready for concurrent use.
 type backlogPacer struct {
-	mutex      sync.Mutex
-	liveRate   float64
-	measuredAt time.Time
-	paidUntil  time.Time // when the backlog so far would have arrived at its rate
+	mutex          sync.Mutex
+	liveRate       float64
+	measuredAt     time.Time
+	scheduledUntil time.Time // when the backlog so far would have arrived at its rate
 }
 
 // chargeUpload counts the frames of one upload, and returns its api.UploadResult.BacklogDelay.
@@ -49,7 +49,7 @@ func (p *backlogPacer) chargeUpload(frames [][]byte, isBacklog bool) time.Durati
 		return 0
 	}
 	cost := time.Duration(size / max(backlogFactor*p.liveRate, minBacklogRate) * float64(time.Second))
-	debt := min(max(p.paidUntil.Sub(now), 0)+cost, api.MaxBacklogDelay)
-	p.paidUntil = now.Add(debt)
-	return max(debt-backlogBurst, 0)
+	excess := min(max(p.scheduledUntil.Sub(now), 0)+cost, api.MaxBacklogDelay)
+	p.scheduledUntil = now.Add(excess)
+	return max(excess-backlogBurst, 0)
 }

@@ -12,7 +12,12 @@ import (
 )
 
 func TestBacklogsOfAllAgentsShareAMultipleOfTheLiveRate(t *testing.T) {
-	const agentCount, batchSize, uploadTime, duration = 100, 100 << 10, 10 * time.Millisecond, time.Minute
+	const (
+		agentCount = 100
+		batchSize  = 100 << 10
+		uploadTime = 10 * time.Millisecond
+		duration   = time.Minute
+	)
 	const unpacedRate = agentCount * batchSize * int(time.Second/uploadTime)
 	for liveRate, expectedRate := range map[int]int{0: unpacedRate, 2 << 20: minBacklogRate, 10 << 20: backlogFactor * (10 << 20)} {
 		synctest.Test(t, func(t *testing.T) {

@@ -17,12 +17,12 @@ import (
 )
 
 const (
-	// A write also goes to a spare collector after minHedgeDelay, plus hedgeDelayPerByte for each byte
+	// A write is hedged to a further collector after minHedgeDelay, plus hedgeDelayPerByte for each byte
 	// of the uploads in progress.
 	minHedgeDelay     = 250 * time.Millisecond
 	hedgeDelayPerByte = 10 * time.Nanosecond
-	// spareCount bounds the extra copies, and so the extra load when every collector is slow.
-	spareCount       = 2
+	// maxHedgedCopies bounds the extra copies, and so the extra load when every collector is slow.
+	maxHedgedCopies  = 2
 	replicateTimeout = 10 * time.Second
 	// maxTargetBytes bounds the outstanding writes to one collector. Beyond it they go to the next in rank.
 	maxTargetBytes = 64 << 20
@@ -68,7 +68,7 @@ func (s *Service) newCopySet(upload replica.Upload) *copySet {
 	targets := s.cluster.RankWriteTargets(upload.Segments[0].Header.Host, upload.Segments[0].Start)
 	c := &copySet{
 		Service: s, upload: newCopyRequest(upload),
-		targets: targets[:min(len(targets), placement.CopyCount+spareCount)], initialCount: placement.CopyCount,
+		targets: targets[:min(len(targets), placement.CopyCount+maxHedgedCopies)], initialCount: placement.CopyCount,
 		startedAt: time.Now(), outcomes: slices.Repeat([]api.Outcome{api.Stored}, len(upload.Segments)),
 	}
 	// Live segments are small, and those of many agents arrive together. Protocol 1 has no batches.

@@ -35,7 +35,7 @@ type speedAverage struct {
 	latestSeconds, load, utilization float64
 }
 
-// listPassSamples returns the sample of each prompt member, by id.
+// listPassSamples returns the sample of each responsive member, by id.
 func (s *Service) listPassSamples(members []api.Member, loads map[string]float64) map[string]passSample {
 	owned := map[string]float64{}
 	for host, load := range loads {

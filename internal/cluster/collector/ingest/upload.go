@@ -141,7 +141,8 @@ func (s *Service) ingestSegments(ctx context.Context, upload api.Upload,
 		if !host.GetOwnership(upload.Epoch.ID, next.Range).Owned {
 			outcomes[i] = api.NotOwned
 		} else if outcomes[i] != api.Conflict {
-			accepted, acceptedIndexes = append(accepted, next), append(acceptedIndexes, i)
+			accepted = append(accepted, next)
+			acceptedIndexes = append(acceptedIndexes, i)
 		}
 	}
 	replicated, err := s.replicateUpload(ctx, replica.Upload{

@@ -68,7 +68,8 @@ func Open(config catalog.Config) (_ *Cluster, err error) {
 // NewEndpoint returns an rpc.Endpoint with connections of its own. The caller serves it at path, and closes it.
 func (c *Cluster) NewEndpoint(path string) *rpc.Endpoint {
 	endpoint := rpc.NewEndpoint(c.heartbeatClient, path)
-	endpoint.SelfID, endpoint.IsSuspect = c.Self().ID, c.IsSuspect
+	endpoint.SelfID = c.Self().ID
+	endpoint.IsSuspect = c.IsSuspect
 	return endpoint
 }
 

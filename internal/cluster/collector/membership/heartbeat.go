@@ -96,7 +96,8 @@ func (c *Cluster) receiveHeartbeats(ctx context.Context, member api.Member) erro
 }
 
 func (c *Cluster) recordHeartbeat(member api.Member, report Heartbeat) {
-	previous, state := c.GetPeer(member.ID), Peer{Heartbeat: report, receivedAt: time.Now()}
+	previous := c.GetPeer(member.ID)
+	state := Peer{Heartbeat: report, receivedAt: time.Now()}
 	if previous.IsDown() {
 		c.Logger.Info("collector is up", "id", member.ID, "address", member.Address)
 	} else if previous.isSuspect() && !c.IsSelf(member) {
@@ -133,7 +134,8 @@ func (c *Cluster) FetchHeartbeat(ctx context.Context, member api.Member) (report
 // ServeHeartbeat responds with a heartbeat, and with the parameter follow, with another in each interval.
 func (c *Cluster) ServeHeartbeat(w http.ResponseWriter, r *http.Request) error {
 	api.WriteJSON(w, c.DescribeSelf())
-	controller, encoder := http.NewResponseController(w), json.NewEncoder(w)
+	controller := http.NewResponseController(w)
+	encoder := json.NewEncoder(w)
 	if !r.URL.Query().Has("follow") ||
 		errors.Join(controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})) != nil {
 		return nil
@@ -147,7 +149,8 @@ func (c *Cluster) ServeHeartbeat(w http.ResponseWriter, r *http.Request) error {
 // DescribeSelf returns this collector's current heartbeat.
 func (c *Cluster) DescribeSelf() Heartbeat {
 	status := c.DescribeStorage()
-	status.Member, status.Leader = c.Self(), c.IsLeader()
+	status.Member = c.Self()
+	status.Leader = c.IsLeader()
 	if err := c.GetDiskError(); err != nil {
 		status.CatalogError = err.Error()
 	}
@@ -160,5 +163,11 @@ func (c *Cluster) DescribeSelf() Heartbeat {
 	case !c.IsCurrent():
 		status.State = api.CollectorNotReady
 	}
-	return Heartbeat{status, c.HasJoined(), c.incarnation, time.Now().Round(0), api.ProtocolVersion}
+	return Heartbeat{
+		Status:      status,
+		Joined:      c.HasJoined(),
+		Incarnation: c.incarnation,
+		Time:        time.Now().Round(0),
+		Protocol:    api.ProtocolVersion,
+	}
 }

@@ -97,8 +97,8 @@ func (c *Cluster) BindToPeer(parent context.Context, member api.Member,
 	return bindToCondition(parent, timeout, heartbeatTimeout/2, func() bool { return c.IsDown(member) })
 }
 
-// BindToPromptPeer is BindToPeer for a request that can be repeated later. It ends as soon as member is suspect.
-func (c *Cluster) BindToPromptPeer(parent context.Context, member api.Member,
+// BindToResponsivePeer is BindToPeer for a request that can be repeated later. It ends as soon as member is suspect.
+func (c *Cluster) BindToResponsivePeer(parent context.Context, member api.Member,
 	timeout time.Duration) (context.Context, context.CancelFunc) {
 	return bindToCondition(parent, timeout, conditionInterval, func() bool { return c.IsSuspect(member) })
 }

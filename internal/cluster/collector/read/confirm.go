@@ -75,10 +75,10 @@ func (r *Reader) prefetchConfirmation(ctx context.Context, state *catalog.State,
 
 // confirmEnd tries to confirm request.End with the watermarks of holders.
 func (r *Reader) confirmEnd(ctx context.Context, state *catalog.State, request confirmRequest, holders []api.Member) {
-	askMember := func(member api.Member) (replica.Confirmation, error) {
+	queryMember := func(member api.Member) (replica.Confirmation, error) {
 		return r.fetchConfirmation(ctx, member, request)
 	}
-	r.applyConfirmations(state, request, hedge.RunAll(ctx, holders, askMember))
+	r.applyConfirmations(state, request, hedge.RunAll(ctx, holders, queryMember))
 }
 
 // confirmWindow turns the parts of builder's window that cannot be confirmed into missing ranges.
@@ -109,7 +109,7 @@ func (r *Reader) confirmWindow(ctx context.Context, state *catalog.State,
 // nil, is the piece's segment. The result is that of confirmWindow.
 func (r *Reader) confirmPiece(ctx context.Context, state *catalog.State, request confirmRequest, ranked []api.Member,
 	data []byte) (laterVersion uint64) {
-	askMember := func(member api.Member) (replica.Confirmation, error) {
+	queryMember := func(member api.Member) (replica.Confirmation, error) {
 		response, err := r.fetchConfirmation(ctx, member, request)
 		if err != nil || data == nil || response.End >= request.End {
 			return response, err
@@ -121,7 +121,7 @@ func (r *Reader) confirmPiece(ctx context.Context, state *catalog.State, request
 		}
 		return r.fetchConfirmation(ctx, member, request)
 	}
-	return r.applyConfirmations(state, request, hedge.Run(ctx, ranked, placement.CopyCount, hedgeDelay, askMember))
+	return r.applyConfirmations(state, request, hedge.Run(ctx, ranked, placement.CopyCount, hedgeDelay, queryMember))
 }
 
 // applyConfirmations raises the epoch's confirmed end by results, until it reaches request.End. The result

@@ -19,7 +19,7 @@ const (
 	unresponsiveDelay = 3 * time.Second
 )
 
-// collectSegments reads from this collector and a likely holder, then from all that are prompt. It waits for
+// collectSegments reads from this collector and a likely holder, then from all that are responsive. It waits for
 // suspects only before it would report a range as unavailable.
 func (r *Reader) collectSegments(ctx context.Context, state *catalog.State, builder *windowBuilder) error {
 	if builder.isComplete() {
@@ -40,7 +40,7 @@ func (r *Reader) collectSegments(ctx context.Context, state *catalog.State, buil
 	if r.concludeNotFlushed(ctx, builder) {
 		return nil
 	}
-	err = r.readFromAll(ctx, up, builder, r.cluster.BindToPromptPeer)
+	err = r.readFromAll(ctx, up, builder, r.cluster.BindToResponsivePeer)
 	if err != nil || !builder.hasUnavailableRange() {
 		return err
 	}

@@ -19,7 +19,7 @@ type limiter struct{ seconds *semaphore.Weighted }
 
 func newLimiter() limiter { return limiter{semaphore.NewWeighted(maxReadSeconds)} }
 
-// admitRead waits for room for a read of span. A range counts as at most a quarter of maxReadSeconds, since
+// admitRead waits for capacity for a read of span. A range counts as at most a quarter of maxReadSeconds, since
 // its size is limited too.
 func (l limiter) admitRead(ctx context.Context, span timeline.Range) (release func(), err error) {
 	weight := min(maxReadSeconds/4, 1+max(0, int64(api.MeasureRange(span)/time.Second)))

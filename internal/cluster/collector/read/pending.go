@@ -121,7 +121,8 @@ func (r *Reader) pollWatermarks(p *watermarkPoller, round *pollRound) {
 		round.silentCount = len(state.Roster.Members) - len(responses)
 	}
 	current := r.cluster.GetState()
-	round.watermarks, round.catalogIndex = make(map[store.EpochKey]mergedWatermark, len(epochs)), current.Index
+	round.watermarks = make(map[store.EpochKey]mergedWatermark, len(epochs))
+	round.catalogIndex = current.Index
 	round.pending = make([]api.PendingRange, 0, len(spans))
 	for i, span := range spans {
 		merged, confirmedEnd := mergeWatermarks(responses, i, current.Index)
@@ -154,7 +155,8 @@ func (p *watermarkPoller) listOpenSpans(state *catalog.State) (spans []openSpan,
 		for _, span := range state.Hosts[host].ListReadable(timeline.Range{End: api.OpenEnd}) {
 			key := store.EpochKey{Host: hostKey, Epoch: span.Epoch}
 			if !span.Settled && p.finishedEnds[key] < span.End {
-				spans, epochs = append(spans, openSpan{span.Range, host}), append(epochs, key)
+				spans = append(spans, openSpan{span.Range, host})
+				epochs = append(epochs, key)
 			}
 		}
 	}

@@ -60,7 +60,7 @@ func (r *Relay) ListPending(ctx context.Context, maxAge time.Duration) ([]api.Pe
 	return round.pending, nil
 }
 
-// fetchWatermarks returns the poll of the first prompt collector, as two responses that merge to the same result. It
+// fetchWatermarks returns the poll of the first responsive collector, as two responses that merge to the same result. It
 // returns nil if that collector has none, or the cluster is small.
 func (r *Relay) fetchWatermarks(state *catalog.State, epochs []store.EpochKey) []watermarkResponse {
 	members := state.Roster.Members
@@ -68,7 +68,7 @@ func (r *Relay) fetchWatermarks(state *catalog.State, epochs []store.EpochKey) [
 	if index < 0 || len(epochs) == 0 || len(members) < minRelayedCount {
 		return nil
 	}
-	ctx, cancel := r.reader.cluster.BindToPromptPeer(context.Background(), members[index], relayTimeout)
+	ctx, cancel := r.reader.cluster.BindToResponsivePeer(context.Background(), members[index], relayTimeout)
 	defer cancel()
 	poll, err := r.method.Call(ctx, members[index], epochs)
 	if err != nil || len(poll.watermarks) != len(epochs) {

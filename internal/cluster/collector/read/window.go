@@ -113,7 +113,8 @@ func (b *windowBuilder) addSegment(header segment.Header, data []byte) {
 		}
 	}
 	if len(b.window.Pieces) > pieceCount {
-		b.window.Segments, b.size = append(b.window.Segments, data), b.size+len(data)
+		b.window.Segments = append(b.window.Segments, data)
+		b.size += len(data)
 	}
 }
 
@@ -180,7 +181,8 @@ func addRepeated(missing, repeated []timeline.Missing) []timeline.Missing {
 		covered = append(covered, absent.Range)
 	}
 	for _, next := range repeated {
-		for _, next.Range = range timeline.SubtractRanges([]timeline.Range{next.Range}, covered) {
+		for _, part := range timeline.SubtractRanges([]timeline.Range{next.Range}, covered) {
+			next.Range = part
 			missing = append(missing, next)
 		}
 	}

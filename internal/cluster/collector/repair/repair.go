@@ -161,7 +161,8 @@ func (s *Service) requeueOnError(ctx context.Context, id store.PartitionID, err 
 func (s *Service) repairSegments(ctx context.Context, state *catalog.State, id store.PartitionID,
 	descriptors []store.Descriptor) error {
 	now, _ := membership.FindMedians(s.cluster.ListClocks())
-	cutoff, holds := now.Add(-s.retention).Unix(), replica.CompileHolds(state.Holds)
+	cutoff := now.Add(-s.retention).Unix()
+	holds := replica.CompileHolds(state.Holds)
 	var keys []store.Key
 	for _, descriptor := range descriptors {
 		if int64(descriptor.ReceivedAt) > cutoff+1 || holds.CoversKey(descriptor.Key) {

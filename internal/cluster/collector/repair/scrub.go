@@ -29,7 +29,8 @@ const (
 // the count in this collector's heartbeat makes the other collectors replace them.
 func (s *Service) RunScrubber(ctx context.Context) {
 	for pause := minScrubPause; wait.Sleep(ctx, pause); {
-		start, ids := time.Now(), s.replica.ListPartitions()
+		start := time.Now()
+		ids := s.replica.ListPartitions()
 		first := rand.IntN(max(1, len(ids))) // so that restarts leave no partition out
 		for step := range ids {
 			index := (first + step) % len(ids)

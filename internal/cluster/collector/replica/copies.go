@@ -91,7 +91,8 @@ func (l *keyLocks) tryAcquire(segments []Segment, released chan struct{}) (block
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for i := range segments {
-		if blocker = l.released[segments[i].Key]; blocker != nil {
+		blocker = l.released[segments[i].Key]
+		if blocker != nil {
 			return blocker
 		}
 	}

@@ -84,7 +84,8 @@ func (r *Replica) GetProgress(ctx context.Context, request ProgressRequest) ([]P
 	for i, key := range request.Epochs {
 		progress[i].Watermark = r.readWatermark(key, request.FenceIndex)
 		if report, found := r.reports.getReport(key); found {
-			progress[i].Report, progress[i].ReportAge = &report.AgentReport, time.Since(report.receivedAt)
+			progress[i].Report = &report.AgentReport
+			progress[i].ReportAge = time.Since(report.receivedAt)
 		}
 	}
 	return progress, nil

@@ -44,7 +44,7 @@ type Replica struct {
 	// hostLocks are held shared from the ownership check of a write to its fsync. A takeover
 	// acquires the host's lock exclusively before it reads a watermark.
 	hostLocks          [256]sync.RWMutex
-	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no room
+	freeBytesAtRefusal atomic.Int64 // the free space when an append last found no free space
 	slowUntil          atomic.Pointer[time.Time]
 	reports            reportTable
 	incoming           keyLocks // of the copies from repair
@@ -121,7 +121,8 @@ type Result struct {
 func (r *Replica) StoreUploads(uploads []Upload) ([]Result, error) {
 	release := r.acquireHostLocks(uploads)
 	defer release()
-	state, results := r.cluster.GetState(), make([]Result, len(uploads))
+	state := r.cluster.GetState()
+	results := make([]Result, len(uploads))
 	segments := make([]Segment, 0, len(uploads))
 	for i := range uploads {
 		results[i].Err = checkOwnership(state, &uploads[i])
@@ -211,7 +212,8 @@ func (r *Replica) StoreSegments(segments []Segment, isFirst bool) ([]api.Outcome
 
 func (r *Replica) appendRecords(records []store.Record) (store.PartitionID, error) {
 	markSlow := func() { r.ShedWrites(shedDuration) }
-	start, slowTimer := time.Now(), time.AfterFunc(slowAppendDuration, markSlow)
+	start := time.Now()
+	slowTimer := time.AfterFunc(slowAppendDuration, markSlow)
 	partition, err := r.Append(records)
 	if !slowTimer.Stop() {
 		markSlow()

@@ -137,13 +137,15 @@ func (s *Service) expirePartitions(ctx context.Context, state *catalog.State, re
 // renewed.
 func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entries []store.Entry,
 	cutoff int64) (*catalog.State, error) {
-	holds, rangesByEpoch := replica.CompileHolds(state.Holds), map[store.EpochKey][]timeline.Range{}
+	holds := replica.CompileHolds(state.Holds)
+	rangesByEpoch := map[store.EpochKey][]timeline.Range{}
 	for _, entry := range entries {
 		if key := (store.EpochKey{Host: entry.Host, Epoch: entry.Epoch}); !holds.CoversKey(entry.Key) {
 			rangesByEpoch[key] = append(rangesByEpoch[key], entry.Range)
 		}
 	}
-	expiry, names := catalog.Expiry{Cutoff: cutoff}, replica.IndexHostNames(state)
+	expiry := catalog.Expiry{Cutoff: cutoff}
+	names := replica.IndexHostNames(state)
 	for key, ranges := range rangesByEpoch {
 		candidate := catalog.EpochRanges{Host: names[key.Host], Epoch: key.Epoch, Ranges: timeline.MergeRanges(ranges)}
 		candidate.Ranges = state.ListExpiring(candidate, cutoff)
@@ -160,7 +162,8 @@ func (s *Service) proposeExpiry(ctx context.Context, state *catalog.State, entri
 // shrinkPartition deletes the records of a partition, except those of entries that are held or still readable. During a
 // rolling upgrade the catalog records no expiry, so that only held ones stay.
 func (s *Service) shrinkPartition(state *catalog.State, partition partitionKey, entries []store.Entry) error {
-	holds, names := replica.CompileHolds(state.Holds), replica.IndexHostNames(state)
+	holds := replica.CompileHolds(state.Holds)
+	names := replica.IndexHostNames(state)
 	var kept []store.Entry
 	heldCount := 0
 	for _, entry := range entries {

@@ -65,11 +65,11 @@ func (r *Reporter) collectInventory(ctx context.Context, state *catalog.State, w
 
 // describeCoverage partitions window by the state of host.
 func (v inventory) describeCoverage(state *catalog.State, host hostProgress, window timeline.Range) []api.Coverage {
-	list, unreadable := coverageList{end: window.Start},
-		timeline.NormalizeMissing(state.ListUnreadable(host.name, window))
+	list := coverageList{end: window.Start}
+	unreadable := timeline.NormalizeMissing(state.ListUnreadable(host.name, window))
 	addUnreadable := func(end int64) {
 		for ; len(unreadable) > 0 && unreadable[0].End <= end; unreadable = unreadable[1:] {
-			list.extend(unreadable[0].End, string(unreadable[0].Reason), 0)
+			list.extendCoverage(unreadable[0].End, string(unreadable[0].Reason), 0)
 		}
 	}
 	for _, span := range state.Hosts[host.name].ListReadable(window) {
@@ -87,13 +87,13 @@ func (v inventory) describeSpan(list *coverageList, host string, span catalog.Sp
 	for _, edge := range v.listEdges(store.EpochKey{Host: store.HashHost(host), Epoch: span.Epoch}, span.Range) {
 		switch {
 		case copyCount > 0:
-			list.extend(edge.time, api.Covered, min(copyCount, placement.CopyCount))
+			list.extendCoverage(edge.time, api.Covered, min(copyCount, placement.CopyCount))
 		case uncoveredCount > 0:
-			list.extend(edge.time, string(timeline.NotCaptured), 0)
+			list.extendCoverage(edge.time, string(timeline.NotCaptured), 0)
 		default:
 			for _, missing := range read.ExplainAbsence(host, timeline.Range{Start: list.end, End: edge.time}, progress,
 				v.silentCount) {
-				list.extend(missing.End, string(missing.Reason), 0)
+				list.extendCoverage(missing.End, string(missing.Reason), 0)
 			}
 		}
 		copyCount += edge.copyChange
@@ -128,14 +128,15 @@ type coverageList struct {
 	end   int64
 }
 
-func (l *coverageList) extend(end int64, state string, copies int) {
+func (l *coverageList) extendCoverage(end int64, state string, copies int) {
 	if end <= l.end {
 		return
 	}
 	if last := len(l.items) - 1; last < 0 || l.items[last].State != state || l.items[last].Copies != copies {
 		l.items = append(l.items, api.Coverage{Start: time.Unix(0, l.end).UTC(), State: state, Copies: copies})
 	}
-	l.items[len(l.items)-1].End, l.end = time.Unix(0, end).UTC(), end
+	l.items[len(l.items)-1].End = time.Unix(0, end).UTC()
+	l.end = end
 }
 
 // ListMissing returns the time in window of which the cluster has no packets of the given hosts, except what running
@@ -155,7 +156,7 @@ func (r *Reporter) ListMissing(ctx context.Context, state *catalog.State, names 
 	hosts := r.gatherHostProgress(ctx, state, names)
 	stored := r.collectInventory(ctx, state, window)
 	for _, host := range hosts {
-		isLive := host.summarize(time.Now()).State == api.AgentLive
+		isLive := host.summarizeHost(time.Now()).State == api.AgentLive
 		for _, part := range stored.describeCoverage(state, host, window) {
 			reason := timeline.Reason(part.State)
 			if part.State != api.Covered && !(isLive && reason == timeline.NotFlushed) {

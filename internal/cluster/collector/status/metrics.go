@@ -18,7 +18,8 @@ func (*Reporter) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (r *Reporter) Collect(output chan<- prometheus.Metric) {
 	series := seriesWriter{output: output}
-	state, status := r.cluster.GetState(), r.replica.DescribeStorage()
+	state := r.cluster.GetState()
+	status := r.replica.DescribeStorage()
 	series.addGauge("stored_segments", "Segments on this collector's disk.", float64(status.SegmentCount))
 	series.addGauge("stored_bytes", "Size of this collector's data files.", float64(status.StoredBytes))
 	series.addGauge("free_bytes", "Bytes that this collector may still store.", float64(status.FreeBytes))
@@ -52,7 +53,7 @@ func (r *Reporter) collectHost(series seriesWriter, name string, spans []catalog
 	// Cannot fail without a fence.
 	progress, _ := r.replica.GetProgress(context.Background(),
 		replica.ProgressRequest{Epochs: replica.ListEpochKeys(name, spans)})
-	status := hostProgress{name, spans, progress}.summarize(time.Now())
+	status := hostProgress{name, spans, progress}.summarizeHost(time.Now())
 	if status.LastUpload.IsZero() {
 		return
 	}

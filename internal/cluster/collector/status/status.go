@@ -70,7 +70,7 @@ func (r *Reporter) GetExtents(ctx context.Context) map[string]timeline.Range {
 	extents := map[string]timeline.Range{}
 	state := r.cluster.GetState()
 	for _, host := range r.gatherHostProgress(ctx, state, state.ListHostNames()) {
-		end := host.summarize(time.Now()).CoveredUntil
+		end := host.summarizeHost(time.Now()).CoveredUntil
 		if end.IsZero() {
 			continue
 		}
@@ -81,8 +81,8 @@ func (r *Reporter) GetExtents(ctx context.Context) map[string]timeline.Range {
 	return extents
 }
 
-// summarize returns the host's status without its coverage.
-func (h hostProgress) summarize(now time.Time) api.HostStatus {
+// summarizeHost returns the host's status without its coverage.
+func (h hostProgress) summarizeHost(now time.Time) api.HostStatus {
 	status := api.HostStatus{Host: h.name, State: api.AgentNeverSeen}
 	for i, span := range h.spans {
 		progress := h.progress[i]
@@ -93,8 +93,10 @@ func (h hostProgress) summarize(now time.Time) api.HostStatus {
 			status.LastPacket = time.Unix(0, min(progress.PacketEnd, span.End)).UTC()
 		}
 		if uploadedAt := now.Add(-progress.ReportAge); progress.Report != nil && uploadedAt.After(status.LastUpload) {
-			status.LastUpload, status.DropCount = uploadedAt.UTC(), progress.Report.DropCount
-			status.PendingSegments, status.PendingBytes = progress.Report.PendingSegments, progress.Report.PendingBytes
+			status.LastUpload = uploadedAt.UTC()
+			status.DropCount = progress.Report.DropCount
+			status.PendingSegments = progress.Report.PendingSegments
+			status.PendingBytes = progress.Report.PendingBytes
 			status.ClockLead = time.Duration(progress.Report.ClockLead)
 		}
 		switch { // the last span decides
@@ -118,7 +120,8 @@ func (r *Reporter) ServeStatus(w http.ResponseWriter, request *http.Request) (er
 		}
 	}
 	hostCount := max(1, len(r.cluster.GetState().Hosts))
-	length, limit := api.MeasureRange(window), getWindowLimit(hostCount)
+	length := api.MeasureRange(window)
+	limit := getWindowLimit(hostCount)
 	if length > limit {
 		return input.Errorf("a coverage window of %s exceeds the limit of %s for %d hosts", length,
 			limit.Truncate(time.Second), hostCount)
@@ -136,14 +139,15 @@ func (r *Reporter) getStatus(ctx context.Context, window timeline.Range) api.Sta
 	syncCtx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	isCurrent := r.cluster.SyncShared(syncCtx) == nil
-	state, now := r.cluster.GetState(), time.Now().UTC()
+	state := r.cluster.GetState()
+	now := time.Now().UTC()
 	status := api.Status{
 		ClusterID: state.ClusterID, Time: now, CatalogCurrent: isCurrent, Collectors: r.listCollectors(ctx, state),
 		Hosts: []api.HostStatus{}, Models: models.ListPublished(state), Holds: append([]api.Hold{}, state.Holds...),
 	}
 	hosts := r.gatherHostProgress(ctx, state, r.models.ListHosts(state))
 	for _, host := range hosts {
-		status.Hosts = append(status.Hosts, host.summarize(now))
+		status.Hosts = append(status.Hosts, host.summarizeHost(now))
 	}
 	if window.IsEmpty() {
 		window = chooseStatusWindow(hosts, now)
@@ -159,10 +163,13 @@ func (r *Reporter) getStatus(ctx context.Context, window timeline.Range) api.Sta
 // chooseStatusWindow returns the latest minutes of data. It ignores a host whose clock is far ahead,
 // unless there is no other.
 func chooseStatusWindow(hosts []hostProgress, now time.Time) timeline.Range {
-	first, latest, latestPlausible := int64(math.MaxInt64), int64(0), int64(0)
+	first := int64(math.MaxInt64)
+	latest := int64(0)
+	latestPlausible := int64(0)
 	for _, host := range hosts {
-		if end := host.summarize(now).CoveredUntil; !end.IsZero() {
-			first, latest = min(first, host.spans[0].Start), max(latest, end.UnixNano())
+		if end := host.summarizeHost(now).CoveredUntil; !end.IsZero() {
+			first = min(first, host.spans[0].Start)
+			latest = max(latest, end.UnixNano())
 			if end.Sub(now) < time.Minute {
 				latestPlausible = max(latestPlausible, end.UnixNano())
 			}
@@ -171,7 +178,8 @@ func chooseStatusWindow(hosts []hostProgress, now time.Time) timeline.Range {
 	if latestPlausible > 0 {
 		latest = latestPlausible
 	} else if latest == 0 {
-		first, latest = 0, now.UnixNano()
+		first = 0
+		latest = now.UnixNano()
 	}
 	return timeline.Range{Start: max(first, latest-int64(defaultStatusWindow)), End: latest}
 }
