@@ -84,7 +84,9 @@ func (a *activation) attributeFailure(message *Message, step *Step) {
 		return
 	}
 	first := a.failures[0]
-	message.Cause, message.Link, a.values[ReasonVariable] = first.message, first.link, first.reason
+	message.Cause = first.message
+	message.Link = first.link
+	a.values[ReasonVariable] = first.reason
 }
 
 func (a *activation) runSteps(steps []Step, next func()) {

@@ -90,7 +90,12 @@ func (s *System) AppendMessage(buffer []byte, message *Message, sequence uint64,
 	protocol := message.Type.Protocol
 	opaqueSize := 4 + random.IntN(maxOpaqueSize-3)
 	buffer = append(buffer, protocol.Magic[:]...)
-	for _, word := range [...]int{message.Type.getMinimumSize() + opaqueSize, message.Type.id, s.GetPrimary(message.From) + 1, s.GetPrimary(message.To) + 1} {
+	for _, word := range [...]int{
+		message.Type.getMinimumSize() + opaqueSize,
+		message.Type.id,
+		s.GetPrimary(message.From) + 1,
+		s.GetPrimary(message.To) + 1,
+	} {
 		buffer = protocol.appendInteger(buffer, uint64(word), wordSize)
 	}
 	buffer = protocol.appendInteger(buffer, message.CallID, protocol.CallIDSize)
@@ -118,7 +123,10 @@ func (s *System) DecodeMessage(protocol *Protocol, data []byte) (message *Messag
 		return nil, 0, 0, nil
 	}
 	readWord := func(offset int) int { return int(protocol.readInteger(data, offset, wordSize)) }
-	size, typeID, from, to := readWord(lengthOffset), readWord(typeOffset), readWord(sourceOffset), readWord(destinationOffset)
+	size = readWord(lengthOffset)
+	typeID := readWord(typeOffset)
+	from := readWord(sourceOffset)
+	to := readWord(destinationOffset)
 	if !bytes.HasPrefix(data, protocol.Magic[:]) || min(typeID, from, to) < 1 || typeID > len(s.Types) ||
 		max(from, to) > len(s.Components) || s.Types[typeID-1].Protocol != protocol || size < s.Types[typeID-1].getMinimumSize() {
 		return nil, 0, 0, fmt.Errorf("protocol %s: invalid header %x", protocol.Name, data[:protocol.getHeaderSize()])

@@ -89,7 +89,11 @@ func (s *System) ListOpaqueFields() (fields []truth.OpaqueField) {
 		for _, field := range messageType.Fields {
 			if field.Name == "" {
 				fields = append(fields, truth.OpaqueField{
-					Type: messageType.Name, Offset: offset, Size: field.Size, Variable: int(field.Variable), Decoy: field.Variable >= FirstDecoyVariable,
+					Type:     messageType.Name,
+					Offset:   offset,
+					Size:     field.Size,
+					Variable: int(field.Variable),
+					Decoy:    field.Variable >= FirstDecoyVariable,
 				})
 			}
 			offset += field.Size

@@ -72,7 +72,13 @@ type resources struct {
 }
 
 func newResources() resources {
-	return resources{map[callKey]openCall{}, map[uint64]lockHolder{}, map[string]breaker{}, map[sharingKey]*sharedStep{}, &pool{}}
+	return resources{
+		openCalls:   map[callKey]openCall{},
+		locks:       map[uint64]lockHolder{},
+		breakers:    map[string]breaker{},
+		sharedSteps: map[sharingKey]*sharedStep{},
+		pool:        &pool{},
+	}
 }
 
 // NewNode returns the node of system.Hosts[host]. The system must be compiled.

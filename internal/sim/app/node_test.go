@@ -75,16 +75,25 @@ func TestControlFlow(t *testing.T) {
 	done, failed := newReply("Done", 0), newReply("Failed", 0)
 	exit := steps{failed, {Operation: app.Return}}
 	call := app.Step{Operation: app.Call, To: "Back", Message: "Ask"}
-	fanout, limited, slow := call, call, call
-	fanout.Routing, fanout.Cases = app.AllPeers, []app.Case{{When: "Failed", Steps: exit}, {When: "Done", Steps: steps{call}}}
-	limited.Timeout, limited.Cases = 5*time.Millisecond, []app.Case{{When: app.TimeoutOutcome, Steps: exit}}
+	fanout := call
+	limited := call
+	slow := call
+	fanout.Routing = app.AllPeers
+	fanout.Cases = []app.Case{{When: "Failed", Steps: exit}, {When: "Done", Steps: steps{call}}}
+	limited.Timeout = 5 * time.Millisecond
+	limited.Cases = []app.Case{{When: app.TimeoutOutcome, Steps: exit}}
 	slow.To = "Slow"
 	onFailure := app.Step{Operation: app.Choice, Condition: app.OnFailure, Branches: []steps{nil, exit}}
 	newRetry := func(body app.Step) app.Step {
 		return app.Step{Operation: app.Loop, Condition: app.OnFailure, MaxIterations: 2, Branches: []steps{{body}}}
 	}
 	newLock := func(count uint64, hold time.Duration) app.Step {
-		return app.Step{Operation: app.Choice, Condition: app.OnConflict, Lock: &app.Lock{Count: count, Hold: hold}, Branches: []steps{nil, exit}}
+		return app.Step{
+			Operation: app.Choice,
+			Condition: app.OnConflict,
+			Lock:      &app.Lock{Count: count, Hold: hold},
+			Branches:  []steps{nil, exit},
+		}
 	}
 	for name, test := range map[string]struct {
 		front    steps
@@ -102,7 +111,10 @@ func TestControlFlow(t *testing.T) {
 		},
 		"a recovered failure is no cause": {
 			steps{{Operation: app.Call, To: "Slow", Message: "Ask", Timeout: time.Millisecond, Retried: true, Cases: []app.Case{
-				{When: app.TimeoutOutcome, Steps: steps{{Operation: app.Call, To: "Slow", Message: "Ask", Retried: true, Service: time.Second}}},
+				{
+					When:  app.TimeoutOutcome,
+					Steps: steps{{Operation: app.Call, To: "Slow", Message: "Ask", Retried: true, Service: time.Second}},
+				},
 			}}, call, onFailure}, failed, "Ask Done Ask Done Ask Failed(6) Failed(6)",
 		},
 		"an aborted call is the cause": {steps{limited, done}, app.Step{Operation: app.Abort}, "Ask Failed(1)"},
@@ -125,7 +137,8 @@ func deploySignalling(t testing.TB) *app.System {
 }
 
 func TestCodecRoundTrip(t *testing.T) {
-	system, random := deploySignalling(t), rand.New(rand.NewPCG(1, 1))
+	system := deploySignalling(t)
+	random := rand.New(rand.NewPCG(1, 1))
 	for _, messageType := range system.Types {
 		sent := &app.Message{Type: messageType, From: 3, To: 20, CallID: 0x1234}
 		for _, field := range messageType.Fields {

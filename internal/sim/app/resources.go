@@ -145,7 +145,8 @@ func (p *pool) admitWaiter() {
 			admitted.trigger.Link = link
 		}
 	}
-	admitted.pool, admitted.startTime = p, admitted.node.runtime.Now()
+	admitted.pool = p
+	admitted.startTime = admitted.node.runtime.Now()
 	p.holders = append(p.holders, admitted.activation)
 	admitted.run()
 }

@@ -60,18 +60,23 @@ func (s *System) formatLock(handler *Handler, choice *Step) string {
 		}
 		details = fmt.Sprintf("expiry_ms: %d, opposing: [%s]", lock.Hold.Milliseconds(), strings.Join(pairs, ", "))
 	}
-	return fmt.Sprintf("{name: %s-lock, kind: lock, class: %s, key: %[1]s, acquire: [%[3]s], conflict: [{message: %[3]s, outcome: %[4]s}], %[5]s}",
+	return fmt.Sprintf(
+		"{name: %s-lock, kind: lock, class: %s, key: %[1]s, acquire: [%[3]s], conflict: [{message: %[3]s, outcome: %[4]s}], %[5]s}",
 		trigger.findFieldName(KeyVariable), handler.Class, handler.Trigger, choice.Branches[1][0].Message, details)
 }
 
 func (s *System) formatBreaker(handler *Handler, choice *Step) string {
 	outcomes := []string{TimeoutOutcome, AbortedOutcome}
 	s.WalkSteps(func(callee *Handler, step *Step) {
-		if callee.Trigger == choice.Breaker && step.Operation == Reply && step.messageType.Failure && !slices.Contains(outcomes, step.Message) {
+		if callee.Trigger == choice.Breaker && step.Operation == Reply && step.messageType.Failure &&
+			!slices.Contains(outcomes, step.Message) {
 			outcomes = append(outcomes, step.Message)
 		}
 	})
-	failures := formatList(outcomes, func(outcome string) string { return fmt.Sprintf("{message: %s, outcome: %s}", choice.Breaker, outcome) })
-	return fmt.Sprintf("{name: %s-%s, kind: breaker, class: %s, threshold: %d, failure: %s, conflict: [{message: %[1]s, outcome: %[6]s, fields: {reason: %[7]d}}]}",
+	failures := formatList(outcomes, func(outcome string) string {
+		return fmt.Sprintf("{message: %s, outcome: %s}", choice.Breaker, outcome)
+	})
+	return fmt.Sprintf("{name: %s-%s, kind: breaker, class: %s, threshold: %d, failure: %s, conflict: [{message: "+
+		"%[1]s, outcome: %[6]s, fields: {reason: %[7]d}}]}",
 		handler.Trigger, choice.Breaker, handler.Class, breakerFailureCount, failures, choice.Branches[1][0].Message, OpenBreakerReason)
 }

@@ -1,4 +1,4 @@
-// Package app describes a stand-in application and interprets its handlers.
+// Package app describes a simulated application and interprets its handlers.
 //
 // A System is plain data that survives JSON. A Node runs the components of one host on a Runtime, so
 // the discrete-event simulation and the live processes share all behaviour.
@@ -197,7 +197,8 @@ func (s *System) IsLocal(message *Message) bool {
 func (s *System) Endpoint(component int, protocol *Protocol) netip.AddrPort {
 	address := s.GetComponentHost(component).Address
 	if failover := s.GetFailover(component); failover != nil && failover.ServiceAddress.IsValid() {
-		address, component = failover.ServiceAddress, s.GetPrimary(component)
+		address = failover.ServiceAddress
+		component = s.GetPrimary(component)
 	}
 	return netip.AddrPortFrom(address, protocol.BasePort+uint16(s.Components[component].slot))
 }

@@ -71,8 +71,18 @@ func Run(ctx context.Context, plan *scenario.Plan, options infer.Options, durati
 	}
 	span := timeline.Range{Start: 1.8e18, End: 1.8e18 + int64(duration)}
 	result, err := simulate.Run(ctx, plan.Production, simulate.Config{
-		Conditions: simulate.Conditions{TCPLoss: plan.Conditions.TCPLoss, UDPLoss: plan.Conditions.UDPLoss, CrashCount: plan.Conditions.CrashCount},
-		Seed:       plan.Seed, Span: timeline.Range{Start: span.Start - margin, End: span.End + margin}, CaptureDirectory: directory, KeepAll: true,
+		Conditions: simulate.Conditions{
+			TCPLoss:    plan.Conditions.TCPLoss,
+			UDPLoss:    plan.Conditions.UDPLoss,
+			CrashCount: plan.Conditions.CrashCount,
+		},
+		Seed: plan.Seed,
+		Span: timeline.Range{
+			Start: span.Start - margin,
+			End:   span.End + margin,
+		},
+		CaptureDirectory: directory,
+		KeepAll:          true,
 	})
 	if err != nil {
 		return nil, err
@@ -90,7 +100,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options infer.Options, durati
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return summarize(hosts, comparisons, result.Traces, span, details), nil
+	return summarizeComparisons(hosts, comparisons, result.Traces, span, details), nil
 }
 
 func buildModel(plan *scenario.Plan, directory string) (*model.Model, error) {
@@ -108,7 +118,9 @@ func buildModel(plan *scenario.Plan, directory string) (*model.Model, error) {
 	return learned, err
 }
 
-func summarize(hosts []*host, comparisons [][]*comparison, traces []*simulate.Trace, span timeline.Range, details io.Writer) *Report {
+func summarizeComparisons(
+	hosts []*host, comparisons [][]*comparison, traces []*simulate.Trace, span timeline.Range, details io.Writer,
+) *Report {
 	report, isWrong := new(Report), map[int]bool{}
 	busiest := slices.MaxFunc(hosts, func(a, b *host) int { return len(a.events) - len(b.events) })
 	for index, next := range hosts {
@@ -116,12 +128,13 @@ func summarize(hosts []*host, comparisons [][]*comparison, traces []*simulate.Tr
 		if next == busiest {
 			counts = &report.Busiest
 		}
-		counts.Events, counts.SolveTime = counts.Events+next.solvedEventCount, counts.SolveTime+next.solveTime
+		counts.Events += next.solvedEventCount
+		counts.SolveTime += next.solveTime
 		for _, compared := range comparisons[index] {
 			if !compared.counted {
 				continue
 			}
-			counts.add(compared)
+			counts.addComparison(compared)
 			if compared.verdict != exact {
 				isWrong[compared.traceID] = true
 				fmt.Fprintf(details, "host %d: %v", next.index, compared)
@@ -139,7 +152,7 @@ func summarize(hosts []*host, comparisons [][]*comparison, traces []*simulate.Tr
 	return report
 }
 
-func (c *Counts) add(compared *comparison) {
+func (c *Counts) addComparison(compared *comparison) {
 	c.Runs++
 	c.ExpectedWrong += 1 - compared.confidence
 	switch compared.verdict {
@@ -169,6 +182,7 @@ func (c Counts) String() string {
 }
 
 func (r *Report) String() string {
-	return fmt.Sprintf("hosts      runs   wrong predicted    path  search confident of these  events/s\nothers  %v\nbusiest %v\n%.1f%% of %d failing traces are exact\n",
+	return fmt.Sprintf("hosts      runs   wrong predicted    path  search confident of these  events/s\nothers  %v\n"+
+		"busiest %v\n%.1f%% of %d failing traces are exact\n",
 		r.Others, r.Busiest, computePercent(r.ExactTraces, r.FailingTraces), r.FailingTraces)
 }

@@ -26,6 +26,7 @@ func TestJointSolverIsCalibratedAndBeatsGreedy(t *testing.T) {
 		t.Errorf("%d of %d runs have wrong events, and %d with the greedy solver", joint.WrongEvents, joint.Runs, greedy.WrongEvents)
 	}
 	if joint.Confident < joint.Runs*85/100 || joint.ConfidentWrong > joint.Confident/500 || joint.SearchErrors > joint.Runs/500 {
-		t.Errorf("of %d runs %d are confident, %d of these wrong; %d search errors", joint.Runs, joint.Confident, joint.ConfidentWrong, joint.SearchErrors)
+		t.Errorf("of %d runs %d are confident, %d of these wrong; %d search errors",
+			joint.Runs, joint.Confident, joint.ConfidentWrong, joint.SearchErrors)
 	}
 }

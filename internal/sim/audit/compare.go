@@ -96,10 +96,12 @@ func (h *host) compareRuns(learned *model.Model, span timeline.Range) ([]*compar
 		if err != nil {
 			return nil, err
 		}
-		next.actual, next.confidence = convertRun(found, learned), found.Confidence
+		next.actual = convertRun(found, learned)
+		next.confidence = found.Confidence
 		if !slices.Equal(next.expected.paths, next.actual.paths) {
 			next.verdict = wrongPath
-			if len(subtract(next.expected.members, next.actual.members))+len(subtract(next.actual.members, next.expected.members)) > 0 {
+			if len(subtractMultiset(next.expected.members, next.actual.members))+
+				len(subtractMultiset(next.actual.members, next.expected.members)) > 0 {
 				next.verdict = wrongEvents
 			}
 		}
@@ -108,8 +110,8 @@ func (h *host) compareRuns(learned *model.Model, span timeline.Range) ([]*compar
 	return comparisons, h.findSearchErrors(comparisons)
 }
 
-// subtract returns the difference of two multisets.
-func subtract[T comparable](values, others []T) []T {
+// subtractMultiset returns the difference of two multisets.
+func subtractMultiset[T comparable](values, others []T) []T {
 	values = slices.Clone(values)
 	for _, other := range others {
 		if index := slices.Index(values, other); index >= 0 {
@@ -140,7 +142,8 @@ func groupErrors(comparisons []*comparison) (groups [][]*comparison) {
 			for _, event := range slices.Concat(group[index].expected.members, group[index].actual.members) {
 				for _, holder := range holders[event] {
 					if !grouped[holder] {
-						grouped[holder], group = true, append(group, holder)
+						grouped[holder] = true
+						group = append(group, holder)
 					}
 				}
 			}
@@ -155,7 +158,8 @@ func (h *host) findSearchErrors(comparisons []*comparison) error {
 	byTile := map[timeline.Tile][][]*comparison{}
 	for _, group := range groupErrors(comparisons) {
 		first := group[0]
-		differing := slices.Concat(subtract(first.expected.members, first.actual.members), subtract(first.actual.members, first.expected.members))
+		differing := slices.Concat(subtractMultiset(first.expected.members, first.actual.members),
+			subtractMultiset(first.actual.members, first.expected.members))
 		tile := timeline.TileAt(differing[0].Time)
 		byTile[tile] = append(byTile[tile], group)
 	}
@@ -168,9 +172,11 @@ func (h *host) findSearchErrors(comparisons []*comparison) error {
 		var terms []term
 		for index, group := range byTile[tile] {
 			for _, member := range group {
-				runs, terms = append(runs, member.expected.members), append(terms, term{index, 1})
+				runs = append(runs, member.expected.members)
+				terms = append(terms, term{index, 1})
 				if member.actual.members[0] == member.expected.members[0] {
-					runs, terms = append(runs, member.actual.members), append(terms, term{index, -1})
+					runs = append(runs, member.actual.members)
+					terms = append(terms, term{index, -1})
 				}
 			}
 		}
@@ -194,6 +200,8 @@ func (h *host) findSearchErrors(comparisons []*comparison) error {
 }
 
 func (c *comparison) String() string {
-	return fmt.Sprintf("%s, confidence %.4f\n  - %s\n  + %s\n", [...]string{"exact", "wrong path", "wrong events", "search error"}[c.verdict], c.confidence,
-		strings.Join(subtract(c.expected.paths, c.actual.paths), "\n  - "), strings.Join(subtract(c.actual.paths, c.expected.paths), "\n  + "))
+	return fmt.Sprintf("%s, confidence %.4f\n  - %s\n  + %s\n",
+		[...]string{"exact", "wrong path", "wrong events", "search error"}[c.verdict], c.confidence,
+		strings.Join(subtractMultiset(c.expected.paths, c.actual.paths), "\n  - "),
+		strings.Join(subtractMultiset(c.actual.paths, c.expected.paths), "\n  + "))
 }

@@ -48,7 +48,8 @@ func splitByHost(system *app.System, result *simulate.Result, learned *model.Mod
 		runs := make([][2]*trueRun, len(trace.Steps)) // by step and side
 		for _, step := range trace.Steps {
 			ends := [2]*host{hosts[system.Components[step.From].Host], hosts[system.Components[step.To].Host]}
-			own, parent := &runs[step.Index], step.FindParent()
+			own := &runs[step.Index]
+			parent := step.FindParent()
 			if parent != nil {
 				own[simulate.Sender] = runs[parent.Index][simulate.Receiver]
 				own[simulate.Sender].steps = append(own[simulate.Sender].steps, step)
@@ -107,7 +108,9 @@ func makeEvent(step *simulate.Step, side simulate.Side, result *simulate.Result,
 
 func (h *host) indexEvents() {
 	slices.SortStableFunc(h.events, func(a, b wire.Event) int { return cmp.Compare(a.Time, b.Time) })
-	h.byID, h.replies, h.solutions = map[wire.ID]*wire.Event{}, map[wire.ID]*wire.Event{}, map[timeline.Tile]*infer.Solution{}
+	h.byID = map[wire.ID]*wire.Event{}
+	h.replies = map[wire.ID]*wire.Event{}
+	h.solutions = map[timeline.Tile]*infer.Solution{}
 	for index := range h.events {
 		event := &h.events[index]
 		h.byID[event.ID] = event
@@ -123,12 +126,6 @@ func (h *host) ReadObservation(tile timeline.Tile, _ bool) (*wire.Observation, e
 		return sort.Search(len(h.events), func(index int) bool { return h.events[index].Time >= time })
 	}
 	return &wire.Observation{Events: h.events[findIndex(tile.Range().Start):findIndex(tile.Range().End)]}, nil
-}
-
-// LoadEvents implements infer.Solutions.
-func (h *host) LoadEvents(tile timeline.Tile) ([]wire.Event, error) {
-	observation, err := h.ReadObservation(tile, false)
-	return observation.Events, err
 }
 
 // ReadSolution implements infer.Solutions.

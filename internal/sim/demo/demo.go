@@ -1,5 +1,5 @@
-// Package demo shows the product's main job on one machine: it starts a cluster and the stand-in
-// application, provokes the refusal of a route, and prints its explanation.
+// Package demo shows the product's main job on one machine: it starts a cluster and the simulated application, provokes
+// the refusal of a route, and prints its explanation.
 package demo
 
 import (
@@ -88,7 +88,11 @@ func runCluster(ctx context.Context, config Config, traffic feed) (err error) {
 		return err
 	}
 	fmt.Fprintln(d.Progress, "Starting 3 collectors...")
-	if d.cluster, err = testbed.StartCluster(ctx, testbed.Config{Kilntrace: d.Kilntrace, Directory: d.Directory, CollectorCount: 3}); err != nil {
+	if d.cluster, err = testbed.StartCluster(ctx, testbed.Config{
+		Kilntrace:      d.Kilntrace,
+		Directory:      d.Directory,
+		CollectorCount: 3,
+	}); err != nil {
 		return err
 	}
 	defer d.cluster.Close()

@@ -24,10 +24,18 @@ const (
 // Deploy returns the application on hostCount captured hosts, which must be at least MinHostCount. The
 // uncaptured hosts of the clients follow them. The Rate of each source is its share of the load. The
 // system is not compiled, and it shares handlers and types with b.
-func (b *Blueprint) Deploy(hostCount int, random *rand.Rand) *app.System {
+func (b *Application) Deploy(hostCount int, random *rand.Rand) *app.System {
 	system := &app.System{Name: b.name, Types: b.types, Handlers: b.handlers, Protocols: []*app.Protocol{
 		{Name: "control-bus", Transport: app.TCP, BasePort: 7000, Magic: [2]byte{0x4b, 0x4d}, CallIDSize: 4},
-		{Name: "status-bus", Transport: app.UDP, BasePort: 7100, Magic: [2]byte{0xa7, 0x53}, CallIDSize: 2, SequenceSize: 4, LittleEndian: true},
+		{
+			Name:         "status-bus",
+			Transport:    app.UDP,
+			BasePort:     7100,
+			Magic:        [2]byte{0xa7, 0x53},
+			CallIDSize:   2,
+			SequenceSize: 4,
+			LittleEndian: true,
+		},
 	}}
 	d := deployer{system, map[string][]int{}, random}
 	for host := range hostCount {
@@ -83,8 +91,8 @@ func (d deployer) addComponent(class string, host int, peers ...int) int {
 	return index
 }
 
-// connectPeers connects senders to receivers of their own region. Each region borrows one receiver from
-// the next, so the site is connected while the span of a trace does not grow with its size.
+// connectPeers connects senders to receivers of their own region. Each region also uses one receiver of the next, so
+// the site is connected while the span of a trace does not grow with its size.
 func (d deployer) connectPeers(classLink link) {
 	senders, receivers := d.instances[classLink.from], d.instances[classLink.to]
 	regionCount := max(1, len(d.system.Hosts)/hostsPerRegion)

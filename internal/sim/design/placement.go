@@ -22,7 +22,8 @@ func PlaceInLab(system *app.System, random *rand.Rand) {
 		system.Components[component].Host = position % labHostCount
 	}
 	for i := range system.Hosts {
-		system.Hosts[i].Name, system.Hosts[i].Captured = fmt.Sprintf("lab-%03d", i+1), i < labHostCount
+		system.Hosts[i].Name = fmt.Sprintf("lab-%03d", i+1)
+		system.Hosts[i].Captured = i < labHostCount
 	}
 }
 

@@ -24,10 +24,10 @@ const (
 
 // NewRandom returns an application generated from parameters.Seed. It uses every construct of
 // structure.yaml. Its control flow does not depend on parameters.ServiceScale.
-func NewRandom(parameters Parameters) *Blueprint {
+func NewRandom(parameters Parameters) *Application {
 	for attempt := uint64(0); ; attempt++ {
 		g := &generator{
-			Blueprint: &Blueprint{name: "random"}, Parameters: parameters,
+			Application: &Application{name: "random"}, Parameters: parameters,
 			random: rand.New(rand.NewPCG(parameters.Seed, attempt)),
 		}
 		g.addClasses()
@@ -38,14 +38,14 @@ func NewRandom(parameters Parameters) *Blueprint {
 					g.addHeldLock()
 				}
 				g.assignGaps(g.random)
-				return g.Blueprint
+				return g.Application
 			}
 		}
 	}
 }
 
 type generator struct {
-	*Blueprint
+	*Application
 	Parameters
 	random  *rand.Rand
 	classes []string // class i belongs to template i/ComponentsPerHost
@@ -118,7 +118,9 @@ func (g *generator) addRequests() bool {
 	if !isTypicalMainRequest(mainEntry.cost) {
 		return false
 	}
-	entries := []*endpoint{mainEntry, g.addPipeline(24), addEntry(app.KindCall, 10), addEntry(app.KindEvent, 16), addEntry(app.KindEvent, 5)}
+	entries := []*endpoint{
+		mainEntry, g.addPipeline(24), addEntry(app.KindCall, 10), addEntry(app.KindEvent, 16), addEntry(app.KindEvent, 5),
+	}
 	shares := []float64{0.7, 0.15, 0.05, 0.06, 0.04}
 	if g.EventHeavy {
 		shares = []float64{0.35, 0.03, 0.02, 0.4, 0.2}
@@ -169,8 +171,10 @@ func (g *generator) addHeldLock() {
 	release, released := addCall("Release")
 	lock, locked := addCall("Lock")
 	unlock, unlocked := addCall("Unlock")
-	refused, held := g.addFailureType("AcquireFailed", app.KindReply, app.TCP), g.addFailureType("LockFailed", app.KindReply, app.TCP)
-	conflict, unlockReply := newExit(app.OnConflict, newReply(held, withOwnUnit, withReason(app.TimeoutReason-1))), newReply(unlocked)
+	refused := g.addFailureType("AcquireFailed", app.KindReply, app.TCP)
+	held := g.addFailureType("LockFailed", app.KindReply, app.TCP)
+	conflict := newExit(app.OnConflict, newReply(held, withOwnUnit, withReason(app.TimeoutReason-1)))
+	unlockReply := newReply(unlocked)
 	conflict.Lock, unlockReply.Unlock = &app.Lock{}, true
 	byKey := withRoutingKey(app.KeyVariable)
 	g.addHandler(tableClass, lock, conflict, newReply(locked))
@@ -200,7 +204,7 @@ func shareHost(first, second int) bool { return first/ComponentsPerHost == secon
 // findLink returns the link between two classes, and adds one with at most maxCount peers if necessary.
 // A local link with several peers has one hidden peer and remote ones.
 func (g *generator) findLink(from, to, maxCount int) link {
-	added := link{g.classes[from], g.classes[to], 1 + g.random.IntN(maxCount), shareHost(from, to)}
+	added := link{from: g.classes[from], to: g.classes[to], count: 1 + g.random.IntN(maxCount), local: shareHost(from, to)}
 	if index := slices.IndexFunc(g.links, func(l link) bool { return l.from == added.from && l.to == added.to }); index >= 0 {
 		return g.links[index]
 	}

@@ -84,7 +84,8 @@ func (h *handlerBuilder) generateCallHandler(budget float64) (steps []app.Step, 
 	case budget < 10 && h.sampleEvent(0.15): // it replies first, and then works
 		h.call = nil
 		steps, total = h.generateSteps(budget)
-		steps, total.service = slices.Insert(steps, 0, reply), 0
+		steps = slices.Insert(steps, 0, reply)
+		total.service = 0
 	default:
 		steps, total = h.generateSteps(budget)
 		steps = append(steps, reply)
@@ -130,7 +131,8 @@ func (h *handlerBuilder) newFailure() app.Step {
 		return newReply(h.failure, withOwnUnit)
 	}
 	if h.alarm == nil {
-		name, receiver := h.addFailureType(fmt.Sprint("Alarm", len(h.types)+1), app.KindEvent, app.TCP), h.sampleClass(false)
+		name := h.addFailureType(fmt.Sprint("Alarm", len(h.types)+1), app.KindEvent, app.TCP)
+		receiver := h.sampleClass(false)
 		h.addHandler(h.findLink(h.class, receiver, 2).to, name)
 		h.alarm = new(newSend(h.classes[receiver], name, withOwnUnit))
 	}
@@ -171,7 +173,8 @@ func (h *handlerBuilder) generateConstruct(budget float64) (steps []app.Step, to
 	case selector == 3:
 		return h.generateChoice(budget)
 	case selector == 4:
-		repeat, maxIterations := h.sampleBetween(0.1, 0.5), 2+h.random.IntN(3)
+		repeat := h.sampleBetween(0.1, 0.5)
+		maxIterations := 2 + h.random.IntN(3)
 		step, target, stepCost := h.generateInteraction(budget*(1-repeat), true)
 		total.addConcurrent(stepCost, 1/(1-repeat))
 		total.service *= 2
@@ -186,14 +189,17 @@ func (h *handlerBuilder) generateConstruct(budget float64) (steps []app.Step, to
 }
 
 func (h *handlerBuilder) generateParallel(budget float64) (steps []app.Step, total cost) {
-	branches, canFail, longestService := make([]app.Step, 2+h.random.IntN(2)), false, 0.0
+	branches := make([]app.Step, 2+h.random.IntN(2))
+	canFail := false
+	longestService := 0.0
 	for i := range branches {
 		step, target, stepCost := h.generateInteraction(budget/float64(len(branches)), false)
 		branches[i], canFail = step, canFail || target.failure != "" || step.Timeout > 0
 		total.addConcurrent(stepCost, 1)
 		longestService = max(longestService, stepCost.service)
 	}
-	total.service, steps = longestService, []app.Step{newParallel(branches...)}
+	total.service = longestService
+	steps = []app.Step{newParallel(branches...)}
 	if canFail {
 		steps = append(steps, newExit(app.OnFailure, h.newFailure()))
 	}
@@ -237,7 +243,8 @@ func (h *handlerBuilder) generateInteraction(budget float64, needsEvidence bool)
 
 // addressTarget returns a step that addresses target, with a random routing and timeout.
 func (h *handlerBuilder) addressTarget(target *endpoint, fanout bool) (step app.Step, total cost) {
-	peers, count := h.findLink(h.class, target.class, maxPeerCount), 1.0
+	peers := h.findLink(h.class, target.class, maxPeerCount)
+	count := 1.0
 	step = h.newInteraction(target)
 	if fanout {
 		step.Routing, count = app.AllPeers, float64(peers.count)
@@ -270,7 +277,9 @@ func (g *generator) isDatagram(target *endpoint) bool {
 
 func (h *handlerBuilder) addTarget(budget float64, fanout, needsEvidence bool) *endpoint {
 	local := h.hiddenDepth < maxHiddenDepth && h.sampleEvent(0.6) && (!needsEvidence || budget >= 8)
-	class, kind, hiddenDepth := h.sampleClass(local), app.KindCall, 0
+	class := h.sampleClass(local)
+	kind := app.KindCall
+	hiddenDepth := 0
 	if local {
 		hiddenDepth = h.hiddenDepth + 1
 	}

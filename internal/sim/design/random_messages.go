@@ -39,7 +39,9 @@ func (g *generator) sampleKeyField(describedProbability float64) app.Field {
 }
 
 func (g *generator) addRequestType(kind app.Kind) *app.MessageType {
-	prefix, udpShare, transport := "Request", 0.15, app.TCP
+	prefix := "Request"
+	udpShare := 0.15
+	transport := app.TCP
 	if kind == app.KindEvent {
 		prefix, udpShare = "Notice", 0.5
 	}

@@ -51,7 +51,8 @@ func checkReplies(t *testing.T, trace *simulate.Trace) {
 }
 
 func TestSeedsGiveDifferentApplications(t *testing.T) {
-	first, second := NewRandom(Parameters{Seed: 1, ServiceScale: 1}), NewRandom(Parameters{Seed: 2, ServiceScale: 1})
+	first := NewRandom(Parameters{Seed: 1, ServiceScale: 1})
+	second := NewRandom(Parameters{Seed: 2, ServiceScale: 1})
 	if bytes.Equal(app.FormatStructure(first.handlers, false), app.FormatStructure(second.handlers, false)) {
 		t.Error("seeds 1 and 2 give the same structure")
 	}

@@ -37,8 +37,8 @@ var (
 )
 
 // NewSignalling returns the railway signalling application. It does not depend on parameters.Seed.
-func NewSignalling(parameters Parameters) *Blueprint {
-	b := &Blueprint{name: "signalling", links: signallingLinks, templates: [][ComponentsPerHost]string{
+func NewSignalling(parameters Parameters) *Application {
+	b := &Application{name: "signalling", links: signallingLinks, templates: [][ComponentsPerHost]string{
 		{routeManager, interlocking, flankGuard, lockTable},
 		{objectController, pointController, pointMachine, levelCrossing},
 		{objectController, signalController, lampDriver, trackSection},
@@ -82,10 +82,14 @@ var signallingLinks = []link{
 	{healthMonitor, recorder, 1, true}, {healthMonitor, objectController, 2, false},
 }
 
-func (b *Blueprint) addSignallingClients(parameters Parameters) {
-	routeShare, authorityShare, reportShare := 0.75, 0.13, 0.12
+func (b *Application) addSignallingClients(parameters Parameters) {
+	routeShare := 0.75
+	authorityShare := 0.13
+	reportShare := 0.12
 	if parameters.EventHeavy {
-		routeShare, authorityShare, reportShare = 0.35, 0.05, 0.6
+		routeShare = 0.35
+		authorityShare = 0.05
+		reportShare = 0.6
 	}
 	desk := b.addClient("Workstation", routeShare, newCall(routeManager, "SetRoute"), sampleKey, sampleTrain)
 	b.addClient("RadioGateway", authorityShare, newCall(radioBlock, "RequestAuthority"), sampleKey, sampleTrain)
@@ -98,7 +102,7 @@ func (b *Blueprint) addSignallingClients(parameters Parameters) {
 	}
 }
 
-func (b *Blueprint) addRouteSetting(p Parameters) {
+func (b *Application) addRouteSetting(p Parameters) {
 	b.addHandler(routeManager, "SetRoute",
 		newCall(interlocking, "LockRoute", withTimeout(p.scaleTimeout(700)),
 			withExit(newReply("RouteRefused"), "RouteBlocked", app.TimeoutOutcome)),
@@ -122,7 +126,7 @@ func (b *Blueprint) addRouteSetting(p Parameters) {
 	}
 }
 
-func (b *Blueprint) addLocking() {
+func (b *Application) addLocking() {
 	b.addHandler(flankGuard, "ProtectFlank",
 		newCall(pointController, "ReadPoint", withAllPeers, withTimeout(readTimeout),
 			withExit(newReply("FlankUnprotected"), "DetectionLost", app.TimeoutOutcome)),
@@ -134,7 +138,7 @@ func (b *Blueprint) addLocking() {
 	b.addHandler(routeManager, "ReadRouteTable", newReply("RouteTable"))
 }
 
-func (b *Blueprint) addTrackElements(p Parameters) {
+func (b *Application) addTrackElements(p Parameters) {
 	b.addHandler(objectController, "PrepareElements",
 		newSend(recorder, "RouteIndication"),
 		newParallel(
@@ -160,7 +164,7 @@ func (b *Blueprint) addTrackElements(p Parameters) {
 		newReply("BarrierClosed", lower, withStall(0.002, p.scaleTimeout(300))))
 }
 
-func (b *Blueprint) addSignals(p Parameters) {
+func (b *Application) addSignals(p Parameters) {
 	b.addHandler(signalController, "ClearSignal",
 		newLoop(2, 0.01, newCall(lampDriver, "DriveLamp", withExit(newReply("SignalFailed", withOwnElement), "LampFailed"))),
 		newReply("SignalCleared"))
@@ -173,7 +177,7 @@ func (b *Blueprint) addSignals(p Parameters) {
 		newReply("LampProved", prove))
 }
 
-func (b *Blueprint) addTrainDetection() {
+func (b *Application) addTrainDetection() {
 	b.addHandler(trackSection, "CheckSection",
 		newCall(axleCounter, "ReadAxleCount", withExit(newReply("SectionUnavailable"), "CounterFault")),
 		newFault(0.0012, newReply("SectionUnavailable", withReason(sectionOccupied))),
@@ -189,7 +193,7 @@ func (b *Blueprint) addTrainDetection() {
 	b.addHandler(routeManager, "Occupancy")
 }
 
-func (b *Blueprint) addMovementAuthorities() {
+func (b *Application) addMovementAuthorities() {
 	refusal := newReply("AuthorityRefused")
 	b.addHandler(radioBlock, "RequestAuthority",
 		newCall(trainRegister, "LookUpTrain", withExit(refusal, "TrainUnknown")),
@@ -210,7 +214,7 @@ func (b *Blueprint) addMovementAuthorities() {
 		newOptional(0.7, newSend(interlocking, "Occupancy", withRoutingKey(sectionVariable))))
 }
 
-func (b *Blueprint) addSupervision() {
+func (b *Application) addSupervision() {
 	for _, class := range []string{interlocking, objectController, pointController, signalController, radioBlock} {
 		b.addHandler(class, app.TimerPrefix+"heartbeat", newSend(healthMonitor, "Heartbeat", withAllPeers)).Period = 100 * time.Millisecond
 	}

@@ -14,13 +14,13 @@ const (
 	stoppedTime     = time.Second
 )
 
-func (b *Blueprint) findHandler(class, trigger string) *app.Handler {
+func (b *Application) findHandler(class, trigger string) *app.Handler {
 	return b.handlers[slices.IndexFunc(b.handlers, func(h *app.Handler) bool { return h.Class == class && h.Trigger == trigger })]
 }
 
 // holdRoutesUntilReleased replaces the expiring locks of opposing routes. A train now holds its own route
 // from the hidden ReserveRoute until it has passed, or until the route has failed to set.
-func (b *Blueprint) holdRoutesUntilReleased() {
+func (b *Application) holdRoutesUntilReleased() {
 	for _, messageType := range b.types {
 		if slices.Contains([]string{"LockRoute", "ProtectFlank", "ReserveRoute"}, messageType.Name) {
 			messageType.Fields = append(messageType.Fields, trainField)
@@ -39,13 +39,17 @@ func (b *Blueprint) holdRoutesUntilReleased() {
 	b.addHandler(lockTable, "FreeRoute", freed)
 
 	conflict := &b.findHandler(lockTable, "ReserveRoute").Steps[1]
-	conflict.Lock, conflict.Branches[1][0] = &app.Lock{}, newReply("ReservationRefused", withReason(routeHeld))
+	conflict.Lock = &app.Lock{}
+	conflict.Branches[1][0] = newReply("ReservationRefused", withReason(routeHeld))
 	withCase("RouteSet", newCall(routeManager, "ReleaseRoute", withService(routeHoldTime), withStall(stopProbability, stoppedTime)))(
 		&b.findHandler("Workstation", app.RequestPrefix+"SetRoute").Steps[0])
 
 	// The reservation comes first, so that the interlocking knows whether it must undo it.
 	lockRoute := b.findHandler(interlocking, "LockRoute")
-	pending, protect, prepare, clearSignals := lockRoute.Steps[0], lockRoute.Steps[1].Branches[0][0], lockRoute.Steps[1].Branches[1][0], lockRoute.Steps[3]
+	pending := lockRoute.Steps[0]
+	protect := lockRoute.Steps[1].Branches[0][0]
+	prepare := lockRoute.Steps[1].Branches[1][0]
+	clearSignals := lockRoute.Steps[3]
 	withExit(newReply("RouteBlocked"), "FlankUnprotected")(&protect)
 	undo := newExit(app.OnFailure, newCall(flankGuard, "ReleaseFlank"), newReply("RouteBlocked"))
 	clearSignals.Cases = nil

@@ -40,7 +40,7 @@ var (
 
 // addTCPCall adds a call, its success reply and, unless failure is empty, its failure reply, which has
 // failureFields and a reason.
-func (b *Blueprint) addTCPCall(call string, fields []app.Field, success, failure string, failureFields ...app.Field) {
+func (b *Application) addTCPCall(call string, fields []app.Field, success, failure string, failureFields ...app.Field) {
 	b.addType(call, app.KindCall, app.TCP, fields...)
 	b.addType(success, app.KindReply, app.TCP)
 	if failure != "" {
@@ -50,9 +50,10 @@ func (b *Blueprint) addTCPCall(call string, fields []app.Field, success, failure
 
 // addSignallingTypes defines the messages. The route and the train are described on some edges only,
 // and under several names.
-func (b *Blueprint) addSignallingTypes() {
+func (b *Application) addSignallingTypes() {
 	type fields = []app.Field
-	opaqueRoute, engine := hideField(routeField), renameField(trainField, "engine")
+	opaqueRoute := hideField(routeField)
+	engine := renameField(trainField, "engine")
 	point, signal := renameField(elementField, "point"), renameField(elementField, "signal")
 
 	b.addTCPCall("SetRoute", fields{routeField, trainField}, "RouteSet", "RouteRefused", routeField)

@@ -111,7 +111,7 @@ func newRetry(maxIterations int, body ...app.Step) app.Step {
 }
 
 // assignGaps gives each step its own median processing time.
-func (b *Blueprint) assignGaps(random *rand.Rand) {
+func (b *Application) assignGaps(random *rand.Rand) {
 	for _, handler := range b.handlers {
 		app.WalkSteps(handler.Steps, func(step *app.Step) {
 			if step.Message != "" {

@@ -150,7 +150,8 @@ func (i *injection) disconnectAgents() error {
 	return nil
 }
 
-// pauseMirror keeps the frames of one host, or of all, from their interfaces. Their agents cannot tell that from idle hosts.
+// pauseMirror keeps the frames of one host, or of all, from their interfaces. Their agents cannot distinguish that from
+// idle hosts.
 func (i *injection) pauseMirror() error {
 	paused := i.hosts
 	if i.random.IntN(2) == 0 {
@@ -158,7 +159,8 @@ func (i *injection) pauseMirror() error {
 	}
 	var flags []*atomic.Bool
 	for _, h := range paused {
-		flags, i.event.Hosts = append(flags, &h.IsMirrorPaused), append(i.event.Hosts, h.Name)
+		flags = append(flags, &h.IsMirrorPaused)
+		i.event.Hosts = append(i.event.Hosts, h.Name)
 	}
 	i.event.PausesMirror = true
 	i.setFlags(i.duration, flags...)

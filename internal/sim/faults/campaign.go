@@ -27,7 +27,7 @@ import (
 const startInterval = 300 * time.Millisecond
 
 // defaultWorkloads are small, so that a schedule costs a few seconds of CPU time. Their count shares no
-// factor with that of faultKinds, so each kind meets each workload.
+// factor with that of faultKinds, so each kind runs on each workload.
 var defaultWorkloads = []scenario.Options{
 	{Scenario: "full", Seed: 1, HostRate: 300},
 	{Scenario: "hot20", Seed: 2, HostRate: 100},
@@ -100,8 +100,14 @@ func (c Campaign) Run(ctx context.Context) (*verify.Report, error) {
 			return nil, err
 		}
 		label := fmt.Sprintf("seed-%d", seed)
-		job := Job{c.ScheduleOptions, seed, c.Kilntrace, c.Previous, c.Fixtures[seed%uint64(len(c.Fixtures))],
-			filepath.Join(c.Directory, label)}
+		job := Job{
+			ScheduleOptions: c.ScheduleOptions,
+			Seed:            seed,
+			Kilntrace:       c.Kilntrace,
+			Previous:        c.Previous,
+			Fixture:         c.Fixtures[seed%uint64(len(c.Fixtures))],
+			Directory:       filepath.Join(c.Directory, label),
+		}
 		group.Go(func() error {
 			report := c.runJob(ctx, job)
 			mutex.Lock()
@@ -125,7 +131,9 @@ func (c Campaign) runJob(ctx context.Context, job Job) *verify.Report {
 	encoded, _ := json.Marshal(job) // has only strings and integers
 	var log bytes.Buffer
 	command := exec.CommandContext(ctx, string(c.Kilnsim), "faults", "job", string(encoded))
-	command.Stderr, command.SysProcAttr, command.Env = &log, NewIsolation(), append(os.Environ(), "GOMAXPROCS=4")
+	command.Stderr = &log
+	command.SysProcAttr = NewIsolation()
+	command.Env = append(os.Environ(), "GOMAXPROCS=4")
 	runtime.LockOSThread() // Pdeathsig fires when the forking thread ends
 	defer runtime.UnlockOSThread()
 	report := verify.NewReport()

@@ -75,8 +75,8 @@ func (i *injection) waitForRecovery(collectors ...*collector) error {
 	return waitAllReady(i.ctx, collectors)
 }
 
-// restartInTurn records one fault for each collector, since only one is impaired at a time.
-func (i *injection) restartInTurn() error {
+// restartSequentially records one fault for each collector, since only one is impaired at a time.
+func (i *injection) restartSequentially() error {
 	for index, member := range i.shuffleMembers() {
 		if index > 0 {
 			i.finishEvent()

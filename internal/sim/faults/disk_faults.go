@@ -72,7 +72,7 @@ func (i *injection) damageDerivedFiles() error {
 	}
 	i.waitFor(i.duration)
 	i.finishEvent()
-	return i.restartInTurn()
+	return i.restartSequentially()
 }
 
 func (i *injection) eraseDisk() error {
@@ -94,7 +94,7 @@ func (i *injection) restoreOldDisk() (err error) {
 // eraseIsolatedDisk destroys whatever a collector stored while agents, but no other collector, reached it.
 func (i *injection) eraseIsolatedDisk() error {
 	c := i.impairAny()
-	err := i.cutLinks(listBothWays([]*collector{c}, i.collectors), anyPort, func() {
+	err := i.cutLinks(listBothDirections([]*collector{c}, i.collectors), anyPort, func() {
 		i.waitFor(max(i.duration, time.Second))
 		c.killProcess()
 	})

@@ -19,7 +19,7 @@ const detectionDelay = 1500 * time.Millisecond
 
 // injection is one fault in progress.
 type injection struct {
-	*site
+	*testCluster
 	ctx      context.Context
 	random   *rand.Rand
 	duration time.Duration
@@ -27,12 +27,13 @@ type injection struct {
 	locks    []*sync.Mutex
 }
 
-func (s *site) injectFault(ctx context.Context, next step, random *rand.Rand) error {
+func (s *testCluster) injectFault(ctx context.Context, next step, random *rand.Rand) error {
 	if !wait.Sleep(ctx, next.start) {
 		return nil
 	}
-	i := &injection{site: s, ctx: ctx, random: random, duration: next.duration}
-	i.event.Kind, i.event.Interval.Start = next.kind.name, history.Now()
+	i := &injection{testCluster: s, ctx: ctx, random: random, duration: next.duration}
+	i.event.Kind = next.kind.name
+	i.event.Interval.Start = history.Now()
 	defer i.finishEvent()
 	if err := next.kind.inject(i); err != nil {
 		return fmt.Errorf("fault %s: %w", next.kind.name, err)
@@ -53,7 +54,8 @@ func (i *injection) finishEvent() {
 // acquireMachine waits until no other fault controls a machine. The fault starts then.
 func (i *injection) acquireMachine(lock *sync.Mutex) {
 	lock.Lock()
-	i.locks, i.event.Interval.Start = append(i.locks, lock), history.Now()
+	i.locks = append(i.locks, lock)
+	i.event.Interval.Start = history.Now()
 }
 
 // impairCollectors acquires those of candidates that are still members, and records them as impaired.

@@ -29,7 +29,7 @@ var faultKinds = []*faultKind{
 	{"power-loss-all", restartsAll, (*injection).cutPowerOfAll},
 	{"pause", 0, (*injection).pauseCollector},
 	{"leader-pause", 0, (*injection).pauseLeader},
-	{"rolling-restart", 0, (*injection).restartInTurn},
+	{"rolling-restart", 0, (*injection).restartSequentially},
 	{"restart-all", restartsAll, (*injection).restartAll},
 	{"full-disk", 0, (*injection).fillDisks},
 	{"slow-disk", 0, (*injection).slowDisk},

@@ -80,7 +80,8 @@ func (m mutation) writeOverlay(ctx context.Context, directory string) (string, e
 	if err := errors.Join(err, os.MkdirAll(directory, 0o755)); err != nil {
 		return "", fmt.Errorf("list the files of %s: %w", m.packagePath, err)
 	}
-	pattern, replacements := regexp.MustCompile(m.pattern), map[string]string{}
+	pattern := regexp.MustCompile(m.pattern)
+	replacements := map[string]string{}
 	for path := range strings.SplitSeq(string(bytes.TrimSpace(listing)), "\n") {
 		source, err := os.ReadFile(path)
 		if pattern.Match(source) {

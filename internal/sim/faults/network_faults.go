@@ -30,7 +30,7 @@ func reverseLinks(links []link) (reversed []link) {
 	return reversed
 }
 
-func listBothWays(side, others []*collector) []link {
+func listBothDirections(side, others []*collector) []link {
 	links := listOutgoing(side, others)
 	return append(links, reverseLinks(links)...)
 }
@@ -56,12 +56,12 @@ func (i *injection) partitionNetwork(links []link, port uint16, impaired ...*col
 func (i *injection) splitCluster() error {
 	members := i.shuffleMembers()
 	side := i.impairCollectors(members[:1+i.random.IntN(len(members)/2)]...)
-	return i.partitionNetwork(listBothWays(side, i.collectors), anyPort, side...)
+	return i.partitionNetwork(listBothDirections(side, i.collectors), anyPort, side...)
 }
 
 func (i *injection) isolateLeader() error {
 	c := i.impairLeader()
-	return i.partitionNetwork(listBothWays([]*collector{c}, i.collectors), anyPort, c)
+	return i.partitionNetwork(listBothDirections([]*collector{c}, i.collectors), anyPort, c)
 }
 
 // dropPacketsOneWay lets a request on an open connection arrive, while its response is lost.
@@ -82,5 +82,5 @@ func (i *injection) partitionOneWay(port uint16) error {
 // breakLink separates two collectors, which both still reach the others.
 func (i *injection) breakLink() error {
 	ends := i.impairCollectors(i.shuffleMembers()[:2]...)
-	return i.partitionNetwork(listBothWays(ends[:1], ends), anyPort, ends...)
+	return i.partitionNetwork(listBothDirections(ends[:1], ends), anyPort, ends...)
 }

@@ -38,7 +38,7 @@ func (s *Schedule) Run(ctx context.Context, kilntrace, previous testbed.Program,
 	if err != nil {
 		return nil, err
 	}
-	site := &site{schedule: s, stateDirectory: filepath.Join(directory, "state"), Config: &probe.Config{
+	site := &testCluster{schedule: s, stateDirectory: filepath.Join(directory, "state"), Config: &probe.Config{
 		Fixture: workload, Recorder: recorder, Kilntrace: kilntrace, Previous: previous, LogDirectory: directory,
 		Environment: []string{processorLimit},
 	}}
@@ -64,7 +64,7 @@ func (s *Schedule) Run(ctx context.Context, kilntrace, previous testbed.Program,
 	return verify.Check(ctx, workload, events)
 }
 
-func (s *site) runPhases(ctx context.Context) error {
+func (s *testCluster) runPhases(ctx context.Context) error {
 	for _, runPhase := range []func(context.Context) error{s.startCluster, s.startCapture, s.runLoad, s.finishUploads,
 		s.runLateFaults, s.finishRun} {
 		if err := runPhase(ctx); err != nil {
@@ -75,7 +75,7 @@ func (s *site) runPhases(ctx context.Context) error {
 }
 
 // startCapture starts the live agents, and the replay's time once all of them upload.
-func (s *site) startCapture(ctx context.Context) error {
+func (s *testCluster) startCapture(ctx context.Context) error {
 	if s.schedule.Imports {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (s *site) startCapture(ctx context.Context) error {
 }
 
 // runLoad ingests, queries and injects the faults at once.
-func (s *site) runLoad(ctx context.Context) error {
+func (s *testCluster) runLoad(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	random := newRandom(s.schedule.Seed, agentStream)
 	for _, h := range s.hosts {
@@ -120,7 +120,7 @@ func (s *site) runLoad(ctx context.Context) error {
 }
 
 // getLateHost returns the host of lateImport and of Schedule.Skew.
-func (s *site) getLateHost() *host {
+func (s *testCluster) getLateHost() *host {
 	return s.hosts[newRandom(s.schedule.Seed, lateFaultStream).IntN(len(s.hosts))]
 }
 
@@ -150,7 +150,7 @@ func (h *host) importAfter(ctx context.Context, delay time.Duration) error {
 }
 
 // finishUploads lets the agents upload everything.
-func (s *site) finishUploads(ctx context.Context) error {
+func (s *testCluster) finishUploads(ctx context.Context) error {
 	var agents sync.WaitGroup
 	for _, h := range s.hosts {
 		if !s.schedule.Imports {
@@ -163,7 +163,7 @@ func (s *site) finishUploads(ctx context.Context) error {
 	return waitAllReady(ctx, s.listMembers())
 }
 
-func (s *site) runLateFaults(ctx context.Context) error {
+func (s *testCluster) runLateFaults(ctx context.Context) error {
 	for _, next := range s.schedule.lateSteps {
 		if err := s.runLateFault(ctx, next); err != nil {
 			return err
@@ -173,7 +173,7 @@ func (s *site) runLateFaults(ctx context.Context) error {
 }
 
 // runLateFault injects a fault into collectors that have stored their derived records, and queries them meanwhile.
-func (s *site) runLateFault(ctx context.Context, next step) error {
+func (s *testCluster) runLateFault(ctx context.Context, next step) error {
 	addresses := listAddresses(s.listMembers())
 	s.user.WaitForPresolving(ctx, addresses)
 	var isDone atomic.Bool
@@ -187,7 +187,7 @@ func (s *site) runLateFault(ctx context.Context, next step) error {
 }
 
 // finishRun reads everything back from every collector.
-func (s *site) finishRun(ctx context.Context) error {
+func (s *testCluster) finishRun(ctx context.Context) error {
 	members := s.listMembers()
 	if err := waitAllReady(ctx, members); err != nil {
 		return err

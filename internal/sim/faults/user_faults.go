@@ -22,7 +22,8 @@ func (i *injection) queryWindow(address string, window timeline.Range) {
 
 func (i *injection) overloadCollector() error {
 	i.waitFor(3 * time.Second) // until the window has been captured
-	i.event.Overload, i.event.Interval.Start = true, history.Now()
+	i.event.Overload = true
+	i.event.Interval.Start = history.Now()
 	i.user.Overload(i.ctx, i.drawAddress(), i.user.GetInnerWindow(time.Second), overloadDuration)
 	return nil
 }

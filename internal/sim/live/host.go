@@ -106,7 +106,10 @@ func runHost(ctx context.Context, group *errgroup.Group, site *Site, index int, 
 		return err
 	}
 	clock := newTapClock(site, index)
-	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: hostlog.NewHandler(h.log, func() int64 { return clock.convertTime(h.Now()) })}
+	server := &http.Server{
+		ReadHeaderTimeout: time.Minute,
+		Handler:           hostlog.NewHandler(h.log, func() int64 { return clock.convertTime(h.Now()) }),
+	}
 	defer server.Close()
 	go server.Serve(listener)
 	h.scheduleLoad(options)

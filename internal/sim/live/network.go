@@ -33,7 +33,8 @@ func CreateBridge(site *Site, name string) error {
 
 // addBridge fixes the bridge's MAC address, which would otherwise change as hosts attach.
 func addBridge(name string) error {
-	if err := netlink.LinkAdd(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: name, HardwareAddr: net.HardwareAddr{2, 0, 0, 0, 0, 1}}}); err != nil {
+	err := netlink.LinkAdd(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: name, HardwareAddr: net.HardwareAddr{2, 0, 0, 0, 0, 1}}})
+	if err != nil {
 		return fmt.Errorf("create bridge %s: %w", name, err)
 	}
 	return nil
@@ -67,7 +68,8 @@ func enterHostNamespace(host app.Host, bridge string) error {
 		return fmt.Errorf("create a network namespace: %w", err)
 	}
 	pair := netlink.NewVeth(netlink.LinkAttrs{Name: "net-" + host.Name, MasterIndex: bridgeLink.Attrs().Index, Flags: net.FlagUp})
-	pair.PeerName, pair.PeerNamespace = hostInterface, netlink.NsPid(unix.Gettid())
+	pair.PeerName = hostInterface
+	pair.PeerNamespace = netlink.NsPid(unix.Gettid())
 	if err := outside.LinkAdd(pair); err != nil {
 		return fmt.Errorf("create interface %s: %w", pair.Name, err)
 	}
@@ -103,12 +105,18 @@ func announceAddress(address netip.Addr) error {
 	if err != nil {
 		return err
 	}
-	hardwareAddress, buffer := link.Attrs().HardwareAddr, gopacket.NewSerializeBuffer()
+	hardwareAddress := link.Attrs().HardwareAddr
+	buffer := gopacket.NewSerializeBuffer()
 	err = gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true},
 		&layers.Ethernet{SrcMAC: hardwareAddress, DstMAC: layers.EthernetBroadcast, EthernetType: layers.EthernetTypeARP},
 		&layers.ARP{
-			AddrType: layers.LinkTypeEthernet, Protocol: layers.EthernetTypeIPv4, Operation: layers.ARPRequest,
-			SourceHwAddress: hardwareAddress, SourceProtAddress: address.AsSlice(), DstHwAddress: hardwareAddress, DstProtAddress: address.AsSlice(),
+			AddrType:          layers.LinkTypeEthernet,
+			Protocol:          layers.EthernetTypeIPv4,
+			Operation:         layers.ARPRequest,
+			SourceHwAddress:   hardwareAddress,
+			SourceProtAddress: address.AsSlice(),
+			DstHwAddress:      hardwareAddress,
+			DstProtAddress:    address.AsSlice(),
 		})
 	if err != nil {
 		return err

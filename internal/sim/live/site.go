@@ -42,7 +42,13 @@ func NewSite(plan *scenario.Plan) (*Site, error) {
 	if c := plan.Conditions; c.Wrap || c.ClockStep > 0 || c.CrashCount > 0 || c.UDPLoss > 0 {
 		return nil, input.Errorf("scenario %s can only be simulated", plan.Scenario)
 	}
-	return &Site{plan.Options, plan.Production, plan.Conditions, time.Now().UnixNano(), DefaultLogPort}, nil
+	return &Site{
+		Options:    plan.Options,
+		System:     plan.Production,
+		Conditions: plan.Conditions,
+		Origin:     time.Now().UnixNano(),
+		LogPort:    DefaultLogPort,
+	}, nil
 }
 
 // ReadAddresses gives the hosts, in order, the IPv4 addresses in the file at path, one a line.

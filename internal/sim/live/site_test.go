@@ -20,7 +20,8 @@ func TestReadAddresses(t *testing.T) {
 		"10.0.0.1\n\n::1\n":                            "addresses:3",
 		"10.0.0.1\n":                                   "there are 2 hosts",
 	} {
-		site, path := &Site{System: &app.System{Hosts: make([]app.Host, 2)}}, filepath.Join(t.TempDir(), "addresses")
+		site := &Site{System: &app.System{Hosts: make([]app.Host, 2)}}
+		path := filepath.Join(t.TempDir(), "addresses")
 		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
 			t.Fatal(err)
 		}
@@ -40,7 +41,8 @@ func TestTapClocksDriftWithinTheSkew(t *testing.T) {
 		for host := range 100 {
 			offsets = append(offsets, time.Duration(newTapClock(site, host).convertTime(int64(elapsed)))-elapsed)
 		}
-		if spread := slices.Max(offsets) - slices.Min(offsets); spread < 4*time.Millisecond || spread > site.Conditions.Skew || slices.Equal(offsets, initial) {
+		spread := slices.Max(offsets) - slices.Min(offsets)
+		if spread < 4*time.Millisecond || spread > site.Conditions.Skew || slices.Equal(offsets, initial) {
 			t.Errorf("after %v: the offsets spread over %v, or have not drifted", elapsed, spread)
 		}
 		initial = offsets

@@ -55,9 +55,11 @@ func (h *host) openListener(component int) {
 }
 
 func (h *host) bindSocket(protocol *app.Protocol, endpoint netip.AddrPort) int {
-	socketType, options := unix.SOCK_DGRAM, [][3]int{{unix.SOL_SOCKET, unix.SO_RCVBUF, datagramBufferSize}}
+	socketType := unix.SOCK_DGRAM
+	options := [][3]int{{unix.SOL_SOCKET, unix.SO_RCVBUF, datagramBufferSize}}
 	if protocol.Transport == app.TCP {
-		socketType, options = unix.SOCK_STREAM, [][3]int{{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1}, {unix.IPPROTO_TCP, unix.TCP_NODELAY, 1}}
+		socketType = unix.SOCK_STREAM
+		options = [][3]int{{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1}, {unix.IPPROTO_TCP, unix.TCP_NODELAY, 1}}
 	}
 	if endpoint.Addr() != h.system.Hosts[h.index].Address { // a service address, which the host may not have yet
 		options = append(options, [3]int{unix.IPPROTO_IP, unix.IP_FREEBIND, 1})
@@ -73,7 +75,11 @@ func (h *host) bindSocket(protocol *app.Protocol, endpoint netip.AddrPort) int {
 
 func (h *host) writeDatagram(message *app.Message) {
 	protocol := message.Type.Protocol
-	flow := packet.Flow{Source: h.system.Endpoint(message.From, protocol), Destination: h.system.Endpoint(message.To, protocol), Protocol: packet.UDP}
+	flow := packet.Flow{
+		Source:      h.system.Endpoint(message.From, protocol),
+		Destination: h.system.Endpoint(message.To, protocol),
+		Protocol:    packet.UDP,
+	}
 	sequence := h.datagramSequences[flow] + 1
 	if sequence == 1 && h.system.GetPrimary(message.From) != message.From {
 		sequence = firstStandbySequence
@@ -116,7 +122,12 @@ type connection struct {
 }
 
 func (h *host) addConnection(socket int, protocol *app.Protocol, local, remote netip.AddrPort) *connection {
-	added := &connection{host: h, socket: socket, protocol: protocol, outgoing: packet.Flow{Source: local, Destination: remote, Protocol: packet.TCP}}
+	added := &connection{
+		host:     h,
+		socket:   socket,
+		protocol: protocol,
+		outgoing: packet.Flow{Source: local, Destination: remote, Protocol: packet.TCP},
+	}
 	h.addSocket(socket, added.handleEvents)
 	return added
 }

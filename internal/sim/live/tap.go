@@ -42,8 +42,9 @@ type tapClock struct {
 }
 
 func newTapClock(site *Site, host int) tapClock {
-	random, skew := site.newRandom(clockStream, host), max(float64(site.Conditions.Skew), 1)
-	return tapClock{site.Origin, 2 * skew * random.Float64(), site.Conditions.Drift * random.Float64(), skew}
+	random := site.newRandom(clockStream, host)
+	skew := max(float64(site.Conditions.Skew), 1)
+	return tapClock{origin: site.Origin, phase: 2 * skew * random.Float64(), drift: site.Conditions.Drift * random.Float64(), skew: skew}
 }
 
 // convertTime returns the raw time at a time of the machine's clock.
@@ -86,7 +87,10 @@ func (t *tap) openInput() error {
 	}
 	options := capture.TapOptions{Interfaces: []string{name}, BufferSize: ringSize}
 	for _, protocol := range t.system.Protocols {
-		options.Filter.Ports = append(options.Filter.Ports, capture.PortRange{First: protocol.BasePort, Last: protocol.BasePort + app.PortCount - 1})
+		options.Filter.Ports = append(options.Filter.Ports, capture.PortRange{
+			First: protocol.BasePort,
+			Last:  protocol.BasePort + app.PortCount - 1,
+		})
 	}
 	t.input, err = capture.OpenTap(options)
 	return err

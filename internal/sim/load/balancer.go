@@ -25,7 +25,7 @@ const (
 type balancer struct {
 	collectors []*api.Client
 	unready    []atomic.Bool
-	turn       atomic.Int64
+	nextIndex  atomic.Int64
 	// outageStart is the time of the last passed health check of the first collector that went down.
 	outageStart atomic.Pointer[time.Time]
 }
@@ -64,7 +64,7 @@ func (b *balancer) getOutageStart() time.Time { return *cmp.Or(b.outageStart.Loa
 
 func (b *balancer) pickCollector() (index int) {
 	for range b.collectors {
-		index = int(b.turn.Add(1)) % len(b.collectors)
+		index = int(b.nextIndex.Add(1)) % len(b.collectors)
 		if !b.unready[index].Load() {
 			break
 		}
@@ -75,10 +75,14 @@ func (b *balancer) pickCollector() (index int) {
 func (b *balancer) sendQuery(ctx context.Context, query trace.Query) (result response) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, collector, attemptCount, failureCount := make(chan response, maxAttempts), 0, 0, 0
+	results := make(chan response, maxAttempts)
+	collector := 0
+	attemptCount := 0
+	failureCount := 0
 	for failureCount < maxAttempts {
 		if attemptCount == failureCount || attemptCount < maxAttempts && b.unready[collector].Load() {
-			collector, attemptCount = b.pickCollector(), attemptCount+1
+			collector = b.pickCollector()
+			attemptCount++
 			go func(collector int) { results <- b.postQuery(ctx, collector, query) }(collector)
 		}
 		select {

@@ -15,14 +15,14 @@ import (
 
 const pollInterval = 500 * time.Millisecond
 
-// failurePool holds the failures that clients were told of, and that no query has aimed at yet.
+// failurePool holds the failures that clients have received, and that no query has selected yet.
 type failurePool struct {
 	firstTime int64
-	// newest hands a failure that has just happened to a waiting probe, instead of the pool.
+	// newest passes a failure that has just happened to a waiting probe, instead of the pool.
 	newest chan *simulate.Step
 
-	mutex          sync.Mutex
-	recent, mature []*simulate.Step
+	mutex            sync.Mutex
+	recent, eligible []*simulate.Step
 }
 
 func newFailurePool(firstTime int64) *failurePool {
@@ -43,7 +43,7 @@ func (p *failurePool) startPolling(ctx context.Context, group *sync.WaitGroup, l
 	for host := range hosts {
 		group.Go(func() {
 			for knownCount, delay := 0, rand.N(pollInterval); wait.Sleep(ctx, delay); delay = pollInterval {
-				failures, _ := logs.ListRefusals(ctx, host, knownCount) // the next poll makes up for a failed one
+				failures, _ := logs.ListRefusals(ctx, host, knownCount) // the next poll covers a failed one
 				knownCount += len(failures)
 				p.addFailures(failures)
 			}
@@ -71,13 +71,14 @@ func (p *failurePool) takeFailure(endTime int64, random *rand.Rand) *simulate.St
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.recent) > 0 && p.recent[0].SendTime < endTime {
-		p.mature, p.recent = append(p.mature, p.recent[0]), p.recent[1:]
+		p.eligible = append(p.eligible, p.recent[0])
+		p.recent = p.recent[1:]
 	}
-	if len(p.mature) == 0 {
+	if len(p.eligible) == 0 {
 		return nil
 	}
-	index := random.IntN(len(p.mature))
-	taken := p.mature[index]
-	p.mature[index], p.mature = p.mature[0], p.mature[1:]
+	index := random.IntN(len(p.eligible))
+	taken := p.eligible[index]
+	p.eligible[index], p.eligible = p.eligible[0], p.eligible[1:]
 	return taken
 }

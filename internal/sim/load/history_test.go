@@ -26,7 +26,8 @@ func TestHistoryDrawsOneQueryFromEachPart(t *testing.T) {
 	seconds, ascendingCount := map[int64]bool{}, 0
 	for index, sample := range samples {
 		end := sample.getWindowEnd()
-		if expected := start.Add(time.Duration(100*sample.Iteration+sample.Index) * 100 * time.Millisecond); !end.Equal(expected) || end.Before(from) || !end.Before(to) {
+		expected := start.Add(time.Duration(100*sample.Iteration+sample.Index) * 100 * time.Millisecond)
+		if !end.Equal(expected) || end.Before(from) || !end.Before(to) {
 			t.Fatalf("query %d of iteration %d ends at %v", sample.Index, sample.Iteration, end)
 		}
 		seconds[end.Unix()] = true
@@ -54,7 +55,8 @@ func TestIntervalsFollowTheWallClock(t *testing.T) {
 		samples = append(samples, &Sample{Due: time.Unix(second, 0), Wait: time.Duration(second) * 60 * time.Millisecond, RightCause: true})
 	}
 	intervals := splitIntoIntervals(samples, 10*time.Second)
-	if len(intervals) != 2 || intervals[0].Start.Unix() != 10 || intervals[0].Count != 2 || intervals[0].TimelyCount != 1 || intervals[1].Start.Unix() != 30 {
+	if len(intervals) != 2 || intervals[0].Start.Unix() != 10 || intervals[0].Count != 2 ||
+		intervals[0].TimelyCount != 1 || intervals[1].Start.Unix() != 30 {
 		t.Errorf("unexpected intervals:\n%s", formatIntervals(intervals))
 	}
 }

@@ -47,8 +47,9 @@ func TestBalancerLeavesAnUnresponsiveCollector(t *testing.T) {
 	}
 }
 
-func TestPoolYieldsEachMatureObservedFailureOnce(t *testing.T) {
-	pool, random := newFailurePool(2), rand.New(rand.NewPCG(1, 1))
+func TestPoolYieldsEachEligibleObservedFailureOnce(t *testing.T) {
+	pool := newFailurePool(2)
+	random := rand.New(rand.NewPCG(1, 1))
 	for sendTime := range int64(10) {
 		failure := &simulate.Step{SendTime: sendTime}
 		failure.Sightings[simulate.Sender] = simulate.NewSighting(sendTime, sendTime, sendTime != 4)

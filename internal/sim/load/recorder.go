@@ -82,7 +82,8 @@ func newRecorder(directory string) (*recorder, error) {
 func (r *recorder) addSample(sample *Sample, result response) {
 	if result.err != nil {
 		refusal, _ := json.Marshal(trace.Answer{Status: trace.Refused, Reason: result.err.Error()})
-		result.answer, result.status = append(refusal, '\n'), failedStatus
+		result.answer = append(refusal, '\n')
+		result.status = failedStatus
 	}
 	if sample.Kind == Oversized {
 		result.answer = nil
@@ -94,7 +95,8 @@ func (r *recorder) addSample(sample *Sample, result response) {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.samples, r.err = append(r.samples, sample), cmp.Or(r.err, err)
+	r.samples = append(r.samples, sample)
+	r.err = cmp.Or(r.err, err)
 	if result.err != nil {
 		r.requestErrors = append(r.requestErrors, result.err)
 	}

@@ -65,7 +65,8 @@ func (m *meter) readHosts(ctx context.Context) ([]reading, error) {
 				return err
 			}
 			if roundTrip := time.Since(start); roundTrip < shortest {
-				shortest, readings[host] = roundTrip, reading{status, start.Add(roundTrip / 2)}
+				shortest = roundTrip
+				readings[host] = reading{status, start.Add(roundTrip / 2)}
 			}
 		}
 		return nil

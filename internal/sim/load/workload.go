@@ -26,7 +26,8 @@ type WorkloadConfig struct {
 // RunWorkload sends each query of a simulated workload at most once.
 func RunWorkload(ctx context.Context, config WorkloadConfig) (*Report, error) {
 	if config.Rate != 0 && !(config.Rate >= MinRate && config.Rate <= MaxRate) || config.QueryLimit < 0 {
-		return nil, input.Errorf("query rate %g, query limit %d: expected a rate of 0 or %g to %d, and no negative limit", config.Rate, config.QueryLimit, MinRate, MaxRate)
+		return nil, input.Errorf("query rate %g, query limit %d: expected a rate of 0 or %g to %d, and no negative limit",
+			config.Rate, config.QueryLimit, MinRate, MaxRate)
 	}
 	plan, err := planQueries(config, time.Now())
 	if err != nil {

@@ -22,8 +22,8 @@ type definition struct {
 	heldLocks     bool
 	separatePeers bool
 	minDuration   time.Duration
-	// ingredients change production and the test environment, with equal random numbers.
-	ingredients []ingredient
+	// modifiers change production and the test environment, with equal random numbers.
+	modifiers []modifier
 	// raiseLoad and changePlan run once both are calibrated.
 	raiseLoad  func(*builder) error
 	changePlan func(*builder)
@@ -37,12 +37,12 @@ var definitions = append([]*definition{
 	{name: "hot10", raiseLoad: func(b *builder) error { return b.raiseHostRate(10) }},
 	{name: "hot20", raiseLoad: func(b *builder) error { return b.raiseHostRate(20) }},
 	{name: "storm", changePlan: (*builder).addStorm},
-	{name: "few-fields", eventHeavy: true, ingredients: []ingredient{reduceFields}},
+	{name: "few-fields", eventHeavy: true, modifiers: []modifier{reduceFields}},
 	{name: "missing-handlers", changePlan: (*builder).omitHandlers},
 	{name: "no-structure", changePlan: func(b *builder) { b.Structure = nil }},
 	{name: "unprofiled-failures", changePlan: (*builder).disableLabFaults},
 	{name: "loss", changePlan: (*builder).raiseLoss},
-	{name: "wrap", ingredients: []ingredient{narrowCounters}, changePlan: func(b *builder) { b.Conditions.Wrap = true }},
+	{name: "wrap", modifiers: []modifier{narrowCounters}, changePlan: func(b *builder) { b.Conditions.Wrap = true }},
 	{name: "clock-steps", changePlan: (*builder).addClockSteps},
 	{name: "long-activations", minDuration: longActivation + 8*time.Second, changePlan: (*builder).addLongActivations},
 	{name: "controller-death", changePlan: (*builder).addCrashes},
@@ -78,17 +78,17 @@ func (b *builder) focusQueriesOnHost(host int) {
 
 // raiseHostRate brings the busiest host to factor times the nominal mean rate.
 func (b *builder) raiseHostRate(factor float64) error {
-	rates := b.pilot.predictLoad(b.pilot.listAllSources()...).Messages
+	rates := b.estimate.predictLoad(b.estimate.listAllSources()...).Messages
 	host := slices.Index(rates, slices.Max(rates))
 	b.focusQueriesOnHost(host)
-	return b.pilot.raiseLoad(host, factor*b.HostRate, func(load simulate.Load) []float64 { return load.Messages[host : host+1] })
+	return b.estimate.raiseLoad(host, factor*b.HostRate, func(load simulate.Load) []float64 { return load.Messages[host : host+1] })
 }
 
 // raiseConcurrency brings every component of one host to at least busyConcurrency open requests.
 func (b *builder) raiseConcurrency() error {
-	host, _ := b.pilot.predictLoad(b.pilot.listAllSources()...).FindMostConcurrentHost()
+	host, _ := b.estimate.predictLoad(b.estimate.listAllSources()...).FindMostConcurrentHost()
 	b.focusQueriesOnHost(host)
-	return b.pilot.raiseLoad(host, busyConcurrency, func(load simulate.Load) (requests []float64) {
+	return b.estimate.raiseLoad(host, busyConcurrency, func(load simulate.Load) (requests []float64) {
 		for index, component := range b.Production.Components {
 			if component.Host == host {
 				requests = append(requests, load.Requests[index])
@@ -113,7 +113,9 @@ func (b *builder) addStorm() {
 	}
 	storm.Key, storm.Rate = design.HotKey, 2*storm.Rate
 	production.Sources = append(production.Sources, storm)
-	production.FaultKey, production.FaultFactor, production.Slowdown = design.HotKey, stormFaultFactor, 2
+	production.FaultKey = design.HotKey
+	production.FaultFactor = stormFaultFactor
+	production.Slowdown = 2
 	b.Conditions.TapLoss, b.Conditions.SharedTapLoss = 0.018, 0.002
 }
 
@@ -131,7 +133,10 @@ func reduceFields(system *app.System, random *rand.Rand) {
 
 func (b *builder) raiseLoss() {
 	conditions := &b.Conditions
-	conditions.TapLoss, conditions.SharedTapLoss, conditions.TCPLoss, conditions.UDPLoss = 0.015, 0.005, 0.005, 0.005
+	conditions.TapLoss = 0.015
+	conditions.SharedTapLoss = 0.005
+	conditions.TCPLoss = 0.005
+	conditions.UDPLoss = 0.005
 }
 
 // narrowCounters gives call ids one byte and UDP sequence numbers two.
@@ -145,7 +150,8 @@ func (b *builder) addClockSteps() {
 	b.Conditions.Drift, b.Conditions.ClockStep = 200e-6, 50*time.Millisecond
 	components := b.Production.Components
 	b.IsAffected = func(result *simulate.Result, trace *simulate.Trace) bool {
-		start, end := trace.Steps[0].SendTime, trace.FindEndTime()
+		start := trace.Steps[0].SendTime
+		end := trace.FindEndTime()
 		return slices.ContainsFunc(trace.Steps, func(step *simulate.Step) bool {
 			stepTime := result.Clocks[components[step.To].Host].StepTime
 			return start < stepTime && stepTime < end

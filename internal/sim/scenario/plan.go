@@ -75,7 +75,7 @@ type Plan struct {
 	IsAffected func(*simulate.Result, *simulate.Trace) bool
 }
 
-var applications = map[string]func(design.Parameters) *design.Blueprint{
+var applications = map[string]func(design.Parameters) *design.Application{
 	"signalling": design.NewSignalling,
 	"random":     design.NewRandom,
 }
@@ -108,9 +108,9 @@ func Build(options Options) (*Plan, error) {
 	if selected.isAffected != nil {
 		b.focusQueries(selected.isAffected)
 	}
-	b.pilot.sizeWorkerPools()
+	b.estimate.sizeWorkerPools()
 	if options.ProfileProduction {
-		b.Profiled, b.ProfiledRate = b.Production, b.pilot.predictTotalRate()
+		b.Profiled, b.ProfiledRate = b.Production, b.estimate.predictTotalRate()
 	}
 	if options.Provoke && b.Production.Provocation == nil {
 		return nil, input.Errorf("application %s has no refusal to provoke", options.Application)
@@ -138,8 +138,10 @@ func (o *Options) resolveScenario() (*definition, error) {
 	if applications[o.Application] == nil {
 		return nil, input.Errorf("unknown application %q; expected signalling or random", o.Application)
 	}
-	o.HostCount, o.HostRate = cmp.Or(o.HostCount, DefaultHostCount), cmp.Or(o.HostRate, DefaultHostRate)
-	o.Duration, o.QueryCount = cmp.Or(o.Duration, selected.minDuration, 6*time.Second), cmp.Or(o.QueryCount, DefaultQueryCount)
+	o.HostCount = cmp.Or(o.HostCount, DefaultHostCount)
+	o.HostRate = cmp.Or(o.HostRate, DefaultHostRate)
+	o.Duration = cmp.Or(o.Duration, selected.minDuration, 6*time.Second)
+	o.QueryCount = cmp.Or(o.QueryCount, DefaultQueryCount)
 	if o.ProfileProduction {
 		o.ProfileMessages = cmp.Or(o.ProfileMessages, DefaultProductionProfileMessages)
 	}
@@ -163,21 +165,21 @@ type builder struct {
 	*Plan
 	definition *definition
 	parameters design.Parameters
-	pilot      *pilot // of production
+	estimate   *loadEstimate // of production
 	random     *rand.Rand
 }
 
 // deploySystem builds a new copy of the application and calibrates it to hostRate.
-func (b *builder) deploySystem(hostCount int, hostRate float64) (*pilot, error) {
+func (b *builder) deploySystem(hostCount int, hostRate float64) (*loadEstimate, error) {
 	system := applications[b.Application](b.parameters).Deploy(hostCount, rand.New(rand.NewPCG(b.Seed, 0)))
 	if err := system.Compile(); err != nil {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(b.Seed, 2))
-	for _, addIngredient := range b.definition.ingredients {
-		addIngredient(system, random)
+	for _, applyModifier := range b.definition.modifiers {
+		applyModifier(system, random)
 	}
-	measured, err := runPilot(system, b.Seed)
+	measured, err := estimateLoad(system, b.Seed)
 	if err == nil {
 		measured.calibrateRates(hostRate * float64(hostCount))
 	}
@@ -196,10 +198,10 @@ func (b *builder) buildProduction() error {
 	if b.Loop {
 		hostRate *= 1 + loopDrainTime.Seconds()/b.Duration.Seconds()
 	}
-	if b.pilot, err = b.deploySystem(b.HostCount, hostRate); err != nil {
+	if b.estimate, err = b.deploySystem(b.HostCount, hostRate); err != nil {
 		return err
 	}
-	b.Production = b.pilot.system
+	b.Production = b.estimate.system
 	if b.definition.separatePeers {
 		if err := design.SeparatePeers(b.Production); err != nil {
 			return input.Errorf("scenario %s: %w", b.Scenario, err)
@@ -216,6 +218,8 @@ func (b *builder) buildLab() error {
 	}
 	lab.sizeWorkerPools()
 	design.PlaceInLab(lab.system, b.random)
-	b.Profiled, b.ProfiledRate, b.Structure = lab.system, lab.predictTotalRate(), lab.system.Handlers
+	b.Profiled = lab.system
+	b.ProfiledRate = lab.predictTotalRate()
+	b.Structure = lab.system.Handlers
 	return nil
 }

@@ -12,34 +12,40 @@ import (
 	"kilntrace/internal/sim/truth"
 )
 
-// ingredient changes an application.
-type ingredient = func(*app.System, *rand.Rand)
+// modifier changes an application.
+type modifier = func(*app.System, *rand.Rand)
 
 // realProgramDefinitions are the scenarios with the traits of real programs.
 var realProgramDefinitions = []*definition{
-	{name: "worker-pools", ingredients: []ingredient{design.AddWorkerPools}},
-	{name: "mutexes", ingredients: []ingredient{design.AddMutexes}, isAffected: hasLink(truth.WaitLink)},
-	{name: "retries", ingredients: []ingredient{design.AddRetries}, isAffected: isRecovered},
-	{name: "single-flight", ingredients: []ingredient{design.AddSingleFlight}, isAffected: hasLink(truth.SharedLink)},
-	{name: "batches", ingredients: []ingredient{design.AddBatches}},
-	{name: "parallel-starts", ingredients: []ingredient{design.ShareParallelStarts}},
+	{name: "worker-pools", modifiers: []modifier{design.AddWorkerPools}},
+	{name: "mutexes", modifiers: []modifier{design.AddMutexes}, isAffected: hasLink(truth.WaitLink)},
+	{name: "retries", modifiers: []modifier{design.AddRetries}, isAffected: isRecovered},
+	{name: "single-flight", modifiers: []modifier{design.AddSingleFlight}, isAffected: hasLink(truth.SharedLink)},
+	{name: "batches", modifiers: []modifier{design.AddBatches}},
+	{name: "parallel-starts", modifiers: []modifier{design.ShareParallelStarts}},
 	{name: "send-delays", changePlan: (*builder).addSendDelays},
-	{name: "aborts", ingredients: []ingredient{design.AddAborts}, isAffected: isAborted},
-	{name: "refusals", ingredients: []ingredient{design.AddOutages}, isAffected: isAborted},
-	{name: "breakers", ingredients: []ingredient{design.AddOutages, design.AddBreakers}, isAffected: hasLink(truth.BreakerLink)},
+	{name: "aborts", modifiers: []modifier{design.AddAborts}, isAffected: isAborted},
+	{name: "refusals", modifiers: []modifier{design.AddOutages}, isAffected: isAborted},
+	{name: "breakers", modifiers: []modifier{design.AddOutages, design.AddBreakers}, isAffected: hasLink(truth.BreakerLink)},
 	{name: "pauses", changePlan: (*builder).addPauses, isAffected: isTimedOut},
 	{name: "healthy-profile", changePlan: (*builder).disableLabFailures},
-	{name: "healthy-profile-only", changePlan: func(b *builder) { b.disableLabFailures(); b.Structure = nil }},
+	{name: "healthy-profile-only", changePlan: func(b *builder) {
+		b.disableLabFailures()
+		b.Structure = nil
+	}},
 	{name: "locks", heldLocks: true, isAffected: hasLink(truth.LockLink)},
-	{name: "decoys", ingredients: []ingredient{design.AddDecoys}},
-	{name: "failover", minDuration: 10 * time.Second, ingredients: []ingredient{design.HandleAborts}, changePlan: (*builder).addFailovers},
+	{name: "decoys", modifiers: []modifier{design.AddDecoys}},
+	{name: "failover", minDuration: 10 * time.Second, modifiers: []modifier{design.HandleAborts}, changePlan: (*builder).addFailovers},
 	{
 		name: "real-program", heldLocks: true,
-		ingredients: []ingredient{
+		modifiers: []modifier{
 			design.ShareParallelStarts, design.AddMutexes, design.AddWorkerPools, design.AddOutages, design.AddBreakers,
 			design.AddSingleFlight, design.AddBatches, design.AddRetries, design.AddDecoys,
 		},
-		changePlan: func(b *builder) { b.addSendDelays(); b.addPauses() },
+		changePlan: func(b *builder) {
+			b.addSendDelays()
+			b.addPauses()
+		},
 	},
 }
 
@@ -55,7 +61,8 @@ func (b *builder) addSendDelays() { b.Conditions.SendDelay = 5 * time.Millisecon
 
 // addPauses pauses one process of the site about every second, for longer than the timeouts of reads.
 func (b *builder) addPauses() {
-	b.Production.PauseRate, b.Production.PauseLength = 1/float64(min(b.HostCount, DefaultHostCount)), 120*time.Millisecond
+	b.Production.PauseRate = 1 / float64(min(b.HostCount, DefaultHostCount))
+	b.Production.PauseLength = 120 * time.Millisecond
 }
 
 // disableLabFailures leaves no fault, stall, timeout or conflict in the test environment. The structure
@@ -77,7 +84,12 @@ var serviceAddress = netip.MustParseAddr("10.20.254.1")
 func (b *builder) addFailovers() {
 	production := b.Production
 	standbyHosts := b.random.Perm(b.HostCount - 2)
-	production.AddFailover(app.Failover{Host: 0, StandbyHost: 2 + standbyHosts[0], Delay: b.Duration * 40 / 100, ServiceAddress: serviceAddress})
+	production.AddFailover(app.Failover{
+		Host:           0,
+		StandbyHost:    2 + standbyHosts[0],
+		Delay:          b.Duration * 40 / 100,
+		ServiceAddress: serviceAddress,
+	})
 	production.AddFailover(app.Failover{Host: 1, StandbyHost: 2 + standbyHosts[1], Delay: b.Duration * 55 / 100})
 	b.IsAffected = func(result *simulate.Result, trace *simulate.Trace) bool {
 		return slices.ContainsFunc(trace.Steps, func(step *simulate.Step) bool {

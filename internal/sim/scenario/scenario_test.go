@@ -83,7 +83,8 @@ func TestSignallingMeetsFullConditions(t *testing.T) {
 	expectRange(t, "UDP share", p.UDPShare, 0.1, 0.4)
 	expectRange(t, "lab hosts", o.Profiled.CountCapturedHosts(), 4, 12)
 	o.expectStep("refused for the opposing route of the hot one", func(step *simulate.Step) bool {
-		return step.Link != nil && step.Link.Messages[0].Values[app.KeyVariable] == design.HotKey && step.ListLinkedSteps()[0].SendTime < step.SendTime
+		return step.Link != nil && step.Link.Messages[0].Values[app.KeyVariable] == design.HotKey &&
+			step.ListLinkedSteps()[0].SendTime < step.SendTime
 	})
 }
 
@@ -169,7 +170,8 @@ var scenarioChecks = map[string]func(outcome){
 	"nothing-hidden": func(o outcome) { expectRange(o, "hidden share", o.Properties.HiddenShare, 0, 0) },
 
 	"worker-pools": func(o outcome) {
-		o.expectStep("a call that waited for a worker", func(step *simulate.Step) bool { return step.Link != nil && step.Link.Kind == truth.WaitLink })
+		o.expectStep("a call that waited for a worker",
+			func(step *simulate.Step) bool { return step.Link != nil && step.Link.Kind == truth.WaitLink })
 	},
 	"mutexes": func(o outcome) {
 		o.expectStep("a call that timed out behind one stalled holder", func(step *simulate.Step) bool {
@@ -189,7 +191,9 @@ var scenarioChecks = map[string]func(outcome){
 		expectRange(o, "batched steps", countSteps(o.Production, func(step *app.Step) bool { return step.Sharing == app.Batch }), 2, 10)
 	},
 	"parallel-starts": func(o outcome) {
-		expectRange(o, "shared starts", countSteps(o.Production, func(step *app.Step) bool { return step.Operation == app.Parallel && step.Gap > 0 }), 2, 2)
+		expectRange(o, "shared starts", countSteps(o.Production, func(step *app.Step) bool {
+			return step.Operation == app.Parallel && step.Gap > 0
+		}), 2, 2)
 	},
 	"send-delays": func(o outcome) {
 		o.expectStep("a datagram that took 4 ms", func(step *simulate.Step) bool {
@@ -197,14 +201,19 @@ var scenarioChecks = map[string]func(outcome){
 		})
 	},
 	"aborts": func(o outcome) {
-		o.expectStep("an aborted observed call", func(step *simulate.Step) bool { return step.Aborted && step.IsObserved() && !step.Answered })
+		o.expectStep("an aborted observed call",
+			func(step *simulate.Step) bool { return step.Aborted && step.IsObserved() && !step.Answered })
 		o.expectStep("caused by an aborted hidden call", func(step *simulate.Step) bool {
 			return step.Cause != nil && step.Cause.Aborted && step.FindCause().Flow == nil
 		})
 	},
 	"refusals": func(o outcome) {
-		o.expectStep("refused by another host", func(step *simulate.Step) bool { return step.Aborted && step.Flow != nil && step.Sequence == 0 })
-		o.expectStep("refused within a host", func(step *simulate.Step) bool { return step.Aborted && step.Refused && step.ReceiveTime == 0 })
+		o.expectStep("refused by another host", func(step *simulate.Step) bool {
+			return step.Aborted && step.Flow != nil && step.Sequence == 0
+		})
+		o.expectStep("refused within a host", func(step *simulate.Step) bool {
+			return step.Aborted && step.Refused && step.ReceiveTime == 0
+		})
 	},
 	"breakers": func(o outcome) { o.expectStep("refused by a breaker", hasLink(truth.BreakerLink)) },
 	"pauses": func(o outcome) {
@@ -245,7 +254,8 @@ var scenarioChecks = map[string]func(outcome){
 func expectHealthyProfile(o outcome) {
 	profiled, err := simulate.Run(o.Context(), o.Profiled, simulate.Config{Span: timeline.Range{End: 5e9}})
 	if err != nil || profiled.Properties.FailingTraceCount > 0 || o.Properties.FailingTraceCount == 0 {
-		o.Errorf("%d failing traces in the profile and %d in production; error %v", profiled.Properties.FailingTraceCount, o.Properties.FailingTraceCount, err)
+		o.Errorf("%d failing traces in the profile and %d in production; error %v",
+			profiled.Properties.FailingTraceCount, o.Properties.FailingTraceCount, err)
 	}
 }
 

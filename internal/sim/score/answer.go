@@ -88,7 +88,8 @@ func newAnsweredTrace(source *trace.Trace, encoding digest) (*answeredTrace, err
 		t.indexes[gap.ID] = -1
 		if gap.Step == nil {
 			t.indexes[gap.ID] = len(t.nodes)
-			t.nodes, parentIDs = append(t.nodes, newNode(truth.Lost, "", gap.From, gap.To, nil)), append(parentIDs, gap.Parent)
+			t.nodes = append(t.nodes, newNode(truth.Lost, "", gap.From, gap.To, nil))
+			parentIDs = append(parentIDs, gap.Parent)
 		}
 	}
 	if _, hasEmptyID := t.indexes[""]; hasEmptyID || len(t.indexes) < len(source.Steps)+len(source.Gaps) {

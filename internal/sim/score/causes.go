@@ -35,7 +35,8 @@ func (c *comparison) countCause(failure trueStep) bool {
 	if len(c.oracle.moves) > 0 && !c.oracle.crossesSwitch(failure.trace) {
 		c.Report.countTrial(StatedCauseOutsideSwitch, right)
 	}
-	c.Report.countTrial(TraceCause, rightPath && step.trace.Cause != nil && failure.trace.hasCause(step.trace.findNode(step.trace.Cause.Step)))
+	c.Report.countTrial(TraceCause, rightPath && step.trace.Cause != nil &&
+		failure.trace.hasCause(step.trace.findNode(step.trace.Cause.Step)))
 	c.Report.countClaim(ConfidentCauses, ConfidentCausesWrong, &c.Report.CauseCalibration, confidence, right)
 	if !right && c.WrongCauses != nil {
 		c.writeWrongCause(failure, step, rightPath)

@@ -20,7 +20,13 @@ func newTruth() *truth.File {
 	file := &truth.File{
 		Header:  truth.Header{ComponentHosts: map[string]string{"desk": "office", "route": "a", "lock": "a", "point": "b"}},
 		Queries: []truth.Query{{File: "queries.jsonl", Selected: []truth.StepRef{{Trace: 0, Step: 7}}}},
-		Flows:   []truth.Flow{{Transport: "tcp", Source: "lock", Destination: "point", Sequences: []uint64{999}, SYNSequences: []uint64{500}}},
+		Flows: []truth.Flow{{
+			Transport:    "tcp",
+			Source:       "lock",
+			Destination:  "point",
+			Sequences:    []uint64{999},
+			SYNSequences: []uint64{500},
+		}},
 	}
 	for id := range 2 {
 		var steps []truth.Step
@@ -44,7 +50,10 @@ func newTruth() *truth.File {
 		addStep(0, truth.Observed, "reply", "Refused", "route", "desk")
 		addStep(0, truth.Observed, "call", "Audit", "route", "point")
 		addStep(8, truth.Lost, "reply", "Done", "point", "route")
-		steps[3].Cause, steps[6].Cause, steps[7].Cause, steps[3].MissedBy = new(3), new(3), new(3), []string{"a"}
+		steps[3].Cause = new(3)
+		steps[6].Cause = new(3)
+		steps[7].Cause = new(3)
+		steps[3].MissedBy = []string{"a"}
 		file.Traces = append(file.Traces, truth.Trace{ID: id, Steps: steps})
 	}
 	return file
@@ -54,7 +63,8 @@ func newTruth() *truth.File {
 func newRightTrace(source truth.Trace) trace.Trace {
 	right := trace.Trace{ID: fmt.Sprint("trace", source.ID), Confidence: 1, Cause: &trace.Cause{Step: "3"}}
 	for index, step := range source.Steps {
-		id, parent := fmt.Sprint(index), (*string)(nil)
+		id := fmt.Sprint(index)
+		parent := (*string)(nil)
 		if step.Parent != nil {
 			parent = new(fmt.Sprint(*step.Parent))
 		}
@@ -67,10 +77,16 @@ func newRightTrace(source truth.Trace) trace.Trace {
 			SendTime: trace.Time(10*index + 1), ReceiveTime: trace.Time(10*index + 5), Confidence: 1,
 		}
 		if step.Cause != nil {
-			answered.Cause, answered.CauseConfidence = fmt.Sprint(*step.Cause), 1
+			answered.Cause = fmt.Sprint(*step.Cause)
+			answered.CauseConfidence = 1
 		}
 		if wire := step.Wire; wire != nil {
-			answered.Wire = &trace.Wire{Transport: wire.Transport, Source: wire.Source, Destination: wire.Destination, Sequence: wire.Sequence}
+			answered.Wire = &trace.Wire{
+				Transport:   wire.Transport,
+				Source:      wire.Source,
+				Destination: wire.Destination,
+				Sequence:    wire.Sequence,
+			}
 			answered.Evidence = []trace.Evidence{{Host: "b"}}
 		}
 		if len(step.MissedBy) > 0 {

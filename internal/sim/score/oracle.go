@@ -59,7 +59,8 @@ func NewOracle(file *truth.File) (*Oracle, error) {
 	for _, query := range file.Queries {
 		for _, reference := range slices.Concat(query.Selected, query.Optional) {
 			if found := o.traces[reference.Trace]; found == nil || !isValidIndex(&reference.Step, len(found.Steps)) {
-				return nil, input.Errorf("query %d of %s refers to absent step %d of trace %d", query.Index, query.File, reference.Step, reference.Trace)
+				return nil, input.Errorf("query %d of %s refers to absent step %d of trace %d",
+					query.Index, query.File, reference.Step, reference.Trace)
 			}
 		}
 	}

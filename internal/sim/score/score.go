@@ -55,7 +55,8 @@ func (s *Scorer) AddAnswer(oracle *Oracle, query *truth.Query, answer *Answer) O
 	isExpected := map[*trueTrace]bool{}
 	for _, step := range c.selected {
 		if !isExpected[step.trace] {
-			isExpected[step.trace], c.expected = true, append(c.expected, step.trace)
+			isExpected[step.trace] = true
+			c.expected = append(c.expected, step.trace)
 		}
 	}
 	c.checkAnswer()

@@ -38,15 +38,42 @@ func TestMetrics(t *testing.T) {
 			StatedOrigin: {1, 1}, ConfidentCauses: {1, 1}, ConfidentCausesWrong: {0, 1},
 			Confident: {1, 1}, ConfidentTracesWrong: {0, 1}, ConfidentSteps: {8, 8}, ConfidentStepsWrong: {0, 8},
 		}},
-		"children are unordered": {func(a *trace.Answer, _ *truth.File) { slices.Reverse(a.Traces[0].Steps[6:]) }, map[string]Ratio{Exact: {1, 1}}},
+		"children are unordered": {
+			func(a *trace.Answer, _ *truth.File) { slices.Reverse(a.Traces[0].Steps[6:]) },
+			map[string]Ratio{Exact: {1, 1}},
+		},
 		"wrong parent off the path": {func(a *trace.Answer, _ *truth.File) { findStep(a, "Audit").Parent = new("1") }, map[string]Ratio{
-			Exact: {0, 1}, ParentLink: {5, 6}, RequestLink: {1, 2}, RootCause: {1, 1}, ConfidentTracesWrong: {1, 1}, ConfidentStepsWrong: {1, 8},
+			Exact:                {0, 1},
+			ParentLink:           {5, 6},
+			RequestLink:          {1, 2},
+			RootCause:            {1, 1},
+			ConfidentTracesWrong: {1, 1},
+			ConfidentStepsWrong:  {1, 8},
 		}},
-		"unsure wrong parent on the path": {func(a *trace.Answer, _ *truth.File) {
-			findStep(a, "Move").Parent, findStep(a, "Move").Confidence, a.Traces[0].Confidence = new("0"), 0.5, 0.5
-		}, map[string]Ratio{RootCause: {0, 1}, Confident: {0, 1}, ConfidentTracesWrong: {}, ConfidentSteps: {7, 8}, ConfidentStepsWrong: {0, 7}}},
-		"wrong stated cause": {func(a *trace.Answer, _ *truth.File) { findStep(a, "Refused").Cause, a.Traces[0].Cause.Step = "6", "6" },
-			map[string]Ratio{RootCause: {1, 1}, StatedCause: {0, 1}, StatedOrigin: {0, 1}, TraceCause: {0, 1}, ConfidentCausesWrong: {1, 1}}},
+		"unsure wrong parent on the path": {
+			func(a *trace.Answer, _ *truth.File) {
+				findStep(a, "Move").Parent = new("0")
+				findStep(a, "Move").Confidence = 0.5
+				a.Traces[0].Confidence = 0.5
+			},
+			map[string]Ratio{
+				RootCause:            {0, 1},
+				Confident:            {0, 1},
+				ConfidentTracesWrong: {},
+				ConfidentSteps:       {7, 8},
+				ConfidentStepsWrong:  {0, 7},
+			},
+		},
+		"wrong stated cause": {
+			func(a *trace.Answer, _ *truth.File) { findStep(a, "Refused").Cause, a.Traces[0].Cause.Step = "6", "6" },
+			map[string]Ratio{
+				RootCause:            {1, 1},
+				StatedCause:          {0, 1},
+				StatedOrigin:         {0, 1},
+				TraceCause:           {0, 1},
+				ConfidentCausesWrong: {1, 1},
+			},
+		},
 		"right origin by a wrong path": {func(a *trace.Answer, _ *truth.File) { findStep(a, "Move").Parent = new("0") },
 			map[string]Ratio{StatedCause: {0, 1}, StatedOrigin: {1, 1}, ConfidentCauses: {1, 1}, ConfidentCausesWrong: {1, 1}}},
 		"unsure wrong cause": {func(a *trace.Answer, _ *truth.File) {
@@ -60,9 +87,12 @@ func TestMetrics(t *testing.T) {
 			map[string]Ratio{SharedCall: {0, 1}, ConfidentLinksWrong: {1, 1}, StatedCause: {0, 1}}},
 		"origin among the candidates": {func(a *trace.Answer, _ *truth.File) {
 			refused := findStep(a, "Refused")
-			refused.Cause, refused.CauseCandidates = "6", []trace.Candidate{{Reference: trace.NewReference(findStep(a, "Stuck"))}}
+			refused.Cause = "6"
+			refused.CauseCandidates = []trace.Candidate{{Reference: trace.NewReference(findStep(a, "Stuck"))}}
 		}, map[string]Ratio{StatedOrigin: {0, 1}, CandidateOrigin: {1, 1}}},
-		"switch of a component of the trace": {func(_ *trace.Answer, f *truth.File) { f.Header.Moves = []truth.Move{{Component: "lock", Host: "b"}} },
+		"switch of a component of the trace": {func(_ *trace.Answer, f *truth.File) {
+			f.Header.Moves = []truth.Move{{Component: "lock", Host: "b"}}
+		},
 			map[string]Ratio{StatedCause: {1, 1}, StatedCauseOutsideSwitch: {}}},
 		"later switch": {func(_ *trace.Answer, f *truth.File) {
 			f.Header.Moves = []truth.Move{{Component: "lock", Host: "b", Time: 1e9}}
@@ -76,7 +106,8 @@ func TestMetrics(t *testing.T) {
 		"unselected trace": {func(a *trace.Answer, f *truth.File) { a.Traces = append(a.Traces, newRightTrace(f.Traces[1])) },
 			map[string]Ratio{Exact: {1, 1}, ExactQueries: {0, 1}, HiddenPrecision: {2, 4}, ConfidentTracesWrong: {0, 2}}},
 		"optional trace": {func(a *trace.Answer, f *truth.File) {
-			a.Traces, f.Queries[0].Optional = append(a.Traces, newRightTrace(f.Traces[1])), []truth.StepRef{{Trace: 1}}
+			a.Traces = append(a.Traces, newRightTrace(f.Traces[1]))
+			f.Queries[0].Optional = []truth.StepRef{{Trace: 1}}
 		}, map[string]Ratio{ExactQueries: {1, 1}, HiddenPrecision: {2, 2}, Confident: {1, 1}}},
 		"link outside the truth": {func(a *trace.Answer, _ *truth.File) {
 			unknown := *findStep(newRightAnswer(), "Move")
@@ -85,11 +116,21 @@ func TestMetrics(t *testing.T) {
 		}, map[string]Ratio{ConfidentStepsWrong: {0, 8}}},
 		"ambiguous trace": {func(_ *trace.Answer, f *truth.File) { f.Traces[0].Ambiguity = []string{"timing"} },
 			map[string]Ratio{Exact: {1, 1}, ExactUnambiguous: {}}},
-		"refusal": {func(a *trace.Answer, _ *truth.File) { *a = trace.Answer{Status: trace.Refused, Reason: "overload"} },
-			map[string]Ratio{Complete: {0, 1}, Exact: {0, 1}, ParentLink: {0, 6}, HiddenRecall: {0, 2}, RootCause: {0, 1}, ConfidentCauses: {0, 1}}},
+		"refusal": {
+			func(a *trace.Answer, _ *truth.File) { *a = trace.Answer{Status: trace.Refused, Reason: "overload"} },
+			map[string]Ratio{
+				Complete:        {0, 1},
+				Exact:           {0, 1},
+				ParentLink:      {0, 6},
+				HiddenRecall:    {0, 2},
+				RootCause:       {0, 1},
+				ConfidentCauses: {0, 1},
+			},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			answer, file := newRightAnswer(), newTruth()
+			answer := newRightAnswer()
+			file := newTruth()
 			test.change(answer, file)
 			report := addAnswer(t, &Scorer{}, file, answer)
 			for metric, expected := range test.expected {
@@ -168,7 +209,13 @@ func TestConnectionAttemptMustBeCapturedAndUnique(t *testing.T) {
 		for index, sequence := range test.sequences {
 			attempt := *findStep(answer, "Move")
 			attempt.ID = fmt.Sprint("attempt", index)
-			attempt.Wire = &trace.Wire{Transport: "tcp", Source: "lock", Destination: "point", Sequence: sequence, Ordinal: connectionErrorOrdinal}
+			attempt.Wire = &trace.Wire{
+				Transport:   "tcp",
+				Source:      "lock",
+				Destination: "point",
+				Sequence:    sequence,
+				Ordinal:     connectionErrorOrdinal,
+			}
 			answer.Traces[0].Steps = append(answer.Traces[0].Steps, attempt)
 		}
 		violations := addAnswer(t, &Scorer{}, newTruth(), answer).Violations
@@ -189,7 +236,8 @@ func TestViolationsAcrossAnswers(t *testing.T) {
 		TraceDiffers:       func(second *trace.Trace) { second.Confidence = 0.5 },
 		MessageInTwoTraces: func(second *trace.Trace) { second.ID = "other" },
 	} {
-		scorer, second := &Scorer{}, newRightAnswer()
+		scorer := &Scorer{}
+		second := newRightAnswer()
 		change(&second.Traces[0])
 		addAnswer(t, scorer, newTruth(), newRightAnswer())
 		if violations := addAnswer(t, scorer, newTruth(), second).Violations; len(violations) != 1 || violations[expected].Count == 0 {
@@ -205,7 +253,8 @@ func TestDetailsAndCalibrationShowTheWrongLink(t *testing.T) {
 	var merged Report
 	merged.Merge(addAnswer(t, &Scorer{Details: &details}, newTruth(), answer))
 	lines := strings.Split(strings.TrimSpace(details.String()), "\n")
-	if len(lines) != 3 || !strings.HasPrefix(lines[1], "  - Audit") || !strings.Contains(lines[2], "(inferred Lock route>lock)") || !strings.Contains(lines[2], "0.7500") {
+	if len(lines) != 3 || !strings.HasPrefix(lines[1], "  - Audit") ||
+		!strings.Contains(lines[2], "(inferred Lock route>lock)") || !strings.Contains(lines[2], "0.7500") {
 		t.Errorf("unexpected details:\n%v", &details)
 	}
 	if expected := (Bin{0.7, 0.75, Ratio{0, 1}}); !slices.Contains(merged.StepCalibration[:], expected) {

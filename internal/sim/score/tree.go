@@ -79,9 +79,13 @@ func (n *node) digestSubtree() int {
 		n.link = computeDigest(n.key)
 		n.path = n.link
 	case parent.label == truth.Observed:
-		n.anchor, n.link, n.path = parent, computeDigest(n.key, computeDigest(parent.key)), computeDigest(n.key, parent.path)
+		n.anchor = parent
+		n.link = computeDigest(n.key, computeDigest(parent.key))
+		n.path = computeDigest(n.key, parent.path)
 	default:
-		n.anchor, n.link, n.path = parent.anchor, computeDigest(n.key, parent.link), computeDigest(n.key, parent.path)
+		n.anchor = parent.anchor
+		n.link = computeDigest(n.key, parent.link)
+		n.path = computeDigest(n.key, parent.path)
 	}
 	count := 1
 	for _, child := range n.children {

@@ -200,7 +200,8 @@ func (c *comparison) checkOrder(step answeredStep, stepIndexes map[*node]int) {
 			continue
 		}
 		index := stepIndexes[predecessor]
-		if earlier := &step.trace.Steps[index]; index >= stepIndexes[step.node] || earlier.ReceiveTime == 0 || step.SendTime < earlier.ReceiveTime {
+		earlier := &step.trace.Steps[index]
+		if index >= stepIndexes[step.node] || earlier.ReceiveTime == 0 || step.SendTime < earlier.ReceiveTime {
 			c.addStepViolation(ChildBeforeParent, step, "it precedes step "+earlier.ID)
 			return
 		}

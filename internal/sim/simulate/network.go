@@ -138,7 +138,8 @@ func (s *simulator) writeDatagram(step *Step) {
 		flow = s.addFlow(app.UDP, s.system.Endpoint(step.From, protocol), s.system.Endpoint(step.To, protocol), hosts)
 		flow.firstSequence = s.sampleInitialSequence(1)
 		// A sender does not notice that the address of its receiver has moved.
-		if earlier := s.network.datagramFlows[[2]int{step.From, s.system.GetPrimary(step.To)}]; earlier != nil && earlier.Destination == flow.Destination {
+		earlier := s.network.datagramFlows[[2]int{step.From, s.system.GetPrimary(step.To)}]
+		if earlier != nil && earlier.Destination == flow.Destination {
 			flow.firstSequence = earlier.nextSequence
 		}
 		flow.nextSequence = flow.firstSequence

@@ -66,13 +66,16 @@ func (s *simulator) openConnection(clientHost int, message *app.Message) *stream
 	s.network.portCounts[clientHost] += 1 + s.random.IntN(4)
 	port := firstEphemeralPort + (clientHost*997+s.network.portCounts[clientHost])%ephemeralPortCount
 	source := netip.AddrPortFrom(s.system.Hosts[clientHost].Address, uint16(port))
-	destination, serverHost := s.system.Endpoint(message.To, message.Type.Protocol), s.system.Components[message.To].Host
+	destination := s.system.Endpoint(message.To, message.Type.Protocol)
+	serverHost := s.system.Components[message.To].Host
 	client := &stream{Flow: s.addFlow(app.TCP, source, destination, [2]int{clientHost, serverHost})}
 	server := &stream{Flow: s.addFlow(app.TCP, destination, source, [2]int{serverHost, clientHost}), reverse: client}
 	client.reverse, client.lastDeparture = server, s.now+int64(handshakeTime)
 	for _, direction := range []*stream{client, server} {
 		first := s.sampleInitialSequence(typicalMessageSize)
-		direction.nextSequence, direction.sentSequence, direction.expectedSequence = first, first, first
+		direction.nextSequence = first
+		direction.sentSequence = first
+		direction.expectedSequence = first
 		direction.firstSequence, direction.reverseCounter = first, direction.reverse.counter
 	}
 	if s.Loop {
@@ -147,7 +150,8 @@ func (p *packet) splitAt(size int) *packet {
 }
 
 func (s *simulator) sendSegment(direction *stream, segment *packet) {
-	segment.flags, segment.acknowledgment = flagACK, direction.reverse.takeAcknowledgment()
+	segment.flags = flagACK
+	segment.acknowledgment = direction.reverse.takeAcknowledgment()
 	delivered := s.transmitPacket(segment, s.TCPLoss, func() { s.receiveSegment(direction, segment) })
 	if !delivered || s.sampleEvent(duplicateProbability) {
 		s.Schedule(s.now+app.SampleLogNormal(s.random, retransmissionTimeout, stackSigma), func() {
@@ -211,7 +215,9 @@ func (s *simulator) closeStream(direction *stream, flag tcpFlags, abortsCalls bo
 	if direction.closed {
 		return
 	}
-	direction.closed, direction.reverse.closed, direction.reverse.receiverClosed = true, true, abortsCalls
+	direction.closed = true
+	direction.reverse.closed = true
+	direction.reverse.receiverClosed = abortsCalls
 	s.Schedule(s.advanceStage(&direction.lastDeparture, stackDelay, stackSigma), func() {
 		s.sendControl(direction, flag|flagACK, func() {
 			if abortsCalls {

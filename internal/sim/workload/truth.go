@@ -104,7 +104,11 @@ func addEvidence(converted *truth.Step, system *app.System, step *simulate.Step)
 		host, sighting := system.Hosts[flow.Hosts[side]], step.Sightings[side]
 		if sighting.IsWhole() {
 			converted.Label = truth.Observed
-			converted.Evidence = append(converted.Evidence, truth.Evidence{Host: host.Name, Direction: direction, CaptureTime: sighting.First})
+			converted.Evidence = append(converted.Evidence, truth.Evidence{
+				Host:        host.Name,
+				Direction:   direction,
+				CaptureTime: sighting.First,
+			})
 		} else if sighting.IsEmpty() && host.Captured {
 			converted.MissedBy = append(converted.MissedBy, host.Name)
 		}

@@ -65,7 +65,8 @@ func configureLink(name string, local, peer netip.Addr) error {
 // The destination port 0 matches every port.
 func (r *Router) DropPackets(source netip.Addr, destination netip.AddrPort) (restore func() error, err error) {
 	rule := netlink.NewRule()
-	rule.Priority, rule.Type = int(r.ruleCount.Add(1)), unix.RTN_BLACKHOLE
+	rule.Priority = int(r.ruleCount.Add(1))
+	rule.Type = unix.RTN_BLACKHOLE
 	rule.Src, rule.Dst = makeHostPrefix(source), makeHostPrefix(destination.Addr())
 	if port := destination.Port(); port != 0 {
 		rule.Dport = netlink.NewRulePortRange(port, port)

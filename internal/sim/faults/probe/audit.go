@@ -67,7 +67,8 @@ func (u *User) Audit(ctx context.Context, collectors []string) error {
 func (u *User) readAudit(ctx context.Context, collector, host string) (history.Audit, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	audit, client := history.Audit{Collector: collector, Host: host}, u.GetClient(collector)
+	audit := history.Audit{Collector: collector, Host: host}
+	client := u.GetClient(collector)
 	span := timeline.Range{Start: u.Span.Start - auditMargin, End: u.Span.End + auditMargin}
 	var err error
 	if audit.Copies, err = identifySegments(client.ReadSegments(ctx, host, span)); err != nil {

@@ -61,7 +61,9 @@ func listBadRequests(epoch api.Epoch, otherHost string) ([]badRequest, error) {
 		return nil, errors.New("the segment format has changed: update rehashSegment and buildSegmentBomb")
 	}
 	wrap := func(segments ...[]byte) []byte { return api.EncodeFrames(segments) }
-	agent, reader, admin := fixture.GetAgentCredentials(epoch.Host), fixture.ReaderCredentials, fixture.AdminCredentials
+	agent := fixture.GetAgentCredentials(epoch.Host)
+	reader := fixture.ReaderCredentials
+	admin := fixture.AdminCredentials
 	query := []byte(`{"start":"2027-01-01T00:00:00Z","end":"2027-01-01T00:00:01Z"}`)
 	return []badRequest{
 		{"truncated frame", agent, api.SegmentsPath, wrap(valid)[:len(valid)/2]},
@@ -96,8 +98,14 @@ func listBadRequests(epoch api.Epoch, otherHost string) ([]badRequest, error) {
 
 // buildSegmentBomb returns a segment whose first column declares a small size and holds a bomb.
 func buildSegmentBomb(header []byte) []byte {
-	const dataSize, firstTime, timeUnit, columnSize = 1024, 0, 1, 1024
-	encoded, bomb := slices.Clone(header), buildZstandardBomb()
+	const (
+		dataSize   = 1024
+		firstTime  = 0
+		timeUnit   = 1
+		columnSize = 1024
+	)
+	encoded := slices.Clone(header)
+	bomb := buildZstandardBomb()
 	for _, number := range []int{dataSize, firstTime, timeUnit, columnSize, len(bomb)} {
 		encoded = binary.AppendUvarint(encoded, uint64(number))
 	}
@@ -133,12 +141,14 @@ func (u *User) sendBadRequest(ctx context.Context, collector string, bad badRequ
 	request.Header.Set("Expect", "100-continue") // an early refusal then cannot race with the body
 	event, start := history.BadRequest{Collector: collector, Name: bad.name}, history.Now()
 	if response, err := (&http.Client{Transport: transport, Timeout: requestTimeout}).Do(request); err != nil {
-		event.Response, event.Refused = err.Error(), isCertificateRefused(ctx, collector, transport.TLSClientConfig)
+		event.Response = err.Error()
+		event.Refused = isCertificateRefused(ctx, collector, transport.TLSClientConfig)
 	} else {
 		defer response.Body.Close()
 		message, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // a truncated message is enough
 		event.Response = fmt.Sprintf("%d %s", response.StatusCode, bytes.TrimSpace(message))
-		event.Accepted, event.Refused = response.StatusCode/100 == 2, response.StatusCode/100 == 4 && len(message) > 0
+		event.Accepted = response.StatusCode/100 == 2
+		event.Refused = response.StatusCode/100 == 4 && len(message) > 0
 	}
 	event.Interval = history.Since(start)
 	u.config.Recorder.Record(history.History{BadRequests: []history.BadRequest{event}})

@@ -1,5 +1,5 @@
 // Package probe is the client side of a fault test. It runs real agents behind a recording proxy, sends
-// queries and bad requests, and reads back what the cluster stores. It judges nothing.
+// queries and bad requests, and reads back what the cluster stores. Package verify checks the results.
 package probe
 
 import (

@@ -114,7 +114,8 @@ func (p *Proxy) recordUpload(upload history.Upload, responseBody []byte) error {
 	if err := json.Unmarshal(responseBody, &result); err != nil {
 		return err
 	}
-	upload.Outcomes, upload.Dropped = result.Outcomes, p.DropResponses.Load()
+	upload.Outcomes = result.Outcomes
+	upload.Dropped = p.DropResponses.Load()
 	p.recorder.Record(history.History{Uploads: []history.Upload{upload}})
 	for index, outcome := range result.Outcomes[:min(len(result.Outcomes), len(upload.Segments))] {
 		value, _ := p.segments.Load(upload.Segments[index])

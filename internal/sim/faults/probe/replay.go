@@ -42,7 +42,8 @@ func (h *Host) Flood(ctx context.Context, start int64, factor int) error {
 		}
 		packetCount += recording.PacketCount()
 	}
-	frames, random := make([]capture.Packet, factor*packetCount/len(workload.Hosts)), rand.NewChaCha8([32]byte{})
+	frames := make([]capture.Packet, factor*packetCount/len(workload.Hosts))
+	random := rand.NewChaCha8([32]byte{})
 	for index := range frames {
 		data := make([]byte, frameSize)
 		_, _ = random.Read(data[copy(data, header):]) // never fails

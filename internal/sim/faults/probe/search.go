@@ -20,9 +20,11 @@ func (u *User) sendSearch(ctx context.Context, collector string, window timeline
 	request := search.Request{
 		Window: timespec.Window{Start: formatTime(window.Start), End: formatTime(window.End)}, Limit: search.MaxLimit,
 	}
-	event, start := history.Search{Collector: collector, Parameters: request.Encode(), Final: isFinal}, history.Now()
+	event := history.Search{Collector: collector, Parameters: request.Encode(), Final: isFinal}
+	start := history.Now()
 	result, err := u.GetClient(collector).Call(ctx, http.MethodGet, api.SearchPath+"?"+event.Parameters, nil)
-	event.Interval, event.Result = history.Since(start), result
+	event.Interval = history.Since(start)
+	event.Result = result
 	if err != nil {
 		event.Error = err.Error()
 	}

@@ -72,7 +72,8 @@ func (u *User) PublishModel(ctx context.Context, entry string, collectors []stri
 	if err != nil {
 		return err
 	}
-	start, attemptCount := history.Now(), 0
+	start := history.Now()
+	attemptCount := 0
 	return testbed.WaitUntil(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
@@ -95,7 +96,8 @@ func (u *User) SendQuery(ctx context.Context, event history.Query) {
 	answer, _, err := u.GetClient(event.Collector).ExplainJSON(ctx, event.Query, "")
 	event.Interval = history.Since(start)
 	if err != nil {
-		event.Error, event.StatusCode = err.Error(), api.GetStatusCode(err)
+		event.Error = err.Error()
+		event.StatusCode = api.GetStatusCode(err)
 	} else {
 		event.AnswerHash = xxhash.Sum64(answer)
 		if _, isRecorded := u.answerHashes.LoadOrStore(event.AnswerHash, true); !isRecorded {
@@ -113,7 +115,8 @@ func (u *User) drawQuery(random *rand.Rand, starts timeline.Range) trace.Query {
 	case 0:
 		query.Failures, length = true, 300*time.Millisecond
 	case 1:
-		query.Host, length = hosts[random.IntN(len(hosts))], 50*time.Millisecond
+		query.Host = hosts[random.IntN(len(hosts))]
+		length = 50 * time.Millisecond
 	}
 	query.End = query.Start + trace.Time(length)
 	return query

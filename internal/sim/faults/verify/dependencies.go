@@ -82,7 +82,7 @@ func (c *checker) listWatermarkTails(answer partialAnswer) (fromFirst, fromLast 
 func makeTail(start int64) []timeline.Range { return []timeline.Range{{Start: start, End: never}} }
 
 // reproduceWithUnavailable reports whether the oracle gives exactly the bytes of answer if the ranges that answer names
-// as unavailable have that reason. The engine judges the relevance of each missing range by itself, so it can drop an
+// as unavailable have that reason. The engine evaluates the relevance of each missing range by itself, so it can drop an
 // irrelevant one that would have been merged with its neighbour if both were not flushed.
 func (o *oracle) reproduceWithUnavailable(ctx context.Context, answer partialAnswer, tails hostRanges) (bool, error) {
 	source := unavailableSource{source: o.maskSource(answer.unsent, answer.named, tails)}

@@ -106,7 +106,8 @@ func (c *checker) checkRequests() {
 
 func (c *checker) checkBadRequest(request history.BadRequest) {
 	c.report.Counts["bad requests"]++
-	duration, isHealthy := getDuration(request.Interval), c.mustAnswer(request.Collector, request.Interval)
+	duration := getDuration(request.Interval)
+	isHealthy := c.mustAnswer(request.Collector, request.Interval)
 	if request.Accepted || isHealthy && !request.Refused {
 		c.report.AddViolation(BadInput, "%s: %s responded %q", request.Name, request.Collector, request.Response)
 	}

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// A pilot lasts one second, in which each source starts pilotRequests/len(sources) requests, but at
-	// least minPilotRequests and at least its own rate.
-	pilotRequests    = 1200
-	minPilotRequests = 20
+	// A calibration run lasts one second, in which each source starts calibrationRequests/len(sources) requests, but at
+	// least minCalibrationRequests and at least its own rate.
+	calibrationRequests    = 1200
+	minCalibrationRequests = 20
 	// busyConcurrency is the target number of open requests on a busy component.
 	busyConcurrency = 30
 	// maxTraceDuration limits service times: it is the target for the 95th percentile of traces, by size.
@@ -28,8 +28,8 @@ const (
 	poolHeadroom = 1.3
 )
 
-// pilot predicts a system's load from the traces of a short run. Load is linear in the sources' rates.
-type pilot struct {
+// loadEstimate predicts a system's load from the traces of a short run. Load is linear in the sources' rates.
+type loadEstimate struct {
 	system *app.System
 	seed   uint64
 	traces map[int][]*simulate.Trace // by client component; under timerRoots for timers
@@ -37,21 +37,21 @@ type pilot struct {
 
 const timerRoots = -1
 
-func runPilot(system *app.System, seed uint64) (*pilot, error) {
+func estimateLoad(system *app.System, seed uint64) (*loadEstimate, error) {
 	if err := system.Compile(); err != nil {
 		return nil, err
 	}
 	sampled := *system
 	sampled.Sources = slices.Clone(system.Sources)
 	for i := range sampled.Sources {
-		sampled.Sources[i].Rate = max(system.Sources[i].Rate, minPilotRequests, pilotRequests/float64(len(system.Sources)))
+		sampled.Sources[i].Rate = max(system.Sources[i].Rate, minCalibrationRequests, calibrationRequests/float64(len(system.Sources)))
 	}
 	config := simulate.Config{Seed: seed, Span: timeline.Range{End: int64(time.Second)}, KeepAll: true}
 	result, err := simulate.Run(context.Background(), &sampled, config)
 	if err != nil {
 		return nil, err
 	}
-	p := &pilot{system, seed, map[int][]*simulate.Trace{}}
+	p := &loadEstimate{system, seed, map[int][]*simulate.Trace{}}
 	for _, trace := range result.Traces {
 		client := trace.Steps[0].From
 		if trace.Steps[0].Type.Kind == app.KindTimer {
@@ -63,7 +63,7 @@ func runPilot(system *app.System, seed uint64) (*pilot, error) {
 }
 
 // visitSteps calls visit with each step of the sources' traces and the rate at which it would occur.
-func (p *pilot) visitSteps(sources []app.Source, visit func(step *simulate.Step, rate float64)) {
+func (p *loadEstimate) visitSteps(sources []app.Source, visit func(step *simulate.Step, rate float64)) {
 	for _, source := range sources {
 		traces := p.traces[source.Component]
 		for _, trace := range traces {
@@ -75,33 +75,33 @@ func (p *pilot) visitSteps(sources []app.Source, visit func(step *simulate.Step,
 }
 
 // newTimerSource returns a source that stands for all timers.
-func (p *pilot) newTimerSource() app.Source {
+func (p *loadEstimate) newTimerSource() app.Source {
 	return app.Source{Request: app.Request{Component: timerRoots}, Rate: float64(len(p.traces[timerRoots]))}
 }
 
-func (p *pilot) listAllSources() []app.Source {
+func (p *loadEstimate) listAllSources() []app.Source {
 	return append(slices.Clone(p.system.Sources), p.newTimerSource())
 }
 
-func (p *pilot) predictLoad(sources ...app.Source) simulate.Load {
+func (p *loadEstimate) predictLoad(sources ...app.Source) simulate.Load {
 	load := simulate.NewLoad(p.system)
 	p.visitSteps(sources, load.AddStep)
 	return load
 }
 
 // predictRate returns the messages per second that sources cause.
-func (p *pilot) predictRate(sources ...app.Source) (total float64) {
+func (p *loadEstimate) predictRate(sources ...app.Source) (total float64) {
 	for _, rate := range p.predictLoad(sources...).Messages {
 		total += rate
 	}
 	return total
 }
 
-func (p *pilot) predictTotalRate() float64 { return p.predictRate(p.listAllSources()...) }
+func (p *loadEstimate) predictTotalRate() float64 { return p.predictRate(p.listAllSources()...) }
 
 // calibrateRates turns each source's share of the load into a request rate, for totalRate messages per
 // second. Timers keep their periods, so at low rates the sources are guaranteed half of totalRate.
-func (p *pilot) calibrateRates(totalRate float64) {
+func (p *loadEstimate) calibrateRates(totalRate float64) {
 	budget := max(totalRate-p.predictRate(p.newTimerSource()), totalRate/2)
 	for i := range p.system.Sources {
 		source := &p.system.Sources[i]
@@ -111,7 +111,7 @@ func (p *pilot) calibrateRates(totalRate float64) {
 
 // findServiceScale returns the factor on service times that gives busy components busyConcurrency open
 // requests, as far as maxTraceDuration allows.
-func (p *pilot) findServiceScale() float64 {
+func (p *loadEstimate) findServiceScale() float64 {
 	var durations []int64
 	p.visitSteps(p.system.Sources, func(step *simulate.Step, _ float64) {
 		steps := step.Trace.Steps
@@ -121,7 +121,7 @@ func (p *pilot) findServiceScale() float64 {
 		float64(maxTraceDuration)/float64(simulate.FindQuantile(durations, 0.95)))
 }
 
-func (p *pilot) sizeWorkerPools() {
+func (p *loadEstimate) sizeWorkerPools() {
 	components := p.system.Components
 	stepRates, pooledRequests := make([]float64, len(components)), make([]float64, len(components))
 	var previous *simulate.Step
@@ -130,14 +130,16 @@ func (p *pilot) sizeWorkerPools() {
 			stepRates[step.From] += rate
 		}
 		previous = step
-		if call := step.FindParent(); step.Type.Kind == app.KindReply && p.system.FindHandler(components[step.From].Class, call.Type.Name).Pooled {
+		call := step.FindParent()
+		if step.Type.Kind == app.KindReply && p.system.FindHandler(components[step.From].Class, call.Type.Name).Pooled {
 			pooledRequests[step.From] += rate * float64(step.SendTime-call.ReceiveTime) / 1e9
 		}
 	})
 	slowdown := cmp.Or(p.system.Slowdown, 1)
 	for index := range components {
 		primary := p.system.GetPrimary(index)
-		busyWorkers, requests := stepRates[primary]*meanGap.Seconds()*slowdown, pooledRequests[primary]*slowdown
+		busyWorkers := stepRates[primary] * meanGap.Seconds() * slowdown
+		requests := pooledRequests[primary] * slowdown
 		components[index].WorkerCount = max(1, int(math.Ceil(busyWorkers/maxUtilization)))
 		components[index].PoolSize = int(math.Ceil(poolHeadroom*requests + math.Sqrt(requests)))
 	}
@@ -145,14 +147,15 @@ func (p *pilot) sizeWorkerPools() {
 
 // raiseLoad adds requests that pass through host until every value that measure returns has reached
 // target. Each source grows in proportion to the share of its messages that are on that host.
-func (p *pilot) raiseLoad(host int, target float64, measure func(simulate.Load) []float64) error {
+func (p *loadEstimate) raiseLoad(host int, target float64, measure func(simulate.Load) []float64) error {
 	original, increments := slices.Clone(p.system.Sources), slices.Clone(p.system.Sources)
 	for i, source := range increments {
 		increments[i].Rate *= p.predictLoad(source).Messages[host] / max(1, p.predictRate(source))
 	}
 	setRates := func() {
 		copy(p.system.Sources, original)
-		present, growth := measure(p.predictLoad(p.listAllSources()...)), measure(p.predictLoad(increments...))
+		present := measure(p.predictLoad(p.listAllSources()...))
+		growth := measure(p.predictLoad(increments...))
 		factor := 0.0
 		for i := range present {
 			if growth[i] > 0 {
@@ -164,8 +167,8 @@ func (p *pilot) raiseLoad(host int, target float64, measure func(simulate.Load) 
 		}
 	}
 	setRates()
-	// The sources that grew had few samples. A pilot at their new rates corrects the estimate.
-	refined, err := runPilot(p.system, p.seed)
+	// The sources that grew had few samples. A calibration run at their new rates corrects the estimate.
+	refined, err := estimateLoad(p.system, p.seed)
 	if err == nil {
 		*p = *refined
 		setRates()

@@ -12,7 +12,7 @@ import (
 // random numbers, they make the same change to every deployment of an application.
 
 const (
-	// faultBoost multiplies the probability of the faults that an ingredient is about.
+	// faultBoost multiplies the probability of the faults that a trait concerns.
 	faultBoost       = 8
 	retryBackoff     = 2 * time.Millisecond
 	batchTime        = 5 * time.Millisecond
@@ -61,7 +61,8 @@ type interaction struct {
 
 func listInteractions(system *app.System, matches func(interaction) bool) (listed []interaction) {
 	system.WalkSteps(func(handler *app.Handler, step *app.Step) {
-		if candidate := (interaction{step, system.FindHandler(step.To, step.Message)}); step.To != "" && !handler.IsClient() && matches(candidate) {
+		candidate := (interaction{step, system.FindHandler(step.To, step.Message)})
+		if step.To != "" && !handler.IsClient() && matches(candidate) {
 			listed = append(listed, candidate)
 		}
 	})
@@ -143,7 +144,8 @@ func AddSingleFlight(system *app.System, random *rand.Rand) {
 func AddBatches(system *app.System, random *rand.Rand) {
 	for _, operation := range []app.Operation{app.Call, app.Send} {
 		for _, write := range SampleSubset(listInteractions(system, func(i interaction) bool {
-			return i.Operation == operation && i.Routing != app.AllPeers && i.Sharing == app.Unshared && IsLeaf(i.callee) && !system.FindType(i.Message).Failure
+			return i.Operation == operation && i.Routing != app.AllPeers && i.Sharing == app.Unshared &&
+				IsLeaf(i.callee) && !system.FindType(i.Message).Failure
 		}), 3, random) {
 			write.Sharing, write.Service = app.Batch, batchTime
 		}
@@ -193,7 +195,10 @@ func ShareParallelStarts(system *app.System, _ *rand.Rand) {
 func HandleAborts(system *app.System, _ *rand.Rand) {
 	for _, call := range listInteractions(system, func(i interaction) bool { return findFailureCase(system, i.Step) != nil }) {
 		if call.FindCase(app.TimeoutOutcome) == nil && call.FindCase(app.AbortedOutcome) == nil {
-			call.Cases = append(slices.Clip(call.Cases), app.Case{When: app.AbortedOutcome, Steps: findFailureCase(system, call.Step).Steps})
+			call.Cases = append(slices.Clip(call.Cases), app.Case{
+				When:  app.AbortedOutcome,
+				Steps: findFailureCase(system, call.Step).Steps,
+			})
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package design builds stand-in applications, and deploys them on any number of hosts.
+// Package design builds simulated applications, and deploys them on any number of hosts.
 package design
 
 import (
@@ -31,8 +31,8 @@ type Parameters struct {
 	HeldLocks    bool    // a request holds a lock until another releases it
 }
 
-// Blueprint is an application before deployment.
-type Blueprint struct {
+// Application is an application before deployment.
+type Application struct {
 	name     string
 	types    []*app.MessageType
 	handlers []*app.Handler
@@ -65,21 +65,21 @@ func (p Parameters) scaleTimeout(milliseconds float64) time.Duration {
 	return MinSlowTimeout + p.scaleService(milliseconds).Round(time.Millisecond)
 }
 
-func (b *Blueprint) addType(name string, kind app.Kind, transport app.Transport, fields ...app.Field) *app.MessageType {
+func (b *Application) addType(name string, kind app.Kind, transport app.Transport, fields ...app.Field) *app.MessageType {
 	messageType := &app.MessageType{Name: name, Kind: kind, Transport: transport, Fields: slices.Clone(fields)}
 	b.types = append(b.types, messageType)
 	return messageType
 }
 
-func (b *Blueprint) addHandler(class, trigger string, steps ...app.Step) *app.Handler {
+func (b *Application) addHandler(class, trigger string, steps ...app.Step) *app.Handler {
 	handler := &app.Handler{Class: class, Trigger: trigger, Steps: steps}
 	b.handlers = append(b.handlers, handler)
 	return handler
 }
 
 // addClient adds a client class whose only handler assigns variables and runs step.
-func (b *Blueprint) addClient(class string, share float64, step app.Step, assignments ...app.Assignment) client {
-	added := client{class, app.RequestPrefix + step.Message, step.To, share}
+func (b *Application) addClient(class string, share float64, step app.Step, assignments ...app.Assignment) client {
+	added := client{class: class, trigger: app.RequestPrefix + step.Message, target: step.To, share: share}
 	b.addHandler(class, added.trigger, step).Assign = assignments
 	b.clients = append(b.clients, added)
 	return added

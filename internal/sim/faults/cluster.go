@@ -23,8 +23,8 @@ const (
 	agentRingSize = "2MiB"
 )
 
-// site is the collectors and hosts of one schedule.
-type site struct {
+// testCluster is the collectors and hosts of one schedule.
+type testCluster struct {
 	*probe.Config
 	schedule       *Schedule
 	stateDirectory string
@@ -36,7 +36,7 @@ type site struct {
 
 // collector is a machine with its own network namespace and disk.
 type collector struct {
-	site      *site
+	site      *testCluster
 	index     int
 	address   netip.AddrPort
 	namespace *network.Namespace
@@ -52,14 +52,14 @@ type collector struct {
 // host is a captured host and its agent.
 type host struct {
 	*probe.Host
-	site *site
+	site *testCluster
 
 	mutex sync.Mutex // held by the fault that controls the host; guards agent
 	agent *probe.Agent
 }
 
 // createMachines creates the network, the disks and the hosts, and starts no process.
-func (s *site) createMachines() (err error) {
+func (s *testCluster) createMachines() (err error) {
 	if s.router, err = network.NewRouter(); err != nil {
 		return err
 	}
@@ -75,7 +75,8 @@ func (s *site) createMachines() (err error) {
 		if c.disk, err = disk.Mount(directory+"-backing", directory); err != nil {
 			return fmt.Errorf("mount the disk of a collector: %w", err)
 		}
-		s.collectors, s.Collectors = append(s.collectors, c), append(s.Collectors, c.address.String())
+		s.collectors = append(s.collectors, c)
+		s.Collectors = append(s.Collectors, c.address.String())
 	}
 	for _, name := range s.Fixture.Hosts {
 		created, err := probe.NewHost(s.Config, name)
@@ -89,7 +90,7 @@ func (s *site) createMachines() (err error) {
 }
 
 // startCluster starts every collector but the spare, and publishes the first model.
-func (s *site) startCluster(ctx context.Context) error {
+func (s *testCluster) startCluster(ctx context.Context) error {
 	first, others := s.collectors[:1], s.collectors[1:s.schedule.CollectorCount]
 	if err := first[0].startProcess("--bootstrap"); err != nil {
 		return err
@@ -112,7 +113,7 @@ func takeFirstSnapshots(collectors []*collector) (err error) {
 }
 
 // killProcesses ends every process. The namespaces and mounts end with the harness's own process.
-func (s *site) killProcesses() {
+func (s *testCluster) killProcesses() {
 	for _, h := range s.hosts {
 		if h.agent != nil {
 			h.agent.Kill()
@@ -124,7 +125,7 @@ func (s *site) killProcesses() {
 	}
 }
 
-func (s *site) listMembers() (members []*collector) {
+func (s *testCluster) listMembers() (members []*collector) {
 	for _, c := range s.collectors {
 		if c.isMember.Load() {
 			members = append(members, c)
