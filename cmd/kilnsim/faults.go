@@ -79,7 +79,8 @@ func prepareCampaign(ctx context.Context, campaign *faults.Campaign, mutant stri
 		return err
 	}
 	executable, err := os.Executable()
-	if campaign.Kilnsim = testbed.Program(executable); err == nil {
+	campaign.Kilnsim = testbed.Program(executable)
+	if err == nil {
 		campaign.Kilntrace, err = testbed.FindKilntrace(ctx, campaign.Directory)
 	}
 	if err == nil && len(campaign.Fixtures) == 0 {

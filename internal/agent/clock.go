@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// minClockStep is the least step that a reading tells from noise.
+	// minClockStep is the least step that a reading distinguishes from noise.
 	minClockStep = int64(200 * time.Microsecond)
 	// clusterClockTolerance is how far from the collectors' clock a time still agrees with it.
 	clusterClockTolerance = int64(time.Second)
 	// maxSlewedLead is the greatest lead over the host's clock that the capture clock removes by running slower.
 	// It equals the difference up to which queries join the copies of a message.
 	maxSlewedLead = 2 * clusterClockTolerance
-	// slewDivisor is the time, in nanoseconds, in which the capture clock gives up one nanosecond of its lead.
+	// slewDivisor is the time, in nanoseconds, in which the capture clock removes one nanosecond of its lead.
 	slewDivisor = 10
 	// maxTimestampLead is how far a tap's timestamps may be ahead of the host's clock without a step.
 	maxTimestampLead = int64(time.Second)
@@ -84,13 +84,15 @@ func (c *captureClock) convertBatch(batch *capture.Batch, reading clockReading) 
 	position := c.position
 	for index := range batch.Packets {
 		continuous := c.removeSteps(batch.Packets[index].Time, position)
-		batch.Packets[index].Time, position = c.addCorrection(continuous), max(position, continuous)
+		batch.Packets[index].Time = c.addCorrection(continuous)
+		position = max(position, continuous)
 	}
 	if len(c.steps) > 0 && len(batch.Packets) > 0 {
 		batch.Watermark = c.addCorrection(position) // the tap derives its own from times of both sides of the step
 	} else if batch.Watermark != 0 {
 		continuous := c.removeSteps(batch.Watermark, position)
-		batch.Watermark, position = c.addCorrection(continuous), max(position, continuous)
+		batch.Watermark = c.addCorrection(continuous)
+		position = max(position, continuous)
 	}
 	c.convertDrop(&batch.Drop, position+1)
 	c.convertDrop(&batch.IsolatedDrop, c.position-maxReordering)
@@ -132,7 +134,8 @@ func (c *captureClock) removeSteps(timestamp, position int64) int64 {
 func (c *captureClock) convertDrop(drop *capture.Drop, earliestStart int64) {
 	start, end := drop.Start-c.stepSum, drop.End-c.stepSum
 	if len(c.steps) > 0 {
-		start, end = earliestStart, c.getContinuousTime()
+		start = earliestStart
+		end = c.getContinuousTime()
 	}
 	drop.Start, drop.End = c.addCorrection(start), c.addCorrection(end)
 }

@@ -38,7 +38,10 @@ func (s *tapSimulation) advanceTime(duration int64) {
 }
 
 func (s *tapSimulation) sendPacket(age int64) capture.Packet {
-	frame := capture.Packet{Time: s.reading.wall - age, Data: binary.LittleEndian.AppendUint64(nil, uint64(startTime+s.reading.monotonic-age))}
+	frame := capture.Packet{
+		Time: s.reading.wall - age,
+		Data: binary.LittleEndian.AppendUint64(nil, uint64(startTime+s.reading.monotonic-age)),
+	}
 	s.sent = append(s.sent, frame)
 	frame.Data = bytes.Clone(frame.Data)
 	return frame
@@ -50,7 +53,8 @@ func getTrueTime(frame capture.Packet) int64 { return int64(binary.LittleEndian.
 func (s *tapSimulation) fillBlock(step int64) {
 	var batch capture.Batch
 	for index := range 10 {
-		if s.advanceTime(10 * millisecond); index == 5 {
+		s.advanceTime(10 * millisecond)
+		if index == 5 {
 			s.reading.wall += step
 		}
 		batch.Packets = append(batch.Packets, s.sendPacket(0))
@@ -87,7 +91,9 @@ func (s *tapSimulation) collectPendingSegments() []pendingSegment {
 
 func TestCoveredSegmentsHoldEveryPacketOfTheirRange(t *testing.T) {
 	for seed := range uint64(30) {
-		random, s, expectedStep := rand.New(rand.NewPCG(seed, 0)), newTapSimulation(0), int64(0)
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := newTapSimulation(0)
+		expectedStep := int64(0)
 		for range 400 {
 			s.advanceTime(50 * millisecond)
 			batch := capture.Batch{Watermark: s.reading.wall}
@@ -104,13 +110,17 @@ func TestCoveredSegmentsHoldEveryPacketOfTheirRange(t *testing.T) {
 			case 2, 3:
 				step := []int64{-30, 30}[random.IntN(2)] * millisecond
 				s.reading.wall, expectedStep = s.reading.wall+step, expectedStep+step
-				batch.Packets, batch.Watermark = append(batch.Packets, s.sendPacket(1)), s.reading.wall
+				batch.Packets = append(batch.Packets, s.sendPacket(1))
+				batch.Watermark = s.reading.wall
 			}
 			s.ring = append(s.ring, batch)
 			s.drainRing()
 		}
 		pendingSegments := s.collectPendingSegments()
-		end, keptCount, dropCount, totalStep := startTime, 0, 0, int64(0)
+		end := startTime
+		keptCount := 0
+		dropCount := 0
+		totalStep := int64(0)
 		for _, sealed := range pendingSegments {
 			crossesTile := sealed.Range.End > timeline.TileAt(sealed.Range.Start).Range().End
 			if sealed.Range.Start != end || sealed.Range.IsEmpty() || len(sealed.packets) > 0 && (crossesTile || sealed.Uncovered) {
@@ -119,10 +129,14 @@ func TestCoveredSegmentsHoldEveryPacketOfTheirRange(t *testing.T) {
 			if !sealed.Uncovered {
 				capturetest.RequireEqualFrames(t, sealed.packets, selectPackets(s.sent, sealed.Range))
 			}
-			end, keptCount, dropCount, totalStep = sealed.Range.End, keptCount+len(sealed.packets), dropCount+int(sealed.DropCount), totalStep+sealed.ClockStep
+			end = sealed.Range.End
+			keptCount += len(sealed.packets)
+			dropCount += int(sealed.DropCount)
+			totalStep += sealed.ClockStep
 		}
 		if keptCount+dropCount != len(s.sent) || keptCount < len(s.sent)*9/10 || totalStep != expectedStep || len(pendingSegments) > 400 {
-			t.Errorf("seed %d: %d segments keep %d and drop %d of %d packets, with steps of %d for %d", seed, len(pendingSegments), keptCount, dropCount, len(s.sent), totalStep, expectedStep)
+			t.Errorf("seed %d: %d segments keep %d and drop %d of %d packets, with steps of %d for %d",
+				seed, len(pendingSegments), keptCount, dropCount, len(s.sent), totalStep, expectedStep)
 		}
 	}
 }
@@ -163,10 +177,13 @@ func TestLargeClockStepsLoseNoPacket(t *testing.T) {
 					jumps = append(jumps, sealed.Range.Start-end)
 				}
 				capturetest.RequireEqualFrames(t, sealed.packets, selectPackets(sealed.packets, sealed.Range))
-				end, kept = sealed.Range.End, append(kept, sealed.packets...)
+				end = sealed.Range.End
+				kept = append(kept, sealed.packets...)
 			}
-			if !slices.EqualFunc(kept, s.sent, func(a, b capture.Packet) bool { return bytes.Equal(a.Data, b.Data) }) || !slices.Equal(jumps, test.expectedJumps) {
-				t.Fatalf("%s, %d paused blocks: kept %d of %d packets or reordered them, with the jumps %v", test.name, pausedBlockCount, len(kept), len(s.sent), jumps)
+			if !slices.EqualFunc(kept, s.sent, func(a, b capture.Packet) bool { return bytes.Equal(a.Data, b.Data) }) ||
+				!slices.Equal(jumps, test.expectedJumps) {
+				t.Fatalf("%s, %d paused blocks: kept %d of %d packets or reordered them, with the jumps %v",
+					test.name, pausedBlockCount, len(kept), len(s.sent), jumps)
 			}
 			if last := len(kept) - 1; kept[last].Time != s.sent[last].Time {
 				t.Errorf("%s: the last packet is %d ns from the host's clock", test.name, kept[last].Time-s.sent[last].Time)

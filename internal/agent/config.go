@@ -35,7 +35,7 @@ type Config struct {
 	Metrics    prometheus.Registerer // may be nil
 }
 
-func (c *Config) normalize() error {
+func (c *Config) applyDefaults() error {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Host == "" || len(c.Host) > segment.MaxHostLength {
 		return input.Errorf("host name %q has %d bytes, expected 1 to %d", c.Host, len(c.Host), segment.MaxHostLength)

@@ -51,7 +51,8 @@ func TestClusterAndArchiveHoldEveryPacketAfterFollowedJumps(t *testing.T) {
 	defer directory.Close()
 	archive := directory.OpenArchive(1 << 20)
 	tap := &scriptedTap{reading: clockReading{wall: startTime}, steps: map[int]int64{20: day, 40: -day, 100: -5 * second}}
-	for _, tap.limit = range []int{60, 150} { // the restart resends the newest spool file
+	for _, limit := range []int{60, 150} { // the restart resends the newest spool file
+		tap.limit = limit
 		segments, err := spool.Open(directory, spool.Options{Host: "a", MaxSize: 8 << 20})
 		requireNoError(t, err)
 		ctx, stop := context.WithCancel(t.Context())
@@ -80,9 +81,11 @@ func TestClusterAndArchiveHoldEveryPacketAfterFollowedJumps(t *testing.T) {
 	node := cluster.Nodes[0]
 	requireNoError(t, node.SyncCatalog(t.Context()))
 	archived := readNumbers(recording, startTime)
-	numbers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(readNumbers(node, startTime), readNumbers(node, startTime+day), archived))))
+	numbers := slices.Compact(slices.Sorted(slices.Values(slices.Concat(readNumbers(node, startTime),
+		readNumbers(node, startTime+day), archived))))
 	if len(numbers) != tap.limit || archived[0] < 100 || len(archived) > 22 {
-		t.Errorf("kept the packets %v, of which %v in the archive; expected all %d, and only the repeated 5 s there", numbers, archived, tap.limit)
+		t.Errorf("kept the packets %v, of which %v in the archive; expected all %d, and only the repeated 5 s there",
+			numbers, archived, tap.limit)
 	}
 	window, err := node.ReadWindow(t.Context(), "a", timeline.Range{Start: startTime - 60*second, End: startTime + 600*second})
 	requireNoError(t, err)

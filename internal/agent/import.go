@@ -54,7 +54,7 @@ type importer struct {
 // Import uploads recording as one epoch, and returns nil once every segment is acknowledged.
 // The epoch derives from the content, so repeating an import stores nothing twice.
 func Import(ctx context.Context, recording *capture.Recording, config ImportConfig) error {
-	if err := config.normalize(); err != nil {
+	if err := config.applyDefaults(); err != nil {
 		return err
 	}
 	for _, truncation := range recording.ListTruncations() {
@@ -141,9 +141,13 @@ func (i *importer) addDraft(ctx context.Context, next pendingSegment) {
 		return
 	}
 	epoch := i.epoch
-	next.Host, next.Epoch, next.Sequence, next.Final = epoch.Host, epoch.ID, i.nextSequence, next.Range.End == epoch.End
+	next.Host = epoch.Host
+	next.Epoch = epoch.ID
+	next.Sequence = i.nextSequence
+	next.Final = next.Range.End == epoch.End
 	i.nextSequence++
-	i.batch, i.batchSize = append(i.batch, next), i.batchSize+measurePackets(next.packets)
+	i.batch = append(i.batch, next)
+	i.batchSize += measurePackets(next.packets)
 	if batch := i.batch; next.Final || len(batch) == maxBatchSegments || i.batchSize >= importBatchSize {
 		i.batch, i.batchSize = nil, 0
 		i.workers.Go(func() error { return i.storeBatch(ctx, batch) })

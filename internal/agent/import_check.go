@@ -37,7 +37,8 @@ func (i *importer) checkHost(ctx context.Context) error {
 		return err
 	}
 	if counts.total > 0 && counts.own == 0 {
-		return input.Errorf("no packet has an address of host %q, which are %v in the published model; %s", i.Host, description.Addresses, forceAdvice)
+		return input.Errorf("no packet has an address of host %q, which are %v in the published model; %s",
+			i.Host, description.Addresses, forceAdvice)
 	}
 	// The capture of a peer holds packets of the host too, but only those that the two exchanged.
 	for _, peer := range counts.peers {
@@ -75,7 +76,9 @@ type addressCounts struct {
 	foreign    map[netip.Addr]int // the other packets, under both of their addresses
 }
 
-func countAddresses(ctx context.Context, recording *capture.Recording, span timeline.Range, ownAddresses []netip.Addr) (addressCounts, error) {
+func countAddresses(
+	ctx context.Context, recording *capture.Recording, span timeline.Range, ownAddresses []netip.Addr,
+) (addressCounts, error) {
 	counts := addressCounts{foreign: map[netip.Addr]int{}}
 	peers := map[netip.Addr]bool{}
 	var parser packet.Parser

@@ -21,7 +21,8 @@ import (
 
 // openRecording returns rotated files with an absent middle file, drops, and a day without packets at the end.
 func openRecording(t *testing.T, packetCount int) *capture.Recording {
-	frames, directory := capturetest.GenerateTraffic(t, packetCount, 100), t.TempDir()
+	frames := capturetest.GenerateTraffic(t, packetCount, 100)
+	directory := t.TempDir()
 	capturetest.WriteFile(t, filepath.Join(directory, "first.pcap"), capturetest.EncodePcap(t, frames[:packetCount/3]))
 	var last bytes.Buffer
 	writer := capture.NewWriter(&last)
@@ -43,11 +44,14 @@ func TestImportedWindowsEqualThoseOfTheFiles(t *testing.T) {
 	uploader, err := api.NewUploader(cluster.Addresses, nil)
 	requireNoError(t, err)
 	defer uploader.Close()
-	recording, config := openRecording(t, 3000), ImportConfig{Config: Config{Host: "a", Uploader: uploader}}
+	recording := openRecording(t, 3000)
+	config := ImportConfig{Config: Config{Host: "a", Uploader: uploader}}
 	for range 2 {
 		requireNoError(t, Import(t.Context(), recording, config))
 	}
-	for _, offset := range []time.Duration{-time.Second, 7100 * time.Millisecond, 28 * time.Second, 12 * time.Hour, 24*time.Hour - time.Second} {
+	for _, offset := range []time.Duration{
+		-time.Second, 7100 * time.Millisecond, 28 * time.Second, 12 * time.Hour, 24*time.Hour - time.Second,
+	} {
 		span := timeline.Range{Start: startTime + int64(offset), End: startTime + int64(offset+10*time.Second)}
 		expected, err := recording.ReadWindow(t.Context(), "a", span)
 		requireNoError(t, err)
@@ -58,10 +62,12 @@ func TestImportedWindowsEqualThoseOfTheFiles(t *testing.T) {
 			expected.Missing[index].Detail = "" // it names files, which a segment does not record
 		}
 		if !slices.Equal(actual.Missing, expected.Missing) || !slices.Equal(actual.Drops, expected.Drops) {
-			t.Errorf("offset %s: missing %v and drops %v, expected %v and %v", offset, actual.Missing, actual.Drops, expected.Missing, expected.Drops)
+			t.Errorf("offset %s: missing %v and drops %v, expected %v and %v",
+				offset, actual.Missing, actual.Drops, expected.Missing, expected.Drops)
 		}
 	}
-	if err := Import(t.Context(), openRecording(t, 2000), config); !input.IsError(err) || !strings.Contains(err.Error(), "another capture") {
+	if err := Import(t.Context(), openRecording(t, 2000), config); !input.IsError(err) ||
+		!strings.Contains(err.Error(), "another capture") {
 		t.Errorf("a different capture of the same time gave %v, expected an input error", err)
 	}
 }
@@ -69,7 +75,10 @@ func TestImportedWindowsEqualThoseOfTheFiles(t *testing.T) {
 func TestImportFailsIfNoCollectorEverResponds(t *testing.T) {
 	uploader := &fakeUploader{}
 	uploader.isDown.Store(true)
-	err := Import(t.Context(), openRecording(t, 30), ImportConfig{Config: Config{Host: "a", Uploader: uploader}, ConnectTimeout: time.Millisecond})
+	err := Import(t.Context(), openRecording(t, 30), ImportConfig{
+		Config:         Config{Host: "a", Uploader: uploader},
+		ConnectTimeout: time.Millisecond,
+	})
 	if input.IsError(err) || !errors.Is(err, errUnreachable) {
 		t.Errorf("error is %v, expected the cause and no input error", err)
 	}

@@ -51,14 +51,16 @@ type liveAgent struct {
 
 // Capture captures and uploads until ctx is done or an error that retrying cannot fix occurs.
 func Capture(ctx context.Context, config CaptureConfig) error {
-	if err := config.normalize(); err != nil {
+	if err := config.applyDefaults(); err != nil {
 		return err
 	}
 	if origin := time.Now(); config.readClock == nil {
 		config.readClock = func() clockReading { return readClock(origin) }
 	}
 	a := &liveAgent{CaptureConfig: config, metrics: newMetrics(config.Metrics), spooled: make(chan struct{}, 1)}
-	a.sender, a.clockWarning.Interval, a.archiveWarning.Interval = newSender(config.Config, a.metrics), warningInterval, warningInterval
+	a.sender = newSender(config.Config, a.metrics)
+	a.clockWarning.Interval = warningInterval
+	a.archiveWarning.Interval = warningInterval
 	writer := newSpoolWriter(a)
 	clock := startCaptureClock(a.readClock(), writer.end)
 	a.Logger.Info("capturing", "host", a.Host, "pending_segments", a.Spool.GetBacklog().SegmentCount)
@@ -92,11 +94,12 @@ func (a *liveAgent) readTap(clock *captureClock, isStopping func() bool, pending
 		sealer.addTapBatch(clock, batch, a.readClock(), a.Uploader.GetClusterTime())
 		a.reportClockLead(clock.getLead())
 		if isFirstStop {
-			stopTime, drainDeadline = clock.getTime(), clock.reading.monotonic+drainTimeout
+			stopTime = clock.getTime()
+			drainDeadline = clock.reading.monotonic + drainTimeout
 		}
 		isLast := tapError != nil || stopTime != 0 && (sealer.watermark-sealDelay > stopTime || clock.reading.monotonic > drainDeadline)
 		if isLast {
-			sealer.finish()
+			sealer.sealRemainder()
 		}
 		for _, sealed := range sealer.takePendingSegments() {
 			parts, err := splitSegment(sealed)
@@ -159,9 +162,11 @@ func (a *liveAgent) uploadBacklog(ctx context.Context) error {
 			wait.Sleep(ctx, backlogInterval)
 		} else if err := a.uploadLease(ctx, lease, true); api.IsPermanent(err) {
 			return err
-		} else if segmentCount = maxBatchSegments; err != nil {
+		} else if err != nil {
 			segmentCount = 1 // enough to detect the end of an outage
 			wait.Sleep(ctx, backlogInterval)
+		} else {
+			segmentCount = maxBatchSegments
 		}
 	}
 	return nil

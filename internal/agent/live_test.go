@@ -33,7 +33,7 @@ type storedSegment struct {
 	time    time.Time // of the first upload
 }
 
-// fakeUploader stores the segments of one epoch, and refuses for good whatever contradicts them.
+// fakeUploader stores the segments of one epoch, and permanently refuses whatever contradicts them.
 type fakeUploader struct {
 	isDown   atomic.Bool
 	mutex    sync.Mutex
@@ -57,7 +57,8 @@ func (u *fakeUploader) Upload(_ context.Context, epoch api.Epoch, segments [][]b
 		if err != nil || epoch != u.epoch || found && !bytes.Equal(stored.encoded, encoded) {
 			return outcomes, input.Errorf("segment %+v of epoch %+v contradicts an earlier upload", header, epoch)
 		}
-		if outcomes[index] = api.Stored; !found {
+		outcomes[index] = api.Stored
+		if !found {
 			u.segments[header.Sequence] = storedSegment{encoded, time.Now()}
 		}
 	}
@@ -80,8 +81,11 @@ func (f *fakeTap) ReadBatch() (batch capture.Batch, err error) {
 	return batch, nil
 }
 
-func (f *fakeTap) SetFilter(filter capture.Filter) error { f.filter.Store(&filter); return nil }
-func (f *fakeTap) Close() error                          { return nil }
+func (f *fakeTap) SetFilter(filter capture.Filter) error {
+	f.filter.Store(&filter)
+	return nil
+}
+func (f *fakeTap) Close() error { return nil }
 
 // liveFixture runs agents on one spool directory, in the virtual time of synctest.
 type liveFixture struct {
@@ -103,7 +107,13 @@ func runLiveTest(t *testing.T, body func(*testing.T, *liveFixture)) {
 	emptyPools()
 	defer emptyPools()
 	synctest.Test(t, func(t *testing.T) {
-		f := &liveFixture{t: t, directory: t.TempDir(), traffic: capturetest.GenerateTraffic(t, 12000, 200), uploader: &fakeUploader{}, spoolSize: 1 << 20}
+		f := &liveFixture{
+			t:         t,
+			directory: t.TempDir(),
+			traffic:   capturetest.GenerateTraffic(t, 12000, 200),
+			uploader:  &fakeUploader{},
+			spoolSize: 1 << 20,
+		}
 		for index := range f.traffic {
 			f.traffic[index].Time += time.Now().UnixNano() - startTime
 		}
@@ -123,7 +133,10 @@ func (f *liveFixture) runAgent(script func()) error {
 	result := make(chan error)
 	go func() {
 		result <- Capture(ctx, CaptureConfig{
-			Config: Config{Host: "a", Uploader: f.uploader, UploadRate: f.uploadRate}, Tap: &fakeTap{packets: f.traffic}, Spool: segments, FlushTimeout: time.Second,
+			Config:       Config{Host: "a", Uploader: f.uploader, UploadRate: f.uploadRate},
+			Tap:          &fakeTap{packets: f.traffic},
+			Spool:        segments,
+			FlushTimeout: time.Second,
 		})
 	}()
 	script()
@@ -147,7 +160,8 @@ func (f *liveFixture) verifyUploads(end time.Time) (uncovered []segment.Header) 
 		if err != nil || sequence != uint64(index) || header.Range.Start != position {
 			f.t.Fatalf("segment %d is %+v with error %v, expected the start %d", index, header, err, position)
 		}
-		if position = header.Range.End; header.Uncovered {
+		position = header.Range.End
+		if header.Uncovered {
 			uncovered = append(uncovered, header)
 		} else {
 			capturetest.RequireEqualFrames(f.t, packets, selectPackets(f.traffic, header.Range))
@@ -171,7 +185,8 @@ func TestRestartResendsSpoolAndRecordsDowntime(t *testing.T) {
 		restart := time.Now()
 		requireNoError(t, f.runAgent(func() { time.Sleep(time.Second) }))
 		downtime := timeline.Range{Start: start.Add(5 * time.Second).UnixNano(), End: restart.UnixNano()}
-		if uncovered := f.verifyUploads(restart.Add(time.Second)); len(uncovered) != 1 || uncovered[0].Range.Intersect(downtime) != uncovered[0].Range {
+		uncovered := f.verifyUploads(restart.Add(time.Second))
+		if len(uncovered) != 1 || uncovered[0].Range.Intersect(downtime) != uncovered[0].Range {
 			t.Errorf("uncovered segments are %+v, expected one within %v", uncovered, downtime)
 		}
 	})
@@ -186,7 +201,8 @@ func TestFullSpoolKeepsOldSegmentsAndRecordsTheRest(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}))
 		uncovered := f.verifyUploads(start.Add(23 * time.Second))
-		if len(uncovered) != 1 || uncovered[0].Sequence == 0 || int(uncovered[0].DropCount) != len(selectPackets(f.traffic, uncovered[0].Range)) {
+		if len(uncovered) != 1 || uncovered[0].Sequence == 0 ||
+			int(uncovered[0].DropCount) != len(selectPackets(f.traffic, uncovered[0].Range)) {
 			t.Errorf("uncovered segments are %+v, expected one that counts its packets", uncovered)
 		}
 	})
@@ -229,7 +245,8 @@ func TestLostSpoolStartsNewEpochAndPermanentRefusalStopsAgent(t *testing.T) {
 		f.uploader = &fakeUploader{}
 		restart := time.Now()
 		requireNoError(t, f.runAgent(func() { time.Sleep(time.Second) }))
-		if f.verifyUploads(restart); f.uploader.epoch.Start >= restart.UnixNano() {
+		f.verifyUploads(restart)
+		if f.uploader.epoch.Start >= restart.UnixNano() {
 			t.Error("the refused segments did not stay in the spool")
 		}
 	})
@@ -248,7 +265,8 @@ func TestUploadsAreExcludedBeforeTheyConnect(t *testing.T) {
 	requireNoError(t, err)
 	defer uploader.Close()
 	_, _ = uploader.Upload(excludeConnections(t.Context(), tap, capture.Filter{}, slog.Default()), api.Epoch{}, nil, api.AgentReport{})
-	if filter := filterAtRequest.Load(); filter == nil || !slices.Equal(filter.Excluded, []netip.AddrPort{netip.MustParseAddrPort(address)}) {
+	filter := filterAtRequest.Load()
+	if filter == nil || !slices.Equal(filter.Excluded, []netip.AddrPort{netip.MustParseAddrPort(address)}) {
 		t.Errorf("filter is %+v, expected it to exclude %s", filter, address)
 	}
 }

@@ -28,19 +28,24 @@ func splitSegment(whole pendingSegment) ([]pendingSegment, error) {
 			count--
 		}
 		if count == 0 {
-			return nil, fmt.Errorf("the packets with timestamp %s exceed the limit of %d bytes for one timestamp", formatTime(splitTime), segment.MaxDecodedSize)
+			return nil, fmt.Errorf("the packets with timestamp %s exceed the limit of %d bytes for one timestamp",
+				formatTime(splitTime), segment.MaxDecodedSize)
 		}
 		part := pendingSegment{whole.Header, whole.packets[:count]}
 		part.Range.End = splitTime
 		parts = append(parts, part)
-		whole.Range.Start, whole.DropCount, whole.ClockStep, whole.packets = splitTime, 0, 0, whole.packets[count:]
+		whole.Range.Start = splitTime
+		whole.DropCount = 0
+		whole.ClockStep = 0
+		whole.packets = whole.packets[count:]
 	}
 }
 
 func countFittingPackets(packets []capture.Packet) int {
 	size := 0
 	for index := range packets {
-		if size += segment.MeasurePacket(&packets[index]); size > segment.MaxDecodedSize {
+		size += segment.MeasurePacket(&packets[index])
+		if size > segment.MaxDecodedSize {
 			return index
 		}
 	}

@@ -72,11 +72,14 @@ func (s *sealer) jumpTo(end, start int64) {
 	for _, drop := range s.drops {
 		s.lateCount += drop.Count
 	}
-	s.startTime, s.sealedEnd, s.watermark, s.drops = 0, start, start, nil
+	s.startTime = 0
+	s.sealedEnd = start
+	s.watermark = start
+	s.drops = nil
 }
 
-// finish seals the part of the current tile that is known to be whole.
-func (s *sealer) finish() { s.sealUntil(s.watermark - sealDelay) }
+// sealRemainder seals the part of the current tile that is known to be whole.
+func (s *sealer) sealRemainder() { s.sealUntil(s.watermark - sealDelay) }
 
 // takePendingSegments returns the segments sealed since the last call. They may exceed segment.MaxDecodedSize.
 func (s *sealer) takePendingSegments() []pendingSegment {
@@ -100,7 +103,8 @@ func (s *sealer) copyPackets(packets []capture.Packet) {
 		}
 		buffer = append(buffer, frame.Data...)
 		frame.Data = buffer[len(buffer)-len(frame.Data):]
-		s.packets, s.size = append(s.packets, frame), s.size+segment.MeasurePacket(&frame)
+		s.packets = append(s.packets, frame)
+		s.size += segment.MeasurePacket(&frame)
 	}
 }
 
@@ -127,7 +131,9 @@ func (s *sealer) skipUntil(end int64) {
 	if end > s.sealedEnd {
 		capture.SortPackets(s.packets)
 		skipped := s.cutSegment(end)
-		skipped.Uncovered, skipped.DropCount, skipped.packets = true, skipped.DropCount+uint64(len(skipped.packets)), nil
+		skipped.Uncovered = true
+		skipped.DropCount += uint64(len(skipped.packets))
+		skipped.packets = nil
 		s.pendingSegments = append(s.pendingSegments, skipped)
 	}
 }
@@ -146,7 +152,10 @@ func (s *sealer) cutSegment(end int64) pendingSegment {
 	}
 	s.drops = slices.DeleteFunc(s.drops, func(drop capture.Drop) bool { return drop.Start < end && drop.End <= end })
 	// The next tile probably has as many packets, and one allocation then holds them.
-	s.packets, s.size = slices.Grow(s.packets[count:], count+count/4), s.size-measurePackets(sealed.packets)
-	s.sealedEnd, s.lateCount, s.clockStep = end, 0, 0
+	s.packets = slices.Grow(s.packets[count:], count+count/4)
+	s.size -= measurePackets(sealed.packets)
+	s.sealedEnd = end
+	s.lateCount = 0
+	s.clockStep = 0
 	return sealed
 }

@@ -28,8 +28,12 @@ func selectPackets(packets []capture.Packet, span timeline.Range) []capture.Pack
 func TestShortOverflowIsCountedInItsOwnTile(t *testing.T) {
 	tile := (timeline.TileAt(startTime) + 5).Range()
 	s := newSealer(startTime)
-	s.addBatch(capture.Batch{Watermark: startTime + 60e9, Drop: capture.Drop{Range: timeline.Range{Start: tile.Start, End: tile.Start + millisecond}, Count: 9}}, 0)
-	if pendingSegments := s.takePendingSegments(); len(pendingSegments) != 3 || pendingSegments[1].Header != (segment.Header{Range: tile, DropCount: 9}) {
+	s.addBatch(capture.Batch{
+		Watermark: startTime + 60e9,
+		Drop:      capture.Drop{Range: timeline.Range{Start: tile.Start, End: tile.Start + millisecond}, Count: 9},
+	}, 0)
+	pendingSegments := s.takePendingSegments()
+	if len(pendingSegments) != 3 || pendingSegments[1].Header != (segment.Header{Range: tile, DropCount: 9}) {
 		t.Errorf("segments are %+v, expected 9 drops in %v between two idle ranges", pendingSegments, tile)
 	}
 }
@@ -56,14 +60,16 @@ func TestSealerBoundsUnsealedBytes(t *testing.T) {
 	s := newSealer(startTime)
 	for index := range int64(40) {
 		time := startTime + index*millisecond
-		if s.addBatch(capture.Batch{Packets: []capture.Packet{{Time: time, Data: data}}, Watermark: time}, 0); s.size > maxUnsealedSize {
+		s.addBatch(capture.Batch{Packets: []capture.Packet{{Time: time, Data: data}}, Watermark: time}, 0)
+		if s.size > maxUnsealedSize {
 			t.Fatalf("%d bytes are unsealed", s.size)
 		}
 	}
 }
 
 func TestSplitSegmentKeepsEqualTimesTogether(t *testing.T) {
-	whole, data := pendingSegment{Header: segment.Header{Host: "a", Range: timeline.Range{End: 100}}}, make([]byte, segment.MaxDecodedSize/8)
+	whole := pendingSegment{Header: segment.Header{Host: "a", Range: timeline.Range{End: 100}}}
+	data := make([]byte, segment.MaxDecodedSize/8)
 	for index := range int64(30) {
 		whole.packets = append(whole.packets, capture.Packet{Time: index / 3, Data: data})
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // maxClaimedGap is the longest downtime or forward jump that stays inside an epoch. A longer one gets no
-// owner, so that a later epoch can claim it if the host's clock turns out to be wrong.
+// owner, so that a later epoch can claim it if the host's clock proves wrong.
 const maxClaimedGap = int64(5 * time.Minute)
 
 // spoolWriter numbers and encodes segments and appends them to the spool. Time that did not reach the
@@ -34,7 +34,9 @@ type spoolWriter struct {
 func newSpoolWriter(agent *liveAgent) *spoolWriter {
 	w := &spoolWriter{agent: agent, warning: rate.Sometimes{Interval: warningInterval}}
 	if last, epochStart, found := agent.Spool.GetRecovered(); found {
-		w.nextSequence, w.end, w.sealedEnd = last.Sequence+1, last.Range.End, last.Range.End
+		w.nextSequence = last.Sequence + 1
+		w.end = last.Range.End
+		w.sealedEnd = last.Range.End
 		if !last.Final {
 			w.epoch = api.Epoch{Host: agent.Host, ID: last.Epoch, Start: epochStart, End: api.OpenEnd}
 		}
@@ -60,7 +62,8 @@ func (w *spoolWriter) writeSegments(pendingSegments <-chan pendingSegment) {
 
 func (w *spoolWriter) writeBatch(batch []pendingSegment) {
 	gap := batch[0].Range.Start - w.sealedEnd
-	w.hasJumped, w.sealedEnd = w.hasJumped || gap < 0 || gap > maxClaimedGap, batch[len(batch)-1].Range.End
+	w.hasJumped = w.hasJumped || gap < 0 || gap > maxClaimedGap
+	w.sealedEnd = batch[len(batch)-1].Range.End
 	for _, next := range batch {
 		w.countDrops(next.DropCount)
 	}
@@ -88,7 +91,9 @@ func (w *spoolWriter) appendBatch(batch []pendingSegment) error {
 	}
 	err := w.appendSegments(epoch, batch)
 	if err == nil {
-		w.epoch, w.hasJumped, w.discarded = epoch, false, segment.Header{}
+		w.epoch = epoch
+		w.hasJumped = false
+		w.discarded = segment.Header{}
 	}
 	return err
 }
@@ -108,7 +113,9 @@ func (w *spoolWriter) endEpoch(nextStart int64) error {
 func (w *spoolWriter) appendSegments(epoch api.Epoch, batch []pendingSegment) (err error) {
 	segments := make([][]byte, len(batch))
 	for index, next := range batch {
-		next.Host, next.Epoch, next.Sequence = epoch.Host, epoch.ID, w.nextSequence+uint64(index)
+		next.Host = epoch.Host
+		next.Epoch = epoch.ID
+		next.Sequence = w.nextSequence + uint64(index)
 		if segments[index], err = segment.Encode(next.Header, next.packets); err != nil {
 			return err
 		}
@@ -136,7 +143,8 @@ func (w *spoolWriter) reportBatch(epochStart int64, batch []pendingSegment) {
 		}
 		if next.Uncovered && next.Range.Start != epochStart {
 			metrics.uncoveredSeconds.Add(time.Duration(next.Range.End - next.Range.Start).Seconds())
-			logger.Warn("range not captured", "start", formatTime(next.Range.Start), "end", formatTime(next.Range.End), "dropped_packets", next.DropCount)
+			logger.Warn("range not captured", "start", formatTime(next.Range.Start), "end", formatTime(next.Range.End),
+				"dropped_packets", next.DropCount)
 		}
 	}
 	metrics.sealedTime.Set(time.Duration(w.end).Seconds())

@@ -80,19 +80,23 @@ type ResourceUse struct {
 const MaxBreakerThreshold = 1000
 
 func (v *validator) checkResource(resource *Resource) {
-	v.require(resource.Name != "" && resource.Class != "", "name or class is empty")
-	v.require(len(resource.Conflicts) > 0, "it has no conflict")
+	v.requireCondition(resource.Name != "" && resource.Class != "", "name or class is empty")
+	v.requireCondition(len(resource.Conflicts) > 0, "it has no conflict")
 	switch resource.Kind {
 	case Lock:
-		v.require(len(resource.Acquisitions) > 0 && len(resource.Failures)+resource.Threshold == 0, "a lock needs an acquisition, and has neither failures nor a threshold")
+		v.requireCondition(len(resource.Acquisitions) > 0 &&
+			len(resource.Failures)+resource.Threshold == 0, "a lock needs an acquisition, and has neither failures nor a threshold")
 	case Breaker:
-		v.require(len(resource.Failures) > 0 && len(resource.Acquisitions)+len(resource.Releases)+len(resource.OwnerField) == 0,
+		v.requireCondition(len(resource.Failures) > 0 && len(resource.Acquisitions)+len(resource.Releases)+len(resource.OwnerField) == 0,
 			"a breaker needs a failure, and has no acquisition, release or owner")
-		v.require(resource.Threshold >= 1 && resource.Threshold <= MaxBreakerThreshold, "threshold %d is outside [1, %d]", resource.Threshold, MaxBreakerThreshold)
+		v.requireCondition(resource.Threshold >= 1 &&
+			resource.Threshold <= MaxBreakerThreshold, "threshold %d is outside [1, %d]", resource.Threshold, MaxBreakerThreshold)
 	default:
-		v.require(false, "kind %q is neither %s nor %s", resource.Kind, Lock, Breaker)
+		v.requireCondition(false, "kind %q is neither %s nor %s", resource.Kind, Lock, Breaker)
 	}
-	v.require(resource.Expiry >= 0 && (len(resource.OpposingKeys) == 0 || resource.KeyField != ""), "the expiry %d is negative, or opposing keys lack a key field", resource.Expiry)
+	v.requireCondition(resource.Expiry >= 0 &&
+		(len(resource.OpposingKeys) == 0 ||
+			resource.KeyField != ""), "the expiry %d is negative, or opposing keys lack a key field", resource.Expiry)
 	v.checkCounts(resource.ConflictCount, resource.ExplainedCount, resource.ConflictCount-resource.ExplainedCount)
 	v.checkHistograms(resource.Age)
 	v.checkUses(resource.Conflicts, resource.KeyField)
@@ -104,14 +108,14 @@ func (v *validator) checkResource(resource *Resource) {
 // checkUses requires each of fields that is not empty in the message of each use.
 func (v *validator) checkUses(uses []ResourceUse, fields ...string) {
 	requireField := func(messageType *wire.Type, field string) {
-		v.require(field == "" || messageType.FindField(field) >= 0, "type %q has no field %q", messageType.Name, field)
+		v.requireCondition(field == "" || messageType.FindField(field) >= 0, "type %q has no field %q", messageType.Name, field)
 	}
 	for _, use := range uses {
 		messageType := v.requireType(use.Message, wire.KindCall, wire.KindEvent)
 		for _, field := range fields {
 			requireField(messageType, field)
 		}
-		v.require(use.Outcome == "" || messageType.Kind == wire.KindCall, "event %q has the outcome %q", use.Message, use.Outcome)
+		v.requireCondition(use.Outcome == "" || messageType.Kind == wire.KindCall, "event %q has the outcome %q", use.Message, use.Outcome)
 		replyType := &wire.Type{Name: use.Outcome}
 		if use.Outcome != "" && IsReplyOutcome(use.Outcome) {
 			replyType = v.requireType(use.Outcome, wire.KindReply)

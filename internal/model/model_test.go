@@ -72,7 +72,9 @@ func TestPercentileIsWithinOneBin(t *testing.T) {
 		histogram.Add(duration * 1000)
 	}
 	for _, percent := range []int{1, 50, 99, 100} {
-		if actual, expected := histogram.Percentile(percent), int64(percent*1000); actual < expected-expected/32 || actual > expected+expected/32 {
+		actual := histogram.Percentile(percent)
+		expected := int64(percent * 1000)
+		if actual < expected-expected/32 || actual > expected+expected/32 {
 			t.Errorf("Percentile(%d) is %d, expected about %d", percent, actual, expected)
 		}
 	}

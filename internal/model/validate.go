@@ -35,14 +35,16 @@ func (m *Model) Validate() error {
 	v := validator{types: map[string]*wire.Type{}}
 	for index := range m.Types {
 		messageType := &m.Types[index]
-		v.require(messageType.Name != "" && v.types[messageType.Name] == nil, "type name %q is empty or duplicate", messageType.Name)
-		v.require(messageType.Kind >= wire.KindCall && messageType.Kind <= wire.KindTimer, "type %q has kind %d", messageType.Name, messageType.Kind)
+		v.requireCondition(messageType.Name != "" &&
+			v.types[messageType.Name] == nil, "type name %q is empty or duplicate", messageType.Name)
+		v.requireCondition(messageType.Kind >= wire.KindCall &&
+			messageType.Kind <= wire.KindTimer, "type %q has kind %d", messageType.Name, messageType.Kind)
 		v.types[messageType.Name] = messageType
 	}
 	v.checkHistograms(m.LocalTransit, m.RemoteTransit)
 	for index := 0; index < len(m.Rules) && v.err == nil; index++ {
 		rule := &m.Rules[index]
-		v.require(index == 0 || CompareRules(m.Rules[index-1], *rule) < 0, "duplicate or out of order")
+		v.requireCondition(index == 0 || CompareRules(m.Rules[index-1], *rule) < 0, "duplicate or out of order")
 		v.checkRule(rule)
 		if v.err != nil {
 			return fmt.Errorf("rule %q: %w", rule.Name(), v.err)
@@ -64,7 +66,7 @@ type validator struct {
 	err       error
 }
 
-func (v *validator) require(condition bool, format string, args ...any) {
+func (v *validator) requireCondition(condition bool, format string, args ...any) {
 	if !condition && v.err == nil {
 		v.err = fmt.Errorf(format, args...)
 	}
@@ -76,21 +78,21 @@ func (v *validator) requireType(name string, kinds ...wire.Kind) *wire.Type {
 	if messageType == nil {
 		messageType = &wire.Type{}
 	}
-	v.require(slices.Contains(kinds, messageType.Kind), "type %q is unknown or of the wrong kind", name)
+	v.requireCondition(slices.Contains(kinds, messageType.Kind), "type %q is unknown or of the wrong kind", name)
 	return messageType
 }
 
 func (v *validator) checkCounts(counts ...int) {
 	for _, count := range counts {
-		v.require(count >= 0 && count <= maxCount, "count %d is outside [0, %d]", count, maxCount)
+		v.requireCondition(count >= 0 && count <= maxCount, "count %d is outside [0, %d]", count, maxCount)
 	}
 }
 
 func (v *validator) checkHistograms(histograms ...Histogram) {
 	for _, histogram := range histograms {
 		for _, bin := range slices.Sorted(maps.Keys(histogram)) {
-			v.require(bin >= 0 && bin <= HistogramBin(maxHistogramDuration), "histogram bin %d is out of range", bin)
-			v.require(histogram[bin] != 0, "histogram bin %d is empty", bin)
+			v.requireCondition(bin >= 0 && bin <= HistogramBin(maxHistogramDuration), "histogram bin %d is out of range", bin)
+			v.requireCondition(histogram[bin] != 0, "histogram bin %d is empty", bin)
 			v.checkCounts(histogram[bin])
 		}
 	}
@@ -106,13 +108,14 @@ func (v *validator) checkRule(rule *Rule) {
 
 func (v *validator) checkSteps(steps []Step, depth int) {
 	v.stepCount += len(steps)
-	v.require(depth <= MaxNestingDepth, "steps nest deeper than the limit of %d", MaxNestingDepth)
-	v.require(v.stepCount <= MaxRuleSteps, "step count exceeds the limit of %d", MaxRuleSteps)
+	v.requireCondition(depth <= MaxNestingDepth, "steps nest deeper than the limit of %d", MaxNestingDepth)
+	v.requireCondition(v.stepCount <= MaxRuleSteps, "step count exceeds the limit of %d", MaxRuleSteps)
 	for index := 0; index < len(steps) && v.err == nil; index++ {
 		step := &steps[index]
 		v.checkCounts(step.Count)
 		v.checkHistograms(step.Delay, step.Spread)
-		v.require(step.Operation == Call || len(step.Cases)+len(step.Outcomes) == 0, "%q step has cases or outcomes", step.Operation)
+		v.requireCondition(step.Operation == Call ||
+			len(step.Cases)+len(step.Outcomes) == 0, "%q step has cases or outcomes", step.Operation)
 		v.checkSharing(step)
 		v.checkStartGaps(step)
 		if step.IsMessage() {
@@ -131,16 +134,17 @@ func (v *validator) checkSharing(step *Step) {
 	if sharing == nil {
 		return
 	}
-	v.require(step.Operation == Call && !step.FanoutAll, "step %q is shared, but is not a call to one receiver", step.Name)
+	v.requireCondition(step.Operation == Call && !step.FanoutAll, "step %q is shared, but is not a call to one receiver", step.Name)
 	v.checkCounts(sharing.Count, sharing.EarlyCount)
-	v.require(sharing.EarlyCount <= sharing.Count && sharing.Count <= step.Count,
+	v.requireCondition(sharing.EarlyCount <= sharing.Count && sharing.Count <= step.Count,
 		"call %q has %d early joins in %d joins in %d executions", step.Name, sharing.EarlyCount, sharing.Count, step.Count)
 	v.checkHistograms(sharing.Wait)
-	v.require(sharing.KeyField == "" || step.FindBinding(sharing.KeyField) != nil, "call %q does not bind its key field %q", step.Name, sharing.KeyField)
+	v.requireCondition(sharing.KeyField == "" ||
+		step.FindBinding(sharing.KeyField) != nil, "call %q does not bind its key field %q", step.Name, sharing.KeyField)
 }
 
 func (v *validator) checkStartGaps(step *Step) {
-	v.require(len(step.StartGaps) == 0 || step.Operation == Parallel && len(step.StartGaps) == len(step.Branches),
+	v.requireCondition(len(step.StartGaps) == 0 || step.Operation == Parallel && len(step.StartGaps) == len(step.Branches),
 		"%s step with %d branches has %d start gaps", step.Operation, len(step.Branches), len(step.StartGaps))
 	for _, gaps := range step.StartGaps {
 		v.checkHistograms(gaps.Positive, gaps.Negative)
@@ -162,11 +166,11 @@ func (o Operation) MessageKind() wire.Kind {
 
 func (v *validator) checkMessageStep(step *Step) {
 	v.checkFields(step.Fields, v.requireType(step.Message, step.Operation.MessageKind()))
-	v.require(step.Name != "", "step that sends %q has no name", step.Message)
-	v.require((step.To == "") == (step.Operation == Reply), "step %q has invalid target class %q", step.Name, step.To)
-	v.require(len(step.Branches)+len(step.Decisions) == 0, "step %q has branches or decisions", step.Name)
-	v.require(step.Timeout >= 0 && step.Timeout <= maxHistogramDuration, "step %q has timeout %d", step.Name, step.Timeout)
-	v.require(step.Operation != Call || len(step.Outcomes) > 0, "call %q has no outcomes", step.Name)
+	v.requireCondition(step.Name != "", "step that sends %q has no name", step.Message)
+	v.requireCondition((step.To == "") == (step.Operation == Reply), "step %q has invalid target class %q", step.Name, step.To)
+	v.requireCondition(len(step.Branches)+len(step.Decisions) == 0, "step %q has branches or decisions", step.Name)
+	v.requireCondition(step.Timeout >= 0 && step.Timeout <= maxHistogramDuration, "step %q has timeout %d", step.Name, step.Timeout)
+	v.requireCondition(step.Operation != Call || len(step.Outcomes) > 0, "call %q has no outcomes", step.Name)
 	if step.Destination != nil {
 		v.checkBinding(step.Destination)
 	}
@@ -180,7 +184,7 @@ func (v *validator) checkMessageStep(step *Step) {
 		v.checkFields(outcome.Fields, replyType)
 	}
 	for _, branch := range step.Cases {
-		v.require(step.FindOutcome(branch.When) != nil, "case %q of call %q is not an outcome", branch.When, step.Name)
+		v.requireCondition(step.FindOutcome(branch.When) != nil, "case %q of call %q is not an outcome", branch.When, step.Name)
 	}
 }
 
@@ -188,19 +192,21 @@ func (v *validator) checkControlStep(step *Step) {
 	optionCount := step.CountOptions()
 	switch step.Operation {
 	case Return:
-		v.require(len(step.Branches) == 0, "return step has branches")
+		v.requireCondition(len(step.Branches) == 0, "return step has branches")
 	case Choice, Parallel:
-		v.require(len(step.Branches) > 0, "%s step has no branches", step.Operation)
+		v.requireCondition(len(step.Branches) > 0, "%s step has no branches", step.Operation)
 	case Loop:
-		v.require(len(step.Branches) == 1, "loop has %d bodies", len(step.Branches))
-		v.require(step.MaxIterations >= 1 && step.MaxIterations <= MaxLoopIterations,
+		v.requireCondition(len(step.Branches) == 1, "loop has %d bodies", len(step.Branches))
+		v.requireCondition(step.MaxIterations >= 1 && step.MaxIterations <= MaxLoopIterations,
 			"max_iterations %d is outside [1, %d]", step.MaxIterations, MaxLoopIterations)
 	default:
-		v.require(false, "unknown operation %q", step.Operation)
+		v.requireCondition(false, "unknown operation %q", step.Operation)
 	}
 	for _, decision := range step.Decisions {
-		v.require(len(decision.Counts) == optionCount, "%s decision has %d counts, expected %d", step.Operation, len(decision.Counts), optionCount)
-		v.require(decision.Iteration >= 0 && decision.Iteration <= step.MaxIterations, "decision iteration %d is out of range", decision.Iteration)
+		v.requireCondition(len(decision.Counts) == optionCount, "%s decision has %d counts, expected %d",
+			step.Operation, len(decision.Counts), optionCount)
+		v.requireCondition(decision.Iteration >= 0 &&
+			decision.Iteration <= step.MaxIterations, "decision iteration %d is out of range", decision.Iteration)
 		v.checkCounts(decision.Counts...)
 		if decision.Previous != "" && IsReplyOutcome(decision.Previous) {
 			v.requireType(decision.Previous, wire.KindReply, wire.KindEvent)
@@ -210,16 +216,18 @@ func (v *validator) checkControlStep(step *Step) {
 
 func (v *validator) checkFields(bindings []Binding, messageType *wire.Type) {
 	for _, binding := range bindings {
-		v.require(messageType.FindField(binding.Field) >= 0, "type %q has no field %q", messageType.Name, binding.Field)
+		v.requireCondition(messageType.FindField(binding.Field) >= 0, "type %q has no field %q", messageType.Name, binding.Field)
 		v.checkBinding(&binding)
 	}
 }
 
 func (v *validator) checkBinding(binding *Binding) {
 	for _, variable := range []Variable{binding.Variable, binding.Key} {
-		v.require(variable >= -MaxVariables && variable <= MaxVariables, "variable %d is outside [%d, %d]", variable, -MaxVariables, MaxVariables)
+		v.requireCondition(variable >= -MaxVariables && variable <= MaxVariables, "variable %d is outside [%d, %d]",
+			variable, -MaxVariables, MaxVariables)
 	}
-	v.require(binding.Matches <= binding.Trials, "field %q has %d matches in %d trials", binding.Field, binding.Matches, binding.Trials)
+	v.requireCondition(binding.Matches <= binding.Trials, "field %q has %d matches in %d trials", binding.Field,
+		binding.Matches, binding.Trials)
 	v.checkCounts(binding.Matches, binding.Trials)
 	v.checkCounts(slices.Sorted(maps.Values(binding.Values))...)
 }

@@ -14,7 +14,7 @@ import (
 	"kilntrace/internal/search/index"
 )
 
-// rollupTimeout bounds the building of one block, which continues after its requester has left.
+// rollupTimeout bounds the building of one block, which continues after its request has ended.
 const rollupTimeout = 5 * time.Minute
 
 // maxCountedAge is the age from which the findings of a block are history, which Options.CountFindings omits.
@@ -89,7 +89,8 @@ func (t task) ensureBlock(ctx context.Context, request blockRequest) (storedBloc
 }
 
 func (t task) buildBlock(ctx context.Context, request blockRequest) (index.Dependencies, error) {
-	rollups, deadline := t.builders[t.class].rollups, time.Now().Add(request.Limits.Wait)
+	rollups := t.builders[t.class].rollups
+	deadline := time.Now().Add(request.Limits.Wait)
 	if err := rollups.Acquire(ctx, 1); err != nil {
 		return index.Dependencies{}, err
 	}
@@ -129,7 +130,8 @@ func (t task) writeAndCount(ctx context.Context, content *index.Content) error {
 // countCauses returns the causes of a stored block, and none if it cannot be read.
 func (t task) countCauses(ctx context.Context, block index.Block) map[Cause]index.CauseCount {
 	counts := map[Cause]index.CauseCount{}
-	if tally, err := t.store.ScanBlocks(ctx, &index.Scan{Span: block.Range(), BucketLength: index.BlockLength}, []index.Block{block}); err == nil {
+	tally, err := t.store.ScanBlocks(ctx, &index.Scan{Span: block.Range(), BucketLength: index.BlockLength}, []index.Block{block})
+	if err == nil {
 		addCauses(counts, t.store.Model, tally)
 	}
 	return counts

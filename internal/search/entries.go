@@ -25,7 +25,8 @@ const (
 
 // readEntries returns stored entries where they are current, computes and stores others, and waits for the rest.
 func (t task) readEntries(ctx context.Context, request entriesRequest) (encodedEntries, error) {
-	entries, deadline := make(encodedEntries, len(request.Hosts)), time.Now().Add(request.Limits.Wait)
+	entries := make(encodedEntries, len(request.Hosts))
+	deadline := time.Now().Add(request.Limits.Wait)
 	mayFetch := !isRecent(request.Slot.Range().End, entryDelay)
 	for hosts := request.Hosts; ; mayFetch = false {
 		session, err := t.node.NewSession(ctx, t.store.Model)
@@ -80,10 +81,11 @@ func (a *entryAttempt) addEntries(ctx context.Context, hosts []deployment.HostIn
 		a.awaited = append(a.awaited, a.unsolved...)
 	}
 	computed := make([][]byte, len(a.computable))
-	err = schedule.RunAll(ctx, len(computed), 2*a.session.Engine().Scheduler().CoreCount(), func(ctx context.Context, position int) (err error) {
-		computed[position], err = a.supplyEntry(ctx, a.computable[position])
-		return err
-	})
+	err = schedule.RunAll(ctx, len(computed), 2*a.session.Engine().Scheduler().CoreCount(),
+		func(ctx context.Context, position int) (err error) {
+			computed[position], err = a.supplyEntry(ctx, a.computable[position])
+			return err
+		})
 	for position, host := range a.computable {
 		a.entries[host] = computed[position]
 	}
@@ -174,7 +176,8 @@ func (a *entryAttempt) addPlaceholder(host deployment.HostIndex, reason timeline
 // classifyHost decides who supplies an entry that is absent or stale. The presolver calls IndexSlot for each slot with a
 // capture whose decisions it stores, unless it stops first.
 func (a *entryAttempt) classifyHost(ctx context.Context, host deployment.HostIndex, isStored bool) {
-	name, span := a.getHostName(host), a.slot.Range()
+	name := a.getHostName(host)
+	span := a.slot.Range()
 	isNearExpiry := a.IsPresolving && len(a.node.ListExpired(ctx, name, span.Widen(expiryReach))) > 0
 	switch {
 	case isNearExpiry && isStored:
@@ -201,7 +204,8 @@ func (a *entryAttempt) isInBacklog(host string) bool {
 
 // addExpired names the slot as expired, with expiryDetail unless all of it is.
 func (a *entryAttempt) addExpired(ctx context.Context, host deployment.HostIndex) {
-	detail, span := expiryDetail, a.slot.Range()
+	detail := expiryDetail
+	span := a.slot.Range()
 	if slices.Contains(a.node.ListExpired(ctx, a.getHostName(host), span), span) {
 		detail = ""
 	}
@@ -214,7 +218,9 @@ func (a *entryAttempt) hasDecisions(ctx context.Context, host deployment.HostInd
 }
 
 // computeEntry returns the encoded entry of the tiles of slot in span, and stores it if that is the whole slot.
-func (t task) computeEntry(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, span timeline.Range) ([]byte, error) {
+func (t task) computeEntry(
+	ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot, span timeline.Range,
+) ([]byte, error) {
 	var entry *index.Entry
 	provenance, err := session.Derive(ctx, host, slot, func(ctx context.Context, source query.Derivation) (err error) {
 		entry, err = index.BuildEntry(ctx, t.store.Rules, source, host, span)

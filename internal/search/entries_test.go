@@ -85,7 +85,8 @@ type presolvingFixture struct {
 func newPresolvingFixture(t *testing.T) *presolvingFixture {
 	w, files, eager := openScenario(t, "full")
 	f := &presolvingFixture{expected: searchAllPages(t, eager, Request{}), entries: &countedEntries{memoryEntries: newMemoryEntries()}}
-	f.node, f.block = &changingNode{FileNode: new(*files)}, index.BlockAt(int64(f.expected.Start))
+	f.node = &changingNode{FileNode: new(*files)}
+	f.block = index.BlockAt(int64(f.expected.Start))
 	f.node.Engine = w.NewEngine(t, w.Captures, query.Options{History: f.node, Records: &memoryRecords{}})
 	f.Service = NewService(t.Context(), f.node, Options{Directory: t.TempDir(), Entries: f.entries, IsPresolving: true})
 	t.Cleanup(f.Close)
@@ -116,7 +117,8 @@ func (f *presolvingFixture) buildBlock(t *testing.T, class workClass, wait time.
 func (f *presolvingFixture) checkSearch(t *testing.T) {
 	t.Helper()
 	if actual := searchAllPages(t, f.Service, Request{}); !reflect.DeepEqual(actual, f.expected) {
-		t.Errorf("a search gives %d findings with status %s, expected %d with %s", actual.Total, actual.Status, f.expected.Total, f.expected.Status)
+		t.Errorf("a search gives %d findings with status %s, expected %d with %s",
+			actual.Total, actual.Status, f.expected.Total, f.expected.Status)
 	}
 }
 
@@ -143,7 +145,8 @@ func TestBackgroundBuildComputesTheEntriesOfStoredDecisions(t *testing.T) {
 func TestEntriesOfAnotherHolderAreNotComputedAgain(t *testing.T) {
 	f := newPresolvingFixture(t)
 	f.checkSearch(t)
-	f.entries.remote, f.entries.memoryEntries = f.entries.memoryEntries, newMemoryEntries()
+	f.entries.remote = f.entries.memoryEntries
+	f.entries.memoryEntries = newMemoryEntries()
 	f.entries.putCount.Store(0)
 	testutil.NoError(t, os.RemoveAll(f.Directory))
 	f.checkSearch(t)
@@ -176,7 +179,8 @@ func TestChangedCoverageOutdatesOnlyTheEntriesThatReadIt(t *testing.T) {
 	f.checkSearch(t)
 	allCount := f.entries.putCount.Load()
 	countRecomputed := func(changed timeline.Range) int64 {
-		f.node.changedHost, f.node.changed = f.node.Engine.Model().Deployment.Hosts[0].Name, changed
+		f.node.changedHost = f.node.Engine.Model().Deployment.Hosts[0].Name
+		f.node.changed = changed
 		f.node.generation.Add(1)
 		f.entries.putCount.Store(0)
 		f.checkSearch(t)
@@ -195,7 +199,8 @@ func TestChangedCoverageOutdatesOnlyTheEntriesThatReadIt(t *testing.T) {
 func TestBlockDependsOnAllThatItsEntriesRead(t *testing.T) {
 	f := newPresolvingFixture(t)
 	f.checkSearch(t)
-	builder, slot := task{f.Service, f.getStore(f.node.Engine.Model()), historySearch}, timeline.SlotAt(f.block.Range().Start)
+	builder := task{f.Service, f.getStore(f.node.Engine.Model()), historySearch}
+	slot := timeline.SlotAt(f.block.Range().Start)
 	data, _ := f.entries.Get(builder.getEntryKey(0, slot))
 	entry, err := builder.store.DecodeEntry(data, slot)
 	testutil.NoError(t, err)
@@ -270,7 +275,8 @@ func TestRangeAboveTheWatermarkIsUnchangedWithoutARead(t *testing.T) {
 
 func TestBackgroundBuildAwaitsTheBacklogOfOnlyARunningAgent(t *testing.T) {
 	f := newPresolvingFixture(t)
-	m, slot := f.node.Engine.Model(), timeline.SlotAt(f.block.Range().Start)
+	m := f.node.Engine.Model()
+	slot := timeline.SlotAt(f.block.Range().Start)
 	backlog := timeline.Missing{Host: m.Deployment.Hosts[0].Name, Range: timeline.Range{End: api.OpenEnd}, Reason: timeline.NotFlushed}
 	for silence, isAwaited := range map[time.Duration]bool{0: true, time.Hour: false} {
 		f.Cluster = pendingCluster{pending: []api.PendingRange{{Missing: backlog, Silence: silence}}}
@@ -283,7 +289,8 @@ func TestBackgroundBuildAwaitsTheBacklogOfOnlyARunningAgent(t *testing.T) {
 }
 
 func TestLagIsTheAgeOfTheEarliestUnindexedBlock(t *testing.T) {
-	queue, now := newBlockQueue(), time.Now()
+	queue := newBlockQueue()
+	now := time.Now()
 	current := index.BlockAt(now.UnixNano())
 	for _, block := range []index.Block{current, current - 3, current - 1000} {
 		queue.scheduleBlock(block, 0)

@@ -37,7 +37,11 @@ func describeFinding(m *model.Model, finding *index.Finding) Finding {
 }
 
 func describeCause(m *model.Model, cause index.Cause) Cause {
-	return Cause{getType(m, cause.Type).Name, getEndpointName(m.Deployment, cause.Component, deployment.UnknownHost), index.OutcomeNames[cause.Outcome]}
+	return Cause{
+		getType(m, cause.Type).Name,
+		getEndpointName(m.Deployment, cause.Component, deployment.UnknownHost),
+		index.OutcomeNames[cause.Outcome],
+	}
 }
 
 // getType returns a type without a name or fields for wire.UnknownType.

@@ -20,7 +20,7 @@ const entriesTimeout = 30 * time.Second
 type entryLimits struct {
 	// Span is the whole tiles that are worth computing.
 	Span timeline.Range
-	// Wait is how long the entries that the presolver owes are awaited.
+	// Wait is how long the entries that the presolver has yet to supply are awaited.
 	Wait time.Duration
 }
 

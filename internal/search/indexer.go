@@ -26,7 +26,7 @@ const (
 	sweepInterval = 5 * time.Minute
 	pollInterval  = 200 * time.Millisecond
 	// maxConcurrentBlocks bounds the builds that one collector awaits. With one, a build that takes as long as its
-	// block would leave no turn for any earlier block.
+	// block would starve every earlier block.
 	maxConcurrentBlocks = 3
 )
 
@@ -49,7 +49,8 @@ func (s *Service) NotifyStored(header segment.Header, isFirst bool) {
 func (s *Service) IndexSlot(ctx context.Context, session *query.Session, host deployment.HostIndex, slot timeline.Slot) {
 	t := task{s, s.getStore(session.Engine().Model()), background}
 	if _, err := t.computeEntry(ctx, session, host, slot, slot.Range()); err != nil && ctx.Err() == nil {
-		s.Logger.Warn("cannot build a search index entry", "host", t.getHostName(host), "start", time.Unix(0, slot.Range().Start), "error", err)
+		s.Logger.Warn("cannot build a search index entry",
+			"host", t.getHostName(host), "start", time.Unix(0, slot.Range().Start), "error", err)
 	}
 	reach := slot.Range().Widen(wire.MaxSkew)
 	s.scheduleChangedBlock(index.BlockAt(reach.Start))
@@ -95,7 +96,8 @@ func (s *Service) indexBlock(ctx context.Context, block index.Block) {
 		s.queue.markIndexed(block) // no model applies yet; a later sweep or search builds the block
 		return
 	}
-	request, age := newBlockRequest(block), measureAge(block.Range().End)
+	request := newBlockRequest(block)
+	age := measureAge(block.Range().End)
 	if isLiveBlock(block) {
 		request.Limits.Wait = passWait
 	}

@@ -26,7 +26,8 @@ type modelPart struct {
 func listCapturedBlocks(extents map[string]timeline.Range, span timeline.Range) []index.Block {
 	var blocks []index.Block
 	for _, extent := range timeline.MergeRanges(slices.Collect(maps.Values(extents))) {
-		if extent = extent.Intersect(span); !extent.IsEmpty() {
+		extent = extent.Intersect(span)
+		if !extent.IsEmpty() {
 			for block := index.BlockAt(extent.Start); block.Range().Start < extent.End; block++ {
 				blocks = append(blocks, block)
 			}
@@ -115,7 +116,8 @@ func (m *missingRanges) addRange(next timeline.Range) {
 func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.Block) timeline.Range) []timeline.Missing {
 	byKey := map[timeline.Missing]*missingRanges{}
 	for _, block := range slices.Sorted(maps.Keys(located)) {
-		stored, limit := located[block], getLimit(block)
+		stored := located[block]
+		limit := getLimit(block)
 		for _, missing := range stored.Missing {
 			next := stored.getRange(missing).Intersect(limit)
 			if next.IsEmpty() {
@@ -132,7 +134,8 @@ func mergeDependencies(located map[index.Block]storedBlock, getLimit func(index.
 	}
 	var merged []timeline.Missing
 	for key, known := range byKey {
-		for _, key.Range = range known.ranges {
+		for _, part := range known.ranges {
+			key.Range = part
 			merged = append(merged, key)
 		}
 	}
@@ -150,12 +153,14 @@ func selectTransient(located map[index.Block]storedBlock) map[index.Block]stored
 	return selected
 }
 
-// markStaleBlocks returns the blocks with a missing range in reach that has changed, and applies markOutdated to them. It checks the union of each
-// host's ranges, so an agent that has been down for hours costs one check and not one per block.
+// markStaleBlocks returns the blocks with a missing range in reach that has changed, and applies markOutdated to them.
+// It checks the union of each host's ranges, so an agent that has been down for hours costs one check and not one per
+// block.
 func (t task) markStaleBlocks(ctx context.Context, located map[index.Block]storedBlock, reach timeline.Range) map[index.Block]bool {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout) // an unchecked range counts as changed
 	defer cancel()
-	transient, probe := selectTransient(located), t.newCoverageProbe(ctx)
+	transient := selectTransient(located)
+	probe := t.newCoverageProbe(ctx)
 	changed := map[timeline.Missing][]timeline.Range{} // sorted and disjoint, by the other members
 	for _, merged := range mergeDependencies(transient, func(index.Block) timeline.Range { return reach }) {
 		if probe.hasChanged(merged) {
@@ -165,7 +170,8 @@ func (t task) markStaleBlocks(ctx context.Context, located map[index.Block]store
 	stale := map[index.Block]bool{}
 	for block, stored := range transient {
 		stored.Missing, stale[block] = markOutdated(stored.Missing, func(missing timeline.Missing) bool {
-			ranges, span := changed[clearRange(missing)], stored.getRange(missing)
+			ranges := changed[clearRange(missing)]
+			span := stored.getRange(missing)
 			next := sort.Search(len(ranges), func(position int) bool { return ranges[position].End > span.Start })
 			return next < len(ranges) && ranges[next].Overlaps(span)
 		})

@@ -17,8 +17,9 @@ func TestMergeDependenciesEqualsTheUnionOfAll(t *testing.T) {
 		for range random.IntN(4) {
 			start := (random.Int64N(4) - 1) * index.BlockLength / 2
 			missing := timeline.Missing{
-				Host: []string{"a", "b"}[random.IntN(2)], Reason: []timeline.Reason{timeline.NotCaptured, timeline.NotFlushed}[random.IntN(2)],
-				Range: timeline.Range{Start: start, End: start + (1+random.Int64N(4))*index.BlockLength/2},
+				Host:   []string{"a", "b"}[random.IntN(2)],
+				Reason: []timeline.Reason{timeline.NotCaptured, timeline.NotFlushed}[random.IntN(2)],
+				Range:  timeline.Range{Start: start, End: start + (1+random.Int64N(4))*index.BlockLength/2},
 			}
 			stored.Missing = append(stored.Missing, missing)
 			missing.Range = stored.getRange(missing).Intersect(block.Range())

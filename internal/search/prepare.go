@@ -33,7 +33,9 @@ type preparation struct {
 
 // prepareBlocks locates the blocks of p, and builds absent and stale ones for a search of span until ctx ends. It leaves
 // the rest to the background. A stale block stays usable, since it names the coverage that it lacks.
-func (p modelPart) prepareBlocks(ctx context.Context, span timeline.Range, progress func(done, total int)) (map[index.Block]storedBlock, error) {
+func (p modelPart) prepareBlocks(
+	ctx context.Context, span timeline.Range, progress func(done, total int),
+) (map[index.Block]storedBlock, error) {
 	current := &preparation{modelPart: p, span: span, progress: progress, located: p.locateBlocks(context.WithoutCancel(ctx), p.blocks)}
 	live, history := current.listRequiredBlocks(context.WithoutCancel(ctx))
 	current.requiredCount = len(live) + len(history)

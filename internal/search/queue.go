@@ -65,7 +65,8 @@ func (q *blockQueue) markIndexed(block index.Block) {
 func (q *blockQueue) takeLatestDue() (latest index.Block, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	latest, now := math.MinInt64, time.Now()
+	latest = math.MinInt64
+	now := time.Now()
 	for block, due := range q.dueTimes {
 		if block > latest && !due.After(now) {
 			latest, found = block, true

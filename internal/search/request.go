@@ -168,7 +168,9 @@ func measureCommonEdge(offsets []int64, limit int64) (edge int64) {
 
 // chooseBucketLength returns a round length. From ten seconds up it is a multiple of index.BlockLength.
 func chooseBucketLength(window time.Duration) int64 {
-	for _, milliseconds := range []time.Duration{1, 2, 5, 10, 20, 50, 100, 200, 500, 1e3, 2e3, 5e3, 10e3, 30e3, 60e3, 120e3, 300e3, 600e3, 1800e3} {
+	for _, milliseconds := range []time.Duration{
+		1, 2, 5, 10, 20, 50, 100, 200, 500, 1e3, 2e3, 5e3, 10e3, 30e3, 60e3, 120e3, 300e3, 600e3, 1800e3,
+	} {
 		if length := milliseconds * time.Millisecond; window <= maxBucketCount*length {
 			return int64(length)
 		}

@@ -16,7 +16,9 @@ func TestDefaultWindowKeepsTheTimeThatOneShortCaptureLacks(t *testing.T) {
 		"a": {Start: 1 * millisecond, End: 6000 * millisecond}, "b": {Start: 9 * millisecond, End: 5995 * millisecond},
 		"c": {Start: 4 * millisecond, End: 5990 * millisecond}, "cut": {Start: 2 * millisecond, End: 5760 * millisecond},
 	}
-	if actual, expected := chooseDefaultWindow(extents, time.Now()), (timeline.Range{Start: 9 * millisecond, End: 5990 * millisecond}); actual != expected {
+	actual := chooseDefaultWindow(extents, time.Now())
+	expected := (timeline.Range{Start: 9 * millisecond, End: 5990 * millisecond})
+	if actual != expected {
 		t.Errorf("window is %v, expected %v", actual, expected)
 	}
 }

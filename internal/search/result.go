@@ -118,7 +118,11 @@ type resultBuilder struct {
 func newResultBuilder(scan *index.Scan, modelVersion string) *resultBuilder {
 	histogramStart := trace.Time(scan.Span.Start - scan.Span.Start%scan.BucketLength)
 	return &resultBuilder{
-		scan: scan, types: map[TypeCount]int64{}, components: map[string]int64{}, causes: map[Cause]index.CauseCount{}, traffic: map[string]index.Traffic{},
+		scan:       scan,
+		types:      map[TypeCount]int64{},
+		components: map[string]int64{},
+		causes:     map[Cause]index.CauseCount{},
+		traffic:    map[string]index.Traffic{},
 		result: Result{
 			ModelVersion: modelVersion, Status: trace.Complete, Start: trace.Time(scan.Span.Start), End: trace.Time(scan.Span.End),
 			Types: []TypeCount{}, Components: []ComponentCount{}, Findings: []Finding{}, Hosts: []HostTraffic{},
@@ -135,9 +139,11 @@ func (b *resultBuilder) addPart(m *model.Model, tally *index.Tally, scanned map[
 	}
 	b.missing = append(b.missing, mergeDependencies(scanned, clipBlock)...)
 	b.missing = append(b.missing, tally.Pending...)
-	last, following := scanned[index.BlockAt(b.scan.Span.End-1)], timeline.Range{Start: b.scan.Span.End, End: b.scan.Span.End + index.Lookahead}
+	last := scanned[index.BlockAt(b.scan.Span.End-1)]
+	following := timeline.Range{Start: b.scan.Span.End, End: b.scan.Span.End + index.Lookahead}
 	for _, missing := range last.Missing {
-		if missing.Range = last.getRange(missing).Intersect(following); missing.IsTransient() {
+		missing.Range = last.getRange(missing).Intersect(following)
+		if missing.IsTransient() {
 			b.missing = append(b.missing, missing)
 		}
 	}
@@ -175,7 +181,13 @@ func addCauses(counts map[Cause]index.CauseCount, m *model.Model, tally *index.T
 func (b *resultBuilder) listCauses() []CauseCount {
 	causes := []CauseCount{}
 	for cause, count := range b.causes {
-		causes = append(causes, CauseCount{cause, count.Count, trace.Time(count.First.Time), trace.Time(count.LastTime), count.First.String()})
+		causes = append(causes, CauseCount{
+			Cause:   cause,
+			Count:   count.Count,
+			First:   trace.Time(count.First.Time),
+			Last:    trace.Time(count.LastTime),
+			Example: count.First.String(),
+		})
 	}
 	slices.SortFunc(causes, func(a, b CauseCount) int {
 		return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Example, b.Example))
@@ -223,7 +235,8 @@ func (r *Result) IsIndexing() bool {
 func (b *resultBuilder) buildResult(uncaptured []timeline.Missing) *Result {
 	result := &b.result
 	for _, missing := range uncaptured {
-		b.missing, b.scanned = append(b.missing, missing), append(b.scanned, missing.Range)
+		b.missing = append(b.missing, missing)
+		b.scanned = append(b.scanned, missing.Range)
 	}
 	for _, span := range timeline.SubtractRanges([]timeline.Range{b.scan.Span}, b.scanned) {
 		b.missing = append(b.missing, timeline.Missing{Host: AllHosts, Range: span, Reason: NotIndexed})
@@ -248,7 +261,12 @@ func (b *resultBuilder) buildResult(uncaptured []timeline.Missing) *Result {
 	slices.SortStableFunc(result.Components, func(a, b ComponentCount) int { return cmp.Compare(b.Count, a.Count) })
 	for _, name := range slices.Sorted(maps.Keys(b.traffic)) {
 		if traffic := b.traffic[name]; traffic != (index.Traffic{}) {
-			result.Hosts = append(result.Hosts, HostTraffic{name, traffic.MessageCount, traffic.HoleCount, trace.Time(traffic.LastMessage)})
+			result.Hosts = append(result.Hosts, HostTraffic{
+				Host:         name,
+				MessageCount: traffic.MessageCount,
+				HoleCount:    traffic.HoleCount,
+				LastMessage:  trace.Time(traffic.LastMessage),
+			})
 		}
 	}
 	result.Causes = b.listCauses()

@@ -30,7 +30,8 @@ const (
 )
 
 func generateBlock(m *model.Model, block index.Block) *index.Content {
-	random, site := rand.New(rand.NewPCG(1, 1)), m.Deployment
+	random := rand.New(rand.NewPCG(1, 1))
+	site := m.Deployment
 	content := &index.Content{Block: block, Traffic: slices.Repeat([]index.Traffic{{MessageCount: 30_000}}, len(site.Hosts))}
 	for range findingsPerBlock {
 		group := random.IntN(groupsPerBlock)
@@ -54,14 +55,16 @@ func linkBlocks(b *testing.B, service *Service, m *model.Model, span timeline.Ra
 	testutil.NoError(b, err)
 	for start := span.Start + index.BlockLength; start < span.End; start += index.BlockLength {
 		directory := filepath.Join(sources[0], "..", "..", strconv.FormatInt(start/int64(time.Hour), 10))
-		testutil.NoError(b, errors.Join(os.MkdirAll(directory, 0o700), os.Link(sources[0], filepath.Join(directory, strconv.FormatInt(start, 10)))))
+		testutil.NoError(b,
+			errors.Join(os.MkdirAll(directory, 0o700), os.Link(sources[0], filepath.Join(directory, strconv.FormatInt(start, 10)))))
 	}
 }
 
 // BenchmarkFullRetention searches and sweeps the index of 600 hosts on one node, which holds the blocks of three collectors.
 func BenchmarkFullRetention(b *testing.B) {
 	w := workloadtest.Simulate(b, scenario.Options{HostCount: 600, HostRate: 100, Seed: 1, QueryCount: 1, ProfileMessages: 20_000})
-	engine, end := w.NewEngine(b, w.Captures, query.Options{}), time.Now().Truncate(time.Hour)
+	engine := w.NewEngine(b, w.Captures, query.Options{})
+	end := time.Now().Truncate(time.Hour)
 	for _, retention := range []time.Duration{time.Hour, 72 * time.Hour} {
 		node := &FileNode{Source: w.Captures, Engine: engine, Extents: map[string]timeline.Range{}}
 		span := timeline.Range{Start: end.Add(-retention).UnixNano(), End: end.UnixNano()}
@@ -76,7 +79,8 @@ func BenchmarkFullRetention(b *testing.B) {
 				request.Start, request.End = end.Add(-length).Format(time.RFC3339), end.Format(time.RFC3339)
 				b.ReportAllocs()
 				for b.Loop() {
-					if result, err := service.Search(b.Context(), request, nil); err != nil || result.Status != trace.Complete || result.Total == 0 {
+					result, err := service.Search(b.Context(), request, nil)
+					if err != nil || result.Status != trace.Complete || result.Total == 0 {
 						b.Fatalf("the search is not complete, or finds nothing: %v", err)
 					}
 				}

@@ -80,7 +80,9 @@ func limitBuildTime(ctx context.Context, wait time.Duration) (context.Context, c
 }
 
 // listUncaptured returns the parts of span outside blocks, in which no host has a capture.
-func (s *Service) listUncaptured(ctx context.Context, m *model.Model, span timeline.Range, blocks []index.Block, extents map[string]timeline.Range) []timeline.Missing {
+func (s *Service) listUncaptured(
+	ctx context.Context, m *model.Model, span timeline.Range, blocks []index.Block, extents map[string]timeline.Range,
+) []timeline.Missing {
 	var captured []timeline.Range
 	for _, block := range blocks {
 		captured = append(captured, block.Range())
@@ -136,7 +138,8 @@ func (t task) gatherTally(ctx context.Context, scan *index.Scan, located map[ind
 	for _, block := range slices.Sorted(maps.Keys(located)) {
 		unscanned[located[block].Holder] = append(unscanned[located[block].Holder], block)
 	}
-	tally, assigned := t.store.NewTally(scan), maps.Clone(unscanned)
+	tally := t.store.NewTally(scan)
+	assigned := maps.Clone(unscanned)
 	for result := range hedge.RunAll(ctx, slices.Collect(maps.Keys(assigned)), func(holder api.Member) (*index.Tally, error) {
 		return t.peers.scanBlocks.callMember(ctx, t, holder, scanRequest{scan, assigned[holder]})
 	}) {

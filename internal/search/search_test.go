@@ -40,7 +40,9 @@ func searchAllPages(t *testing.T, service *Service, request Request) *Result {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if findings, request.Cursor = append(findings, result.Findings...), result.NextCursor; request.Cursor == "" {
+		findings = append(findings, result.Findings...)
+		request.Cursor = result.NextCursor
+		if request.Cursor == "" {
 			result.Findings = findings
 			return result
 		}
@@ -73,7 +75,8 @@ func TestSearchListsEachTrueFailureOnce(t *testing.T) {
 					return tap.Host == finding.Host && tap.CaptureTime == int64(finding.Time)
 				})
 			})
-			if checkedCount++; len(matches) != 1 {
+			checkedCount++
+			if len(matches) != 1 {
 				t.Errorf("%s with evidence %v has %d findings", step.Type, step.Evidence, len(matches))
 			}
 		}
@@ -172,9 +175,14 @@ func TestCauseOfEachFindingIsThatOfItsTrace(t *testing.T) {
 		t.Errorf("only %d of %d findings have a hidden cause", hiddenCount, len(result.Findings))
 	}
 	for _, entry := range result.Causes[:5] {
-		findings := searchAllPages(t, service, Request{Filter: index.Filter{Kinds: "failure", Cause: entry.Type, CauseComponent: entry.Component}}).Findings
+		findings := searchAllPages(t, service, Request{Filter: index.Filter{
+			Kinds:          "failure",
+			Cause:          entry.Type,
+			CauseComponent: entry.Component,
+		}}).Findings
 		findings = slices.DeleteFunc(findings, func(finding Finding) bool { return finding.Cause.Cause != entry.Cause })
-		if int(entry.Count) != len(findings) || findings[0].Trace != entry.Example || findings[0].Time != entry.First || findings[len(findings)-1].Time != entry.Last {
+		if int(entry.Count) != len(findings) || findings[0].Trace != entry.Example || findings[0].Time != entry.First ||
+			findings[len(findings)-1].Time != entry.Last {
 			t.Errorf("%+v selects %d findings, of which the first is %+v", entry, len(findings), findings[0])
 		}
 	}
@@ -184,7 +192,8 @@ func TestHiddenNamesSelectTheFindingsThatTheyCause(t *testing.T) {
 	_, _, service := openScenario(t, "storm")
 	for _, filter := range []index.Filter{{Type: "ReserveRoute"}, {Component: "lock-table-01"}} {
 		findings := searchAllPages(t, service, Request{Filter: filter}).Findings
-		if len(findings) == 0 || slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Cause.Type != "ReservationRefused" }) {
+		if len(findings) == 0 ||
+			slices.ContainsFunc(findings, func(finding Finding) bool { return finding.Cause.Type != "ReservationRefused" }) {
 			t.Errorf("%+v selects %d findings, expected those that ReservationRefused causes", filter, len(findings))
 		}
 	}
@@ -198,10 +207,12 @@ func TestRebuiltBlockIsCountedOnce(t *testing.T) {
 	if counted != 0 {
 		t.Fatalf("%d findings of old captures are counted", counted)
 	}
-	block, builder := index.BlockAt(int64(result.Start)), task{service, service.getStore(node.Engine.Model()), background}
-	content, err := index.Rollup(builder.store.Rules, block, index.RollupSource{ReadEntries: func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
-		return builder.gatherEntries(t.Context(), entriesRequest{slot, hosts, newBlockRequest(block).Limits})
-	}})
+	block := index.BlockAt(int64(result.Start))
+	builder := task{service, service.getStore(node.Engine.Model()), background}
+	content, err := index.Rollup(builder.store.Rules, block,
+		index.RollupSource{ReadEntries: func(slot timeline.Slot, hosts []deployment.HostIndex) (index.EntrySet, error) {
+			return builder.gatherEntries(t.Context(), entriesRequest{slot, hosts, newBlockRequest(block).Limits})
+		}})
 	testutil.NoError(t, err)
 	testutil.NoError(t, builder.store.WriteBlock(&index.Content{Block: block, Findings: slices.Clone(content.Findings[:5])}))
 	for range 2 {
@@ -232,7 +243,8 @@ func TestTimelineHasTheStepsOfTheWholeTraces(t *testing.T) {
 		}
 		for _, step := range request.Steps {
 			if !slices.ContainsFunc(answer.Traces[0].Steps, func(other trace.Step) bool {
-				return other.Type == step.Type && other.From == step.From && other.To == step.To && other.Label == step.Label && other.Failure == step.Failure
+				return other.Type == step.Type && other.From == step.From && other.To == step.To &&
+					other.Label == step.Label && other.Failure == step.Failure
 			}) {
 				t.Errorf("trace %s lacks the step %s from %s to %s", request.Trace, step.Type, step.From, step.To)
 			}
@@ -246,7 +258,8 @@ func TestShortWaitListsTheFirstFindings(t *testing.T) {
 	testutil.NoError(t, err)
 	whole := searchAllPages(t, service, Request{Limit: MaxLimit})
 	if preview.Status != trace.Partial || !preview.IsIndexing() || preview.Total >= whole.Total || whole.Status != trace.Complete {
-		t.Fatalf("the preview is %s with %d findings, and the later search %s with %d", preview.Status, preview.Total, whole.Status, whole.Total)
+		t.Fatalf("the preview is %s with %d findings, and the later search %s with %d",
+			preview.Status, preview.Total, whole.Status, whole.Total)
 	}
 	if !reflect.DeepEqual(preview.Findings, whole.Findings[:3]) {
 		t.Errorf("the preview lists %+v, expected %+v", preview.Findings, whole.Findings[:3])

@@ -20,8 +20,8 @@ const (
 	maxUnfilteredTimeline = 10 * time.Minute
 )
 
-// Timeline is the requests that reached one component, optionally with some field values. One may have changed the state
-// that another met, as by taking a lock, but no message proves it: they are related, not causal.
+// Timeline is the requests that reached one component, optionally with some field values. One may have changed the
+// state that another read, as by taking a lock, but no message proves it: they are related, not causal.
 type Timeline struct {
 	ModelVersion string           `json:"model_version"`
 	Status       trace.Status     `json:"status"`
@@ -55,7 +55,8 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 		return nil, err
 	}
 	if length := time.Duration(span.End - span.Start); length > maxUnfilteredTimeline && request.Type == "" && len(request.Fields) == 0 {
-		return nil, input.Errorf("a timeline of %s needs a type or a field value; without one the limit is %s", length, maxUnfilteredTimeline)
+		return nil, input.Errorf("a timeline of %s needs a type or a field value; without one the limit is %s",
+			length, maxUnfilteredTimeline)
 	}
 	m, err := s.node.FindModel(request.ModelVersion, span.Start)
 	if err != nil {
@@ -65,7 +66,13 @@ func (s *Service) BuildTimeline(ctx context.Context, request Request, explain ap
 	if !found {
 		return nil, input.Errorf("component %q is not in the deployment", request.Component)
 	}
-	query := trace.Query{Start: trace.Time(span.Start), End: trace.Time(span.End), Host: m.Deployment.Components[component].Host, Type: request.Type, IsLocal: true}
+	query := trace.Query{
+		Start:   trace.Time(span.Start),
+		End:     trace.Time(span.End),
+		Host:    m.Deployment.Components[component].Host,
+		Type:    request.Type,
+		IsLocal: true,
+	}
 	if query.Fields, err = trace.ParseFields(request.Fields); err != nil {
 		return nil, err
 	}
@@ -86,8 +93,11 @@ func listRelatedRequests(answer *trace.Answer, component string) []RelatedReques
 	compareSendTimes := func(a, b trace.Step) int { return cmp.Compare(a.SendTime, b.SendTime) }
 	requests := []RelatedRequest{}
 	for _, current := range answer.Traces {
-		steps := slices.DeleteFunc(slices.Clone(current.Steps), func(step trace.Step) bool { return step.From != component && step.To != component })
-		if slices.SortStableFunc(steps, compareSendTimes); len(steps) > 0 {
+		steps := slices.DeleteFunc(slices.Clone(current.Steps), func(step trace.Step) bool {
+			return step.From != component && step.To != component
+		})
+		slices.SortStableFunc(steps, compareSendTimes)
+		if len(steps) > 0 {
 			requests = append(requests, RelatedRequest{current.ID, steps})
 		}
 	}

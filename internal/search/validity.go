@@ -97,7 +97,8 @@ func markOutdated(missing []timeline.Missing, hasChanged func(timeline.Missing) 
 			continue
 		}
 		if !isOutdated {
-			marked, isOutdated = slices.Clone(missing), true
+			marked = slices.Clone(missing)
+			isOutdated = true
 		}
 		marked[position].Reason, marked[position].Detail = NotIndexed, ""
 	}

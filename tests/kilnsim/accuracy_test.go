@@ -73,7 +73,8 @@ func TestAccuracyOfSimulatedApplications(t *testing.T) {
 		{"signalling", "storm", "101", limits{score.StatedCause: 0.96, score.ConfidentCauses: 0.65, score.Exact: 0.28}},
 		{"signalling", "stale-model", "101,102", limits{score.StatedCause: 0.85}},
 		{"signalling", "controller-death", "101,102", limits{score.StatedCause: 0.94}},
-		{"signalling", "real-program", "101", limits{score.StatedCause: 0.95, score.ConfidentCauses: 0.85, score.LockHolder: 0.95, score.BreakerOpener: 0.97}},
+		{"signalling", "real-program", "101",
+			limits{score.StatedCause: 0.95, score.ConfidentCauses: 0.85, score.LockHolder: 0.95, score.BreakerOpener: 0.97}},
 		{"signalling", "failover", "101", limits{score.StatedCauseOutsideSwitch: 0.97}},
 		{"signalling", "single-flight", "102", limits{score.StatedCause: 0.72}},
 		{"signalling", "batches", "101,102", limits{score.StatedCause: 0.87}},
@@ -90,7 +91,7 @@ func TestAccuracyOfSimulatedApplications(t *testing.T) {
 	}
 }
 
-// The application runs in real time, so its floors leave room for a loaded machine.
+// The application runs in real time, so its floors allow for a loaded machine.
 func TestAccuracyOfRealApplication(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces with tcpdump need root")

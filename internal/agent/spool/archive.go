@@ -62,7 +62,8 @@ func (a *Archive) AddSegment(encoded []byte) error {
 
 func encodeCaptureFile(header segment.Header, packets []capture.Packet) ([]byte, error) {
 	var content bytes.Buffer
-	compressor, err := zstd.NewWriter(&content, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(128<<10))
+	compressor, err := zstd.NewWriter(&content, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(128<<10))
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,8 @@ func (s *Spool) leaseEntries(candidates []entry, maxCount, maxSize int) *Lease {
 	}
 	lease, size := &Lease{spool: s}, 0
 	for index := first; index < min(len(candidates), first+maxCount) && isAvailable(index); index++ {
-		if size += int(candidates[index].size); size > maxSize && index > first {
+		size += int(candidates[index].size)
+		if size > maxSize && index > first {
 			break
 		}
 		lease.entries = append(lease.entries, candidates[index])
@@ -79,7 +80,8 @@ func (l *Lease) GetOtherBacklog() Backlog {
 	s := l.spool
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	backlog, oldest := Backlog{SegmentCount: int64(len(s.pending) - len(l.entries)), ByteCount: s.pendingBytes}, 0
+	backlog := Backlog{SegmentCount: int64(len(s.pending) - len(l.entries)), ByteCount: s.pendingBytes}
+	oldest := 0
 	for _, leased := range l.entries {
 		backlog.ByteCount -= int64(leased.size)
 		if s.pending[oldest].sequence == leased.sequence {
@@ -92,7 +94,7 @@ func (l *Lease) GetOtherBacklog() Backlog {
 	return backlog
 }
 
-// ReadSegments returns the leased segments. It logs and gives up those that were deleted or damaged on disk.
+// ReadSegments returns the leased segments. It logs and discards those that were deleted or damaged on disk.
 func (l *Lease) ReadSegments() ([][]byte, error) {
 	var segments [][]byte
 	for index := range l.entries {
@@ -100,9 +102,11 @@ func (l *Lease) ReadSegments() ([][]byte, error) {
 		encoded, err := l.spool.readSegment(leased)
 		switch {
 		case err == nil:
-			segments, l.readable = append(segments, encoded), append(l.readable, index)
+			segments = append(segments, encoded)
+			l.readable = append(l.readable, index)
 		case errors.Is(err, segment.ErrMalformed) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF):
-			l.spool.options.Logger.Error("a spooled segment is lost", "file", leased.file.name, "start", time.Unix(0, leased.start).UTC(), "error", err)
+			l.spool.options.Logger.Error("a spooled segment is lost",
+				"file", leased.file.name, "start", time.Unix(0, leased.start).UTC(), "error", err)
 			leased.isFinished = true
 			leased.file.isDamaged.Store(true)
 		default:

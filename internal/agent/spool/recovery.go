@@ -32,7 +32,8 @@ func Open(files fileutil.FileSystem, options Options) (*Spool, error) {
 	}
 	for index, name := range names {
 		if index > 0 && name.firstSequence == names[index-1].firstSequence && s.newest != nil && s.newest.name == names[index-1].name {
-			return nil, input.Errorf("spool files %s and %s belong to different spools; give each spool its own directory", s.newest.name, name.name)
+			return nil, input.Errorf("spool files %s and %s belong to different spools; give each spool its own directory",
+				s.newest.name, name.name)
 		}
 		endSequence := uint64(math.MaxUint64)
 		if index+1 < len(names) && names[index+1].firstSequence > name.firstSequence {
@@ -77,12 +78,15 @@ func (s *Spool) recoverFile(name fileName, endSequence uint64) error {
 			continue
 		}
 		if header.Host != s.options.Host {
-			return input.Errorf("spool file %s belongs to host %q, not %q; give each host its own directory", name.name, header.Host, s.options.Host)
+			return input.Errorf("spool file %s belongs to host %q, not %q; give each host its own directory",
+				name.name, header.Host, s.options.Host)
 		}
 		if header.Sequence < endSequence {
 			s.addEntry(file, &header, int64(offset+recordHeaderSize), size, 0)
 			file.epoch = makeEpoch(&header, name.epochStart)
-			s.newest, s.recovered, s.recoveredStart = file, header, name.epochStart
+			s.newest = file
+			s.recovered = header
+			s.recoveredStart = name.epochStart
 		}
 		offset += recordHeaderSize + size
 	}

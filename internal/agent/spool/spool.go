@@ -105,7 +105,8 @@ func (s *Spool) Append(epochStart int64, segments [][]byte) (err error) {
 	if isFull {
 		return fmt.Errorf("%w: its limit is %d bytes", ErrFull, s.options.MaxSize)
 	}
-	if s.writer == nil || file.isDamaged.Load() || file.epoch.ID != headers[0].Epoch || file.charge+charge > min(maxFileCharge, s.options.MaxSize/8) {
+	if s.writer == nil || file.isDamaged.Load() || file.epoch.ID != headers[0].Epoch ||
+		file.charge+charge > min(maxFileCharge, s.options.MaxSize/8) {
 		s.Close() // every write is synced already
 		file = &spoolFile{name: fmt.Sprintf(fileNameFormat, epochStart, headers[0].Sequence), epoch: makeEpoch(&headers[0], epochStart)}
 	}
@@ -147,10 +148,17 @@ func (s *Spool) writeRecords(file *spoolFile, records []byte) error {
 
 func (s *Spool) addEntry(file *spoolFile, header *segment.Header, offset int64, size int, recentUntil time.Duration) {
 	s.pending = append(s.pending, entry{
-		file: file, sequence: header.Sequence, start: header.Range.Start, recentUntil: recentUntil, offset: uint32(offset), size: uint32(size),
+		file:        file,
+		sequence:    header.Sequence,
+		start:       header.Range.Start,
+		recentUntil: recentUntil,
+		offset:      uint32(offset),
+		size:        uint32(size),
 	})
-	s.pendingBytes, s.charge = s.pendingBytes+int64(size), s.charge+computeCharge(size)
-	file.size, file.charge = offset+int64(size), file.charge+computeCharge(size)
+	s.pendingBytes += int64(size)
+	s.charge += computeCharge(size)
+	file.size = offset + int64(size)
+	file.charge += computeCharge(size)
 	file.pendingCount++
 }
 
@@ -167,7 +175,8 @@ func (s *Spool) removeIfFinished(file *spoolFile) {
 // Close closes the file that is open for appending.
 func (s *Spool) Close() error {
 	writer := s.writer
-	if s.writer = nil; writer == nil {
+	s.writer = nil
+	if writer == nil {
 		return nil
 	}
 	return writer.Close()

@@ -18,7 +18,7 @@ import (
 	"kilntrace/internal/packets/segment"
 )
 
-// testMaxSize makes room for 32 segments, 4 per file.
+// testMaxSize holds 32 segments, 4 per file.
 const testMaxSize = 32 * minSegmentCharge
 
 var requireNoError = testutil.NoError
@@ -35,7 +35,11 @@ func openSpool(t *testing.T, files fileutil.FileSystem) *Spool {
 func appendSegments(t *testing.T, s *Spool, sequences ...int64) error {
 	var segments [][]byte
 	for _, sequence := range sequences {
-		encoded, err := segment.Encode(segment.Header{Host: "a", Sequence: uint64(sequence), Range: timeline.Range{Start: sequence, End: sequence + 1}}, nil)
+		encoded, err := segment.Encode(segment.Header{
+			Host:     "a",
+			Sequence: uint64(sequence),
+			Range:    timeline.Range{Start: sequence, End: sequence + 1},
+		}, nil)
 		requireNoError(t, err)
 		segments = append(segments, encoded)
 	}

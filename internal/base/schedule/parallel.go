@@ -37,7 +37,7 @@ func ForEach(ctx context.Context, count int, work func(ctx context.Context, inde
 	var helpers errgroup.Group
 	for range helperCount {
 		helper := &task{scheduler: parent.scheduler, priority: parent.priority, dueTime: parent.dueTime}
-		helper.seizeCore()
+		helper.forceAcquireCore()
 		helpers.Go(func() error {
 			defer helper.finish()
 			return next.runRemaining(context.WithValue(ctx, taskKey{}, helper))

@@ -9,10 +9,10 @@ type Priority uint8
 const (
 	PeerRead   Priority = iota // a short read on which a task of another collector is blocked
 	SmallQuery                 // a user waits, and expects milliseconds
-	LateDelta                  // work of priority Delta that has used up passSlack
+	LateDelta                  // work of priority Delta that has exceeded passSlack
 	LargeQuery
 	Delta         // observation of live captures
-	LateDecisions // work of priority Decisions that has used up passSlack
+	LateDecisions // work of priority Decisions that has exceeded passSlack
 	Decisions     // solving and indexing of live captures
 	Backlog       // backfill, repair and scrubbing; it gets at most half of the cores
 
@@ -34,8 +34,8 @@ func (p Priority) hasSlack() bool { return p == Delta || p == Decisions || p == 
 // passSlack is how long after its due time a task of priority Delta or Decisions becomes late.
 const passSlack = 750 * time.Millisecond
 
-// afterWait returns the priority of a task of p that has been due since dueTime.
-func (p Priority) afterWait(dueTime time.Time) Priority {
+// getPriorityAfterWait returns the priority of a task of p that has been due since dueTime.
+func (p Priority) getPriorityAfterWait(dueTime time.Time) Priority {
 	switch {
 	case p == Delta && time.Since(dueTime) > passSlack:
 		return LateDelta

@@ -105,11 +105,11 @@ func (s *Scheduler) grantCores() {
 	}
 }
 
-// promoteLateTasks moves the tasks of priority that have used up their slack to the queue of its late priority.
+// promoteLateTasks moves the tasks of priority that have exceeded their slack to the queue of its late priority.
 func (s *Scheduler) promoteLateTasks(priority Priority) {
 	for queue := &s.classes[priority].queue; queue.Len() > 0; {
 		first := (*queue)[0]
-		first.priority = priority.afterWait(first.dueTime)
+		first.priority = priority.getPriorityAfterWait(first.dueTime)
 		if first.priority == priority {
 			return
 		}

@@ -61,7 +61,8 @@ func TestOverloadStarvesNoPriority(t *testing.T) {
 func TestBlockedTasksLendTheirCoresAndResumeWithinTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const coreCount, taskCount = 2, 40
-		s, start := New(coreCount), time.Now()
+		s := New(coreCount)
+		start := time.Now()
 		var group sync.WaitGroup
 		var runningCount atomic.Int64
 		for range taskCount {
@@ -105,7 +106,8 @@ func TestCancelledTaskLeavesTheQueue(t *testing.T) {
 func TestForEachUsesIdleCoresOnlyForQueries(t *testing.T) {
 	for priority, expected := range map[Priority]time.Duration{SmallQuery: 2 * time.Second, Delta: 8 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			s, start := New(4), time.Now()
+			s := New(4)
+			start := time.Now()
 			var sum atomic.Int64
 			err := s.Run(t.Context(), priority, func(ctx context.Context) error {
 				return ForEach(ctx, 8, func(_ context.Context, index int) error {
@@ -160,7 +162,8 @@ func TestBlockedSmallQueryKeepsCoresFreeOfBackgroundWork(t *testing.T) {
 func TestSequentialTasksOfAnOlderQueryPrecedeNewerOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const chainLength = 50
-		s, start := New(2), time.Now()
+		s := New(2)
+		start := time.Now()
 		ctx := WithDueTime(t.Context(), start.Add(-time.Second))
 		var group sync.WaitGroup
 		for range 1000 {
@@ -204,7 +207,8 @@ func TestFloodOfSmallQueriesLeavesEveryOtherPriorityItsShare(t *testing.T) {
 	for priority, coreCount := range map[Priority]int{Delta: 4, Decisions: 4, LargeQuery: 1, Backlog: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			const taskCount, taskTime = 200, 10 * time.Millisecond
-			s, start := New(7), time.Now()
+			s := New(7)
+			start := time.Now()
 			var queries, others sync.WaitGroup
 			for range 5000 {
 				queries.Go(func() { runFor(t, s, SmallQuery, taskTime, func() {}) })

@@ -11,7 +11,7 @@ const (
 	maxQueryCredit = 250 * time.Millisecond
 )
 
-// minSharedCoreCount is the least core count of which small queries can spare one.
+// minSharedCoreCount is the least core count of which small queries leave one to other work.
 const minSharedCoreCount = 4
 
 // ReserveCores keeps cores free for a small query until the caller calls release. Without it, other work would take
@@ -47,7 +47,7 @@ func (s *Scheduler) canResume(priority Priority) bool {
 		return ownCount+min(lateCount, lateShare) <= s.coreCount+s.coreCount/4
 	case (priority == LateDelta || priority == LateDecisions) && lateCount < lateShare:
 		return true
-	case s.isOwedCore(priority):
+	case s.mayExceedCoreCount(priority):
 		return true
 	case priority == Backlog && ownCount >= (s.coreCount+1)/2:
 		return false
@@ -60,7 +60,7 @@ func (s *Scheduler) canResume(priority Priority) bool {
 }
 
 // getLateShare returns the cores that no query takes from late passes. A tile costs them a fraction of what it costs on
-// demand, so a flood of queries that starved them would make later queries dearer, and outlast its cause.
+// demand, so a flood of queries that starved them would raise the cost of later queries, also after the flood has ended.
 func (s *Scheduler) getLateShare() int {
 	if s.queryCredit > 0 {
 		return (s.coreCount + 2) / 4
@@ -71,21 +71,21 @@ func (s *Scheduler) getLateShare() int {
 // chargeQueries adds the credit of the time up to now, and subtracts busyTime. It requires the mutex.
 func (s *Scheduler) chargeQueries(now time.Time, busyTime time.Duration) {
 	cores := time.Duration(s.coreCount)
-	earned := min(now.Sub(s.creditedAt), time.Minute) * cores * queryPercent / 100
-	s.queryCredit = min(max(s.queryCredit+earned-busyTime, -maxQueryCredit*cores), maxQueryCredit*cores)
+	addedCredit := min(now.Sub(s.creditedAt), time.Minute) * cores * queryPercent / 100
+	s.queryCredit = min(max(s.queryCredit+addedCredit-busyTime, -maxQueryCredit*cores), maxQueryCredit*cores)
 	s.creditedAt = now
 }
 
-// isOwedCore reports whether priority may exceed the core count, so that a flood of small queries stops neither the large
+// mayExceedCoreCount reports whether priority may exceed the core count, so that a flood of small queries stops neither the large
 // ones nor the backfill.
-func (s *Scheduler) isOwedCore(priority Priority) bool {
+func (s *Scheduler) mayExceedCoreCount(priority Priority) bool {
 	return s.coreCount >= minSharedCoreCount && s.classes[priority].runningCount == 0 &&
 		(priority == LargeQuery || priority == Backlog) && s.classes[SmallQuery].queue.Len() > 0
 }
 
 // canStart is canResume for a new task.
 func (s *Scheduler) canStart(priority Priority) bool {
-	if priority.hasSlack() && s.isReserved() && !s.isOwedCore(priority) {
+	if priority.hasSlack() && s.isReserved() && !s.mayExceedCoreCount(priority) {
 		return s.runningCount < (s.coreCount+3)/4 && s.canResume(priority)
 	}
 	return s.canResume(priority)

@@ -12,7 +12,7 @@ import (
 const maxResumeDelay = 100 * time.Millisecond
 
 // maxShortBlock is the wait up to which a task resumes at once, as after a read from the page cache. Another wait for a
-// core would cost more than the read. No task starts while the cores are overbooked, so few ever are.
+// core would cost more than the read. No task starts while more tasks run than there are cores, so the excess stays small.
 const maxShortBlock = 500 * time.Microsecond
 
 type taskKey struct{}
@@ -59,7 +59,7 @@ func (t *task) requestStart() (granted chan struct{}) {
 	s := t.scheduler
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	t.priority = t.priority.afterWait(t.dueTime)
+	t.priority = t.priority.getPriorityAfterWait(t.dueTime)
 	// Every release of a core has granted it, so no waiting task would fit in place of t.
 	if s.canStart(t.priority) {
 		t.grantCore()
@@ -103,7 +103,8 @@ func (t *task) dequeue() {
 
 func (t *task) grantCore() {
 	t.dequeue()
-	t.isRunning, t.changedAt = true, time.Now()
+	t.isRunning = true
+	t.changedAt = time.Now()
 	current := &t.scheduler.classes[t.priority]
 	if !t.hasStarted {
 		t.hasStarted = true
@@ -114,8 +115,8 @@ func (t *task) grantCore() {
 	t.scheduler.runningCount++
 }
 
-// seizeCore makes t run, even if it does not fit.
-func (t *task) seizeCore() {
+// forceAcquireCore makes t run, even if it does not fit.
+func (t *task) forceAcquireCore() {
 	t.scheduler.mutex.Lock()
 	defer t.scheduler.mutex.Unlock()
 	if !t.isRunning && !t.isFinished.Load() {
@@ -141,7 +142,7 @@ func (t *task) releaseCore() {
 	t.scheduler.runningCount--
 }
 
-// Block lends the core of the task of ctx to other tasks until the caller calls resume. Outside a task it has no
+// Block releases the core of the task of ctx until the caller calls resume. Outside a task it has no
 // effect. A function that waits for the network, a disk or another task begins with
 //
 //	defer schedule.Block(ctx)()
@@ -165,7 +166,7 @@ func (t *task) resume() {
 	select {
 	case <-granted:
 	case <-time.After(maxResumeDelay):
-		t.seizeCore()
+		t.forceAcquireCore()
 	}
 }
 

@@ -145,19 +145,21 @@ func (c *checker) checkSample(ctx context.Context, sample Sample, isProbed bool)
 	return nil
 }
 
-// isJudged reports whether a check counts event. A reply is judged where it is sent, and a failed connection
+// isChecked reports whether a check counts event. A reply is checked where it is sent, and a failed connection
 // is no message of the model.
-func isJudged(event *wire.Event) bool {
+func isChecked(event *wire.Event) bool {
 	return event != nil && event.Origin == wire.Captured && event.ConnectionError == 0 && (event.Outbound || event.Kind != wire.KindReply)
 }
 
-// findRuns returns each run that holds a judged event of observation, once.
-func (c *checker) findRuns(ctx context.Context, host deployment.HostIndex, observation *wire.Observation) (matches []stitch.Match, err error) {
+// findRuns returns each run that holds a checked event of observation, once.
+func (c *checker) findRuns(
+	ctx context.Context, host deployment.HostIndex, observation *wire.Observation,
+) (matches []stitch.Match, err error) {
 	err = c.session.RunLookups(ctx, host, func(source stitch.Source) error {
 		isFound := map[wire.Ref]bool{}
 		for index := range observation.Events {
 			event := &observation.Events[index]
-			if !isJudged(event) || isFound[event.Ref()] {
+			if !isChecked(event) || isFound[event.Ref()] {
 				continue
 			}
 			match, err := source.FindRun(ctx, stitch.NewProbe(host, event))
@@ -179,10 +181,10 @@ func (c *checker) findRuns(ctx context.Context, host deployment.HostIndex, obser
 	return matches, err
 }
 
-// addRun counts the judged steps of run that lie in one tile.
+// addRun counts the checked steps of run that lie in one tile.
 func (a *accumulator) addRun(sampled hostTile, run *infer.Run) {
 	for index := range run.Steps {
-		if step := &run.Steps[index]; isJudged(step.Event) && timeline.TileAt(step.Event.Time) == sampled.tile {
+		if step := &run.Steps[index]; isChecked(step.Event) && timeline.TileAt(step.Event.Time) == sampled.tile {
 			a.addStep(sampled.host, run, step)
 		}
 	}

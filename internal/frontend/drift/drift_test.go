@@ -100,14 +100,16 @@ func TestCheck(t *testing.T) {
 	}
 }
 
-func TestMistakesAreFaults(t *testing.T) {
+func TestMisconfigurationsAreFaults(t *testing.T) {
 	directory := writeWorkload(t)
 	for expected, edit := range map[string]func(*model.Model){
 		"byte_order":        func(m *model.Model) { m.Protocol.Protocols[0].ByteOrder = "little" },
 		"no protocol lists": func(m *model.Model) { m.Protocol.Protocols[0].Ports = []string{"8000"} },
 		"correct host or standby_hosts": func(m *model.Model) {
 			moved := &m.Deployment.Components[m.Deployment.ListClassComponents("Interlocking")[0]]
-			moved.Host = m.Deployment.Hosts[slices.IndexFunc(m.Deployment.Hosts, func(h deployment.Host) bool { return h.Name != moved.Host })].Name
+			moved.Host = m.Deployment.Hosts[slices.IndexFunc(m.Deployment.Hosts, func(h deployment.Host) bool {
+				return h.Name != moved.Host
+			})].Name
 		},
 		"complete its peers": func(m *model.Model) {
 			for index := range m.Deployment.Components {
@@ -124,7 +126,9 @@ func TestMistakesAreFaults(t *testing.T) {
 
 func TestSelectSamplesSpreadsTiles(t *testing.T) {
 	span := timeline.Range{End: 8 * timeline.TileLength}
-	if actual, expected := drift.SelectSamples(0, span, 2*timeline.TileLength), []drift.Sample{{Tile: 2, LastTile: 5, Window: span}, {Tile: 6, LastTile: 7, Window: span}}; !slices.Equal(actual, expected) {
+	actual := drift.SelectSamples(0, span, 2*timeline.TileLength)
+	expected := []drift.Sample{{Tile: 2, LastTile: 5, Window: span}, {Tile: 6, LastTile: 7, Window: span}}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("got %v, expected %v", actual, expected)
 	}
 	if all := drift.SelectSamples(0, span, 2*span.End); len(slices.Compact(all)) != 8 {

@@ -33,7 +33,11 @@ type hostTotals struct {
 // addTile counts what needs no reconstruction.
 func (a *accumulator) addTile(host deployment.HostIndex, counters decode.Counters, observation *wire.Observation) {
 	if a.hosts[host] == nil {
-		a.hosts[host] = &hostTotals{HostReport{Host: a.model.Deployment.Hosts[host].Name}, false, map[bool]int{}, map[bool]int{}}
+		a.hosts[host] = &hostTotals{
+			HostReport:     HostReport{Host: a.model.Deployment.Hosts[host].Name},
+			capturedCounts: map[bool]int{},
+			missedCounts:   map[bool]int{},
+		}
 	}
 	total := a.hosts[host]
 	total.PacketCount += counters.PacketCount
@@ -92,7 +96,8 @@ func (a *accumulator) addHoles(ctx context.Context, lister query.CoverageLister,
 		}
 		for _, hole := range uncovered {
 			if hole.Start > window.Start && hole.End < window.End {
-				a.addFault(fmt.Sprintf("its capture lacks %s to %s; add the rotated file that holds it", trace.Time(hole.Start), trace.Time(hole.End)), name)
+				a.addFault(fmt.Sprintf("its capture lacks %s to %s; add the rotated file that holds it",
+					trace.Time(hole.Start), trace.Time(hole.End)), name)
 				break
 			}
 		}
@@ -102,18 +107,21 @@ func (a *accumulator) addHoles(ctx context.Context, lister query.CoverageLister,
 
 func (a *accumulator) checkSighting(sighting deployment.Sighting) {
 	site := a.model.Deployment
-	if sighting.Component == deployment.UnknownComponent || sighting.Host == deployment.UnknownHost || site.MayRunOn(sighting.Component, sighting.Host) {
+	if sighting.Component == deployment.UnknownComponent || sighting.Host == deployment.UnknownHost ||
+		site.MayRunOn(sighting.Component, sighting.Host) {
 		return
 	}
 	component := &site.Components[sighting.Component]
-	a.addFault(fmt.Sprintf("it runs %s, which deployment.yaml has on %s; correct host or standby_hosts", component.Name, component.Host), site.Hosts[sighting.Host].Name)
+	a.addFault(fmt.Sprintf("it runs %s, which deployment.yaml has on %s; correct host or standby_hosts",
+		component.Name, component.Host), site.Hosts[sighting.Host].Name)
 }
 
 // reportHosts fills Hosts, HostsWithoutPackets and Faults.
 func (a *accumulator) reportHosts(r *Report) {
 	for _, index := range slices.Sorted(maps.Keys(a.hosts)) {
 		host := a.hosts[index]
-		isUndescribed := host.UnknownComponentCount+host.UnknownPeerCount+host.UnknownTypeCount > 0 || host.UndecodedByteCount >= minUndecodedBytes*host.PacketCount
+		isUndescribed := host.UnknownComponentCount+host.UnknownPeerCount+host.UnknownTypeCount > 0 ||
+			host.UndecodedByteCount >= minUndecodedBytes*host.PacketCount
 		if host.PacketCount == 0 {
 			r.HostsWithoutPackets = append(r.HostsWithoutPackets, host.Host)
 		} else if r.countFinding(isUndescribed) {
@@ -123,8 +131,11 @@ func (a *accumulator) reportHosts(r *Report) {
 			a.addFault("no capture covers the sampled times; start its agent, or set captured: false", host.Host)
 		}
 		for isOutbound, direction := range map[bool]string{true: "sent", false: "received"} {
-			if missed := host.missedCounts[isOutbound]; missed >= minMissed && missed*100 >= (missed+host.capturedCounts[isOutbound])*missedPercent {
-				a.addFault("its tap lacks most of the "+direction+" messages that its peers captured; check the interface and the capture filter", host.Host)
+			missed := host.missedCounts[isOutbound]
+			if missed >= minMissed && missed*100 >= (missed+host.capturedCounts[isOutbound])*missedPercent {
+				a.addFault("its tap lacks most of the "+direction+
+					" messages that its peers captured; check the interface and the capture filter",
+					host.Host)
 			}
 		}
 	}

@@ -28,7 +28,12 @@ func newPayloadReader(checked *model.Model, source capture.Source) (*payloadRead
 	if probe == nil || err != nil {
 		return nil, err
 	}
-	probing := &model.Model{Protocol: probe.Description, Deployment: checked.Deployment, Types: probe.Description.Types(), Parameters: checked.Parameters}
+	probing := &model.Model{
+		Protocol:   probe.Description,
+		Deployment: checked.Deployment,
+		Types:      probe.Description.Types(),
+		Parameters: checked.Parameters,
+	}
 	engine, err := query.NewEngine(probing, source, query.Options{})
 	if err != nil {
 		return nil, err

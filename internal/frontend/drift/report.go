@@ -63,7 +63,8 @@ type FlowReport struct {
 }
 
 func (f *FlowReport) isPersistentlyUnexplained() bool {
-	isFrequent := (f.UnexplainedCount-f.TruncatedCount)*100 >= f.CheckedCount*unexplainedPercent || f.UnexplainedCount*100 >= f.CheckedCount*truncatedPercent
+	isFrequent := (f.UnexplainedCount-f.TruncatedCount)*100 >= f.CheckedCount*unexplainedPercent ||
+		f.UnexplainedCount*100 >= f.CheckedCount*truncatedPercent
 	return f.UnexplainedCount >= minUnexplained && isFrequent &&
 		len(f.unexplainedTiles) >= min(minUnexplainedTiles, len(f.checkedTiles))
 }
@@ -78,7 +79,7 @@ type HostReport struct {
 	UndecodedByteCount    int    `json:"undecoded_bytes"`
 }
 
-// FaultReport describes a mistake in the captures or the deployment, with its remedy.
+// FaultReport describes a misconfiguration of the captures or the deployment, with its remedy.
 type FaultReport struct {
 	Description string   `json:"description"`
 	Hosts       []string `json:"hosts"`
@@ -116,20 +117,23 @@ func (a *accumulator) buildReport() *Report {
 		Faults: []FaultReport{}, Copies: []CopyReport{}, Proposals: []payload.Proposal{}, HostsWithoutPackets: []string{},
 	}
 	for _, total := range a.flows {
-		r.CheckedCount, r.UnexplainedCount = r.CheckedCount+total.CheckedCount, r.UnexplainedCount+total.UnexplainedCount
+		r.CheckedCount += total.CheckedCount
+		r.UnexplainedCount += total.UnexplainedCount
 		if total.UnexplainedCount > 0 {
 			total.IsFinding = r.countFinding(total.isPersistentlyUnexplained())
 			r.Flows = append(r.Flows, *total)
 		}
 	}
 	slices.SortFunc(r.Flows, func(a, b FlowReport) int {
-		return cmp.Or(b.UnexplainedCount-a.UnexplainedCount, cmp.Compare(a.From, b.From), cmp.Compare(a.Type, b.Type), cmp.Compare(a.To, b.To))
+		return cmp.Or(b.UnexplainedCount-a.UnexplainedCount, cmp.Compare(a.From, b.From), cmp.Compare(a.Type, b.Type),
+			cmp.Compare(a.To, b.To))
 	})
 	a.reportHosts(r)
 	for _, rule := range a.model.Rules {
-		isShared, isConcurrent := false, listConcurrentSteps(&rule)
+		isShared := false
+		isConcurrent := listConcurrentSteps(&rule)
 		for step := range model.WalkSteps(rule.Steps) {
-			// The wait for a shared call would pass for the delay of the next step.
+			// The wait for a shared call would be mistaken for the delay of the next step.
 			isShared = isShared || step.Sharing != nil
 			if !isShared {
 				a.reportDelay(r, step, isConcurrent[step])
@@ -165,12 +169,20 @@ func (a *accumulator) reportDelay(r *Report, step *model.Step, isConcurrent bool
 		return slow.Percentile(25) > max(fast.Percentile(75), shiftFactor*fast.Percentile(25))+tolerance
 	}
 	isShifted := isSlower(captured, profiled, a.model.RemoteTransit.Percentile(50)) || !isConcurrent && isSlower(profiled, captured, 0)
-	r.Delays = append(r.Delays, DelayReport{step.Name, step.Message, captured.Total(), profiled.Percentile(50), captured.Percentile(50), r.countFinding(isShifted)})
+	r.Delays = append(r.Delays, DelayReport{
+		Rule:           step.Name,
+		Type:           step.Message,
+		SampleCount:    captured.Total(),
+		ProfiledMedian: profiled.Percentile(50),
+		CapturedMedian: captured.Percentile(50),
+		IsFinding:      r.countFinding(isShifted),
+	})
 }
 
 func (a *accumulator) reportCopies(r *Report, step *model.Step) {
 	for _, expected := range a.copies[step.Name] {
-		if report := expected.report; r.countFinding(report.SampleCount >= minCopySamples && report.MismatchCount*100 >= report.SampleCount*mismatchPercent) {
+		report := expected.report
+		if r.countFinding(report.SampleCount >= minCopySamples && report.MismatchCount*100 >= report.SampleCount*mismatchPercent) {
 			r.Copies = append(r.Copies, *report)
 		}
 	}

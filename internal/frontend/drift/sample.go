@@ -39,7 +39,12 @@ func SelectSamples(host deployment.HostIndex, span timeline.Range, duration int6
 	for index := range count {
 		start, next := (2*index+1)*available/(2*count), (2*index+3)*available/(2*count)
 		last := min(next-1, available-1, start+maxSkippedTime/timeline.TileLength)
-		samples = append(samples, Sample{host, first + timeline.Tile(start), first + timeline.Tile(last), span})
+		samples = append(samples, Sample{
+			Host:     host,
+			Tile:     first + timeline.Tile(start),
+			LastTile: first + timeline.Tile(last),
+			Window:   span,
+		})
 	}
 	return samples
 }

@@ -56,9 +56,16 @@ func (a *accumulator) addStep(host deployment.HostIndex, run *infer.Run, step *i
 		key.messageType = a.model.Types[step.Type].Name
 	}
 	if a.flows[key] == nil {
-		a.flows[key] = &FlowReport{From: key.from, Type: key.messageType, To: key.to, checkedTiles: map[hostTile]bool{}, unexplainedTiles: map[hostTile]bool{}}
+		a.flows[key] = &FlowReport{
+			From:             key.from,
+			Type:             key.messageType,
+			To:               key.to,
+			checkedTiles:     map[hostTile]bool{},
+			unexplainedTiles: map[hostTile]bool{},
+		}
 	}
-	total, tile := a.flows[key], hostTile{host, timeline.TileAt(step.Event.Time)}
+	total := a.flows[key]
+	tile := hostTile{host, timeline.TileAt(step.Event.Time)}
 	total.checkedTiles[tile] = true
 	total.CheckedCount++
 	if step.Rule == infer.UnmodeledRule {
@@ -101,7 +108,9 @@ func listFieldCopies(m *model.Model) map[string][]fieldCopy {
 				}
 				source := rule.TriggerFields[index].Field
 				report := &CopyReport{Rule: step.Name, Field: step.Message + "." + binding.Field, Source: rule.Trigger + "." + source}
-				copies[step.Name] = append(copies[step.Name], fieldCopy{findField(step.Message, binding.Field), findField(rule.Trigger, source), report})
+				copies[step.Name] = append(copies[step.Name], fieldCopy{
+					findField(step.Message, binding.Field), findField(rule.Trigger, source), report,
+				})
 			}
 		}
 	}

@@ -40,12 +40,15 @@ func WriteReport(output io.Writer, r *Report) error {
 	}
 	writeHeader(len(r.Copies), "Fields that are no longer copies", "RULE\tFIELD\tCOPY OF\tMISMATCHES")
 	for _, row := range r.Copies {
-		fmt.Fprintf(table, "!\t%s\t%s\t%s\t%d of %d\n", render.Escape(row.Rule), render.Escape(row.Field), render.Escape(row.Source), row.MismatchCount, row.SampleCount)
+		fmt.Fprintf(table, "!\t%s\t%s\t%s\t%d of %d\n", render.Escape(row.Rule), render.Escape(row.Field),
+			render.Escape(row.Source), row.MismatchCount, row.SampleCount)
 	}
 	writeHeader(len(r.Delays), "Measured delays", "RULE\tTYPE\tSAMPLES\tPROFILED MEDIAN\tCAPTURED MEDIAN\tRATIO")
 	for _, row := range r.Delays {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%.2f\n", marks[row.IsFinding], render.Escape(row.Rule), render.Escape(row.Type), row.SampleCount,
-			describe.FormatDuration(row.ProfiledMedian), describe.FormatDuration(row.CapturedMedian), float64(row.CapturedMedian)/float64(row.ProfiledMedian))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%.2f\n", marks[row.IsFinding], render.Escape(row.Rule),
+			render.Escape(row.Type), row.SampleCount,
+			describe.FormatDuration(row.ProfiledMedian), describe.FormatDuration(row.CapturedMedian),
+			float64(row.CapturedMedian)/float64(row.ProfiledMedian))
 	}
 	writeProposals(table, r.Proposals)
 	if len(r.HostsWithoutPackets) > 0 {
@@ -68,11 +71,13 @@ func writeProposals(table io.Writer, proposals []payload.Proposal) {
 	if len(proposals) == 0 {
 		return
 	}
-	fmt.Fprint(table, "\nProposed fields: handlers copy these bytes, so describing them in protocol.yaml improves the answers\n\tMESSAGE\tFIELD\n")
+	fmt.Fprint(table,
+		"\nProposed fields: handlers copy these bytes, so describing them in protocol.yaml improves the answers\n\tMESSAGE\tFIELD\n")
 	var traceFields []string
 	for _, proposal := range proposals {
 		for _, location := range proposal.Locations {
-			fmt.Fprintf(table, "\t%s\t{name: %s, offset: %d, size: %d}\n", render.Escape(location.Type), render.Escape(proposal.Name), location.Offset, location.Size)
+			fmt.Fprintf(table, "\t%s\t{name: %s, offset: %d, size: %d}\n", render.Escape(location.Type),
+				render.Escape(proposal.Name), location.Offset, location.Size)
 		}
 		if proposal.IsTraceWide && !proposal.IsDescribed {
 			traceFields = append(traceFields, proposal.Name)

@@ -127,7 +127,8 @@ func groupMissing(missing []trace.Missing) (groups []missingGroup) {
 	for _, entry := range missing {
 		key := trace.Missing{Host: entry.Host, Reason: entry.Reason, Detail: entry.Detail}
 		if _, found := indexes[key]; !found {
-			indexes[key], groups = len(groups), append(groups, missingGroup{Missing: entry})
+			indexes[key] = len(groups)
+			groups = append(groups, missingGroup{Missing: entry})
 		}
 		group := &groups[indexes[key]]
 		group.Start, group.End = min(group.Start, entry.Start), max(group.End, entry.End)

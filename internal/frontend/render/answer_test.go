@@ -60,7 +60,11 @@ func TestWireTextIsEscaped(t *testing.T) {
 	answer, _ := tracetest.NewRefusal()
 	for index := range answer.Traces[0].Steps {
 		step := &answer.Traces[0].Steps[index]
-		step.Type, step.From, step.ToHost, step.Rule, step.Fields = text, text, text, text, map[string]any{text: text}
+		step.Type = text
+		step.From = text
+		step.ToHost = text
+		step.Rule = text
+		step.Fields = map[string]any{text: text}
 	}
 	for _, observedOnly := range []bool{false, true} {
 		output := formatAnswer(t, answer, Options{ObservedOnly: observedOnly})
@@ -88,10 +92,15 @@ func TestSelectObservedDropsInference(t *testing.T) {
 func TestCauseIsThatOfTheSelectedFailure(t *testing.T) {
 	answer, _ := tracetest.NewRefusal()
 	independent := &answer.Traces[0].Steps[4]
-	independent.Failure, independent.Cause, independent.CauseConfidence = true, independent.ID, 0.6
+	independent.Failure = true
+	independent.Cause = independent.ID
+	independent.CauseConfidence = 0.6
 	independent.CauseCandidates = []trace.Candidate{
 		{Reference: trace.NewReference(independent), Probability: 0.6},
-		{Reference: trace.Reference{Label: trace.Inferred, Type: "Jam", From: "motor", To: "point-17", FromHost: "h", ToHost: "h"}, Probability: 0.4},
+		{
+			Reference:   trace.Reference{Label: trace.Inferred, Type: "Jam", From: "motor", To: "point-17", FromHost: "h", ToHost: "h"},
+			Probability: 0.4,
+		},
 	}
 	for selected, expected := range map[string][]string{
 		"s7": {"Cause: RouteBlocked", "confidence 0.998,"},
@@ -111,7 +120,13 @@ func TestCauseIsThatOfTheSelectedFailure(t *testing.T) {
 func TestMissingRangesWithOneReasonShareALine(t *testing.T) {
 	var missing []trace.Missing
 	for start := range trace.Time(3) {
-		missing = append(missing, trace.Missing{Host: "a", Start: start * 1e9, End: start*1e9 + 5e8, Reason: "not_understood", Detail: "TLS"})
+		missing = append(missing, trace.Missing{
+			Host:   "a",
+			Start:  start * 1e9,
+			End:    start*1e9 + 5e8,
+			Reason: "not_understood",
+			Detail: "TLS",
+		})
 	}
 	text := formatAnswer(t, &trace.Answer{Status: trace.Partial, Missing: missing}, Options{Location: time.UTC})
 	expected := "  a  1970-01-01T00:00:00.000000Z to 1970-01-01T00:00:02.500000Z  not_understood (TLS), in 3 ranges\n"

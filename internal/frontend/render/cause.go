@@ -136,7 +136,8 @@ func (t *tracePrinter) printCandidates(failure *trace.Step) {
 		} else if candidate.Step == "" {
 			location = ", not in the tree below"
 		}
-		t.printLine("%13s  %s (%s%s)", formatConfidence(candidate.Probability), describeMessage(candidate.Reference), Escape(candidate.Label), location)
+		t.printLine("%13s  %s (%s%s)", formatConfidence(candidate.Probability), describeMessage(candidate.Reference),
+			Escape(candidate.Label), location)
 	}
 }
 
@@ -147,7 +148,8 @@ func (t *tracePrinter) printLink(link trace.Link) {
 	}
 	t.printLine("%s %s %s", t.applyStyle(styleHeading, "Why:  "), t.describeLink(link), basis)
 	for _, hole := range link.Missing {
-		t.printLine("%s%s %s", causeIndent, t.applyStyle(styleWarning, "The captures of "+Escape(hole.Host)+" lack"), t.formatRange(hole.Start, hole.End))
+		t.printLine("%s%s %s", causeIndent, t.applyStyle(styleWarning, "The captures of "+Escape(hole.Host)+" lack"),
+			t.formatRange(hole.Start, hole.End))
 	}
 }
 
@@ -159,9 +161,11 @@ func (t *tracePrinter) describeLink(link trace.Link) string {
 		duration = ""
 	}
 	if target.Type == "" {
-		return fmt.Sprintf("no request that took this lock or opened this breaker is in the captures of %s in the preceding %s", host, time.Duration(link.DurationNS).Round(time.Millisecond))
+		return fmt.Sprintf("no request that took this lock or opened this breaker is in the captures of %s in the preceding %s",
+			host, time.Duration(link.DurationNS).Round(time.Millisecond))
 	}
-	since := fmt.Sprintf("%s (%s earlier)", FormatTime(target.SendTime, t.Location), time.Duration(link.DurationNS).Round(100*time.Microsecond))
+	since := fmt.Sprintf("%s (%s earlier)", FormatTime(target.SendTime, t.Location),
+		time.Duration(link.DurationNS).Round(100*time.Microsecond))
 	switch link.Relation {
 	case trace.HeldBy:
 		lock := "the lock of " + formatName(target.To)
@@ -192,5 +196,6 @@ func describeRequest(request *trace.Reference) string {
 	if request == nil {
 		return "another request"
 	}
-	return joinWords(Escape(request.Type), FormatFields(request.Fields, request.ValueNames), "from", formatName(request.From)+", trace", Escape(request.Trace))
+	return joinWords(Escape(request.Type), FormatFields(request.Fields, request.ValueNames), "from",
+		formatName(request.From)+", trace", Escape(request.Trace))
 }

@@ -122,7 +122,8 @@ func (t *tracePrinter) listNotes(node *trace.Node) []string {
 	for _, alternative := range node.Step.Alternatives {
 		note := "alternative (" + formatConfidence(alternative.Confidence) + "): " + Escape(alternative.Rule)
 		if alternative.Type != "" {
-			note = joinWords(note+", for", Escape(alternative.Type), FormatFields(alternative.Fields, alternative.ValueNames), "from", formatName(alternative.From))
+			note = joinWords(note+", for", Escape(alternative.Type),
+				FormatFields(alternative.Fields, alternative.ValueNames), "from", formatName(alternative.From))
 		}
 		if alternative.Trace != "" {
 			note += ", trace " + Escape(alternative.Trace)

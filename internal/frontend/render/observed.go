@@ -20,15 +20,23 @@ func SelectObserved(answer *trace.Answer) *trace.Answer {
 			gap.Parent = nil
 			gaps = append(gaps, gap)
 		}
-		current.Steps, current.Gaps, current.Cause = steps, gaps, nil
+		current.Steps = steps
+		current.Gaps = gaps
+		current.Cause = nil
 		result.Traces[index] = current
 	}
 	return &result
 }
 
 func removeInference(step trace.Step) trace.Step {
-	step.After, step.Alternatives, step.Confidence = []string{}, nil, 1
-	step.Cause, step.CauseConfidence, step.CauseCandidates, step.Links, step.Recovered = "", 0, nil, nil, false
+	step.After = []string{}
+	step.Alternatives = nil
+	step.Confidence = 1
+	step.Cause = ""
+	step.CauseConfidence = 0
+	step.CauseCandidates = nil
+	step.Links = nil
+	step.Recovered = false
 	if step.Kind != trace.KindReply {
 		step.Parent = nil
 	}
@@ -40,5 +48,6 @@ func removeInference(step trace.Step) trace.Step {
 
 // hasInferredOutcome reports whether step is a failure that no packet proves.
 func hasInferredOutcome(step *trace.Step) bool {
-	return step.Outcome == trace.Timeout || step.Outcome == trace.Aborted && step.Abort == nil || step.Type == trace.UnknownType && step.Outcome == ""
+	return step.Outcome == trace.Timeout || step.Outcome == trace.Aborted && step.Abort == nil ||
+		step.Type == trace.UnknownType && step.Outcome == ""
 }

@@ -34,7 +34,7 @@ func isPrintableASCII(text string) bool {
 	return true
 }
 
-// escapeValue is Escape for a field value, which is also quoted where it could pass for several fields.
+// escapeValue is Escape for a field value, which is also quoted where it could be mistaken for several fields.
 func escapeValue(text string) string {
 	if text == "" || strings.ContainsAny(text, ` "=`) {
 		return strconv.Quote(text)
@@ -116,7 +116,8 @@ func appendMilliseconds(buffer []byte, duration trace.Time) []byte {
 // appendThousandths appends count/1000 with three decimals.
 func appendThousandths(buffer []byte, count int64) []byte {
 	if count < 0 {
-		buffer, count = append(buffer, '-'), -count
+		buffer = append(buffer, '-')
+		count = -count
 	}
 	buffer = strconv.AppendInt(buffer, count/1000, 10)
 	return append(buffer, '.', byte('0'+count/100%10), byte('0'+count/10%10), byte('0'+count%10))

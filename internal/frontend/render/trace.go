@@ -117,7 +117,9 @@ func groupPlacements(placements []trace.Placement) (groups []trace.Placement, co
 		placement.Component = ""
 		index := slices.Index(groups, placement)
 		if index < 0 {
-			index, groups, components = len(groups), append(groups, placement), append(components, nil)
+			index = len(groups)
+			groups = append(groups, placement)
+			components = append(components, nil)
 		}
 		components[index] = append(components[index], name)
 	}
@@ -127,11 +129,14 @@ func groupPlacements(placements []trace.Placement) (groups []trace.Placement, co
 func (t *tracePrinter) printPlacements() {
 	groups, components := groupPlacements(t.trace.Placements)
 	for index, placement := range groups {
-		component, host, pronoun := strings.Join(components[index], ", "), Escape(placement.Host), "its"
+		component := strings.Join(components[index], ", ")
+		host := Escape(placement.Host)
+		pronoun := "its"
 		if len(components[index]) > 1 {
 			pronoun = "their"
 		}
-		title, text := "Failover:", fmt.Sprintf("%s ran on %s; %s primary host is %s", component, host, pronoun, Escape(placement.PrimaryHost))
+		title := "Failover:"
+		text := fmt.Sprintf("%s ran on %s; %s primary host is %s", component, host, pronoun, Escape(placement.PrimaryHost))
 		if change := placement.Switch; change != nil {
 			text = fmt.Sprintf("%s moved from %s to %s between +%s and +%s",
 				component, Escape(change.FromHost), host, formatMilliseconds(change.Start-t.start), formatMilliseconds(change.End-t.start))
@@ -200,7 +205,8 @@ func (t *tracePrinter) printPossibleLoss() {
 	for _, loss := range t.trace.PossibleLoss {
 		hosts = append(hosts, Escape(loss.Host))
 	}
-	if slices.Sort(hosts); len(hosts) > 0 {
+	slices.Sort(hosts)
+	if len(hosts) > 0 {
 		t.printLine("  %s taps may have missed more messages near this trace on %s",
 			t.applyStyle(styleWarning, "Possible loss:"), strings.Join(slices.Compact(hosts), ", "))
 	}

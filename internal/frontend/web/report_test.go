@@ -90,17 +90,34 @@ func TestReportExplainsTheSelectedStep(t *testing.T) {
 	answer, _ := tracetest.NewRefusal()
 	current := &answer.Traces[0]
 	independent, unanswered := &current.Steps[4], &current.Steps[2]
-	independent.Failure, independent.Cause, independent.CauseConfidence = true, independent.ID, 0.6
+	independent.Failure = true
+	independent.Cause = independent.ID
+	independent.CauseConfidence = 0.6
 	independent.CauseCandidates = []trace.Candidate{
 		{Reference: trace.NewReference(independent), Probability: 0.6},
-		{Reference: trace.Reference{Label: trace.Inferred, Type: "Jam", From: "motor", To: "point-17", FromHost: "h", ToHost: "h"}, Probability: 0.4},
+		{
+			Reference:   trace.Reference{Label: trace.Inferred, Type: "Jam", From: "motor", To: "point-17", FromHost: "h", ToHost: "h"},
+			Probability: 0.4,
+		},
 	}
 	independent.Delivery, independent.ReceiveTime = trace.NotDelivered, 0
-	current.Gaps = append(current.Gaps, trace.Gap{ID: "g3", Step: &independent.ID, Reason: trace.NetworkLoss, Host: "ctl-003", Start: tracetest.Start})
+	current.Gaps = append(current.Gaps, trace.Gap{
+		ID:     "g3",
+		Step:   &independent.ID,
+		Reason: trace.NetworkLoss,
+		Host:   "ctl-003",
+		Start:  tracetest.Start,
+	})
 	current.Placements = []trace.Placement{{Component: "point-17", Host: "ctl-002", PrimaryHost: "ctl-009", Declared: true}}
 	answer.Selected = []trace.Selection{{Trace: current.ID, Steps: []string{independent.ID, unanswered.ID}}}
 	answer.Status = trace.Partial
-	answer.Missing = []trace.Missing{{Host: "ctl-002", Start: tracetest.Start, End: tracetest.Start + 1, Reason: "not_understood", Detail: "snaplen 68"}}
+	answer.Missing = []trace.Missing{{
+		Host:   "ctl-002",
+		Start:  tracetest.Start,
+		End:    tracetest.Start + 1,
+		Reason: "not_understood",
+		Detail: "snaplen 68",
+	}}
 	browser := openReport(t, answer)
 	for selector, expected := range map[string]string{
 		"h1": "CauseAudit", "h1 .badge.warning": "60%", ".details": "Confidence60%", ".trace-summary .candidate": "40%Jam",
@@ -108,7 +125,8 @@ func TestReportExplainsTheSelectedStep(t *testing.T) {
 	} {
 		browser.WaitForText(selector, expected)
 	}
-	browser.WaitUntil(`!/tap gap|Missed by/.test(document.querySelector("#node-s5").textContent + document.querySelector(".details").textContent)`)
+	browser.WaitUntil(
+		`!/tap gap|Missed by/.test(document.querySelector("#node-s5").textContent + document.querySelector(".details").textContent)`)
 	browser.SaveScreenshot("candidates")
 	browser.Do(chromedp.Focus("header select"), chromedp.KeyEvent(kb.ArrowDown))
 	browser.WaitForText("h1", "No reply in the dataReadPoint")

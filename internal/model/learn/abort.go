@@ -16,7 +16,9 @@ func (b *builder) addAbortCases(rule *model.Rule, triggers []*profile.Message) {
 	budget := model.MaxRuleSteps - countSteps(rule.Steps)
 	copyTimeoutCases(rule.Steps, added, &budget)
 	candidates := slices.DeleteFunc(slices.Clone(triggers), func(trigger *profile.Message) bool {
-		return !slices.ContainsFunc(trigger.Children, func(call *profile.Message) bool { return call.Kind == wire.KindCall && !call.IsAnswered() })
+		return !slices.ContainsFunc(trigger.Children, func(call *profile.Message) bool {
+			return call.Kind == wire.KindCall && !call.IsAnswered()
+		})
 	})
 	for _, path := range b.environment.Align(rule, candidates).Paths {
 		for _, execution := range path.Executions {

@@ -15,8 +15,9 @@ import (
 // maxListedExamples limits the examples in one warning.
 const maxListedExamples = 5
 
-// checkClassNames returns an error for a deployed class that no other input knows, and that is nearly the
-// name of one that receives messages in them. Such a component would get no rules, and its callers would be blamed for it.
+// checkClassNames returns an error for a deployed class that no other input knows, and that is nearly the name of one
+// that receives messages in them. Such a component would get no rules, and its failures would be attributed to its
+// callers.
 func checkClassNames(inputs Inputs) error {
 	known, hasRules := map[string]bool{}, map[string]bool{}
 	for _, message := range inputs.Profile.Messages {
@@ -40,7 +41,8 @@ func checkClassNames(inputs Inputs) error {
 		for _, class := range slices.Sorted(maps.Keys(hasRules)) {
 			name, other := profile.NormalizeName(component.Class), profile.NormalizeName(class)
 			if class != "" && name == other || !deployed[class] && differByOneEdit(name, other) {
-				return input.Errorf("component %q of the deployment has class %q, which is in neither the profile nor the structure; they have %q",
+				return input.Errorf(
+					"component %q of the deployment has class %q, which is in neither the profile nor the structure; they have %q",
 					component.Name, component.Class, class)
 			}
 		}
@@ -90,7 +92,8 @@ func (b *builder) warnAboutDeployment() {
 	for _, rule := range b.model.Rules {
 		delete(ruleless, rule.Class)
 	}
-	b.addListWarning("classes of peers that receive nothing in the profile or the structure, and get no rules", slices.Sorted(maps.Keys(ruleless)))
+	b.addListWarning("classes of peers that receive nothing in the profile or the structure, and get no rules",
+		slices.Sorted(maps.Keys(ruleless)))
 }
 
 // warnAboutCallGraph reports a call graph that forbids no message between the profiled classes.
@@ -103,7 +106,7 @@ func (b *builder) warnAboutCallGraph() {
 	for key := range b.activations {
 		classes[key.class] = true
 	}
-	if reason := graph.ExplainVacuity(slices.Sorted(maps.Keys(classes))); reason != "" {
+	if reason := graph.ExplainNoConstraint(slices.Sorted(maps.Keys(classes))); reason != "" {
 		b.addWarning("the call graph constrains nothing: %s", reason)
 	}
 }
@@ -118,7 +121,7 @@ func (b *builder) warnAboutResources() {
 	}
 }
 
-// warnAboutAddedReplies lists the replies that only the structure names, since one may be misspelt or misjudged.
+// warnAboutAddedReplies lists the replies that only the structure names, since one may be misspelt or misclassified.
 func (b *builder) warnAboutAddedReplies() {
 	var examples []string
 	for _, added := range b.Structure.Types {

@@ -37,7 +37,8 @@ func TestBuildReportsInputsThatDisagree(t *testing.T) {
 		if input.IsError(err) != (test.expectedError != "") || !strings.Contains(fmt.Sprint(err), test.expectedError) {
 			t.Errorf("%q: the error is %v, expected %q", test.replacement, err, test.expectedError)
 		}
-		if text := strings.Join(warnings, "\n"); (text == "") != (test.expectedWarning == "") || !strings.Contains(text, test.expectedWarning) {
+		text := strings.Join(warnings, "\n")
+		if (text == "") != (test.expectedWarning == "") || !strings.Contains(text, test.expectedWarning) {
 			t.Errorf("%q%s: warnings are %q, expected %q", test.replacement, test.structure, text, test.expectedWarning)
 		}
 	}
@@ -53,7 +54,8 @@ func TestAbortTakesTheTimeoutCase(t *testing.T) {
 	result, warnings := buildModel(t, f.writeInputs(t, `[{call: {to: A, message: Ask, timeout_ms: 50, cases: [{when: timeout, steps: [
 		{reply: {message: Refused, fields: {reason: [8, 7]}}}, {return: true}]}]}}, {reply: Done}]`))
 	call := findStep(t, result.FindRule("M", "Start"), 1)
-	aborted, branch := call.FindOutcome(model.AbortedOutcome), call.FindCase(model.AbortedOutcome)
+	aborted := call.FindOutcome(model.AbortedOutcome)
+	branch := call.FindCase(model.AbortedOutcome)
 	if aborted == nil || branch == nil || len(warnings) > 0 {
 		t.Fatalf("the call is %+v with warnings %q, expected an aborted outcome with a case", call, warnings)
 	}
@@ -92,7 +94,8 @@ func TestDeclaredResourceIsReplayed(t *testing.T) {
 	if len(result.Resources) != 1 || result.Resources[0].ConflictCount != 2 || result.Resources[0].ExplainedCount != 1 {
 		t.Errorf("resources are %+v, expected one that explains 1 of 2 conflicts", result.Resources)
 	}
-	writeFile(t, files.Structure, `resources: [{name: routes, kind: lock, class: M, key: route, acquire: [Start], opposing: [[2, 1], [1, 1]],
+	writeFile(t, files.Structure,
+		`resources: [{name: routes, kind: lock, class: M, key: route, acquire: [Start], opposing: [[2, 1], [1, 1]],
     expiry_ms: 60000, conflict: [{message: Start, outcome: Refused}]}]`)
 	result, _ = buildModel(t, files)
 	if lock := result.Resources[0]; lock.ExplainedCount != 2 || lock.Expiry != 60e9 {

@@ -30,21 +30,22 @@ var controlFlowTests = []struct {
 		f.addCall([]string{"a1", "b1"}[f.startTime/1_000_000%2], 100, 500, "Ok")
 		f.addReply("Done", 700)
 	}},
-	{"early return and timeout", "", "AskA20{Error: Refused return}{timeout: NoteC Refused return} AskB Done", func(f *fixture, random *rand.Rand) {
-		switch random.IntN(20) {
-		case 0:
-			f.addCall("a1", 100, 500, "Error")
-			f.addReply("Refused", 600)
-		case 1:
-			f.addCall("a1", 100, 35_000, "Ok")
-			f.addEvent("c1", 20_300)
-			f.addReply("Refused", 20_400)
-		default:
-			f.addCall("a1", 100, 500, "Ok")
-			f.addCall("b1", 600, 900, "Ok")
-			f.addReply("Done", 1000)
-		}
-	}},
+	{"early return and timeout", "", "AskA20{Error: Refused return}{timeout: NoteC Refused return} AskB Done",
+		func(f *fixture, random *rand.Rand) {
+			switch random.IntN(20) {
+			case 0:
+				f.addCall("a1", 100, 500, "Error")
+				f.addReply("Refused", 600)
+			case 1:
+				f.addCall("a1", 100, 35_000, "Ok")
+				f.addEvent("c1", 20_300)
+				f.addReply("Refused", 20_400)
+			default:
+				f.addCall("a1", 100, 500, "Ok")
+				f.addCall("b1", 600, 900, "Ok")
+				f.addReply("Done", 1000)
+			}
+		}},
 	{"retry", "", "loop3[AskA] choice[][Refused return] Done", func(f *fixture, random *rand.Rand) {
 		for time := 0; time < 3000; time += 1000 {
 			if random.IntN(2) == 0 {
@@ -103,11 +104,16 @@ var controlFlowTests = []struct {
 		f.addCall("a1", 100, end, "Ok")
 		f.addReply("Done", min(end, 5100)+100)
 	}},
-	{"static handler with too short a timeout", "[{call: {to: A, message: Ask, timeout_ms: 2, cases: [{when: timeout, steps: [{reply: Refused}, {return: true}]}]}}, {reply: Done}]",
-		"AskA16{timeout: Refused return} Done", func(f *fixture, _ *rand.Rand) {
+	{
+		"static handler with too short a timeout",
+		"[{call: {to: A, message: Ask, timeout_ms: 2, cases: [{when: timeout, steps: [{reply: Refused}, {return: " +
+			"true}]}]}}, {reply: Done}]",
+		"AskA16{timeout: Refused return} Done",
+		func(f *fixture, _ *rand.Rand) {
 			f.addCall("a1", 100, 8100, "Ok")
 			f.addReply("Done", 8200)
-		}},
+		},
+	},
 	{"obsolete static handler", "[{reply: Done}]", "AskA AskB Done", func(f *fixture, _ *rand.Rand) {
 		f.addCall("a1", 100, 500, "Ok")
 		f.addCall("b1", 600, 900, "Ok")
@@ -118,7 +124,8 @@ var controlFlowTests = []struct {
 func TestControlFlow(t *testing.T) {
 	for _, test := range controlFlowTests {
 		t.Run(test.name, func(t *testing.T) {
-			f, random := &fixture{}, rand.New(rand.NewPCG(1, 2))
+			f := &fixture{}
+			random := rand.New(rand.NewPCG(1, 2))
 			for range 200 {
 				f.startActivation(1)
 				test.run(f, random)
@@ -143,7 +150,8 @@ func TestLateReplyAndTruncation(t *testing.T) {
 	if call.Count != 2 || call.FindOutcome(model.TimeoutOutcome).Count != 1 || call.FindOutcome("Ok").Count != 0 {
 		t.Errorf("got %+v, expected two calls and one outcome, a timeout", call)
 	}
-	if expected := []model.Decision{{Failed: true, Previous: model.TimeoutOutcome, Counts: []int{0, 1}}}; !reflect.DeepEqual(rule.Steps[1].Decisions, expected) {
+	expected := []model.Decision{{Failed: true, Previous: model.TimeoutOutcome, Counts: []int{0, 1}}}
+	if !reflect.DeepEqual(rule.Steps[1].Decisions, expected) {
 		t.Errorf("decisions are %+v, expected %+v", rule.Steps[1].Decisions, expected)
 	}
 	if delay := findStep(t, rule, 3).Delay; delay[model.HistogramBin(300_000)] != 1 {
@@ -180,7 +188,8 @@ func TestUnprofiledPaths(t *testing.T) {
 	}
 
 	files := f.writeInputs(t, "")
-	writeFile(t, files.Deployment, strings.Replace(fixtureDeployment, "class: M,", "class: M, peers: [a1, a2],", 1)+"  - {id: 5, name: a2, class: A, host: h}\n")
+	writeFile(t, files.Deployment,
+		strings.Replace(fixtureDeployment, "class: M,", "class: M, peers: [a1, a2],", 1)+"  - {id: 5, name: a2, class: A, host: h}\n")
 	result, _ = buildModel(t, files)
 	if actual := learntest.FormatSteps(result.FindRule("M", "Start").Steps); actual != "choice[AskA][AskA*] Done" {
 		t.Errorf("got %q, expected a choice between one and all production peers", actual)

@@ -16,7 +16,8 @@ func (b *builder) countRule(rule *model.Rule) []align.Path {
 	triggers := b.activations[getHandler(rule)]
 	paths := b.environment.Align(rule, triggers).Paths
 	rule.Count = len(paths)
-	branches, aborts := indexBranches(rule.Steps), newAbortEstimator(paths)
+	branches := indexBranches(rule.Steps)
+	aborts := newAbortEstimator(paths)
 	for _, path := range paths {
 		abortTimes := aborts.estimateAbortTimes(path)
 		for index := range path.Executions {
@@ -83,7 +84,8 @@ func countJoin(execution *align.Execution, call *profile.Message) {
 
 // countOutcome counts how call ended. estimatedAbortTime is 0 if there is none.
 func countOutcome(execution *align.Execution, call *profile.Message, estimatedAbortTime int64) {
-	step, end := execution.Step, execution.FindOutcome(call)
+	step := execution.Step
+	end := execution.FindOutcome(call)
 	if end.Name == "" {
 		return
 	}
@@ -153,7 +155,10 @@ func countDecision(execution *align.Execution) {
 	if index < 0 {
 		index = len(step.Decisions)
 		step.Decisions = append(step.Decisions, model.Decision{
-			Failed: execution.Failed, Previous: execution.Previous, Iteration: execution.Iteration, Counts: make([]int, step.CountOptions()),
+			Failed:    execution.Failed,
+			Previous:  execution.Previous,
+			Iteration: execution.Iteration,
+			Counts:    make([]int, step.CountOptions()),
 		})
 	}
 	step.Decisions[index].Counts[execution.Branch]++

@@ -15,7 +15,8 @@ import (
 
 // learnFields learns "call A(item); send B(topic); reply" from generated values.
 func learnFields(t *testing.T, count int, generate func(random *rand.Rand) (route, item, topic int)) (route, item, topic model.Binding) {
-	f, random := &fixture{}, rand.New(rand.NewPCG(3, 4))
+	f := &fixture{}
+	random := rand.New(rand.NewPCG(3, 4))
 	for range count {
 		route, item, topic := generate(random)
 		f.startActivation(route)
@@ -50,7 +51,10 @@ func TestChanceRelationsAreRejected(t *testing.T) {
 	}{
 		{"constants", 500, func(*rand.Rand) (int, int, int) { return 1, 1, 1 }},
 		{"hot values", 500, func(r *rand.Rand) (int, int, int) { return drawHotValue(r), drawHotValue(r), drawHotValue(r) }},
-		{"small sample", 3, func(r *rand.Rand) (int, int, int) { value := r.IntN(2); return value, value, value }},
+		{"small sample", 3, func(r *rand.Rand) (int, int, int) {
+			value := r.IntN(2)
+			return value, value, value
+		}},
 	} {
 		route, item, topic := learnFields(t, test.count, test.generate)
 		if route.Variable|item.Variable|topic.Variable|item.Key|topic.Key != 0 {
@@ -63,7 +67,8 @@ func TestChanceRelationsAreRejected(t *testing.T) {
 }
 
 func TestFreshValueAndDestinationWithinAnIteration(t *testing.T) {
-	f, random := &fixture{}, rand.New(rand.NewPCG(5, 6))
+	f := &fixture{}
+	random := rand.New(rand.NewPCG(5, 6))
 	for range 100 {
 		f.startActivation(0)
 		for iteration := range 2 {
@@ -76,14 +81,16 @@ func TestFreshValueAndDestinationWithinAnIteration(t *testing.T) {
 	rule := f.learnRule(t, "[{loop: {max: 2, steps: ["+askA+", {send: {to: A, message: Note}}]}}, {reply: Done}]")
 	call, event := findStep(t, rule, 1), findStep(t, rule, 2)
 	for _, pair := range [][2]model.Binding{{call.Fields[0], event.Fields[0]}, {*call.Destination, *event.Destination}} {
-		if first, second := pair[0], pair[1]; first.Variable <= 0 || first.Variable != second.Variable || !first.Fresh || second.Fresh || second.Matches != 200 {
+		first, second := pair[0], pair[1]
+		if first.Variable <= 0 || first.Variable != second.Variable || !first.Fresh || second.Fresh || second.Matches != 200 {
 			t.Errorf("got %+v and %+v, expected a fresh local variable and its copy", first, second)
 		}
 	}
 }
 
 func TestEarliestFailurePropagates(t *testing.T) {
-	f, random := &fixture{}, rand.New(rand.NewPCG(7, 8))
+	f := &fixture{}
+	random := rand.New(rand.NewPCG(7, 8))
 	for range 30 {
 		f.startActivation(0)
 		order := random.Perm(3)
@@ -92,8 +99,12 @@ func TestEarliestFailurePropagates(t *testing.T) {
 		}
 		f.addReply("Refused", 900, fields{"reason": 10 + slices.Index(order, 0)})
 	}
-	rule := f.learnRule(t, "[{parallel: [[{call: {to: A, message: Ask, fanout: all}}], ["+askB+"], [{choice: [[], [{call: {to: C, message: Ask}}]]}]]}, {reply: Refused}]")
-	if actual, expected := findStep(t, rule, 4).Fields, []model.Binding{{Field: "reason", Variable: 1, Matches: 30, Trials: 30}}; !reflect.DeepEqual(actual, expected) {
+	rule := f.learnRule(t,
+		"[{parallel: [[{call: {to: A, message: Ask, fanout: all}}], ["+askB+
+			"], [{choice: [[], [{call: {to: C, message: Ask}}]]}]]}, {reply: Refused}]")
+	actual := findStep(t, rule, 4).Fields
+	expected := []model.Binding{{Field: "reason", Variable: 1, Matches: 30, Trials: 30}}
+	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("the reply has %+v, expected %+v", actual, expected)
 	}
 	for number := 1; number <= 3; number++ {
@@ -112,7 +123,8 @@ func TestModelIsIndependentOfLineOrder(t *testing.T) {
 	}
 	original, _ := buildModel(t, files)
 	expected, _ := original.Marshal()
-	lines, random := strings.Split(string(text), "\n"), rand.New(rand.NewPCG(9, 10))
+	lines := strings.Split(string(text), "\n")
+	random := rand.New(rand.NewPCG(9, 10))
 	files.Profiles = append(files.Profiles, files.Profiles[0]+".2")
 	for range 3 {
 		random.Shuffle(len(lines), reflect.Swapper(lines))

@@ -77,7 +77,7 @@ func (b *builder) fitRules() {
 	b.warnings = append(b.warnings, slices.Concat(warnings...)...)
 }
 
-// fitRule tries three remedies in turn for activations that do not parse: single edits, mining anew if
+// fitRule tries three repairs in order for activations that do not parse: single edits, mining anew if
 // a static handler misses most activations, and an alternative branch mined from the rest.
 func (b *builder) fitRule(rule *model.Rule) (warnings []string) {
 	triggers := b.activations[getHandler(rule)]
@@ -151,8 +151,9 @@ func (b *builder) extendTimeouts(rule *model.Rule, triggers []*profile.Message) 
 		if step.Timeout <= stated {
 			step.Timeout = min(2*slices.Max(trips), int64(model.MaxActivationLimit))
 		}
-		warnings = append(warnings, fmt.Sprintf("%q: %d of %d calls of %q awaited their reply beyond the stated timeout of %v, which becomes %v",
-			rule.Name(), len(trips), callCounts[step], step.Message, time.Duration(stated), time.Duration(step.Timeout)))
+		warnings = append(warnings,
+			fmt.Sprintf("%q: %d of %d calls of %q awaited their reply beyond the stated timeout of %v, which becomes %v",
+				rule.Name(), len(trips), callCounts[step], step.Message, time.Duration(stated), time.Duration(step.Timeout)))
 	}
 	return warnings
 }

@@ -19,7 +19,8 @@ const fixtureProtocol = `protocols:
     byte_order: big
     magic: {offset: 0, hex: "4b4d"}
     header_size: 16
-    header: {length: {offset: 2, size: 2}, type: {offset: 4, size: 2}, source: {offset: 6, size: 2}, destination: {offset: 8, size: 2}, call_id: {offset: 12, size: 4}}
+    header: {length: {offset: 2, size: 2}, type: {offset: 4, size: 2}, source: {offset: 6, size: 2},
+      destination: {offset: 8, size: 2}, call_id: {offset: 12, size: 4}}
     messages:
       - {id: 1, name: Start, kind: call, fields: [{name: route, offset: 16, size: 4}]}
       - {id: 2, name: Done, kind: reply}
@@ -49,10 +50,22 @@ type fixture struct {
 }
 
 func (f *fixture) addMessage(parent any, kind, name, from, to string, time int, values fields) string {
-	id, nanoseconds := fmt.Sprint("m", len(f.lines)), (f.startTime+time)*1000
+	id := fmt.Sprint("m", len(f.lines))
+	nanoseconds := (f.startTime + time) * 1000
 	line, _ := json.Marshal(map[string]any{
-		"id": id, "parent": parent, "kind": kind, "type": name, "send_ns": nanoseconds, "receive_ns": nanoseconds, "fields": values,
-		"from": from, "from_class": strings.ToUpper(from[:1]), "from_host": "lab", "to": to, "to_class": strings.ToUpper(to[:1]), "to_host": "lab",
+		"id":         id,
+		"parent":     parent,
+		"kind":       kind,
+		"type":       name,
+		"send_ns":    nanoseconds,
+		"receive_ns": nanoseconds,
+		"fields":     values,
+		"from":       from,
+		"from_class": strings.ToUpper(from[:1]),
+		"from_host":  "lab",
+		"to":         to,
+		"to_class":   strings.ToUpper(to[:1]),
+		"to_host":    "lab",
 	})
 	f.lines = append(f.lines, string(line))
 	return id

@@ -68,7 +68,8 @@ func countHeldOut(t testing.TB, application string, seed uint64, profileSize int
 	for index := range mined.Rules {
 		rule := &mined.Rules[index]
 		if unparsed := environment.Align(rule, activations[rule]).Unparsed; len(unparsed) > 0 {
-			t.Logf("%s seed %d: %s: %d of %d held-out activations do not parse", application, seed, rule.Name(), len(unparsed), len(activations[rule]))
+			t.Logf("%s seed %d: %s: %d of %d held-out activations do not parse",
+				application, seed, rule.Name(), len(unparsed), len(activations[rule]))
 			unparsedCount += len(unparsed)
 		}
 	}

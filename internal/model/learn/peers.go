@@ -45,7 +45,8 @@ func (b *builder) addUnprofiledPeers() {
 		}
 		for _, class := range slices.Sorted(maps.Keys(b.countProductionPeers(rule.Class))) {
 			insertCopies(&rule.Steps, class, func(step model.Step) bool {
-				isPlausible := b.model.FindRule(class, step.Message) != nil || step.Operation == model.Send && receiverCounts[step.Message] > 1
+				isPlausible := b.model.FindRule(class, step.Message) != nil ||
+					step.Operation == model.Send && receiverCounts[step.Message] > 1
 				return isPlausible && isAddressed[[2]string{rule.Class, step.To}] && !isAddressed[[2]string{rule.Class, class}] &&
 					b.Structure.Graph.Allows(rule.Class, rule.Trigger, class, step.Message)
 			})
@@ -74,7 +75,7 @@ func insertCopies(sequence *[]model.Step, class string, isSelected func(model.St
 }
 
 // widenUndecidedFanouts handles the mined steps whose profiled senders had one peer each, while a
-// production sender lists several. The profile cannot tell one receiver from all, so both become branches
+// production sender lists several. The profile cannot distinguish one receiver from all, so both become branches
 // of a choice without counts.
 func (b *builder) widenUndecidedFanouts(rule *model.Rule) {
 	if !rule.Mined {
@@ -101,19 +102,27 @@ const maxFaultReports = 4
 // listFaultReports returns, by class, optional steps for the failure events that no rule sends. They go to the
 // production peers of the class to which none of its rules sends: a profile without failures never uses those.
 func (b *builder) listFaultReports() map[string][]model.Step {
-	isAddressed, isSent, reports := map[[2]string]bool{}, map[string]bool{}, map[string][]model.Step{}
+	isAddressed := map[[2]string]bool{}
+	isSent := map[string]bool{}
+	reports := map[string][]model.Step{}
 	for _, rule := range b.model.Rules {
 		isSent[rule.Trigger], reports[rule.Class] = true, nil
 		for step := range model.WalkSteps(rule.Steps) {
 			isAddressed[[2]string{rule.Class, step.To}] = true
 		}
 	}
-	events := slices.DeleteFunc(b.Protocol.Types(), func(t wire.Type) bool { return t.Kind != wire.KindEvent || !t.Failure || isSent[t.Name] })
+	events := slices.DeleteFunc(b.Protocol.Types(), func(t wire.Type) bool {
+		return t.Kind != wire.KindEvent || !t.Failure || isSent[t.Name]
+	})
 	for class := range reports {
 		for _, receiver := range slices.Sorted(maps.Keys(b.countProductionPeers(class))) {
 			for _, event := range events {
 				if !isAddressed[[2]string{class, receiver}] && b.Structure.Graph == nil {
-					reports[class] = append(reports[class], mine.MakeOptional(model.Step{Operation: model.Send, Message: event.Name, To: receiver}))
+					reports[class] = append(reports[class], mine.MakeOptional(model.Step{
+						Operation: model.Send,
+						Message:   event.Name,
+						To:        receiver,
+					}))
 				}
 			}
 		}

@@ -23,7 +23,13 @@ type replyIndex struct {
 }
 
 func (b *builder) collectReplies() *replyIndex {
-	index := &replyIndex{b.model.Types, map[string]bool{}, map[handler][]string{}, map[string]map[string]bool{}, false}
+	index := &replyIndex{
+		types:       b.model.Types,
+		isDescribed: map[string]bool{},
+		byHandler:   map[handler][]string{},
+		triggers:    map[string]map[string]bool{},
+		isOrdered:   false,
+	}
 	for _, described := range b.Protocol.Types() {
 		index.isDescribed[described.Name] = true
 	}
@@ -67,7 +73,8 @@ func (r *replyIndex) addReply(key handler, reply string) {
 	if r.triggers[reply] == nil {
 		r.triggers[reply] = map[string]bool{}
 	}
-	r.byHandler[key], r.triggers[reply][key.trigger] = append(r.byHandler[key], reply), true
+	r.byHandler[key] = append(r.byHandler[key], reply)
+	r.triggers[reply][key.trigger] = true
 }
 
 // listPlausible returns the failure or success replies of a handler from the best source that has any:
@@ -79,8 +86,8 @@ func (r *replyIndex) listPlausible(key handler, failure bool) []string {
 		func(reply string) bool { return slices.Contains(r.byHandler[key], reply) },
 		func(reply string) bool { return r.triggers[reply][key.trigger] },
 		func(reply string) bool {
-			if namesake := r.findNamesake(reply); namesake != "" && (!r.isOrdered || strings.HasPrefix(reply, namesake)) {
-				return namesake == key.trigger
+			if prefixMatch := r.findCallByNamePrefix(reply); prefixMatch != "" && (!r.isOrdered || strings.HasPrefix(reply, prefixMatch)) {
+				return prefixMatch == key.trigger
 			}
 			return slices.Contains(listed, reply) && len(r.triggers[reply]) != 1
 		},
@@ -111,9 +118,9 @@ func (r *replyIndex) isGroupedByCall(key handler, listed []string) bool {
 // minSharedPrefix is the length from which a common prefix relates two type names.
 const minSharedPrefix = 4
 
-// findNamesake returns, for a reply that nothing uses, the one call whose name or whose known replies
+// findCallByNamePrefix returns, for a reply that nothing uses, the one call whose name or whose known replies
 // share the longest prefix with it. Otherwise it returns "".
-func (r *replyIndex) findNamesake(reply string) (call string) {
+func (r *replyIndex) findCallByNamePrefix(reply string) (call string) {
 	if len(r.triggers[reply]) > 0 {
 		return ""
 	}

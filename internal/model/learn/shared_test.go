@@ -30,7 +30,8 @@ func TestMiningRecoversTheSampleHandler(t *testing.T) {
 	}
 	files.Structure = ""
 	mined, _ := buildModel(t, files)
-	expected, actual := static.FindRule("Dispatcher", "OpenPlatform"), mined.FindRule("Dispatcher", "OpenPlatform")
+	expected := static.FindRule("Dispatcher", "OpenPlatform")
+	actual := mined.FindRule("Dispatcher", "OpenPlatform")
 	if learntest.FormatSteps(actual.Steps) != learntest.FormatSteps(expected.Steps) {
 		t.Errorf("mined %q, expected %q", learntest.FormatSteps(actual.Steps), learntest.FormatSteps(expected.Steps))
 	}
@@ -46,7 +47,9 @@ func TestJaegerExportGivesTheSameControlFlow(t *testing.T) {
 		t.Fatalf("got %d rules and warnings %q, expected 6 and none", len(fromSpans.Rules), warnings)
 	}
 	for index, rule := range fromSpans.Rules {
-		if actual, expected := learntest.FormatSteps(rule.Steps), learntest.FormatSteps(fromLines.Rules[index].Steps); actual != expected || rule.Count != 1000 {
+		actual := learntest.FormatSteps(rule.Steps)
+		expected := learntest.FormatSteps(fromLines.Rules[index].Steps)
+		if actual != expected || rule.Count != 1000 {
 			t.Errorf("%s is %q from %d activations, expected %q from 1000", rule.Name(), actual, rule.Count, expected)
 		}
 	}

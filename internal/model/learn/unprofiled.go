@@ -16,7 +16,8 @@ func (b *builder) addUnprofiledPaths() {
 	}
 	b.addUnprofiledPeers()
 	guessed := b.addAbsentHandlers()
-	replies, reports := b.collectReplies(), b.listFaultReports()
+	replies := b.collectReplies()
+	reports := b.listFaultReports()
 	for index := range b.model.Rules {
 		rule := &b.model.Rules[index]
 		if rule.Mined {
@@ -147,7 +148,8 @@ func (b *builder) listFailedCalls(rule *model.Rule) map[handler]bool {
 // addRetries allows one repetition of each call outside a loop that can fail, but never did in the profile.
 func addRetries(steps []model.Step, failed map[handler]bool, replies *replyIndex) {
 	for index, step := range steps {
-		if callee := (handler{step.To, step.Message}); step.Operation == model.Call && !failed[callee] && len(replies.listPlausible(callee, true)) > 0 {
+		callee := (handler{step.To, step.Message})
+		if step.Operation == model.Call && !failed[callee] && len(replies.listPlausible(callee, true)) > 0 {
 			steps[index] = model.Step{Operation: model.Loop, MaxIterations: 2, Branches: [][]model.Step{{step}}}
 		} else if step.Operation != model.Loop {
 			for _, sequence := range step.ListSequences() {

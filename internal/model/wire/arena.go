@@ -50,14 +50,19 @@ func (s ArenaSize) countWords() int {
 // NewArena returns an Arena whose Events is empty and has the capacity size.EventCount.
 func NewArena(size ArenaSize) Arena {
 	if size.HasText {
-		return Arena{make([]Event, 0, size.EventCount), make([]Value, size.ValueCount), make([]Ref, size.ReferenceCount), size}
+		return Arena{
+			Events:     make([]Event, 0, size.EventCount),
+			values:     make([]Value, size.ValueCount),
+			references: make([]Ref, size.ReferenceCount),
+			size:       size,
+		}
 	}
 	words := make([]uint64, size.countWords())
 	valueWords := words[size.EventCount*eventWordCount:]
 	referenceWords := valueWords[size.ValueCount*valueWordCount:]
 	return Arena{
-		castWords[Event](words, size.EventCount)[:0], castWords[Value](valueWords, size.ValueCount),
-		castWords[Ref](referenceWords, size.ReferenceCount), size,
+		Events: castWords[Event](words, size.EventCount)[:0], values: castWords[Value](valueWords, size.ValueCount),
+		references: castWords[Ref](referenceWords, size.ReferenceCount), size: size,
 	}
 }
 
@@ -98,7 +103,8 @@ func (a *Arena) CopyRef(reference *Ref) *Ref {
 // CopyEvent makes target, one of a.Events, a deep copy of source.
 func (a *Arena) CopyEvent(target, source *Event) {
 	copied := *source
-	copied.Fields, copied.Call = a.AllocateValues(len(source.Fields)), a.CopyRef(source.Call)
+	copied.Fields = a.AllocateValues(len(source.Fields))
+	copied.Call = a.CopyRef(source.Call)
 	for i, value := range source.Fields {
 		if !a.size.HasText {
 			value = Value{Number: value.Number, Present: value.Present} // even an empty string can hold a pointer

@@ -10,7 +10,10 @@ import (
 // TestEventOfAnArenaOutlivesItsSources keeps one copied event of each of many arenas over collections that reuse the freed memory.
 func TestEventOfAnArenaOutlivesItsSources(t *testing.T) {
 	newEvent := func(number int) *Event {
-		event := &Event{Message: Message{Time: int64(number), Fields: []Value{NewNumberValue(uint64(number)), {}}}, Call: &Ref{Time: int64(-number)}}
+		event := &Event{
+			Message: Message{Time: int64(number), Fields: []Value{NewNumberValue(uint64(number)), {}}},
+			Call:    &Ref{Time: int64(-number)},
+		}
 		if number%3 == 0 {
 			event.Fields[1] = NewTextValue("train " + strconv.Itoa(number))
 		}
@@ -18,7 +21,8 @@ func TestEventOfAnArenaOutlivesItsSources(t *testing.T) {
 	}
 	var kept []Event
 	for number := range 3000 {
-		source, size := newEvent(number), ArenaSize{EventCount: 1}
+		source := newEvent(number)
+		size := ArenaSize{EventCount: 1}
 		size.AddEvent(source)
 		arena := NewArena(size)
 		arena.Events = arena.Events[:2]

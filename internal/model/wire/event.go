@@ -106,11 +106,6 @@ func FindPlacement(site *deployment.Deployment, host deployment.HostIndex, obser
 // Size returns the approximate memory use of o in bytes.
 func (o *Observation) Size() int { return int(unsafe.Sizeof(*o)) + MeasureEvents(o.Events) }
 
-// ListMissing returns all absent coverage on which o depends.
-func (o *Observation) ListMissing() []timeline.Missing {
-	return slices.Concat(o.Missing, o.OptionalMissing)
-}
-
 // MeasureEvents returns the approximate memory use of events in bytes.
 func MeasureEvents(events []Event) int {
 	size := len(events) * int(unsafe.Sizeof(Event{}))

@@ -29,7 +29,8 @@ func TestEndpointBehavesLikeAddrPort(t *testing.T) {
 			t.Errorf("NewEndpoint(%v) is %v", source, endpoint)
 		}
 		for _, other := range sources {
-			if order := endpoint.Compare(NewEndpoint(other)); order != source.Compare(other) || (endpoint == NewEndpoint(other)) != (source == other) {
+			order := endpoint.Compare(NewEndpoint(other))
+			if order != source.Compare(other) || (endpoint == NewEndpoint(other)) != (source == other) {
 				t.Errorf("%v compares with %v as %d, expected %d", source, other, order, source.Compare(other))
 			}
 		}

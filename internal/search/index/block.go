@@ -89,12 +89,15 @@ func (f *Finding) getRoles() (responsible, other *deployment.ComponentIndex) {
 
 func (f *Finding) getGroup() Group {
 	responsible, _ := f.getRoles()
-	return Group{f.Kind, f.Type, *responsible, f.Origin.Cause}
+	return Group{Kind: f.Kind, Type: f.Type, Component: *responsible, Cause: f.Origin.Cause}
 }
 
 // getKey returns the members of g, in the order in which they are sorted and stored.
 func (g Group) getKey() [7]int32 {
-	return [...]int32{int32(g.Kind), int32(g.Type), int32(g.Component), int32(g.Cause.Type), int32(g.Cause.CallType), int32(g.Cause.Component), int32(g.Cause.Outcome)}
+	return [...]int32{
+		int32(g.Kind), int32(g.Type), int32(g.Component), int32(g.Cause.Type), int32(g.Cause.CallType),
+		int32(g.Cause.Component), int32(g.Cause.Outcome),
+	}
 }
 
 // Content is what the index holds about one block.

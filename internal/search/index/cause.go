@@ -35,7 +35,7 @@ type Cause struct {
 	Outcome   Outcome
 }
 
-var noCause = Cause{wire.UnknownType, wire.UnknownType, deployment.UnknownComponent, NoCause}
+var noCause = Cause{Type: wire.UnknownType, CallType: wire.UnknownType, Component: deployment.UnknownComponent, Outcome: NoCause}
 
 // Origin is where the chain of causes from a finding ends. In an Entry it ends on the entry's host.
 type Origin struct {
@@ -51,13 +51,13 @@ type Origin struct {
 func (f *Finding) getOwnOrigin() Origin {
 	switch {
 	case f.Kind == Failure:
-		return Origin{Cause: Cause{f.Type, f.CallType, f.From, FailureMessage}}
+		return Origin{Cause: Cause{Type: f.Type, CallType: f.CallType, Component: f.From, Outcome: FailureMessage}}
 	case f.Kind == Reset || f.Kind == Stopped:
 		return Origin{Cause: noCause}
 	case f.ConnectionError != wire.NoConnectionError:
-		return Origin{Cause: Cause{f.Type, wire.UnknownType, f.To, AbortedCall}}
+		return Origin{Cause: Cause{Type: f.Type, CallType: wire.UnknownType, Component: f.To, Outcome: AbortedCall}}
 	}
-	return Origin{Cause: Cause{f.Type, wire.UnknownType, f.To, NoTimelyReply}}
+	return Origin{Cause: Cause{Type: f.Type, CallType: wire.UnknownType, Component: f.To, Outcome: NoTimelyReply}}
 }
 
 // findRun returns the run of event and its index in it. The run is nil if it is not available.
@@ -83,7 +83,8 @@ func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, 
 			return Origin{}, err
 		}
 		if other != nil {
-			run, index = other, stitch.FindLocalOrigin(other, findCallFailure(other, call))
+			run = other
+			index = stitch.FindLocalOrigin(other, findCallFailure(other, call))
 		}
 	}
 	return b.describeOrigin(run, index), nil
@@ -91,7 +92,9 @@ func (b *entryBuilder) findOrigin(failure *Finding, event *wire.Event) (Origin, 
 
 // findCallFailure returns the index of the failure reply to a call, or else that of the call.
 func findCallFailure(run *infer.Run, call int) int {
-	reply := slices.IndexFunc(run.Steps, func(step infer.Step) bool { return step.Parent == call && step.Kind == wire.KindReply && step.Failure })
+	reply := slices.IndexFunc(run.Steps, func(step infer.Step) bool {
+		return step.Parent == call && step.Kind == wire.KindReply && step.Failure
+	})
 	if reply < 0 || run.Steps[call].HasFailed() {
 		return call
 	}
@@ -102,16 +105,20 @@ func (b *entryBuilder) describeOrigin(run *infer.Run, index int) Origin {
 	step := &run.Steps[index]
 	if step.Event != nil && step.Event.IsConnectionFailure() && step.Parent != infer.NoStep {
 		call := &run.Steps[step.Parent]
-		return Origin{Cause: Cause{call.Type, wire.UnknownType, call.To, AbortedCall}}
+		return Origin{Cause: Cause{Type: call.Type, CallType: wire.UnknownType, Component: call.To, Outcome: AbortedCall}}
 	}
-	origin := Origin{Cause: Cause{step.Type, wire.UnknownType, step.From, FailureMessage}, IsHidden: step.Event == nil}
+	origin := Origin{
+		Cause:    Cause{Type: step.Type, CallType: wire.UnknownType, Component: step.From, Outcome: FailureMessage},
+		IsHidden: step.Event == nil,
+	}
 	switch {
 	case step.Aborted || step.Event != nil && step.Event.IsConnectionAttempt():
 		origin.Component, origin.Outcome = step.To, AbortedCall
 	case step.Kind == wire.KindCall && (step.TimedOut || !step.Failure):
 		origin.Component, origin.Outcome = step.To, NoTimelyReply
 	case step.Event != nil && !step.Event.Outbound:
-		origin.NextKey, origin.NextTime = stitch.NewLocator(b.host, &step.Event.Message).Hash, step.Event.Time
+		origin.NextKey = stitch.NewLocator(b.host, &step.Event.Message).Hash
+		origin.NextTime = step.Event.Time
 	}
 	if step.Kind == wire.KindReply && step.Parent != infer.NoStep {
 		origin.CallType = run.Steps[step.Parent].Type

@@ -36,12 +36,18 @@ func DecodeEntryHeader(data []byte, slot timeline.Slot) (EntryHeader, error) {
 }
 
 func (d *decoder) readEntryHeader(start int64) EntryHeader {
-	return EntryHeader{Provenance: d.ReadBytes(d.readLength()), UpdateProvenance: d.ReadBytes(d.readLength()), Missing: d.readMissing(start)}
+	return EntryHeader{
+		Provenance:       d.ReadBytes(d.readLength()),
+		UpdateProvenance: d.ReadBytes(d.readLength()),
+		Missing:          d.readMissing(start),
+	}
 }
 
 // DecodeEntry is the inverse of EncodeEntry.
 func (r *Rules) DecodeEntry(data []byte, slot timeline.Slot) (*Entry, error) {
-	d, start, limits := decoder{varint.NewReader(data)}, slot.Range().Start, r.getDimensions()
+	d := decoder{varint.NewReader(data)}
+	start := slot.Range().Start
+	limits := r.getDimensions()
 	entry := &Entry{EntryHeader: d.readEntryHeader(start), Reach: d.readRange(start), Traffic: d.readTraffic(start)}
 	for range d.readLength() {
 		entry.OpenCalls = append(entry.OpenCalls, OpenCall{start + d.ReadSigned(), uint64(d.ReadSigned())})

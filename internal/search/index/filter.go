@@ -51,7 +51,8 @@ func isHiddenType(m *model.Model, name string) bool {
 				continue
 			}
 			isSent = true
-			if step.Operation == model.Reply && !isHiddenType(m, rule.Trigger) || step.Operation != model.Reply && crossesHosts(m.Deployment, rule.Class, step.To) {
+			if step.Operation == model.Reply && !isHiddenType(m, rule.Trigger) ||
+				step.Operation != model.Reply && crossesHosts(m.Deployment, rule.Class, step.To) {
 				return false
 			}
 		}
@@ -70,7 +71,8 @@ func crossesHosts(site *deployment.Deployment, senderClass, receiverClass string
 
 // maySeparate reports whether two components can be on different hosts.
 func maySeparate(site *deployment.Deployment, a, b deployment.ComponentIndex) bool {
-	return site.GetComponentHost(a) != site.GetComponentHost(b) || len(site.Components[a].StandbyHosts)+len(site.Components[b].StandbyHosts) > 0
+	return site.GetComponentHost(a) != site.GetComponentHost(b) ||
+		len(site.Components[a].StandbyHosts)+len(site.Components[b].StandbyHosts) > 0
 }
 
 // isHidden reports whether the deployment lets component exchange messages only with others on its host.
@@ -139,7 +141,8 @@ func newMatcher(m *model.Model, filter Filter) (*matcher, error) {
 
 // matchGroup reports whether some findings of group may match, and whether all of them do.
 func (m *matcher) matchGroup(group Group) (matchesSome, matchesAll bool) {
-	matchesSome = !m.excludedKinds[group.Kind] && (m.typeIndex < 0 || m.typeIndex == group.Type) && (m.responsible < 0 || m.responsible == group.Component)
+	matchesSome = !m.excludedKinds[group.Kind] && (m.typeIndex < 0 || m.typeIndex == group.Type) &&
+		(m.responsible < 0 || m.responsible == group.Component)
 	cause := &group.Cause
 	matchesSome = matchesSome && (m.causeType < 0 || m.causeType == cause.Type || m.causeType == cause.CallType) &&
 		(m.causeComponent < 0 || m.causeComponent == cause.Component)

@@ -17,7 +17,8 @@ import (
 //	dependencies: coverage version, reach start, reach end, range count, {host, reason, detail, start, end}...
 //	summary:      host count, {message count, hole count, last message}..., {group, row count, byte count, first time, last time}...
 //	group:        kind, type, component, and the type, call type, component and outcome of the cause
-//	rows:         {time, other component, host, peer, outbound, connection error, key, duration, fields, call type, call fields, hidden origin, next key, [next time]}..., in the order of the groups
+//	rows:         {time, other component, host, peer, outbound, connection error, key, duration, fields, call type,
+//	              call fields, hidden origin, next key, [next time]}..., in the order of the groups
 const (
 	dependencySection = iota
 	summarySection
@@ -78,11 +79,14 @@ func encodeContent(content *Content) [][]byte {
 		summary = appendTraffic(summary, traffic, start)
 	}
 	for sorted := sortByGroup(content.Findings); len(sorted) > 0; {
-		first, rowCount, offset := sorted[0], 0, len(rows)
+		first := sorted[0]
+		rowCount := 0
+		offset := len(rows)
 		for ; rowCount < len(sorted) && sorted[rowCount].groupKey == first.groupKey; rowCount++ {
 			rows = appendRow(rows, sorted[rowCount].Finding, start)
 		}
-		summary = appendIntegers(appendGroup(summary, first.getGroup()), int64(rowCount), int64(len(rows)-offset), first.Time-start, sorted[rowCount-1].Time-start)
+		summary = appendIntegers(appendGroup(summary, first.getGroup()), int64(rowCount), int64(len(rows)-offset),
+			first.Time-start, sorted[rowCount-1].Time-start)
 		sorted = sorted[rowCount:]
 	}
 	return [][]byte{dependencySection: appendDependencies(nil, content.Dependencies, start), summarySection: summary, rowSection: rows}
@@ -141,7 +145,8 @@ func (d *decoder) readMissing(start int64) (ranges []timeline.Missing) {
 }
 
 func decodeDependencies(section []byte, block Block) (Dependencies, error) {
-	d, start := decoder{varint.NewReader(section)}, block.Range().Start
+	d := decoder{varint.NewReader(section)}
+	start := block.Range().Start
 	dependencies := Dependencies{CoverageVersion: uint64(d.ReadSigned()), Reach: d.readRange(start), Missing: d.readMissing(start)}
 	return dependencies, d.getError()
 }
@@ -167,14 +172,14 @@ func appendGroup(buffer []byte, group Group) []byte {
 
 func (d *decoder) readGroup(limits *dimensions) Group {
 	return Group{
-		Kind(max(0, d.readIndex(len(KindNames)))),
-		wire.TypeIndex(d.readIndex(limits.typeCount)),
-		deployment.ComponentIndex(d.readIndex(limits.componentCount)),
-		Cause{
-			wire.TypeIndex(d.readIndex(limits.typeCount)),
-			wire.TypeIndex(d.readIndex(limits.typeCount)),
-			deployment.ComponentIndex(d.readIndex(limits.componentCount)),
-			Outcome(max(0, d.readIndex(len(OutcomeNames)))),
+		Kind:      Kind(max(0, d.readIndex(len(KindNames)))),
+		Type:      wire.TypeIndex(d.readIndex(limits.typeCount)),
+		Component: deployment.ComponentIndex(d.readIndex(limits.componentCount)),
+		Cause: Cause{
+			Type:      wire.TypeIndex(d.readIndex(limits.typeCount)),
+			CallType:  wire.TypeIndex(d.readIndex(limits.typeCount)),
+			Component: deployment.ComponentIndex(d.readIndex(limits.componentCount)),
+			Outcome:   Outcome(max(0, d.readIndex(len(OutcomeNames)))),
 		},
 	}
 }
@@ -200,9 +205,12 @@ func convertFlag(flag bool) int64 {
 
 // readRow overwrites finding, and reuses its field slices.
 func (d *decoder) readRow(finding *Finding, group Group, start int64, limits *dimensions) {
-	finding.Kind, finding.Type, finding.Time = group.Kind, group.Type, start+d.ReadSigned()
+	finding.Kind = group.Kind
+	finding.Type = group.Type
+	finding.Time = start + d.ReadSigned()
 	responsible, other := finding.getRoles()
-	*responsible, *other = group.Component, deployment.ComponentIndex(d.readIndex(limits.componentCount))
+	*responsible = group.Component
+	*other = deployment.ComponentIndex(d.readIndex(limits.componentCount))
 	finding.Host = deployment.HostIndex(max(0, d.readIndex(limits.hostCount)))
 	finding.Peer = deployment.HostIndex(d.readIndex(limits.hostCount))
 	finding.Outbound = d.ReadSigned() == 1
@@ -237,7 +245,8 @@ func (d *decoder) readValues(values []wire.Value) []wire.Value {
 	for range d.readLength() {
 		var value wire.Value
 		encoding := d.ReadSigned()
-		if value.Present = encoding != absentValue; value.Present {
+		value.Present = encoding != absentValue
+		if value.Present {
 			value.Number = uint64(d.ReadSigned())
 		}
 		if encoding == textValue {

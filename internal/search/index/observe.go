@@ -79,7 +79,8 @@ func BuildEntry(ctx context.Context, rules *Rules, observer Observer, host deplo
 // only the searches for the replies to previous.OpenCalls, and so reads few tiles and no solution. The caller sets UpdateProvenance.
 func UpdateEntry(ctx context.Context, rules *Rules, observer Observer, host deployment.HostIndex, previous *Entry) (*Entry, error) {
 	b := &entryBuilder{ctx: ctx, rules: rules, observer: observer, host: host, entry: *previous}
-	b.entry.Missing, b.entry.OpenCalls = slices.Clone(previous.BaseMissing), nil
+	b.entry.Missing = slices.Clone(previous.BaseMissing)
+	b.entry.OpenCalls = nil
 	isOpen := make(map[OpenCall]bool, len(previous.OpenCalls))
 	for _, call := range previous.OpenCalls {
 		isOpen[call] = true
@@ -116,7 +117,8 @@ func (b *entryBuilder) findCall(open OpenCall) (*wire.Event, error) {
 	}
 	for index := range observation.Events {
 		event := &observation.Events[index]
-		if event.Time == open.Time && event.Kind == wire.KindCall && event.Origin == wire.Captured && b.newRecord(&event.Message).Key == open.Key {
+		if event.Time == open.Time && event.Kind == wire.KindCall && event.Origin == wire.Captured &&
+			b.newRecord(&event.Message).Key == open.Key {
 			return event, nil
 		}
 	}
@@ -139,7 +141,9 @@ func (b *entryBuilder) addTile(tile timeline.Tile) error {
 	}
 	for index := range observation.Resets {
 		reset := b.newRecord(&observation.Resets[index])
-		reset.Type, reset.From, reset.To = wire.UnknownType, deployment.UnknownComponent, deployment.UnknownComponent
+		reset.Type = wire.UnknownType
+		reset.From = deployment.UnknownComponent
+		reset.To = deployment.UnknownComponent
 		b.addSighting(Finding{reset, Reset})
 	}
 	return nil
@@ -212,7 +216,8 @@ func (b *entryBuilder) addFailure(event *wire.Event) error {
 			return err
 		}
 		if index := infer.FindEventIndex(observation.Events, *event.Call); index >= 0 {
-			failure.CallType, failure.CallFields = observation.Events[index].Type, observation.Events[index].Fields
+			failure.CallType = observation.Events[index].Type
+			failure.CallFields = observation.Events[index].Fields
 		}
 	}
 	var err error
@@ -240,10 +245,13 @@ func (b *entryBuilder) addCall(call, reply *wire.Event) (err error) {
 		}
 		b.addSearchMissing(call, missing)
 	}
-	kind, duration, connectionError := Unanswered, int64(0), call.ConnectionError
+	kind := Unanswered
+	duration := int64(0)
+	connectionError := call.ConnectionError
 	switch {
 	case reply == nil:
-		if duration = b.measureSilence(call, missing); duration < min(minSilence, b.rules.Model.Parameters.MaxActivation) {
+		duration = b.measureSilence(call, missing)
+		if duration < min(minSilence, b.rules.Model.Parameters.MaxActivation) {
 			return nil
 		}
 	case reply.IsConnectionFailure():
@@ -271,7 +279,10 @@ func (b *entryBuilder) addSearchMissing(call *wire.Event, missing []timeline.Mis
 
 // measureSilence returns for how long after call the tap would have seen a reply.
 func (b *entryBuilder) measureSilence(call *wire.Event, missing []timeline.Missing) int64 {
-	end := findCoverageEnd(missing, b.rules.Model.Deployment.Hosts[b.host].Name, timeline.Range{Start: call.Time, End: call.Time + b.rules.Model.Parameters.MaxActivation})
+	end := findCoverageEnd(missing, b.rules.Model.Deployment.Hosts[b.host].Name, timeline.Range{
+		Start: call.Time,
+		End:   call.Time + b.rules.Model.Parameters.MaxActivation,
+	})
 	return end - call.Time
 }
 
@@ -286,7 +297,8 @@ func findCoverageEnd(missing []timeline.Missing, host string, span timeline.Rang
 }
 
 func (b *entryBuilder) extendActivity(event *wire.Event) {
-	key, record := streamKey{event.From, event.Type}, b.newRecord(&event.Message)
+	key := streamKey{event.From, event.Type}
+	record := b.newRecord(&event.Message)
 	if index, found := b.activities[key]; found && record.Time-b.entry.Activities[index].Last.Time <= maxActivityGap {
 		b.entry.Activities[index].Last = record
 		return

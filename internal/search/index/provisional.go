@@ -13,7 +13,7 @@ const Lookahead = max(minSilence, wire.MaxSkew)
 // mayChangeMatch reports whether a group of absent messages matches now, or could after a late reply.
 func (s *scanner) mayChangeMatch(group Group) bool {
 	matchesNow, _ := s.matcher.matchGroup(group)
-	matchesAsTimeout, _ := s.matcher.matchGroup(Group{Timeout, group.Type, group.Component, group.Cause})
+	matchesAsTimeout, _ := s.matcher.matchGroup(Group{Kind: Timeout, Type: group.Type, Component: group.Component, Cause: group.Cause})
 	return matchesNow || group.Kind == Unanswered && matchesAsTimeout
 }
 
@@ -39,7 +39,8 @@ func (s *scanner) addPendingRanges(dependencies []timeline.Missing) error {
 				reach.End = reach.Start + max(minSilence, missedPeriods*s.finding.Duration)
 			}
 			dependencies = slices.DeleteFunc(dependencies, func(dependency timeline.Missing) bool {
-				isPending := dependency.Overlaps(reach.Widen(wire.MaxSkew)) && (dependency.Host == hosts[s.finding.Host].Name || s.finding.Peer >= 0 && dependency.Host == hosts[s.finding.Peer].Name)
+				isPending := dependency.Overlaps(reach.Widen(wire.MaxSkew)) &&
+					(dependency.Host == hosts[s.finding.Host].Name || s.finding.Peer >= 0 && dependency.Host == hosts[s.finding.Peer].Name)
 				if isPending {
 					s.tally.Pending = append(s.tally.Pending, dependency)
 				}

@@ -44,7 +44,12 @@ type rollup struct {
 // Rollup returns the content of block. The caller sets CoverageVersion.
 func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 	hosts := rules.Model.Deployment.Hosts
-	r := &rollup{rules, block, make([]*hostHistory, len(hosts)), map[deployment.HostIndex]timeline.Range{}}
+	r := &rollup{
+		rules:         rules,
+		block:         block,
+		histories:     make([]*hostHistory, len(hosts)),
+		requiredSpans: map[deployment.HostIndex]timeline.Range{},
+	}
 	span := block.Range()
 	for host := range deployment.HostIndex(len(hosts)) {
 		if hosts[host].IsCaptured() {
@@ -65,7 +70,8 @@ func Rollup(rules *Rules, block Block, source RollupSource) (*Content, error) {
 // requireHistory requests another pass, unless the history of host includes [start, end).
 func (r *rollup) requireHistory(host deployment.HostIndex, start, end int64) {
 	history := r.getHistory(host)
-	if start = max(start, 0); history == nil || history.span.Start <= start && end <= history.span.End {
+	start = max(start, 0)
+	if history == nil || history.span.Start <= start && end <= history.span.End {
 		return
 	}
 	r.requiredSpans[host] = r.requiredSpans[host].Hull(history.span).Hull(timeline.Range{Start: start, End: end})
@@ -89,7 +95,8 @@ func (r *rollup) extendHistories(source RollupSource) error {
 		}
 	}
 	clear(r.requiredSpans)
-	slots, concurrency := slices.Sorted(maps.Keys(hostsBySlot)), 1
+	slots := slices.Sorted(maps.Keys(hostsBySlot))
+	concurrency := 1
 	if source.IsConcurrent {
 		concurrency = maxReadSlots
 	}
@@ -173,7 +180,8 @@ func (r *rollup) mergeSightings() (findings []Finding) {
 		}
 	}
 	for _, sighting := range sightings {
-		isCopy := !sighting.Outbound && slices.ContainsFunc(sendTimes[getKey(sighting)], func(time int64) bool { return isNear(time, sighting.Time) })
+		isCopy := !sighting.Outbound &&
+			slices.ContainsFunc(sendTimes[getKey(sighting)], func(time int64) bool { return isNear(time, sighting.Time) })
 		if !isCopy && r.block.Range().Contains(sighting.Time) {
 			finding := *sighting
 			finding.Origin = sent.resolveOrigin(finding.Origin)

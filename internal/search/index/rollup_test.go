@@ -39,8 +39,16 @@ func newTestModel(t testing.TB, hostCount int) *model.Model {
 	var site deployment.Deployment
 	for host := range hostCount {
 		name := fmt.Sprint("host-", host)
-		site.Hosts = append(site.Hosts, deployment.Host{Name: name, Addresses: []netip.Addr{netip.AddrFrom4([4]byte{10, 0, byte(host >> 8), byte(host)})}})
-		site.Components = append(site.Components, deployment.Component{ID: uint64(host + 1), Name: fmt.Sprint("point-", host), Class: "Point", Host: name})
+		site.Hosts = append(site.Hosts, deployment.Host{
+			Name:      name,
+			Addresses: []netip.Addr{netip.AddrFrom4([4]byte{10, 0, byte(host >> 8), byte(host)})},
+		})
+		site.Components = append(site.Components, deployment.Component{
+			ID:    uint64(host + 1),
+			Name:  fmt.Sprint("point-", host),
+			Class: "Point",
+			Host:  name,
+		})
 	}
 	m := &model.Model{
 		Protocol:   &protocol.Description{},
@@ -48,7 +56,12 @@ func newTestModel(t testing.TB, hostCount int) *model.Model {
 		Types: []wire.Type{
 			{Name: "Move", Kind: wire.KindCall, Fields: []wire.Field{{Name: "route"}}},
 			{Name: "Moved", Kind: wire.KindReply},
-			{Name: "Jammed", Kind: wire.KindReply, Failure: true, Fields: []wire.Field{{Name: "reason", ValueNames: map[uint64]string{1: "Ice"}}}},
+			{
+				Name:    "Jammed",
+				Kind:    wire.KindReply,
+				Failure: true,
+				Fields:  []wire.Field{{Name: "reason", ValueNames: map[uint64]string{1: "Ice"}}},
+			},
 			{Name: "Heartbeat", Kind: wire.KindEvent},
 		},
 		Rules: []model.Rule{
@@ -78,16 +91,26 @@ type testTaps struct {
 
 func convertTime(milliseconds int64) int64 { return testBlock.Range().Start + milliseconds*millisecond }
 
-// send records a message that the given taps captured, and that the other recovered. Without a tap it is lost.
+// recordMessage records a message that the given taps captured, and that the other recovered. Without a tap it is lost.
 // Calls go from host 0 to host 1, and everything else back. A reply answers the latest call.
-func (s *testTaps) send(typeIndex wire.TypeIndex, milliseconds int64, taps ...deployment.HostIndex) {
-	message := wire.Message{ID: wire.ID{Sequence: uint64(len(s.events[0]))}, Type: typeIndex, Kind: s.model.Types[typeIndex].Kind, From: 1, Failure: typeIndex == jammedType}
+func (s *testTaps) recordMessage(typeIndex wire.TypeIndex, milliseconds int64, taps ...deployment.HostIndex) {
+	message := wire.Message{
+		ID:      wire.ID{Sequence: uint64(len(s.events[0]))},
+		Type:    typeIndex,
+		Kind:    s.model.Types[typeIndex].Kind,
+		From:    1,
+		Failure: typeIndex == jammedType,
+	}
 	if typeIndex == moveType {
-		message.From, message.To, message.Fields = 0, 1, []wire.Value{wire.NewNumberValue(12)}
+		message.From = 0
+		message.To = 1
+		message.Fields = []wire.Value{wire.NewNumberValue(12)}
 	}
 	for tap := range deployment.HostIndex(2) {
 		event := wire.Event{Message: message}
-		event.Peer, event.Outbound, event.Time = 1-tap, int(tap) == int(message.From), convertTime(milliseconds+(3+s.skew)*int64(tap))
+		event.Peer = 1 - tap
+		event.Outbound = int(tap) == int(message.From)
+		event.Time = convertTime(milliseconds + (3+s.skew)*int64(tap))
 		if len(taps) == 0 {
 			event.Origin = wire.Lost
 		} else if !slices.Contains(taps, tap) {
@@ -102,20 +125,22 @@ func (s *testTaps) send(typeIndex wire.TypeIndex, milliseconds int64, taps ...de
 
 // abortCall records that the callee closed the connection of the latest call.
 func (s *testTaps) abortCall(milliseconds int64) {
-	s.send(jammedType, milliseconds, 0, 1)
+	s.recordMessage(jammedType, milliseconds, 0, 1)
 	for _, events := range s.events {
-		events[len(events)-1].Type, events[len(events)-1].ConnectionError = wire.UnknownType, wire.ConnectionAborted
+		events[len(events)-1].Type = wire.UnknownType
+		events[len(events)-1].ConnectionError = wire.ConnectionAborted
 	}
 }
 
 func (s *testTaps) sendHeartbeats(start, end, period int64, taps ...deployment.HostIndex) {
 	for milliseconds := start; milliseconds <= end; milliseconds += period {
-		s.send(heartbeatType, milliseconds, taps...)
+		s.recordMessage(heartbeatType, milliseconds, taps...)
 	}
 }
 
 func (s *testTaps) listMissing(host deployment.HostIndex, span timeline.Range) []timeline.Missing {
-	if span.Start = max(span.Start, convertTime(s.coverageEnds[host])); s.coverageEnds[host] == 0 || span.IsEmpty() {
+	span.Start = max(span.Start, convertTime(s.coverageEnds[host]))
+	if s.coverageEnds[host] == 0 || span.IsEmpty() {
 		return nil
 	}
 	return []timeline.Missing{{Host: s.model.Deployment.Hosts[host].Name, Range: span, Reason: timeline.NotFlushed}}
@@ -156,9 +181,10 @@ func (s *testTaps) buildEntry(t *testing.T, rules *Rules, host deployment.HostIn
 func (s *testTaps) describeFindings(t *testing.T, rules *Rules) string {
 	var descriptions []string
 	for block := testBlock - 1; block <= testBlock+1; block++ {
-		content, err := Rollup(rules, block, RollupSource{ReadEntries: func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
-			return EntrySet{0: s.buildEntry(t, rules, 0, slot), 1: s.buildEntry(t, rules, 1, slot)}, nil
-		}})
+		content, err := Rollup(rules, block,
+			RollupSource{ReadEntries: func(slot timeline.Slot, _ []deployment.HostIndex) (EntrySet, error) {
+				return EntrySet{0: s.buildEntry(t, rules, 0, slot), 1: s.buildEntry(t, rules, 1, slot)}, nil
+			}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -181,38 +207,104 @@ func TestRollupCountsEachFindingOnce(t *testing.T) {
 		name, expected string
 		record         func()
 	}{
-		{"answered call", "", func() { s.send(moveType, 100, 0, 1); s.send(movedType, 110, 0, 1) }},
-		{"answered across a slot boundary", "", func() { s.send(moveType, 1990, 0, 1); s.send(movedType, 1999, 0, 1) }},
-		{"failure seen twice", "failure at 110 with its call", func() { s.send(moveType, 100, 0, 1); s.send(jammedType, 107, 0, 1) }},
-		{"failure missed by its sender's tap", "failure at 110 with its call", func() { s.send(moveType, 100, 0, 1); s.send(jammedType, 110, 0) }},
-		{"call known only to the other tap", "failure at 113 with its call", func() { s.send(moveType, 100, 0); s.send(jammedType, 110, 0, 1) }},
-		{"sightings in different blocks", "failure at 10002 with its call", func() { s.send(moveType, 9990, 0, 1); s.send(jammedType, 9999, 0, 1) }},
-		{"sender's clock 1.5 s ahead", "failure at 10513 with its call", func() { s.skew = 1500; s.send(moveType, 9000, 0, 1); s.send(jammedType, 9010, 0, 1) }},
-		{"sender's clock 1.9 s behind", "failure at -1787 with its call", func() { s.skew = -1900; s.send(moveType, 100, 0); s.send(jammedType, 110, 0, 1) }},
-		{"no reply, with 1.9 s of skew", "unanswered at 9000 for 40000", func() { s.skew = 1900; s.send(moveType, 9000, 0, 1) }},
-		{"reply missed by one tap, with 1.9 s of skew", "", func() { s.skew = -1900; s.send(moveType, 1500, 0, 1); s.send(movedType, 1510, 1) }},
-		{"late reply", "timeout at 100 for 80", func() { s.send(moveType, 100, 0, 1); s.send(movedType, 180, 0, 1) }},
+		{"answered call", "", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.recordMessage(movedType, 110, 0, 1)
+		}},
+		{"answered across a slot boundary", "", func() {
+			s.recordMessage(moveType, 1990, 0, 1)
+			s.recordMessage(movedType, 1999, 0, 1)
+		}},
+		{"failure seen twice", "failure at 110 with its call", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.recordMessage(jammedType, 107, 0, 1)
+		}},
+		{"failure missed by its sender's tap", "failure at 110 with its call", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.recordMessage(jammedType, 110, 0)
+		}},
+		{"call known only to the other tap", "failure at 113 with its call", func() {
+			s.recordMessage(moveType, 100, 0)
+			s.recordMessage(jammedType, 110, 0, 1)
+		}},
+		{"sightings in different blocks", "failure at 10002 with its call", func() {
+			s.recordMessage(moveType, 9990, 0, 1)
+			s.recordMessage(jammedType, 9999, 0, 1)
+		}},
+		{"sender's clock 1.5 s ahead", "failure at 10513 with its call", func() {
+			s.skew = 1500
+			s.recordMessage(moveType, 9000, 0, 1)
+			s.recordMessage(jammedType, 9010, 0, 1)
+		}},
+		{"sender's clock 1.9 s behind", "failure at -1787 with its call", func() {
+			s.skew = -1900
+			s.recordMessage(moveType, 100, 0)
+			s.recordMessage(jammedType, 110, 0, 1)
+		}},
+		{"no reply, with 1.9 s of skew", "unanswered at 9000 for 40000", func() {
+			s.skew = 1900
+			s.recordMessage(moveType, 9000, 0, 1)
+		}},
+		{"reply missed by one tap, with 1.9 s of skew", "", func() {
+			s.skew = -1900
+			s.recordMessage(moveType, 1500, 0, 1)
+			s.recordMessage(movedType, 1510, 1)
+		}},
+		{"late reply", "timeout at 100 for 80", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.recordMessage(movedType, 180, 0, 1)
+		}},
 		{"failure two blocks after its call", "timeout at -9000 for 25000, failure at 16003 with its call", func() {
-			s.send(moveType, -9000, 0, 1)
-			s.send(jammedType, 16000, 0, 1)
+			s.recordMessage(moveType, -9000, 0, 1)
+			s.recordMessage(jammedType, 16000, 0, 1)
 		}},
-		{"no reply", "unanswered at 100 for 40000", func() { s.send(moveType, 100, 0, 1) }},
-		{"callee's host is down", "unanswered at 100 for 40000", func() { s.send(moveType, 100, 0); s.coverageEnds[1] = 50 }},
-		{"callee closes the connection", "unanswered at 100 for 7", func() { s.send(moveType, 100, 0, 1); s.abortCall(107) }},
-		{"captures end 2 s after the call", "unanswered at 100 for 2000", func() { s.send(moveType, 100, 0, 1); s.coverageEnds = [2]int64{2100, 2100} }},
+		{"no reply", "unanswered at 100 for 40000", func() { s.recordMessage(moveType, 100, 0, 1) }},
+		{"callee's host is down", "unanswered at 100 for 40000", func() {
+			s.recordMessage(moveType, 100, 0)
+			s.coverageEnds[1] = 50
+		}},
+		{"callee closes the connection", "unanswered at 100 for 7", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.abortCall(107)
+		}},
+		{"captures end 2 s after the call", "unanswered at 100 for 2000", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.coverageEnds = [2]int64{2100, 2100}
+		}},
 		{"no reply before the id is reused", "unanswered at 100 for 40000", func() {
-			s.send(moveType, 100, 0, 1)
-			s.send(moveType, 5990, 0, 1)
-			s.send(movedType, 6010, 0, 1)
+			s.recordMessage(moveType, 100, 0, 1)
+			s.recordMessage(moveType, 5990, 0, 1)
+			s.recordMessage(movedType, 6010, 0, 1)
 		}},
-		{"reply missed by one tap", "", func() { s.send(moveType, 100, 0, 1); s.send(movedType, 110, 1) }},
-		{"each tap missed one message", "", func() { s.send(moveType, 100, 0); s.send(movedType, 110, 1) }},
-		{"reply in a hole at both taps", "", func() { s.send(moveType, 100, 0, 1); s.send(movedType, 110) }},
-		{"captures end soon after the call", "", func() { s.send(moveType, 100, 0, 1); s.coverageEnds = [2]int64{300, 300} }},
+		{"reply missed by one tap", "", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.recordMessage(movedType, 110, 1)
+		}},
+		{"each tap missed one message", "", func() {
+			s.recordMessage(moveType, 100, 0)
+			s.recordMessage(movedType, 110, 1)
+		}},
+		{"reply in a hole at both taps", "", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.recordMessage(movedType, 110)
+		}},
+		{"captures end soon after the call", "", func() {
+			s.recordMessage(moveType, 100, 0, 1)
+			s.coverageEnds = [2]int64{300, 300}
+		}},
 		{"heartbeats stop", "stopped at 5003", func() { s.sendHeartbeats(0, 5000, 200, 0, 1) }},
-		{"heartbeats pause", "stopped at 1003", func() { s.sendHeartbeats(0, 1000, 200, 0, 1); s.sendHeartbeats(3000, 30000, 200, 0, 1) }},
-		{"heartbeats continue at the other tap", "", func() { s.sendHeartbeats(0, 5000, 200, 1); s.sendHeartbeats(0, 30000, 200, 0) }},
-		{"heartbeats end with the captures", "", func() { s.sendHeartbeats(0, 5000, 200, 0, 1); s.coverageEnds = [2]int64{5100, 5100} }},
+		{"heartbeats pause", "stopped at 1003", func() {
+			s.sendHeartbeats(0, 1000, 200, 0, 1)
+			s.sendHeartbeats(3000, 30000, 200, 0, 1)
+		}},
+		{"heartbeats continue at the other tap", "", func() {
+			s.sendHeartbeats(0, 5000, 200, 1)
+			s.sendHeartbeats(0, 30000, 200, 0)
+		}},
+		{"heartbeats end with the captures", "", func() {
+			s.sendHeartbeats(0, 5000, 200, 0, 1)
+			s.coverageEnds = [2]int64{5100, 5100}
+		}},
 		{"heartbeats are slower than in the profile", "", func() { s.sendHeartbeats(0, 30000, 3000, 0, 1) }},
 	}
 	rules := NewRules(newTestModel(t, 2))
@@ -231,14 +323,15 @@ func (s *testTaps) FindRun(context.Context, stitch.Probe) (stitch.Match, error) 
 }
 
 func TestUpdatedEntryEqualsARebuiltOne(t *testing.T) {
-	rules, slot := NewRules(newTestModel(t, 2)), timeline.SlotAt(convertTime(0))
+	rules := NewRules(newTestModel(t, 2))
+	slot := timeline.SlotAt(convertTime(0))
 	taps := &testTaps{model: rules.Model}
-	taps.send(moveType, 100, 0, 1) // never answered
-	taps.send(moveType, 1900, 0, 1)
+	taps.recordMessage(moveType, 100, 0, 1) // never answered
+	taps.recordMessage(moveType, 1900, 0, 1)
 	var entry *Entry
 	for step, coverageEnd := range []int64{2500, 3500, 6000, 0} {
 		if coverageEnd == 6000 {
-			taps.send(movedType, 4000, 0, 1)
+			taps.recordMessage(movedType, 4000, 0, 1)
 		}
 		taps.coverageEnds[0] = coverageEnd
 		expected := taps.buildEntry(t, rules, 0, slot)

@@ -50,7 +50,8 @@ func NewRules(m *model.Model) *Rules {
 
 func (e *expectation) addStep(rule *model.Rule, step *model.Step) {
 	if step.Operation == model.Call {
-		if e.timeout = max(e.timeout, step.Timeout); step.Timeout == 0 {
+		e.timeout = max(e.timeout, step.Timeout)
+		if step.Timeout == 0 {
 			e.timeout = noTimeout
 		}
 	}

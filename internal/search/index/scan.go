@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -208,8 +209,11 @@ func (s *scanner) scanFile(file *sectionReader) (err error) {
 
 // decodeSummary fills in s.traffic, and s.groups with the groups that may hold a match.
 func (s *scanner) decodeSummary() error {
-	d, span := decoder{varint.NewReader(s.section)}, s.block.Range()
-	s.traffic, s.groups, s.openGroups = s.traffic[:0], s.groups[:0], s.openGroups[:0]
+	d := decoder{varint.NewReader(s.section)}
+	span := s.block.Range()
+	s.traffic = s.traffic[:0]
+	s.groups = s.groups[:0]
+	s.openGroups = s.openGroups[:0]
 	for range d.readIndex(s.limits.hostCount + 1) {
 		s.traffic = append(s.traffic, d.readTraffic(span.Start))
 	}
@@ -218,7 +222,9 @@ func (s *scanner) decodeSummary() error {
 		group := groupRows{start: offset, Group: d.readGroup(&s.limits)}
 		group.rowCount = d.ReadSigned()
 		offset += d.ReadSigned()
-		group.end, group.firstTime, group.lastTime = offset, span.Start+d.ReadSigned(), span.Start+d.ReadSigned()
+		group.end = offset
+		group.firstTime = span.Start + d.ReadSigned()
+		group.lastTime = span.Start + d.ReadSigned()
 		if (group.Kind == Unanswered || group.Kind == Stopped) && s.mayChangeMatch(group.Group) {
 			s.openGroups = append(s.openGroups, group)
 		}
@@ -238,11 +244,13 @@ func (s *scanner) hasEarlierExample(group groupRows) bool {
 // visitRows reads each row of group into s.finding, and calls visit if it lies in s.Span.
 func (s *scanner) visitRows(group groupRows, visit func()) error {
 	if group.start < 0 || group.end < group.start || group.end > int64(len(s.section)) {
-		return errCorrupt
+		return fmt.Errorf("%w: rows [%d, %d) exceed their section of %d bytes", errCorrupt, group.start, group.end, len(s.section))
 	}
-	d, start := decoder{varint.NewReader(s.section[group.start:group.end])}, s.block.Range().Start
+	d := decoder{varint.NewReader(s.section[group.start:group.end])}
+	start := s.block.Range().Start
 	for d.Len() > 0 {
-		if d.readRow(&s.finding, group.Group, start, &s.limits); !d.HasFailed() && s.Span.Contains(s.finding.Time) {
+		d.readRow(&s.finding, group.Group, start, &s.limits)
+		if !d.HasFailed() && s.Span.Contains(s.finding.Time) {
 			visit()
 		}
 	}
@@ -264,7 +272,7 @@ func (s *scanner) scanRows(group groupRows) error {
 	return err
 }
 
-// acceptsPosition reports whether the page has room, or ends at or after position.
+// acceptsPosition reports whether the page has capacity, or ends at or after position.
 func (s *scanner) acceptsPosition(position Position) bool {
 	findings := s.tally.Findings
 	return len(findings) < s.Limit || s.Limit > 0 && position.Compare(findings[s.Limit-1].Position()) <= 0
@@ -277,7 +285,9 @@ func (s *scanner) listFinding() {
 	}
 	finding := s.finding
 	finding.Fields, finding.CallFields = slices.Clone(finding.Fields), slices.Clone(finding.CallFields)
-	index, _ := slices.BinarySearchFunc(s.tally.Findings, position, func(other Finding, target Position) int { return other.Position().Compare(target) })
+	index, _ := slices.BinarySearchFunc(s.tally.Findings, position, func(other Finding, target Position) int {
+		return other.Position().Compare(target)
+	})
 	findings := slices.Insert(s.tally.Findings, index, finding)
 	s.tally.Findings = findings[:min(s.Limit, len(findings))]
 }

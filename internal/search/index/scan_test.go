@@ -21,14 +21,25 @@ import (
 func generateContent(random *rand.Rand, block Block, hostCount, findingCount int) *Content {
 	content := &Content{Block: block, Traffic: slices.Repeat([]Traffic{{50_000, 40, block.Range().End - 1}}, hostCount)}
 	for range findingCount {
-		from, to, route := random.IntN(hostCount), random.IntN(hostCount), []wire.Value{wire.NewNumberValue(random.Uint64N(20))}
+		from := random.IntN(hostCount)
+		to := random.IntN(hostCount)
+		route := []wire.Value{wire.NewNumberValue(random.Uint64N(20))}
 		finding := Finding{Kind: Timeout, Record: Record{
-			Time: block.Range().Start + random.Int64N(BlockLength), Key: random.Uint64() >> 20, Outbound: true,
-			Host: deployment.HostIndex(from), Peer: deployment.HostIndex(to), From: deployment.ComponentIndex(from), To: deployment.ComponentIndex(to),
-			Type: moveType, Fields: route, CallType: wire.UnknownType,
+			Time:     block.Range().Start + random.Int64N(BlockLength),
+			Key:      random.Uint64() >> 20,
+			Outbound: true,
+			Host:     deployment.HostIndex(from),
+			Peer:     deployment.HostIndex(to),
+			From:     deployment.ComponentIndex(from),
+			To:       deployment.ComponentIndex(to),
+			Type:     moveType,
+			Fields:   route,
+			CallType: wire.UnknownType,
 		}}
 		if random.IntN(4) > 0 {
-			finding.Kind, finding.Type, finding.Fields = Failure, jammedType, []wire.Value{wire.NewNumberValue(random.Uint64N(3))}
+			finding.Kind = Failure
+			finding.Type = jammedType
+			finding.Fields = []wire.Value{wire.NewNumberValue(random.Uint64N(3))}
 			finding.CallType, finding.CallFields = moveType, route
 		}
 		finding.Origin = finding.getOwnOrigin()
@@ -47,13 +58,15 @@ func writeBlock(t testing.TB, store *Store, content *Content) {
 }
 
 func TestScanMatchesLinearSearch(t *testing.T) {
-	random, store := rand.New(rand.NewPCG(1, 1)), NewStore(t.TempDir(), NewRules(newTestModel(t, 5)))
+	random := rand.New(rand.NewPCG(1, 1))
+	store := NewStore(t.TempDir(), NewRules(newTestModel(t, 5)))
 	var blocks []Block
 	var findings []Finding
 	for block := testBlock; block < testBlock+40; block++ {
 		content := generateContent(random, block, 5, random.IntN(60))
 		writeBlock(t, store, content)
-		blocks, findings = append(blocks, block), append(findings, content.Findings...)
+		blocks = append(blocks, block)
+		findings = append(findings, content.Findings...)
 	}
 	slices.SortFunc(findings, func(a, b Finding) int { return a.Position().Compare(b.Position()) })
 	cases := []struct {
@@ -64,17 +77,22 @@ func TestScanMatchesLinearSearch(t *testing.T) {
 		{Filter{Kinds: "Timeout, reset"}, func(f Finding) bool { return f.Kind == Timeout }},
 		{Filter{Type: "Jammed", Component: "point-2"}, func(f Finding) bool { return f.Type == jammedType && (f.From == 2 || f.To == 2) }},
 		{Filter{Responsible: "point-2"}, func(f Finding) bool { return f.getGroup().Component == 2 }},
-		{Filter{Cause: "Jammed", CauseComponent: "point-1"}, func(f Finding) bool { return f.Origin.Type == jammedType && f.Origin.Component == 1 }},
+		{Filter{Cause: "Jammed", CauseComponent: "point-1"},
+			func(f Finding) bool { return f.Origin.Type == jammedType && f.Origin.Component == 1 }},
 		{Filter{Host: "host-3"}, func(f Finding) bool { return f.Host == 3 || f.Peer == 3 }},
 		{Filter{Fields: []string{"reason=Ice", "route=7"}}, func(f Finding) bool {
 			return f.Kind == Failure && f.Fields[0].Number == 1 && f.CallFields[0].Number == 7
 		}},
 	}
 	for iteration := range 100 {
-		testCase, start := cases[iteration%len(cases)], convertTime(random.Int64N(100_000))
+		testCase := cases[iteration%len(cases)]
+		start := convertTime(random.Int64N(100_000))
 		scan := &Scan{
-			Filter: testCase.filter, Span: timeline.Range{Start: start, End: start + 1 + random.Int64N(30*BlockLength)},
-			BucketLength: BlockLength / 2 * (1 + random.Int64N(4)), After: findings[random.IntN(len(findings)/2)].Position(), Limit: 1 + random.IntN(20),
+			Filter:       testCase.filter,
+			Span:         timeline.Range{Start: start, End: start + 1 + random.Int64N(30*BlockLength)},
+			BucketLength: BlockLength / 2 * (1 + random.Int64N(4)),
+			After:        findings[random.IntN(len(findings)/2)].Position(),
+			Limit:        1 + random.IntN(20),
 		}
 		expected := store.NewTally(scan)
 		for _, finding := range findings {
@@ -107,8 +125,13 @@ func TestDamagedBlockCountsAsAbsent(t *testing.T) {
 			if err := os.WriteFile(path, data, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			tally, err := store.ScanBlocks(t.Context(), &Scan{Span: testBlock.Range(), BucketLength: BlockLength, Limit: 9}, []Block{testBlock})
-			if _, readErr := store.ReadDependencies(testBlock); err != nil || len(tally.AbsentBlocks) != 1 || len(tally.Types) > 0 || readErr == nil {
+			tally, err := store.ScanBlocks(t.Context(), &Scan{
+				Span:         testBlock.Range(),
+				BucketLength: BlockLength,
+				Limit:        9,
+			}, []Block{testBlock})
+			_, readErr := store.ReadDependencies(testBlock)
+			if err != nil || len(tally.AbsentBlocks) != 1 || len(tally.Types) > 0 || readErr == nil {
 				t.Fatalf("damage at offset %d: tally %+v, %v; expected the block to be absent and removed", offset, tally, err)
 			}
 		}
@@ -116,14 +139,17 @@ func TestDamagedBlockCountsAsAbsent(t *testing.T) {
 }
 
 func TestRemoveExpiredKeepsNewerFiles(t *testing.T) {
-	root, cutoff := t.TempDir(), time.Now().Add(-time.Hour)
+	root := t.TempDir()
+	cutoff := time.Now().Add(-time.Hour)
 	store := NewStore(root, NewRules(newTestModel(t, 2)))
 	writeBlock(t, store, &Content{Block: testBlock})
 	writeBlock(t, store, &Content{Block: testBlock + 1})
-	if err := errors.Join(os.Chtimes(store.getBlockPath(testBlock), time.Time{}, cutoff.Add(-time.Minute)), RemoveExpired(root, cutoff)); err != nil {
+	err := errors.Join(os.Chtimes(store.getBlockPath(testBlock), time.Time{}, cutoff.Add(-time.Minute)), RemoveExpired(root, cutoff))
+	if err != nil {
 		t.Fatal(err)
 	}
-	if stored := slices.Collect(maps.Keys(maps.Collect(store.ListBlocks([]Block{testBlock, testBlock + 1})))); !slices.Equal(stored, []Block{testBlock + 1}) {
+	stored := slices.Collect(maps.Keys(maps.Collect(store.ListBlocks([]Block{testBlock, testBlock + 1}))))
+	if !slices.Equal(stored, []Block{testBlock + 1}) {
 		t.Errorf("blocks %v remain, expected only the newer one", stored)
 	}
 }
@@ -141,7 +167,8 @@ func FuzzScanSections(f *testing.F) {
 		}
 		tally, _ := store.ScanBlocks(t.Context(), &Scan{Span: testBlock.Range(), BucketLength: 1e9, Limit: 9}, []Block{testBlock})
 		for _, finding := range tally.Findings {
-			if finding.Type > heartbeatType || max(finding.From, finding.To) > 1 || max(finding.Host, finding.Peer) > 1 || finding.Host < 0 {
+			if finding.Type > heartbeatType || max(finding.From, finding.To) > 1 || max(finding.Host, finding.Peer) > 1 ||
+				finding.Host < 0 {
 				t.Errorf("finding %+v has an index outside the model", finding)
 			}
 		}
@@ -153,13 +180,15 @@ func FuzzScanSections(f *testing.F) {
 // links, so every read hits the page cache.
 func BenchmarkScanBlocks(b *testing.B) {
 	const hostCount, blocksPerHour = 600, int(time.Hour) / int(BlockLength)
-	random, store := rand.New(rand.NewPCG(4, 4)), NewStore(b.TempDir(), NewRules(newTestModel(b, hostCount)))
+	random := rand.New(rand.NewPCG(4, 4))
+	store := NewStore(b.TempDir(), NewRules(newTestModel(b, hostCount)))
 	var blocks []Block
 	for offset := range 72 * blocksPerHour {
 		blocks = append(blocks, testBlock+Block(offset))
 		if path := store.getBlockPath(blocks[offset]); offset < blocksPerHour {
 			writeBlock(b, store, generateContent(random, blocks[offset], hostCount, 20_000))
-		} else if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.Link(store.getBlockPath(blocks[offset%blocksPerHour]), path)); err != nil {
+		} else if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700),
+			os.Link(store.getBlockPath(blocks[offset%blocksPerHour]), path)); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -167,7 +196,12 @@ func BenchmarkScanBlocks(b *testing.B) {
 		for _, filter := range []Filter{{Type: "Jammed"}, {Fields: []string{"route=7"}}} {
 			b.Run(fmt.Sprintf("hours=%d/fields=%d", hours, len(filter.Fields)), func(b *testing.B) {
 				length := int64(hours) * int64(time.Hour)
-				scan := &Scan{Filter: filter, Span: timeline.Range{Start: convertTime(0), End: convertTime(0) + length}, BucketLength: length / 120, Limit: 51}
+				scan := &Scan{
+					Filter:       filter,
+					Span:         timeline.Range{Start: convertTime(0), End: convertTime(0) + length},
+					BucketLength: length / 120,
+					Limit:        51,
+				}
 				for b.Loop() {
 					stored := slices.Sorted(maps.Keys(maps.Collect(store.ListBlocks(blocks[:hours*blocksPerHour]))))
 					if tally, err := store.ScanBlocks(b.Context(), scan, stored); err != nil || len(tally.Findings) != scan.Limit {
@@ -181,7 +215,11 @@ func BenchmarkScanBlocks(b *testing.B) {
 
 func TestScanNamesTheUnflushedRangeThatMayHoldAReply(t *testing.T) {
 	store := NewStore(t.TempDir(), NewRules(newTestModel(t, 3)))
-	unflushed := timeline.Missing{Host: "host-1", Range: timeline.Range{Start: convertTime(5000), End: convertTime(12000)}, Reason: timeline.NotFlushed}
+	unflushed := timeline.Missing{
+		Host:   "host-1",
+		Range:  timeline.Range{Start: convertTime(5000), End: convertTime(12000)},
+		Reason: timeline.NotFlushed,
+	}
 	unrelated := unflushed
 	unrelated.Host = "host-2"
 	writeBlock(t, store, &Content{

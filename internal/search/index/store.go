@@ -138,11 +138,11 @@ func (r *sectionReader) readSection(buffer []byte) ([]byte, error) {
 	_, err := io.ReadFull(r, header[:])
 	length := binary.LittleEndian.Uint32(header[:])
 	if err != nil || int64(length) > r.N {
-		return nil, errCorrupt
+		return nil, fmt.Errorf("%w: a section is truncated: it declares %d bytes, and %d remain", errCorrupt, length, r.N)
 	}
 	section := slices.Grow(buffer[:0], int(length))[:length]
 	if _, err := io.ReadFull(r, section); err != nil || crc32.Checksum(section, checksumTable) != binary.LittleEndian.Uint32(header[4:]) {
-		return nil, errCorrupt
+		return nil, fmt.Errorf("%w: a section of %d bytes fails its checksum", errCorrupt, length)
 	}
 	return section, nil
 }

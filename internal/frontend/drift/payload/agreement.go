@@ -48,7 +48,9 @@ func groupLinks(links []Link) (pairs []*typePair) {
 			cmp.Compare(a.Component, b.Component), slices.Compare(a.Source, b.Source), slices.Compare(a.Target, b.Target))
 	})
 	for len(links) > 0 {
-		count := slices.IndexFunc(links, func(l Link) bool { return l.SourceType != links[0].SourceType || l.TargetType != links[0].TargetType })
+		count := slices.IndexFunc(links, func(l Link) bool {
+			return l.SourceType != links[0].SourceType || l.TargetType != links[0].TargetType
+		})
 		if count < 0 {
 			count = len(links)
 		}
@@ -74,14 +76,16 @@ func newTypePair(links []Link) *typePair {
 		if index > 0 && link.Time-links[index-1].Time <= maxControlGap {
 			p.controls[0] = append(p.controls[0], Link{Source: links[index-1].Source, Target: link.Target})
 		}
-		latest[link.Component], p.links = link, append(p.links, link)
+		latest[link.Component] = link
+		p.links = append(p.links, link)
 	}
-	p.links, p.controls = thinLinks(p.links), [2][]Link{thinLinks(p.controls[0]), thinLinks(p.controls[1])}
+	p.links = sampleLinks(p.links)
+	p.controls = [2][]Link{sampleLinks(p.controls[0]), sampleLinks(p.controls[1])}
 	return p
 }
 
-// thinLinks returns at most maxLinks of links, evenly spread.
-func thinLinks(links []Link) []Link {
+// sampleLinks returns at most maxLinks of links, evenly spread.
+func sampleLinks(links []Link) []Link {
 	thinned := make([]Link, min(len(links), maxLinks))
 	for index := range thinned {
 		thinned[index] = links[index*len(links)/len(thinned)]
@@ -93,7 +97,8 @@ func thinLinks(links []Link) []Link {
 func measureAgreement(links []Link, source, target int) float64 {
 	count := 0
 	for _, link := range links {
-		if source >= 0 && target >= 0 && source < len(link.Source) && target < len(link.Target) && link.Source[source] == link.Target[target] {
+		if source >= 0 && target >= 0 && source < len(link.Source) && target < len(link.Target) &&
+			link.Source[source] == link.Target[target] {
 			count++
 		}
 	}

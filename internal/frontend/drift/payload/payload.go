@@ -1,5 +1,5 @@
 // Package payload proposes fields that a protocol description lacks: payload bytes that handlers copy from one
-// message of a request to another, and that therefore tell concurrent requests apart.
+// message of a request to another, and that therefore distinguish concurrent requests.
 //
 // Bytes that agree within requests, and not between neighbouring ones, form clusters across message types. A
 // cluster of least significant bytes is a value. It extends over the more significant bytes that agree in all
@@ -58,7 +58,8 @@ type proposer struct {
 
 // ProposeFields returns the proposals that links support, those with the most messages first. It reorders links.
 func (p *Probe) ProposeFields(links []Link) (proposals []Proposal) {
-	finder, inventedCount := proposer{p, groupLinks(links), map[position]bool{}}, 0
+	finder := proposer{p, groupLinks(links), map[position]bool{}}
+	inventedCount := 0
 	for _, members := range finder.clusterCopies() {
 		proposal := finder.makeProposal(members)
 		if len(proposal.Locations) == 0 {
@@ -78,7 +79,8 @@ func (p *proposer) clusterCopies() (clusters []cluster) {
 	indexes := map[position]int{}
 	findCluster := func(at position) int {
 		if _, found := indexes[at]; !found {
-			indexes[at], clusters = len(clusters), append(clusters, cluster{at.messageType: at.index})
+			indexes[at] = len(clusters)
+			clusters = append(clusters, cluster{at.messageType: at.index})
 		}
 		return indexes[at]
 	}
@@ -88,7 +90,8 @@ func (p *proposer) clusterCopies() (clusters []cluster) {
 				if !pair.isCopy(source, target) {
 					continue
 				}
-				kept, removed := findCluster(position{pair.source, source}), findCluster(position{pair.target, target})
+				kept := findCluster(position{pair.source, source})
+				removed := findCluster(position{pair.target, target})
 				if clusters[kept].sharesType(clusters[removed]) {
 					continue
 				}
@@ -209,7 +212,9 @@ func (p *proposer) measureDescribedValue(members cluster, edges map[wire.TypeInd
 		layout := p.layouts[messageType]
 		field := layout.findField(layout.offsets[index])
 		for count := 0; field != nil && count < field.Size; count++ {
-			if slices.ContainsFunc(edges[messageType], func(e edge) bool { return !e.isZero(messageType, index+count*layout.getDirection()) }) {
+			if slices.ContainsFunc(edges[messageType], func(e edge) bool {
+				return !e.isZero(messageType, index+count*layout.getDirection())
+			}) {
 				size = max(size, count+1)
 			}
 		}

@@ -50,7 +50,8 @@ func TestProposeFields(t *testing.T) {
 			return []int{r.route, r.random.IntN(9000), r.other}, []int{r.other, r.route}
 		}, "route Note 12+2, copied_value_1 Start 14+2, copied_value_1 Note 10+2"},
 		{"only decoys", func(r request) (source, target []int) {
-			return []int{r.route, r.clock, r.component, r.random.IntN(20) / 19}, []int{r.other, r.clock, r.component, r.random.IntN(20) / 19}
+			return []int{r.route, r.clock, r.component, r.random.IntN(20) / 19},
+				[]int{r.other, r.clock, r.component, r.random.IntN(20) / 19}
 		}, ""},
 	} {
 		for name, order := range map[string]binary.AppendByteOrder{"big": binary.BigEndian, "little": binary.LittleEndian} {
@@ -80,7 +81,7 @@ func generateLinks(order binary.AppendByteOrder, generate func(request) (source,
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for index := range 300 {
-		r := request{random.IntN(2000), random.IntN(60000), random.IntN(5), index / 50, random}
+		r := request{route: random.IntN(2000), other: random.IntN(60000), component: random.IntN(5), clock: index / 50, random: random}
 		source, target := generate(r)
 		links = append(links, payload.Link{
 			SourceType: 0, TargetType: 1, Source: encodeWords(source), Target: encodeWords(target),

@@ -82,7 +82,12 @@ func (p *Probe) replaceFields(described *protocol.Protocol, encodingCounts map[s
 	}
 	for index := range described.Messages {
 		if message := &described.Messages[index]; encodingCounts[message.Name] == 1 {
-			p.layouts[message.Type] = &layout{message.Name, offsets, message.Fields, described.ByteOrder == protocol.LittleEndian}
+			p.layouts[message.Type] = &layout{
+				name:           message.Name,
+				offsets:        offsets,
+				fields:         message.Fields,
+				isLittleEndian: described.ByteOrder == protocol.LittleEndian,
+			}
 			message.Fields = fields
 		}
 	}

@@ -88,7 +88,8 @@ func selectRules(m *model.Model, patterns []string) (rules []*model.Rule, err er
 		rule, isSelected := &m.Rules[index], len(patterns) == 0
 		for _, pattern := range patterns {
 			// The name of a step, as answers print it, selects its rule.
-			if strings.EqualFold(pattern, rule.Class) || strings.EqualFold(pattern, rule.Trigger) || strings.HasPrefix(strings.ToLower(pattern)+"/", strings.ToLower(rule.Name())+"/") {
+			if strings.EqualFold(pattern, rule.Class) || strings.EqualFold(pattern, rule.Trigger) ||
+				strings.HasPrefix(strings.ToLower(pattern)+"/", strings.ToLower(rule.Name())+"/") {
 				isSelected, isUsed[pattern] = true, true
 			}
 		}
@@ -109,7 +110,8 @@ func (p *printer) printLine(depth int, format string, args ...any) {
 }
 
 func (p *printer) printRule(rule *model.Rule) {
-	p.rule, p.localNames = rule, nameLocalVariables(rule)
+	p.rule = rule
+	p.localNames = nameLocalVariables(rule)
 	details := "static, "
 	if rule.Mined {
 		details = "mined, "
@@ -224,7 +226,8 @@ func (p *printer) printMessage(step *model.Step, depth int) {
 	}
 	p.printLine(depth, "%s", line)
 	if sharing := step.Sharing; sharing != nil {
-		p.printLine(depth+2, "or shares the call of another activation%s: %s", formatSharingKey(sharing), formatShare(sharing.Count, step.Count))
+		p.printLine(depth+2, "or shares the call of another activation%s: %s", formatSharingKey(sharing),
+			formatShare(sharing.Count, step.Count))
 	}
 	total := 0
 	for _, outcome := range step.Outcomes {

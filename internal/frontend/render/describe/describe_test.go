@@ -37,7 +37,8 @@ func TestWriteModel(t *testing.T) {
 		t.Fatal(err)
 	}
 	var whole, paths, escaped strings.Builder
-	if err := WriteModel(&whole, m, Options{Rules: []string{"front/get/3"}}); err != nil || !strings.HasSuffix(whole.String(), expectedRule+expectedPaths) {
+	if err := WriteModel(&whole, m, Options{Rules: []string{"front/get/3"}}); err != nil ||
+		!strings.HasSuffix(whole.String(), expectedRule+expectedPaths) {
 		t.Errorf("got error %v and\n%s", err, &whole)
 	}
 	if err := WriteModel(&paths, m, Options{UnexercisedOnly: true}); err != nil || paths.String() != expectedPaths {

@@ -34,7 +34,8 @@ func (p *printer) printResource(resource model.Resource) {
 	}
 	support := "the profile has no conflict"
 	if resource.ConflictCount > 0 {
-		support = fmt.Sprintf("explains %s of the conflicts, at an age of %s", formatShare(resource.ExplainedCount, resource.ConflictCount), formatDelay(resource.Age))
+		support = fmt.Sprintf("explains %s of the conflicts, at an age of %s",
+			formatShare(resource.ExplainedCount, resource.ConflictCount), formatDelay(resource.Age))
 	}
 	p.printLine(1, "- name: %s  # %s; %s", resource.Name, origin, support)
 	for _, entry := range [][2]string{
@@ -67,7 +68,8 @@ func (p *printer) formatUses(uses []model.ResourceUse) string {
 			texts = append(texts, fmt.Sprintf("{message: %s, outcome: %s}", use.Message, use.Outcome))
 		default:
 			value := formatValues([]uint64{use.ReplyValue}, p.getField(use.Outcome, use.ReplyField))
-			texts = append(texts, fmt.Sprintf("{message: %s, outcome: %s, fields: {%s: %s}}", use.Message, use.Outcome, use.ReplyField, value))
+			texts = append(texts, fmt.Sprintf("{message: %s, outcome: %s, fields: {%s: %s}}",
+				use.Message, use.Outcome, use.ReplyField, value))
 		}
 	}
 	if len(texts) == 0 {

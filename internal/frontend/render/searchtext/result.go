@@ -39,7 +39,9 @@ func WriteResult(output io.Writer, result *search.Result, options render.Options
 	writeCounts(table, "By type", result.Types, func(entry search.TypeCount) string {
 		return strings.TrimSpace(fmt.Sprint(entry.Type, " ", entry.Kind, " ", entry.Count))
 	})
-	writeCounts(table, "By component", result.Components, func(entry search.ComponentCount) string { return fmt.Sprint(entry.Component, " ", entry.Count) })
+	writeCounts(table, "By component", result.Components, func(entry search.ComponentCount) string {
+		return fmt.Sprint(entry.Component, " ", entry.Count)
+	})
 	writeCauses(table, result.Causes, options.Location)
 	return table.Flush()
 }
@@ -92,10 +94,13 @@ func formatFinding(finding search.Finding, location *time.Location) string {
 	if finding.ConnectionError != "" {
 		details = strings.TrimSpace(fmt.Sprintf("%s (%s)", details, finding.ConnectionError))
 	} else if finding.DurationNS > 0 {
-		details = strings.TrimSpace(fmt.Sprintf("%s (%s %s)", details, durationLabels[finding.Kind], time.Duration(finding.DurationNS).Round(100*time.Microsecond)))
+		details = strings.TrimSpace(fmt.Sprintf("%s (%s %s)", details, durationLabels[finding.Kind],
+			time.Duration(finding.DurationNS).Round(100*time.Microsecond)))
 	}
-	if cause := finding.Cause; cause != nil && (cause.Type != finding.Type || cause.Outcome == "failure" && cause.Component != finding.From) && cause.Type != "" {
-		details = strings.TrimSpace(fmt.Sprintf("%s (cause: %s of %s, %s)", details, formatCause(cause.Cause), render.Escape(cause.Component), render.Escape(cause.Label)))
+	cause := finding.Cause
+	if cause != nil && (cause.Type != finding.Type || cause.Outcome == "failure" && cause.Component != finding.From) && cause.Type != "" {
+		details = strings.TrimSpace(fmt.Sprintf("%s (cause: %s of %s, %s)",
+			details, formatCause(cause.Cause), render.Escape(cause.Component), render.Escape(cause.Label)))
 	}
 	cells := []string{render.FormatTime(finding.Time, location)}
 	for _, text := range []string{finding.Kind, finding.Type, finding.From, finding.To, finding.Trace} {

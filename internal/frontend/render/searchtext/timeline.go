@@ -27,8 +27,9 @@ func WriteTimeline(output io.Writer, result *search.Timeline, options render.Opt
 	for _, request := range result.Requests {
 		for index, step := range request.Steps {
 			if index == 0 || step.To == result.Component && step.Kind != trace.KindReply {
-				lines = append(lines, line{step.SendTime, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", render.FormatTime(step.SendTime, options.Location),
-					render.Escape(request.Trace), render.Escape(step.From), formatStep(step), formatReply(step, request.Steps))})
+				lines = append(lines,
+					line{step.SendTime, fmt.Sprintf("%s\t%s\t%s\t%s\t%s", render.FormatTime(step.SendTime, options.Location),
+						render.Escape(request.Trace), render.Escape(step.From), formatStep(step), formatReply(step, request.Steps))})
 			}
 		}
 	}

@@ -62,7 +62,8 @@ func findChromium() string {
 // watchConsole reports exceptions and policy violations. A failed request is the page's to display.
 func (b *Browser) watchConsole() {
 	ctx, cancel := context.WithCancel(b.ctx)
-	messages, done := chromedp.Console(ctx), make(chan struct{})
+	messages := chromedp.Console(ctx)
+	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		for message, err := range messages {
@@ -74,7 +75,10 @@ func (b *Browser) watchConsole() {
 			}
 		}
 	}()
-	b.t.Cleanup(func() { cancel(); <-done })
+	b.t.Cleanup(func() {
+		cancel()
+		<-done
+	})
 }
 
 // Do runs actions in order.
@@ -107,7 +111,8 @@ func (b *Browser) WaitUntil(expression string) {
 	deadline := time.Now().Add(waitTimeout)
 	for b.Evaluate(`!document.querySelector("[aria-busy=true]") && Boolean(`+expression+")") != "true" {
 		if time.Now().After(deadline) {
-			b.t.Fatalf("timeout: %s is false on a page that reads:\n%.1500s", expression, b.Evaluate(`document.querySelector("main")?.innerText`))
+			b.t.Fatalf("timeout: %s is false on a page that reads:\n%.1500s",
+				expression, b.Evaluate(`document.querySelector("main")?.innerText`))
 		}
 		time.Sleep(20 * time.Millisecond)
 	}

@@ -119,7 +119,8 @@ func (c *Case) addActivations(t *testing.T, line string) {
 	countText, words, _ := strings.Cut(line, "x ")
 	count, err := strconv.Atoi(countText)
 	testutil.NoError(t, err)
-	for c.repetition = range count {
+	for repetition := range count {
+		c.repetition = repetition
 		c.startTime, c.randomValues = c.startTime+1_000_000, map[string]int{}
 		for activation := range strings.SplitSeq(words, "|") {
 			var trigger *profile.Message
@@ -137,7 +138,11 @@ func (c *Case) addActivations(t *testing.T, line string) {
 }
 
 func (c *Case) addWord(trigger *profile.Message, parts []string) *profile.Message {
-	name, receiver, fields, time, outcome := parts[1], parts[2], parts[3], c.evaluateSum(parts[5]), parts[7]
+	name := parts[1]
+	receiver := parts[2]
+	fields := parts[3]
+	time := c.evaluateSum(parts[5])
+	outcome := parts[7]
 	switch {
 	case trigger == nil:
 		return c.addMessage(nil, wire.KindCall, name, "x1", "m1", fields, time)
@@ -148,8 +153,13 @@ func (c *Case) addWord(trigger *profile.Message, parts []string) *profile.Messag
 	case outcome == "":
 		return c.addMessage(trigger, wire.KindEvent, name, "m1", receiver, fields, time)
 	}
-	call, end := c.addMessage(trigger, wire.KindCall, name, "m1", receiver, fields, time), c.evaluateSum(parts[6])
-	reasons := map[string]profile.AbandonReason{"abandoned": profile.UnknownReason, "aborted": profile.Aborted, "timedout": profile.TimedOut}
+	call := c.addMessage(trigger, wire.KindCall, name, "m1", receiver, fields, time)
+	end := c.evaluateSum(parts[6])
+	reasons := map[string]profile.AbandonReason{
+		"abandoned": profile.UnknownReason,
+		"aborted":   profile.Aborted,
+		"timedout":  profile.TimedOut,
+	}
 	if reason, found := reasons[outcome]; found {
 		call.AbandonTime, call.AbandonReason = int64(c.startTime+end)*1000, reason
 	} else if outcome != "none" {

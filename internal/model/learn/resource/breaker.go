@@ -34,7 +34,9 @@ type breakerReplay struct {
 
 // replayBreaker sets the statistics of breaker, and its threshold if that is 0.
 func (h history) replayBreaker(breaker *model.Resource) (result breakerReplay) {
-	breaker.ConflictCount, breaker.ExplainedCount, breaker.Age = 0, 0, nil
+	breaker.ConflictCount = 0
+	breaker.ExplainedCount = 0
+	breaker.Age = nil
 	type state struct {
 		failureTimes []int64 // since the latest conflict
 		latestTime   int64
@@ -80,7 +82,8 @@ func (r *breakerReplay) addOpening(time int64, failureTimes []int64) {
 // estimateThreshold returns the fewest recent failures that opened the breaker. One failure reopens a breaker
 // that is half open, so it counts only if no opening had more.
 func (r *breakerReplay) estimateThreshold(conflictAges model.Histogram) int {
-	window, threshold := max(minWindow, windowRatio*conflictAges.Percentile(minExplainedPercent)), 0
+	window := max(minWindow, windowRatio*conflictAges.Percentile(minExplainedPercent))
+	threshold := 0
 	for _, ages := range r.openings {
 		count := len(slices.DeleteFunc(slices.Clone(ages), func(age int64) bool { return age > window }))
 		if count > 1 && (threshold == 0 || count < threshold) {
@@ -115,7 +118,8 @@ func listMissingReplies(call string) []model.ResourceUse {
 
 // weighEvidence returns the log likelihood ratio of the openings against conflicts at random requests.
 func (r *breakerReplay) weighEvidence(conflictAges model.Histogram) float64 {
-	usualAge, closeCount := conflictAges.Percentile(minExplainedPercent), 0
+	usualAge := conflictAges.Percentile(minExplainedPercent)
+	closeCount := 0
 	for _, age := range r.otherAges {
 		if age <= usualAge {
 			closeCount++
@@ -135,7 +139,9 @@ func (h history) isCallSkipped(conflict model.ResourceUse, call string) bool {
 			if e.isSent || e.Type != conflict.Message {
 				continue
 			}
-			isSent := slices.ContainsFunc(e.Children, func(child *profile.Message) bool { return child.Kind == wire.KindCall && child.Type == call })
+			isSent := slices.ContainsFunc(e.Children, func(child *profile.Message) bool {
+				return child.Kind == wire.KindCall && child.Type == call
+			})
 			switch isConflict := e.matchesUse(conflict) && !e.hasFailedCall; {
 			case isConflict && isSent:
 				return false

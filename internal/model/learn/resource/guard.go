@@ -25,8 +25,17 @@ func listGuards(source *model.Model, rule *model.Rule, steps []model.Step) (brea
 				continue
 			}
 			breakers = append(breakers, model.Resource{
-				Name: rule.Class + "/" + branch[0].Message, Kind: model.Breaker, Class: rule.Class, Mined: true, Presumed: true, Threshold: presumedThreshold,
-				Conflicts: []model.ResourceUse{{Message: rule.Trigger, Outcome: branch[0].Message}}, Failures: listMissingReplies(steps[index+1].Message),
+				Name:      rule.Class + "/" + branch[0].Message,
+				Kind:      model.Breaker,
+				Class:     rule.Class,
+				Mined:     true,
+				Presumed:  true,
+				Threshold: presumedThreshold,
+				Conflicts: []model.ResourceUse{{
+					Message: rule.Trigger,
+					Outcome: branch[0].Message,
+				}},
+				Failures: listMissingReplies(steps[index+1].Message),
 			})
 		}
 	}
@@ -35,15 +44,19 @@ func listGuards(source *model.Model, rule *model.Rule, steps []model.Step) (brea
 
 // propagatesFailures reports whether the profile took the branch at position of choice after a failure.
 func propagatesFailures(choice *model.Step, position int) bool {
-	return slices.ContainsFunc(choice.Decisions, func(decision model.Decision) bool { return decision.Failed && decision.Counts[position] > 0 })
+	return slices.ContainsFunc(choice.Decisions, func(decision model.Decision) bool {
+		return decision.Failed && decision.Counts[position] > 0
+	})
 }
 
 func isFailureReply(source *model.Model, step *model.Step) bool {
-	return step.Operation == model.Reply && slices.ContainsFunc(source.Types, func(described wire.Type) bool { return described.Name == step.Message && described.Failure })
+	return step.Operation == model.Reply &&
+		slices.ContainsFunc(source.Types, func(described wire.Type) bool { return described.Name == step.Message && described.Failure })
 }
 
 // permitsBreaker sets the statistics of breaker, and reports whether the profile has no conflict that contradicts it.
 func (h history) permitsBreaker(breaker *model.Resource) bool {
 	replay := h.replayBreaker(breaker)
-	return breaker.ConflictCount == 0 || breaker.ExplainedCount*100 >= breaker.ConflictCount*minExplainedPercent && replay.weighEvidence(breaker.Age) > 0
+	return breaker.ConflictCount == 0 ||
+		breaker.ExplainedCount*100 >= breaker.ConflictCount*minExplainedPercent && replay.weighEvidence(breaker.Age) > 0
 }

@@ -26,7 +26,9 @@ type lockReplay struct {
 
 // replayLock sets the statistics of lock.
 func (h history) replayLock(lock *model.Resource) lockReplay {
-	lock.ConflictCount, lock.ExplainedCount, lock.Age = 0, 0, nil
+	lock.ConflictCount = 0
+	lock.ExplainedCount = 0
+	lock.Age = nil
 	result := lockReplay{repeatCounts: map[string]int{}}
 	for _, events := range h {
 		holders := map[uint64]*event{}
@@ -58,7 +60,8 @@ func (h history) replayLock(lock *model.Resource) lockReplay {
 func findHolder(lock *model.Resource, holders map[uint64]*event, key uint64, now int64) (latest *event) {
 	for _, excluded := range lock.ListExcludedKeys(key) {
 		holder := holders[excluded]
-		if holder != nil && (lock.Expiry == 0 || now-holder.time <= lock.Expiry+expiryTolerance) && (latest == nil || holder.time > latest.time) {
+		if holder != nil && (lock.Expiry == 0 || now-holder.time <= lock.Expiry+expiryTolerance) &&
+			(latest == nil || holder.time > latest.time) {
 			latest = holder
 		}
 	}
@@ -83,7 +86,8 @@ func (r *lockReplay) countRelease(release, holder *event) {
 // mineLock returns a lock that the success of conflict's call acquires, or nil. That call must fail if and
 // only if the lock is held.
 func (h history) mineLock(conflict model.ResourceUse) (best *model.Resource) {
-	fields, bestScore := h.listFields(false), 0
+	fields := h.listFields(false)
+	bestScore := 0
 	for _, keyField := range append([]string{""}, fields[conflict.Message]...) {
 		lock := &model.Resource{
 			Kind: model.Lock, KeyField: keyField,
@@ -135,7 +139,8 @@ func (h history) scoreLock(lock model.Resource) int {
 func (h history) addOwner(lock *model.Resource, fields []string) {
 	replay := h.replayLock(lock)
 	for _, field := range fields {
-		if field != lock.KeyField && replay.repeatCounts[field]*100 >= replay.releaseCount*ownerPercent && !h.isDeterminedByKey(lock, field) {
+		if field != lock.KeyField && replay.repeatCounts[field]*100 >= replay.releaseCount*ownerPercent &&
+			!h.isDeterminedByKey(lock, field) {
 			lock.OwnerField = field
 			return
 		}

@@ -115,7 +115,9 @@ func Learn(declared []model.Resource, source *model.Model, paths [][]align.Path)
 				continue
 			}
 			if mined := cmp.Or(histories[class].mineLock(conflict), histories[class].mineBreaker(conflict)); mined != nil {
-				mined.Name, mined.Class, mined.Mined = class+"/"+conflict.Outcome, class, true
+				mined.Name = class + "/" + conflict.Outcome
+				mined.Class = class
+				mined.Mined = true
 				resources = append(resources, *mined)
 			}
 		}
@@ -167,7 +169,8 @@ func (h history) listConflicts() (conflicts []model.ResourceUse) {
 		}
 	}
 	slices.SortFunc(conflicts, func(a, b model.ResourceUse) int {
-		return cmp.Or(cmp.Compare(a.Message, b.Message), cmp.Compare(a.Outcome, b.Outcome), cmp.Compare(b.ReplyField, a.ReplyField), cmp.Compare(a.ReplyValue, b.ReplyValue))
+		return cmp.Or(cmp.Compare(a.Message, b.Message), cmp.Compare(a.Outcome, b.Outcome),
+			cmp.Compare(b.ReplyField, a.ReplyField), cmp.Compare(a.ReplyValue, b.ReplyValue))
 	})
 	return conflicts
 }

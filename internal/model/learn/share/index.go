@@ -63,7 +63,8 @@ func NewIndex(messages []*profile.Message) *Index {
 
 // addCall adds a call, which its activation sent after earlier.
 func (x *Index) addCall(call *profile.Message, earlier []*profile.Message) {
-	callee, class := getTarget(call), call.From.Class
+	callee := getTarget(call)
+	class := call.From.Class
 	group := callGroup{call.From, callee}
 	x.calls[group] = append(x.calls[group], call)
 	if x.targets[callee] == nil {

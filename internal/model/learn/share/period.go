@@ -23,7 +23,8 @@ func listIdlePeriods(triggers []*profile.Message) map[target][]idlePeriod {
 			if message.SendTime > start && message.Shared == nil {
 				periods[position] = append(periods[position], idlePeriod{trigger, start, message})
 			}
-			start, position = max(start, message.SendTime, message.FindEndTime()), getTarget(message)
+			start = max(start, message.SendTime, message.FindEndTime())
+			position = getTarget(message)
 			if message.Kind == wire.KindCall && message.FindEndTime() == 0 {
 				break
 			}

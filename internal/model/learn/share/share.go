@@ -53,7 +53,8 @@ func (x *Index) AddJoins(environment *align.Environment, rule *model.Rule, trigg
 	if len(unparsed) == 0 {
 		return joined
 	}
-	isUnparsed, completed := makeSet(unparsed), insertJoins(triggers, x.findRequiredJoins(environment, rule, triggers))
+	isUnparsed := makeSet(unparsed)
+	completed := insertJoins(triggers, x.findRequiredJoins(environment, rule, triggers))
 	for index := range joined {
 		if isUnparsed[joined[index]] {
 			joined[index] = completed[index]
@@ -88,7 +89,10 @@ func insertJoins(triggers []*profile.Message, joins joinSet) []*profile.Message 
 // makeJoin returns the message with which the activation of trigger waits for call from the given time.
 func makeJoin(trigger, call *profile.Message, time int64) *profile.Message {
 	join := *call
-	join.Shared, join.Parent, join.Trace, join.SendTime = call, trigger, trigger.Trace, time
+	join.Shared = call
+	join.Parent = trigger
+	join.Trace = trigger.Trace
+	join.SendTime = time
 	return &join
 }
 
@@ -125,7 +129,8 @@ func (x *Index) listJoins(step *model.Step, trigger *profile.Message, time int64
 		h.keyField = step.Sharing.KeyField
 	}
 	period := idlePeriod{trigger, time, trigger.Children[len(trigger.Children)-1]}
-	for _, h.isBatch = range []bool{false, true} {
+	for _, isBatch := range []bool{false, true} {
+		h.isBatch = isBatch
 		for _, call := range x.listCandidates(h, period) {
 			isExpired := step.Timeout > 0 && call.SendTime+step.Timeout <= period.next.SendTime
 			if isExpired || hasEnded(call, period.next.SendTime) {
@@ -144,7 +149,8 @@ func (x *Index) findTimedJoins(rule *model.Rule, triggers []*profile.Message) jo
 			declared[target{step.Message, step.To}] = step.Sharing
 		}
 	}
-	periods, joins := listIdlePeriods(triggers), joinSet{}
+	periods := listIdlePeriods(triggers)
+	joins := joinSet{}
 	for _, callee := range x.listTargets(rule.Class) {
 		for _, position := range slices.SortedFunc(maps.Keys(periods), compareTargets) {
 			h, found := x.selectHypothesis(callee, declared[callee], periods[position])
@@ -158,7 +164,8 @@ func (x *Index) findTimedJoins(rule *model.Rule, triggers []*profile.Message) jo
 
 // collectJoins adds the call for which period waits under h; for a single flight with a key, also the retries around it.
 func (x *Index) collectJoins(h hypothesis, period idlePeriod, joins joinSet) {
-	if period.sendsTo(h.target) || slices.ContainsFunc(joins[period.trigger], func(join *profile.Message) bool { return getTarget(join) == h.target }) {
+	if period.sendsTo(h.target) ||
+		slices.ContainsFunc(joins[period.trigger], func(join *profile.Message) bool { return getTarget(join) == h.target }) {
 		return
 	}
 	call := x.findJoinedCall(h, period)
@@ -168,7 +175,8 @@ func (x *Index) collectJoins(h hypothesis, period idlePeriod, joins joinSet) {
 	key, _ := call.FindField(h.keyField)
 	for _, attempt := range call.Parent.Children {
 		attemptKey, _ := attempt.FindField(h.keyField)
-		isRetry := !h.isBatch && h.keyField != "" && getTarget(attempt) == h.target && attemptKey == key && attempt.SendTime < period.next.SendTime
+		isRetry := !h.isBatch && h.keyField != "" && getTarget(attempt) == h.target && attemptKey == key &&
+			attempt.SendTime < period.next.SendTime
 		if attempt == call || isRetry {
 			time := period.start
 			if attempt.SendTime > call.SendTime {
@@ -195,7 +203,8 @@ func FindKeyField(step *model.Step, paths []align.Path) string {
 				}
 			}
 		}
-		isKey := binding.Field == step.Sharing.KeyField || step.Sharing.KeyField == "" && joinCount > 0 && seenCount*100 >= joinCount*keyPercent
+		isKey := binding.Field == step.Sharing.KeyField ||
+			step.Sharing.KeyField == "" && joinCount > 0 && seenCount*100 >= joinCount*keyPercent
 		if isKey && binding.Variable != 0 {
 			return binding.Field
 		}

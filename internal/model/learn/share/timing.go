@@ -76,7 +76,9 @@ func (x *Index) selectHypothesis(callee target, declared *model.Sharing, periods
 		for _, isBatch := range []bool{false, true} {
 			h := hypothesis{callee, keyField, isBatch}
 			if deviation := x.weighHypothesis(h, periods); deviation >= bestDeviation {
-				best, bestDeviation, found = h, deviation, true
+				best = h
+				bestDeviation = deviation
+				found = true
 			}
 		}
 	}

@@ -108,8 +108,8 @@ func contractGraph(nodes map[string]Node, successors map[string][]string) *CallG
 	return g
 }
 
-// ExplainVacuity returns why the graph forbids no message between two of classes, or "" if it forbids one.
-func (g *CallGraph) ExplainVacuity(classes []string) string {
+// ExplainNoConstraint returns why the graph forbids no message between two of classes, or "" if it forbids one.
+func (g *CallGraph) ExplainNoConstraint(classes []string) string {
 	named := slices.DeleteFunc(slices.Clone(classes), func(class string) bool { return !g.classes[class] })
 	if len(named) < 2 {
 		return fmt.Sprintf("its nodes name %d of the %d profiled classes; a node's id or label must contain a class name",
